@@ -1,0 +1,122 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"runtime"
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+	"golang.org/x/sync/errgroup"
+)
+
+// Claim states that Signers, a bitmap that fits Committee, all signed Message.
+type Claim struct {
+	Committee *Committee
+	Signers   Bitmap
+	Message   []byte
+	Signature BLSSignature
+}
+
+// NewMemberClaim returns the claim that one member signed message.
+func NewMemberClaim(committee *Committee, member int, message []byte, signature BLSSignature) Claim {
+	signers := NewBitmap(len(committee.Members))
+	signers.Set(member)
+	return Claim{committee, signers, message, signature}
+}
+
+// Verifier checks signatures. Only simulations use another implementation than StandardVerifier.
+type Verifier interface {
+	// Verify checks an Ed25519 signature.
+	Verify(key MemberKey, message []byte, signature Signature) bool
+	// Aggregate sums one or more shares without verifying them. It fails on a malformed share.
+	Aggregate(shares ...Share) (BLSSignature, bool)
+	// VerifyClaims reports whether every claim holds.
+	VerifyClaims(claims ...Claim) bool
+}
+
+// StandardVerifier verifies Ed25519 with the standard library and BLS12-381 with blst.
+type StandardVerifier struct{}
+
+// Verify implements Verifier.
+func (StandardVerifier) Verify(key MemberKey, message []byte, signature Signature) bool {
+	return ed25519.Verify(key[:], message, signature[:])
+}
+
+// Aggregate implements Verifier. The subgroup check is left to the verification of the sum.
+func (StandardVerifier) Aggregate(shares ...Share) (BLSSignature, bool) {
+	points := make(blst.P1Affines, len(shares))
+	for index := range shares {
+		if points[index].Deserialize(shares[index][:]) == nil {
+			return BLSSignature{}, false
+		}
+	}
+	return BLSSignature(points.Add().Compress()), true
+}
+
+// VerifyClaims implements Verifier. It uses all cores for several claims.
+func (StandardVerifier) VerifyClaims(claims ...Claim) bool {
+	return findFailure(len(claims), func(index int) bool { return verifyClaim(&claims[index]) }) < 0
+}
+
+func verifyClaim(claim *Claim) bool {
+	keys := claim.Committee.blsKeys()
+	signerKeys := make([]*blst.P2Affine, 0, len(keys))
+	for index := range claim.Signers.All() {
+		signerKeys = append(signerKeys, keys[index])
+	}
+	if len(signerKeys) == 0 || slices.Contains(signerKeys, nil) {
+		return false
+	}
+	return verifyBLS(blst.P2AffinesAdd(signerKeys).ToAffine(), claim.Signature, claim.Message, signatureSuite)
+}
+
+// verifyBLS includes the subgroup checks of key and signature, and rejects the identity key.
+func verifyBLS(key *blst.P2Affine, signature BLSSignature, message, suite []byte) bool {
+	point := new(blst.P1Affine).Uncompress(signature[:])
+	return key != nil && point != nil && blst.CoreVerifyPkInG2(key, point, true, message, suite) == 0
+}
+
+// decodeBLSKeys returns the members' keys, with nil for a malformed one.
+func (c *Committee) decodeBLSKeys() []*blst.P2Affine {
+	keys := make([]*blst.P2Affine, len(c.Members))
+	for index := range c.Members {
+		keys[index] = new(blst.P2Affine).Uncompress(c.Members[index].BLSPublicKey[:])
+	}
+	return keys
+}
+
+// VerifyKey checks the proof of possession, which rules out rogue-key attacks on aggregates.
+func (m *Member) VerifyKey() error {
+	if !verifyBLS(new(blst.P2Affine).Uncompress(m.BLSPublicKey[:]), m.ProofOfPossession, m.BLSPublicKey[:], possessionSuite) {
+		return fmt.Errorf("member %q has an invalid bls_public_key or proof_of_possession", m.Name)
+	}
+	return nil
+}
+
+// VerifyKeys checks every member's proof of possession.
+func (c *Committee) VerifyKeys() error {
+	if index := findFailure(len(c.Members), func(index int) bool { return c.Members[index].VerifyKey() == nil }); index >= 0 {
+		return c.Members[index].VerifyKey()
+	}
+	return nil
+}
+
+// findFailure runs check for indexes 0 to count-1 on all cores, and returns the first that fails, or -1.
+func findFailure(count int, check func(index int) bool) int {
+	passed := make([]bool, count)
+	if count == 1 {
+		passed[0] = check(0)
+		return slices.Index(passed, false)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error {
+			passed[index] = check(index)
+			return nil
+		})
+	}
+	_ = group.Wait() // No task returns an error.
+	return slices.Index(passed, false)
+}

@@ -1,0 +1,19 @@
+// Package wire holds the protobuf types of peer messages and write-ahead log records.
+package wire
+
+//go:generate protoc --go_out=. --go_opt=paths=source_relative wire.proto
+
+// IsBulk reports whether votes may overtake m in a peer's send queue.
+func (m *Message) IsBulk() bool {
+	switch m.GetBody().(type) {
+	case *Message_Entry:
+		return !IsSealHeight(m.GetHeight())
+	case *Message_Block, *Message_SyncResponse, *Message_Committee:
+		return true
+	default:
+		return false
+	}
+}
+
+// IsSealHeight reports whether height agrees on a seal rather than on a price block.
+func IsSealHeight(height uint64) bool { return height%2 == 1 }
