@@ -1,0 +1,63 @@
+// Package tomlfile reads the project's TOML files strictly.
+package tomlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read decodes the file at path as Decode does. Errors start with path.
+func Read(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := Decode(data, value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Decode decodes data into value, whose fields keep their defaults for absent keys. It honors a
+// byte order mark and rejects unknown keys. Errors name the line and the key.
+func Decode(data []byte, value any) error {
+	reader := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
+	err := toml.NewDecoder(reader).DisallowUnknownFields().Decode(value)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		messages := make([]string, len(unknown.Errors))
+		for index := range unknown.Errors {
+			line, _ := unknown.Errors[index].Position()
+			messages[index] = fmt.Sprintf("line %d: unknown key %.80q", line, strings.Join(unknown.Errors[index].Key(), "."))
+		}
+		return errors.New(strings.Join(messages, "; "))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := invalid.Position()
+		if key := invalid.Key(); len(key) > 0 {
+			return fmt.Errorf("line %d, column %d: key %.80q: %w", line, column, strings.Join(key, "."), err)
+		}
+		return fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return err
+}
+
+// Duration is a time.Duration written as a Go duration string, such as "1m30s". It is a struct
+// because the decoder would store a bare integer in an integer type as nanoseconds.
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
