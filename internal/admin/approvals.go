@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+)
+
+const approvalsFormatVersion = 1
+
+// approvalsFile holds whole documents, so that approvals outlive a wiped round store.
+type approvalsFile struct {
+	FormatVersion int                `json:"format_version"`
+	Documents     []*chain.Committee `json:"documents"`
+}
+
+func (s *Server) approvalsPath() string {
+	return filepath.Join(s.options.HomeDirectory, directoryName, "approvals.json")
+}
+
+func (s *Server) loadApprovals() error {
+	file := approvalsFile{FormatVersion: approvalsFormatVersion}
+	if err := jsonfile.Read(s.approvalsPath(), &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if file.FormatVersion != approvalsFormatVersion {
+		return fmt.Errorf("%s: format_version is %d, expected %d", s.approvalsPath(), file.FormatVersion, approvalsFormatVersion)
+	}
+	if len(file.Documents) > chain.MaxApprovals || slices.Contains(file.Documents, nil) {
+		return fmt.Errorf("%s: documents has %d entries, expected at most %d and no null", s.approvalsPath(), len(file.Documents), chain.MaxApprovals)
+	}
+	for _, document := range file.Documents {
+		if err := document.VerifyKeys(); err != nil {
+			return fmt.Errorf("%s: %w", s.approvalsPath(), err)
+		}
+		if err := s.options.Store.PutCommittee(document); err != nil {
+			return err
+		}
+	}
+	s.documents = file.Documents
+	s.options.SetApprovals(slices.Clone(s.documents))
+	return nil
+}
+
+// replaceApprovals hands documents to the node only once they are durable. The caller holds the mutex.
+func (s *Server) replaceApprovals(documents []*chain.Committee) error {
+	if err := jsonfile.Write(s.approvalsPath(), approvalsFile{approvalsFormatVersion, documents}, 0o600); err != nil {
+		return err
+	}
+	s.documents = documents
+	s.options.SetApprovals(slices.Clone(documents))
+	return nil
+}
+
+func (s *Server) findApproval(hash chain.Hash) int {
+	return slices.IndexFunc(s.documents, func(document *chain.Committee) bool { return document.Hash() == hash })
+}
+
+func (s *Server) approveDocument(document *chain.Committee) error {
+	if err := document.VerifyKeys(); err != nil {
+		return rejection{err}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tip, err := s.readTip()
+	if err != nil {
+		return err
+	}
+	if _, err := classifyDocument(tip, document); err != nil {
+		return rejection{err}
+	}
+	if s.findApproval(document.Hash()) >= 0 {
+		return nil
+	}
+	documents := slices.Clone(s.documents)
+	if len(documents) == chain.MaxApprovals {
+		// Only a full set is pruned, because a node that is catching up takes live approvals for stale.
+		documents = slices.DeleteFunc(documents, func(approved *chain.Committee) bool {
+			state, _ := classifyDocument(tip, approved)
+			return state != StateOpen && state != StatePending
+		})
+	}
+	if len(documents) == chain.MaxApprovals {
+		return rejection{fmt.Errorf("%d approvals are open, which is the limit: revoke one first", chain.MaxApprovals)}
+	}
+	if err := s.options.Store.PutCommittee(document); err != nil {
+		return err
+	}
+	return s.replaceApprovals(append(documents, document))
+}
+
+func (s *Server) revokeApproval(hash chain.Hash) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := s.findApproval(hash)
+	if index < 0 {
+		return rejection{fmt.Errorf("document %s is not approved by this node", hash)}
+	}
+	return s.replaceApprovals(slices.Delete(slices.Clone(s.documents), index, index+1))
+}

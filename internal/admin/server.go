@@ -1,0 +1,128 @@
+// Package admin is a validator's local control interface: HTTP over a Unix socket that only the
+// node's user can reach, and the durable set of committee documents that the operator approves.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/replica"
+)
+
+const (
+	// maxDocumentBytes fits an indented document of chain.MaxMembers and chain.MaxPairs.
+	maxDocumentBytes = 8 << 20
+	requestTimeout   = time.Minute
+)
+
+// Store is the round store. It is called concurrently with the node's protocol loop.
+type Store interface {
+	replica.History
+	PutCommittee(committee *chain.Committee) error
+}
+
+// Options are a server's dependencies.
+type Options struct {
+	HomeDirectory string
+	Genesis       *chain.Genesis
+	Store         Store
+	// SetApprovals receives the whole set, verified and stored: once during Open, and after every
+	// change. Calls do not overlap. It passes the set to replica.Machine.SetApprovals.
+	SetApprovals func(documents []*chain.Committee)
+}
+
+// Server answers Client.
+type Server struct {
+	options  Options
+	listener net.Listener
+
+	mutex     sync.Mutex
+	documents []*chain.Committee
+}
+
+// rejection marks an error as the request's fault.
+type rejection struct{ error }
+
+// Open restores the approvals and binds the socket. The caller must hold the data directory's
+// lock, because Open replaces an existing socket, and must then call Serve.
+func Open(options Options) (*Server, error) {
+	s := &Server{options: options}
+	if err := s.loadApprovals(); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.listener, err = listenSocket(options.HomeDirectory); err != nil {
+		return nil, fmt.Errorf("admin socket: %w", err)
+	}
+	return s, nil
+}
+
+// Serve answers requests until ctx is canceled, and then returns nil.
+func (s *Server) Serve(ctx context.Context) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /v1/status", s.newHandler(func(*http.Request) error { return nil }))
+	mux.Handle("POST /v1/approvals", s.newHandler(s.handleApprove))
+	mux.Handle("DELETE /v1/approvals/{hash}", s.newHandler(s.handleRevoke))
+	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(s.listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	err := server.Close()
+	<-served
+	// A change in progress finishes before the caller closes the store.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return err
+}
+
+// newHandler runs action and answers with the status that results.
+func (s *Server) newHandler(action func(*http.Request) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var status *Status
+		err := action(request)
+		if err == nil {
+			status, err = s.readStatus()
+		}
+		switch {
+		case errors.As(err, new(rejection)):
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+		default:
+			writer.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(writer).Encode(status) // The client detects a truncated body.
+		}
+	}
+}
+
+func (s *Server) handleApprove(request *http.Request) error {
+	data, err := io.ReadAll(request.Body)
+	document := new(chain.Committee)
+	if err == nil {
+		err = document.UnmarshalJSON(data)
+	}
+	if err != nil {
+		return rejection{fmt.Errorf("committee document: %w", err)}
+	}
+	return s.approveDocument(document)
+}
+
+func (s *Server) handleRevoke(request *http.Request) error {
+	var hash chain.Hash
+	if err := hash.UnmarshalText([]byte(request.PathValue("hash"))); err != nil {
+		return rejection{err}
+	}
+	return s.revokeApproval(hash)
+}
