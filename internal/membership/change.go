@@ -1,0 +1,109 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Change describes a proposal relative to the current committee.
+type Change struct {
+	// RemovedNames leave. A name that is also in AddedRecords gets new keys and keeps its weight.
+	RemovedNames []string
+	// AddedRecords are verified.
+	AddedRecords []*Record
+	// Weights are by name. Every new name needs one.
+	Weights                  map[string]uint64
+	AddedPairs, RemovedPairs []string
+	ExpiryRound              uint64
+}
+
+// Propose returns the successor of current that change describes.
+func Propose(current *chain.Committee, change Change) (*chain.Committee, error) {
+	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, PreviousHash: current.Hash(),
+		ExpiryRound: change.ExpiryRound, Members: slices.Clone(current.Members)}
+	for _, name := range change.RemovedNames {
+		index := findMember(document.Members, name)
+		if index < 0 {
+			return nil, fmt.Errorf("cannot remove member %.80q: the committee has no such member", name)
+		}
+		document.Members = slices.Delete(document.Members, index, index+1)
+	}
+	for _, record := range change.AddedRecords {
+		if findMember(document.Members, record.Name) >= 0 {
+			return nil, fmt.Errorf("cannot add member %q: the name is taken; to replace its keys, remove it in the same proposal", record.Name)
+		}
+		var weight uint64
+		if index := findMember(current.Members, record.Name); index >= 0 {
+			weight = current.Members[index].Weight
+		}
+		document.Members = append(document.Members, record.newMember(weight))
+	}
+	var err error
+	if document.Pairs, err = changePairs(current, change); err != nil {
+		return nil, err
+	}
+	proposal, err := buildCommittee(document, change.Weights)
+	if err == nil && len(Diff(current, proposal)) == 0 {
+		return nil, errors.New("the proposal changes no member, weight, key or pair")
+	}
+	return proposal, err
+}
+
+func changePairs(current *chain.Committee, change Change) ([]string, error) {
+	isRemoved := map[string]bool{}
+	for _, spelling := range change.RemovedPairs {
+		pair, err := chain.NormalizePair(spelling)
+		if err != nil {
+			return nil, err
+		}
+		if current.FindPair(pair) < 0 {
+			return nil, fmt.Errorf("cannot remove pair %s: the committee does not list it", pair)
+		}
+		isRemoved[pair] = true
+	}
+	pairs := slices.DeleteFunc(slices.Clone(current.Pairs), func(pair string) bool { return isRemoved[pair] })
+	return append(pairs, change.AddedPairs...), nil
+}
+
+// Diff returns one line for each member, weight, key and pair that differs. Members are matched by name.
+func Diff(before, after *chain.Committee) (lines []string) {
+	remaining := map[string]chain.Member{}
+	for _, member := range before.Members {
+		remaining[member.Name] = member
+	}
+	for _, member := range after.Members {
+		previous, isKept := remaining[member.Name]
+		delete(remaining, member.Name)
+		if !isKept {
+			lines = append(lines, fmt.Sprintf("+ member %s: weight %d, public_key %s, bls_public_key %x", member.Name, member.Weight, member.PublicKey, member.BLSPublicKey[:]))
+			continue
+		}
+		if previous.Weight != member.Weight {
+			lines = append(lines, fmt.Sprintf("~ member %s: weight %d -> %d", member.Name, previous.Weight, member.Weight))
+		}
+		if previous.PublicKey != member.PublicKey {
+			lines = append(lines, fmt.Sprintf("~ member %s: public_key %s -> %s", member.Name, previous.PublicKey, member.PublicKey))
+		}
+		if previous.BLSPublicKey != member.BLSPublicKey {
+			lines = append(lines, fmt.Sprintf("~ member %s: bls_public_key %x -> %x", member.Name, previous.BLSPublicKey[:], member.BLSPublicKey[:]))
+		}
+	}
+	for _, member := range before.Members {
+		if _, isRemoved := remaining[member.Name]; isRemoved {
+			lines = append(lines, fmt.Sprintf("- member %s: weight %d, public_key %s", member.Name, member.Weight, member.PublicKey))
+		}
+	}
+	return slices.Concat(lines, listMissingPairs("+", after, before), listMissingPairs("-", before, after))
+}
+
+func listMissingPairs(sign string, source, other *chain.Committee) (lines []string) {
+	for _, pair := range source.Pairs {
+		if other.FindPair(pair) < 0 {
+			lines = append(lines, sign+" pair "+pair)
+		}
+	}
+	return lines
+}

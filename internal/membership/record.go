@@ -1,0 +1,81 @@
+// Package membership builds the documents that operators exchange: member records, the genesis
+// and committee proposals. The same inputs give the same hash in any order.
+package membership
+
+import (
+	"fmt"
+	"regexp"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+)
+
+const recordFormatVersion = 1
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// Record is what an operator publishes to join a committee. The committee sets the weight.
+type Record struct {
+	FormatVersion     int                `json:"format_version"`
+	Name              string             `json:"name"`
+	PublicKey         chain.MemberKey    `json:"public_key"`
+	BLSPublicKey      chain.BLSPublicKey `json:"bls_public_key"`
+	ProofOfPossession chain.BLSSignature `json:"proof_of_possession"`
+	// Address has sequence 0, so any address that the running node announces replaces it.
+	Address chain.AddressRecord `json:"address"`
+	// Signature binds the name and the BLS key to PublicKey.
+	Signature chain.Signature `json:"signature"`
+}
+
+// SignRecord returns the verified record of key's owner, reachable at address.
+func SignRecord(key *chain.PrivateKey, name, address string) (*Record, error) {
+	member := key.NewMember(name, 0)
+	record := &Record{FormatVersion: recordFormatVersion, Name: name, PublicKey: member.PublicKey, BLSPublicKey: member.BLSPublicKey,
+		ProofOfPossession: member.ProofOfPossession, Address: chain.SignAddress(key, 0, address)}
+	record.Signature = key.Sign(record.message())
+	return record, record.verify()
+}
+
+// ReadRecords reads and verifies one record from each path.
+func ReadRecords(paths ...string) ([]*Record, error) {
+	records := make([]*Record, len(paths))
+	for index, path := range paths {
+		records[index] = new(Record)
+		if err := jsonfile.Read(path, records[index]); err != nil {
+			return nil, err
+		}
+		if err := records[index].verify(); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return records, nil
+}
+
+func (r *Record) verify() error {
+	if r.FormatVersion != recordFormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", r.FormatVersion, recordFormatVersion)
+	}
+	if !namePattern.MatchString(r.Name) {
+		return fmt.Errorf("name %.80q is not 1 to 64 letters, digits, '.', '_' or '-'", r.Name)
+	}
+	if r.Address.PublicKey != r.PublicKey {
+		return fmt.Errorf("address.public_key is %s, expected %s", r.Address.PublicKey, r.PublicKey)
+	}
+	member := r.newMember(0)
+	if err := member.VerifyKey(); err != nil {
+		return err
+	}
+	if !(chain.StandardVerifier{}).Verify(r.PublicKey, r.message(), r.Signature) {
+		return fmt.Errorf("member %q has an invalid signature: the record was changed after `oracle init` wrote it", r.Name)
+	}
+	return r.Address.Verify()
+}
+
+// message differs in its first byte from every message of package chain, which starts with a length.
+func (r *Record) message() []byte {
+	return fmt.Appendf(nil, "pico-oracle/v1/member-record %s %x %s", r.PublicKey, r.BLSPublicKey[:], r.Name)
+}
+
+func (r *Record) newMember(weight uint64) chain.Member {
+	return chain.Member{Name: r.Name, Weight: weight, PublicKey: r.PublicKey, BLSPublicKey: r.BLSPublicKey, ProofOfPossession: r.ProofOfPossession}
+}
