@@ -1,0 +1,199 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// maxRetryAfter is Binance's longest ban.
+	maxRetryAfter     = 72 * time.Hour
+	defaultRetryAfter = time.Second
+	maxHeaderBytes    = 64 << 10
+)
+
+var (
+	headerNamePattern   = regexp.MustCompile(`^[A-Za-z0-9_-]*$`)
+	variableNamePattern = regexp.MustCompile(`^([A-Za-z_][A-Za-z0-9_]*)?$`)
+	apiKeyPattern       = regexp.MustCompile(`^[ -~]+$`)
+)
+
+// pollError is a failed poll. Its message never contains the URL, the API key or response bytes.
+type pollError struct {
+	// reason is a metric label.
+	reason     string
+	message    string
+	retryAfter time.Duration
+}
+
+// endpoint sends one source's requests, one at a time.
+type endpoint struct {
+	request          *http.Request
+	transport        http.RoundTripper
+	timeout          time.Duration
+	maxResponseBytes int64
+	body             bytes.Buffer
+}
+
+// validateEndpoint omits the URL from its errors, because an operator may have put a key in it.
+func (c *SourceConfig) validateEndpoint() error {
+	address, err := url.Parse(c.URL)
+	if err != nil || address.Scheme != "http" && address.Scheme != "https" || address.Hostname() == "" {
+		return errors.New("url is not an http:// or https:// URL")
+	}
+	hasKey := c.APIKeyFile != "" || c.APIKeyEnv != ""
+	switch {
+	case address.User != nil:
+		return errors.New("url contains credentials; use api_key_file or api_key_env")
+	case c.APIKeyFile != "" && c.APIKeyEnv != "":
+		return errors.New("api_key_file and api_key_env are both set, expected at most one")
+	case !variableNamePattern.MatchString(c.APIKeyEnv):
+		return errors.New("api_key_env is not the name of an environment variable")
+	case !headerNamePattern.MatchString(c.APIKeyHeader):
+		return errors.New("api_key_header is not the name of an HTTP header")
+	case !hasKey && c.APIKeyHeader+c.APIKeyQuery+c.APIKeyPrefix != "":
+		return errors.New("api_key_header, api_key_query and api_key_prefix need api_key_file or api_key_env")
+	case hasKey && (c.APIKeyHeader == "") == (c.APIKeyQuery == ""):
+		return errors.New("an API key needs exactly one of api_key_header and api_key_query")
+	case hasKey && address.Scheme == "http" && address.Hostname() != "localhost" && !net.ParseIP(address.Hostname()).IsLoopback():
+		return fmt.Errorf("url would send the API key to %s unencrypted, expected https://", address.Hostname())
+	}
+	return nil
+}
+
+// readAPIKey returns the key with its prefix, or "" if none is configured.
+func (c *SourceConfig) readAPIKey() (string, error) {
+	var key, origin string
+	switch {
+	case c.APIKeyFile != "":
+		content, err := os.ReadFile(c.APIKeyFile)
+		if err != nil {
+			return "", fmt.Errorf("api_key_file: %w", err)
+		}
+		key, origin = strings.TrimPrefix(string(content), "\ufeff"), "api_key_file "+c.APIKeyFile
+	case c.APIKeyEnv != "":
+		key, origin = os.Getenv(c.APIKeyEnv), "the variable that api_key_env names"
+	default:
+		return "", nil
+	}
+	if key = strings.TrimSpace(key); key == "" || !apiKeyPattern.MatchString(c.APIKeyPrefix+key) {
+		return "", fmt.Errorf("%s does not hold one line of printable ASCII", origin)
+	}
+	return c.APIKeyPrefix + key, nil
+}
+
+func newEndpoint(config *SourceConfig, transport http.RoundTripper) (*endpoint, error) {
+	key, err := config.readAPIKey()
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequest(http.MethodGet, config.URL, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept", "application/json")
+	request.Header.Set("User-Agent", "pico-oracle")
+	if config.APIKeyHeader != "" {
+		request.Header.Set(config.APIKeyHeader, key)
+	}
+	if config.APIKeyQuery != "" {
+		query := request.URL.Query()
+		query.Set(config.APIKeyQuery, key)
+		request.URL.RawQuery = query.Encode()
+	}
+	return &endpoint{request: request, transport: transport, timeout: config.Timeout.Duration, maxResponseBytes: config.MaxResponseBytes}, nil
+}
+
+func newTransport() *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = maxSourceCount
+	transport.MaxResponseHeaderBytes = maxHeaderBytes
+	// Without pings, every later request would time out on a dead HTTP/2 connection.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: defaultTimeout}
+	return transport
+}
+
+// fetchBody returns a buffer that the next call overwrites. It follows no redirect, which could
+// forward the API key to another host.
+func (e *endpoint) fetchBody(ctx context.Context) ([]byte, *pollError) {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	response, err := e.transport.RoundTrip(e.request.WithContext(ctx))
+	if err != nil {
+		return nil, e.classifyError(ctx, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, newStatusError(response)
+	}
+	e.body.Reset()
+	if response.ContentLength <= e.maxResponseBytes {
+		if _, err := e.body.ReadFrom(io.LimitReader(response.Body, e.maxResponseBytes+1)); err != nil {
+			return nil, e.classifyError(ctx, err)
+		}
+	}
+	if max(response.ContentLength, int64(e.body.Len())) > e.maxResponseBytes {
+		e.body = bytes.Buffer{}
+		return nil, &pollError{reason: "too_large", message: fmt.Sprintf("response exceeds max_response_bytes (%d)", e.maxResponseBytes)}
+	}
+	return e.body.Bytes(), nil
+}
+
+// classifyError keeps only messages that cannot quote the request or the response.
+func (e *endpoint) classifyError(ctx context.Context, err error) *pollError {
+	if ctx.Err() != nil {
+		return &pollError{reason: "timeout", message: fmt.Sprintf("no complete response within timeout (%s)", e.timeout)}
+	}
+	if networkError, ok := errors.AsType[*net.OpError](err); ok {
+		return &pollError{reason: "network", message: networkError.Error()}
+	}
+	if certificateError, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return &pollError{reason: "network", message: certificateError.Error()}
+	}
+	return &pollError{reason: "network", message: "connection closed without a valid HTTP response"}
+}
+
+func newStatusError(response *http.Response) *pollError {
+	failure := &pollError{
+		reason:     "http_status",
+		message:    fmt.Sprintf("HTTP status %d", response.StatusCode),
+		retryAfter: parseRetryAfter(response.Header),
+	}
+	// Binance reports a ban with status 418.
+	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusTeapot {
+		failure.reason, failure.retryAfter = "rate_limited", max(failure.retryAfter, defaultRetryAfter)
+	}
+	if failure.retryAfter > 0 {
+		failure.message += fmt.Sprintf(", retrying after %s", failure.retryAfter)
+	}
+	return failure
+}
+
+// parseRetryAfter measures a date from the server's Date header, so that clock skew has no effect.
+func parseRetryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 64); err == nil {
+		return time.Duration(min(seconds, uint64(maxRetryAfter/time.Second))) * time.Second
+	}
+	retryAt, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	serverTime, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		serverTime = time.Now()
+	}
+	return min(max(retryAt.Sub(serverTime), 0), maxRetryAfter)
+}

@@ -1,0 +1,116 @@
+package feed
+
+import "time"
+
+const (
+	// maxQuietInterval after a sample is reserved for agreement, which needs the whole core.
+	maxQuietInterval = 600 * time.Millisecond
+	// maxBaseLead is how long before the sample the final poll of an instant vendor starts.
+	maxBaseLead = 200 * time.Millisecond
+	// backupLead separates the backup poll from the final one.
+	backupLead = time.Second
+)
+
+// schedule decides when to poll. Each round has up to three polls per source:
+//
+//   - the reference poll, just inside maxUnchanged before the sample, against which changes are detected;
+//   - the backup poll, whose quotes are used if the final poll is late, if the period has room for it;
+//   - the final poll, timed to complete just before the sample.
+//
+// While a sample is overdue, or none has been announced, polls repeat at the idle interval.
+type schedule struct {
+	period       time.Duration
+	maxUnchanged time.Duration
+	sampledAt    time.Time
+	expectedAt   time.Time
+}
+
+// pollHistory is the part of a source's state that determines its next poll.
+type pollHistory struct {
+	minInterval time.Duration
+	startedAt   time.Time
+	retryAt     time.Time
+	// latency is a decaying maximum of the durations of successful polls.
+	latency time.Duration
+	// needsFollowUp is true if the last response had no recent predecessor to be compared with.
+	needsFollowUp bool
+}
+
+func (s *schedule) getBaseLead() time.Duration { return min(maxBaseLead, s.period/5) }
+
+func (s *schedule) getIdleInterval() time.Duration { return min(s.maxUnchanged, s.period) / 3 }
+
+func (s *schedule) getQuietEnd() time.Time {
+	return s.sampledAt.Add(min(maxQuietInterval, s.period*3/5))
+}
+
+func (s *schedule) getLead(history *pollHistory) time.Duration {
+	return min(s.getBaseLead()+history.latency*3/2, s.period*3/4)
+}
+
+// getMaxAge bounds the time from the start of a poll to the use of its quotes. It covers a backup
+// poll or an idle interval, but not the reference poll of a long period.
+func (s *schedule) getMaxAge(history *pollHistory) time.Duration {
+	return max(2*backupLead, s.getIdleInterval(), history.minInterval) + s.getLead(history) + history.latency
+}
+
+func (s *schedule) recordSample(now time.Time) {
+	s.sampledAt, s.expectedAt = now, now.Add(s.period)
+}
+
+// recordEstimate ignores the late announcement of a sample that has just been taken.
+func (s *schedule) recordEstimate(at time.Time) {
+	if at.Sub(s.sampledAt) > s.getBaseLead() {
+		s.expectedAt = at
+	}
+}
+
+func (s *schedule) getSpacing(history *pollHistory) time.Duration {
+	return max(history.minInterval, s.getBaseLead()/2)
+}
+
+// findEarliestPoll applies the source's rate limit and its last Retry-After.
+func (s *schedule) findEarliestPoll(history *pollHistory) time.Time {
+	return getLater(history.startedAt.Add(s.getSpacing(history)), history.retryAt)
+}
+
+// findNextPoll returns the start of a source's next poll, which may be in the past.
+func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
+	// A poll that started within tolerance of a planned time stands in for the planned one.
+	tolerance := s.getBaseLead() / 2
+	spacing := s.getSpacing(history)
+	earliest := s.findEarliestPoll(history)
+	isPending := func(planned time.Time) bool { return planned.Sub(history.startedAt) > tolerance }
+
+	final := s.expectedAt.Add(-s.getLead(history))
+	if !isPending(final) {
+		if history.needsFollowUp {
+			return earliest
+		}
+		// The sample itself normally comes first, and replaces this plan.
+		idle := getLater(history.startedAt.Add(s.getIdleInterval()), s.expectedAt.Add(s.getBaseLead()))
+		return getLater(idle, earliest)
+	}
+	// An earlier poll must not make the rate limit or its own response delay the final one.
+	latest := final.Add(-max(spacing, history.latency))
+	candidates := []time.Time{getLater(s.expectedAt.Add(-s.maxUnchanged*9/10), s.getQuietEnd())}
+	if backup := final.Add(-max(backupLead, spacing, 2*history.latency)); backup.Sub(candidates[0]) > backupLead {
+		candidates = append(candidates, backup)
+	}
+	if history.needsFollowUp && !getLater(earliest, now).After(latest) {
+		return earliest
+	}
+	for _, planned := range candidates {
+		if start := getLater(planned, earliest); isPending(planned) && !getLater(start, now.Add(-tolerance)).After(latest) {
+			return start
+		}
+	}
+	return getLater(final, earliest)
+}
+
+func getLater(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
