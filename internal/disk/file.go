@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Permissions of everything in a data directory. The log holds unrevealed reports.
+const (
+	FileMode      = 0o600
+	DirectoryMode = 0o700
+)
+
+// SyncPath makes a file's content, or a directory's entries, durable.
+func SyncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// MakeDirectory durably creates path and its missing parents.
+func MakeDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := MakeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, DirectoryMode); err != nil {
+		return err
+	}
+	return SyncPath(parent)
+}
+
+// WriteSynced writes data at offset and returns once it is durable.
+func WriteSynced(file *os.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return syncData(file)
+}

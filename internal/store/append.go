@@ -1,0 +1,72 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Append stores consecutive rounds that extend the newest one, and makes them visible once they
+// are durable. The caller has verified their certificates and stored the committees that they name.
+// If a round is not the next one, nothing is stored, and the error wraps ErrDuplicate, ErrConflict or ErrGap.
+func (s *Store) Append(rounds ...*chain.Round) error {
+	if len(rounds) == 0 {
+		return nil
+	}
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	current := s.tip.Load()
+	if first := &rounds[0].Header; first.Height <= current.header.Height {
+		return s.classifyOldHeader(first)
+	}
+	parent := current.header
+	for _, round := range rounds {
+		if round.Header.Height > parent.Height+2 {
+			return fmt.Errorf("round %d at height %d follows height %d: %w", round.Header.Round, round.Header.Height, parent.Height, ErrGap)
+		}
+		if err := round.Header.CheckParent(parent); err != nil {
+			return fmt.Errorf("%w: %w", ErrConflict, err)
+		}
+		parent = &round.Header
+	}
+	return s.extendTip(current.record, rounds, current.checkpoint)
+}
+
+func (s *Store) classifyOldHeader(header *chain.Header) error {
+	stored, err := s.RoundAtHeight(header.Height)
+	if err != nil {
+		return err
+	}
+	if stored.Header.Hash() != header.Hash() {
+		return fmt.Errorf("round %d with hash %s %w, which has %s at height %d", header.Round, header.Hash(), ErrConflict, stored.Header.Hash(), header.Height)
+	}
+	return fmt.Errorf("round %d: %w", header.Round, ErrDuplicate)
+}
+
+// extendTip requires appendMutex.
+func (s *Store) extendTip(parent *record, rounds []*chain.Round, start checkpoint) error {
+	records, err := s.newRecords(parent, rounds)
+	if err != nil {
+		return err
+	}
+	newest := records[len(records)-1]
+	if err := s.segments.writeRecords(records); err != nil {
+		return fmt.Errorf("store round %d: %w", newest.round.Header.Round, err)
+	}
+	close(s.tip.Swap(&tip{newest, &newest.round.Header, start, make(chan struct{})}).replaced)
+	return nil
+}
+
+func (s *Store) newRecords(parent *record, rounds []*chain.Round) (records []*record, err error) {
+	for _, round := range rounds {
+		// Open would drop a tip whose committees are missing.
+		if err := s.checkCommittees(&round.Header); err != nil {
+			return nil, fmt.Errorf("store round %d: %w", round.Header.Round, err)
+		}
+		if parent, err = s.newRecord(parent, round); err != nil {
+			return nil, err
+		}
+		records = append(records, parent)
+	}
+	return records, nil
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/disk"
+)
+
+const (
+	// committeeCopyCount is 2 because a node cannot use any round of a committee that it has lost.
+	committeeCopyCount  = 2
+	maxCachedCommittees = 32
+)
+
+// committeeCache holds committees that are durable.
+type committeeCache struct {
+	mutex  sync.RWMutex
+	byHash map[chain.Hash]*chain.Committee
+}
+
+func (c *committeeCache) get(hash chain.Hash) *chain.Committee {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.byHash[hash]
+}
+
+func (c *committeeCache) add(committee *chain.Committee) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.byHash == nil {
+		c.byHash = map[chain.Hash]*chain.Committee{}
+	}
+	for hash := range c.byHash {
+		if len(c.byHash) < maxCachedCommittees {
+			break
+		}
+		delete(c.byHash, hash)
+	}
+	c.byHash[committee.Hash()] = committee
+}
+
+// Committee returns the genesis committee or a stored one, or ErrNotFound or ErrDamaged.
+func (s *Store) Committee(hash chain.Hash) (*chain.Committee, error) {
+	if committee := s.getCachedCommittee(hash); committee != nil {
+		return committee, nil
+	}
+	return s.loadCommittee(hash)
+}
+
+// PutCommittee returns once committee is durable.
+func (s *Store) PutCommittee(committee *chain.Committee) error {
+	if _, err := s.Committee(committee.Hash()); !isLost(err) {
+		return err
+	}
+	for copyIndex := range committeeCopyCount {
+		if err := s.writeCommitteeCopy(committee, copyIndex); err != nil {
+			return err
+		}
+	}
+	s.committees.add(committee)
+	return nil
+}
+
+// ListCommitteeHashes returns the distinct committees that header names: current, next and pending.
+// They must be stored before its round is.
+func ListCommitteeHashes(header *chain.Header) []chain.Hash {
+	hashes := []chain.Hash{header.CommitteeHash, header.NextCommitteeHash, header.PendingCommitteeHash}
+	return slices.Compact(slices.DeleteFunc(hashes, chain.Hash.IsZero))
+}
+
+func (s *Store) checkCommittees(header *chain.Header) error {
+	for _, hash := range ListCommitteeHashes(header) {
+		if _, err := s.Committee(hash); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) getCachedCommittee(hash chain.Hash) *chain.Committee {
+	if genesisCommittee := s.options.Genesis.Committee; hash == genesisCommittee.Hash() {
+		return genesisCommittee
+	}
+	return s.committees.get(hash)
+}
+
+// loadCommittee reads every copy, and rewrites the lost ones if the document is known.
+func (s *Store) loadCommittee(hash chain.Hash) (*chain.Committee, error) {
+	committee := s.committees.get(hash)
+	var lostCopies []int
+	lostErr := ErrNotFound
+	for copyIndex := range committeeCopyCount {
+		stored, err := readFile(s.getCommitteePath(hash, copyIndex), chain.DecodeCommittee)
+		switch {
+		case err == nil && stored.Hash() == hash:
+			committee = stored
+			continue
+		case err == nil || errors.Is(err, ErrDamaged):
+			lostErr = ErrDamaged
+		case !errors.Is(err, ErrNotFound):
+			return nil, fmt.Errorf("committee %s: %w", hash, err)
+		}
+		lostCopies = append(lostCopies, copyIndex)
+	}
+	if committee == nil {
+		return nil, fmt.Errorf("committee %s: %w", hash, lostErr)
+	}
+	for _, copyIndex := range lostCopies {
+		s.options.Logger.Warn("rewriting a damaged copy of a committee", "hash", hash, "copy", copyIndex)
+		if err := s.writeCommitteeCopy(committee, copyIndex); err != nil {
+			return nil, err
+		}
+	}
+	s.committees.add(committee)
+	return committee, nil
+}
+
+func (s *Store) writeCommitteeCopy(committee *chain.Committee, copyIndex int) error {
+	path := s.getCommitteePath(committee.Hash(), copyIndex)
+	if err := errors.Join(s.files.writeFile(path, committee.Encode()), disk.SyncPath(path), disk.SyncPath(filepath.Dir(path))); err != nil {
+		return fmt.Errorf("store committee %s: %w", committee.Hash(), err)
+	}
+	return nil
+}
+
+func (s *Store) getCommitteePath(hash chain.Hash, copyIndex int) string {
+	return filepath.Join(s.directory, committeesDirectoryName, fmt.Sprintf("%s.%d", hash, copyIndex))
+}

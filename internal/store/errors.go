@@ -1,0 +1,39 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pico-markets/oracle/internal/disk"
+)
+
+// The errors that the store's methods wrap.
+var (
+	// ErrLocked means that another process has the data directory open.
+	ErrLocked = errors.New("in use by another process")
+	// ErrNotPublished means that a round or height is beyond the newest stored one.
+	ErrNotPublished = errors.New("not published")
+	// ErrPruned means that a transcript is past its retention, or that a round precedes the store's checkpoint.
+	ErrPruned = errors.New("pruned")
+	// ErrNotFound means that the store does not hold a transcript, a committee, or a price of a pair.
+	ErrNotFound = errors.New("not found")
+	// ErrDamaged means that stored data is unreadable. DamagedHeights then lists what to Repair.
+	ErrDamaged = disk.ErrDamaged
+	// ErrDuplicate means that an appended round is already stored.
+	ErrDuplicate = errors.New("already stored")
+	// ErrConflict means that an appended round contradicts the stored chain.
+	ErrConflict = errors.New("conflicts with the stored chain")
+	// ErrGap means that the parent of an appended round is not stored yet.
+	ErrGap = errors.New("parent is not stored")
+)
+
+// SkippedError reports a round that the chain skipped.
+type SkippedError struct {
+	Round uint64
+	// NextRound is the published round whose header proves the gap.
+	NextRound uint64
+}
+
+func (e *SkippedError) Error() string {
+	return fmt.Sprintf("round %d was skipped, the next published round is %d", e.Round, e.NextRound)
+}

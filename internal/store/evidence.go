@@ -1,0 +1,110 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// maxEvidencePerMember applies per committee. It keeps one equivocator from displacing the proofs against others.
+	maxEvidencePerMember = 8
+	maxEvidenceCount     = 4096
+)
+
+type evidenceSet struct {
+	// writeMutex serializes the writers of sorted, which is copied on write.
+	writeMutex sync.Mutex
+	sorted     atomic.Pointer[[]*chain.Evidence]
+}
+
+// Evidence returns all stored evidence, by increasing height and member.
+func (s *Store) Evidence() []*chain.Evidence { return *s.evidence.sorted.Load() }
+
+// NeedsEvidence reports whether PutEvidence would store evidence. The store keeps one proof per member,
+// height and kind (commits or votes), the first 8 per member and committee, and the newest 4096 in all.
+func (s *Store) NeedsEvidence(evidence *chain.Evidence) bool {
+	sorted, memberCount := s.Evidence(), 0
+	for _, stored := range sorted {
+		if stored.Member == evidence.Member && stored.CommitteeHash == evidence.CommitteeHash {
+			if compareEvidence(stored, evidence) == 0 {
+				return false
+			}
+			memberCount++
+		}
+	}
+	return memberCount < maxEvidencePerMember && (len(sorted) < maxEvidenceCount || compareEvidence(sorted[0], evidence) < 0)
+}
+
+// PutEvidence stores verified evidence if NeedsEvidence. The file is synced within 5 s.
+func (s *Store) PutEvidence(evidence *chain.Evidence) error {
+	s.evidence.writeMutex.Lock()
+	defer s.evidence.writeMutex.Unlock()
+	if !s.NeedsEvidence(evidence) {
+		return nil
+	}
+	payload, err := json.Marshal(evidence)
+	if err == nil {
+		err = s.files.writeFile(s.getEvidencePath(evidence), payload)
+	}
+	if err != nil {
+		return fmt.Errorf("store evidence against member %d: %w", evidence.Member, err)
+	}
+	index, _ := slices.BinarySearchFunc(s.Evidence(), evidence, compareEvidence)
+	sorted := slices.Insert(slices.Clone(s.Evidence()), index, evidence)
+	if len(sorted) > maxEvidenceCount {
+		err, sorted = os.RemoveAll(s.getEvidencePath(sorted[0])), sorted[1:]
+	}
+	s.evidence.sorted.Store(&sorted)
+	return err
+}
+
+func (s *Store) loadEvidence() error {
+	directory := filepath.Join(s.directory, evidenceDirectoryName)
+	entries, err := os.ReadDir(directory)
+	sorted := make([]*chain.Evidence, 0, len(entries))
+	for _, entry := range entries {
+		evidence, err := readFile(filepath.Join(directory, entry.Name()), decodeEvidence)
+		switch {
+		case err == nil:
+			sorted = append(sorted, evidence)
+		case errors.Is(err, ErrDamaged):
+			s.options.Logger.Warn("skipped damaged evidence", "file", entry.Name(), "error", err)
+		default:
+			return fmt.Errorf("evidence %s: %w", entry.Name(), err)
+		}
+	}
+	slices.SortFunc(sorted, compareEvidence)
+	s.evidence.sorted.Store(&sorted)
+	return err
+}
+
+func decodeEvidence(payload []byte) (*chain.Evidence, error) {
+	evidence := new(chain.Evidence)
+	return evidence, json.Unmarshal(payload, evidence)
+}
+
+func compareEvidence(a, b *chain.Evidence) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Member, b.Member),
+		chain.CompareHashes(a.CommitteeHash, b.CommitteeHash), cmp.Compare(getEvidenceKind(a), getEvidenceKind(b)))
+}
+
+func getEvidenceKind(evidence *chain.Evidence) string {
+	if len(evidence.Commits) > 0 {
+		return "commits"
+	}
+	return "votes"
+}
+
+func (s *Store) getEvidencePath(evidence *chain.Evidence) string {
+	name := fmt.Sprintf("%d-%d-%s-%s", evidence.Height, evidence.Member, getEvidenceKind(evidence), evidence.CommitteeHash)
+	return filepath.Join(s.directory, evidenceDirectoryName, name)
+}

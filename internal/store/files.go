@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/disk"
+)
+
+// syncInterval bounds how long a transcript or evidence stays in the page cache only.
+const syncInterval = 5 * time.Second
+
+// fileWriter writes files of one frame each. They appear atomically, and are synced later.
+type fileWriter struct {
+	temporaryDirectory string
+	mutex              sync.Mutex
+	// pendingPaths are the files and directories to sync.
+	pendingPaths map[string]bool
+}
+
+func newFileWriter(temporaryDirectory string) (*fileWriter, error) {
+	return &fileWriter{temporaryDirectory: temporaryDirectory, pendingPaths: map[string]bool{}},
+		errors.Join(os.RemoveAll(temporaryDirectory), os.Mkdir(temporaryDirectory, disk.DirectoryMode))
+}
+
+func (w *fileWriter) writeFile(path string, payload []byte) error {
+	if err := disk.MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(w.temporaryDirectory, "")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(disk.AppendFrame(nil, payload))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pendingPaths[path], w.pendingPaths[filepath.Dir(path)] = true, true
+	return nil
+}
+
+func (w *fileWriter) syncPending() (err error) {
+	w.mutex.Lock()
+	paths := w.pendingPaths
+	w.pendingPaths = map[string]bool{}
+	w.mutex.Unlock()
+	for path := range paths {
+		if syncErr := disk.SyncPath(path); !errors.Is(syncErr, fs.ErrNotExist) {
+			err = errors.Join(err, syncErr)
+		}
+	}
+	return err
+}
+
+// readFile decodes a file that writeFile wrote. It returns ErrNotFound if there is none, and ErrDamaged if it is invalid.
+func readFile[T any](path string, decode func([]byte) (*T, error)) (*T, error) {
+	frame, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, ErrNotFound
+	case errors.Is(err, syscall.EIO):
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	case err != nil:
+		return nil, err
+	}
+	payload, err := disk.ParseFrame(frame)
+	if err != nil {
+		return nil, err
+	}
+	value, err := decode(payload)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return value, nil
+}

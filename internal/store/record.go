@@ -1,0 +1,102 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/disk"
+)
+
+// record is a round as stored. Its index is Height/2, which counts the published rounds from 1.
+type record struct {
+	round *chain.Round
+	// lastPriced holds, per pair, the index of the newest round up to this one that priced it, or 0.
+	lastPriced []uint64
+}
+
+func (r *record) index() uint64 { return r.round.Header.Height / 2 }
+
+// newRecord derives the record of round from that of its parent, which is nil for the first stored round.
+func (s *Store) newRecord(parent *record, round *chain.Round) (*record, error) {
+	r := &record{round, make([]uint64, len(round.Results))}
+	if parent != nil {
+		if err := s.inheritLastPriced(r, parent); err != nil {
+			return nil, err
+		}
+	}
+	for pair, result := range round.Results {
+		if result.IsPriced() {
+			r.lastPriced[pair] = r.index()
+		} else if result != (chain.Result{}) {
+			return nil, fmt.Errorf("result %d of round %d has no price and is not zero: %+v", pair, round.Header.Round, result)
+		}
+	}
+	return r, nil
+}
+
+func (s *Store) inheritLastPriced(child, parent *record) error {
+	if child.round.Header.CommitteeHash == parent.round.Header.CommitteeHash {
+		copy(child.lastPriced, parent.lastPriced)
+		return nil
+	}
+	parentCommittee, err := s.getResultCommittee(parent.round)
+	if err != nil {
+		return err
+	}
+	committee, err := s.getResultCommittee(child.round)
+	if err != nil {
+		return err
+	}
+	for pair, name := range committee.Pairs {
+		if parentPair := parentCommittee.FindPair(name); parentPair >= 0 {
+			child.lastPriced[pair] = parent.lastPriced[parentPair]
+		}
+	}
+	return nil
+}
+
+// getResultCommittee returns the committee whose pairs index the results of round.
+func (s *Store) getResultCommittee(round *chain.Round) (*chain.Committee, error) {
+	committee, err := s.Committee(round.Header.CommitteeHash)
+	if err == nil && len(committee.Pairs) != len(round.Results) {
+		return nil, fmt.Errorf("round %d has %d results, expected %d", round.Header.Round, len(round.Results), len(committee.Pairs))
+	}
+	return committee, err
+}
+
+// encode returns one frame. A result without a price has no counted weight, so that field carries
+// lastPriced, and all records of one committee have the same size.
+func (r *record) encode() []byte {
+	stored := *r.round
+	stored.Results = slices.Clone(stored.Results)
+	for pair := range stored.Results {
+		if !stored.Results[pair].IsPriced() {
+			stored.Results[pair].CountedWeight = r.lastPriced[pair]
+		}
+	}
+	return disk.AppendFrame(nil, stored.Encode())
+}
+
+func decodeRecord(frame []byte, index uint64) (*record, error) {
+	payload, err := disk.ParseFrame(frame)
+	if err != nil {
+		return nil, err
+	}
+	round, err := chain.DecodeRound(payload)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if round.Header.Height != 2*index {
+		return nil, fmt.Errorf("%w: record has height %d", ErrDamaged, round.Header.Height)
+	}
+	r := &record{round, make([]uint64, len(round.Results))}
+	for pair := range round.Results {
+		if result := &round.Results[pair]; result.IsPriced() {
+			r.lastPriced[pair] = index
+		} else {
+			r.lastPriced[pair], result.CountedWeight = result.CountedWeight, 0
+		}
+	}
+	return r, nil
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// scrubInterval separates two passes. The first starts with the store.
+	scrubInterval = 24 * time.Hour
+	// The scrub reads in bursts, because frequent wake-ups would cost more CPU than the checksums.
+	scrubBurstBytes = 4 << 20
+	scrubPause      = 16 * time.Second
+	// minScrubReadBytes is the least that one read counts for.
+	minScrubReadBytes = 4096
+)
+
+// scrubHistory reads all rounds with their committees, and then all transcripts, so that damage is
+// found before a client asks.
+func (s *Store) scrubHistory(ctx context.Context) error {
+	var child *chain.Header
+	committeeErrors := map[chain.Hash]error{s.options.Genesis.Committee.Hash(): nil}
+	err := s.scrubRounds(ctx, func(header *chain.Header) int {
+		hashes := ListCommitteeHashes(header)
+		for _, hash := range hashes {
+			if _, isChecked := committeeErrors[hash]; !isChecked {
+				_, committeeErrors[hash] = s.loadCommittee(hash)
+			}
+		}
+		s.reportLostCommittees(child, hashes, committeeErrors)
+		child = header
+		return 0
+	})
+	if err != nil {
+		return err
+	}
+	s.reportLostCommittees(child, nil, committeeErrors)
+	return s.scrubRounds(ctx, func(header *chain.Header) int {
+		transcript, err := s.readTranscript(header)
+		if err != nil || len(transcript.Reveals) == 0 {
+			return 0
+		}
+		return 4 * len(transcript.Reveals) * len(transcript.Reveals[0].Prices)
+	})
+}
+
+// reportLostCommittees reports the round that introduces a lost committee, because peers send the
+// document with that round.
+func (s *Store) reportLostCommittees(header *chain.Header, parentHashes []chain.Hash, committeeErrors map[chain.Hash]error) {
+	if header == nil {
+		return
+	}
+	for _, hash := range ListCommitteeHashes(header) {
+		if err := committeeErrors[hash]; isLost(err) && !slices.Contains(parentHashes, hash) {
+			s.reportDamage(header.Height/2, err)
+		}
+	}
+}
+
+// scrubRounds visits the intact rounds, newest first. visit returns the number of bytes that it read.
+func (s *Store) scrubRounds(ctx context.Context, visit func(*chain.Header) int) error {
+	current, byteCount := s.tip.Load(), 0
+	for index := current.header.Height / 2; index >= current.checkpoint.firstIndex() && ctx.Err() == nil; index-- {
+		stored, err := s.readRecord(index)
+		if err == nil {
+			byteCount += visit(&stored.round.Header)
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		source, _ := s.segments.findSegment(index)
+		if byteCount += max(int(source.recordSize), minScrubReadBytes); byteCount >= scrubBurstBytes {
+			if err := sleep(ctx, scrubPause); err != nil {
+				return err
+			}
+			byteCount = 0
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/pico-markets/oracle/internal/disk"
+)
+
+const (
+	segmentNameFormat = "%012d-%d.rounds"
+	// maxRecordSize exceeds the record of chain.MaxPairs pairs and chain.MaxMembers members.
+	maxRecordSize = 1 << 20
+)
+
+// segment is a file of consecutive records of one size. Its name holds all the metadata, so a
+// record's offset is computed and there is no index to damage or rebuild.
+type segment struct {
+	firstIndex uint64
+	recordSize int64
+}
+
+func (s segment) getName() string { return fmt.Sprintf(segmentNameFormat, s.firstIndex, s.recordSize) }
+
+func (s segment) getOffset(index uint64) int64 { return int64(index-s.firstIndex) * s.recordSize }
+
+// segmentSet is the rounds directory. Files are opened per operation, so their number is not
+// bounded by the descriptor limit.
+type segmentSet struct {
+	directory string
+	// createMutex serializes the writers of sorted, which is copied on write.
+	createMutex sync.Mutex
+	sorted      atomic.Pointer[[]segment]
+}
+
+func openSegments(directory string) (*segmentSet, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var sorted []segment
+	for _, entry := range entries {
+		var parsed segment
+		_, err := fmt.Sscanf(entry.Name(), "%d-%d", &parsed.firstIndex, &parsed.recordSize)
+		if err == nil && parsed.getName() == entry.Name() && parsed.firstIndex > 0 && parsed.recordSize > 0 && parsed.recordSize <= maxRecordSize {
+			sorted = append(sorted, parsed)
+		}
+	}
+	set := &segmentSet{directory: directory}
+	set.sorted.Store(&sorted)
+	return set, nil
+}
+
+func (s *segmentSet) getPath(target segment) string {
+	return filepath.Join(s.directory, target.getName())
+}
+
+// syncAndFindLastIndex returns the index of the last whole record, valid or not. It syncs first,
+// because a killed process can leave records in the page cache only.
+func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
+	sorted := *s.sorted.Load()
+	if len(sorted) == 0 {
+		return 0, nil
+	}
+	last := sorted[len(sorted)-1]
+	info, err := os.Stat(s.getPath(last))
+	if err != nil {
+		return 0, err
+	}
+	return last.firstIndex + uint64(info.Size()/last.recordSize) - 1, errors.Join(disk.SyncPath(s.getPath(last)), disk.SyncPath(s.directory))
+}
+
+func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
+	sorted := *s.sorted.Load()
+	count := sort.Search(len(sorted), func(i int) bool { return sorted[i].firstIndex > index })
+	if count == 0 {
+		return segment{}, false
+	}
+	return sorted[count-1], true
+}
+
+func (s *segmentSet) readRecord(index uint64) (*record, error) {
+	frame, err := s.readFrame(index)
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	var stored *record
+	if err == nil {
+		stored, err = decodeRecord(frame, index)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)
+	}
+	return stored, nil
+}
+
+func (s *segmentSet) readFrame(index uint64) ([]byte, error) {
+	source, isFound := s.findSegment(index)
+	if !isFound {
+		return nil, fs.ErrNotExist
+	}
+	file, err := os.Open(s.getPath(source))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	frame := make([]byte, source.recordSize)
+	_, err = file.ReadAt(frame, source.getOffset(index))
+	return frame, err
+}
+
+// writeRecords durably writes consecutive records, with one write and one sync per segment.
+func (s *segmentSet) writeRecords(records []*record) error {
+	var target segment
+	var firstIndex uint64
+	var frames []byte
+	for _, stored := range records {
+		frame := stored.encode()
+		next, isFound := s.findSegment(stored.index())
+		isNew := !isFound || next.recordSize != int64(len(frame))
+		if isNew {
+			next = segment{stored.index(), int64(len(frame))}
+		}
+		if next != target {
+			// Only the last segment may hold unsynced records.
+			if err := s.writeFrames(target, firstIndex, frames); err != nil {
+				return err
+			}
+			target, firstIndex, frames = next, stored.index(), slices.Grow(frames[:0], len(frame)*len(records))
+		}
+		if isNew {
+			if err := s.createSegment(next); err != nil {
+				return err
+			}
+		}
+		frames = append(frames, frame...)
+	}
+	return s.writeFrames(target, firstIndex, frames)
+}
+
+func (s *segmentSet) writeFrames(target segment, firstIndex uint64, frames []byte) error {
+	if len(frames) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(s.getPath(target), os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		// The file was deleted while the store was open.
+		if err = s.createSegment(target); err == nil {
+			file, err = os.OpenFile(s.getPath(target), os.O_WRONLY, 0)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.WriteSynced(file, frames, target.getOffset(firstIndex)), file.Close())
+}
+
+func (s *segmentSet) createSegment(target segment) error {
+	s.createMutex.Lock()
+	defer s.createMutex.Unlock()
+	file, err := os.OpenFile(s.getPath(target), os.O_WRONLY|os.O_CREATE, disk.FileMode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Close(), disk.SyncPath(s.directory)); err != nil {
+		return err
+	}
+	sorted := append(slices.Clone(*s.sorted.Load()), target)
+	slices.SortStableFunc(sorted, func(a, b segment) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
+	s.sorted.Store(new(slices.Compact(sorted)))
+	return nil
+}

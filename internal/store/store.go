@@ -1,0 +1,194 @@
+// Package store keeps a node's rounds, transcripts, committees and evidence in its data directory.
+// docs/storage.md describes the files.
+//
+// All methods are safe for concurrent use, and no read holds a lock that Append needs during I/O.
+// Stored and returned values are shared, so callers must not modify them.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/disk"
+)
+
+// ValidatorTranscriptRetention is how long a validator keeps transcripts by default.
+const ValidatorTranscriptRetention = 7 * 24 * time.Hour
+
+// The entries of a data directory.
+const (
+	lockName                 = "lock"
+	roundsDirectoryName      = "rounds"
+	committeesDirectoryName  = "committees"
+	transcriptsDirectoryName = "transcripts"
+	evidenceDirectoryName    = "evidence"
+	temporaryDirectoryName   = "tmp"
+)
+
+// Options configure a store.
+type Options struct {
+	// Genesis is required. Open refuses the data of another network.
+	Genesis *chain.Genesis
+	// TranscriptRetention is measured back from the newest round. 0 keeps transcripts forever.
+	TranscriptRetention time.Duration
+	// Logger receives damage reports and background errors. The default is slog.Default().
+	Logger *slog.Logger
+}
+
+// Store is an open data directory. It implements replica.History.
+type Store struct {
+	directory string
+	options   Options
+	lock      *flock.Flock
+	segments  *segmentSet
+	files     *fileWriter
+
+	// appendMutex serializes the writers of tip.
+	appendMutex sync.Mutex
+	tip         atomic.Pointer[tip]
+
+	committees committeeCache
+	evidence   evidenceSet
+	damage     damageSet
+
+	stopBackground context.CancelFunc
+	background     sync.WaitGroup
+}
+
+// tip is an immutable snapshot of the visible chain.
+type tip struct {
+	// record is the newest round. It is nil in an empty store.
+	record *record
+	// header is that of record, or the genesis header.
+	header     *chain.Header
+	checkpoint checkpoint
+	// replaced is closed when a newer tip is visible.
+	replaced chan struct{}
+}
+
+// Open locks dataDirectory, creating it if needed, and finds the newest intact round. Damaged data
+// never fails it. The lock also protects the write-ahead log.
+func Open(dataDirectory string, options Options) (*Store, error) {
+	if options.TranscriptRetention < 0 {
+		return nil, fmt.Errorf("transcript retention is %s, expected 0 (forever) or more", options.TranscriptRetention)
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	s := &Store{directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName))}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.lock.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopBackground = cancel
+	s.startPeriodicTask(ctx, "sync files", syncInterval, func(context.Context) error { return s.files.syncPending() })
+	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
+	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
+	return s, nil
+}
+
+// Close syncs pending files and releases the lock.
+func (s *Store) Close() error {
+	s.stopBackground()
+	s.background.Wait()
+	return errors.Join(s.files.syncPending(), s.lock.Close())
+}
+
+func (s *Store) load() error {
+	if err := disk.MakeDirectory(s.directory); err != nil {
+		return err
+	}
+	isLocked, err := s.lock.TryLock()
+	if err != nil {
+		return err
+	}
+	if !isLocked {
+		return ErrLocked
+	}
+	for _, name := range []string{roundsDirectoryName, committeesDirectoryName, transcriptsDirectoryName, evidenceDirectoryName} {
+		if err := disk.MakeDirectory(filepath.Join(s.directory, name)); err != nil {
+			return err
+		}
+	}
+	if s.files, err = newFileWriter(filepath.Join(s.directory, temporaryDirectoryName)); err != nil {
+		return err
+	}
+	if s.segments, err = openSegments(filepath.Join(s.directory, roundsDirectoryName)); err != nil {
+		return err
+	}
+	if err := s.loadTip(); err != nil {
+		return err
+	}
+	return s.loadEvidence()
+}
+
+// loadTip selects the newest round that is readable together with its committees. Later records
+// stay on disk until catch-up overwrites them.
+func (s *Store) loadTip() error {
+	start, err := s.loadCheckpoint()
+	if err != nil {
+		return err
+	}
+	lastIndex, err := s.segments.syncAndFindLastIndex()
+	if err != nil {
+		return err
+	}
+	genesisHeader := s.options.Genesis.Header()
+	current := &tip{header: genesisHeader, replaced: make(chan struct{})}
+	for index := lastIndex; index >= start.firstIndex() && current.record == nil; index-- {
+		newest, err := s.segments.readRecord(index)
+		if err == nil && newest.round.Header.NetworkID != genesisHeader.NetworkID {
+			return fmt.Errorf("it holds rounds of network %s, the genesis file is of network %s", newest.round.Header.NetworkID, genesisHeader.NetworkID)
+		}
+		if err == nil {
+			err = s.checkCommittees(&newest.round.Header)
+		}
+		if err == nil {
+			current.record, current.header, current.checkpoint = newest, &newest.round.Header, start
+		} else if !isLost(err) {
+			return err
+		}
+	}
+	if current.header.Height != 2*lastIndex {
+		s.options.Logger.Warn("dropped the damaged tail of the round store", "height", current.header.Height, "dropped_rounds", lastIndex-current.header.Height/2)
+	}
+	s.tip.Store(current)
+	if current.checkpoint != start {
+		return s.removeCheckpoint(start)
+	}
+	return nil
+}
+
+// isLost reports whether err is about missing or damaged data, as opposed to a failing system call.
+func isLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) }
+
+// startPeriodicTask runs task now, and again interval after each return, until ctx ends.
+func (s *Store) startPeriodicTask(ctx context.Context, name string, interval time.Duration, task func(context.Context) error) {
+	s.background.Go(func() {
+		for {
+			if err := task(ctx); err != nil && ctx.Err() == nil {
+				s.options.Logger.Error("store task failed", "task", name, "error", err)
+			}
+			if sleep(ctx, interval) != nil {
+				return
+			}
+		}
+	})
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// roundsPerBucket bounds the entries of one transcript directory.
+	roundsPerBucket = 4096
+	pruneInterval   = 10 * time.Minute
+	damagedSuffix   = ".damaged"
+)
+
+// PutTranscript stores the verified transcript of any round, before or after its Append. It does
+// not wait for the disk: the file is synced within 5 s. One that is past retention is ignored.
+func (s *Store) PutTranscript(transcript *chain.Transcript) error {
+	number := transcript.Seal.Round
+	if number < s.FirstRetainedRound() {
+		return nil
+	}
+	if err := s.files.writeFile(s.getTranscriptPath(number), transcript.Encode()); err != nil {
+		return fmt.Errorf("store the transcript of round %d: %w", number, err)
+	}
+	return nil
+}
+
+// Transcript returns the transcript of a round. The error is ErrPruned after retention, ErrNotFound
+// if the store never held it or found it damaged, or one of those of Round.
+func (s *Store) Transcript(number uint64) (*chain.Transcript, error) {
+	round, err := s.Round(number)
+	if err != nil {
+		return nil, err
+	}
+	if number < s.FirstRetainedRound() {
+		return nil, fmt.Errorf("transcript of round %d is older than %s: %w", number, s.options.TranscriptRetention, ErrPruned)
+	}
+	return s.readTranscript(&round.Header)
+}
+
+// HasTranscript reports whether a transcript file exists for a round, without reading it.
+func (s *Store) HasTranscript(number uint64) bool {
+	_, err := os.Stat(s.getTranscriptPath(number))
+	return err == nil
+}
+
+// FirstRetainedRound returns the lowest round number whose transcript is not pruned.
+func (s *Store) FirstRetainedRound() uint64 {
+	if s.options.TranscriptRetention == 0 {
+		return 0
+	}
+	latest := s.LatestHeader().Round
+	return latest - min(latest, uint64(s.options.TranscriptRetention/s.options.Genesis.Period()))
+}
+
+// readTranscript renames a damaged file, which keeps its bytes and lets a gateway fetch it again.
+func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) {
+	path := s.getTranscriptPath(header.Round)
+	transcript, err := readFile(path, chain.DecodeTranscript)
+	if err == nil && transcript.Seal.Hash() != header.SealHash {
+		err = fmt.Errorf("%w: seal does not match seal_hash %s", ErrDamaged, header.SealHash)
+	}
+	if errors.Is(err, ErrDamaged) {
+		s.options.Logger.Warn("found a damaged transcript", "round", header.Round, "error", errors.Join(err, os.Rename(path, path+damagedSuffix)))
+		err = ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("transcript of round %d: %w", header.Round, err)
+	}
+	return transcript, nil
+}
+
+func (s *Store) getTranscriptPath(number uint64) string {
+	return filepath.Join(s.directory, transcriptsDirectoryName, strconv.FormatUint(number-number%roundsPerBucket, 10), strconv.FormatUint(number, 10))
+}
+
+// pruneTranscripts relies on buckets and files being named after their lowest round.
+func (s *Store) pruneTranscripts(ctx context.Context) error {
+	firstRetained, root := s.FirstRetainedRound(), filepath.Join(s.directory, transcriptsDirectoryName)
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err = errors.Join(err, ctx.Err()); err != nil || path == root {
+			return err
+		}
+		number, parseErr := strconv.ParseUint(strings.TrimSuffix(entry.Name(), damagedSuffix), 10, 64)
+		isExpired := parseErr == nil && number < firstRetained
+		switch {
+		case isExpired && !entry.IsDir():
+			return os.Remove(path)
+		case isExpired && number+roundsPerBucket <= firstRetained:
+			if err := os.RemoveAll(path); err != nil {
+				return err
+			}
+			return fs.SkipDir
+		case !isExpired && entry.IsDir():
+			return fs.SkipDir
+		}
+		return nil
+	})
+}
