@@ -1,0 +1,136 @@
+// Package client reads prices from untrusted validators and gateways, and verifies every answer
+// from the genesis file or a checkpoint. An endpoint that fails, lags or lies is replaced by the next.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Defaults of Options.
+const (
+	DefaultRequestTimeout   = 5 * time.Second
+	DefaultMaxCheckpointAge = 14 * 24 * time.Hour
+)
+
+const idleConnectionsPerEndpoint = 64
+
+// Options configure a Client. Only Genesis and Endpoints are required.
+type Options struct {
+	Genesis *chain.Genesis
+	// Endpoints are base URLs such as "https://oracle.example.com", in order of preference.
+	Endpoints []string
+	// CheckpointFile keeps the newest verified header and all handovers across restarts. If the
+	// file does not exist, the client starts from Genesis and creates it.
+	CheckpointFile string
+	// MaxCheckpointAge bounds the age of the loaded checkpoint, because members that have retired
+	// since then could forge its successors.
+	MaxCheckpointAge time.Duration
+	// RequestTimeout bounds one HTTP request to one endpoint.
+	RequestTimeout time.Duration
+	// HTTPClient must have no Timeout, which would end subscriptions.
+	HTTPClient *http.Client
+	// OnEndpointError observes each failure that causes a failover. It may be called concurrently.
+	OnEndpointError func(endpoint string, err error)
+	// Now is the wall clock for the age of values and checkpoints.
+	Now func() time.Time
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	*verifier
+	options   Options
+	endpoints []*endpoint
+	// preferredIndex is the endpoint that last gave a good answer.
+	preferredIndex atomic.Int64
+	// transport is nil if the caller supplied the HTTP client.
+	transport *http.Transport
+}
+
+// LoadGenesis reads and validates a genesis file.
+func LoadGenesis(path string) (*chain.Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read genesis file: %w", err)
+	}
+	genesis, err := chain.ParseGenesis(data)
+	if err != nil {
+		return nil, fmt.Errorf("genesis file %s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// New returns a client without contacting any endpoint.
+func New(options Options) (*Client, error) {
+	if len(options.Endpoints) == 0 {
+		return nil, errors.New("Options.Endpoints is empty, expected at least one URL")
+	}
+	verifier, err := newVerifier(options)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{verifier: verifier, options: options}
+	httpClient := options.HTTPClient
+	if httpClient == nil {
+		c.transport = &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
+			MaxIdleConnsPerHost: idleConnectionsPerEndpoint, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxErrorBytes}
+		// An untrusted endpoint must not direct requests to other hosts.
+		httpClient = &http.Client{Transport: c.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	}
+	for _, baseURL := range options.Endpoints {
+		e, err := newEndpoint(baseURL, httpClient, cmp.Or(options.RequestTimeout, DefaultRequestTimeout))
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints = append(c.endpoints, e)
+	}
+	return c, nil
+}
+
+// Close writes the checkpoint file and closes idle connections. Subscriptions are closed separately.
+func (c *Client) Close() error {
+	if c.transport != nil {
+		c.transport.CloseIdleConnections()
+	}
+	return c.trust.saveCheckpoint()
+}
+
+// Checkpoint returns what the client has verified so far.
+func (c *Client) Checkpoint() Checkpoint { return *c.trust.current.Load() }
+
+// tryEndpoints calls attempt for each endpoint, from the preferred one on, until it succeeds.
+func tryEndpoints[T any](ctx context.Context, c *Client, attempt func(*endpoint) (T, error)) (T, error) {
+	var zero T
+	var failures []error
+	firstIndex := int(c.preferredIndex.Load())
+	for offset := range c.endpoints {
+		index := (firstIndex + offset) % len(c.endpoints)
+		value, err := attempt(c.endpoints[index])
+		switch {
+		case err == nil:
+			c.preferredIndex.Store(int64(index))
+			return value, nil
+		case ctx.Err() != nil:
+			// The next call must not spend its whole deadline on the same hung endpoint.
+			c.preferredIndex.CompareAndSwap(int64(firstIndex), int64((index+1)%len(c.endpoints)))
+			return zero, errors.Join(append(failures, ctx.Err())...)
+		}
+		failures = append(failures, c.reportFailure(c.endpoints[index], err))
+	}
+	return zero, errors.Join(failures...)
+}
+
+func (c *Client) reportFailure(e *endpoint, err error) error {
+	if c.options.OnEndpointError != nil {
+		c.options.OnEndpointError(e.name, err)
+	}
+	return fmt.Errorf("%s: %w", e.name, err)
+}

@@ -1,0 +1,173 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/schema"
+)
+
+const (
+	maxErrorBytes = 64 << 10
+	// maxJSONBytes admits the largest valid committee document.
+	maxJSONBytes    = 4 << 20
+	readBufferBytes = 16 << 10
+)
+
+// endpoint fetches unverified data from one node.
+type endpoint struct {
+	baseURL string
+	// name is baseURL without its password, for errors.
+	name       string
+	httpClient *http.Client
+	timeout    time.Duration
+}
+
+func newEndpoint(baseURL string, httpClient *http.Client, timeout time.Duration) (*endpoint, error) {
+	parsed, err := url.Parse(strings.TrimRight(baseURL, "/"))
+	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || strings.ContainsAny(baseURL, "?#") {
+		return nil, fmt.Errorf("endpoint %.200q is not an http or https URL without a query, such as http://127.0.0.1:8080", baseURL)
+	}
+	return &endpoint{parsed.String(), parsed.Redacted(), httpClient, timeout}, nil
+}
+
+// open returns a response with status 200. The caller closes its body.
+func (e *endpoint) open(ctx context.Context, path string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.baseURL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := e.httpClient.Do(request)
+	if err != nil {
+		return nil, markUnavailable(err)
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer response.Body.Close()
+	var body schema.ErrorResponse
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body) != nil || body.Error == nil {
+		return nil, fmt.Errorf("%w: HTTP status %d", ErrUnavailable, response.StatusCode)
+	}
+	switch body.Error.Code {
+	case schema.CodeNotPublished:
+		return nil, fmt.Errorf("%w: %w", ErrNotPublished, body.Error)
+	case schema.CodePruned:
+		return nil, fmt.Errorf("%w: %w", ErrPruned, body.Error)
+	default:
+		return nil, markUnavailable(body.Error)
+	}
+}
+
+func markUnavailable(err error) error { return fmt.Errorf("%w: %w", ErrUnavailable, err) }
+
+// getErrorCode returns the unverified code with which an endpoint refused a request, or "".
+func getErrorCode(err error) string {
+	if refusal, ok := errors.AsType[*schema.Error](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// get passes the response for path to read, within the request timeout.
+func (e *endpoint) get(ctx context.Context, path string, read func(*http.Response) error) error {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	response, err := e.open(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return read(response)
+}
+
+func getJSON[T any](ctx context.Context, e *endpoint, path string) (*T, error) {
+	value := new(T)
+	return value, e.get(ctx, path, func(response *http.Response) error {
+		body, err := io.ReadAll(io.LimitReader(response.Body, maxJSONBytes+1))
+		if err != nil {
+			return markUnavailable(err)
+		}
+		if len(body) > maxJSONBytes {
+			return newUnverifiableError("response to %s exceeds %d bytes", path, maxJSONBytes)
+		}
+		return markUnverifiable(json.Unmarshal(body, value))
+	})
+}
+
+func (e *endpoint) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
+	return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String())
+}
+
+func (e *endpoint) getHandovers(ctx context.Context, from uint64) ([]schema.CertifiedHeader, error) {
+	list, err := getJSON[schema.HandoverList](ctx, e, fmt.Sprintf("/v1/handovers?from=%d", from))
+	return list.Handovers, err
+}
+
+// getRounds returns up to limit rounds, and whether the endpoint calls its answer stale.
+func (e *endpoint) getRounds(ctx context.Context, path string, limit int) (rounds []*chain.Round, isFlaggedStale bool, err error) {
+	err = e.get(ctx, path, func(response *http.Response) error {
+		isFlaggedStale = response.Header.Get(schema.StaleHeader) == "true"
+		frames := newFrameReader(response.Body)
+		for {
+			round, err := frames.readRound()
+			switch {
+			case errors.Is(err, io.EOF):
+				return nil
+			case err != nil:
+				return err
+			case len(rounds) == limit:
+				return newUnverifiableError("response to %s has more than %d rounds", path, limit)
+			}
+			rounds = append(rounds, round)
+		}
+	})
+	return rounds, isFlaggedStale, err
+}
+
+// frameReader decodes a binary response. Its errors match io.EOF at the end of the response.
+type frameReader struct {
+	reader  *bufio.Reader
+	payload bytes.Buffer
+}
+
+func newFrameReader(body io.Reader) *frameReader {
+	return &frameReader{reader: bufio.NewReaderSize(body, readBufferBytes)}
+}
+
+func (r *frameReader) readFrame(kind schema.FrameKind, maxBytes int) error {
+	err := schema.ReadFrame(r.reader, &r.payload, kind, maxBytes)
+	if _, isMalformed := errors.AsType[*schema.FrameError](err); isMalformed || err == nil {
+		return markUnverifiable(err)
+	}
+	return markUnavailable(err)
+}
+
+func (r *frameReader) readRound() (*chain.Round, error) {
+	if err := r.readFrame(schema.FrameRound, schema.MaxRoundBytes); err != nil {
+		return nil, err
+	}
+	round, err := chain.DecodeRound(r.payload.Bytes())
+	return round, markUnverifiable(err)
+}
+
+// readTranscript returns nil if the endpoint lacks the transcript.
+func (r *frameReader) readTranscript(committee *chain.Committee) (*chain.Transcript, error) {
+	// A member's commit, salt and approvals take less than 1 KiB.
+	maxBytes := len(committee.Members) * (1024 + 4*len(committee.Pairs))
+	if err := r.readFrame(schema.FrameTranscript, maxBytes); err != nil || r.payload.Len() == 0 {
+		return nil, err
+	}
+	transcript, err := chain.DecodeTranscript(r.payload.Bytes())
+	return transcript, markUnverifiable(err)
+}

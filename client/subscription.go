@@ -1,0 +1,217 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// maxBatchRounds bounds the rounds that are read ahead and verified together.
+	maxBatchRounds = 256
+	// A round is overdue half a period after its sample time, within these bounds.
+	minOverdueDelay = time.Second
+	maxOverdueDelay = 3 * time.Second
+	minRetryDelay   = 25 * time.Millisecond
+	maxRetryDelay   = time.Second
+)
+
+var errSilent = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
+
+// Subscription delivers each published round once and in order, across reconnects and failover.
+// It retries until it is closed. Only one goroutine may receive from it.
+type Subscription struct {
+	client  *Client
+	ctx     context.Context
+	cancel  context.CancelFunc
+	batches chan []*Snapshot
+	pending []*Snapshot
+
+	// The remaining fields belong to the goroutine that follows the endpoints. The stream starts
+	// after parent if there is one, and else at from.
+	parent *chain.Header
+	from   uint64
+}
+
+// Subscribe streams the rounds from round from on, or from the newest round if from is 0, until
+// ctx ends or Close is called.
+func (c *Client) Subscribe(ctx context.Context, from uint64) *Subscription {
+	return c.startSubscription(ctx, &Subscription{from: from})
+}
+
+// SubscribeAfter streams the successors of parent, which the caller trusts: Genesis.Header(), or
+// the newest header of its own store.
+func (c *Client) SubscribeAfter(ctx context.Context, parent *chain.Header) *Subscription {
+	return c.startSubscription(ctx, &Subscription{parent: parent})
+}
+
+func (c *Client) startSubscription(ctx context.Context, s *Subscription) *Subscription {
+	s.client, s.batches = c, make(chan []*Snapshot)
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	go s.followEndpoints()
+	return s
+}
+
+// Next waits for the next round. A stale round is consumed and returned inside a *StaleError.
+// Any other error is that of ctx, or of the subscription's context once it has ended.
+func (s *Subscription) Next(ctx context.Context) (*Snapshot, error) {
+	batch, err := s.NextBatch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.pending = batch[1:]
+	if err := batch[0].CheckAge(); err != nil {
+		return nil, err
+	}
+	return batch[0], nil
+}
+
+// NextBatch waits for one or more next rounds, whatever their age.
+func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
+	if batch := s.pending; len(batch) > 0 {
+		s.pending = nil
+		return batch, nil
+	}
+	select {
+	case batch, isOpen := <-s.batches:
+		if !isOpen {
+			return nil, s.ctx.Err()
+		}
+		return batch, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Close ends the subscription and waits for its connection to close.
+func (s *Subscription) Close() {
+	s.cancel()
+	for range s.batches { //nolint:revive // The channel closes when followEndpoints returns.
+	}
+}
+
+func (s *Subscription) followEndpoints() {
+	defer close(s.batches)
+	endpoints, retryDelay, failureCount := s.client.endpoints, minRetryDelay, 0
+	for index := int(s.client.preferredIndex.Load()); ; index = (index + 1) % len(endpoints) {
+		previous := s.parent
+		err := s.followStream(endpoints[index], index)
+		if s.ctx.Err() != nil {
+			return
+		}
+		_ = s.client.reportFailure(endpoints[index], err) // The subscription retries instead of returning it.
+		if failureCount++; s.parent != previous {
+			retryDelay, failureCount = minRetryDelay, 1
+		}
+		if failureCount%len(endpoints) != 0 {
+			continue
+		}
+		// The jitter spreads the reconnects of a restarted gateway's subscribers.
+		select {
+		case <-time.After(retryDelay/2 + rand.N(retryDelay/2)):
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// followStream delivers the rounds of one connection, and returns why it ended.
+func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
+	from, minRound := s.from, uint64(0)
+	if s.parent != nil {
+		from = s.parent.Round + 1
+	}
+	path := fmt.Sprintf("/v1/stream?format=binary&from=%d", from)
+	if from == 0 {
+		minRound = s.client.trust.current.Load().Header.Round
+		path = fmt.Sprintf("/v1/stream?format=binary&min_round=%d", minRound)
+	}
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	rounds := make(chan *chain.Round, maxBatchRounds)
+	go func() {
+		defer close(rounds)
+		cancel(readStream(ctx, e, path, rounds))
+	}()
+	defer func() {
+		cancel(nil)
+		for range rounds { //nolint:revive // The channel closes when readStream returns.
+		}
+	}()
+	for {
+		batch := receiveBatch(rounds, s.computeSilenceTimeout(from))
+		if len(batch) == 0 {
+			cancel(errSilent)
+			return context.Cause(ctx)
+		}
+		snapshots, err := s.verifyBatch(e, minRound, batch)
+		if err != nil {
+			return err
+		}
+		s.parent = &batch[len(batch)-1].Header
+		from = s.parent.Round + 1
+		s.client.preferredIndex.Store(int64(endpointIndex))
+		select {
+		case s.batches <- snapshots:
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
+	}
+}
+
+func (s *Subscription) verifyBatch(e *endpoint, minRound uint64, batch []*chain.Round) ([]*Snapshot, error) {
+	if s.parent != nil {
+		return s.client.verifySuccessors(s.ctx, e, s.parent, batch)
+	}
+	if err := checkMinRound(&batch[0].Header, minRound); err != nil {
+		return nil, err
+	}
+	return s.client.verifyRange(s.ctx, e, s.from, batch)
+}
+
+// computeSilenceTimeout returns how long to wait for round before trying another endpoint.
+// Heartbeats do not count, because an endpoint that is cut off from the network still sends them.
+// The upper bound limits the effect of a slow local clock.
+func (s *Subscription) computeSilenceTimeout(round uint64) time.Duration {
+	genesis := s.client.genesis
+	untilSampleTime := time.UnixMilli(genesis.SampleTimeMs(min(round, chain.MaxRound))).Sub(s.client.now())
+	return min(max(untilSampleTime, 0), genesis.Period()) + min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay)
+}
+
+func readStream(ctx context.Context, e *endpoint, path string, rounds chan<- *chain.Round) error {
+	response, err := e.open(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for frames := newFrameReader(response.Body); ; {
+		round, err := frames.readRound()
+		if err != nil {
+			return err
+		}
+		select {
+		case rounds <- round:
+		case <-ctx.Done():
+			return errors.Join(ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// receiveBatch returns the rounds that have arrived, or none after timeout or the end of the stream.
+func receiveBatch(rounds <-chan *chain.Round, timeout time.Duration) (batch []*chain.Round) {
+	select {
+	case round, isOpen := <-rounds:
+		if isOpen {
+			batch = append(batch, round)
+		}
+	case <-time.After(timeout):
+	}
+	for range len(rounds) {
+		batch = append(batch, <-rounds)
+	}
+	return batch
+}

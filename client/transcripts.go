@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// transcriptsPerRequest keeps one response, about 200 KB a round, within the request timeout.
+const transcriptsPerRequest = 16
+
+// GetTranscript returns the verified seal and counted reveals of a verified round, or ErrPruned.
+func (c *Client) GetTranscript(ctx context.Context, header *chain.Header) (*chain.Transcript, error) {
+	transcripts, err := c.GetTranscripts(ctx, []*chain.Header{header})
+	return transcripts[0], err
+}
+
+// GetTranscripts returns one verified transcript per header. The headers must be trusted and in
+// increasing order, and consecutive ones share requests. With an error, the transcripts that no
+// endpoint supplied are nil; if it matches ErrPruned and not ErrUnavailable, no endpoint has them.
+func (c *Client) GetTranscripts(ctx context.Context, headers []*chain.Header) ([]*chain.Transcript, error) {
+	transcripts := make([]*chain.Transcript, len(headers))
+	_, err := tryEndpoints(ctx, c, func(e *endpoint) (struct{}, error) {
+		for start := 0; start < len(headers); {
+			end := start + 1
+			if transcripts[start] == nil {
+				for end < min(len(headers), start+transcriptsPerRequest) && transcripts[end] == nil && headers[end].PreviousRound == headers[end-1].Round {
+					end++
+				}
+				if err := c.fetchTranscripts(ctx, e, headers[start:end], transcripts[start:end]); err != nil {
+					return struct{}{}, err
+				}
+			}
+			start = end
+		}
+		if index := slices.Index(transcripts, nil); index >= 0 {
+			return struct{}{}, fmt.Errorf("transcript of round %d is %w", headers[index].Round, ErrPruned)
+		}
+		return struct{}{}, nil
+	})
+	return transcripts, err
+}
+
+// fetchTranscripts fills transcripts with those that e has for the consecutive headers.
+func (c *Client) fetchTranscripts(ctx context.Context, e *endpoint, headers []*chain.Header, transcripts []*chain.Transcript) error {
+	return e.get(ctx, formatRangePath(headers[0].Round, len(headers))+"&transcripts=true", func(response *http.Response) error {
+		frames := newFrameReader(response.Body)
+		for index, header := range headers {
+			committee, err := c.loadCommittee(ctx, e, header.CommitteeHash)
+			if err != nil {
+				return err
+			}
+			if _, err := frames.readRound(); errors.Is(err, io.EOF) {
+				return markUnavailable(fmt.Errorf("round %d is %w", header.Round, ErrNotPublished))
+			} else if err != nil {
+				return err
+			}
+			transcript, err := frames.readTranscript(committee)
+			if transcript != nil {
+				err = markUnverifiable(transcript.Verify(header, committee))
+			}
+			if err != nil {
+				return err
+			}
+			transcripts[index] = transcript
+		}
+		// Reading to the end lets the connection be reused.
+		_, _ = frames.reader.Peek(1)
+		return nil
+	})
+}

@@ -1,0 +1,63 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// FramesContentType is the media type of a sequence of frames. Each frame is a kind byte, a
+// big-endian 32-bit payload length and the payload.
+const FramesContentType = "application/vnd.pico-oracle.frames.v1"
+
+// FrameKind identifies a frame's payload.
+type FrameKind byte
+
+// The frame kinds.
+const (
+	// FrameHeartbeat is empty, and keeps an idle stream open.
+	FrameHeartbeat FrameKind = iota
+	// FrameRound holds chain.Round.Encode.
+	FrameRound
+	// FrameTranscript holds chain.Transcript.Encode for the preceding round, or nothing if the node lacks it.
+	FrameTranscript
+)
+
+const (
+	frameHeaderBytes = 5
+	// MaxRoundBytes bounds the encoding of a round under any valid committee.
+	MaxRoundBytes = 4096 + 20*chain.MaxPairs
+)
+
+// AppendFrame appends one frame to buffer.
+func AppendFrame(buffer []byte, kind FrameKind, payload []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(buffer, byte(kind)), uint32(len(payload))), payload...)
+}
+
+// ReadFrame skips heartbeats and reads the payload of the next frame into payload. The frame must
+// have the expected kind and at most maxBytes. It returns io.EOF only between frames.
+func ReadFrame(reader io.Reader, payload *bytes.Buffer, expected FrameKind, maxBytes int) error {
+	var header [frameHeaderBytes]byte
+	for header == [frameHeaderBytes]byte{} {
+		if _, err := io.ReadFull(reader, header[:]); err != nil {
+			return err
+		}
+	}
+	size := int64(binary.BigEndian.Uint32(header[1:]))
+	if FrameKind(header[0]) != expected || size > int64(maxBytes) {
+		return &FrameError{fmt.Sprintf("frame has kind %d and %d bytes, expected kind %d and at most %d", header[0], size, expected, maxBytes)}
+	}
+	payload.Reset()
+	if _, err := io.CopyN(payload, reader, size); err != io.EOF {
+		return err
+	}
+	return io.ErrUnexpectedEOF
+}
+
+// FrameError is a malformed frame, as opposed to a failed read.
+type FrameError struct{ message string }
+
+func (e *FrameError) Error() string { return e.message }
