@@ -46,6 +46,7 @@ type Message struct {
 	//	*Message_Committee
 	//	*Message_RecoveryRequest
 	//	*Message_RecoveryResponse
+	//	*Message_StateRequest
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -230,6 +231,15 @@ func (x *Message) GetRecoveryResponse() *RecoveryResponse {
 	return nil
 }
 
+func (x *Message) GetStateRequest() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*Message_StateRequest); ok {
+			return x.StateRequest
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -302,6 +312,12 @@ type Message_RecoveryResponse struct {
 	RecoveryResponse *RecoveryResponse `protobuf:"bytes,16,opt,name=recovery_response,json=recoveryResponse,proto3,oneof"`
 }
 
+type Message_StateRequest struct {
+	// A bitmap of the entries that the sender holds. The answer is the peer's status and what it
+	// has broadcast at that height, or the certificate that decided it.
+	StateRequest []byte `protobuf:"bytes,17,opt,name=state_request,json=stateRequest,proto3,oneof"`
+}
+
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Entry) isMessage_Body() {}
@@ -331,6 +347,8 @@ func (*Message_Committee) isMessage_Body() {}
 func (*Message_RecoveryRequest) isMessage_Body() {}
 
 func (*Message_RecoveryResponse) isMessage_Body() {}
+
+func (*Message_StateRequest) isMessage_Body() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1172,7 +1190,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v1\"\x9a\x06\n" +
+	"wire.proto\x12\x0eoracle.wire.v1\"\xc1\x06\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v1.StatusH\x00R\x06status\x12\x16\n" +
@@ -1190,7 +1208,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x11committee_request\x18\r \x01(\fH\x00R\x10committeeRequest\x12\x1e\n" +
 	"\tcommittee\x18\x0e \x01(\fH\x00R\tcommittee\x12+\n" +
 	"\x10recovery_request\x18\x0f \x01(\x06H\x00R\x0frecoveryRequest\x12O\n" +
-	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v1.RecoveryResponseH\x00R\x10recoveryResponseB\x06\n" +
+	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
+	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequestB\x06\n" +
 	"\x04body\"]\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
@@ -1330,6 +1349,7 @@ func file_wire_proto_init() {
 		(*Message_Committee)(nil),
 		(*Message_RecoveryRequest)(nil),
 		(*Message_RecoveryResponse)(nil),
+		(*Message_StateRequest)(nil),
 	}
 	file_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*Record_Start)(nil),

@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+// maxBackoffShift caps the doubling of timeouts after the deadline.
+const maxBackoffShift = 6
+
+// deadlines are the timers of the view in progress.
+type deadlines struct {
+	// openAt is the earliest time for a proposal.
+	openAt time.Duration
+	// proposeAt ends a leader's wait for entries.
+	proposeAt time.Duration
+	// fallbackAt ends the wait for the best ticket's proposal.
+	fallbackAt time.Duration
+	nullifyAt  time.Duration
+	// stragglerWait is how long the remaining votes may take once a quorum has voted.
+	stragglerWait time.Duration
+}
+
+func (i *Instance) computeDeadlines(state *viewState, conditions Conditions) deadlines {
+	if state.startedAt == 0 && conditions.IsOverdue && i.view > 1 {
+		i.overdueViewCount++
+	}
+	// Doubling from the first view would let a run of faulty leaders consume the whole period.
+	unit := conditions.RoundTrip << min(i.overdueViewCount, maxBackoffShift)
+	unit += conditions.RoundTrip * time.Duration(min(i.view, 32)/4) / 2
+	openAt := i.config.Clock.Mark(&state.startedAt)
+	if i.view > 0 && i.canFinalize(i.getView(i.view-1)) {
+		openAt += 2 * unit
+	}
+	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2, nullifyAt: openAt + 4*unit, stragglerWait: 3 * unit / 4}
+}
+
+// canFinalize reports whether a finalization of the view is still to be expected.
+func (i *Instance) canFinalize(state *viewState) bool {
+	return state.certificates[chain.Nullify] == nil && !i.config.Committee.ReachesThird(state.tallies[chain.Nullify].weight)
+}
+
+// finalizeNotarized casts finalize for one notarized block that is held, unless this member nullified its view.
+func (i *Instance) finalizeNotarized() bool {
+	i.unfinalized = slices.DeleteFunc(i.unfinalized, func(notarization *wire.Certificate) bool {
+		ownVotes := &i.getView(notarization.GetView()).ownVotes
+		return ownVotes[chain.Nullify] != nil || ownVotes[chain.Finalize] != nil
+	})
+	index := slices.IndexFunc(i.unfinalized, i.requireBlock)
+	if index >= 0 {
+		i.castVote(chain.Vote{Kind: chain.Finalize, View: i.unfinalized[index].GetView(), BlockHash: chain.Hash(i.unfinalized[index].GetBlockHash())})
+	}
+	return index >= 0
+}
+
+// voteInView casts at most one vote in the view in progress, and reports whether it did.
+func (i *Instance) voteInView(conditions Conditions) bool {
+	frozenHash, isFrozen := i.config.Host.FrozenHash()
+	state := i.getView(i.view)
+	if !isFrozen || state.ownVotes[chain.Nullify] != nil || state.ownVotes[chain.Finalize] != nil {
+		return false
+	}
+	timers := i.computeDeadlines(state, conditions)
+	if state.ownVotes[chain.Notarize] == nil {
+		hash, isChosen := frozenHash, true
+		if i.view > 0 {
+			i.propose(state, timers)
+			hash, isChosen = i.chooseProposal(state, timers)
+		}
+		if isChosen {
+			i.castVote(chain.Vote{Kind: chain.Notarize, View: i.view, BlockHash: hash})
+			return true
+		}
+	}
+	if !i.hasViewFailed(state, timers) {
+		return false
+	}
+	i.castVote(chain.Vote{Kind: chain.Nullify, View: i.view})
+	return true
+}
+
+func (i *Instance) hasViewFailed(state *viewState, timers deadlines) bool {
+	committee, clock, votes := i.config.Committee, i.config.Clock, &state.tallies[chain.Notarize]
+	isSplit := !committee.IsQuorum(votes.leadingWeight + committee.TotalWeight() - votes.weight)
+	if isSplit || !i.canFinalize(state) {
+		return true
+	}
+	// Faulty members can keep a split undecidable by not voting.
+	if committee.IsQuorum(votes.weight) && clock.HasReached(clock.Mark(&state.quorumVotedAt)+timers.stragglerWait) {
+		return true
+	}
+	return clock.HasReached(timers.nullifyAt)
+}
+
+func (i *Instance) castVote(vote chain.Vote) {
+	message := wire.NewVote(vote, i.config.Signer.SignShare(vote.Message(i.config.NetworkID, i.config.Height)))
+	if vote.Kind != chain.Finalize {
+		message.Ticket = i.drawTicket(vote.View + 1)
+	}
+	i.RestoreVote(message)
+	i.config.Host.LogVote(message)
+	i.config.Host.Broadcast(i.wrapVote(message))
+}

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+const (
+	maxSyncRounds = 256
+	// A response stops growing at syncResponseSize, and leaves out a transcript above
+	// maxSyncTranscriptSize. With two committees it then stays within a frame of 4 MiB.
+	syncResponseSize      = 1 << 20
+	maxSyncTranscriptSize = 2 << 20
+	syncReplyCost         = 25 * time.Millisecond
+)
+
+// AnswerSync returns the response to a SyncJob. It ends before a round that cannot be read.
+// It is safe for concurrent use if history is.
+func AnswerSync(history History, request *wire.Message) *wire.Message {
+	response := &wire.SyncResponse{IsRepair: request.GetSyncRequest().GetIsRepair()}
+	latestHeight, size := history.LatestHeight(), 0
+	included := map[chain.Hash]bool{{}: true}
+	firstHeight := max(2, min(request.GetHeight(), latestHeight+1))
+	for height := firstHeight + firstHeight%2; height <= latestHeight && len(response.Rounds) < maxSyncRounds && size < syncResponseSize; height += 2 {
+		round, err := history.RoundAtHeight(height)
+		if err != nil {
+			break
+		}
+		synced := &wire.SyncedRound{Round: round.Encode()}
+		if request.GetSyncRequest().GetWithTranscripts() && 4*len(round.Results)*round.Header.Counted.Count() < maxSyncTranscriptSize {
+			if transcript, err := history.Transcript(round.Header.Round); err == nil {
+				synced.Transcript = transcript.Encode()
+			}
+		}
+		response.Rounds, size = append(response.Rounds, synced), size+len(synced.Round)+len(synced.Transcript)
+		// A requester holds the committee of the round that it asks for, unless it repairs its store.
+		included[round.Header.CommitteeHash] = included[round.Header.CommitteeHash] || !response.IsRepair
+		for _, hash := range []chain.Hash{round.Header.CommitteeHash, round.Header.NextCommitteeHash, round.Header.PendingCommitteeHash} {
+			if included[hash] {
+				continue
+			}
+			included[hash] = true
+			if committee, err := history.Committee(hash); err == nil {
+				encoded := committee.Encode()
+				response.Committees, size = append(response.Committees, encoded), size+len(encoded)
+			}
+		}
+	}
+	return &wire.Message{Height: latestHeight + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}}
+}

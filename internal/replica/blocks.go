@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/consensus"
+	"github.com/pico-markets/oracle/internal/round"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+// maxInlineCommits bounds the seal proposals that carry their commits, to about 30 KB per recipient.
+// A larger one is rebuilt from the recipient's pool, or fetched by hash if a member equivocated.
+const maxInlineCommits = 256
+
+// addCandidate records a well-formed description by member, who thereby claims to hold its entries.
+func (h *height) addCandidate(member int, description *wire.Block) *round.Candidate {
+	h.fetcher.noteHolder(member, description.GetMembers())
+	hash := chain.Hash(description.GetHash())
+	if len(description.GetEntries()) == 0 {
+		isEqual := func(known *round.Candidate) bool { return bytes.Equal(known.Members, description.GetMembers()) }
+		if index := slices.IndexFunc(h.candidates[hash], isEqual); index >= 0 && !h.candidates[hash][index].HasEntries {
+			return h.candidates[hash][index]
+		}
+	}
+	candidate := round.NewCandidate(description)
+	h.candidates[hash] = append(h.candidates[hash], candidate)
+	return candidate
+}
+
+func (h *height) receiveBlock(member int, description *wire.Block) {
+	switch {
+	case !description.IsWellFormed(len(h.roster.peers)):
+		h.ReportDrop(wire.DropMalformed)
+	case !h.fetcher.takeBlockRequest(member, chain.Hash(description.GetHash())):
+		h.ReportDrop(wire.DropUnsolicited)
+	default:
+		h.addCandidate(member, description)
+	}
+}
+
+// resolveBlock tries the descriptions of hash. isPending means that one of them only lacks entries.
+func (h *height) resolveBlock(hash chain.Hash) (block *round.Block, isPending bool) {
+	if block := h.pool.Block(hash); block != nil {
+		return block, false
+	}
+	for _, candidate := range h.candidates[hash] {
+		if block := h.pool.Resolve(candidate); block != nil {
+			return block, false
+		}
+		isPending = isPending || !candidate.IsUnbuildable
+	}
+	return nil, isPending
+}
+
+// FrozenHash implements consensus.Host.
+func (h *height) FrozenHash() (chain.Hash, bool) {
+	if h.frozen == nil {
+		return chain.Hash{}, false
+	}
+	return h.frozen.Hash, true
+}
+
+// RequireBlock implements consensus.Host.
+func (h *height) RequireBlock(hash chain.Hash, holders chain.Bitmap) bool {
+	block, isPending := h.resolveBlock(hash)
+	if block == nil {
+		h.fetcher.requestBlock(hash, holders, isPending)
+	}
+	return block != nil
+}
+
+// IsFastFinal implements consensus.Host. It never holds for a seal, where an equivocated commit
+// gives a second block with the same members.
+func (h *height) IsFastFinal(hash chain.Hash) bool {
+	return !h.isSeal() && h.pool.Block(hash).Round.Header.CountsAllSealed()
+}
+
+// CheckProposal implements consensus.Host.
+func (h *height) CheckProposal(proposer int, description *wire.Block) consensus.Verdict {
+	if !satisfiesInclusion(description.GetMembers(), h.frozen) {
+		return consensus.Rejected
+	}
+	if h.proposals[description] == nil {
+		h.proposals[description] = h.addCandidate(proposer, description)
+	}
+	candidate := h.proposals[description]
+	block, isPending := h.resolveBlock(candidate.Hash)
+	switch {
+	case block != nil && bytes.Equal(block.Members, candidate.Members):
+		return consensus.Accepted
+	case block == nil && isPending:
+		return consensus.Pending
+	case block == nil && h.isSeal() && !candidate.HasEntries:
+		holder := chain.NewBitmap(len(h.roster.peers))
+		holder.Set(proposer)
+		h.fetcher.requestBlock(candidate.Hash, holder, false)
+		return consensus.Pending
+	default:
+		return consensus.Rejected
+	}
+}
+
+// satisfiesInclusion is the inclusion rule: a new proposal has an entry of every member in the frozen set.
+func satisfiesInclusion(proposed chain.Bitmap, frozen *round.Block) bool {
+	return proposed.Contains(frozen.Members)
+}
+
+// BuildProposal implements consensus.Host. It proposes the union of the announced sets rather than
+// the whole pool: voters are already fetching that union, and other leaders arrive at the same block.
+func (h *height) BuildProposal(isDue bool) *wire.Block {
+	union := h.announcedUnion.Union(h.frozen.Members)
+	if !isDue {
+		awaited := h.computeOutlook().Awaited
+		awaited.Clear(h.roster.self)
+		if !h.announcers.Contains(awaited) || !h.pool.Members.Contains(union) {
+			return nil
+		}
+	}
+	block, err := h.pool.Build(union.Intersect(h.pool.Members))
+	if err != nil {
+		panic("replica: a superset of the frozen set does not build a block: " + err.Error())
+	}
+	return h.DescribeBlock(block.Hash)
+}
+
+// DescribeBlock implements consensus.Host.
+func (h *height) DescribeBlock(hash chain.Hash) *wire.Block {
+	block := h.pool.Block(hash)
+	return block.Describe(func(*round.Entry) bool { return h.isSeal() && len(block.Entries) <= maxInlineCommits })
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"io"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/round"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+// commit samples and commits once per seal height, at the round's sample time.
+func (h *height) commit() {
+	r := h.replica
+	if !h.isSeal() || h.ownCommit != nil {
+		return
+	}
+	number := h.round()
+	if sampleAt := r.pacer.FindSampleTime(number, r.wall); sampleAt == 0 || !r.clock.HasReached(sampleAt) {
+		return
+	}
+	reveal := &chain.Reveal{Member: h.roster.self, SampledAtMs: r.wall.UnixMilli(), Approvals: r.findApprovals(number), Prices: r.config.Sample(h.roster.committee.Pairs)}
+	r.readRandom(reveal.Salt[:])
+	h.ownCommit = &wire.OwnCommit{Commit: r.tip.SignCommit(r.config.Signer, number, reveal).Encode(), Reveal: reveal.Encode()}
+	r.logNow(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
+	h.sendEntry(h.ownCommit.GetCommit())
+}
+
+func (r *Replica) readRandom(destination []byte) {
+	if _, err := io.ReadFull(r.config.Random, destination); err != nil {
+		panic("replica: Config.Random failed, and a predictable salt would disclose the report: " + err.Error())
+	}
+}
+
+// sendEntry broadcasts this member's commit or reveal, if it is valid at this height.
+func (h *height) sendEntry(encoded []byte) {
+	if entry, _, err := h.pool.Add(encoded); err == nil && entry.Member == h.roster.self {
+		h.ownEntry, h.entrySentAt = encoded, h.replica.clock.Now
+		h.Broadcast(h.wrapEntry(encoded))
+		h.reportEvent(EventEntry, "")
+	}
+}
+
+// collect freezes the pool when the collector says so. Commits wait for a quorum in any case.
+func (h *height) collect() {
+	if h.isSeal() && !h.pool.HasQuorum() {
+		return
+	}
+	outlook := h.computeOutlook()
+	reason := h.collector.Check(outlook)
+	if reason == "" {
+		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
+		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, outlook.GraceFrom)+outlook.Grace/3) {
+			h.fetcher.overdue = outlook.Awaited
+		}
+		return
+	}
+	missedCutoff := h.replica.missedRevealCutoff
+	if h.isSeal() {
+		missedCutoff = h.replica.missedCommitCutoff
+	}
+	missedCutoff.Remove(h.roster.committee, h.pool.Members)
+	if reason == round.FreezeCutoff {
+		missedCutoff.Add(h.roster.committee, outlook.Expected.Subtract(h.pool.Members), h.number)
+	}
+	h.freeze(reason)
+}
+
+func (h *height) computeOutlook() round.Outlook {
+	r := h.replica
+	period, grace, startedAt := r.config.Genesis.Period(), h.roster.grace(), r.clock.Mark(&h.collectingFrom)
+	pulseAt := h.findPulseTime()
+	if pulseAt == 0 {
+		pulseAt = startedAt
+	}
+	if !h.isSeal() {
+		return round.Outlook{
+			Awaited:  h.roster.selectMembers(func(p *peer) bool { return p.isConnected }).Intersect(h.pool.Possible),
+			Expected: h.pool.Possible.Subtract(h.missedCutoff),
+			Grace:    grace, CutoffAt: max(pulseAt+period/2, startedAt+max(period/4, 2*grace)),
+		}
+	}
+	number := h.round()
+	selectTicked := func(round uint64) chain.Bitmap {
+		members := h.roster.selectMembers(func(p *peer) bool { return p.isConnected && !p.isPassive && p.tick >= round })
+		members.Set(h.roster.self)
+		return members
+	}
+	return round.Outlook{
+		// A slow member's tick is late too, so the previous one is enough to be expected.
+		Awaited: selectTicked(number), Expected: selectTicked(number - 1).Subtract(h.missedCutoff),
+		// Under clock skew honest members sample up to one lead after the pulse.
+		Grace: grace, GraceFrom: pulseAt + r.pacer.Lead(), CutoffAt: max(pulseAt+period/2, startedAt+grace),
+	}
+}
+
+// freeze fixes this member's set for the height, for good: it is logged before any vote that depends on it.
+func (h *height) freeze(reason string) {
+	block, err := h.pool.Build(h.pool.Members)
+	if err != nil {
+		panic("replica: verified entries of quorum weight do not build a block: " + err.Error())
+	}
+	h.frozen, h.fetcher.overdue = block, nil
+	h.replica.logNow(&wire.Record{Height: h.number, Body: &wire.Record_Frozen{Frozen: block.Describe(withAllEntries)}})
+	h.Broadcast(h.newAnnouncement())
+	h.reportEvent(EventFreeze, reason)
+}
+
+func (h *height) newAnnouncement() *wire.Message {
+	return &wire.Message{Height: h.number, Body: &wire.Message_Frozen{Frozen: h.frozen.Describe(withNoEntries)}}
+}
+
+func (h *height) receiveAnnouncement(member int, description *wire.Block) {
+	switch {
+	case !description.IsWellFormed(len(h.roster.peers)) || len(description.GetEntries()) > 0 || !h.pool.Possible.Contains(description.GetMembers()):
+		h.ReportDrop(wire.DropMalformed)
+	case h.announcers.Has(member):
+		h.ReportDrop(wire.DropDuplicate)
+	default:
+		h.announcers.Set(member)
+		if !h.announcedUnion.Contains(description.GetMembers()) {
+			h.announcedUnion = h.announcedUnion.Union(description.GetMembers())
+		}
+		h.addCandidate(member, description)
+	}
+}
+
+func withAllEntries(*round.Entry) bool { return true }
+func withNoEntries(*round.Entry) bool  { return false }

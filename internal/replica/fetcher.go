@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+const (
+	// fullSetReplyCost allows a peer four complete sets of entries a second.
+	fullSetReplyCost = 250 * time.Millisecond
+	blockReplyCost   = 50 * time.Millisecond
+	maxRetryShift    = 4
+)
+
+// retry schedules the requests for one missing item.
+type retry struct {
+	dueAt        time.Duration
+	attemptCount int
+	// askedCount rotates the requests through the holders.
+	askedCount int
+}
+
+type blockRequest struct {
+	member int
+	hash   chain.Hash
+}
+
+// fetcher requests the entries and blocks that one height lacks, from the nearest holders first.
+type fetcher struct {
+	height *height
+	// holdings is indexed by member: the entries that it claims to hold. claimed is their union.
+	holdings []chain.Bitmap
+	claimed  chain.Bitmap
+	// overdue entries are requested from any neighbor.
+	overdue       chain.Bitmap
+	lastArrivalAt time.Duration
+	entryRetries  map[int]*retry
+	blockRetries  map[chain.Hash]*retry
+	blockRequests map[blockRequest]bool
+}
+
+func newFetcher(h *height) fetcher {
+	memberCount := len(h.roster.peers)
+	return fetcher{height: h, holdings: make([]chain.Bitmap, memberCount), claimed: chain.NewBitmap(memberCount),
+		entryRetries: map[int]*retry{}, blockRetries: map[chain.Hash]*retry{}, blockRequests: map[blockRequest]bool{}}
+}
+
+func (f *fetcher) noteHolder(member int, entries chain.Bitmap) {
+	if f.holdings[member] != nil {
+		entries = entries.Union(f.holdings[member])
+	}
+	f.holdings[member] = entries
+	if !f.claimed.Contains(entries) {
+		f.claimed = f.claimed.Union(entries.Intersect(f.height.pool.Possible))
+	}
+}
+
+// requestEntries asks for each missing entry whose timer is due.
+func (f *fetcher) requestEntries() {
+	h := f.height
+	needed := f.claimed
+	if f.overdue != nil {
+		needed = needed.Union(f.overdue)
+	}
+	if h.pool.Members.Contains(needed) {
+		return
+	}
+	clock, settleTime := &h.replica.clock, h.roster.roundTrip/8
+	requests := map[int]chain.Bitmap{}
+	for member := range needed.Subtract(h.pool.Members).All() {
+		state := f.entryRetries[member]
+		if state == nil {
+			// A nearby member's announcement often overtakes the last entries, which need no request.
+			state = &retry{dueAt: clock.Now + settleTime}
+			if f.overdue.Has(member) {
+				state.dueAt = clock.Now
+			}
+			f.entryRetries[member] = state
+		}
+		// While entries keep arriving the link is the bottleneck, and duplicates would slow it further.
+		isLinkBusy := (state.attemptCount > 0 || !h.pool.HasQuorum()) && !clock.HasReached(f.lastArrivalAt+settleTime)
+		if !clock.HasReached(state.dueAt) || isLinkBusy {
+			continue
+		}
+		isClaimed := f.claimed.Has(member)
+		for _, holder := range f.chooseHolders(state, func(holder int) bool { return !isClaimed || f.holdings[holder].Has(member) }) {
+			if requests[holder] == nil {
+				requests[holder] = chain.NewBitmap(len(h.roster.peers))
+			}
+			requests[holder].Set(member)
+		}
+	}
+	for holder := 0; len(requests) > 0; holder++ {
+		if request := requests[holder]; request != nil {
+			h.replica.send(h.roster.peers[holder], &wire.Message{Height: h.number, Body: &wire.Message_EntryRequest{EntryRequest: request}})
+			delete(requests, holder)
+		}
+	}
+}
+
+// requestBlock asks for the description of a block. isPending delays the first request, because a
+// known description only lacks entries.
+func (f *fetcher) requestBlock(hash chain.Hash, holders chain.Bitmap, isPending bool) {
+	h := f.height
+	state := f.blockRetries[hash]
+	if state == nil {
+		state = &retry{dueAt: h.replica.clock.Now}
+		f.blockRetries[hash] = state
+	}
+	dueAt := state.dueAt
+	if isPending && state.attemptCount == 0 {
+		dueAt += h.roster.roundTrip / 2
+	}
+	if !h.replica.clock.HasReached(dueAt) {
+		return
+	}
+	// A signer of a certificate may be disconnected, while any member that decided holds the block.
+	isHolder := func(member int) bool { return holders.Has(member) || h.roster.peers[member].height > h.number }
+	for _, holder := range f.chooseHolders(state, isHolder) {
+		f.blockRequests[blockRequest{holder, hash}] = true
+		h.replica.send(h.roster.peers[holder], &wire.Message{Height: h.number, Body: &wire.Message_BlockRequest{BlockRequest: hash[:]}})
+	}
+}
+
+// takeBlockRequest reports whether a request to member for hash is open, and closes it.
+func (f *fetcher) takeBlockRequest(member int, hash chain.Hash) bool {
+	isOpen := f.blockRequests[blockRequest{member, hash}]
+	delete(f.blockRequests, blockRequest{member, hash})
+	return isOpen
+}
+
+// chooseHolders returns the next connected holders in order of distance, and schedules the retry.
+// Retries ask several at once, because a faulty holder does not answer.
+func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []int {
+	roster, clock := f.height.roster, &f.height.replica.clock
+	var holders []int
+	for _, member := range roster.byDistance {
+		if roster.peers[member].isConnected && isHolder(member) {
+			holders = append(holders, member)
+		}
+	}
+	chosen := make([]int, min(len(holders), 1+state.attemptCount, 3))
+	var roundTrip time.Duration
+	for index := range chosen {
+		chosen[index] = holders[state.askedCount%len(holders)]
+		state.askedCount++
+		roundTrip = max(roundTrip, min(roster.peers[chosen[index]].roundTrip, 2*roster.roundTrip))
+	}
+	state.dueAt = clock.Now + roundTrip + roster.roundTrip/4<<min(state.attemptCount, maxRetryShift)
+	state.attemptCount++
+	clock.HasReached(state.dueAt)
+	return chosen
+}
+
+func (h *height) answerEntryRequest(p *peer, requested chain.Bitmap) {
+	if !requested.Fits(len(h.roster.peers)) {
+		h.ReportDrop(wire.DropMalformed)
+		return
+	}
+	held := requested.Intersect(h.pool.Members)
+	if h.replica.admitReply(p, smallReplyCost+fullSetReplyCost*time.Duration(held.Count())/time.Duration(len(h.roster.peers))) {
+		for member := range held.All() {
+			h.replica.send(p, h.wrapEntry(h.pool.Entry(member).Encoded))
+		}
+	}
+}
+
+// answerBlockRequest sends a seal with all its commits, since a bitmap cannot tell equivocated commits apart.
+func (h *height) answerBlockRequest(p *peer, hash []byte) {
+	if len(hash) != len(chain.Hash{}) {
+		h.ReportDrop(wire.DropMalformed)
+		return
+	}
+	if block := h.pool.Block(chain.Hash(hash)); block != nil && h.replica.admitReply(p, blockReplyCost) {
+		isExplicit := withNoEntries
+		if h.isSeal() {
+			isExplicit = withAllEntries
+		}
+		h.replica.send(p, &wire.Message{Height: h.number, Body: &wire.Message_Block{Block: block.Describe(isExplicit)}})
+	}
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+// replyBurst is how far ahead of its allowance a peer may run; see admitReply.
+const replyBurst = time.Second
+
+// peer is what is known about another node. Everything but the connection state is its own claim.
+type peer struct {
+	key chain.MemberKey
+	// address is key as an Envelope.To.
+	address     []chain.MemberKey
+	isConnected bool
+	isInMesh    bool
+	connectedAt time.Duration
+	roundTrip   time.Duration
+
+	height      uint64
+	tick        uint64
+	isPassive   bool
+	clockOffset time.Duration
+
+	// buffered holds messages for the next heights.
+	buffered     []*wire.Message
+	bufferedSize int
+	// busyUntil is the virtual time up to which replies to this peer have been charged.
+	busyUntil time.Duration
+
+	recoveryResponse *wire.Message
+	isSyncRequested  bool
+	syncRequestedAt  time.Duration
+	syncHeight       uint64
+	syncFailureCount int
+}
+
+// peerTable holds the connected peers and those of the mesh. list makes iteration deterministic.
+type peerTable struct {
+	byKey map[chain.MemberKey]*peer
+	list  []*peer
+}
+
+func (t *peerTable) getOrAdd(key chain.MemberKey) *peer {
+	p := t.byKey[key]
+	if p == nil {
+		p = &peer{key: key, address: []chain.MemberKey{key}}
+		t.byKey[key], t.list = p, append(t.list, p)
+	}
+	return p
+}
+
+func (t *peerTable) removeUnused() {
+	t.list = slices.DeleteFunc(t.list, func(p *peer) bool {
+		isUnused := !p.isConnected && !p.isInMesh
+		if isUnused {
+			delete(t.byKey, p.key)
+		}
+		return isUnused
+	})
+}
+
+// findConnected returns the keys of the connected peers that isSelected accepts.
+func (t *peerTable) findConnected(isSelected func(*peer) bool) []chain.MemberKey {
+	var keys []chain.MemberKey
+	for _, p := range t.list {
+		if p.isConnected && isSelected(p) {
+			keys = append(keys, p.key)
+		}
+	}
+	return keys
+}
+
+// Connect implements Machine.
+func (r *Replica) Connect(now Instant, key chain.MemberKey) {
+	if key == r.key {
+		return
+	}
+	r.setTime(now)
+	p := r.peers.getOrAdd(key)
+	p.isConnected, p.connectedAt, p.height, p.isSyncRequested = true, r.clock.Now, 0, false
+	r.send(p, r.newStatus())
+	r.requestRecovery(p)
+	if r.roster.self >= 0 && r.roster.committee.FindMember(key) >= 0 {
+		r.send(p, r.current.newStateRequest())
+	}
+}
+
+// Disconnect implements Machine.
+func (r *Replica) Disconnect(key chain.MemberKey) {
+	if p := r.peers.byKey[key]; p != nil {
+		if p.isConnected = false; !p.isInMesh {
+			r.peers.removeUnused()
+		}
+	}
+}
+
+// SetRoundTrip implements Machine.
+func (r *Replica) SetRoundTrip(key chain.MemberKey, roundTrip time.Duration) {
+	if p := r.peers.byKey[key]; p != nil {
+		p.roundTrip = roundTrip
+	}
+}
+
+// admitReply charges p for a reply, so that small requests cannot cause unbounded work. A peer
+// earns one second of cost per second.
+func (r *Replica) admitReply(p *peer, cost time.Duration) bool {
+	if p.busyUntil > r.clock.Now+replyBurst {
+		r.reportDrop(wire.DropRateLimited)
+		return false
+	}
+	p.busyUntil = max(p.busyUntil, r.clock.Now) + cost
+	return true
+}

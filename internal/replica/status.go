@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+const (
+	minRetransmitInterval = time.Second
+	maxRetransmitInterval = 4 * time.Second
+	stateReplyCost        = 50 * time.Millisecond
+)
+
+func (r *Replica) newStatus() *wire.Message {
+	status := &wire.Status{Tick: r.pacer.OwnTick(), IsPassive: r.isPassive(), WallTimeMs: r.wall.UnixMilli()}
+	return &wire.Message{Height: r.current.number, Body: &wire.Message_Status{Status: status}}
+}
+
+// isPassive reports whether this node must not commit or vote for now, even if it is a member.
+func (r *Replica) isPassive() bool {
+	return !r.recovery.isDone || r.current.number < r.log.startHeight || r.isSittingOut() || r.isBehind()
+}
+
+// announceStatus broadcasts each tick, and each change of the passive flag. Pending members tick
+// too, so that their first round pulses on time.
+func (r *Replica) announceStatus() {
+	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive()
+	if self := r.peers.byKey[r.key]; isChanged && self != nil && self.isInMesh {
+		message := r.newStatus()
+		r.announced = message.GetStatus()
+		r.sendToAll(r.peers.findConnected(func(*peer) bool { return true }), message)
+	}
+}
+
+// notifyObservers tells the nodes that do not take part in agreement that there is a round to fetch.
+func (r *Replica) notifyObservers() {
+	voters := r.roster.committee
+	if r.decided[0] != nil {
+		voters = r.decided[0].roster.committee
+	}
+	r.sendToAll(r.peers.findConnected(func(p *peer) bool { return voters.FindMember(p.key) < 0 }), r.newStatus())
+}
+
+func (r *Replica) sendToAll(keys []chain.MemberKey, message *wire.Message) {
+	if len(keys) > 0 {
+		r.output.Messages = append(r.output.Messages, Envelope{keys, message})
+	}
+}
+
+func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
+	p.tick, p.isPassive = max(p.tick, min(status.GetTick(), chain.MaxRound)), status.GetIsPassive()
+	p.clockOffset = r.wall.Sub(time.UnixMilli(status.GetWallTimeMs()).Add(p.roundTrip / 2))
+	if member := r.roster.committee.FindMember(p.key); member >= 0 {
+		r.pacer.ReceiveTick(member, p.tick)
+	}
+}
+
+// retransmit asks the peers for their state while a height that is due makes no progress. It is
+// the one remedy for lost messages, whatever lost them.
+func (r *Replica) retransmit() {
+	h := r.current
+	if r.recovery.isDone && h.isSeal() && r.pacer.OwnTick() <= r.tip.Header.Round {
+		return
+	}
+	interval := min(minRetransmitInterval<<min(h.retransmitCount, 2), r.config.Genesis.Period()/2, maxRetransmitInterval)
+	if !r.clock.HasReached(r.clock.Mark(&h.retransmittedAt) + max(interval, minRetransmitInterval, 6*r.roster.roundTrip)) {
+		return
+	}
+	h.retransmittedAt = 0
+	h.retransmitCount++
+	// If the honest members alone make no progress, an offender's valid vote is better than none.
+	clear(r.roster.offenders)
+	r.requestState()
+	for _, p := range r.roster.peers {
+		r.requestRecovery(p)
+	}
+	r.retransmit()
+}
+
+func (r *Replica) requestState() {
+	if r.roster.self >= 0 {
+		r.current.Broadcast(r.current.newStateRequest())
+	}
+}
+
+func (r *Replica) answerStateRequest(p *peer, request *wire.Message) {
+	if !r.admitReply(p, stateReplyCost) {
+		return
+	}
+	r.send(p, r.newStatus())
+	if h := r.findHeight(request.GetHeight()); h != nil && h.roster.committee.FindMember(p.key) >= 0 {
+		r.send(p, h.describeState(p, request.GetStateRequest())...)
+	}
+}

@@ -1,0 +1,29 @@
+// Package timer gives the pure protocol packages their timers. A timer is a comparison that is
+// evaluated on every step, so there are no timer events that could arrive stale.
+package timer
+
+import "time"
+
+// Clock holds the current step's time and the earliest time that any rule waits for.
+// Now is always positive, so a zero time can mean "not yet".
+type Clock struct {
+	Now    time.Duration
+	WakeAt time.Duration
+}
+
+// HasReached reports whether at has come, and otherwise schedules a step for it.
+func (c *Clock) HasReached(at time.Duration) bool {
+	if c.Now >= at {
+		return true
+	}
+	c.WakeAt = min(c.WakeAt, at)
+	return false
+}
+
+// Mark sets a zero *at to the current time, and returns *at.
+func (c *Clock) Mark(at *time.Duration) time.Duration {
+	if *at == 0 {
+		*at = c.Now
+	}
+	return *at
+}
