@@ -1,0 +1,34 @@
+// Package node runs one validator: it drives a replica.Machine with the peer network, the disk,
+// the price feed and the clocks, and serves the API, metrics and admin listeners.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/replica"
+)
+
+// Options are hooks for tests and fault injection. The zero value is the production node.
+type Options struct {
+	// Logger defaults to text on standard error.
+	Logger *slog.Logger
+	// Now replaces the wall clock. Timers stay on the monotonic clock.
+	Now func() time.Time
+	// NewMachine replaces replica.New.
+	NewMachine func(replica.Config, replica.Instant) (replica.Machine, error)
+	// Dial replaces the TCP dialer for peer connections.
+	Dial func(ctx context.Context, peer chain.MemberKey, address string) (net.Conn, error)
+	// WrapConn wraps every inbound and outbound peer connection before its TLS handshake. TLS then
+	// proves that the other side is peer. The result must honor deadlines or unblock on Close, and
+	// can implement p2p.NonblockingWriter to save a goroutine per write.
+	WrapConn func(conn net.Conn, peer chain.MemberKey) net.Conn
+	// WrapHandler wraps the handler of the API listener.
+	WrapHandler func(http.Handler) http.Handler
+	// AfterSend runs on the protocol loop once the messages of an Output are written or queued.
+	AfterSend func([]replica.Envelope)
+}
