@@ -47,7 +47,7 @@ func (s *Server) loadApprovals() error {
 	return nil
 }
 
-// replaceApprovals hands documents to the node only once they are durable. The caller holds the mutex.
+// replaceApprovals hands documents to the node only once they are durable.
 func (s *Server) replaceApprovals(documents []*chain.Committee) error {
 	if err := jsonfile.Write(s.approvalsPath(), approvalsFile{approvalsFormatVersion, documents}, 0o600); err != nil {
 		return err
@@ -65,13 +65,11 @@ func (s *Server) approveDocument(document *chain.Committee) error {
 	if err := document.VerifyKeys(); err != nil {
 		return rejection{err}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	tip, err := s.readTip()
+	status, err := s.readStatus()
 	if err != nil {
 		return err
 	}
-	if _, err := classifyDocument(tip, document); err != nil {
+	if err := status.CheckDocument(s.options.Genesis, document); err != nil {
 		return rejection{err}
 	}
 	if s.findApproval(document.Hash()) >= 0 {
@@ -81,7 +79,7 @@ func (s *Server) approveDocument(document *chain.Committee) error {
 	if len(documents) == chain.MaxApprovals {
 		// Only a full set is pruned, because a node that is catching up takes live approvals for stale.
 		documents = slices.DeleteFunc(documents, func(approved *chain.Committee) bool {
-			state, _ := classifyDocument(tip, approved)
+			state, _ := status.classifyDocument(s.options.Genesis, approved)
 			return state != StateOpen && state != StatePending
 		})
 	}
@@ -95,8 +93,6 @@ func (s *Server) approveDocument(document *chain.Committee) error {
 }
 
 func (s *Server) revokeApproval(hash chain.Hash) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	index := s.findApproval(hash)
 	if index < 0 {
 		return rejection{fmt.Errorf("document %s is not approved by this node", hash)}

@@ -44,7 +44,9 @@ type Server struct {
 	options  Options
 	listener net.Listener
 
+	// mutex serializes requests.
 	mutex     sync.Mutex
+	isClosed  bool
 	documents []*chain.Committee
 }
 
@@ -84,17 +86,14 @@ func (s *Server) Serve(ctx context.Context) error {
 	// A change in progress finishes before the caller closes the store.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isClosed = true
 	return err
 }
 
 // newHandler runs action and answers with the status that results.
 func (s *Server) newHandler(action func(*http.Request) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		var status *Status
-		err := action(request)
-		if err == nil {
-			status, err = s.readStatus()
-		}
+		status, err := s.runAction(action, request)
 		switch {
 		case errors.As(err, new(rejection)):
 			http.Error(writer, err.Error(), http.StatusBadRequest)
@@ -105,6 +104,18 @@ func (s *Server) newHandler(action func(*http.Request) error) http.HandlerFunc {
 			_ = json.NewEncoder(writer).Encode(status) // The client detects a truncated body.
 		}
 	}
+}
+
+func (s *Server) runAction(action func(*http.Request) error, request *http.Request) (*Status, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil, errors.New("the node is stopping")
+	}
+	if err := action(request); err != nil {
+		return nil, err
+	}
+	return s.readStatus()
 }
 
 func (s *Server) handleApprove(request *http.Request) error {

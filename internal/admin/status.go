@@ -46,17 +46,21 @@ type Approval struct {
 	ApprovingWeight *uint64 `json:"approving_weight"`
 }
 
-// classifyDocument returns the state of document after tip and, if it can never activate, the reason.
-func classifyDocument(tip *chain.Tip, document *chain.Committee) (State, error) {
-	current, pending := tip.Committee.Hash(), tip.Header.PendingCommitteeHash
-	switch err := tip.Genesis.CheckApproval(document, current, tip.Header.Round+1); {
-	case document.Hash() == current:
+// CheckDocument returns why document can never activate, or nil.
+func (s *Status) CheckDocument(genesis *chain.Genesis, document *chain.Committee) error {
+	_, err := s.classifyDocument(genesis, document)
+	return err
+}
+
+func (s *Status) classifyDocument(genesis *chain.Genesis, document *chain.Committee) (State, error) {
+	switch err := genesis.CheckApproval(document, s.CommitteeHash, s.LatestRound+1); {
+	case document.Hash() == s.CommitteeHash:
 		return StateActive, nil
-	case document.Hash() == pending:
+	case document.Hash() == s.PendingHash:
 		return StatePending, nil
-	case !pending.IsZero():
-		return StateStale, fmt.Errorf("committee %s is already pending for round %d: propose the change again after that round", pending, tip.Header.ActivationRound)
-	case document.PreviousHash != current:
+	case !s.PendingHash.IsZero():
+		return StateStale, fmt.Errorf("committee %s is already pending for round %d: propose the change again after that round", s.PendingHash, s.ActivationRound)
+	case document.PreviousHash != s.CommitteeHash:
 		return StateStale, err
 	case err != nil:
 		return StateExpired, err
@@ -64,38 +68,30 @@ func classifyDocument(tip *chain.Tip, document *chain.Committee) (State, error) 
 	return StateOpen, nil
 }
 
-func (s *Server) readTip() (*chain.Tip, error) {
+func (s *Server) readStatus() (*Status, error) {
 	genesis, store := s.options.Genesis, s.options.Store
-	tip := &chain.Tip{Genesis: genesis, Header: genesis.Header(), Committee: genesis.Committee}
+	header, committee := genesis.Header(), genesis.Committee
 	if height := store.LatestHeight(); height > 0 {
 		round, err := store.RoundAtHeight(height)
 		if err != nil {
 			return nil, err
 		}
-		tip.Header = &round.Header
+		header = &round.Header
 	}
-	var err error
-	if tip.Header.NextCommitteeHash != genesis.Committee.Hash() {
-		tip.Committee, err = store.Committee(tip.Header.NextCommitteeHash)
+	if header.NextCommitteeHash != committee.Hash() {
+		var err error
+		if committee, err = store.Committee(header.NextCommitteeHash); err != nil {
+			return nil, err
+		}
 	}
-	return tip, err
-}
-
-func (s *Server) readStatus() (*Status, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	tip, err := s.readTip()
-	if err != nil {
-		return nil, err
-	}
-	status := &Status{LatestRound: tip.Header.Round, Committee: tip.Committee, CommitteeHash: tip.Committee.Hash(),
-		PendingHash: tip.Header.PendingCommitteeHash, ActivationRound: tip.Header.ActivationRound, Approvals: []Approval{}}
-	transcript, transcriptErr := s.options.Store.Transcript(tip.Header.Round)
+	status := &Status{LatestRound: header.Round, Committee: committee, CommitteeHash: committee.Hash(),
+		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound, Approvals: []Approval{}}
+	transcript, transcriptErr := store.Transcript(header.Round)
 	for _, document := range s.documents {
 		approval := Approval{Hash: document.Hash(), ExpiryRound: document.ExpiryRound}
-		approval.State, _ = classifyDocument(tip, document)
-		if transcriptErr == nil && tip.Header.CommitteeHash == tip.Committee.Hash() {
-			approval.ApprovingWeight = new(sumApprovingWeight(tip.Committee, transcript, document.Hash()))
+		approval.State, _ = status.classifyDocument(genesis, document)
+		if transcriptErr == nil && header.CommitteeHash == committee.Hash() {
+			approval.ApprovingWeight = new(sumApprovingWeight(committee, transcript, document.Hash()))
 		}
 		status.Approvals = append(status.Approvals, approval)
 	}

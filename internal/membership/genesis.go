@@ -16,6 +16,21 @@ import (
 
 const networkFormatVersion = 1
 
+// ExampleNetwork is a network file with every key. The optional ones have their defaults.
+const ExampleNetwork = `format_version = 1
+network_name = "example"
+genesis_time = 2030-01-31T12:00:00Z  # round 1 is sampled one period later
+period = "30s"                       # optional
+epoch_rounds = 120                   # optional: committees change only between epochs
+max_clock_skew = "15s"               # optional: a price is stale after two periods plus this
+pairs = ["BTC-USD", "ETH-USD"]
+
+[weights]                            # by the name in each member record
+alice = 10
+bob = 10
+carol = 10
+dave = 10`
+
 // Network is the content of a network file: all that the genesis needs besides the member records.
 type Network struct {
 	FormatVersion int    `toml:"format_version"`

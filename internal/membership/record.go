@@ -4,15 +4,12 @@ package membership
 
 import (
 	"fmt"
-	"regexp"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/jsonfile"
 )
 
 const recordFormatVersion = 1
-
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Record is what an operator publishes to join a committee. The committee sets the weight.
 type Record struct {
@@ -51,12 +48,18 @@ func ReadRecords(paths ...string) ([]*Record, error) {
 	return records, nil
 }
 
+// IsMemberOf reports whether committee lists the record's name and keys.
+func (r *Record) IsMemberOf(committee *chain.Committee) bool {
+	index := committee.FindMember(r.PublicKey)
+	return index >= 0 && committee.Members[index] == r.newMember(committee.Members[index].Weight)
+}
+
 func (r *Record) verify() error {
 	if r.FormatVersion != recordFormatVersion {
 		return fmt.Errorf("format_version is %d, expected %d", r.FormatVersion, recordFormatVersion)
 	}
-	if !namePattern.MatchString(r.Name) {
-		return fmt.Errorf("name %.80q is not 1 to 64 letters, digits, '.', '_' or '-'", r.Name)
+	if err := chain.CheckName(r.Name); err != nil {
+		return err
 	}
 	if r.Address.PublicKey != r.PublicKey {
 		return fmt.Errorf("address.public_key is %s, expected %s", r.Address.PublicKey, r.PublicKey)

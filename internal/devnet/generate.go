@@ -1,0 +1,185 @@
+// Package devnet generates the homes of a test network, and runs its nodes as child processes.
+package devnet
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+)
+
+// PortsPerNode is the number of ports that AssignPorts takes for each node.
+const PortsPerNode = 3
+
+// upstreamCount is the number of validators that a generated gateway follows.
+const upstreamCount = 8
+
+// Spec determines a network completely, so that several hosts can generate it independently.
+type Spec struct {
+	// KeySeed derives every private key.
+	KeySeed       [32]byte
+	GenesisTimeMs int64
+	Period        time.Duration
+	EpochRounds   uint64
+	Pairs         []string
+	// Nodes are indexed by ID: by convention members, then standbys, then gateways.
+	Nodes []NodeSpec
+	// AddressSequence numbers the address records in the genesis file.
+	AddressSequence uint64
+	MarketURL       string
+	// NewCommand returns the command that runs node, whose paths are set.
+	NewCommand func(node Node) []string
+	// Configure completes the configuration of a local node. It sets at least a validator's Feed.
+	Configure func(id int, config *home.Config)
+}
+
+// NodeSpec describes one node.
+type NodeSpec struct {
+	Role home.Role
+	// Weight is 0 for a standby validator, which runs outside the genesis committee.
+	Weight uint64
+	// Host is dialed by other nodes and bound by this one. The default is LoopbackHost.
+	Host                           string
+	PeerPort, APIPort, MetricsPort int
+	// IsRemote means that another host generates and runs this node.
+	IsRemote bool
+}
+
+// Network is a generated network.
+type Network struct {
+	Genesis *chain.Genesis
+	// Manifest lacks the PIDs, and has not been written.
+	Manifest *Manifest
+	// Members are indexed by node ID, with weight 0 for a standby and the zero value for a gateway.
+	Members []chain.Member
+}
+
+// AssignPorts gives node ID i the PortsPerNode ports from ports[PortsPerNode*i] on.
+func AssignPorts(nodes []NodeSpec, ports []int) {
+	for id := range nodes {
+		own := ports[PortsPerNode*id:]
+		nodes[id].PeerPort, nodes[id].APIPort, nodes[id].MetricsPort = own[0], own[1], own[2]
+	}
+}
+
+// DeriveSeed returns the argument of chain.NewPrivateKey for validator id.
+func (s *Spec) DeriveSeed(id int) [32]byte {
+	return sha256.Sum256(fmt.Appendf(s.KeySeed[:], "devnet validator %d", id))
+}
+
+// Generate writes genesis.json, logs/ and a home for each local node into directory. A home that
+// exists keeps its key, approvals and data, and gets the spec's configuration and addresses.
+func Generate(directory string, spec *Spec) (*Network, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	network, err := spec.buildNetwork(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Join(directory, logDirectoryName), 0o750); err != nil {
+		return nil, err
+	}
+	if err := jsonfile.Write(network.Manifest.GenesisFile, network.Genesis, 0o644); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(4 * runtime.GOMAXPROCS(0)) // The tasks mostly wait for the disk.
+	for id := range spec.Nodes {
+		if node := &network.Manifest.Nodes[id]; !spec.Nodes[id].IsRemote {
+			config := spec.newConfig(id)
+			node.HomeDirectory = filepath.Join(directory, node.Name)
+			node.DataDirectory = config.ResolveDataDirectory(node.HomeDirectory)
+			node.LogFile = filepath.Join(directory, logDirectoryName, node.Name+".log")
+			node.Command = spec.NewCommand(*node)
+			group.Go(func() error { return writeHome(node, config, spec.DeriveSeed(id), network.Genesis) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return network, nil
+}
+
+func (s *Spec) buildNetwork(directory string) (*Network, error) {
+	genesis := &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: "devnet", GenesisTimeMs: s.GenesisTimeMs,
+		PeriodMs: s.Period.Milliseconds(), EpochRounds: s.EpochRounds, MaxClockSkewMs: chain.DefaultMaxClockSkewMs}
+	manifest := &Manifest{FormatVersion: manifestFormatVersion, GenesisFile: filepath.Join(directory, home.GenesisFileName),
+		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MarketURL: s.MarketURL}
+	network := &Network{genesis, manifest, make([]chain.Member, len(s.Nodes))}
+	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: s.Pairs}
+	roleCounts := map[home.Role]int{}
+	for id, node := range s.Nodes {
+		name := fmt.Sprintf("%s-%d", node.Role, roleCounts[node.Role])
+		roleCounts[node.Role]++
+		manifest.Nodes = append(manifest.Nodes, Node{ID: id, Name: name, Role: node.Role, IsStandby: node.Role == home.RoleValidator && node.Weight == 0,
+			APIURL: "http://" + node.formatAddress(node.APIPort), MetricsURL: "http://" + node.formatAddress(node.MetricsPort) + "/metrics"})
+		if node.Role != home.RoleValidator {
+			continue
+		}
+		key := chain.NewPrivateKey(s.DeriveSeed(id))
+		network.Members[id] = key.NewMember(name, node.Weight)
+		if node.Weight > 0 {
+			document.Members = append(document.Members, network.Members[id])
+			genesis.Addresses = append(genesis.Addresses, chain.SignAddress(key, s.AddressSequence, node.formatAddress(node.PeerPort)))
+		}
+	}
+	var err error
+	if genesis.Committee, err = chain.NewCommittee(document); err != nil {
+		return nil, err
+	}
+	return network, genesis.Validate()
+}
+
+func (s *Spec) newConfig(id int) *home.Config {
+	node := s.Nodes[id]
+	config := home.NewConfig(node.Role)
+	config.API.Listen, config.Metrics.Listen = node.formatAddress(node.APIPort), node.formatAddress(node.MetricsPort)
+	if node.Role == home.RoleValidator {
+		config.Peer.Listen, config.Peer.AdvertisedAddress = node.formatAddress(node.PeerPort), node.formatAddress(node.PeerPort)
+	} else {
+		config.Gateway.Upstreams = s.selectUpstreams(id)
+	}
+	s.Configure(id, config)
+	return config
+}
+
+// selectUpstreams spreads over all validator IDs, so that a gateway keeps a live upstream when
+// a range of them is killed or rotated out.
+func (s *Spec) selectUpstreams(gatewayID int) (urls []string) {
+	validators := slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeSpec) bool { return node.Role != home.RoleValidator })
+	count := min(upstreamCount, len(validators))
+	for index := range count {
+		node := validators[(gatewayID+index*len(validators)/count)%len(validators)]
+		urls = append(urls, "http://"+node.formatAddress(node.APIPort))
+	}
+	return urls
+}
+
+func (n NodeSpec) formatAddress(port int) string {
+	return joinAddress(cmp.Or(n.Host, LoopbackHost), port)
+}
+
+func writeHome(node *Node, config *home.Config, seed [32]byte, genesis *chain.Genesis) error {
+	err := home.Create(node.HomeDirectory, config, home.Identity{Name: node.Name, Seed: seed})
+	if errors.Is(err, fs.ErrExist) {
+		err = home.WriteConfig(node.HomeDirectory, config)
+	}
+	if err != nil {
+		return fmt.Errorf("home of %s: %w", node.Name, err)
+	}
+	return jsonfile.Write(filepath.Join(node.HomeDirectory, home.GenesisFileName), genesis, 0o644)
+}

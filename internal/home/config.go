@@ -1,0 +1,242 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strconv"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+const configFormatVersion = 1
+
+const exampleSources = `
+# A validator abstains on every pair until it has sources. Use at least three independent vendors,
+# and test them with "oracle feed check". docs/sources.md lists the presets and every key.
+#
+# [[feed.sources]]
+# name = "vendor"
+# url = "https://vendor.example.com/tickers"
+# symbol_path = "symbol"
+# price_path = "price"
+# symbol_format = "{BASE}{QUOTE}"
+`
+
+// Role is the kind of node that a home belongs to.
+type Role string
+
+// The roles.
+const (
+	RoleValidator Role = "validator"
+	RoleGateway   Role = "gateway"
+)
+
+// Config is the content of config.toml. The comment tags become the file's comments.
+type Config struct {
+	FormatVersion int           `toml:"format_version"`
+	Role          Role          `toml:"role" comment:"\"validator\" (run with oracle node) or \"gateway\" (run with oracle gateway)."`
+	LogLevel      LogLevel      `toml:"log_level" comment:"debug, info, warn or error."`
+	Peer          PeerConfig    `toml:"peer,omitempty"`
+	Gateway       GatewayConfig `toml:"gateway,omitempty"`
+	API           APIConfig     `toml:"api"`
+	Metrics       MetricsConfig `toml:"metrics"`
+	Storage       StorageConfig `toml:"storage"`
+	Feed          feed.Config   `toml:"feed,omitempty"`
+}
+
+// LogLevel is a slog.Level that is written as its name.
+type LogLevel struct{ slog.Level }
+
+// PeerConfig is a validator's place in the mesh.
+type PeerConfig struct {
+	Listen            string   `toml:"listen" comment:"Accepts the other validators, over mutual TLS. It must be reachable from all of them."`
+	AdvertisedAddress string   `toml:"advertised_address" comment:"The host:port that the other validators dial. To move hosts, change it and restart."`
+	Seeds             []string `toml:"seeds" comment:"host:port of current members. Needed only if no address in the genesis file is still in use."`
+}
+
+// GatewayConfig names the nodes that a gateway follows.
+type GatewayConfig struct {
+	Upstreams []string `toml:"upstreams" comment:"API URLs of validators or other gateways. Everything that they send is verified."`
+}
+
+// APIConfig configures the HTTP API and the dashboard.
+type APIConfig struct {
+	Listen string `toml:"listen" comment:"The HTTP API and the dashboard. Use \":PORT\" to serve other hosts."`
+}
+
+// MetricsConfig configures the Prometheus endpoint.
+type MetricsConfig struct {
+	Listen string `toml:"listen" comment:"Prometheus metrics, at /metrics."`
+}
+
+// StorageConfig configures the data directory.
+type StorageConfig struct {
+	DataDirectory   string            `toml:"data_directory" comment:"Holds all state, and no key or configuration. A relative path starts at the home directory."`
+	RevealRetention tomlfile.Duration `toml:"reveal_retention" comment:"How long to keep the commits and reveals that audits need; \"0s\" is forever. Rounds are kept forever."`
+}
+
+// NewConfig returns the defaults of role. A validator also needs Peer.AdvertisedAddress, and a
+// gateway Gateway.Upstreams.
+func NewConfig(role Role) *Config {
+	config := &Config{FormatVersion: configFormatVersion, Role: role, Storage: StorageConfig{DataDirectory: "data"}}
+	if role == RoleGateway {
+		config.API.Listen, config.Metrics.Listen = "127.0.0.1:7411", "127.0.0.1:7412"
+		return config
+	}
+	config.Peer.Listen, config.API.Listen, config.Metrics.Listen = ":7400", "127.0.0.1:7401", "127.0.0.1:7402"
+	config.Storage.RevealRetention.Duration = 7 * 24 * time.Hour
+	return config
+}
+
+// ReadConfig reads and validates config.toml in directory. Absent keys have their role's defaults.
+func ReadConfig(directory string) (*Config, error) {
+	path := filepath.Join(directory, ConfigFileName)
+	withoutDefaults := &Config{Role: RoleValidator}
+	if err := tomlfile.Read(path, withoutDefaults); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: create a home with `oracle init`", err)
+	} else if err != nil {
+		return nil, err
+	}
+	config := NewConfig(withoutDefaults.Role)
+	if err := tomlfile.Read(path, config); err != nil {
+		return nil, err
+	}
+	if err := config.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for index := range config.Feed.Sources {
+		if source := &config.Feed.Sources[index]; source.APIKeyFile != "" {
+			source.APIKeyFile = resolvePath(directory, source.APIKeyFile)
+		}
+	}
+	return config, nil
+}
+
+// WriteConfig validates config, and creates or replaces config.toml in directory. The mode is
+// 0600 because sources can hold API keys.
+func WriteConfig(directory string, config *Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	data, err := toml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	if config.Role == RoleValidator && len(config.Feed.Sources) == 0 {
+		data = append(data, exampleSources...)
+	}
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, ConfigFileName), data, 0o600, renameio.WithTempDir(directory))
+}
+
+// ResolveDataDirectory returns the data directory of the home at homeDirectory.
+func (c *Config) ResolveDataDirectory(homeDirectory string) string {
+	return resolvePath(homeDirectory, c.Storage.DataDirectory)
+}
+
+func resolvePath(homeDirectory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(homeDirectory, path)
+}
+
+// Validate checks every value. Errors name the key.
+func (c *Config) Validate() error {
+	switch {
+	case c.FormatVersion != configFormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", c.FormatVersion, configFormatVersion)
+	case c.Role != RoleValidator && c.Role != RoleGateway:
+		return fmt.Errorf("role is %.40q, expected %q or %q", c.Role, RoleValidator, RoleGateway)
+	case filepath.Clean(c.Storage.DataDirectory) == ".":
+		return fmt.Errorf("storage.data_directory is %q, expected a directory other than the home", c.Storage.DataDirectory)
+	case c.Storage.RevealRetention.Duration < 0:
+		return fmt.Errorf("storage.reveal_retention is %s, expected 0s or more", c.Storage.RevealRetention)
+	}
+	validateRole := c.validateValidator
+	if c.Role == RoleGateway {
+		validateRole = c.validateGateway
+	}
+	return errors.Join(validateRole(), c.validateListeners())
+}
+
+// Listener is a configured listen address.
+type Listener struct{ Key, Address string }
+
+// ListListeners returns the addresses that the node binds.
+func (c *Config) ListListeners() []Listener {
+	listeners := []Listener{{"api.listen", c.API.Listen}, {"metrics.listen", c.Metrics.Listen}}
+	if c.Role == RoleValidator {
+		listeners = append(listeners, Listener{"peer.listen", c.Peer.Listen})
+	}
+	return listeners
+}
+
+func (c *Config) validateListeners() error {
+	keys := map[string]string{}
+	for _, listener := range c.ListListeners() {
+		if _, err := parseHost(listener.Key, listener.Address); err != nil {
+			return err
+		}
+		if otherKey := keys[listener.Address]; otherKey != "" {
+			return fmt.Errorf("%s and %s are both %q, expected separate listeners", otherKey, listener.Key, listener.Address)
+		}
+		keys[listener.Address] = listener.Key
+	}
+	return nil
+}
+
+func (c *Config) validateValidator() error {
+	if len(c.Gateway.Upstreams) > 0 {
+		return fmt.Errorf("gateway.upstreams is set, but role is %q", c.Role)
+	}
+	errs := []error{checkDialAddress("peer.advertised_address", c.Peer.AdvertisedAddress), c.Feed.Validate()}
+	for index, seed := range c.Peer.Seeds {
+		errs = append(errs, checkDialAddress(fmt.Sprintf("peer.seeds[%d]", index), seed))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Config) validateGateway() error {
+	if !reflect.ValueOf(c.Peer).IsZero() || !reflect.ValueOf(c.Feed).IsZero() {
+		return fmt.Errorf("[peer] or [feed] is set, but role is %q", c.Role)
+	}
+	if len(c.Gateway.Upstreams) == 0 {
+		return errors.New("gateway.upstreams is empty, expected at least one API URL")
+	}
+	for index, upstream := range c.Gateway.Upstreams {
+		if parsed, err := url.Parse(upstream); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+			return fmt.Errorf("gateway.upstreams[%d] is %.200q, expected an http or https URL", index, upstream)
+		}
+	}
+	return nil
+}
+
+func checkDialAddress(key, address string) error {
+	host, err := parseHost(key, address)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return fmt.Errorf("%s is %q, expected a host that other validators can dial", key, address)
+	}
+	return err
+}
+
+func parseHost(key, address string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if portNumber, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || portNumber == 0 {
+		return "", fmt.Errorf("%s is %.80q, expected host:port with a port from 1 to 65535", key, address)
+	}
+	return host, nil
+}

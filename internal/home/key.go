@@ -1,0 +1,45 @@
+package home
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+)
+
+const keyFormatVersion = 1
+
+// keyFile holds the seed as a string, so that no decoding error can quote it.
+type keyFile struct {
+	FormatVersion int    `json:"format_version"`
+	Seed          string `json:"seed"`
+}
+
+func createKey(path string, seed [32]byte) error {
+	return jsonfile.Create(path, keyFile{keyFormatVersion, hex.EncodeToString(seed[:])}, 0o600)
+}
+
+// ReadKey reads a key file. It refuses one that other users can read or write.
+func ReadKey(path string) (*chain.PrivateKey, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, which gives other users access to the private key: run chmod 600 on it", path, mode)
+	}
+	var file keyFile
+	if err := jsonfile.Read(path, &file); err != nil {
+		return nil, err
+	}
+	if file.FormatVersion != keyFormatVersion {
+		return nil, fmt.Errorf("%s: format_version is %d, expected %d", path, file.FormatVersion, keyFormatVersion)
+	}
+	seed, err := hex.DecodeString(file.Seed)
+	if err != nil || len(seed) != 32 {
+		return nil, fmt.Errorf("%s: seed is not 64 hex digits", path)
+	}
+	return chain.NewPrivateKey([32]byte(seed)), nil
+}
