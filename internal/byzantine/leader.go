@@ -1,0 +1,73 @@
+package byzantine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.Message) {
+	proposal := message.GetProposal()
+	switch behavior := m.drawBehavior(r, leaderBehaviors); behavior {
+	case SilentLeader:
+		m.config.CountFiring(SilentLeader)
+	case SlowLeader:
+		m.config.CountFiring(SlowLeader)
+		m.delayed = append(m.delayed, delayedEnvelope{replica.Envelope{To: to, Message: message}, m.now.Monotonic + m.getProposalDelay()})
+	case Censor, Equivocate:
+		block := m.buildCensoredBlock(r, message.Height, proposal, behavior == Censor)
+		if block == nil {
+			m.sendMessage(to, message)
+			return
+		}
+		if behavior == Equivocate {
+			var first []chain.MemberKey
+			first, to = m.splitPeers(to, message.Height)
+			m.sendMessage(first, message)
+		}
+		censored := &wire.Proposal{View: proposal.View, Block: block, Ticket: proposal.Ticket}
+		m.sendFaulty(behavior, to, &wire.Message{Height: message.Height, Body: &wire.Message_Proposal{Proposal: censored}})
+		m.endorseBlock(behavior, r, to, message.Height, proposal.View, toHash(block.Hash))
+	default:
+		m.sendMessage(to, message)
+	}
+}
+
+// getProposalDelay returns nearly all of a view's timeout.
+func (m *machine) getProposalDelay() time.Duration {
+	return 2 * m.Status().RoundTrip
+}
+
+// buildCensoredBlock omits honest members from the frozen set: as many as a valid seal can spare
+// if isThorough, and otherwise one. A thorough price block of an odd view falls below a quorum,
+// which would turn every pair into no_price. The result is nil if no member can be omitted.
+func (m *machine) buildCensoredBlock(r *round, height uint64, proposal *wire.Proposal, isThorough bool) *wire.Block {
+	committee, frozen := r.tip.Committee, r.heights[height%2].frozen
+	members := slices.Clone(frozen)
+	mustKeepQuorum := wire.IsSealHeight(height) || proposal.View%2 == 0
+	for member := range frozen.All() {
+		weight := committee.SumWeights(members)
+		if m.isColluder(committee.Members[member].PublicKey) || mustKeepQuorum && !committee.IsQuorum(weight-committee.Members[member].Weight) {
+			continue
+		}
+		if members.Clear(member); !isThorough || !committee.IsQuorum(committee.SumWeights(members)) {
+			break
+		}
+	}
+	if slices.Equal(members, frozen) {
+		return nil
+	}
+	return r.buildBlock(height, members)
+}
+
+// supportProposal votes for a colluder's proposal without checking it.
+func (m *machine) supportProposal(r *round, height uint64, proposal *wire.Proposal) {
+	if m.hasBehavior(Censor) && proposal.GetBlock() != nil {
+		for _, kind := range []chain.VoteKind{chain.Notarize, chain.Finalize} {
+			m.sendMessage(m.peers, m.signVote(r, height, chain.Vote{Kind: kind, View: proposal.View, BlockHash: toHash(proposal.Block.Hash)}))
+		}
+	}
+}

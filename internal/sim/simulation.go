@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// eventLimitPerLink bounds the events per pair of nodes, so that a livelock ends as a violation.
+const eventLimitPerLink = 200_000
+
+var genesisTime = time.UnixMilli(1_800_000_000_000)
+
+type simulation struct {
+	config     Config
+	genesis    *chain.Genesis
+	committees []*chain.Committee
+	// nodes holds the nodes by id, followed by the second replica of each twin.
+	nodes   []*node
+	idCount int
+
+	now     time.Duration
+	queue   eventQueue
+	entropy *rand.ChaCha8
+	random  *rand.Rand
+	filters []*packetFilter
+	isOver  bool
+
+	// activeFaultCount counts the temporary faults that have not ended.
+	activeFaultCount int
+	// lastDisturbance is the latest time at which a fault had an effect.
+	lastDisturbance time.Duration
+	// fastestClock is the highest reading of an honest wall clock that a fault has produced.
+	fastestClock time.Duration
+
+	heights    []*heightState
+	saltOwners map[chain.Salt]int
+	reports    map[chain.Salt]*chain.Reveal
+	result     *Result
+}
+
+// Run executes config until its liveness condition is decided or an invariant is violated. It
+// returns an error only for an invalid configuration.
+func Run(config Config) (*Result, error) {
+	s, err := newSimulation(config)
+	if err != nil {
+		return nil, err
+	}
+	s.runEvents()
+	s.summarizeNodes()
+	return s.result, nil
+}
+
+func newSimulation(config Config) (*simulation, error) {
+	committees, err := buildCommittees(config.Committees)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], config.Seed)
+	s := &simulation{config: config, committees: committees, idCount: len(config.Committees[0].Weights),
+		entropy: rand.NewChaCha8(seed), random: rand.New(rand.NewPCG(config.Seed, 1)),
+		saltOwners: map[chain.Salt]int{}, reports: map[chain.Salt]*chain.Reveal{}, result: newResult()}
+	// The seed in the name varies the network ID, and with it every lottery.
+	s.genesis = &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: fmt.Sprintf("sim-%d", config.Seed),
+		GenesisTimeMs: genesisTime.UnixMilli(), PeriodMs: config.Period.Milliseconds(), EpochRounds: config.EpochRounds,
+		MaxClockSkewMs: chain.DefaultMaxClockSkewMs, Committee: committees[0]}
+	s.result.Genesis, s.result.Committees = s.genesis, committees
+	s.config.Plan.Colluders = nil
+	for _, id := range config.Byzantine {
+		s.config.Plan.Colluders = append(s.config.Plan.Colluders, newMemberKey(id))
+	}
+	s.createNodes()
+	return s, nil
+}
+
+func (s *simulation) createNodes() {
+	ids := append(ListNodes(0, s.idCount), s.config.Twins...)
+	for index, id := range ids {
+		n := &node{id: id, index: index, name: strconv.Itoa(id), keys: fakeKeys{key: newMemberKey(id), costs: s.config.Costs},
+			isByzantine: slices.Contains(s.config.Byzantine, id) || slices.Contains(s.config.Twins, id),
+			wallOffset:  s.drawDuration(2*s.config.MaxClockOffset) - s.config.MaxClockOffset,
+			driftPPM:    s.random.Int64N(2*s.config.MaxDriftPPM+1) - s.config.MaxDriftPPM,
+			links:       make([]link, len(ids)), mesh: make([]bool, s.idCount),
+			bandwidthMbit: s.config.BandwidthMbit, abstentionCounts: map[int]int{}}
+		if index != id {
+			n.name, n.twin, s.nodes[id].twin = n.name+"'", s.nodes[id], n
+		}
+		s.nodes = append(s.nodes, n)
+	}
+	for _, n := range s.nodes {
+		n.routes = slices.Clone(s.nodes[:s.idCount])
+	}
+	s.assignTwins()
+}
+
+// assignTwins routes each node to one random replica of each twin.
+func (s *simulation) assignTwins() {
+	for _, n := range s.nodes {
+		for _, id := range s.config.Twins {
+			if s.random.IntN(2) == 0 {
+				n.routes[id] = n.routes[id].twin
+			}
+		}
+	}
+}
+
+func (s *simulation) runEvents() {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case *Violation:
+			s.result.Violation = value
+		default:
+			s.result.Violation = &Violation{InvariantRobustness, s.now, fmt.Sprintf("panic: %v\n%s", value, debug.Stack())}
+		}
+	}()
+	s.openRound(s.genesis.Header())
+	for _, fault := range s.config.Faults {
+		s.scheduleFault(fault)
+	}
+	for _, n := range s.nodes {
+		s.schedule(0, func() { s.startNode(n) })
+	}
+	s.schedule(0, s.waitForStability)
+	for limit := eventLimitPerLink * len(s.nodes) * len(s.nodes); !s.isOver; s.result.EventCount++ {
+		if s.result.EventCount > limit {
+			s.failf(InvariantProgress, "the run exceeds the limit of %d events", limit)
+		}
+		next := s.queue.removeFirst()
+		s.now = next.at
+		switch n := s.nodes[next.to]; {
+		case next.run != nil:
+			next.run()
+		case next.message != nil:
+			s.receiveMessage(&next)
+		case next.at == n.wakeAt:
+			n.wakeAt = noWake
+			s.runNode(n)
+		}
+	}
+}
+
+func (s *simulation) schedule(at time.Duration, run func()) {
+	s.queue.insertEvent(event{at: max(at, s.now), run: run})
+}
+
+// drawDuration returns a uniform duration from 0 to limit.
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	if limit <= 0 {
+		return 0
+	}
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
+
+// failf ends the run with a violation. runEvents recovers the panic.
+func (s *simulation) failf(invariant Invariant, format string, arguments ...any) {
+	panic(&Violation{invariant, s.now, fmt.Sprintf(format, arguments...)})
+}
