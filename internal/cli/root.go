@@ -11,6 +11,7 @@ func NewRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newMarketCommand())
+	root.AddCommand(newMarketCommand(), newFeedCommand())
+	root.AddCommand(newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newVersionCommand())
 	return root
 }

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -58,11 +59,11 @@ type Config struct {
 // LogLevel is a slog.Level that is written as its name.
 type LogLevel struct{ slog.Level }
 
-// PeerConfig is a validator's place in the mesh.
+// PeerConfig configures a validator's connections to the others.
 type PeerConfig struct {
 	Listen            string   `toml:"listen" comment:"Accepts the other validators, over mutual TLS. It must be reachable from all of them."`
 	AdvertisedAddress string   `toml:"advertised_address" comment:"The host:port that the other validators dial. To move hosts, change it and restart."`
-	Seeds             []string `toml:"seeds" comment:"host:port of current members. Needed only if no address in the genesis file is still in use."`
+	Seeds             []string `toml:"seeds" comment:"member.json files of current members. Needed only to start from an empty disk once the genesis members have left or moved."`
 }
 
 // GatewayConfig names the nodes that a gateway follows.
@@ -170,7 +171,7 @@ func (c *Config) Validate() error {
 	if c.Role == RoleGateway {
 		validateRole = c.validateGateway
 	}
-	return errors.Join(validateRole(), c.validateListeners())
+	return cmp.Or(validateRole(), c.validateListeners())
 }
 
 // Listener is a configured listen address.
@@ -203,11 +204,11 @@ func (c *Config) validateValidator() error {
 	if len(c.Gateway.Upstreams) > 0 {
 		return fmt.Errorf("gateway.upstreams is set, but role is %q", c.Role)
 	}
-	errs := []error{checkDialAddress("peer.advertised_address", c.Peer.AdvertisedAddress), c.Feed.Validate()}
-	for index, seed := range c.Peer.Seeds {
-		errs = append(errs, checkDialAddress(fmt.Sprintf("peer.seeds[%d]", index), seed))
+	host, err := parseHost("peer.advertised_address", c.Peer.AdvertisedAddress)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		err = fmt.Errorf("peer.advertised_address is %q, expected a host that other validators can dial", c.Peer.AdvertisedAddress)
 	}
-	return errors.Join(errs...)
+	return cmp.Or(err, c.Feed.Validate())
 }
 
 func (c *Config) validateGateway() error {
@@ -223,14 +224,6 @@ func (c *Config) validateGateway() error {
 		}
 	}
 	return nil
-}
-
-func checkDialAddress(key, address string) error {
-	host, err := parseHost(key, address)
-	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		return fmt.Errorf("%s is %q, expected a host that other validators can dial", key, address)
-	}
-	return err
 }
 
 func parseHost(key, address string) (string, error) {

@@ -38,6 +38,8 @@ type Home struct {
 	Genesis       *chain.Genesis
 	// Key is nil for a gateway.
 	Key *chain.PrivateKey
+	// Seeds are the verified addresses of the records that Config.Peer.Seeds names.
+	Seeds []chain.AddressRecord
 }
 
 // Load reads the configuration, the genesis and a validator's key.
@@ -55,6 +57,13 @@ func Load(directory string) (*Home, error) {
 		if home.Key, err = ReadKey(filepath.Join(directory, KeyFileName)); err != nil {
 			return nil, err
 		}
+	}
+	for index, path := range home.Config.Peer.Seeds {
+		records, err := membership.ReadRecords(resolvePath(directory, path))
+		if err != nil {
+			return nil, fmt.Errorf("peer.seeds[%d]: %w", index, err)
+		}
+		home.Seeds = append(home.Seeds, records[0].Address)
 	}
 	home.Genesis, err = ReadGenesis(filepath.Join(directory, GenesisFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -132,4 +141,26 @@ func createValidator(directory, dataDirectory string, config *Config, identity I
 		return err
 	}
 	return wal.Create(dataDirectory)
+}
+
+// RenewRecord signs the member record again, with the configured address.
+func RenewRecord(directory string) (*membership.Record, error) {
+	config, err := ReadConfig(directory)
+	if err != nil {
+		return nil, err
+	}
+	key, err := ReadKey(filepath.Join(directory, KeyFileName))
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, MemberFileName)
+	previous, err := membership.ReadRecords(path)
+	if err != nil {
+		return nil, err
+	}
+	record, err := membership.SignRecord(key, previous[0].Name, config.Peer.AdvertisedAddress)
+	if err != nil {
+		return nil, err
+	}
+	return record, jsonfile.Write(path, record, 0o644)
 }

@@ -4,6 +4,7 @@ package membership
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/jsonfile"
@@ -18,7 +19,7 @@ type Record struct {
 	PublicKey         chain.MemberKey    `json:"public_key"`
 	BLSPublicKey      chain.BLSPublicKey `json:"bls_public_key"`
 	ProofOfPossession chain.BLSSignature `json:"proof_of_possession"`
-	// Address has sequence 0, so any address that the running node announces replaces it.
+	// Address has the signing time as its sequence, as the addresses that a running node announces do.
 	Address chain.AddressRecord `json:"address"`
 	// Signature binds the name and the BLS key to PublicKey.
 	Signature chain.Signature `json:"signature"`
@@ -28,7 +29,7 @@ type Record struct {
 func SignRecord(key *chain.PrivateKey, name, address string) (*Record, error) {
 	member := key.NewMember(name, 0)
 	record := &Record{FormatVersion: recordFormatVersion, Name: name, PublicKey: member.PublicKey, BLSPublicKey: member.BLSPublicKey,
-		ProofOfPossession: member.ProofOfPossession, Address: chain.SignAddress(key, 0, address)}
+		ProofOfPossession: member.ProofOfPossession, Address: chain.SignAddress(key, uint64(time.Now().UnixMilli()), address)}
 	record.Signature = key.Sign(record.message())
 	return record, record.verify()
 }
@@ -69,7 +70,7 @@ func (r *Record) verify() error {
 		return err
 	}
 	if !(chain.StandardVerifier{}).Verify(r.PublicKey, r.message(), r.Signature) {
-		return fmt.Errorf("member %q has an invalid signature: the record was changed after `oracle init` wrote it", r.Name)
+		return fmt.Errorf("member %q has an invalid signature: the record was changed after it was signed", r.Name)
 	}
 	return r.Address.Verify()
 }

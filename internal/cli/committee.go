@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/admin"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/membership"
+)
+
+// defaultProposalLifetime gives independent operators time to review a proposal.
+const defaultProposalLifetime = 7 * 24 * time.Hour
+
+func newCommitteeCommand() *cobra.Command {
+	return newCommandGroup("committee", "Change members, weights, keys and pairs, through a running validator",
+		newProposeCommand(), newDiffCommand(), newApproveCommand(), newRevokeCommand(), newCommitteeStatusCommand())
+}
+
+// adminSession is a committee command's view of the local validator.
+type adminSession struct {
+	output  io.Writer
+	genesis *chain.Genesis
+	client  *admin.Client
+	status  *admin.Status
+}
+
+// attachAdminSession adds --home to command, and makes it call run once the validator has answered.
+func attachAdminSession(command *cobra.Command, run func(session *adminSession, args []string) error) *cobra.Command {
+	var directory string
+	registerHomeFlag(command, &directory)
+	command.RunE = func(_ *cobra.Command, args []string) (err error) {
+		session := &adminSession{output: command.OutOrStdout(), client: admin.NewClient(directory)}
+		if session.genesis, err = home.ReadGenesis(filepath.Join(directory, home.GenesisFileName)); err != nil {
+			return err
+		}
+		if session.status, err = session.client.GetStatus(command.Context()); err != nil {
+			return err
+		}
+		return run(session, args)
+	}
+	return command
+}
+
+func newProposeCommand() *cobra.Command {
+	var change membership.Change
+	var recordFiles, weights []string
+	var outputFile string
+	command := &cobra.Command{
+		Use:   "propose",
+		Short: "Write a committee document that changes the current committee",
+		Long: "Write a committee document for the other operators to approve. Proposing approves nothing.\n" +
+			"The same change and --expiry-round give the same hash on every machine.",
+		Example: "  oracle committee propose --home DIR --add erin.json --weight erin=10 --remove dave\n" +
+			"  oracle committee propose --home DIR --remove alice --add alice-new-key.json\n" +
+			"  oracle committee propose --home DIR --add-pair SOL-USD --remove-pair LUNA-USD",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&recordFiles, "add", nil, "add the member of this record `file` (repeatable)")
+	flags.StringSliceVar(&change.RemovedNames, "remove", nil, "remove the members with these `names`")
+	flags.StringSliceVar(&weights, "weight", nil, "set weights, as `NAME=WEIGHT`; every new name needs one")
+	flags.StringSliceVar(&change.AddedPairs, "add-pair", nil, "list these `pairs`")
+	flags.StringSliceVar(&change.RemovedPairs, "remove-pair", nil, "delist these `pairs`")
+	flags.Uint64Var(&change.ExpiryRound, "expiry-round", 0, "the latest activation `round` (default: the first epoch start after 7 days)")
+	flags.StringVar(&outputFile, "out", "proposal.json", "the `file` to create")
+	return attachAdminSession(command, func(session *adminSession, _ []string) (err error) {
+		if !flags.Changed("expiry-round") {
+			change.ExpiryRound = session.genesis.ActivationRound(session.genesis.RoundAt(time.Now().Add(defaultProposalLifetime).UnixMilli()))
+		}
+		if change.Weights, err = parseWeights(weights); err != nil {
+			return err
+		}
+		if change.AddedRecords, err = membership.ReadRecords(recordFiles...); err != nil {
+			return err
+		}
+		document, err := membership.Propose(session.status.Committee, change)
+		if err != nil {
+			return err
+		}
+		if err := session.status.CheckDocument(session.genesis, document); err != nil {
+			return err
+		}
+		if err := jsonfile.Create(outputFile, document, 0o644); err != nil {
+			return err
+		}
+		session.printDiff(document)
+		return nil
+	})
+}
+
+func parseWeights(entries []string) (map[string]uint64, error) {
+	weights := map[string]uint64{}
+	for _, entry := range entries {
+		name, text, _ := strings.Cut(entry, "=")
+		weight, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("--weight %.100q is not NAME=WEIGHT with a weight from 1 to %d", entry, uint64(chain.MaxTotalWeight))
+		}
+		if _, isDuplicate := weights[name]; isDuplicate {
+			return nil, fmt.Errorf("--weight names member %q twice", name)
+		}
+		weights[name] = weight
+	}
+	return weights, nil
+}
+
+func newDiffCommand() *cobra.Command {
+	command := &cobra.Command{Use: "diff PROPOSAL_FILE", Short: "Show what a committee document changes, and its hash", Args: cobra.ExactArgs(1)}
+	return attachAdminSession(command, func(session *adminSession, args []string) error {
+		document, err := readProposal(args[0])
+		if err != nil {
+			return err
+		}
+		session.printDiff(document)
+		return session.status.CheckDocument(session.genesis, document)
+	})
+}
+
+func newApproveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "approve PROPOSAL_FILE", Short: "Approve a committee document in this validator's reports", Args: cobra.ExactArgs(1)}
+	return attachAdminSession(command, func(session *adminSession, args []string) error {
+		document, err := readProposal(args[0])
+		if err != nil {
+			return err
+		}
+		if session.status, err = session.client.Approve(command.Context(), document); err != nil {
+			return err
+		}
+		fmt.Fprintf(session.output, "Approved %s\n", document.Hash())
+		session.printStatus()
+		return nil
+	})
+}
+
+func newRevokeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates", Args: cobra.ExactArgs(1)}
+	return attachAdminSession(command, func(session *adminSession, args []string) (err error) {
+		var hash chain.Hash
+		if err := hash.UnmarshalText([]byte(args[0])); err != nil {
+			return err
+		}
+		if session.status, err = session.client.Revoke(command.Context(), hash); err != nil {
+			return err
+		}
+		fmt.Fprintf(session.output, "Revoked %s\n", hash)
+		session.printStatus()
+		return nil
+	})
+}
+
+func newCommitteeStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the committee, the pending change and this validator's approvals", Args: cobra.NoArgs}
+	isJSON := command.Flags().Bool("json", false, "print JSON, with the whole committee")
+	return attachAdminSession(command, func(session *adminSession, _ []string) error {
+		if *isJSON {
+			return json.NewEncoder(session.output).Encode(session.status)
+		}
+		session.printStatus()
+		return nil
+	})
+}
+
+func readProposal(path string) (*chain.Committee, error) {
+	document := new(chain.Committee)
+	if err := jsonfile.Read(path, document); err != nil {
+		return nil, err
+	}
+	if err := document.VerifyKeys(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return document, nil
+}
+
+func (s *adminSession) printDiff(document *chain.Committee) {
+	for _, line := range membership.Diff(s.status.Committee, document) {
+		fmt.Fprintln(s.output, line)
+	}
+	fmt.Fprintf(s.output, "Before:  %s\nAfter:   %s\n", describeCommittee(s.status.Committee), describeCommittee(document))
+	fmt.Fprintf(s.output, "Expires: round %d (%s)\nHash:    %s\n", document.ExpiryRound, formatSampleTime(s.genesis, document.ExpiryRound), document.Hash())
+}
+
+func (s *adminSession) printStatus() {
+	status := s.status
+	fmt.Fprintf(s.output, "Round:     %d\nCommittee: %s (%s)\n", status.LatestRound, status.CommitteeHash, describeCommittee(status.Committee))
+	if status.PendingHash.IsZero() {
+		fmt.Fprintln(s.output, "Pending:   none")
+	} else {
+		fmt.Fprintf(s.output, "Pending:   %s from round %d (%s)\n", status.PendingHash, status.ActivationRound, formatSampleTime(s.genesis, status.ActivationRound))
+	}
+	for _, approval := range status.Approvals {
+		fmt.Fprintf(s.output, "Approval:  %s %s", approval.Hash, approval.State)
+		if approval.State == admin.StateOpen {
+			if total := status.Committee.TotalWeight(); approval.ApprovingWeight != nil {
+				fmt.Fprintf(s.output, ", approved by weight %d of %d, needs %d", *approval.ApprovingWeight, total, 2*total/3+1)
+			}
+			fmt.Fprintf(s.output, ", expires in round %d", approval.ExpiryRound)
+		}
+		fmt.Fprintln(s.output)
+	}
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+)
+
+type initOptions struct {
+	directory, name, address, genesisFile string
+	peerListen, apiListen, metricsListen  string
+	upstreams                             []string
+}
+
+func newInitCommand() *cobra.Command {
+	var options initOptions
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create the home directory of a validator or gateway",
+		Long: "Create a home directory with a commented configuration. A validator (--name and --address) also gets\n" +
+			"a private key and a signed public member record. A gateway (--upstream) has no key. Nothing is overwritten.",
+		Example: "  oracle init --home /var/lib/oracle --name alice --address alice.example.com:7400\n" +
+			"  oracle init --home /var/lib/oracle-gateway --upstream http://127.0.0.1:7401 --genesis genesis.json",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.createHome(command) },
+	}
+	registerHomeFlag(command, &options.directory)
+	flags := command.Flags()
+	flags.StringVar(&options.name, "name", "", "the validator's public name")
+	flags.StringVar(&options.address, "address", "", "the host:port that other validators dial")
+	flags.StringArrayVar(&options.upstreams, "upstream", nil, "create a gateway that follows this API URL (repeatable)")
+	flags.StringVar(&options.genesisFile, "genesis", "", "the genesis file to copy, if the network has one already")
+	flags.StringVar(&options.peerListen, "peer-listen", "", "the peer listener (default: every interface, on the port of --address)")
+	flags.StringVar(&options.apiListen, "api-listen", "", "the API listener (default: on loopback)")
+	flags.StringVar(&options.metricsListen, "metrics-listen", "", "the metrics listener (default: on loopback)")
+	command.MarkFlagsRequiredTogether("name", "address")
+	command.MarkFlagsOneRequired("name", "upstream")
+	command.MarkFlagsMutuallyExclusive("name", "upstream")
+	command.MarkFlagsMutuallyExclusive("peer-listen", "upstream")
+	return command
+}
+
+func registerHomeFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "home", "", "the node's home directory")
+	cobra.CheckErr(command.MarkFlagRequired("home"))
+	cobra.CheckErr(command.MarkFlagDirname("home"))
+}
+
+func (o *initOptions) newConfig() *home.Config {
+	config := home.NewConfig(home.RoleValidator)
+	if len(o.upstreams) > 0 {
+		config = home.NewConfig(home.RoleGateway)
+		config.Gateway.Upstreams = o.upstreams
+	} else if _, port, err := net.SplitHostPort(o.address); err == nil {
+		config.Peer.Listen = ":" + port
+	}
+	config.Peer.AdvertisedAddress = o.address
+	config.Peer.Listen = cmp.Or(o.peerListen, config.Peer.Listen)
+	config.API.Listen = cmp.Or(o.apiListen, config.API.Listen)
+	config.Metrics.Listen = cmp.Or(o.metricsListen, config.Metrics.Listen)
+	return config
+}
+
+func (o *initOptions) createHome(command *cobra.Command) error {
+	var genesis *chain.Genesis
+	if o.genesisFile != "" {
+		var err error
+		if genesis, err = home.ReadGenesis(o.genesisFile); err != nil {
+			return err
+		}
+	}
+	config, identity := o.newConfig(), home.Identity{Name: o.name}
+	_, _ = rand.Read(identity.Seed[:]) // It never fails.
+	if err := home.Create(o.directory, config, identity); err != nil {
+		return err
+	}
+	output, genesisPath := command.OutOrStdout(), filepath.Join(o.directory, home.GenesisFileName)
+	fmt.Fprintf(output, "Created the %s home %s\n", config.Role, o.directory)
+	if config.Role == home.RoleValidator {
+		fmt.Fprintf(output, "Public key: %s\n", chain.NewPrivateKey(identity.Seed).PublicKey())
+		fmt.Fprintf(output, "- Back up %s and keep it secret.\n", filepath.Join(o.directory, home.KeyFileName))
+		fmt.Fprintf(output, "- Send %s to the other operators.\n", filepath.Join(o.directory, home.MemberFileName))
+		fmt.Fprintf(output, "- Add price sources to %s.\n", filepath.Join(o.directory, home.ConfigFileName))
+	}
+	if genesis == nil {
+		fmt.Fprintf(output, "- Copy the network's genesis file to %s.\n", genesisPath)
+		return nil
+	}
+	return jsonfile.Write(genesisPath, genesis, 0o644)
+}
+
+func newRecordCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "record",
+		Short: "Sign member.json again, after a change of peer.advertised_address",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			record, err := home.RenewRecord(directory)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Wrote %s with the address %s\n", filepath.Join(directory, home.MemberFileName), record.Address.Address)
+			}
+			return err
+		},
+	}
+	registerHomeFlag(command, &directory)
+	return command
+}
