@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -23,8 +22,8 @@ const (
 )
 
 var (
-	memberNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-	pairPattern       = regexp.MustCompile(`^[A-Z0-9]{1,20}-[A-Z0-9]{1,20}$`)
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	pairPattern = regexp.MustCompile(`^[A-Z0-9]{1,20}-[A-Z0-9]{1,20}$`)
 )
 
 // Member is one validator of a committee.
@@ -56,6 +55,14 @@ type Committee struct {
 	memberIndex map[MemberKey]int
 	pairIndex   map[string]int
 	blsKeys     func() []*blst.P2Affine
+}
+
+// CheckName validates the name of a member or a network.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("name %.80q is not 1 to 64 letters, digits, '.', '_' or '-'", name)
+	}
+	return nil
 }
 
 // NormalizePair returns the canonical spelling of a pair: "btc/usd" becomes "BTC-USD".
@@ -94,9 +101,10 @@ func (c *Committee) indexMembers() error {
 	c.memberIndex = make(map[MemberKey]int, len(c.Members))
 	names, blsOwners := map[string]bool{}, map[BLSPublicKey]string{}
 	for index, member := range c.Members {
+		if err := CheckName(member.Name); err != nil {
+			return fmt.Errorf("members[%d].%w", index, err)
+		}
 		switch ownerIndex, isDuplicate := c.memberIndex[member.PublicKey]; {
-		case !memberNamePattern.MatchString(member.Name):
-			return fmt.Errorf("members[%d].name %.80q is not 1 to 64 letters, digits, '.', '_' or '-'", index, member.Name)
 		case isDuplicate:
 			return fmt.Errorf("members %q and %q have the duplicate public_key %s", c.Members[ownerIndex].Name, member.Name, member.PublicKey)
 		case blsOwners[member.BLSPublicKey] != "":
@@ -188,8 +196,6 @@ func (c *Committee) UnmarshalJSON(data []byte) error {
 	}
 	return err
 }
-
-var _ json.Unmarshaler = (*Committee)(nil)
 
 // Encode returns the canonical encoding.
 func (c *Committee) Encode() []byte { return c.encode(nil) }

@@ -49,8 +49,8 @@ func (g *Genesis) Validate() error {
 	switch {
 	case g.FormatVersion != FormatVersion:
 		return fmt.Errorf("format_version is %d, expected %d", g.FormatVersion, FormatVersion)
-	case !memberNamePattern.MatchString(g.NetworkName):
-		return fmt.Errorf("network_name %.80q is not 1 to 64 letters, digits, '.', '_' or '-'", g.NetworkName)
+	case CheckName(g.NetworkName) != nil:
+		return fmt.Errorf("network_%w", CheckName(g.NetworkName))
 	case g.GenesisTimeMs <= 0 || g.GenesisTimeMs > maxGenesisTimeMs:
 		return fmt.Errorf("genesis_time_ms is %d, expected positive Unix milliseconds", g.GenesisTimeMs)
 	case g.PeriodMs < MinPeriodMs || g.PeriodMs > MaxPeriodMs:
