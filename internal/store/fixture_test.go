@@ -1,0 +1,166 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/replica"
+)
+
+var _ replica.History = (*Store)(nil)
+
+// fixture is a signed chain and a data directory.
+type fixture struct {
+	*chaintest.Builder
+	t           *testing.T
+	directory   string
+	options     Options
+	rounds      []*chain.Round
+	transcripts []*chain.Transcript
+	store       *Store
+}
+
+func newFixture(t *testing.T) *fixture {
+	builder := chaintest.NewBuilder(4, 2, 1_000_000)
+	f := &fixture{Builder: builder, t: t, directory: t.TempDir(), options: Options{Genesis: builder.Tip.Genesis, Logger: slog.New(slog.DiscardHandler)}}
+	f.reopen()
+	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
+	return f
+}
+
+// newHandoverFixture stores rounds 1, 2, 4, 5, 6 and 9. Round 2 introduces a committee that adds a
+// pair and reorders the others from round 5 on. T1-USD has a price only in rounds 1 and 2.
+func newHandoverFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	successor := f.NewCommittee(1, 4, []string{"NEW-USD", "T1-USD", "BTC-USD"})
+	f.appendRounds(chaintest.Options{}, chaintest.Options{Approve: successor})
+	for _, number := range []uint64{4, 5, 6, 9} {
+		f.appendRounds(chaintest.Options{Round: number, Price: func(_, pair int) chain.Price {
+			if f.Tip.Committee.Pairs[pair] == "BTC-USD" {
+				return chain.Price(1000 + number)
+			}
+			return chain.NoPrice
+		}})
+	}
+	require.Equal(t, successor, f.Tip.Committee)
+	return f
+}
+
+// reopen stops the background tasks, so that tests decide when they run.
+func (f *fixture) reopen() {
+	f.t.Helper()
+	if f.store != nil {
+		require.NoError(f.t, f.store.Close())
+	}
+	store, err := Open(f.directory, f.options)
+	require.NoError(f.t, err)
+	store.stopBackground()
+	store.background.Wait()
+	f.store = store
+}
+
+func (f *fixture) buildRound(options chaintest.Options) *chain.Round {
+	round, transcript := f.Extend(options)
+	f.rounds, f.transcripts = append(f.rounds, round), append(f.transcripts, transcript)
+	return round
+}
+
+func (f *fixture) appendRounds(options ...chaintest.Options) {
+	f.t.Helper()
+	f.putCommittees()
+	for _, roundOptions := range options {
+		require.NoError(f.t, f.store.Append(f.buildRound(roundOptions)))
+		require.NoError(f.t, f.store.PutTranscript(f.transcripts[len(f.transcripts)-1]))
+	}
+}
+
+func (f *fixture) putCommittees() {
+	for _, committee := range f.Committees {
+		require.NoError(f.t, f.store.PutCommittee(committee))
+	}
+}
+
+func (f *fixture) findFiles(pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(f.directory, pattern))
+	require.NoError(f.t, err)
+	require.NotEmpty(f.t, paths)
+	return paths
+}
+
+func (f *fixture) flipBit(path string, offset int64) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(f.t, err)
+	defer file.Close()
+	value := []byte{0}
+	_, err = file.ReadAt(value, offset)
+	require.NoError(f.t, err)
+	_, err = file.WriteAt([]byte{value[0] ^ 1<<(offset%8)}, offset)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) damageRound(index uint64) {
+	target, _ := f.store.segments.findSegment(index)
+	f.flipBit(f.store.segments.getPath(target), target.getOffset(index)+100)
+}
+
+// restore does what a node does after a start: scrub, repair one round at a time, and catch up.
+func (f *fixture) restore() {
+	f.t.Helper()
+	require.NoError(f.t, f.store.scrubHistory(context.Background()))
+	for heights := f.store.DamagedHeights(); len(heights) > 0; heights = f.store.DamagedHeights() {
+		round := f.rounds[heights[0]/2-1]
+		require.NoError(f.t, f.store.Repair([]*chain.Round{round}, f.Committees[round.Header.NextCommitteeHash], f.Tip.Committee))
+	}
+	f.putCommittees()
+	require.NoError(f.t, f.store.Append(f.rounds[f.store.LatestHeight()/2:]...))
+}
+
+func (f *fixture) requireAllRounds() {
+	f.t.Helper()
+	require.Equal(f.t, f.Tip.Header, f.store.LatestHeader())
+	for _, expected := range f.rounds[f.store.FirstHeight()/2-1:] {
+		round, err := f.store.Round(expected.Header.Round)
+		require.NoError(f.t, err)
+		require.Equal(f.t, expected, round)
+	}
+}
+
+func (f *fixture) requireLastPriced(pair string, height, expectedRound uint64) {
+	f.t.Helper()
+	round, err := f.store.LastPriced(pair, height)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expectedRound, round.Header.Round)
+}
+
+// roundGenerator links unsigned rounds, which Append accepts. The first pair's price encodes the
+// round number, and the last pair has a price only in the first round.
+type roundGenerator struct {
+	template *chain.Round
+	parent   *chain.Header
+}
+
+func newRoundGenerator(builder *chaintest.Builder) *roundGenerator {
+	template, _ := builder.Extend(chaintest.Options{})
+	return &roundGenerator{template, builder.Tip.Genesis.Header()}
+}
+
+func (g *roundGenerator) generateRound(skippedCount uint64) *chain.Round {
+	round := *g.template
+	round.Header.Height, round.Header.Round = g.parent.Height+2, g.parent.Round+1+skippedCount
+	round.Header.PreviousRound, round.Header.PreviousHash = g.parent.Round, g.parent.Hash()
+	round.Results = slices.Clone(round.Results)
+	round.Results[0].Price = chain.Price(round.Header.Round)
+	if g.parent.Height > 0 {
+		round.Results[len(round.Results)-1] = chain.Result{}
+	}
+	g.parent = &round.Header
+	return &round
+}

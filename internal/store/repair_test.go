@@ -1,0 +1,151 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+// requireNoWrongAnswer accepts the stored value or an error that admits the damage.
+func (f *fixture) requireNoWrongAnswer() {
+	for index, expected := range f.rounds {
+		round, err := f.store.Round(expected.Header.Round)
+		if err != nil {
+			require.True(f.t, errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotPublished), err)
+			continue
+		}
+		require.Equal(f.t, expected.Encode(), round.Encode())
+		if transcript, err := f.store.Transcript(expected.Header.Round); err != nil {
+			require.ErrorIs(f.t, err, ErrNotFound)
+		} else {
+			require.Equal(f.t, f.transcripts[index].Encode(), transcript.Encode())
+		}
+	}
+}
+
+func TestBitFlipAtEveryByteOfRoundsIsDetected(t *testing.T) {
+	f := newHandoverFixture(t)
+	for _, source := range *f.store.segments.sorted.Load() {
+		path := f.store.segments.getPath(source)
+		for offset := range 3 * source.recordSize {
+			f.flipBit(path, offset)
+			_, err := f.store.segments.readRecord(source.firstIndex + uint64(offset/source.recordSize))
+			require.ErrorIs(t, err, ErrDamaged)
+			f.requireNoWrongAnswer()
+			f.flipBit(path, offset)
+		}
+	}
+}
+
+func TestEveryFileSurvivesDamage(t *testing.T) {
+	f := newHandoverFixture(t)
+	require.NoError(t, f.store.PutEvidence(&chain.Evidence{Height: 1}))
+	paths := slices.Concat(f.findFiles("rounds/*"), f.findFiles("committees/*"), f.findFiles("transcripts/0/5"), f.findFiles("evidence/*"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		size := int64(len(content))
+		damages := []func(){func() { require.NoError(t, os.Remove(path)) }}
+		for _, offset := range []int64{0, 5, 6, size / 3, size / 2, size - 1} {
+			damages = append(damages, func() { f.flipBit(path, offset) }, func() { require.NoError(t, os.Truncate(path, offset)) })
+		}
+		for _, damage := range damages {
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			damage()
+			f.reopen()
+			f.requireNoWrongAnswer()
+			f.restore()
+			f.reopen()
+			f.requireAllRounds()
+			f.requireLastPriced("T1-USD", 8, 2)
+			f.requireLastPriced("T1-USD", 12, 2)
+		}
+	}
+}
+
+func TestDamagedTailIsDroppedAndOlderDamageIsReported(t *testing.T) {
+	f := newHandoverFixture(t)
+	for _, index := range []uint64{2, 3, 6} {
+		f.damageRound(index)
+	}
+	f.reopen()
+	require.Equal(t, f.rounds[4], f.store.Latest())
+	_, err := f.store.RoundAtHeight(6)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Equal(t, []uint64{4}, f.store.DamagedHeights())
+	require.ErrorIs(t, f.store.Repair(f.rounds[2:]), ErrDamaged, "the parent is damaged")
+	require.NoError(t, f.store.Repair(f.rounds[1:]))
+	require.Empty(t, f.store.DamagedHeights())
+	require.Equal(t, f.rounds[4], f.store.Latest())
+	require.NoError(t, f.store.Append(f.rounds[5]))
+	f.requireAllRounds()
+}
+
+func TestRepairRejectsAForgedReplacement(t *testing.T) {
+	f := newHandoverFixture(t)
+	f.damageRound(2)
+	for name, forge := range map[string]func(*chain.Round){
+		"result":      func(round *chain.Round) { round.Results[0].Price++ },
+		"header":      func(round *chain.Round) { round.Header.TimestampMs++ },
+		"certificate": func(round *chain.Round) { round.Certificate = f.rounds[0].Certificate },
+		"no quorum":   func(round *chain.Round) { round.Certificate = f.Certify(&round.Header, chain.Finalize, 2) },
+	} {
+		forged, err := chain.DecodeRound(f.rounds[1].Encode())
+		require.NoError(t, err)
+		forge(forged)
+		require.Error(t, f.store.Repair([]*chain.Round{forged}), name)
+		_, err = f.store.Round(2)
+		require.ErrorIs(t, err, ErrDamaged)
+	}
+}
+
+func TestOneCommitteeCopyRestoresTheOther(t *testing.T) {
+	f := newHandoverFixture(t)
+	for _, path := range f.findFiles("committees/*") {
+		f.flipBit(path, 50)
+		f.reopen()
+		f.requireAllRounds()
+	}
+}
+
+func TestLostCommitteeOfTheTipDropsItsRounds(t *testing.T) {
+	f := newHandoverFixture(t)
+	for _, path := range f.findFiles("committees/*") {
+		f.flipBit(path, 50)
+	}
+	f.reopen()
+	require.Equal(t, f.rounds[0], f.store.Latest())
+	f.restore()
+	f.requireAllRounds()
+}
+
+func TestScrubReportsTheRoundThatIntroducesALostCommittee(t *testing.T) {
+	f := newHandoverFixture(t)
+	lost := f.Tip.Committee
+	f.appendRounds(chaintest.Options{Approve: f.NewCommittee(2, 4, lost.Pairs)}, chaintest.Options{Round: 12}, chaintest.Options{})
+	for _, path := range f.findFiles("committees/" + lost.Hash().String() + ".*") {
+		require.NoError(t, os.Remove(path))
+	}
+	f.reopen()
+	require.NoError(t, f.store.scrubHistory(t.Context()))
+	require.Equal(t, []uint64{4}, f.store.DamagedHeights())
+	require.ErrorIs(t, f.store.Repair(f.rounds[1:2]), ErrNotFound)
+	require.NoError(t, f.store.Repair(f.rounds[1:2], lost))
+	require.Empty(t, f.store.DamagedHeights())
+	f.reopen()
+	f.requireLastPriced("T1-USD", 10, 2)
+}
+
+func TestScrubDiscardsADamagedTranscript(t *testing.T) {
+	f := newHandoverFixture(t)
+	f.flipBit(f.store.getTranscriptPath(5), 700)
+	require.NoError(t, f.store.scrubHistory(t.Context()))
+	require.False(t, f.store.HasTranscript(5))
+	require.True(t, f.store.HasTranscript(6))
+}
