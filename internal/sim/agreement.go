@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
@@ -28,6 +29,13 @@ type heightState struct {
 	finalView uint32
 	// header is set at even heights once a node has published it.
 	header *chain.Header
+}
+
+// report is what an honest node's sources returned for one commit.
+type report struct {
+	node      int
+	prices    []chain.Price
+	sampledAt time.Duration
 }
 
 // openRound creates the state of the two heights that follow parent.
@@ -98,8 +106,8 @@ func (s *simulation) checkRecords(n *node, records []*wire.Record) {
 		case *wire.Record_Block:
 			s.noteBlock(record.Height, body.Block)
 		case *wire.Record_OwnCommit:
-			if reveal, err := chain.DecodeReveal(body.OwnCommit.Reveal); err == nil {
-				s.saltOwners[reveal.Salt], s.reports[reveal.Salt] = n.id, reveal
+			if reveal, err := chain.DecodeReveal(body.OwnCommit.Reveal); err == nil && s.reports[reveal.Salt].prices == nil {
+				s.reports[reveal.Salt] = report{n.id, n.sample, s.now}
 			}
 		}
 	}

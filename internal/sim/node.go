@@ -68,7 +68,9 @@ type node struct {
 	downCount, pauseCount, diskFullCount int
 	// abstentionCounts is indexed by pair.
 	abstentionCounts map[int]int
-	trigger          *trigger
+	// sample is the result of the latest Config.Sample call.
+	sample  []chain.Price
+	trigger *trigger
 	// lostVotesHeight is the highest height at which the node may have lost votes.
 	lostVotesHeight uint64
 
@@ -110,6 +112,7 @@ func (s *simulation) samplePrices(n *node, pairs []string) []chain.Price {
 			prices[pair] = chain.NoPrice
 		}
 	}
+	n.sample = slices.Clone(prices)
 	return prices
 }
 

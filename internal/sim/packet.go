@@ -33,7 +33,7 @@ const (
 	ClassNotarization
 	ClassNullification
 	ClassFinalization
-	// ClassFetch is a request for entries, a block or a committee, or a block or a committee.
+	// ClassFetch is a request for state, entries, a block or a committee, or a block or a committee.
 	ClassFetch
 	ClassSync
 	ClassRecovery

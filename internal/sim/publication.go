@@ -27,7 +27,7 @@ func (s *simulation) checkPublication(n *node, published replica.Published) {
 		state.header, state.finalHash = header, header.Hash()
 		s.openRound(header)
 		s.result.Rounds = append(s.result.Rounds, RoundResult{Round: round, Transcript: published.Transcript,
-			SealView: s.heights[header.Height-1].finalView, StoredAt: map[int]time.Duration{}})
+			SampledAt: s.findSampleTime(published.Transcript.Reveals), SealView: s.heights[header.Height-1].finalView, StoredAt: map[int]time.Duration{}})
 	}
 	first := &s.result.Rounds[header.Height/2-1]
 	if header.Hash() != state.finalHash || !slices.Equal(round.Results, first.Round.Results) {
@@ -37,6 +37,20 @@ func (s *simulation) checkPublication(n *node, published replica.Published) {
 		first.StoredAt[n.id] = n.busyUntil
 	}
 	s.tracef(n, "publishes round %d at height %d: sealed %x, counted %x", header.Round, header.Height, []byte(header.Sealed), []byte(header.Counted))
+}
+
+// findSampleTime returns the median time at which the honest ones among reveals were sampled.
+func (s *simulation) findSampleTime(reveals []*chain.Reveal) time.Duration {
+	var times []time.Duration
+	for _, reveal := range reveals {
+		if committed, isHonest := s.reports[reveal.Salt]; isHonest {
+			times = append(times, committed.sampledAt)
+		}
+	}
+	if slices.Sort(times); len(times) == 0 {
+		return s.now
+	}
+	return times[len(times)/2]
 }
 
 func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.Round) {
@@ -80,11 +94,11 @@ func (s *simulation) checkEligibility(state *heightState, header *chain.Header, 
 	}
 	for _, reveal := range transcript.Reveals {
 		id := state.getMemberNode(reveal.Member)
-		owner, isHonestSalt := s.saltOwners[reveal.Salt]
+		committed, isHonestSalt := s.reports[reveal.Salt]
 		switch {
-		case isHonestSalt && owner != id:
-			s.failf(InvariantEligibility, "round %d counts for node %d a copy of the reveal of node %d", header.Round, id, owner)
-		case !s.nodes[id].isByzantine && (!isHonestSalt || !slices.Equal(reveal.Prices, s.reports[reveal.Salt].Prices)):
+		case isHonestSalt && committed.node != id:
+			s.failf(InvariantEligibility, "round %d counts for node %d a copy of the reveal of node %d", header.Round, id, committed.node)
+		case !s.nodes[id].isByzantine && !slices.Equal(reveal.Prices, committed.prices):
 			s.failf(InvariantEligibility, "round %d counts for node %d a report that it did not commit to", header.Round, id)
 		}
 	}

@@ -63,6 +63,8 @@ type Result struct {
 type RoundResult struct {
 	Round      *chain.Round
 	Transcript *chain.Transcript
+	// SampledAt is the median time at which the counted honest members sampled.
+	SampledAt time.Duration
 	// StoredAt is the time at which each honest node first served it.
 	StoredAt map[int]time.Duration
 	// SealView is the view that finalized the seal.
@@ -89,16 +91,6 @@ func (r *Result) FindRound(round uint64) *RoundResult {
 		return nil
 	}
 	return &r.Rounds[index]
-}
-
-// ListPriceAges returns, in increasing order, the time from the scheduled sample time until each honest node served the round.
-func (r *RoundResult) ListPriceAges(period time.Duration) []time.Duration {
-	ages := make([]time.Duration, 0, len(r.StoredAt))
-	for _, storedAt := range r.StoredAt {
-		ages = append(ages, storedAt-time.Duration(r.Round.Header.Round)*period)
-	}
-	slices.Sort(ages)
-	return ages
 }
 
 func (s *simulation) recordEvents(n *node, output *replica.Output) {

@@ -39,10 +39,10 @@ type simulation struct {
 	// fastestClock is the highest reading of an honest wall clock that a fault has produced.
 	fastestClock time.Duration
 
-	heights    []*heightState
-	saltOwners map[chain.Salt]int
-	reports    map[chain.Salt]*chain.Reveal
-	result     *Result
+	heights []*heightState
+	// reports holds the reports that honest members have committed to.
+	reports map[chain.Salt]report
+	result  *Result
 }
 
 // Run executes config until its liveness condition is decided or an invariant is violated. It
@@ -66,7 +66,7 @@ func newSimulation(config Config) (*simulation, error) {
 	binary.BigEndian.PutUint64(seed[:], config.Seed)
 	s := &simulation{config: config, committees: committees, idCount: len(config.Committees[0].Weights),
 		entropy: rand.NewChaCha8(seed), random: rand.New(rand.NewPCG(config.Seed, 1)),
-		saltOwners: map[chain.Salt]int{}, reports: map[chain.Salt]*chain.Reveal{}, result: newResult()}
+		reports: map[chain.Salt]report{}, result: newResult()}
 	// The seed in the name varies the network ID, and with it every lottery.
 	s.genesis = &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: fmt.Sprintf("sim-%d", config.Seed),
 		GenesisTimeMs: genesisTime.UnixMilli(), PeriodMs: config.Period.Milliseconds(), EpochRounds: config.EpochRounds,
@@ -121,6 +121,7 @@ func (s *simulation) runEvents() {
 			s.result.Violation = &Violation{InvariantRobustness, s.now, fmt.Sprintf("panic: %v\n%s", value, debug.Stack())}
 		}
 	}()
+	s.traceConfig()
 	s.openRound(s.genesis.Header())
 	for _, fault := range s.config.Faults {
 		s.scheduleFault(fault)

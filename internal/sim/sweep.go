@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/pico-markets/oracle/chain"
 )
 
 // Sweep runs a range of generated seeds in parallel.
@@ -79,26 +77,7 @@ func (r *SweepResult) addResult(config *Config, result *Result) {
 	r.Totals["seeds"]++
 	r.Totals["seeds with twins"] += min(1, len(config.Twins))
 	r.Totals["seeds with Byzantine nodes"] += min(1, len(config.Byzantine))
-	r.Totals["simulator events"] += result.EventCount
-	r.Totals["crashes"] += result.CrashCount
-	r.Totals["crashes with a disk fault"] += result.DiskFaultCount
-	r.Totals["evidence"] += result.EvidenceCount
-	for _, published := range result.Rounds {
-		header := &published.Round.Header
-		r.Totals["rounds"]++
-		r.Totals["rounds skipped"] += int(header.Round - header.PreviousRound - 1)
-		r.Totals["rounds decided after view 0"] += int(min(1, published.SealView+published.Round.Certificate.View))
-		if header.NextCommitteeHash != header.CommitteeHash {
-			r.Totals["rounds with a handover"]++
-		}
-		if slices.Contains(published.Round.Results, chain.Result{}) {
-			r.Totals["rounds with a no_price"]++
-		}
-	}
-	for behavior, count := range result.Firings {
-		r.Totals["behavior "+string(behavior)] += count
-	}
-	for name, count := range result.Events {
-		r.Totals["event "+name] += count
+	for name, count := range result.listCounts() {
+		r.Totals[name] += count
 	}
 }

@@ -19,6 +19,19 @@ func (s *simulation) tracef(n *node, format string, arguments ...any) {
 	fmt.Fprintf(s.config.Trace, "%11.6f %4s %s\n", s.now.Seconds(), name, fmt.Sprintf(format, arguments...))
 }
 
+func (s *simulation) traceConfig() {
+	c := &s.config
+	if c.Trace == nil {
+		return
+	}
+	s.tracef(nil, "seed %d, period %v, epoch of %d rounds, jitter %v, costs %+v", c.Seed, c.Period, c.EpochRounds, c.Jitter, c.Costs)
+	s.tracef(nil, "committees %+v", c.Committees)
+	s.tracef(nil, "twins %v, Byzantine %v with %v", c.Twins, c.Byzantine, c.Plan.Behaviors)
+	for _, n := range s.nodes {
+		s.tracef(n, "has clock offset %v and drift %d ppm", n.wallOffset, n.driftPPM)
+	}
+}
+
 func (s *simulation) traceMessage(n *node, recipients []chain.MemberKey, message *wire.Message) {
 	if s.config.Trace == nil {
 		return
@@ -70,6 +83,8 @@ func formatMessage(message *wire.Message) string {
 		detail = fmt.Sprintf("request for block %.4x", body.BlockRequest)
 	case *wire.Message_Block:
 		detail = "response with block " + formatBlock(body.Block)
+	case *wire.Message_StateRequest:
+		detail = "request for state"
 	case *wire.Message_CommitteeRequest:
 		detail = fmt.Sprintf("request for committee %.4x", body.CommitteeRequest)
 	case *wire.Message_Committee:
