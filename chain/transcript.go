@@ -44,6 +44,12 @@ func (t *Transcript) Verify(header *Header, committee *Committee) error {
 	if t.Seal == nil || t.Seal.Hash() != header.SealHash {
 		return fmt.Errorf("seal does not match seal_hash %s of round %d", header.SealHash, header.Round)
 	}
+	// The seal hash covers only 16 bits of a member index, and JSON can carry more.
+	for index := range t.Seal.Commits {
+		if member := t.Seal.Commits[index].Member; member < 0 || member >= len(committee.Members) {
+			return fmt.Errorf("commits[%d] has member_index %d, the committee has %d members", index, member, len(committee.Members))
+		}
+	}
 	if len(t.Reveals) != header.Counted.Count() {
 		return fmt.Errorf("transcript has %d reveals, round %d counts %d", len(t.Reveals), header.Round, header.Counted.Count())
 	}

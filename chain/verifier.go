@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+const compressedPointFlag = 0x80
+
 // Claim states that Signers, a bitmap that fits Committee, all signed Message.
 type Claim struct {
 	Committee *Committee
@@ -47,7 +49,9 @@ func (StandardVerifier) Verify(key MemberKey, message []byte, signature Signatur
 func (StandardVerifier) Aggregate(shares ...Share) (BLSSignature, bool) {
 	points := make(blst.P1Affines, len(shares))
 	for index := range shares {
-		if points[index].Deserialize(shares[index][:]) == nil {
+		// blst would also read a compressed point and ignore the last 48 bytes, which would give
+		// one signature, such as a lottery ticket, many encodings.
+		if shares[index][0]&compressedPointFlag != 0 || points[index].Deserialize(shares[index][:]) == nil {
 			return BLSSignature{}, false
 		}
 	}
@@ -88,6 +92,10 @@ func (c *Committee) decodeBLSKeys() []*blst.P2Affine {
 
 // VerifyKey checks the proof of possession, which rules out rogue-key attacks on aggregates.
 func (m *Member) VerifyKey() error {
+	// An omitted JSON field gives the zero key, a point of order 4 for which anyone can sign.
+	if m.PublicKey == (MemberKey{}) {
+		return fmt.Errorf("member %q has a missing or zero public_key", m.Name)
+	}
 	if !verifyBLS(new(blst.P2Affine).Uncompress(m.BLSPublicKey[:]), m.ProofOfPossession, m.BLSPublicKey[:], possessionSuite) {
 		return fmt.Errorf("member %q has an invalid bls_public_key or proof_of_possession", m.Name)
 	}
