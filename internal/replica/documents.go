@@ -57,8 +57,9 @@ func (r *Replica) SetApprovals(documents []*chain.Committee) {
 	r.documents.approved = slices.Clone(documents)
 	// An approval that is withdrawn may already be in a report, so its document stays available.
 	for _, document := range documents {
-		r.documents.byHash[document.Hash()] = document
+		r.addDocument(document)
 	}
+	r.updateMesh()
 }
 
 // findApprovals returns the hashes to put in the report for round.

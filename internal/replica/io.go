@@ -19,7 +19,7 @@ type Machine interface {
 	// Receive handles any message of an authenticated, connected peer. It retains message and never modifies it.
 	Receive(now Instant, peer chain.MemberKey, message *wire.Message)
 	// SetApprovals replaces the documents that the operator approves. The driver has verified
-	// their keys and stored them. Stale and expired ones are left out of reports.
+	// their keys. Stale and expired ones are left out of reports.
 	SetApprovals(documents []*chain.Committee)
 	// Advance must follow every batch of inputs, and be called again by Output.WakeAt.
 	Advance(now Instant) *Output

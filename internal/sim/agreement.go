@@ -105,6 +105,9 @@ func (s *simulation) checkRecords(n *node, records []*wire.Record) {
 			s.noteBlock(record.Height, body.Frozen)
 		case *wire.Record_Block:
 			s.noteBlock(record.Height, body.Block)
+		case *wire.Record_Vote:
+			// A logged vote may leave the node inside a certificate.
+			s.checkVote(n, record.Height, body.Vote)
 		case *wire.Record_OwnCommit:
 			if reveal, err := chain.DecodeReveal(body.OwnCommit.Reveal); err == nil && s.reports[reveal.Salt].prices == nil {
 				s.reports[reveal.Salt] = report{n.id, n.sample, s.now}
@@ -243,7 +246,7 @@ func (s *simulation) isFinalVote(height uint64, vote chain.Vote) bool {
 	if vote.Kind == chain.Finalize {
 		return true
 	}
-	if wire.IsSealHeight(height) || vote.View != 0 {
+	if vote.Kind != chain.Notarize || wire.IsSealHeight(height) || vote.View != 0 {
 		return false
 	}
 	// With commits for other rounds, fewer members are sealed. checkPublication covers that case.

@@ -170,7 +170,11 @@ func (s *simulation) admitLostVotes(n *node) bool {
 	}
 	n.lostVotesHeight = newestHeight
 	for height := max(newestHeight, 2) - 1; height <= newestHeight; height++ {
-		s.heights[height].isFaulty[n.id] = true
+		state := s.heights[height]
+		state.isFaulty[n.id] = true
+		for _, vote := range slices.Concat(state.votes...) {
+			s.checkFinality(height, vote)
+		}
 	}
 	return true
 }
