@@ -12,6 +12,6 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newMarketCommand(), newFeedCommand())
-	root.AddCommand(newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newVersionCommand())
+	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newVersionCommand())
 	return root
 }

@@ -38,7 +38,9 @@ type Spec struct {
 	Nodes []NodeSpec
 	// AddressSequence numbers the address records in the genesis file.
 	AddressSequence uint64
-	MarketURL       string
+	// KeepsConfig leaves the config.toml of an existing home as it is.
+	KeepsConfig bool
+	MarketURL   string
 	// NewCommand returns the command that runs node, whose paths are set.
 	NewCommand func(node Node) []string
 	// Configure completes the configuration of a local node. It sets at least a validator's Feed.
@@ -80,7 +82,7 @@ func (s *Spec) DeriveSeed(id int) [32]byte {
 }
 
 // Generate writes genesis.json, logs/ and a home for each local node into directory. A home that
-// exists keeps its key, approvals and data, and gets the spec's configuration and addresses.
+// exists keeps its key, approvals and data.
 func Generate(directory string, spec *Spec) (*Network, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
@@ -105,7 +107,7 @@ func Generate(directory string, spec *Spec) (*Network, error) {
 			node.DataDirectory = config.ResolveDataDirectory(node.HomeDirectory)
 			node.LogFile = filepath.Join(directory, logDirectoryName, node.Name+".log")
 			node.Command = spec.NewCommand(*node)
-			group.Go(func() error { return writeHome(node, config, spec.DeriveSeed(id), network.Genesis) })
+			group.Go(func() error { return spec.writeHome(node, config, network.Genesis) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -173,10 +175,12 @@ func (n NodeSpec) formatAddress(port int) string {
 	return joinAddress(cmp.Or(n.Host, LoopbackHost), port)
 }
 
-func writeHome(node *Node, config *home.Config, seed [32]byte, genesis *chain.Genesis) error {
-	err := home.Create(node.HomeDirectory, config, home.Identity{Name: node.Name, Seed: seed})
+func (s *Spec) writeHome(node *Node, config *home.Config, genesis *chain.Genesis) error {
+	err := home.Create(node.HomeDirectory, config, home.Identity{Name: node.Name, Seed: s.DeriveSeed(node.ID)})
 	if errors.Is(err, fs.ErrExist) {
-		err = home.WriteConfig(node.HomeDirectory, config)
+		if err = nil; !s.KeepsConfig {
+			err = home.WriteConfig(node.HomeDirectory, config)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("home of %s: %w", node.Name, err)
