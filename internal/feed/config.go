@@ -161,6 +161,9 @@ func (s *settings) addSource(config SourceConfig) error {
 		if other.Name == config.Name {
 			return fmt.Errorf("name %q is a duplicate", config.Name)
 		}
+		if other.URL == config.URL && other.PricePath == config.PricePath {
+			return fmt.Errorf("url and price_path equal those of %q, so one vendor would count twice", other.Name)
+		}
 	}
 	mapping, err := newSymbolMapping(&config)
 	if err != nil {

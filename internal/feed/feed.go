@@ -60,6 +60,10 @@ func New(config Config, options Options) (*Feed, error) {
 		options.Transport = f.ownTransport
 	}
 	for index, settings := range compiled.sources {
+		if settings.MinInterval.Duration > f.schedule.maxUnchanged {
+			return nil, fmt.Errorf("feed.sources[%d]: min_interval is %s, so no quote can be seen to change within feed.max_unchanged (%s)",
+				index, settings.MinInterval.Duration, f.schedule.maxUnchanged)
+		}
 		sourceEndpoint, err := newEndpoint(&settings.SourceConfig, options.Transport)
 		if err != nil {
 			return nil, fmt.Errorf("feed.sources[%d]: %w", index, err)

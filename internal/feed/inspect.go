@@ -1,10 +1,15 @@
 package feed
 
 import (
+	"context"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
 )
+
+const maxInspectionInterval = 500 * time.Millisecond
 
 // Inspection explains what Sample would return. It holds quote values, so a node must not expose it.
 type Inspection struct {
@@ -40,8 +45,63 @@ type QuoteStatus struct {
 	LastChangeMs *int64 `json:"last_change_ms"`
 }
 
-// Inspect evaluates pairs as Sample does, without an effect on metrics or on the poll schedule.
-func (f *Feed) Inspect(pairs []string) Inspection {
+// Inspect runs a feed of its own until every source has answered and no quote of pairs still
+// awaits a change, or until ctx ends.
+func Inspect(ctx context.Context, config Config, options Options, pairs []string) (Inspection, error) {
+	f, err := New(config, options)
+	if err != nil {
+		return Inspection{}, err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running.Go(func() { f.Run(ctx) })
+	interval := min(maxInspectionInterval, options.Period)
+	for {
+		f.ExpectSample(time.Now().Add(interval))
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+		if inspection := f.inspectPairs(pairs); ctx.Err() != nil || inspection.isSettled() {
+			return inspection, nil
+		}
+	}
+}
+
+func (i *Inspection) isSettled() bool {
+	for _, pair := range i.Pairs {
+		for _, status := range pair.Quotes {
+			if status.State == StateExpired || status.State == StateUnchanged || status.State == StateStaleTimestamp {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Check returns an error if a source is not live or a pair has no price.
+func (i *Inspection) Check() error {
+	failedCount, abstainedCount := 0, 0
+	for _, status := range i.Sources {
+		if status.State != StateLive {
+			failedCount++
+		}
+	}
+	for _, status := range i.Pairs {
+		if status.Price == chain.NoPrice {
+			abstainedCount++
+		}
+	}
+	if failedCount+abstainedCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d sources are not live, and %d of %d pairs have no price", failedCount, len(i.Sources), abstainedCount, len(i.Pairs))
+}
+
+// inspectPairs evaluates pairs as Sample does, without an effect on metrics or on the poll schedule.
+func (f *Feed) inspectPairs(pairs []string) Inspection {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()

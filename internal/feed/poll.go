@@ -6,11 +6,12 @@ import (
 )
 
 const (
-	// suspensionThreshold is the lateness of a timer that is taken as a pause of the whole process.
+	// suspensionThreshold is the lateness of a poll that is taken as a pause of the whole process.
+	// A short max_unchanged lowers it.
 	suspensionThreshold = time.Second
 	// maxRefreshWait bounds WaitUntilRefreshed.
-	maxRefreshWait = 400 * time.Millisecond
-	refreshCheck   = 5 * time.Millisecond
+	maxRefreshWait       = 400 * time.Millisecond
+	refreshCheckInterval = 5 * time.Millisecond
 )
 
 // source is one vendor's poller and quotes.
@@ -111,7 +112,7 @@ func (f *Feed) recordPoll(polled *source, startedAt time.Time, failure *pollErro
 // the first to run after a pause calls it.
 func (f *Feed) detectSuspension(now time.Time) {
 	for _, polled := range f.sources {
-		if !polled.dueAt.IsZero() && now.Sub(polled.dueAt) > suspensionThreshold {
+		if !polled.dueAt.IsZero() && now.Sub(polled.dueAt) > min(suspensionThreshold, f.schedule.maxUnchanged/2) {
 			f.resumedAt, polled.dueAt = now, time.Time{}
 		}
 	}
@@ -122,7 +123,7 @@ func (f *Feed) detectSuspension(now time.Time) {
 // interval. Call it before code that may call Sample, or a member that resumes abstains on every pair.
 func (f *Feed) WaitUntilRefreshed() {
 	for f.isRefreshing() {
-		time.Sleep(refreshCheck)
+		time.Sleep(refreshCheckInterval)
 	}
 }
 

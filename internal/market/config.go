@@ -90,6 +90,12 @@ func ReadConfig(path string) (Config, error) {
 	if err := tomlfile.Read(path, &config); err != nil {
 		return Config{}, err
 	}
+	for index, fault := range config.Faults {
+		// The decoder reads a date and time without an offset in the host's time zone.
+		if fault.Start.Location() == time.Local {
+			return Config{}, fmt.Errorf("%s: fault[%d]: start %s needs a UTC offset, such as Z", path, index, fault.Start.Format("2006-01-02T15:04:05"))
+		}
+	}
 	if err := config.Validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}

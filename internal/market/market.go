@@ -68,9 +68,9 @@ func (m *Market) TruePrices(at time.Time) []chain.Price {
 	return prices
 }
 
-// computeTruePrices overwrites and returns buffer.
-func (m *Market) computeTruePrices(buffer []float64, at time.Time) []float64 {
-	prices := append(buffer[:0], m.getWalk(getTick(at))...)
+// computeTruePrices overwrites and returns prices.
+func (m *Market) computeTruePrices(prices []float64, at time.Time) []float64 {
+	prices = append(prices[:0], m.getWalk(getTick(at))...)
 	for _, fault := range m.faults {
 		if fault.Kind != KindPriceJump || at.Before(fault.Start) {
 			continue

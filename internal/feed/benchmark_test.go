@@ -1,0 +1,69 @@
+package feed
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+func generatePairs(count int) []string {
+	pairs := make([]string, count)
+	for index := range pairs {
+		pairs[index] = fmt.Sprintf("T%d-USD", index)
+	}
+	return pairs
+}
+
+func BenchmarkSample(b *testing.B) {
+	for _, test := range []struct {
+		pairCount, sourceCount int
+		convertVia             string
+	}{{400, 3, ""}, {400, 3, "USDT-USD"}, {4000, 3, ""}} {
+		b.Run(fmt.Sprintf("pairs=%d/sources=%d/convert_via=%s", test.pairCount, test.sourceCount, test.convertVia), func(b *testing.B) {
+			pairs, prices := generatePairs(test.pairCount), map[string]float64{"USDT-USD": 1}
+			for _, pair := range pairs {
+				prices[pair], prices[pair+"T"] = 100, 100
+			}
+			config := Config{MaxUnchanged: tomlfile.Duration{Duration: time.Hour}}
+			for index := range test.sourceCount {
+				config.Sources = append(config.Sources, newMockSource(fmt.Sprint(index)))
+				config.Sources[index].ConvertVia = test.convertVia
+			}
+			f := StartFeed(b, config, Options{Period: time.Hour, Transport: HandlerTransport{serveMoving(prices)}})
+			require.Eventually(b, func() bool { return f.inspectPairs(pairs).Pairs[0].Price != chain.NoPrice }, time.Minute, time.Second)
+			for b.Loop() {
+				if f.Sample(pairs)[0] == chain.NoPrice {
+					b.Fatal("the first pair has no price")
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkParseResponse repeats one entry with all the vendor's fields.
+func BenchmarkParseResponse(b *testing.B) {
+	for name, delimiters := range map[string][2]string{"binance": {"},", "]"}, "kraken": {`"result":{`, "}}"}, "okx": {`"data":[`, "]}"}} {
+		b.Run(name, func(b *testing.B) {
+			start, rest, _ := strings.Cut(presetResponses[name], delimiters[0])
+			var entryTexts []string
+			for index := range 400 {
+				entryTexts = append(entryTexts, strings.Replace(strings.TrimSuffix(rest, delimiters[1]), "BTC", fmt.Sprint("T", index), 1))
+			}
+			body := []byte(start + delimiters[0] + strings.Join(entryTexts, ",") + delimiters[1])
+			format, table := presets[name].format, quoteTable{quotes: map[string]*quote{}}
+			var entries []entry
+			b.SetBytes(int64(len(body)))
+			for b.Loop() {
+				entries, _ = format.parseEntries(entries[:0], body)
+				table.applyResponse(entries, time.Now())
+			}
+			require.GreaterOrEqual(b, len(table.quotes), 400)
+		})
+	}
+}

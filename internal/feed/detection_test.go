@@ -1,0 +1,86 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// TestStalenessDetectionAndFalseAbstentions logs the figures of journal/staleness.md.
+func TestStalenessDetectionAndFalseAbstentions(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 30 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			detection := measureDetection(t, period)
+			late := measureAbstentions(t, period, 0, func(handler http.HandlerFunc) http.HandlerFunc {
+				random := rand.New(rand.NewPCG(1, 0))
+				return func(writer http.ResponseWriter, request *http.Request) {
+					if random.Float64() < 0.05 {
+						time.Sleep(300 * time.Millisecond)
+					}
+					handler(writer, request)
+				}
+			})
+			keepHandler := func(handler http.HandlerFunc) http.HandlerFunc { return handler }
+			t.Logf("period %s: frozen quotes last sampled after %.2f periods; false abstentions: %.2f%% with 5%% of the responses 300 ms late, %.2f%% and %.2f%% with 30 and 5 trades per period",
+				period, float64(detection)/float64(period), 100*late, 100*measureAbstentions(t, period, 30, keepHandler), 100*measureAbstentions(t, period, 5, keepHandler))
+			require.LessOrEqual(t, detection, period*4/5)
+			require.Less(t, late, 0.01)
+		})
+	}
+}
+
+// measureDetection freezes 100 pairs at evenly spaced phases of a round, and returns the longest
+// time from a freeze to a sample that used the pair.
+func measureDetection(t *testing.T, period time.Duration) (longest time.Duration) {
+	pairs, startedAt := generatePairs(100), time.Now()
+	getFreezeTime := func(index int) time.Time { return startedAt.Add(2*period + period*time.Duration(index)/100) }
+	f := startMockFeed(t, period, Config{}, mockVendors{"a": serveQuotes(func() map[string]any {
+		quotes := map[string]any{}
+		for index, pair := range pairs {
+			quotes[pair] = 1 + min(time.Since(startedAt), getFreezeTime(index).Sub(startedAt)).Seconds()
+		}
+		return quotes
+	})})
+	for range 20 {
+		for index, price := range SampleNextRound(f, pairs...) {
+			if price != chain.NoPrice {
+				longest = max(longest, time.Since(getFreezeTime(index)))
+			}
+		}
+	}
+	return longest
+}
+
+// measureAbstentions returns the share of samples without a price for one healthy source. Each
+// pair's trades are a Poisson process, or continuous if tradesPerPeriod is 0.
+func measureAbstentions(t *testing.T, period time.Duration, tradesPerPeriod float64, wrap func(http.HandlerFunc) http.HandlerFunc) float64 {
+	const roundCount = 1000
+	pairs, random := generatePairs(10), rand.New(rand.NewPCG(2, 0))
+	quotes, polledAt, tradeCount := map[string]any{}, time.Time{}, 0
+	vendor := wrap(serveQuotes(func() map[string]any {
+		for _, pair := range pairs {
+			if tradesPerPeriod == 0 || random.ExpFloat64() < tradesPerPeriod*float64(time.Since(polledAt))/float64(period) {
+				tradeCount++
+				quotes[pair] = tradeCount
+			}
+		}
+		polledAt = time.Now()
+		return quotes
+	}))
+	f := startMockFeed(t, period, Config{}, mockVendors{"a": vendor})
+	abstainedCount := 0
+	for range roundCount {
+		for _, price := range SampleNextRound(f, pairs...) {
+			if price == chain.NoPrice {
+				abstainedCount++
+			}
+		}
+	}
+	return float64(abstainedCount) / float64(roundCount*len(pairs))
+}

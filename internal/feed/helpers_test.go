@@ -1,0 +1,168 @@
+package feed
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+// HandlerTransport serves requests in memory, so that tests can run on synctest's clock.
+type HandlerTransport struct{ Handler http.Handler }
+
+func (h HandlerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	h.Handler.ServeHTTP(recorder, request.Clone(request.Context()))
+	return recorder.Result(), request.Context().Err()
+}
+
+// StartFeed runs a feed until the test ends.
+func StartFeed(t testing.TB, config Config, options Options) *Feed {
+	f, err := New(config, options)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { f.Run(ctx) })
+	t.Cleanup(func() {
+		cancel()
+		running.Wait()
+	})
+	return f
+}
+
+// SampleNextRound announces a sample one period ahead and again 300 ms ahead, as a node does, and takes it.
+func SampleNextRound(f *Feed, pairs ...string) []chain.Price {
+	at := time.Now().Add(f.schedule.period)
+	f.ExpectSample(at)
+	time.Sleep(time.Until(at) - 300*time.Millisecond)
+	f.ExpectSample(at)
+	time.Sleep(time.Until(at))
+	return f.Sample(pairs)
+}
+
+// mockVendors maps a source's name to its handler.
+type mockVendors map[string]http.HandlerFunc
+
+func (m mockVendors) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	m[request.URL.Path[1:]](writer, request)
+}
+
+func newMockSource(name string) SourceConfig {
+	return SourceConfig{Name: name, URL: "http://127.0.0.1/" + name}
+}
+
+// startMockFeed adds a default source for each vendor unless config has sources.
+func startMockFeed(t testing.TB, period time.Duration, config Config, vendors mockVendors) *Feed {
+	if len(config.Sources) == 0 {
+		for name := range vendors {
+			config.Sources = append(config.Sources, newMockSource(name))
+		}
+	}
+	return StartFeed(t, config, Options{Period: period, Transport: HandlerTransport{vendors}})
+}
+
+// serveQuotes serves an object of symbols and prices.
+func serveQuotes(getQuotes func() map[string]any) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(getQuotes()) }
+}
+
+// addJitter returns value, raised by under 1 bps by an amount that differs between nearby polls.
+func addJitter(value float64) float64 {
+	return value * (1 + float64(time.Now().UnixMilli()%499)*2e-7)
+}
+
+// serveMoving serves prices that change on every poll.
+func serveMoving(prices map[string]float64) http.HandlerFunc {
+	return serveQuotes(func() map[string]any {
+		quotes := map[string]any{}
+		for symbol, price := range prices {
+			quotes[symbol] = addJitter(price)
+		}
+		return quotes
+	})
+}
+
+func serveBitcoin(price float64) http.HandlerFunc {
+	return serveMoving(map[string]float64{"BTC-USD": price})
+}
+
+func serveText(body string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte(body)) }
+}
+
+func serveHang(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+
+// switchAfter serves before until delay has passed, and after from then on.
+func switchAfter(delay time.Duration, before, after http.HandlerFunc) http.HandlerFunc {
+	switchAt := time.Now().Add(delay)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if time.Now().Before(switchAt) {
+			before(writer, request)
+		} else {
+			after(writer, request)
+		}
+	}
+}
+
+func addLatency(latency time.Duration, handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		handler(writer, request)
+		select {
+		case <-time.After(latency):
+		case <-request.Context().Done():
+		}
+	}
+}
+
+// pollRecorder notes when a vendor is polled.
+type pollRecorder struct {
+	mutex sync.Mutex
+	times []time.Time
+}
+
+func (r *pollRecorder) wrap(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		r.mutex.Lock()
+		r.times = append(r.times, time.Now())
+		r.mutex.Unlock()
+		handler(writer, request)
+	}
+}
+
+// takeOffsets returns the recorded times relative to origin, and clears them.
+func (r *pollRecorder) takeOffsets(origin time.Time) (offsets []time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, instant := range r.times {
+		offsets = append(offsets, instant.Sub(origin))
+	}
+	r.times = nil
+	return offsets
+}
+
+// requirePrice accepts the error that addJitter causes. An expected 0 is an abstention.
+func requirePrice(t *testing.T, expected float64, actual chain.Price) {
+	t.Helper()
+	if expected == 0 {
+		require.Equal(t, "no_price", actual.String())
+		return
+	}
+	require.InEpsilon(t, expected, actual.Float64(), 3e-4)
+}
+
+func parseConfig(t *testing.T, text string) Config {
+	var file struct{ Feed Config }
+	require.NoError(t, tomlfile.Decode([]byte(text), &file))
+	return file.Feed
+}
+
+// TestPeriods spans the periods at which staleness detection must work.
+var TestPeriods = []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 10 * time.Second, 30 * time.Second}

@@ -1,0 +1,105 @@
+package feed_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+var allVendors = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+
+// marketTest connects one validator's feed to the simulator, on synctest's clock.
+type marketTest struct {
+	market *market.Market
+	feed   *feed.Feed
+	pairs  []string
+}
+
+func startMarketTest(t *testing.T, period time.Duration, validatorIndex int, faults ...market.Fault) *marketTest {
+	config := market.DefaultConfig()
+	config.Faults = faults
+	simulator, err := market.New(config)
+	require.NoError(t, err)
+	options := feed.Options{Period: period, Transport: feed.HandlerTransport{Handler: simulator.NewHandler()}}
+	return &marketTest{simulator, feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", validatorIndex), options), market.Pairs(config.Pairs)}
+}
+
+// requireRound requires an abstention on exactly the pairs at abstainedIndexes, and all other
+// prices within 20 bps of the truth, which is the simulator's largest noise plus 200 ms of drift.
+func (m *marketTest) requireRound(t *testing.T, abstainedIndexes ...int) {
+	t.Helper()
+	prices := feed.SampleNextRound(m.feed, m.pairs...)
+	for index, truth := range m.market.TruePrices(time.Now()) {
+		if slices.Contains(abstainedIndexes, index) {
+			require.Equal(t, chain.NoPrice, prices[index], m.pairs[index])
+		} else if !(math.Abs(prices[index].Float64()/truth.Float64()-1) < 20e-4) {
+			require.Failf(t, "wrong price", "%s is %s, expected %s", m.pairs[index], prices[index], truth)
+		}
+	}
+}
+
+func TestPairsFrozenAtEveryVendorAreAbstainedAfterMaxUnchanged(t *testing.T) {
+	for validatorIndex, period := range feed.TestPeriods {
+		synctest.Test(t, func(t *testing.T) {
+			// The second sample is 1 ms more than max_unchanged into the freeze.
+			start := time.Now().Add(2*period - period*4/5 - time.Millisecond)
+			test := startMarketTest(t, period, validatorIndex, market.Fault{
+				Kind: market.KindVendorFreeze, Vendors: allVendors, Timestamps: market.TimestampsFresh, PairFraction: 0.3,
+				Start: start, Duration: tomlfile.Duration{Duration: 20 * period},
+			})
+			require.Len(t, test.market.FaultPairs(0), 120)
+			frozenIndexes := slices.DeleteFunc(test.market.FaultPairs(0), test.market.IsPegged)
+			test.requireRound(t)
+			for range 20 {
+				test.requireRound(t, frozenIndexes...)
+			}
+			test.requireRound(t)
+		})
+	}
+}
+
+func TestCrashAndDepegAreReportedInTheNextRound(t *testing.T) {
+	for validatorIndex, period := range feed.TestPeriods {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now().Add(2*period - 250*time.Millisecond)
+			test := startMarketTest(t, period, validatorIndex,
+				market.Fault{Kind: market.KindPriceJump, Start: start, Factor: 1e-6, PairFraction: 0.5},
+				market.Fault{Kind: market.KindPriceJump, Start: start, Factor: 0.87, PairFraction: 0.5, Pegged: true})
+			for range 5 {
+				test.requireRound(t)
+			}
+		})
+	}
+}
+
+func TestOneFaultyVendorDoesNotMoveTheReport(t *testing.T) {
+	for _, fault := range []market.Fault{
+		{Kind: market.KindVendorOutage, Mode: market.ModeError},
+		{Kind: market.KindVendorOutage, Mode: market.ModeHang},
+		{Kind: market.KindVendorOutage, Mode: market.ModeGarbage},
+		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh},
+		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFrozen},
+		{Kind: market.KindVendorOutlier, Probability: 0.5, Factor: 1000},
+		{Kind: market.KindVendorBias, BiasBps: 500},
+	} {
+		for _, vendor := range market.DefaultConfig().ValidatorVendors(0) {
+			synctest.Test(t, func(t *testing.T) {
+				fault.Vendors, fault.Start = []int{vendor}, time.Now().Add(40*time.Second)
+				test := startMarketTest(t, 30*time.Second, 0, fault)
+				for range 10 {
+					test.requireRound(t)
+				}
+				require.NotZero(t, test.market.FaultStatuses()[0].ResponseCount)
+			})
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestSampleCombinesLiveSources(t *testing.T) {
+	for name, test := range map[string]struct {
+		config   Config
+		quotes   []float64
+		expected float64
+	}{
+		"no source":                   {Config{}, nil, 0},
+		"one source":                  {Config{}, []float64{100}, 100},
+		"two agree":                   {Config{}, []float64{100, 100.8}, 100.4},
+		"two agree across a decade":   {Config{}, []float64{99.98, 100.01}, 99.99},
+		"two disagree":                {Config{}, []float64{100, 101.2}, 0},
+		"two within a wider bound":    {Config{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
+		"outlier among three":         {Config{}, []float64{1e9, 100, 101}, 101},
+		"four split evenly":           {Config{}, []float64{100, 100, 200, 200}, 0},
+		"invalid quote among three":   {Config{}, []float64{-1, 100, 100.2}, 100.1},
+		"fewer than min_sources":      {Config{MinSources: 2}, []float64{0, 100}, 0},
+		"as many as min_sources":      {Config{MinSources: 2}, []float64{100, 100}, 100},
+		"smallest supported decade":   {Config{}, []float64{2e-18}, 2e-18},
+		"above the largest supported": {Config{}, []float64{2e18}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				vendors := mockVendors{}
+				for index, price := range test.quotes {
+					vendors[fmt.Sprint(index)] = serveBitcoin(price)
+				}
+				prices := SampleNextRound(startMockFeed(t, 2*time.Second, test.config, vendors), "BTC-USD", "ETH-USD")
+				requirePrice(t, test.expected, prices[0])
+				requirePrice(t, 0, prices[1])
+			})
+		})
+	}
+}
+
+const conversionConfig = `
+[feed]
+pegged_pairs = ["usdt/usd"]
+
+[[feed.sources]]
+name = "tether"
+url = "http://127.0.0.1/tether"
+symbol_format = "{BASE}{QUOTE}"
+convert_via = "USDT-USD"
+exclude_pairs = ["LUNA-USD", "USDT-USD"]
+[feed.sources.symbols]
+"usd/jpy" = { symbol = "jpyusd", invert = true }
+"TRY-USD" = { symbol = "USDTTRY", invert = true, convert_via = "USDT-USD" }
+"XAU-EUR" = { symbol = "gold", market = "XAU-EUR" }
+
+[[feed.sources]]
+name = "dollar"
+url = "http://127.0.0.1/dollar"
+symbol_format = "{base}_{quote}"
+pairs = ["USDT-USD"]
+`
+
+func TestSampleMapsInvertsAndConverts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pairs := []string{"BTC-USD", "TRY-USD", "USD-JPY", "XAU-EUR", "ETH-BTC", "LUNA-USD", "SOL-USD"}
+		serveDollar := func(rate float64) func() map[string]any {
+			return func() map[string]any { return map[string]any{"usdt_usd": rate, "sol_usd": addJitter(200)} }
+		}
+		f := startMockFeed(t, 10*time.Second, parseConfig(t, conversionConfig), mockVendors{
+			"tether": serveMoving(map[string]float64{"BTCUSDT": 1e5, "USDTTRY": 40, "JPYUSD": 0.00625, "gold": 2500, "ETHBTC": 0.04, "LUNAUSDT": 1}),
+			"dollar": switchAfter(15*time.Second, serveQuotes(serveDollar(1)), switchAfter(25*time.Second, serveQuotes(serveDollar(0.8)), serveHang)),
+		})
+		for _, expected := range [][]float64{
+			{1e5, 0.025, 160, 2500, 0.04, 0, 0},
+			// The depeg of USDT moves the converted pairs only.
+			{8e4, 0.02, 160, 2500, 0.04, 0, 0},
+			// Without a live rate they have no price.
+			{0, 0, 160, 2500, 0.04, 0, 0},
+		} {
+			for index, price := range SampleNextRound(f, pairs...) {
+				requirePrice(t, expected[index], price)
+			}
+		}
+	})
+}
+
+func TestConvertedQuoteIsStaleAlthoughItsRateMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startMockFeed(t, 10*time.Second, parseConfig(t, conversionConfig), mockVendors{
+			"tether": serveText(`{"BTCUSDT": 100000}`),
+			"dollar": serveMoving(map[string]float64{"usdt_usd": 1}),
+		})
+		prices := SampleNextRound(f, "BTC-USD", "USDT-USD")
+		requirePrice(t, 0, prices[0])
+		requirePrice(t, 1, prices[1])
+	})
+}
+
+func TestNewPairIsPricedWithoutAnotherPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startMockFeed(t, 30*time.Second, Config{}, mockVendors{"a": serveMoving(map[string]float64{"BTC-USD": 1e5, "NEW-USD": 7})})
+		f.SetPairs([]string{"BTC-USD"})
+		requirePrice(t, 7, SampleNextRound(f, "BTC-USD", "NEW-USD")[1])
+	})
+}

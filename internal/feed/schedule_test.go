@@ -1,0 +1,175 @@
+package feed
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPollsPrecedeTheSampleAndAvoidAgreement(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		var recorder pollRecorder
+		f := startMockFeed(t, period, Config{}, mockVendors{"a": recorder.wrap(addLatency(3*time.Millisecond, serveBitcoin(100)))})
+		SampleNextRound(f)
+		recorder.takeOffsets(time.Now())
+		for range 5 {
+			previousSample := time.Now()
+			requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
+			// A node may announce a sample just after it has taken it.
+			f.ExpectSample(time.Now())
+			offsets := recorder.takeOffsets(previousSample)
+			require.Contains(t, []int{2, 3}, len(offsets))
+			require.GreaterOrEqual(t, offsets[0], 600*time.Millisecond)
+			require.InDelta(t, period-200*time.Millisecond, offsets[len(offsets)-1], float64(10*time.Millisecond))
+		}
+	})
+}
+
+func TestSourcesAreLiveSoonAfterTheStart(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		startedAt := time.Now()
+		f := startMockFeed(t, period, Config{}, mockVendors{"a": addLatency(20*time.Millisecond, serveBitcoin(100))})
+		synctest.Wait()
+		f.WaitUntilRefreshed()
+		require.Less(t, time.Since(startedAt), 150*time.Millisecond)
+		requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+	})
+}
+
+func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		f := startMockFeed(t, period, Config{}, mockVendors{"a": addLatency(5*time.Millisecond, serveBitcoin(100))})
+		for step := 1; step < 60; step++ {
+			f.ExpectSample(time.Now().Add(period))
+			interval := period * time.Duration(step) / 11
+			// An early pulse gives 300 ms of notice, and a late one none.
+			if notice := min(interval, 300*time.Millisecond); interval < period {
+				time.Sleep(interval - notice)
+				f.ExpectSample(time.Now().Add(notice))
+				interval = notice
+			}
+			time.Sleep(interval)
+			if step > 1 {
+				requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+			}
+		}
+	})
+}
+
+func TestHungSourceDoesNotDelayTheSample(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		f := startMockFeed(t, period, Config{}, mockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100.2), "c": serveHang})
+		for range 20 {
+			startedAt := time.Now()
+			requirePrice(t, 100.1, SampleNextRound(f, "BTC-USD")[0])
+			f.WaitUntilRefreshed()
+			require.Equal(t, period, time.Since(startedAt))
+		}
+	})
+}
+
+func TestQuoteFromBeforeAHangExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newMockSource("a")
+		source.Timeout.Duration = time.Hour
+		f := startMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, mockVendors{"a": switchAfter(45*time.Second, serveBitcoin(100), serveHang)})
+		requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
+		requirePrice(t, 0, SampleNextRound(f, "BTC-USD")[0])
+	})
+}
+
+func TestSlowSourceIsPolledEarlyEnough(t *testing.T) {
+	for period, latency := range map[time.Duration]time.Duration{
+		time.Second: 250 * time.Millisecond, 2 * time.Second: 500 * time.Millisecond, 30 * time.Second: 2300 * time.Millisecond,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			crashAt := 5*period + period/4
+			f := startMockFeed(t, period, Config{}, mockVendors{"a": addLatency(latency, switchAfter(crashAt, serveBitcoin(100), serveBitcoin(1)))})
+			for _, expected := range []float64{100, 100, 100, 100, 100, 1, 1} {
+				requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
+			}
+		})
+	}
+}
+
+func TestMinIntervalIsHonoredAndTheSourceStaysLive(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		var recorder pollRecorder
+		source := newMockSource("a")
+		source.MinInterval.Duration = period * 3 / 4
+		f := startMockFeed(t, period, Config{Sources: []SourceConfig{source}}, mockVendors{"a": recorder.wrap(serveBitcoin(100))})
+		SampleNextRound(f)
+		SampleNextRound(f)
+		for range 20 {
+			requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
+		}
+		offsets := recorder.takeOffsets(time.Now())
+		for index := 1; index < len(offsets); index++ {
+			require.GreaterOrEqual(t, offsets[index]-offsets[index-1], source.MinInterval.Duration)
+		}
+	})
+}
+
+func TestMinIntervalAboveMaxUnchangedIsAnError(t *testing.T) {
+	_, err := New(Config{Sources: []SourceConfig{{Preset: "kraken"}}}, Options{Period: time.Second})
+	require.ErrorContains(t, err, "feed.sources[0]: min_interval is 1s")
+}
+
+func TestRetryAfterIsHonored(t *testing.T) {
+	serverTime := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for status, header := range map[int]http.Header{
+		http.StatusTooManyRequests:    {"Retry-After": {"45"}},
+		http.StatusTeapot:             {"Retry-After": {"45"}},
+		http.StatusServiceUnavailable: {"Date": {serverTime.Format(http.TimeFormat)}, "Retry-After": {serverTime.Add(45 * time.Second).Format(http.TimeFormat)}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var recorder pollRecorder
+			startedAt := time.Now()
+			refuse := func(writer http.ResponseWriter, _ *http.Request) {
+				for name := range header {
+					writer.Header().Set(name, header.Get(name))
+				}
+				writer.WriteHeader(status)
+			}
+			f := startMockFeed(t, 10*time.Second, Config{}, mockVendors{"a": recorder.wrap(switchAfter(time.Second, refuse, serveBitcoin(100)))})
+			for _, expected := range []float64{0, 0, 0, 0, 100} {
+				requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
+			}
+			require.Equal(t, []time.Duration{0, 45 * time.Second}, recorder.takeOffsets(startedAt)[:2])
+		})
+	}
+}
+
+func TestSampleAfterAProcessPauseHasCurrentPrices(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		vendors := mockVendors{"a": addLatency(10*time.Millisecond, switchAfter(2*period, serveBitcoin(100), serveBitcoin(50))), "b": serveHang}
+		f, err := New(Config{Sources: []SourceConfig{newMockSource("a"), newMockSource("b")}}, Options{Period: period, Transport: HandlerTransport{vendors}})
+		require.NoError(t, err)
+		// Stopping the pollers without touching their state stands in for SIGSTOP.
+		resumePollers := func() (pause func()) {
+			ctx, cancel := context.WithCancel(t.Context())
+			var pollers sync.WaitGroup
+			for _, polled := range f.sources {
+				pollers.Go(func() { f.runSource(ctx, polled) })
+			}
+			return func() {
+				cancel()
+				pollers.Wait()
+			}
+		}
+		pause := resumePollers()
+		requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
+		pause()
+		time.Sleep(period + 12*time.Second)
+		resumedAt := time.Now()
+		defer resumePollers()()
+		f.WaitUntilRefreshed()
+		require.LessOrEqual(t, time.Since(resumedAt), maxRefreshWait)
+		requirePrice(t, 50, f.Sample([]string{"BTC-USD"})[0])
+	})
+}

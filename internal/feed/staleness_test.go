@@ -1,0 +1,132 @@
+package feed
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+func runAtEachPeriod(t *testing.T, test func(t *testing.T, period time.Duration)) {
+	for _, period := range TestPeriods {
+		t.Run(period.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { test(t, period) })
+		})
+	}
+}
+
+func TestFrozenSourceIsExcludedAndLastOneCausesAbstention(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		frozen := serveText(`{"BTC-USD": "2473.17"}`)
+		freezeAt := period + period/10
+		f := startMockFeed(t, period, Config{}, mockVendors{
+			"a": switchAfter(freezeAt, serveBitcoin(2473), frozen),
+			"b": switchAfter(freezeAt, serveBitcoin(2473), switchAfter(freezeAt+period, serveBitcoin(2406), frozen)),
+			"c": switchAfter(freezeAt, serveBitcoin(2473), switchAfter(freezeAt+2*period, serveBitcoin(2408), frozen)),
+		})
+		// Two frozen sources would outvote the live one in the third round.
+		for _, expected := range []float64{2473, 2407, 2408} {
+			requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
+		}
+		for range 200 {
+			requirePrice(t, 0, SampleNextRound(f, "BTC-USD")[0])
+		}
+	})
+}
+
+func TestQuoteIsNotLiveBeforeItsFirstChange(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		f := startMockFeed(t, period, Config{PeggedPairs: []string{"USDT-USD"}}, mockVendors{
+			"a": switchAfter(3*period, serveText(`{"BTC-USD": 5, "USDT-USD": 1}`), serveBitcoin(6)),
+		})
+		for range 20 {
+			time.Sleep(period / 10)
+			prices := f.Sample([]string{"BTC-USD", "USDT-USD"})
+			requirePrice(t, 0, prices[0])
+			requirePrice(t, 0, prices[1])
+		}
+		SampleNextRound(f)
+		requirePrice(t, 6, SampleNextRound(f, "BTC-USD")[0])
+	})
+}
+
+func TestFrozenQuoteIsNotRevivedByAnInterruption(t *testing.T) {
+	for name, interruption := range map[string]http.HandlerFunc{
+		"error": http.NotFound, "hang": serveHang, "invalid": serveText(`{"BTC-USD": 0}`), "unlisted": serveText(`{"ETH-USD": 1}`),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+				// The vendor returns just before a sample, with a frozen price that this member has not seen.
+				f := startMockFeed(t, period, Config{}, mockVendors{
+					"a": switchAfter(period, serveBitcoin(100), switchAfter(10*period-250*time.Millisecond, interruption, serveText(`{"BTC-USD": 90}`))),
+				})
+				requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
+				SampleNextRound(f)
+				for range 20 {
+					requirePrice(t, 0, SampleNextRound(f, "BTC-USD")[0])
+				}
+			})
+		})
+	}
+}
+
+func TestPeggedPairFollowsTheVendorsOtherQuotes(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		moving := serveQuotes(func() map[string]any { return map[string]any{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": addJitter(5)} })
+		f := startMockFeed(t, period, Config{PeggedPairs: []string{"USDT-USD"}}, mockVendors{
+			"a": switchAfter(5*period, moving, serveText(`{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": 5}`)),
+		})
+		for _, expected := range []float64{1, 1, 1, 1, 1, 0, 0} {
+			prices := SampleNextRound(f, "USDT-USD", "QUIET-USD")
+			requirePrice(t, expected, prices[0])
+			requirePrice(t, 0, prices[1])
+		}
+	})
+}
+
+func TestLongerMaxUnchangedKeepsAQuietPairLive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startMockFeed(t, 30*time.Second, Config{MaxUnchanged: tomlfile.Duration{Duration: 100 * time.Second}}, mockVendors{
+			"a": switchAfter(30*time.Second, serveBitcoin(100), serveText(`{"BTC-USD": 101}`)),
+		})
+		for _, expected := range []float64{100, 101, 101, 101, 0} {
+			requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
+		}
+	})
+}
+
+func TestTimestampsMustAdvance(t *testing.T) {
+	for name, test := range map[string]struct {
+		formatTimestamp func(pollNumber int) any
+		expected        float64
+	}{
+		"milliseconds":         {func(int) any { return time.Now().UnixMilli() }, 100},
+		"seconds as text":      {func(int) any { return fmt.Sprint(time.Now().Unix()) }, 100},
+		"RFC 3339":             {func(int) any { return time.Now() }, 100},
+		"clock 15 s behind":    {func(int) any { return time.Now().Add(-15 * time.Second) }, 100},
+		"clock 15 s ahead":     {func(int) any { return time.Now().Add(15 * time.Second) }, 100},
+		"one far-future value": {func(number int) any { return map[bool]int{true: 1e15, false: number}[number == 2] }, 100},
+		"frozen":               {func(number int) any { return min(number, 3) }, 0},
+		"two frozen replicas":  {func(number int) any { return 1 + number%2 }, 0},
+		"missing":              {func(int) any { return nil }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := newMockSource("a")
+				source.QuotesPath, source.ResponseTimestampPath = "rates", "time"
+				pollNumber := 0
+				f := startMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, mockVendors{"a": serveQuotes(func() map[string]any {
+					pollNumber++
+					return map[string]any{"time": test.formatTimestamp(pollNumber), "rates": map[string]any{"BTC-USD": addJitter(100)}}
+				})})
+				SampleNextRound(f)
+				for range 5 {
+					requirePrice(t, test.expected, SampleNextRound(f, "BTC-USD")[0])
+				}
+			})
+		})
+	}
+}
