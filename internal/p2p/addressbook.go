@@ -1,0 +1,125 @@
+package p2p
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	addressFileVersion = 1
+	// saveDelay collects the records of a start-up into one write.
+	saveDelay = 2 * time.Second
+)
+
+type addressFile struct {
+	FormatVersion int                   `json:"format_version"`
+	Addresses     []chain.AddressRecord `json:"addresses"`
+}
+
+// addressBook holds the newest verified record per key.
+type addressBook struct {
+	own     chain.AddressRecord
+	changed chan struct{}
+
+	mutex   sync.Mutex
+	records map[chain.MemberKey]chain.AddressRecord
+}
+
+func openAddressBook(config Config) (*addressBook, error) {
+	book := &addressBook{changed: make(chan struct{}, 1), records: map[chain.MemberKey]chain.AddressRecord{}}
+	saved, err := readAddressFile(config.AddressFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", config.AddressFile, "error", err)
+	}
+	for _, record := range slices.Concat(config.Addresses, config.Seeds, saved) {
+		book.put(&record)
+	}
+	// Only the clock orders a record after those that a lost disk has forgotten.
+	sequence := max(book.records[config.Key.PublicKey()].Sequence+1, uint64(time.Now().UnixMilli()))
+	book.own = chain.SignAddress(config.Key, sequence, config.AdvertisedAddress)
+	if err := book.own.Verify(); err != nil {
+		return nil, fmt.Errorf("advertised %w", err)
+	}
+	book.put(&book.own)
+	return book, nil
+}
+
+func readAddressFile(path string) ([]chain.AddressRecord, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file addressFile
+	if err := chain.UnmarshalStrict(data, &file); err != nil {
+		return nil, err
+	}
+	if file.FormatVersion != addressFileVersion {
+		return nil, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, addressFileVersion)
+	}
+	for index := range file.Addresses {
+		if err := file.Addresses[index].Verify(); err != nil {
+			return nil, err
+		}
+	}
+	return file.Addresses, nil
+}
+
+func (b *addressBook) get(key chain.MemberKey) (record chain.AddressRecord, isKnown bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	record, isKnown = b.records[key]
+	return record, isKnown
+}
+
+// put keeps record if it is the newest, and reports whether the address changed.
+func (b *addressBook) put(record *chain.AddressRecord) (isMoved bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	previous, isKnown := b.records[record.PublicKey]
+	if isKnown && previous.Sequence >= record.Sequence {
+		return false
+	}
+	b.records[record.PublicKey] = *record
+	notify(b.changed)
+	return previous.Address != record.Address
+}
+
+// getRecords returns a copy of all records.
+func (b *addressBook) getRecords() []chain.AddressRecord {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.Collect(maps.Values(b.records))
+}
+
+// saveAddresses writes the book shortly after each change, and when the network closes.
+func (n *Network) saveAddresses() {
+	for {
+		select {
+		case <-n.addresses.changed:
+			sleep(n.ctx, saveDelay, nil)
+		case <-n.ctx.Done():
+		}
+		isLast := n.ctx.Err() != nil
+		data, err := json.Marshal(addressFile{addressFileVersion, n.addresses.getRecords()})
+		if err == nil {
+			err = renameio.WriteFile(n.config.AddressFile, data, 0o600)
+		}
+		if err != nil {
+			n.config.Logger.Warn("cannot save the peer addresses", "file", n.config.AddressFile, "error", err)
+		}
+		if isLast {
+			return
+		}
+	}
+}

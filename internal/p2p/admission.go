@@ -1,0 +1,144 @@
+package p2p
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Handshake rates. A source pays for handshakes that prove no key of the mesh, and a key for those
+// that prove it, so no host can spend the tokens of a member at another address.
+const (
+	sourceHandshakeRate  = 30
+	sourceHandshakeBurst = 512
+	keyHandshakeRate     = 2
+	keyHandshakeBurst    = 10
+	maxLimiterCount      = 2 * chain.MaxMembers
+	warningInterval      = 10 * time.Second
+)
+
+// admission bounds the resources of inbound handshakes and of peers outside the mesh. Outbound
+// handshakes bypass it, so even a node whose listener is overrun reaches every member.
+type admission struct {
+	handshakes, outsiders slotPool
+	sources               limiterTable[netip.Addr]
+	keys                  limiterTable[chain.MemberKey]
+	warnings              [failureCount]*rate.Limiter
+}
+
+func newAdmission() *admission {
+	a := &admission{
+		// A stalled handshake is the oldest one, whereas an established outsider is worth keeping.
+		handshakes: slotPool{evictsOldest: true},
+		sources:    limiterTable[netip.Addr]{rate: sourceHandshakeRate, burst: sourceHandshakeBurst},
+		keys:       limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
+	}
+	for reason := range a.warnings {
+		a.warnings[reason] = rate.NewLimiter(rate.Every(warningInterval), 3)
+	}
+	return a
+}
+
+// getSource returns the remote IPv4 address or IPv6 /64 prefix of conn.
+func getSource(conn net.Conn) netip.Addr {
+	address, _ := conn.RemoteAddr().(*net.TCPAddr)
+	source := address.AddrPort().Addr().Unmap()
+	if source.Is6() {
+		return netip.PrefixFrom(source, 64).Masked().Addr()
+	}
+	return source
+}
+
+// slot is one connection's share of a slotPool.
+type slot struct {
+	source netip.Addr
+	// evict closes the connection without blocking.
+	evict func()
+}
+
+// slotPool shares a limited number of slots fairly among sources.
+type slotPool struct {
+	evictsOldest bool
+
+	mutex    sync.Mutex
+	bySource map[netip.Addr][]*slot
+	count    int
+}
+
+// acquire adds s. Above limit it evicts a slot of the source that holds the most, which can be s.
+func (p *slotPool) acquire(s *slot, limit int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.bySource == nil {
+		p.bySource = map[netip.Addr][]*slot{}
+	}
+	p.bySource[s.source] = append(p.bySource[s.source], s)
+	if p.count++; p.count <= limit {
+		return
+	}
+	largest := p.bySource[s.source]
+	for _, slots := range p.bySource {
+		if len(slots) > len(largest) || p.evictsOldest && len(slots) == len(largest) && slots[0].source != s.source {
+			largest = slots
+		}
+	}
+	victim := largest[len(largest)-1]
+	if p.evictsOldest {
+		victim = largest[0]
+	}
+	p.remove(victim)
+	victim.evict()
+}
+
+// release frees s if it is still held.
+func (p *slotPool) release(s *slot) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.remove(s)
+}
+
+func (p *slotPool) remove(s *slot) {
+	slots := p.bySource[s.source]
+	index := slices.Index(slots, s)
+	if index < 0 {
+		return
+	}
+	p.count--
+	if p.bySource[s.source] = slices.Delete(slots, index, index+1); len(slots) == 1 {
+		delete(p.bySource, s.source)
+	}
+}
+
+// limiterTable holds one token bucket per key, and starts over when it has too many.
+type limiterTable[K comparable] struct {
+	rate  rate.Limit
+	burst int
+
+	mutex    sync.Mutex
+	limiters map[K]*rate.Limiter
+}
+
+func (t *limiterTable[K]) hasToken(key K) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	limiter := t.limiters[key]
+	return limiter == nil || limiter.Tokens() >= 1
+}
+
+func (t *limiterTable[K]) takeToken(key K) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.limiters[key] == nil {
+		if t.limiters == nil || len(t.limiters) >= maxLimiterCount {
+			t.limiters = map[K]*rate.Limiter{}
+		}
+		t.limiters[key] = rate.NewLimiter(t.rate, t.burst)
+	}
+	t.limiters[key].Allow()
+}

@@ -1,0 +1,221 @@
+package p2p
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// A frame is a kind (1 byte), a payload size (3), a timestamp (4), an echo (4) and the payload.
+const headerBytes = 12
+
+type frameKind uint8
+
+const (
+	frameHello frameKind = iota + 1
+	frameMessage
+	// A bulk message is any number of frameBulkPart and one frameBulkEnd. Other frames may come between.
+	frameBulkPart
+	frameBulkEnd
+	frameAddressRequest
+	frameAddressRecords
+)
+
+const (
+	// readChunkBytes is the most that a peer can make the reader allocate without sending it.
+	readChunkBytes = 64 << 10
+	// retainedBufferBytes is the largest read buffer that an idle connection keeps.
+	retainedBufferBytes = 4 << 10
+)
+
+type frame struct {
+	kind    frameKind
+	payload []byte
+}
+
+// connection is one authenticated connection. One goroutine reads it; writes are in send.go.
+type connection struct {
+	network *Network
+	peer    chain.MemberKey
+	// session and generation order the connections to one peer.
+	session, generation uint64
+	// address is the verified record from the peer's hello.
+	address  chain.AddressRecord
+	socket   socket
+	tls      *tls.Conn
+	clock    roundTripClock
+	slot     slot
+	isMember atomic.Bool
+	// replyCredits counts the large messages that the peer was asked for.
+	replyCredits atomic.Int64
+	// closed is closed by close, finished after the last call of the handler.
+	closed, finished chan struct{}
+	// header belongs to the reader, sendOrder to the holder of the write claim.
+	header    [headerBytes]byte
+	sendOrder time.Duration
+
+	mutex      sync.Mutex
+	closeCause error
+	queue      sendQueue
+}
+
+func (n *Network) newConnection(conn net.Conn, peer chain.MemberKey, source netip.Addr) *connection {
+	c := &connection{network: n, peer: peer, closed: make(chan struct{}), finished: make(chan struct{})}
+	c.socket.initialize(conn)
+	c.slot = slot{source, func() { c.close(failureAdmission.wrap("all %d slots for outsiders are taken", n.limits.outsiderCount)) }}
+	return c
+}
+
+func (c *connection) getLimits() *peerLimits {
+	if c.isMember.Load() {
+		return &c.network.limits.member
+	}
+	return &c.network.limits.outsider
+}
+
+// close ends the connection without blocking. The first cause is kept.
+func (c *connection) close(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeLocked(cause)
+}
+
+func (c *connection) closeLocked(cause error) {
+	if c.closeCause == nil {
+		c.closeCause, c.queue = cause, sendQueue{}
+		close(c.closed)
+		// Close waits for the socket's reader to return, and callers hold locks.
+		go c.socket.Close()
+	}
+}
+
+func (c *connection) getCloseCause() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.closeCause
+}
+
+// readMessages delivers messages until the connection fails or is closed.
+func (c *connection) readMessages() error {
+	var buffer, bulk []byte
+	var limits *peerLimits
+	var limiter *rate.Limiter
+	var reportedRoundTrip time.Duration
+	for {
+		c.reportRoundTrip(&reportedRoundTrip)
+		kind, size, err := c.readHeader()
+		if err != nil {
+			return err
+		}
+		if current := c.getLimits(); current != limits {
+			limits, limiter = current, rate.NewLimiter(current.readRate, current.readBurst)
+		}
+		target := &buffer
+		if kind == frameBulkPart || kind == frameBulkEnd && len(bulk) > 0 {
+			target = &bulk
+		}
+		totalSize := len(*target) + size
+		isLarge := totalSize > limits.messageBytes
+		if isLarge && (totalSize > MaxReplyBytes || c.replyCredits.Load() <= 0) {
+			return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, limits.messageBytes)
+		}
+		if *target, err = c.readPayload(*target, size); err != nil {
+			return err
+		}
+		if kind != frameBulkPart {
+			if isLarge {
+				c.replyCredits.Add(-1)
+			}
+			if err := c.deliver(kind, *target); err != nil {
+				return err
+			}
+			if *target = (*target)[:0]; cap(*target) > retainedBufferBytes {
+				*target = nil
+			}
+		}
+		if !c.throttle(limiter, min(size+frameCostBytes, limits.readBurst)) {
+			return net.ErrClosed
+		}
+	}
+}
+
+func (c *connection) deliver(kind frameKind, payload []byte) error {
+	switch kind {
+	case frameMessage, frameBulkEnd:
+		c.network.counters.receivedMessages.Add(1)
+		c.network.config.Handler.Receive(c.peer, payload)
+		return nil
+	case frameAddressRequest:
+		return c.network.answerAddressRequest(c, payload)
+	case frameAddressRecords:
+		return c.network.receiveAddressRecords(payload)
+	default:
+		return failureMalformed.wrap("frame has the unexpected kind %d", kind)
+	}
+}
+
+// throttle delays the next read while the peer exceeds its rate, which pushes back on the sender
+// through TCP. It returns false once the connection is closed.
+func (c *connection) throttle(limiter *rate.Limiter, cost int) bool {
+	if now := time.Now(); !limiter.AllowN(now, cost) {
+		select {
+		case <-time.After(limiter.ReserveN(now, cost).DelayFrom(now)):
+		case <-c.closed:
+		}
+	}
+	select {
+	case <-c.closed:
+		return false
+	default:
+		return true
+	}
+}
+
+// reportRoundTrip tells the handler of the first estimate, and of changes of more than an eighth and a millisecond.
+func (c *connection) reportRoundTrip(reported *time.Duration) {
+	roundTrip := max(c.clock.getRoundTrip(), time.Microsecond)
+	if *reported == 0 || (roundTrip-*reported).Abs() > max(*reported/8, time.Millisecond) {
+		*reported = roundTrip
+		c.network.config.Handler.SetRoundTrip(c.peer, roundTrip)
+	}
+}
+
+func (c *connection) readHeader() (kind frameKind, size int, err error) {
+	if _, err := io.ReadFull(c.tls, c.header[:]); err != nil {
+		return 0, 0, err
+	}
+	c.clock.observe(getMonotonicTime(), binary.BigEndian.Uint32(c.header[4:]), binary.BigEndian.Uint32(c.header[8:]))
+	size = int(binary.BigEndian.Uint32(c.header[:]) & (1<<24 - 1))
+	c.network.counters.receivedBytes.Add(uint64(headerBytes + size))
+	return frameKind(c.header[0]), size, nil
+}
+
+// readPayload appends the next size bytes to buffer.
+func (c *connection) readPayload(buffer []byte, size int) ([]byte, error) {
+	for size > 0 {
+		start, count := len(buffer), min(size, readChunkBytes)
+		buffer = slices.Grow(buffer, count)[:start+count]
+		if _, err := io.ReadFull(c.tls, buffer[start:]); err != nil {
+			return nil, err
+		}
+		size -= count
+	}
+	return buffer, nil
+}
+
+func (c *connection) appendFrame(buffer []byte, f frame, now time.Duration) []byte {
+	timestamp, echo := c.clock.stamp(now)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(f.kind)<<24|uint32(len(f.payload)))
+	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, timestamp), echo)
+	return append(buffer, f.payload...)
+}

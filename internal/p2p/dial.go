@@ -1,0 +1,108 @@
+package p2p
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// dialTimeout covers two SYNs, one second apart, so a healed link is found within a second
+	// however long the partition lasted.
+	dialTimeout    = 2 * time.Second
+	minRedialDelay = 100 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+	// maxClosedRedialDelay applies to a peer that keeps closing new connections, as a full one does.
+	maxClosedRedialDelay = 2 * time.Second
+	// maxRefusedRedialDelay applies to a reachable peer that is down or incompatible. A member
+	// that restarts dials the mesh itself.
+	maxRefusedRedialDelay = 5 * time.Second
+	acceptRetryDelay      = 100 * time.Millisecond
+)
+
+// dialer keeps one peer of the mesh connected.
+type dialer struct {
+	cancel context.CancelFunc
+	// addressChanged ends the delay before the next attempt.
+	addressChanged chan struct{}
+}
+
+func (n *Network) startDialer(peer chain.MemberKey) *dialer {
+	ctx, cancel := context.WithCancel(n.ctx)
+	d := &dialer{cancel, make(chan struct{}, 1)}
+	n.goroutines.Go(func() { n.maintainConnection(ctx, peer, d.addressChanged) })
+	return d
+}
+
+func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, addressChanged <-chan struct{}) {
+	for delay := minRedialDelay; ; {
+		startedAt, maxDelay := time.Now(), maxRedialDelay
+		if c := n.getConnection(peer); c != nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-c.finished:
+			}
+			// The delay after a close lets a replacement arrive first. It grows if the peer keeps closing.
+			if time.Since(startedAt) > time.Second {
+				delay = minRedialDelay
+			}
+			startedAt = time.Now()
+			maxDelay = maxClosedRedialDelay
+		} else if record, isKnown := n.addresses.get(peer); !isKnown {
+			maxDelay = maxRefusedRedialDelay
+		} else if err := n.dial(ctx, peer, record.Address); err == nil {
+			continue
+		} else if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, failureMismatch) {
+			maxDelay = maxRefusedRedialDelay
+		}
+		delay = min(delay, maxDelay)
+		if !sleep(ctx, delay-rand.N(delay/4)-time.Since(startedAt), addressChanged) {
+			return
+		}
+		delay *= 2
+	}
+}
+
+func (n *Network) dial(ctx context.Context, peer chain.MemberKey, address string) error {
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	var conn net.Conn
+	var err error
+	if n.config.Dial != nil {
+		conn, err = n.config.Dial(dialCtx, peer, address)
+	} else {
+		conn, err = new(net.Dialer).DialContext(dialCtx, "tcp", address)
+	}
+	if err != nil {
+		return err
+	}
+	if n.getConnection(peer) != nil {
+		return conn.Close()
+	}
+	// The handshake gets its own goroutine, so that the long-lived one keeps a small stack.
+	result := make(chan error, 1)
+	n.goroutines.Go(func() { result <- n.establish(conn, &peer) })
+	return <-result
+}
+
+func (n *Network) acceptConnections() {
+	for {
+		conn, err := n.config.Listener.Accept()
+		if err == nil {
+			n.goroutines.Go(func() { _ = n.establish(conn, nil) }) // establish reports its own failures.
+			continue
+		}
+		if n.ctx.Err() == nil && n.admission.warnings[failureAdmission].Allow() {
+			n.config.Logger.Warn("cannot accept a peer connection", "error", err)
+		}
+		if !sleep(n.ctx, acceptRetryDelay, nil) {
+			return
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package p2p
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// A connection starts in three steps:
+//  1. The dialer sends preambleMagic and its key in the clear, so that the listener can apply its
+//     limits before it spends CPU on TLS.
+//  2. TLS 1.3 proves both keys. Certificates only carry a key; names and dates mean nothing.
+//  3. The side with the higher key sends a hello. The other side accepts the connection with its own.
+const preambleMagic = "PICO"
+
+// hello states who the sender is. Later versions must keep its first two fields.
+type hello struct {
+	protocolVersion uint16
+	networkID       chain.Hash
+	session         uint64
+	// generation is the arbiter's number for this connection.
+	generation uint64
+	address    chain.AddressRecord
+}
+
+const (
+	helloPrefixBytes = 2 + len(chain.Hash{})
+	maxHelloBytes    = 1024
+)
+
+func (n *Network) newHello(generation uint64) *hello {
+	return &hello{n.config.ProtocolVersion, n.config.NetworkID, n.session, generation, n.addresses.own}
+}
+
+func (h *hello) encode() []byte {
+	data := append(binary.BigEndian.AppendUint16(nil, h.protocolVersion), h.networkID[:]...)
+	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, h.session), h.generation)
+	return appendRecord(data, &h.address)
+}
+
+// decodeHello checks the version and the network before anything that another version may encode differently.
+func decodeHello(data []byte, protocolVersion uint16, networkID chain.Hash) (*hello, error) {
+	if len(data) < helloPrefixBytes {
+		return nil, failureMalformed.wrap("hello has only %d bytes", len(data))
+	}
+	h := &hello{protocolVersion: binary.BigEndian.Uint16(data), networkID: chain.Hash(data[2:])}
+	if h.protocolVersion != protocolVersion {
+		return nil, failureMismatch.wrap("the peer runs protocol version %d, this node runs %d", h.protocolVersion, protocolVersion)
+	}
+	if h.networkID != networkID {
+		return nil, failureMismatch.wrap("the peer has network ID %s, this node's genesis has %s", h.networkID, networkID)
+	}
+	if data = data[helloPrefixBytes:]; len(data) < 16 {
+		return nil, failureMalformed.wrap("hello is truncated")
+	}
+	h.session, h.generation = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])
+	records, err := decodeRecords(data[16:])
+	if err != nil || len(records) != 1 {
+		return nil, failureMalformed.wrap("hello does not end in one address record")
+	}
+	h.address = records[0]
+	return h, nil
+}
+
+func newCertificate(key *chain.PrivateKey) (tls.Certificate, error) {
+	template, privateKey := new(x509.Certificate), key.Ed25519()
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
+	if err != nil {
+		return tls.Certificate{}, fmt.Errorf("create the peer certificate: %w", err)
+	}
+	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey}, nil
+}
+
+// establish turns conn into a registered connection or closes it. dialedPeer is nil for an inbound conn.
+func (n *Network) establish(conn net.Conn, dialedPeer *chain.MemberKey) (err error) {
+	ctx, cancel := context.WithTimeout(n.ctx, n.limits.handshakeTimeout)
+	defer cancel()
+	var peer chain.MemberKey
+	keepOpen := context.AfterFunc(ctx, func() { conn.Close() })
+	defer func() {
+		if err == nil {
+			keepOpen()
+			return
+		}
+		// Port probes and redundant dials end in EOF, which is no failure.
+		if _, isFailure := errors.AsType[failure](err); !isFailure && !errors.Is(err, errSuperseded) && !errors.Is(err, io.EOF) {
+			err = failureHandshake.wrap("%w", err)
+		}
+		n.reportFailure(peer, conn.RemoteAddr(), err)
+	}()
+	configureSocket(conn)
+	if dialedPeer != nil {
+		peer = *dialedPeer
+		if _, err := conn.Write(append([]byte(preambleMagic), n.self[:]...)); err != nil {
+			return err
+		}
+		return n.authenticate(ctx, conn, peer, true)
+	}
+	handshakeSlot := &slot{getSource(conn), cancel}
+	n.mutex.RLock()
+	slotLimit := n.limits.handshakeCount + len(n.mesh)
+	n.mutex.RUnlock()
+	n.admission.handshakes.acquire(handshakeSlot, slotLimit)
+	defer n.admission.handshakes.release(handshakeSlot)
+	if peer, err = n.readPreamble(conn, handshakeSlot); err != nil {
+		return err
+	}
+	err = n.authenticate(ctx, conn, peer, false)
+	if err == nil && n.getDialer(peer) != nil {
+		n.admission.keys.takeToken(peer)
+	} else {
+		n.admission.sources.takeToken(handshakeSlot.source)
+	}
+	return err
+}
+
+// readPreamble returns the key that the dialer claims, if the rate limits admit its handshake.
+func (n *Network) readPreamble(conn net.Conn, handshakeSlot *slot) (peer chain.MemberKey, err error) {
+	var preamble [len(preambleMagic) + len(peer)]byte
+	if _, err := io.ReadFull(conn, preamble[:]); err != nil {
+		return peer, err
+	}
+	if magic := string(preamble[:len(preambleMagic)]); magic != preambleMagic {
+		return peer, fmt.Errorf("connection starts with %q, which is not the peer protocol", magic)
+	}
+	switch peer = chain.MemberKey(preamble[len(preambleMagic):]); {
+	case peer == n.self:
+		return peer, errors.New("the dialer claims this node's own key")
+	case !n.admission.sources.hasToken(handshakeSlot.source) || !n.admission.keys.hasToken(peer):
+		return peer, failureAdmission.wrap("too many handshakes")
+	}
+	return peer, nil
+}
+
+// authenticate runs TLS and the hello exchange until ctx ends, and registers the connection.
+func (n *Network) authenticate(ctx context.Context, conn net.Conn, peer chain.MemberKey, isOutbound bool) (err error) {
+	source := getSource(conn)
+	if n.config.WrapConn != nil {
+		conn = n.config.WrapConn(conn, peer)
+	}
+	c := n.newConnection(conn, peer, source)
+	keepOpen := context.AfterFunc(ctx, func() { conn.Close() })
+	startedAt := time.Now()
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		// The signatures are not post-quantum either, and reports are public a second later.
+		CurvePreferences: []tls.CurveID{tls.X25519},
+		// VerifyConnection pins the key in place of a certificate chain.
+		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+			if !key.Equal(ed25519.PublicKey(peer[:])) {
+				return fmt.Errorf("the peer proves key %x, expected %s", []byte(key), peer)
+			}
+			return nil
+		},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &n.certificate, nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			// From here the listener's side of the handshake takes one round trip, as the dialer's does in all.
+			startedAt = time.Now()
+			return &n.certificate, nil
+		},
+	}
+	if c.tls = tls.Server(&c.socket, config); isOutbound {
+		c.tls = tls.Client(&c.socket, config)
+	}
+	if err := c.tls.Handshake(); err != nil {
+		return err
+	}
+	c.clock.addSample(getMonotonicTime(), time.Since(startedAt))
+	peerHello, err := n.exchangeHellos(c)
+	if err != nil {
+		return err
+	}
+	c.socket.startBuffering()
+	if err := n.register(c, peerHello); err != nil {
+		return err
+	}
+	keepOpen()
+	return nil
+}
+
+// exchangeHellos returns the peer's hello. The arbiter's own follows in register, or here on a
+// mismatch, so that both operators see the reason.
+func (n *Network) exchangeHellos(c *connection) (*hello, error) {
+	writeHello := func() error {
+		_, err := c.tls.Write(c.appendFrame(nil, frame{frameHello, n.newHello(0).encode()}, getMonotonicTime()))
+		return err
+	}
+	if !n.isArbiter(c.peer) {
+		if err := writeHello(); err != nil {
+			return nil, err
+		}
+	}
+	kind, size, err := c.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	if kind != frameHello || size > maxHelloBytes {
+		return nil, failureMalformed.wrap("first frame has kind %d and %d bytes, expected a hello", kind, size)
+	}
+	data, err := c.readPayload(nil, size)
+	if err != nil {
+		return nil, err
+	}
+	peerHello, err := decodeHello(data, n.config.ProtocolVersion, n.config.NetworkID)
+	if err != nil {
+		if n.isArbiter(c.peer) {
+			err = errors.Join(err, writeHello())
+		}
+		return nil, err
+	}
+	if err := peerHello.address.Verify(); err != nil || peerHello.address.PublicKey != c.peer {
+		return nil, failureMalformed.wrap("hello does not hold a valid address record of the peer")
+	}
+	return peerHello, nil
+}

@@ -1,0 +1,88 @@
+package p2p
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// MaxReplyBytes limits a message that the receiver asked for with Message.ExpectsLargeReply.
+const MaxReplyBytes = 6 << 20
+
+// frameCostBytes is charged per frame against the read rate, so that it bounds the number of
+// frames too: a small frame costs about as much CPU as this many bytes.
+const frameCostBytes = 8 << 10
+
+// peerLimits apply to one connection.
+type peerLimits struct {
+	messageBytes int
+	// readRate and readBurst are in bytes, with frameCostBytes added per frame.
+	readRate  rate.Limit
+	readBurst int
+	// queueBytes and queueLength bound the send queue.
+	queueBytes, queueLength int
+}
+
+type limits struct {
+	// member applies to peers in the mesh, outsider to all others.
+	member, outsider       peerLimits
+	outsiderCount          int
+	allOutsidersQueueBytes int
+	// handshakeCount bounds unfinished inbound handshakes, in addition to one per peer in the mesh.
+	handshakeCount   int
+	handshakeTimeout time.Duration
+	// writeTimeout is the time in which a peer must accept batchBytes. It exceeds the pauses that the protocol tolerates.
+	writeTimeout time.Duration
+}
+
+var defaultLimits = limits{
+	member:                 peerLimits{messageBytes: 2 << 20, readRate: 4 << 20, readBurst: 32 << 20, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
+	outsider:               peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, queueBytes: 8 << 20, queueLength: 1024},
+	outsiderCount:          256,
+	allOutsidersQueueBytes: 24 << 20,
+	handshakeCount:         256,
+	handshakeTimeout:       20 * time.Second,
+	writeTimeout:           20 * time.Second,
+}
+
+// failure is a counted reason for refusing or closing a connection.
+type failure int
+
+const (
+	failureHandshake failure = iota
+	failureMismatch
+	failureAdmission
+	failureMalformed
+	failureOversized
+	failureQueueOverflow
+	failureWriteTimeout
+	failureCount
+)
+
+var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout"}
+
+var errSuperseded = errors.New("a newer connection to the peer exists")
+
+func (f failure) Error() string { return failureNames[f] }
+
+func (f failure) wrap(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", f, fmt.Errorf(format, arguments...))
+}
+
+// reportFailure counts and logs why a connection ended. Warnings are rate-limited, because any host can cause them.
+func (n *Network) reportFailure(peer chain.MemberKey, address net.Addr, err error) {
+	level := slog.LevelDebug
+	if reason, isFailure := errors.AsType[failure](err); isFailure && n.ctx.Err() == nil {
+		n.counters.failures[reason].Add(1)
+		if n.admission.warnings[reason].Allow() {
+			level = slog.LevelWarn
+		}
+	}
+	n.config.Logger.Log(n.ctx, level, "peer connection closed", "peer", peer, "address", address, "error", err)
+}

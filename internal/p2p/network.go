@@ -1,0 +1,259 @@
+// Package p2p connects the nodes of one network: a full mesh of mutually authenticated TLS 1.3
+// connections that carry opaque messages. Within one connection no message is lost; a connection
+// that cannot keep up is closed and redialed.
+package p2p
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Handler receives a network's events. Calls for one peer never overlap. Receive may block, which
+// slows down only that peer.
+type Handler interface {
+	// Connect reports a new connection. No Disconnect precedes it if it replaces another.
+	Connect(peer chain.MemberKey)
+	Disconnect(peer chain.MemberKey)
+	// SetRoundTrip follows Connect and every significant change.
+	SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration)
+	// Receive must not retain payload.
+	Receive(peer chain.MemberKey, payload []byte)
+}
+
+// Config holds a network's identity and dependencies.
+type Config struct {
+	Key       *chain.PrivateKey
+	NetworkID chain.Hash
+	// ProtocolVersion must equal that of every peer.
+	ProtocolVersion uint16
+	Listener        net.Listener
+	// AdvertisedAddress is the host:port at which peers dial this node.
+	AdvertisedAddress string
+	// Addresses are verified records to start from.
+	Addresses []chain.AddressRecord
+	// Seeds are verified records of peers that are part of every mesh. A node that starts from
+	// genesis needs them once the genesis members have left or moved.
+	Seeds []chain.AddressRecord
+	// AddressFile keeps the address records across restarts.
+	AddressFile string
+	Handler     Handler
+	Logger      *slog.Logger
+	// Dial, if not nil, replaces the TCP dialer.
+	Dial func(ctx context.Context, peer chain.MemberKey, address string) (net.Conn, error)
+	// WrapConn, if not nil, wraps each connection below TLS. Close must unblock Read and Write.
+	WrapConn func(conn net.Conn, peer chain.MemberKey) net.Conn
+}
+
+// Message is one payload for several peers.
+type Message struct {
+	To []chain.MemberKey
+	// Payload is shared by the send queues and must not change after Send.
+	Payload []byte
+	// IsBulk lets other messages overtake this one.
+	IsBulk bool
+	// ExpectsLargeReply entitles each recipient to send one message of up to MaxReplyBytes.
+	ExpectsLargeReply bool
+}
+
+// Network is one node's side of the mesh. Its methods are safe for concurrent use.
+type Network struct {
+	config      Config
+	self        chain.MemberKey
+	certificate tls.Certificate
+	// session distinguishes this process from earlier ones with the same key.
+	session   uint64
+	limits    limits
+	addresses *addressBook
+	admission *admission
+	counters  counters
+	// addressesNeeded wakes the address requester.
+	addressesNeeded chan struct{}
+	ctx             context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+
+	mutex       sync.RWMutex
+	mesh        map[chain.MemberKey]*dialer
+	connections map[chain.MemberKey]*connection
+	generation  uint64
+}
+
+// Start accepts connections on config.Listener until Close. It dials after SetMesh.
+func Start(config Config) (*Network, error) { return startWithLimits(config, defaultLimits) }
+
+func startWithLimits(config Config, limits limits) (*Network, error) {
+	certificate, err := newCertificate(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := openAddressBook(config)
+	if err != nil {
+		return nil, err
+	}
+	var session [8]byte
+	rand.Read(session[:])
+	n := &Network{
+		config: config, self: config.Key.PublicKey(), certificate: certificate, session: binary.BigEndian.Uint64(session[:]),
+		limits: limits, addresses: addresses, admission: newAdmission(), addressesNeeded: make(chan struct{}, 1),
+		connections: map[chain.MemberKey]*connection{},
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.goroutines.Go(n.acceptConnections)
+	n.goroutines.Go(n.requestAddresses)
+	n.goroutines.Go(n.saveAddresses)
+	return n, nil
+}
+
+// Close closes the listener and all connections, and returns after the last call of the handler.
+func (n *Network) Close() {
+	n.mutex.Lock()
+	n.cancel()
+	n.mutex.Unlock()
+	n.config.Listener.Close()
+	n.goroutines.Wait()
+}
+
+// SetMesh replaces the peers that this node stays connected to, and that get a member's limits.
+// keys need not include this node. A peer that leaves the mesh stays connected as an outsider.
+func (n *Network) SetMesh(keys []chain.MemberKey) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.ctx.Err() != nil {
+		return
+	}
+	keys = slices.Clone(keys)
+	for _, seed := range n.config.Seeds {
+		keys = append(keys, seed.PublicKey)
+	}
+	mesh := make(map[chain.MemberKey]*dialer, len(keys))
+	for _, key := range keys {
+		if key != n.self && mesh[key] == nil {
+			if mesh[key] = n.mesh[key]; mesh[key] == nil {
+				mesh[key] = n.startDialer(key)
+			}
+		}
+	}
+	for key, dialer := range n.mesh {
+		if mesh[key] == nil {
+			dialer.cancel()
+		}
+	}
+	n.mesh = mesh
+	for key, c := range n.connections {
+		if isMember := mesh[key] != nil; c.isMember.Swap(isMember) != isMember {
+			n.updateMembership(c)
+		}
+	}
+	notify(n.addressesNeeded)
+}
+
+// register makes c the connection to its peer, unless a newer one exists, and starts it.
+//
+// The side with the lower key arbitrates: it numbers connections as it accepts them, and the other
+// side keeps the highest number. So simultaneous dials converge on one connection, and a redial
+// replaces a half-open one, whichever side dialed.
+func (n *Network) register(c *connection, peerHello *hello) error {
+	n.mutex.Lock()
+	previous := n.connections[c.peer]
+	c.session, c.generation, c.address = peerHello.session, peerHello.generation, peerHello.address
+	if n.isArbiter(c.peer) {
+		n.generation++
+		c.generation = n.generation
+	}
+	if n.ctx.Err() != nil || previous != nil && previous.session == c.session && previous.generation > c.generation {
+		n.mutex.Unlock()
+		return errSuperseded
+	}
+	c.isMember.Store(n.mesh[c.peer] != nil)
+	if previous != nil {
+		previous.close(errSuperseded)
+		n.admission.outsiders.release(&previous.slot)
+	}
+	n.connections[c.peer] = c
+	n.updateMembership(c)
+	isClaimed := n.isArbiter(c.peer) && c.enqueue(frame{frameHello, n.newHello(c.generation).encode()})
+	n.mutex.Unlock()
+	if isClaimed {
+		c.flush()
+	}
+	// A new goroutine leaves the large stack of the handshake behind.
+	n.goroutines.Go(func() { n.serve(c, previous) })
+	return nil
+}
+
+func (n *Network) isArbiter(peer chain.MemberKey) bool { return slices.Compare(n.self[:], peer[:]) < 0 }
+
+// updateMembership stores a member's address, and gives an outsider a slot or closes it. An
+// outsider's address lives only as long as its connection, so outsiders cannot grow the book.
+func (n *Network) updateMembership(c *connection) {
+	if c.isMember.Load() {
+		n.addresses.put(&c.address)
+		n.admission.outsiders.release(&c.slot)
+	} else {
+		n.admission.outsiders.acquire(&c.slot, n.limits.outsiderCount)
+	}
+}
+
+// serve reports c to the handler, after the last event of the connection that it replaces.
+func (n *Network) serve(c, previous *connection) {
+	defer close(c.finished)
+	defer context.AfterFunc(n.ctx, func() { c.close(net.ErrClosed) })()
+	if previous != nil {
+		<-previous.finished
+	}
+	n.config.Logger.Debug("peer connected", "peer", c.peer, "address", c.socket.RemoteAddr())
+	n.config.Handler.Connect(c.peer)
+	c.close(c.readMessages())
+	n.reportFailure(c.peer, c.socket.RemoteAddr(), c.getCloseCause())
+	if n.getConnection(c.peer) != c {
+		return
+	}
+	n.config.Handler.Disconnect(c.peer)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.connections[c.peer] == c {
+		n.admission.outsiders.release(&c.slot)
+		delete(n.connections, c.peer)
+		notify(n.addressesNeeded)
+	}
+}
+
+func (n *Network) getConnection(peer chain.MemberKey) *connection {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.connections[peer]
+}
+
+func (n *Network) getDialer(peer chain.MemberKey) *dialer {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.mesh[peer]
+}
+
+// notify signals a channel of capacity 1 without blocking.
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for duration or a signal on wake, and returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-wake:
+	case <-time.After(duration):
+	}
+	return true
+}

@@ -1,0 +1,233 @@
+package p2p
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+// batchBytes is the size at which a batch takes no more frames, and the largest part of a bulk
+// message. It bounds the bulk data that a later vote waits for.
+const batchBytes = 32 << 10
+
+// Send queues messages for their connected recipients and never blocks. Each peer's messages leave
+// in one write, the most distant peer's first, because its answer takes longest.
+func (n *Network) Send(messages ...Message) {
+	var claimed []*connection
+	var hasLargeMessage bool
+	n.mutex.RLock()
+	for _, message := range messages {
+		kind := frameMessage
+		if message.IsBulk {
+			kind = frameBulkEnd
+		}
+		hasLargeMessage = hasLargeMessage || len(message.Payload) > n.limits.outsider.messageBytes
+		claimed = slices.Grow(claimed, max(0, len(message.To)-len(claimed)))
+		for _, key := range message.To {
+			c := n.connections[key]
+			if c == nil {
+				continue
+			}
+			if message.ExpectsLargeReply {
+				c.replyCredits.Add(1)
+			}
+			if c.enqueue(frame{kind, message.Payload}) {
+				c.sendOrder = c.clock.getRoundTrip()
+				claimed = append(claimed, c)
+			}
+		}
+	}
+	n.mutex.RUnlock()
+	slices.SortFunc(claimed, func(a, b *connection) int { return cmp.Compare(b.sendOrder, a.sendOrder) })
+	for _, c := range claimed {
+		c.flush()
+	}
+	if hasLargeMessage {
+		n.trimOutsiderQueues()
+	}
+}
+
+// trimOutsiderQueues closes the outsiders with the oldest backlog until all their queues fit the shared budget.
+func (n *Network) trimOutsiderQueues() {
+	type backlog struct {
+		connection *connection
+		bytes      int
+		since      time.Duration
+	}
+	var backlogs []backlog
+	var totalBytes int
+	n.mutex.RLock()
+	for _, c := range n.connections {
+		if bytes, since := c.getBacklog(); bytes > 0 && !c.isMember.Load() {
+			backlogs, totalBytes = append(backlogs, backlog{c, bytes, since}), totalBytes+bytes
+		}
+	}
+	n.mutex.RUnlock()
+	slices.SortFunc(backlogs, func(a, b backlog) int { return cmp.Compare(a.since, b.since) })
+	for ; totalBytes > n.limits.allOutsidersQueueBytes; backlogs = backlogs[1:] {
+		backlogs[0].connection.close(failureQueueOverflow.wrap("the queues of outsiders hold %d bytes", totalBytes))
+		totalBytes -= backlogs[0].bytes
+	}
+}
+
+// sendQueue holds a connection's unsent frames. Whoever sets isClaimed is the only writer until it
+// finds the queue empty: first the caller of Send, and a goroutine only if the socket is full.
+type sendQueue struct {
+	urgent, bulk frameList
+	bytes        int
+	isClaimed    bool
+	claimedAt    time.Duration
+}
+
+// frameList is a FIFO that reuses its array whenever it runs empty.
+type frameList struct {
+	frames []frame
+	head   int
+}
+
+func (l *frameList) getLength() int { return len(l.frames) - l.head }
+
+func (l *frameList) pop() frame {
+	f := l.frames[l.head]
+	l.frames[l.head] = frame{}
+	if l.head++; 2*l.head >= len(l.frames) {
+		remaining := copy(l.frames, l.frames[l.head:])
+		clear(l.frames[remaining:])
+		l.frames, l.head = l.frames[:remaining], 0
+	}
+	return f
+}
+
+// pop returns the next frame: an urgent one, or the next part of the oldest bulk message.
+func (q *sendQueue) pop() (f frame, ok bool) {
+	switch {
+	case q.urgent.getLength() > 0:
+		f = q.urgent.pop()
+	case q.bulk.getLength() == 0:
+		return frame{}, false
+	case len(q.bulk.frames[q.bulk.head].payload) > batchBytes:
+		payload := &q.bulk.frames[q.bulk.head].payload
+		f, *payload = frame{frameBulkPart, (*payload)[:batchBytes]}, (*payload)[batchBytes:]
+	default:
+		f = q.bulk.pop()
+	}
+	q.bytes -= len(f.payload)
+	return f, true
+}
+
+// enqueue adds f, or closes the connection if its queue is full. If it returns true, the caller
+// holds the write claim and must call flush.
+func (c *connection) enqueue(f frame) (isClaimed bool) {
+	limits := c.getLimits()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	q := &c.queue
+	if length := q.urgent.getLength() + q.bulk.getLength(); q.bytes+len(f.payload) > limits.queueBytes || length >= limits.queueLength {
+		c.closeLocked(failureQueueOverflow.wrap("send queue holds %d messages of %d bytes, and the next has %d", length, q.bytes, len(f.payload)))
+	}
+	if c.closeCause != nil {
+		return false
+	}
+	list := &q.urgent
+	if f.kind == frameBulkEnd {
+		list = &q.bulk
+	}
+	list.frames, q.bytes = append(list.frames, f), q.bytes+len(f.payload)
+	isClaimed, q.isClaimed = !q.isClaimed, true
+	return isClaimed
+}
+
+// send queues and flushes one frame.
+func (c *connection) send(f frame) {
+	if c.enqueue(f) {
+		c.flush()
+	}
+}
+
+// getBacklog returns the queued bytes, and since when the socket has been behind.
+func (c *connection) getBacklog() (bytes int, since time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.bytes, c.queue.claimedAt
+}
+
+// writeBuffers are shared by all connections, because few write at once.
+type writeBuffers struct{ plaintext, ciphertext []byte }
+
+var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffers) }}
+
+// flush writes one batch without blocking, and leaves whatever remains to a goroutine.
+func (c *connection) flush() {
+	buffers := writeBufferPool.Get().(*writeBuffers)
+	now := getMonotonicTime()
+	c.encryptBatch(buffers, now)
+	count, err := c.socket.tryWrite(buffers.ciphertext)
+	if err != nil {
+		c.close(err)
+	}
+	c.mutex.Lock()
+	isFinished := c.closeCause != nil || count == len(buffers.ciphertext) && c.releaseClaimIfEmpty()
+	c.queue.claimedAt = now
+	c.mutex.Unlock()
+	if isFinished {
+		writeBufferPool.Put(buffers)
+	} else {
+		go c.drainQueue(buffers, count)
+	}
+}
+
+func (c *connection) releaseClaimIfEmpty() bool {
+	c.queue.isClaimed = c.queue.urgent.getLength()+c.queue.bulk.getLength() > 0
+	return !c.queue.isClaimed
+}
+
+// drainQueue writes the rest of buffers.ciphertext from offset on, and then batches until the queue is empty.
+func (c *connection) drainQueue(buffers *writeBuffers, offset int) {
+	defer writeBufferPool.Put(buffers)
+	timeout := c.network.limits.writeTimeout
+	timer := time.AfterFunc(timeout, func() { c.close(failureWriteTimeout.wrap("the peer has not read for %s", timeout)) })
+	defer timer.Stop()
+	for {
+		for offset < len(buffers.ciphertext) {
+			count, err := c.socket.Conn.Write(buffers.ciphertext[offset:min(offset+2*batchBytes, len(buffers.ciphertext))])
+			if err != nil {
+				c.close(err)
+				return
+			}
+			offset += count
+			timer.Reset(timeout)
+		}
+		c.mutex.Lock()
+		isFinished := c.releaseClaimIfEmpty()
+		c.mutex.Unlock()
+		if isFinished {
+			return
+		}
+		c.encryptBatch(buffers, getMonotonicTime())
+		offset = 0
+	}
+}
+
+// encryptBatch moves the next frames from the queue into buffers.ciphertext.
+func (c *connection) encryptBatch(buffers *writeBuffers, now time.Duration) {
+	plaintext, messageCount := buffers.plaintext[:0], uint64(0)
+	c.mutex.Lock()
+	for len(plaintext) < batchBytes {
+		f, ok := c.queue.pop()
+		if !ok {
+			break
+		}
+		if plaintext = c.appendFrame(plaintext, f, now); f.kind == frameMessage || f.kind == frameBulkEnd {
+			messageCount++
+		}
+	}
+	c.mutex.Unlock()
+	c.network.counters.sentMessages.Add(messageCount)
+	c.network.counters.sentBytes.Add(uint64(len(plaintext)))
+	c.socket.lendBuffer(buffers.ciphertext[:0])
+	if _, err := c.tls.Write(plaintext); err != nil {
+		c.close(err)
+	}
+	buffers.plaintext, buffers.ciphertext = plaintext, c.socket.takeBuffer()
+}

@@ -1,0 +1,203 @@
+package p2p
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+func newPayload(size int) []byte {
+	payload := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(payload)
+	return payload
+}
+
+func TestMessagesArriveIntactAndInOrder(t *testing.T) {
+	for name, configure := range map[string][]configureFunc{"socket": nil, "wrapped": {withWriteHook(func() {})}} {
+		for _, isBulk := range []bool{false, true} {
+			t.Run(name+"/bulk="+strconv.FormatBool(isBulk), func(t *testing.T) {
+				sender, receiver := startPair(t, configure...)
+				var expected [][]byte
+				for _, size := range []int{1, 0, 200, batchBytes - 1, batchBytes, batchBytes + 1, 7, 2 * batchBytes, defaultLimits.member.messageBytes, 3} {
+					expected = append(expected, newPayload(size))
+					sender.Send(Message{To: getKeys(1, 5), Payload: expected[len(expected)-1], IsBulk: isBulk})
+				}
+				assert.True(t, slices.EqualFunc(expected, receiver.waitForMessages(len(expected)), bytes.Equal))
+				assert.Equal(t, uint64(len(expected)), sender.GetStats().SentMessages)
+			})
+		}
+	}
+}
+
+func TestOneSendIsOneWrite(t *testing.T) {
+	var writeCount atomic.Int64
+	sender, receiver := startPair(t, withWriteHook(func() { writeCount.Add(1) }))
+	before := writeCount.Load()
+	// The bulk message spans two TLS records.
+	sender.Send(Message{To: getKeys(1), Payload: newPayload(20_000), IsBulk: true}, Message{To: getKeys(1), Payload: []byte("a")}, Message{To: getKeys(1), Payload: []byte("b")})
+	receiver.waitForMessages(3)
+	assert.Equal(t, before+1, writeCount.Load())
+}
+
+func TestVoteOvertakesAPartlySentBulkMessage(t *testing.T) {
+	sender, receiver := startPair(t)
+	unblock := receiver.blockReads()
+	sender.sendTo(receiver, []byte("blocks the reader"))
+	receiver.Send(Message{To: getKeys(0), Payload: []byte("request"), ExpectsLargeReply: true})
+	bulk := newPayload(MaxReplyBytes)
+	sender.Send(Message{To: getKeys(1), Payload: bulk, IsBulk: true})
+	sender.sendTo(receiver, []byte("vote"))
+	unblock()
+	received := receiver.waitForMessages(3)
+	assert.Equal(t, "vote", string(received[1][:4]))
+	assert.True(t, bytes.Equal(bulk, received[2]))
+}
+
+func TestOversizedMessageClosesTheConnection(t *testing.T) {
+	for name, test := range map[string]struct {
+		mesh         []chain.MemberKey
+		isSolicited  bool
+		allowedBytes int
+	}{
+		"member":   {getKeys(1), false, defaultLimits.member.messageBytes},
+		"outsider": {nil, false, defaultLimits.outsider.messageBytes},
+		"reply":    {nil, true, MaxReplyBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			receiver, sender := startPair(t, func(_ *Config, limits *limits) { limits.outsider.readRate = 1 << 30 })
+			receiver.SetMesh(test.mesh)
+			for extraBytes := range 2 {
+				receiver.Send(Message{To: getKeys(1), ExpectsLargeReply: test.isSolicited})
+				sender.Send(Message{To: getKeys(0), Payload: make([]byte, test.allowedBytes+extraBytes), IsBulk: true})
+			}
+			receiver.waitForFailure(failureOversized)
+			assert.Len(t, receiver.getReceived(), 1)
+		})
+	}
+}
+
+func TestUnknownFrameKindClosesTheConnection(t *testing.T) {
+	sender, receiver := startPair(t)
+	sender.getConnection(receiver.self).send(frame{99, nil})
+	receiver.waitForFailure(failureMalformed)
+}
+
+func TestPeerThatStopsReadingIsClosedAndDelaysNobody(t *testing.T) {
+	for reason, configure := range map[failure]configureFunc{
+		failureQueueOverflow: func(_ *Config, limits *limits) { limits.member.queueBytes = 3 << 20 },
+		failureWriteTimeout:  func(_ *Config, limits *limits) { limits.writeTimeout = 200 * time.Millisecond },
+	} {
+		t.Run(reason.Error(), func(t *testing.T) {
+			sender, blocked := startPair(t, configure)
+			healthy := startNode(t, 2, withAddresses(sender))
+			healthy.SetMesh(getKeys(0))
+			waitUntilConnected(t, sender, healthy)
+			unblock, payload := blocked.blockReads(), make([]byte, 1<<20)
+			for range 15 {
+				sender.sendTo(blocked, payload)
+			}
+			sender.sendTo(healthy, []byte("vote"))
+			healthy.waitForMessages(1)
+			sender.waitForFailure(reason)
+			unblock()
+			waitUntil(t, "reconnect", func() bool { return blocked.getConnectCount(sender.self) > 1 })
+		})
+	}
+}
+
+func TestOutsidersShareOneQueueBudget(t *testing.T) {
+	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.allOutsidersQueueBytes = 8 << 20 })
+	for id := 1; id <= 2; id++ {
+		outsider := startNode(t, id, withAddresses(server))
+		outsider.SetMesh(getKeys(0))
+		waitUntilConnected(t, server, outsider)
+		outsider.blockReads()
+		for range 7 {
+			server.sendTo(outsider, make([]byte, 1<<20))
+		}
+	}
+	server.waitForFailure(failureQueueOverflow)
+	assert.Equal(t, uint64(1), server.GetStats().Failures[failureQueueOverflow.Error()])
+	assert.True(t, server.isConnected(getKey(2)), "the newer backlog stays")
+}
+
+func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
+	const framesPerSecond, frameCount = 100, 31
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) {
+		limits.member.readRate, limits.member.readBurst = framesPerSecond*frameCostBytes, frameCostBytes
+	})
+	startedAt := time.Now()
+	for range frameCount {
+		sender.sendTo(receiver, nil)
+	}
+	receiver.waitForMessages(frameCount)
+	assert.GreaterOrEqual(t, time.Since(startedAt), (frameCount-3)*time.Second/framesPerSecond)
+}
+
+func TestRoundTripIncludesDelayAboveTCP(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	first, second := startPair(t, withWriteHook(func() { time.Sleep(delay) }))
+	first.sendTo(second, nil)
+	second.waitForMessages(1)
+	for _, node := range []*testNode{first, second} {
+		waitUntil(t, "estimate", func() bool { return readLocked(node, func() bool { return len(node.roundTrips) == 1 }) })
+		assert.GreaterOrEqual(t, readLocked(node, func() time.Duration { return node.roundTrips[first.self] + node.roundTrips[second.self] }), 2*delay)
+	}
+}
+
+func TestRoundTripClock(t *testing.T) {
+	const peerClockOffset = 17 * time.Minute
+	var local, remote roundTripClock
+	// The 32-bit timestamps wrap during the test.
+	now := 71 * time.Minute
+	exchange := func(oneWay, hold time.Duration) {
+		timestamp, echo := local.stamp(now)
+		remote.observe(now+oneWay+peerClockOffset, timestamp, echo)
+		timestamp, echo = remote.stamp(now + oneWay + hold + peerClockOffset)
+		now += 2*oneWay + hold
+		local.observe(now, timestamp, echo)
+	}
+	exchange(50*time.Millisecond, 30*time.Second)
+	require.Equal(t, 100*time.Millisecond, local.getRoundTrip(), "the hold time is excluded")
+	for range 100 {
+		local.addSample(now+time.Second, 12*time.Second)
+	}
+	require.Equal(t, 100*time.Millisecond, local.getRoundTrip(), "a burst of late frames is ignored")
+	for range bucketCount {
+		exchange(200*time.Millisecond, 30*time.Second)
+	}
+	require.Equal(t, 400*time.Millisecond, local.getRoundTrip(), "a lasting increase is followed")
+	exchange(10*time.Millisecond, 0)
+	require.Equal(t, 20*time.Millisecond, local.getRoundTrip(), "a decrease is followed at once")
+}
+
+func FuzzDecodeHello(f *testing.F) {
+	f.Add((&hello{protocolVersion: 1, address: chain.AddressRecord{Address: "127.0.0.1:1"}}).encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := decodeHello(data, 1, chain.Hash{}); err == nil {
+			assert.Equal(t, data, decoded.encode())
+		}
+	})
+}
+
+func FuzzDecodeRecords(f *testing.F) {
+	record := &chain.AddressRecord{Sequence: 3, Address: "127.0.0.1:1"}
+	f.Add(appendRecord(appendRecord(nil, record), record))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, err := decodeRecords(data)
+		var encoded []byte
+		for index := range records {
+			encoded = appendRecord(encoded, &records[index])
+		}
+		assert.True(t, err != nil || bytes.Equal(data, encoded))
+	})
+}
