@@ -176,8 +176,11 @@ func (s *simulation) checkCommit(n *node, height uint64, entry []byte) {
 	if state.getMemberNode(commit.Member) != n.id || state.isFaulty[n.id] {
 		return
 	}
-	if previous := state.commits[n.id]; previous != nil && *previous != *commit {
-		s.failf(InvariantEquivocation, "node %s sends two commits at height %d", n.name, height)
+	if previous := state.commits[n.id]; previous != nil {
+		if *previous != *commit {
+			s.failf(InvariantEquivocation, "node %s sends two commits at height %d", n.name, height)
+		}
+		return
 	}
 	state.commits[n.id] = commit
 	s.checkSynced(n, height, "commit", func(record *wire.Record) bool { return bytes.Equal(record.GetOwnCommit().GetCommit(), entry) })
@@ -236,7 +239,11 @@ func (s *simulation) checkFinality(height uint64, vote chain.Vote) {
 		state.finalHash, state.finalView = vote.BlockHash, vote.View
 	}
 	members := state.blockMembers[vote.BlockHash]
-	if members != nil && !state.couldCertify(func(id int) bool { return state.frozen[id] != nil && members.Contains(state.frozen[id]) }) {
+	// A voter's frozen set is unknown if it stored the round in the step in which it froze, and then lost power.
+	isSatisfied := func(id int) bool {
+		return len(state.votes[id])+len(state.frozen[id]) > 0 && members.Contains(state.frozen[id])
+	}
+	if members != nil && !state.couldCertify(isSatisfied) {
 		s.failf(InvariantInclusion, "block %.8s of height %d has the members %x, which contain the frozen sets of no quorum", vote.BlockHash, height, []byte(members))
 	}
 }

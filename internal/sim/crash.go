@@ -159,7 +159,8 @@ func (s *simulation) admitLostVotes(n *node) bool {
 		for id, weight := range committee.Weights {
 			other := s.nodes[id]
 			// A node stays faulty until it has caught up: its answers to a recovering peer are too old.
-			if other == n || other.isByzantine || other.lostVotesHeight > 0 && other.disk.LatestHeight() <= other.lostVotesHeight {
+			if other == n || other.isByzantine || s.isStoppedForever(id) ||
+				other.lostVotesHeight > 0 && other.disk.LatestHeight() <= other.lostVotesHeight {
 				faultyWeight += weight
 			}
 			totalWeight += weight
@@ -177,6 +178,15 @@ func (s *simulation) admitLostVotes(n *node) bool {
 		}
 	}
 	return true
+}
+
+// isStoppedForever reports whether a permanent crash or pause of the node is scheduled.
+func (s *simulation) isStoppedForever(id int) bool {
+	return slices.ContainsFunc(s.config.Faults, func(fault Fault) bool {
+		_, isCrash := fault.Effect.(Crash)
+		_, isPause := fault.Effect.(Pause)
+		return (isCrash || isPause) && fault.Duration == 0 && slices.Contains(fault.Nodes, id)
+	})
 }
 
 // Pause suspends the nodes. Their connections stay open and their inputs queue up.

@@ -16,7 +16,7 @@ const (
 
 // waitForStability starts the liveness check once the temporary faults have ended.
 func (s *simulation) waitForStability() {
-	if s.activeFaultCount > 0 || s.now < s.lastDisturbance {
+	if s.activeFaultCount > 0 || s.now <= s.lastDisturbance {
 		s.schedule(s.now+s.config.Period/4, s.waitForStability)
 		return
 	}

@@ -275,10 +275,18 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	}
 	// The microsecond turns a machine that always asks for the present into an exceeded event limit.
 	s.wakeNode(n, max(n.findTime(min(output.WakeAt, noWake/2)-n.monotonicOrigin), s.now+time.Microsecond))
-	if s.config.StopsRetired && len(output.Rounds) > 0 && n.machine.Status().State == replica.StateRetired {
+	if s.config.StopsRetired && len(output.Rounds) > 0 && s.canRetire(n) {
 		n.downCount++
 		s.stopNode(n, false)
 	}
+}
+
+// canRetire reports whether n is retired, and no later document lists it again.
+func (s *simulation) canRetire(n *node) bool {
+	status := n.machine.Status()
+	current := slices.IndexFunc(s.committees, func(c *chain.Committee) bool { return c.Hash() == status.Committee.Hash() })
+	return status.State == replica.StateRetired &&
+		!slices.ContainsFunc(s.config.Committees[current:], func(c Committee) bool { return c.Weights[n.id] > 0 })
 }
 
 func (s *simulation) sendMessage(n *node, recipients []chain.MemberKey, message *wire.Message) {
