@@ -114,8 +114,13 @@ func (b *Bundle) getCommittee(_ context.Context, hash chain.Hash) (*chain.Commit
 	return nil, newUnverifiableError("bundle lacks committee %s", hash)
 }
 
-func (b *Bundle) getHandovers(_ context.Context, from uint64) ([]schema.CertifiedHeader, error) {
-	return slices.DeleteFunc(slices.Clone(b.Handovers), func(handover schema.CertifiedHeader) bool { return handover.Round < from }), nil
+func (b *Bundle) getHandovers(_ context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error) {
+	for index := range b.Handovers {
+		if b.Handovers[index].CommitteeHash == committeeHash {
+			return b.Handovers[index:], nil
+		}
+	}
+	return nil, nil
 }
 
 // bundleRecorder adds to a bundle the proofs that it fetches for the bundle's round.
@@ -130,8 +135,8 @@ func (r *bundleRecorder) getCommittee(ctx context.Context, hash chain.Hash) (*ch
 	return committee, err
 }
 
-func (r *bundleRecorder) getHandovers(ctx context.Context, from uint64) ([]schema.CertifiedHeader, error) {
-	handovers, err := r.source.getHandovers(ctx, from)
+func (r *bundleRecorder) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error) {
+	handovers, err := r.source.getHandovers(ctx, committeeHash)
 	handovers = slices.DeleteFunc(handovers, func(handover schema.CertifiedHeader) bool { return handover.Round >= r.bundle.Round.Round })
 	r.bundle.Handovers = append(r.bundle.Handovers, handovers...)
 	return handovers, err

@@ -109,8 +109,8 @@ func (e *endpoint) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Co
 	return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String())
 }
 
-func (e *endpoint) getHandovers(ctx context.Context, from uint64) ([]schema.CertifiedHeader, error) {
-	list, err := getJSON[schema.HandoverList](ctx, e, fmt.Sprintf("/v1/handovers?from=%d", from))
+func (e *endpoint) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error) {
+	list, err := getJSON[schema.HandoverList](ctx, e, "/v1/handovers?committee="+committeeHash.String())
 	return list.Handovers, err
 }
 

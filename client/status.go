@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/pico-markets/oracle/chain"
@@ -49,25 +50,43 @@ func (c *Client) GetMemberStats(ctx context.Context, from, to uint64) (*StatsRep
 	})
 }
 
-// GetEvidence returns one endpoint's verified proofs of equivocation. Nodes hold different ones.
-func (c *Client) GetEvidence(ctx context.Context) ([]*chain.Evidence, error) {
+// GetEvidence returns one endpoint's verified proofs of equivocation; nodes hold different ones.
+// A proof that a filter rejects is dropped before it is verified.
+func (c *Client) GetEvidence(ctx context.Context, filters ...func(*chain.Evidence) bool) ([]*chain.Evidence, error) {
 	return tryEndpoints(ctx, c, func(e *endpoint) ([]*chain.Evidence, error) {
 		list, err := getJSON[schema.EvidenceList](ctx, e, "/v1/evidence")
 		if err != nil {
 			return nil, err
 		}
-		for index, evidence := range list.Evidence {
-			if evidence == nil {
-				return nil, newUnverifiableError("evidence[%d] is null", index)
-			}
-			committee, err := c.loadCommittee(ctx, e, evidence.CommitteeHash)
-			if err != nil {
+		proofs := list.Evidence
+		if slices.Contains(proofs, nil) {
+			return nil, newUnverifiableError("evidence holds null")
+		}
+		for _, isAccepted := range filters {
+			proofs = slices.DeleteFunc(proofs, func(evidence *chain.Evidence) bool { return !isAccepted(evidence) })
+		}
+		for _, evidence := range proofs {
+			if err := c.verifyEvidence(ctx, e, evidence); err != nil {
 				return nil, err
 			}
-			if err := evidence.Verify(chain.StandardVerifier{}, c.networkID, committee); err != nil {
-				return nil, markUnverifiable(err)
-			}
 		}
-		return list.Evidence, nil
+		return proofs, nil
 	})
+}
+
+// verifyEvidence requires a committee that has held office, because anyone can invent another.
+func (c *Client) verifyEvidence(ctx context.Context, e *endpoint, evidence *chain.Evidence) error {
+	if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
+		if _, err := c.fetchLatestRound(ctx, e, 0); err != nil {
+			return err
+		}
+		if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
+			return newUnverifiableError("evidence names committee %s, which has never held office", evidence.CommitteeHash)
+		}
+	}
+	committee, err := c.loadCommittee(ctx, e, evidence.CommitteeHash)
+	if err != nil {
+		return err
+	}
+	return markUnverifiable(evidence.Verify(chain.StandardVerifier{}, c.networkID, committee))
 }

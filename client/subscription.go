@@ -35,6 +35,8 @@ type Subscription struct {
 	// after parent if there is one, and else at from.
 	parent *chain.Header
 	from   uint64
+	// extraDelay grows while no endpoint delivers, so that a slow link is not abandoned forever.
+	extraDelay time.Duration
 }
 
 // Subscribe streams the rounds from round from on, or from the newest round if from is 0, until
@@ -105,11 +107,12 @@ func (s *Subscription) followEndpoints() {
 		}
 		_ = s.client.reportFailure(endpoints[index], err) // The subscription retries instead of returning it.
 		if failureCount++; s.parent != previous {
-			retryDelay, failureCount = minRetryDelay, 1
+			retryDelay, failureCount = minRetryDelay, 0
 		}
-		if failureCount%len(endpoints) != 0 {
+		if failureCount == 0 || failureCount%len(endpoints) != 0 {
 			continue
 		}
+		s.extraDelay = min(s.extraDelay+maxRetryDelay, endpoints[index].timeout)
 		// The jitter spreads the reconnects of a restarted gateway's subscribers.
 		select {
 		case <-time.After(retryDelay/2 + rand.N(retryDelay/2)):
@@ -152,7 +155,7 @@ func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
 		if err != nil {
 			return err
 		}
-		s.parent = &batch[len(batch)-1].Header
+		s.parent, s.extraDelay = &batch[len(batch)-1].Header, 0
 		from = s.parent.Round + 1
 		s.client.preferredIndex.Store(int64(endpointIndex))
 		select {
@@ -179,7 +182,7 @@ func (s *Subscription) verifyBatch(e *endpoint, minRound uint64, batch []*chain.
 func (s *Subscription) computeSilenceTimeout(round uint64) time.Duration {
 	genesis := s.client.genesis
 	untilSampleTime := time.UnixMilli(genesis.SampleTimeMs(min(round, chain.MaxRound))).Sub(s.client.now())
-	return min(max(untilSampleTime, 0), genesis.Period()) + min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay)
+	return min(max(untilSampleTime, 0), genesis.Period()) + min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay) + s.extraDelay
 }
 
 func readStream(ctx context.Context, e *endpoint, path string, rounds chan<- *chain.Round) error {

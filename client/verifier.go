@@ -21,8 +21,8 @@ const cachedCommitteeCount = 16
 // proofSource supplies the unverified documents that link a header to the root of trust.
 type proofSource interface {
 	getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error)
-	// getHandovers returns the first few handovers in or after round from.
-	getHandovers(ctx context.Context, from uint64) ([]schema.CertifiedHeader, error)
+	// getHandovers returns the first few handovers, from the one that the given committee signed on.
+	getHandovers(ctx context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error)
 }
 
 // verifier checks answers against the root of trust, and advances it.
@@ -104,7 +104,7 @@ func (v *verifier) findCommittee(ctx context.Context, source proofSource, header
 		if checkpoint.findTerm(header.Round).CommitteeHash == header.CommitteeHash {
 			return v.loadCommittee(ctx, source, header.CommitteeHash)
 		}
-		handovers, err := source.getHandovers(ctx, checkpoint.Header.Round+1)
+		handovers, err := source.getHandovers(ctx, checkpoint.Header.NextCommitteeHash)
 		if err != nil {
 			return nil, err
 		}

@@ -17,7 +17,6 @@ const (
 	CodeSyncing          = "syncing"
 	CodeBehind           = "behind"
 	CodeStale            = "stale"
-	CodeRateLimited      = "rate_limited"
 	CodeOverloaded       = "overloaded"
 	CodeUnavailable      = "unavailable"
 )

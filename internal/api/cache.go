@@ -1,0 +1,128 @@
+package api
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+// encodedRound encodes each part of a round once, on first use: a validator whose subscribers
+// read the binary form never pays for JSON or the Merkle tree.
+type encodedRound struct {
+	*chain.Round
+	committee  *chain.Committee
+	entityTags [stale + 1][]string
+	getFrame   func() []byte
+	// getHeaderJSON and getWholeJSON return objects without their closing brace.
+	getHeaderJSON func() []byte
+	getWholeJSON  func() []byte
+	getProofs     func() *proofTable
+}
+
+type proofTable struct {
+	tree      *chain.ResultTree
+	fragments []atomic.Pointer[[]byte]
+}
+
+func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
+	hash := round.Header.Hash()
+	return &encodedRound{
+		Round: round, committee: committee,
+		entityTags:    [...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}},
+		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
+		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewCertifiedHeader(round)) }),
+		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
+		getProofs: sync.OnceValue(func() *proofTable {
+			return &proofTable{chain.NewResultTree(committee.Pairs, round.Results), make([]atomic.Pointer[[]byte], len(committee.Pairs))}
+		}),
+	}
+}
+
+// getPairJSON returns a pair's result with its Merkle path, as a JSON object. Concurrent first
+// calls may each encode it, with equal results.
+func (e *encodedRound) getPairJSON(pairIndex int) []byte {
+	proofs := e.getProofs()
+	if fragment := proofs.fragments[pairIndex].Load(); fragment != nil {
+		return *fragment
+	}
+	result := schema.NewPairResult(e.committee.Pairs[pairIndex], e.Results[pairIndex])
+	result.MerklePath = proofs.tree.Path(pairIndex)
+	fragment := encodeJSON(&result)
+	proofs.fragments[pairIndex].Store(&fragment)
+	return fragment
+}
+
+// encodeParts fills the caches that selected will read.
+func (e *encodedRound) encodeParts(selected representation) {
+	switch {
+	case selected.isBinary:
+		e.getFrame()
+	case selected.pairs == nil:
+		e.getWholeJSON()
+	default:
+		e.getHeaderJSON()
+	}
+	for _, pair := range selected.pairs {
+		if index := e.committee.FindPair(pair); index >= 0 {
+			e.getPairJSON(index)
+		}
+	}
+}
+
+// roundCache holds the latest round apart from the others, so that reads of history cannot evict
+// it and reading it takes no lock.
+type roundCache struct {
+	store       *store.Store
+	latest      atomic.Pointer[encodedRound]
+	latestMutex sync.Mutex
+	recent      *lru.Cache[uint64, *encodedRound]
+}
+
+// getLatest returns nil if the store is empty.
+func (c *roundCache) getLatest() (*encodedRound, error) {
+	if cached := c.latest.Load(); cached != nil && cached.Round == c.store.Latest() {
+		return cached, nil
+	}
+	c.latestMutex.Lock()
+	defer c.latestMutex.Unlock()
+	round, cached := c.store.Latest(), c.latest.Load()
+	if round == nil || cached != nil && cached.Round == round {
+		return cached, nil
+	}
+	encoded, err := c.addRound(round)
+	if err == nil {
+		c.latest.Store(encoded)
+	}
+	return encoded, err
+}
+
+// loadAtOrAfter returns the first published round from number on. It may read the disk.
+func (c *roundCache) loadAtOrAfter(number uint64) (*encodedRound, error) {
+	if cached, ok := c.recent.Get(number); ok {
+		return cached, nil
+	}
+	round, err := c.store.RoundAtOrAfter(number)
+	if err != nil {
+		return nil, err
+	}
+	if cached, ok := c.recent.Get(round.Header.Round); ok {
+		return cached, nil
+	}
+	return c.addRound(round)
+}
+
+func (c *roundCache) addRound(round *chain.Round) (*encodedRound, error) {
+	committee, err := c.store.Committee(round.Header.CommitteeHash)
+	if err != nil {
+		return nil, err
+	}
+	encoded := newEncodedRound(round, committee)
+	c.recent.Add(round.Header.Round, encoded)
+	return encoded, nil
+}

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+const firstRoundHeight = 2
+
+func (s *Server) serveCommittee(w http.ResponseWriter, r *request) error {
+	hash := r.parseHash("committee", r.PathValue("hash"))
+	if r.err != nil {
+		return r.err
+	}
+	body, isCached := s.committeeBodies.Get(hash)
+	if !isCached {
+		err := s.workers.runStep(r.Context(), func() error {
+			// Every subscriber asks at a handover, and all but the first find it cached by now.
+			if body, isCached = s.committeeBodies.Get(hash); isCached {
+				return nil
+			}
+			committee, err := s.store.Committee(hash)
+			if err == nil {
+				body = encodeJSON(committee)
+				s.committeeBodies.Add(hash, body)
+			}
+			return err
+		})
+		if errors.Is(err, store.ErrNotFound) {
+			return newError(http.StatusNotFound, schema.CodeNotFound, "this node has no committee %s", hash)
+		} else if err != nil {
+			return err
+		}
+	}
+	writeBody(w, contentJSON, cacheForever, body)
+	return nil
+}
+
+func (s *Server) serveHandovers(w http.ResponseWriter, r *request) error {
+	hash := s.options.Genesis.Committee.Hash()
+	if r.query.Has("committee") {
+		hash = r.parseHash("committee", r.query.Get("committee"))
+	}
+	if r.err != nil {
+		return r.err
+	}
+	handovers, isKnown, err := s.history.listHandovers(r.Context(), hash)
+	switch {
+	case err != nil:
+		return err
+	case !isKnown && s.store.FirstHeight() > firstRoundHeight:
+		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no round of committee %s", hash)
+	case !isKnown:
+		return newError(http.StatusNotFound, schema.CodeNotFound, "committee %s is in office in no round that this node has", hash)
+	}
+	cacheControl := cacheNever
+	if len(handovers) >= maxHandoversPerPage {
+		handovers, cacheControl = handovers[:maxHandoversPerPage], cacheForever
+	}
+	body, err := appendList(r.Context(), s.workers, []byte(`{"handovers":`), handovers)
+	if err == nil {
+		writeBody(w, contentJSON, cacheControl, append(body, '}'))
+	}
+	return err
+}

@@ -1,0 +1,367 @@
+openapi: 3.0.3
+info:
+  title: Pico oracle
+  version: "1"
+  description: >-
+    Certified prices from a validator or gateway. Nodes are untrusted, so verify each answer as docs/api.md describes.
+    Prices are decimal strings, hashes and signatures lower-case hex, and times Unix milliseconds.
+paths:
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The uncertified state of this node
+      responses:
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/rounds/latest:
+    get:
+      operationId: getLatestRound
+      summary: The newest round
+      parameters:
+        - &minRound {$ref: "#/components/parameters/MinRound"}
+        - &pairs {$ref: "#/components/parameters/Pairs"}
+        - &format {$ref: "#/components/parameters/Format"}
+      responses:
+        "200": &round
+          description: The round
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Round"}}
+            application/vnd.pico-oracle.frames.v1: &frames {schema: {type: string, format: binary}}
+        "304": &notModified {description: If-None-Match names the current value}
+        default: *error
+  /v1/rounds/{round}:
+    get:
+      operationId: getRound
+      summary: One round; 404 not_published for a future one, 410 skipped for a gap
+      parameters: [&pathRound {$ref: "#/components/parameters/Round"}, *pairs, *format]
+      responses: {"200": *round, default: *error}
+  /v1/rounds:
+    get:
+      operationId: listRounds
+      summary: Consecutive published rounds
+      parameters:
+        - {name: from, in: query, description: The lowest round, schema: {type: integer, minimum: 0, default: 1}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - *pairs
+        - *format
+        - &transcripts {$ref: "#/components/parameters/Transcripts"}
+      responses:
+        "200":
+          description: The rounds in order; none if from is in the future
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rounds]
+                properties: {rounds: {type: array, items: {$ref: "#/components/schemas/Round"}}}
+            application/vnd.pico-oracle.frames.v1: *frames
+        default: *error
+  /v1/rounds/{round}/reveals:
+    get:
+      operationId: getReveals
+      summary: The seal and the counted reveals of a round; 410 pruned after retention
+      parameters: [*pathRound]
+      responses:
+        "200": {description: The transcript, content: {application/json: {schema: {$ref: "#/components/schemas/Transcript"}}}}
+        default: *error
+  /v1/prices/{pair}:
+    get:
+      operationId: getPrice
+      summary: One pair's result with its proof; 410 delisted for a removed pair
+      parameters:
+        - {name: pair, in: path, required: true, description: "BTC-USD, btc-usd or BTC/USD", schema: {type: string}}
+        - {name: round, in: query, description: A past round instead of the latest, schema: {type: integer, minimum: 1}}
+        - *minRound
+        - {name: last_priced, in: query, description: Return the newest priced result up to that round, schema: {type: boolean, default: false}}
+      responses:
+        "200": {description: The result, content: {application/json: {schema: {$ref: "#/components/schemas/Price"}}}}
+        "304": *notModified
+        default: *error
+  /v1/committees/{hash}:
+    get:
+      operationId: getCommittee
+      summary: A committee document
+      parameters:
+        - {name: hash, in: path, required: true, schema: &hash {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200": {description: The document, content: {application/json: {schema: {$ref: "#/components/schemas/Committee"}}}}
+        default: *error
+  /v1/handovers:
+    get:
+      operationId: listHandovers
+      summary: Up to 256 consecutive handovers
+      parameters:
+        - {name: committee, in: query, description: The committee that signs the first handover; by default that of genesis, schema: *hash}
+      responses:
+        "200":
+          description: The handovers in order; none if the committee is in office
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [handovers]
+                properties: {handovers: {type: array, items: &header {$ref: "#/components/schemas/CertifiedHeader"}}}
+        default: *error
+  /v1/stream:
+    get:
+      operationId: streamRounds
+      summary: One server-sent event per round, in order; its id is the round and its data a Round
+      parameters:
+        - {name: from, in: query, description: The lowest round; by default the latest, schema: &count {type: integer, minimum: 0}}
+        - {name: min_round, in: query, description: Wait instead of starting below this round, schema: *count}
+        - *pairs
+        - *format
+        - *transcripts
+        - {name: Last-Event-ID, in: header, description: Resume after this round; overrides from, schema: *count}
+      responses:
+        "200":
+          description: An endless stream
+          content:
+            text/event-stream: {schema: {type: string}}
+            application/vnd.pico-oracle.frames.v1: *frames
+        default: *error
+  /v1/members/stats:
+    get:
+      operationId: getMemberStats
+      summary: Uncertified participation and accuracy of each member
+      parameters:
+        - {name: from, in: query, description: By default 99 rounds before to, schema: *count}
+        - {name: to, in: query, description: Inclusive; by default the latest round, schema: {type: integer, minimum: 1}}
+      responses:
+        "200": {description: The statistics, content: {application/json: {schema: {$ref: "#/components/schemas/StatsReport"}}}}
+        default: *error
+  /v1/evidence:
+    get:
+      operationId: listEvidence
+      summary: This node's proofs of equivocation
+      responses:
+        "200":
+          description: The proofs by increasing height
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [evidence]
+                properties: {evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}}
+        default: *error
+  /v1/openapi.json:
+    get:
+      operationId: getOpenAPI
+      summary: This document
+      responses:
+        "200": {description: The document, content: {application/json: {schema: {type: object}}}}
+        default: *error
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: 200 while the process serves
+      responses: &probe
+        "200":
+          description: The check passed
+          content:
+            application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}
+        default: *error
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: 200 while the latest round is not stale, and else 503
+      responses: *probe
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      responses:
+        "200": {description: The text format, content: {text/plain: {schema: {type: string}}}}
+        default: *error
+components:
+  parameters:
+    Round: {name: round, in: path, required: true, schema: {type: integer, minimum: 1}}
+    MinRound: {name: min_round, in: query, description: Answer 503 behind instead of an older round, schema: *count}
+    Pairs:
+      name: pairs
+      in: query
+      description: Return only these pairs, each with its Merkle path. JSON only.
+      explode: false
+      schema: {type: array, minItems: 1, maxItems: 512, items: {type: string}}
+    Format: {name: format, in: query, schema: {type: string, enum: [json, binary], default: json}}
+    Transcripts: {name: transcripts, in: query, description: Follow each round with its transcript. Binary only., schema: {type: boolean, default: false}}
+  responses:
+    Error:
+      description: A refusal, which is unsigned
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error:
+                type: object
+                required: [code, message]
+                properties:
+                  code:
+                    type: string
+                    enum: [bad_request, not_found, method_not_allowed, not_published, unknown_pair, never_priced, skipped, pruned,
+                      delisted, no_round, syncing, behind, stale, overloaded, unavailable]
+                  message: {type: string}
+                  next_round: {type: integer, description: "With the code skipped, the first published round after the gap"}
+  schemas:
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Bitmap: {type: string, pattern: "^([0-9a-f]{2})+$", description: Member i is bit i%8 of byte i/8}
+    BLSSignature: {type: string, pattern: "^[0-9a-f]{96}$"}
+    Decimal: {type: string, pattern: &decimalPattern "^[0-9]+(\\.[0-9]+)?$"}
+    CertifiedHeader:
+      type: object
+      required: [format_version, network_id, height, round, previous_round, previous_hash, timestamp_ms, committee_hash, next_committee_hash,
+        pending_committee_hash, activation_round, seal_hash, sealed, counted, suspected, results_root, hash, certificate]
+      properties:
+        format_version: *count
+        network_id: *hash
+        height: *count
+        round: *count
+        previous_round: *count
+        previous_hash: *hash
+        timestamp_ms: &integer {type: integer, format: int64}
+        committee_hash: *hash
+        next_committee_hash: *hash
+        pending_committee_hash: *hash
+        activation_round: *count
+        seal_hash: *hash
+        sealed: &bitmap {$ref: "#/components/schemas/Bitmap"}
+        counted: *bitmap
+        suspected: *bitmap
+        results_root: *hash
+        hash: *hash
+        certificate:
+          type: object
+          required: [kind, view, signature, signers]
+          properties:
+            kind: {type: string, enum: [notarize, finalize]}
+            view: *count
+            signature: &blsSignature {$ref: "#/components/schemas/BLSSignature"}
+            signers: *bitmap
+    PairResult:
+      type: object
+      description: Only a priced result has price, low, high and counted_weight.
+      required: [pair, status]
+      properties:
+        pair: {type: string}
+        status: {type: string, enum: [priced, no_price, delisted, unknown_pair]}
+        price: &decimal {$ref: "#/components/schemas/Decimal"}
+        low: *decimal
+        high: *decimal
+        counted_weight: *count
+        merkle_path: {type: array, items: *hash, description: Siblings from the leaf upwards; absent in a whole round}
+    Round:
+      allOf:
+        - *header
+        - type: object
+          required: [prices]
+          properties:
+            prices: {type: array, items: &result {$ref: "#/components/schemas/PairResult"}}
+            stale: &stale {type: boolean, description: Present for the latest value and in stream events}
+    Price:
+      allOf: [*header, *result, {type: object, required: [merkle_path], properties: {stale: *stale}}]
+    Commit:
+      type: object
+      required: [member_index, round, commit, signature]
+      properties: {member_index: *count, round: *count, commit: *hash, signature: {type: string, pattern: "^[0-9a-f]{128}$"}}
+    Transcript:
+      type: object
+      required: [seal, reveals]
+      properties:
+        seal:
+          type: object
+          required: [height, parent_hash, round, commits]
+          properties: {height: *count, parent_hash: *hash, round: *count, commits: &commits {type: array, items: {$ref: "#/components/schemas/Commit"}}}
+        reveals:
+          type: array
+          items:
+            type: object
+            required: [member_index, commit, salt, sampled_at_ms, approvals, prices]
+            properties:
+              member_index: *count
+              commit: *hash
+              salt: *hash
+              sampled_at_ms: *integer
+              approvals: {type: array, items: *hash}
+              prices: {type: array, description: In pair order; null is an abstention, items: {type: string, nullable: true, pattern: *decimalPattern}}
+    Committee:
+      type: object
+      required: [protocol_version, previous_hash, expiry_round, members, pairs]
+      properties:
+        protocol_version: *count
+        previous_hash: *hash
+        expiry_round: *count
+        pairs: {type: array, items: {type: string}}
+        members:
+          type: array
+          items:
+            type: object
+            required: [name, weight, public_key, bls_public_key, proof_of_possession]
+            properties:
+              name: {type: string}
+              weight: *count
+              public_key: *hash
+              bls_public_key: {type: string, pattern: "^[0-9a-f]{192}$"}
+              proof_of_possession: *blsSignature
+    Evidence:
+      type: object
+      description: Two conflicting commits, or two conflicting votes, of one member
+      required: [committee_hash, height, member_index]
+      properties:
+        committee_hash: *hash
+        height: *count
+        member_index: *count
+        commits: *commits
+        votes:
+          type: array
+          items:
+            type: object
+            required: [kind, view, block_hash, signature]
+            properties: {kind: {type: string, enum: [notarize, nullify, finalize]}, view: *count, block_hash: *hash, signature: *blsSignature}
+    Status:
+      type: object
+      required: [state, latest_round, latest_timestamp_ms, stale, connected_weight, total_weight, clock_offset_ms, time_ms, committee_hash,
+        network_id, network_name, genesis_time_ms, period_ms, max_clock_skew_ms]
+      properties:
+        state: {type: string, enum: [syncing, active, observer, retired]}
+        latest_round: *count
+        latest_timestamp_ms: *integer
+        stale: {type: boolean}
+        connected_weight: *count
+        total_weight: *count
+        clock_offset_ms: *integer
+        time_ms: *integer
+        committee_hash: *hash
+        network_id: *hash
+        network_name: {type: string}
+        genesis_time_ms: *integer
+        period_ms: *integer
+        max_clock_skew_ms: *integer
+    StatsReport:
+      type: object
+      required: [from, to, round_count, transcript_count, members]
+      properties:
+        from: *count
+        to: *count
+        round_count: *count
+        transcript_count: *count
+        members:
+          type: array
+          items:
+            type: object
+            required: [name, public_key, weight, rounds, missed_commits, withheld_reveals, reported_prices, abstentions, repeats,
+              unchanged_prices, mean_deviation_bps, max_deviation_bps]
+            properties:
+              name: {type: string}
+              public_key: *hash
+              weight: *count
+              rounds: *count
+              missed_commits: *count
+              withheld_reveals: *count
+              reported_prices: *count
+              abstentions: *count
+              repeats: *count
+              unchanged_prices: *count
+              mean_deviation_bps: {type: number}
+              max_deviation_bps: {type: number}

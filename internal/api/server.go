@@ -1,0 +1,191 @@
+// Package api serves the HTTP API of validators and gateways from a store. docs/api.md describes it.
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+// Options configure a Server. Genesis, Store and Status are required.
+type Options struct {
+	Genesis *chain.Genesis
+	Store   *store.Store
+	// Status is called for every read of a latest value, concurrently, and must not block. Until
+	// IsRecovered, latest values are marked stale, or refused while IsFetching. A gateway sets
+	// only State and those two fields.
+	Status func() replica.Status
+	// Now is the wall clock. The default is time.Now.
+	Now func() time.Time
+	// Registry receives the API's metrics and is served at /metrics. The default is an empty one.
+	Registry *prometheus.Registry
+	// Limits default to NewValidatorLimits.
+	Limits Limits
+	// AwaitTranscript, if not nil, is called before a transcript is served. A gateway, which gets
+	// it just after the round, blocks there briefly.
+	AwaitTranscript func(ctx context.Context, round uint64)
+	// Dashboard, if not nil, serves the paths outside the API.
+	Dashboard http.Handler
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Server is the handler of the API. Serve adds the limits on connections.
+type Server struct {
+	options   Options
+	store     *store.Store
+	networkID chain.Hash
+	mux       *http.ServeMux
+	metrics   *metrics
+
+	rounds  *roundCache
+	history *committeeHistory
+	// committeeBodies and revealBodies hold JSON responses.
+	committeeBodies *lru.Cache[chain.Hash, []byte]
+	revealBodies    *lru.Cache[uint64, []byte]
+
+	workers         *workerPool
+	bulkSlots       *semaphore.Weighted
+	subscriberSlots *semaphore.Weighted
+	// requestLimiter is nil without a rate limit.
+	requestLimiter *rate.Limiter
+}
+
+// New returns a server. It starts no goroutine and reads nothing from disk.
+func New(options Options) (*Server, error) {
+	if options.Genesis == nil || options.Store == nil || options.Status == nil {
+		return nil, errors.New("api.Options needs Genesis, Store and Status")
+	}
+	options.Limits = cmp.Or(options.Limits, NewValidatorLimits())
+	if err := options.Limits.validate(); err != nil {
+		return nil, err
+	}
+	options.Registry, options.Logger = cmp.Or(options.Registry, prometheus.NewRegistry()), cmp.Or(options.Logger, slog.Default())
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.AwaitTranscript == nil {
+		options.AwaitTranscript = func(context.Context, uint64) {}
+	}
+	limits := options.Limits
+	s := &Server{
+		options: options, store: options.Store, networkID: options.Genesis.NetworkID(), metrics: newMetrics(options.Registry),
+		rounds:          &roundCache{store: options.Store, recent: newLRU[uint64, *encodedRound](limits.CachedRounds)},
+		committeeBodies: newLRU[chain.Hash, []byte](4),
+		revealBodies:    newLRU[uint64, []byte](1 + limits.CachedRounds/16),
+		workers:         newWorkerPool(limits),
+		bulkSlots:       semaphore.NewWeighted(int64(limits.MaxBulkRequests)),
+		subscriberSlots: semaphore.NewWeighted(int64(limits.MaxSubscribers)),
+	}
+	s.history = newCommitteeHistory(options.Genesis, s.store, s.workers)
+	if limits.RequestsPerSecond > 0 {
+		s.requestLimiter = rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), 1+limits.RequestsPerSecond/100)
+	}
+	s.registerRoutes()
+	return s, nil
+}
+
+func newLRU[K comparable, V any](size int) *lru.Cache[K, V] {
+	cache, _ := lru.New[K, V](size) // Fails only for a size below 1.
+	return cache
+}
+
+// route is one operation of openapi.yaml. Its handler returns an error only before it has written.
+type route struct {
+	pattern    string
+	parameters []string
+	handle     func(http.ResponseWriter, *request) error
+}
+
+func (s *Server) listRoutes() []route {
+	return []route{
+		{"/v1/status", nil, s.serveStatus},
+		{"/v1/rounds/latest", []string{"min_round", "pairs", "format"}, s.serveLatestRound},
+		{"/v1/rounds/{round}", []string{"pairs", "format"}, s.serveRound},
+		{"/v1/rounds", []string{"from", "limit", "pairs", "format", "transcripts"}, s.limitBulk(s.serveRange)},
+		{"/v1/rounds/{round}/reveals", nil, s.limitBulk(s.serveReveals)},
+		{"/v1/prices/{pair...}", []string{"round", "min_round", "last_priced"}, s.servePrice},
+		{"/v1/committees/{hash}", nil, s.serveCommittee},
+		{"/v1/handovers", []string{"committee"}, s.serveHandovers},
+		{"/v1/stream", []string{"from", "min_round", "pairs", "format", "transcripts"}, s.serveStream},
+		{"/v1/members/stats", []string{"from", "to"}, s.limitBulk(s.serveMemberStats)},
+		{"/v1/evidence", nil, s.limitBulk(s.serveEvidence)},
+		{"/v1/openapi.json", nil, serveOpenAPI},
+		{"/healthz", nil, serveHealth},
+		{"/readyz", nil, s.serveReadiness},
+		{"/metrics", nil, s.serveMetrics},
+	}
+}
+
+func (s *Server) registerRoutes() {
+	s.mux = http.NewServeMux()
+	for _, route := range s.listRoutes() {
+		successes := s.metrics.requests.WithLabelValues(route.pattern, "ok")
+		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
+			request, err := parseRequest(r, route.parameters)
+			if err == nil {
+				err = route.handle(w, request)
+			}
+			if err != nil {
+				s.writeError(w, r, route.pattern, err)
+				return
+			}
+			successes.Inc()
+		})
+	}
+	notFound := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.writeError(w, r, unmatchedRoute, newError(http.StatusNotFound, schema.CodeNotFound, "path %.100q does not exist; /v1/openapi.json lists the paths", r.URL.Path))
+	})
+	s.mux.Handle("/v1/", notFound)
+	s.mux.Handle("/", cmp.Or[http.Handler](s.options.Dashboard, notFound))
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.requestLimiter != nil && s.requestLimiter.Wait(r.Context()) != nil {
+		panic(http.ErrAbortHandler)
+	}
+	header := w.Header()
+	header["Access-Control-Allow-Origin"], header["X-Content-Type-Options"] = anyValue, noSniff
+	switch {
+	case r.Method == http.MethodOptions:
+		header["Access-Control-Allow-Headers"] = anyValue
+		header.Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		header.Set("Allow", "GET, HEAD, OPTIONS")
+		s.writeError(w, r, unmatchedRoute, newError(http.StatusMethodNotAllowed, schema.CodeMethodNotAllowed, "method is %.20q, expected GET", r.Method))
+	case r.ContentLength != 0:
+		header.Set("Connection", "close")
+		s.writeError(w, r, unmatchedRoute, newError(http.StatusRequestEntityTooLarge, schema.CodeBadRequest, "request has a body, expected none"))
+	default:
+		s.mux.ServeHTTP(w, r)
+	}
+}
+
+// limitBulk bounds the memory of requests with large responses by bounding their concurrency.
+func (s *Server) limitBulk(handle func(http.ResponseWriter, *request) error) func(http.ResponseWriter, *request) error {
+	return func(w http.ResponseWriter, r *request) error {
+		ctx, cancel := context.WithTimeout(r.Context(), bulkQueueTimeout)
+		defer cancel()
+		if s.bulkSlots.Acquire(ctx, 1) != nil {
+			return newOverloadError(fmt.Sprintf("%d concurrent bulk requests", s.options.Limits.MaxBulkRequests))
+		}
+		defer s.bulkSlots.Release(1)
+		return handle(w, r)
+	}
+}
