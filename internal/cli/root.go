@@ -13,5 +13,6 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newMarketCommand(), newFeedCommand())
 	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newVersionCommand())
+	root.AddCommand(newNodeCommand())
 	return root
 }

@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// AddressFileName is the name of Config.AddressFile in a data directory.
+	AddressFileName    = "addresses.json"
 	addressFileVersion = 1
 	// saveDelay collects the records of a start-up into one write.
 	saveDelay = 2 * time.Second
@@ -38,7 +40,7 @@ type addressBook struct {
 
 func openAddressBook(config Config) (*addressBook, error) {
 	book := &addressBook{changed: make(chan struct{}, 1), records: map[chain.MemberKey]chain.AddressRecord{}}
-	saved, err := readAddressFile(config.AddressFile)
+	saved, err := ReadAddressFile(config.AddressFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", config.AddressFile, "error", err)
 	}
@@ -55,7 +57,8 @@ func openAddressBook(config Config) (*addressBook, error) {
 	return book, nil
 }
 
-func readAddressFile(path string) ([]chain.AddressRecord, error) {
+// ReadAddressFile returns the verified records of a Config.AddressFile.
+func ReadAddressFile(path string) ([]chain.AddressRecord, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a validator",
+		Long: "Run the validator of a home directory until SIGINT or SIGTERM. A key outside the committee\n" +
+			"follows the chain as an observer. The node exits with an error if a write to its disk fails.",
+		Example: "  oracle node --home /var/lib/oracle",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			loaded, err := home.Load(directory)
+			if err != nil {
+				return err
+			}
+			return node.Run(command.Context(), loaded, node.Options{})
+		},
+	}
+	registerHomeFlag(command, &directory)
+	return command
+}

@@ -1,0 +1,269 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+// driver is the protocol loop: the only goroutine that touches the machine and the log.
+type driver struct {
+	options Options
+	logger  *slog.Logger
+	origin  time.Time
+	machine replica.Machine
+	store   *store.Store
+	log     *wal.Log
+	feed    *feed.Feed
+	network *p2p.Network
+	inbox   *inbox
+	syncer  *syncServer
+	metrics *metrics
+	status  *statusTracker
+	// feedCommittees are the next and pending committees whose pairs the feed has.
+	feedCommittees [2]chain.Hash
+}
+
+func (d *driver) readClocks() replica.Instant {
+	return replica.Instant{Monotonic: time.Since(d.origin), Wall: d.options.Now()}
+}
+
+// restoreMachine creates the machine from the state on disk.
+func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error) {
+	config := replica.Config{
+		Genesis: h.Genesis, Signer: h.Key, Verifier: chain.StandardVerifier{}, Sample: d.feed.Sample, Random: rand.Reader, History: d.store,
+	}
+	for index, encoded := range recovery.Records {
+		record := new(wire.Record)
+		if err := proto.Unmarshal(encoded, record); err != nil {
+			return fmt.Errorf("write-ahead log record %d has a valid checksum and an unknown format: %w", index, err)
+		}
+		config.Log = append(config.Log, record)
+	}
+	if config.IsLogLost = recovery.IsLost; recovery.IsLost {
+		d.logger.Warn("the write-ahead log is lost: this member sits out until its earlier votes cannot matter", "reason", recovery.Reason)
+	}
+	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
+		return err
+	}
+	d.status = newStatusTracker(d.store, d.logger, d.machine.Status())
+	d.updateFeedPairs()
+	return nil
+}
+
+// run steps the machine until ctx ends or a write fails.
+func (d *driver) run(ctx context.Context) error {
+	var inputs []input
+	var timerAt time.Duration
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			timerAt = 0
+		case <-d.inbox.ready:
+		}
+		d.feed.WaitUntilRefreshed()
+		// On one core, the other readers that the same poll made runnable join this batch.
+		runtime.Gosched()
+		inputs = d.inbox.drain(inputs)
+		d.applyInputs(inputs)
+		output := d.machine.Advance(d.readClocks())
+		if err := d.performOutput(output); err != nil {
+			return err
+		}
+		// An early step is harmless, so a later WakeAt leaves the timer alone.
+		if timerAt == 0 || output.WakeAt < timerAt {
+			timerAt = output.WakeAt
+			timer.Reset(timerAt - time.Since(d.origin))
+		}
+	}
+}
+
+func (d *driver) applyInputs(inputs []input) {
+	now := d.readClocks()
+	for index := range inputs {
+		switch in := &inputs[index]; in.kind {
+		case inputConnect:
+			d.machine.Connect(now, in.peer)
+			d.status.invalidate()
+		case inputDisconnect:
+			d.machine.Disconnect(in.peer)
+			d.status.invalidate()
+		case inputRoundTrip:
+			d.machine.SetRoundTrip(in.peer, in.roundTrip)
+		case inputMessage:
+			d.machine.Receive(now, in.peer, in.message)
+		case inputApprovals:
+			d.machine.SetApprovals(in.approvals)
+		}
+	}
+}
+
+// performOutput follows the order that replica.Output prescribes. Work that nobody waits for comes last.
+func (d *driver) performOutput(output *replica.Output) error {
+	if len(output.Events) > 0 {
+		d.metrics.observeEvents(output.Events, d.options.Now())
+	}
+	if err := d.storeRounds(output); err != nil {
+		return err
+	}
+	if err := d.writeLog(output); err != nil {
+		return fmt.Errorf("write the write-ahead log: %w", err)
+	}
+	if output.Mesh != nil {
+		d.network.SetMesh(output.Mesh)
+		d.syncer.setMesh(output.Mesh)
+	}
+	if err := d.sendMessages(output.Messages); err != nil {
+		return err
+	}
+	if output.SampleAt != 0 {
+		d.feed.ExpectSample(d.origin.Add(output.SampleAt))
+	}
+	if len(output.Rounds) > 0 || len(output.Committees) > 0 {
+		d.status.invalidate()
+		d.updateFeedPairs()
+	}
+	d.status.refresh(d.machine)
+	d.storeAuditData(output)
+	for _, job := range output.SyncJobs {
+		d.syncer.enqueue(job)
+	}
+	return nil
+}
+
+func (d *driver) storeRounds(output *replica.Output) error {
+	for _, committee := range output.Committees {
+		if err := d.store.PutCommittee(committee); err != nil {
+			return fmt.Errorf("store committee %s: %w", committee.Hash(), err)
+		}
+	}
+	if len(output.Rounds) == 0 {
+		return nil
+	}
+	rounds := make([]*chain.Round, len(output.Rounds))
+	for index, published := range output.Rounds {
+		rounds[index] = published.Round
+	}
+	if err := d.store.Append(rounds...); err != nil {
+		return fmt.Errorf("store round %d: %w", rounds[0].Header.Round, err)
+	}
+	publishedAt := d.options.Now()
+	// On one core, subscribers get the round before the log's reset occupies it.
+	runtime.Gosched()
+	d.metrics.observeRounds(rounds, publishedAt)
+	return nil
+}
+
+func (d *driver) writeLog(output *replica.Output) (err error) {
+	if len(output.Records) == 0 && !output.ResetLog {
+		return nil
+	}
+	records := make([][]byte, len(output.Records))
+	for index, record := range output.Records {
+		if records[index], err = proto.Marshal(record); err != nil {
+			return err
+		}
+	}
+	defer d.metrics.observeLogSync(time.Now())
+	if output.ResetLog {
+		return d.log.Reset(records)
+	}
+	return d.log.Append(records)
+}
+
+func (d *driver) sendMessages(envelopes []replica.Envelope) error {
+	if len(envelopes) == 0 {
+		return nil
+	}
+	if err := sendEnvelopes(d.network, envelopes...); err != nil {
+		return err
+	}
+	if d.options.AfterSend != nil {
+		d.options.AfterSend(envelopes)
+	}
+	return nil
+}
+
+// sendEnvelopes marshals each message once, whatever the number of its recipients.
+func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
+	messages := make([]p2p.Message, len(envelopes))
+	for index, envelope := range envelopes {
+		payload, err := proto.Marshal(envelope.Message)
+		if err != nil {
+			return fmt.Errorf("encode a peer message: %w", err)
+		}
+		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk()}
+		switch envelope.Message.GetBody().(type) {
+		case *wire.Message_SyncRequest, *wire.Message_CommitteeRequest, *wire.Message_BlockRequest:
+			messages[index].ExpectsLargeReply = true
+		}
+	}
+	network.Send(messages...)
+	return nil
+}
+
+// storeAuditData writes what no vote depends on, so a failure does not stop the node.
+func (d *driver) storeAuditData(output *replica.Output) {
+	for _, published := range output.Rounds {
+		if published.Transcript == nil {
+			continue
+		}
+		if err := d.store.PutTranscript(published.Transcript); err != nil {
+			d.logger.Error("cannot store the reveals of a round", "round", published.Round.Header.Round, "error", err)
+		}
+	}
+	for _, evidence := range output.Evidence {
+		if !d.store.NeedsEvidence(evidence) {
+			continue
+		}
+		d.logger.Warn("a member signed conflicting messages", "member_index", evidence.Member, "height", evidence.Height, "committee", evidence.CommitteeHash)
+		if err := d.store.PutEvidence(evidence); err != nil {
+			d.logger.Error("cannot store evidence", "height", evidence.Height, "error", err)
+		}
+	}
+}
+
+// updateFeedPairs prepares the feed for the next committee's pairs and those of a pending one.
+func (d *driver) updateFeedPairs() {
+	header := d.store.LatestHeader()
+	hashes := [2]chain.Hash{header.NextCommitteeHash, header.PendingCommitteeHash}
+	if hashes == d.feedCommittees {
+		return
+	}
+	var pairs []string
+	var previous *chain.Committee
+	for index, hash := range hashes {
+		committee, err := d.store.Committee(hash)
+		if err != nil {
+			// There is no pending committee, or it has not been fetched yet.
+			hashes[index] = chain.Hash{}
+			continue
+		}
+		for _, pair := range committee.Pairs {
+			if previous == nil || previous.FindPair(pair) < 0 {
+				pairs = append(pairs, pair)
+			}
+		}
+		previous = committee
+	}
+	d.feedCommittees = hashes
+	d.feed.SetPairs(pairs)
+}

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/admin"
+	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/wal"
+)
+
+// Run runs the validator of h. It returns nil once ctx has ended and everything is closed, and an
+// error if the node cannot start or a write that the protocol depends on fails.
+func Run(ctx context.Context, h *home.Home, options Options) (err error) {
+	if err := h.RequireRole(home.RoleValidator); err != nil {
+		return err
+	}
+	options.applyDefaults(h)
+	// The store's lock covers the log, the address file and the admin socket, so it comes first.
+	rounds, err := store.Open(h.DataDirectory, store.Options{
+		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: options.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, rounds.Close()) }()
+	log, recovery, err := wal.Open(h.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	listeners, err := openListeners(h.Config)
+	defer listeners.close()
+	if err != nil {
+		return err
+	}
+
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	d := &driver{
+		options: options, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
+		inbox: newInbox(), syncer: newSyncServer(), metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
+	}
+	if d.feed, err = feed.New(h.Config.Feed, feed.Options{Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry}); err != nil {
+		return err
+	}
+	if err := d.restoreMachine(h, recovery); err != nil {
+		return err
+	}
+	return serve(ctx, h, d, listeners, registry)
+}
+
+func (o *Options) applyDefaults(h *home.Home) {
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Config.LogLevel.Level}))
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.NewMachine == nil {
+		o.NewMachine = func(config replica.Config, now replica.Instant) (replica.Machine, error) {
+			return replica.New(config, now)
+		}
+	}
+}
+
+// serve runs the protocol loop and everything around it, until ctx ends or one of them fails.
+func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, registry *prometheus.Registry) error {
+	apiServer, err := api.New(api.Options{
+		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
+	})
+	if err != nil {
+		return err
+	}
+	var apiHandler http.Handler = apiServer
+	if d.options.WrapHandler != nil {
+		apiHandler = d.options.WrapHandler(apiHandler)
+	}
+	repairer := &repairer{store: d.store, logger: d.logger}
+	d.network, err = p2p.Start(p2p.Config{
+		Key: h.Key, NetworkID: h.Genesis.NetworkID(), ProtocolVersion: chain.ProtocolVersion,
+		Listener: listeners.peer, AdvertisedAddress: h.Config.Peer.AdvertisedAddress,
+		Addresses: h.Genesis.Addresses, Seeds: h.Seeds, AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
+		Handler: &receiver{d.inbox, repairer, d.metrics}, Logger: d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
+	})
+	if err != nil {
+		return err
+	}
+	defer d.network.Close()
+	defer d.inbox.close()
+	registry.MustRegister(&stateCollector{d.status, d.store, d.network, d.options.Now})
+	adminServer, err := admin.Open(admin.Options{
+		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store,
+		SetApprovals: func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
+	})
+	if err != nil {
+		return err
+	}
+
+	d.logger.Info("validator started", "public_key", h.Key.PublicKey(), "network_id", h.Genesis.NetworkID(), "latest_round", d.store.LatestHeader().Round,
+		"peer", listeners.peer.Addr(), "api", listeners.api.Addr(), "metrics", listeners.metrics.Addr())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { d.feed.Run(ctx); return nil })
+	group.Go(func() error { repairer.run(ctx, d.network); return nil })
+	group.Go(func() error { return d.syncer.members.serve(ctx, d.store, d.network) })
+	group.Go(func() error { return d.syncer.outsiders.serve(ctx, d.store, d.network) })
+	group.Go(func() error { return adminServer.Serve(ctx) })
+	group.Go(func() error { return apiServer.Serve(ctx, listeners.api, apiHandler) })
+	group.Go(func() error { return serveMetrics(ctx, listeners.metrics, registry) })
+	group.Go(func() error { return d.run(ctx) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	d.logger.Info("validator stopped", "latest_round", d.store.LatestHeader().Round)
+	return nil
+}
+
+type listeners struct{ peer, api, metrics net.Listener }
+
+// openListeners returns the listeners that it has opened, also with an error.
+func openListeners(config *home.Config) (l *listeners, err error) {
+	l = new(listeners)
+	if l.peer, err = net.Listen("tcp", config.Peer.Listen); err != nil {
+		return l, fmt.Errorf("peer.listen: %w", err)
+	}
+	if l.api, err = net.Listen("tcp", config.API.Listen); err != nil {
+		return l, fmt.Errorf("api.listen: %w", err)
+	}
+	if l.metrics, err = net.Listen("tcp", config.Metrics.Listen); err != nil {
+		return l, fmt.Errorf("metrics.listen: %w", err)
+	}
+	return l, nil
+}
+
+func (l *listeners) close() {
+	for _, listener := range []net.Listener{l.peer, l.api, l.metrics} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+// serveMetrics serves Prometheus metrics and profiles until ctx ends. Profiles hold stacks and sizes, and no data.
+func serveMetrics(ctx context.Context, listener net.Listener, registry *prometheus.Registry) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve metrics: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+const (
+	damageCheckInterval = time.Second
+	// repairInterval keeps a long repair within the rate at which a peer admits sync requests.
+	repairInterval = 50 * time.Millisecond
+	repairTimeout  = 5 * time.Second
+)
+
+// repairer refetches damaged history from random members. The store verifies what they send.
+type repairer struct {
+	store   *store.Store
+	logger  *slog.Logger
+	pending atomic.Pointer[repairRequest]
+}
+
+type repairRequest struct {
+	peer     chain.MemberKey
+	response chan *wire.SyncResponse
+}
+
+// offerResponse reports whether response answers the pending request.
+func (r *repairer) offerResponse(peer chain.MemberKey, response *wire.SyncResponse) bool {
+	request := r.pending.Load()
+	if request == nil || request.peer != peer || !r.pending.CompareAndSwap(request, nil) {
+		return false
+	}
+	request.response <- response
+	return true
+}
+
+func (r *repairer) run(ctx context.Context, network *p2p.Network) {
+	for interval := damageCheckInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		interval = damageCheckInterval
+		heights := r.store.DamagedHeights()
+		if len(heights) == 0 {
+			continue
+		}
+		members := network.ListConnectedMembers()
+		if len(members) == 0 {
+			continue
+		}
+		// A random run keeps one that no peer can serve from blocking the others.
+		height, peer := heights[rand.N(len(heights))], members[rand.N(len(members))]
+		if roundCount, err := r.repairFrom(ctx, network, peer, height); err == nil {
+			r.logger.Info("repaired damaged history", "from_height", height, "round_count", roundCount)
+			interval = repairInterval
+		} else if ctx.Err() == nil {
+			r.logger.Warn("cannot repair damaged history from a peer, retrying", "from_height", height, "peer", peer, "error", err)
+		}
+	}
+}
+
+func (r *repairer) repairFrom(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (roundCount int, err error) {
+	request := &repairRequest{peer, make(chan *wire.SyncResponse, 1)}
+	r.pending.Store(request)
+	defer r.pending.Store(nil)
+	message := &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{IsRepair: true}}}
+	if err := sendEnvelopes(network, replica.Envelope{To: []chain.MemberKey{peer}, Message: message}); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case response := <-request.response:
+		return len(response.GetRounds()), r.applyResponse(response, height)
+	}
+}
+
+func (r *repairer) applyResponse(response *wire.SyncResponse, height uint64) (err error) {
+	rounds := make([]*chain.Round, len(response.GetRounds()))
+	for index, synced := range response.GetRounds() {
+		if rounds[index], err = chain.DecodeRound(synced.GetRound()); err != nil {
+			return err
+		}
+	}
+	if len(rounds) == 0 || rounds[0].Header.Height != height {
+		return errors.New("the response does not start at the requested height")
+	}
+	committees := make([]*chain.Committee, len(response.GetCommittees()))
+	for index, encoded := range response.GetCommittees() {
+		if committees[index], err = chain.DecodeCommittee(encoded); err != nil {
+			return err
+		}
+	}
+	return r.store.Repair(rounds, committees...)
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+const (
+	// statusInterval spares most steps the snapshot, which takes time linear in the committee.
+	statusInterval = 100 * time.Millisecond
+	// recoveryTimeout is how long a restarted node waits for a quorum before it serves its newest round as stale.
+	recoveryTimeout  = 3 * time.Second
+	progressInterval = 5 * time.Second
+)
+
+// snapshot is the replica's status as other goroutines may see it.
+type snapshot struct {
+	replica.Status
+	// canServeLatest never returns to false.
+	canServeLatest bool
+}
+
+// statusTracker publishes the replica's status and logs its changes. All but the getters belong to the protocol loop.
+type statusTracker struct {
+	store  *store.Store
+	logger *slog.Logger
+
+	startedAt, refreshedAt, progressLoggedAt time.Time
+	hadQuorum                                bool
+	loggedHeight                             uint64
+
+	mutex   sync.Mutex
+	current snapshot
+}
+
+func newStatusTracker(rounds *store.Store, logger *slog.Logger, status replica.Status) *statusTracker {
+	now := time.Now()
+	return &statusTracker{store: rounds, logger: logger, startedAt: now, progressLoggedAt: now, loggedHeight: rounds.LatestHeight(), current: snapshot{Status: status}}
+}
+
+func (t *statusTracker) get() snapshot {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.current
+}
+
+// getAPIStatus reports IsFetching, on which the API refuses latest values, for as long as the node may not serve them.
+func (t *statusTracker) getAPIStatus() replica.Status {
+	current := t.get()
+	current.IsFetching = !current.canServeLatest
+	return current.Status
+}
+
+// invalidate makes the next refresh take a snapshot.
+func (t *statusTracker) invalidate() { t.refreshedAt = time.Time{} }
+
+// refresh must follow the writes of the machine's last Output, so that no state is reported before it is durable.
+func (t *statusTracker) refresh(machine replica.Machine) {
+	previous := t.current
+	if previous.IsRecovered && time.Since(t.refreshedAt) < statusInterval {
+		return
+	}
+	t.refreshedAt = time.Now()
+	next := snapshot{Status: machine.Status()}
+	next.canServeLatest = previous.canServeLatest || next.IsRecovered || !next.IsFetching && t.refreshedAt.Sub(t.startedAt) >= recoveryTimeout
+	t.mutex.Lock()
+	t.current = next
+	t.mutex.Unlock()
+	t.logChanges(&previous.Status, &next.Status)
+}
+
+func (t *statusTracker) logChanges(previous, next *replica.Status) {
+	header := t.store.LatestHeader()
+	if next.State != previous.State {
+		t.logger.Info("state changed", "state", next.State, "latest_round", header.Round)
+	}
+	if next.Committee.Hash() != previous.Committee.Hash() {
+		t.logger.Info("committee changed", "committee", next.Committee.Hash(), "latest_round", header.Round, "is_member", next.MemberIndex >= 0)
+	}
+	weights := func() slog.Attr {
+		return slog.Group("", "connected_weight", next.ConnectedWeight, "total_weight", next.Committee.TotalWeight())
+	}
+	if hasQuorum := next.Committee.IsQuorum(next.ConnectedWeight); hasQuorum != t.hadQuorum {
+		if t.hadQuorum = hasQuorum; hasQuorum {
+			t.logger.Info("connected to a quorum", weights())
+		} else {
+			t.logger.Warn("lost the connection to a quorum", weights())
+		}
+	}
+	if t.refreshedAt.Sub(t.progressLoggedAt) < progressInterval {
+		return
+	}
+	if next.State == replica.StateSyncing && header.Height > t.loggedHeight {
+		t.logger.Info("catching up", "latest_round", header.Round, "behind", time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Second),
+			"rounds_per_second", int(float64(header.Height-t.loggedHeight)/2/t.refreshedAt.Sub(t.progressLoggedAt).Seconds()))
+	} else if next.State == replica.StateSyncing {
+		t.logger.Info("waiting for answers from a quorum", "latest_round", header.Round, weights())
+	}
+	t.progressLoggedAt, t.loggedHeight = t.refreshedAt, header.Height
+}
