@@ -36,7 +36,9 @@ type Feed struct {
 	// mutex is never held during I/O or parsing.
 	mutex    sync.Mutex
 	schedule schedule
-	plans    map[string]*pairPlan
+	// plans has one element for each of pairs.
+	pairs []string
+	plans []pairPlan
 	// resumedAt is the start of Run or the end of the last pause of the process.
 	resumedAt time.Time
 }
@@ -73,7 +75,7 @@ func New(config Config, options Options) (*Feed, error) {
 			endpoint:       sourceEndpoint,
 			reschedule:     make(chan struct{}, 1),
 			history:        pollHistory{minInterval: settings.MinInterval.Duration},
-			table:          quoteTable{hasTimestamps: settings.hasTimestamps(), quotes: map[string]*quote{}},
+			table:          quoteTable{hasTimestamps: settings.hasTimestamps(), maxUnchanged: f.schedule.maxUnchanged, quotes: map[string]*quote{}},
 		})
 	}
 	f.metrics = newMetrics(options.Registry, compiled.sources)

@@ -119,12 +119,13 @@ func (f *Feed) inspectPairs(pairs []string) Inspection {
 		}
 		inspection.Sources = append(inspection.Sources, status)
 	}
-	for _, pair := range pairs {
+	for index, pair := range pairs {
 		status := PairStatus{Pair: pair}
-		status.Price = current.computePrice(f.plans[pair], func(planned *input, price chain.Price, state State) {
+		status.Price = current.computePrice(&f.plans[index], func(planned *input, evaluated pairQuote, state State) {
 			polled := f.sources[planned.sourceIndex]
-			quoteStatus := QuoteStatus{Source: polled.Name, Symbol: planned.route.symbol, Price: price, State: state}
-			if history := polled.table.quotes[planned.route.symbol]; history != nil {
+			symbol := polled.symbols[planned.symbolIndex].name
+			quoteStatus := QuoteStatus{Source: polled.Name, Symbol: symbol, Price: evaluated.toPrice(), State: state}
+			if history := polled.table.quotes[symbol]; history != nil {
 				quoteStatus.AgeMs, quoteStatus.LastChangeMs = getAgeMs(now, history.polledAt), getAgeMs(now, history.priceChange.after)
 			}
 			status.Quotes = append(status.Quotes, quoteStatus)

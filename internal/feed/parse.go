@@ -90,7 +90,7 @@ func classifyInvalidPrice(text string) State {
 	switch value, err := strconv.ParseFloat(text, 64); {
 	case err == nil && value <= 0:
 		return StateNotPositive
-	case value > 0 && (value < chain.MinPrice.Float64() || value > chain.MaxPrice.Float64()):
+	case value > 0 && (value < minValue || value > maxValue):
 		return StateOutOfRange
 	default:
 		return StateUnparsable

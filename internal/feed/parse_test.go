@@ -69,14 +69,13 @@ func FuzzParseEntries(f *testing.F) {
 		for _, format := range []ResponseFormat{presets["binance"].format, presets["kraken"].format, presets["okx"].format, {}} {
 			entries, failure := format.parseEntries(nil, body)
 			require.Equal(t, failure != nil, len(entries) == 0)
-			table, now := quoteTable{quotes: map[string]*quote{}}, time.Now()
+			table, now := quoteTable{maxUnchanged: time.Minute, quotes: map[string]*quote{}}, time.Now()
 			table.applyResponse(entries, now)
 			table.applyResponse(entries, now.Add(time.Second))
-			limits := newChangeLimits(now.Add(time.Second), time.Minute)
 			for _, parsed := range entries {
 				require.Equal(t, parsed.dropReason == "", parsed.price >= chain.MinPrice && parsed.price <= chain.MaxPrice)
-				_, state := table.getQuote(parsed.symbol, true, &limits)
-				require.NotEqual(t, StateLive, state, "a repeated response made a quote live")
+				current := table.readQuote(parsed.symbol, true)
+				require.NotEqual(t, StateLive, current.getState(now.Add(time.Second)), "a repeated response made a quote live")
 			}
 		}
 	})

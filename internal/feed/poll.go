@@ -3,6 +3,8 @@ package feed
 import (
 	"context"
 	"time"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 const (
@@ -26,10 +28,18 @@ type source struct {
 	history pollHistory
 	table   quoteTable
 	failure *pollError
-	// symbols are those that the current pairs need.
-	symbols []string
+	// symbols are those that the current pairs need, and readings has one element for each.
+	symbols  []plannedSymbol
+	readings []reading
 	// dueAt is when the polling goroutine will have run again, unless the process is paused.
 	dueAt time.Time
+}
+
+func (s *source) updateReadings() {
+	s.readings = s.readings[:0]
+	for _, symbol := range s.symbols {
+		s.readings = append(s.readings, s.table.readQuote(symbol.name, symbol.isPegged))
+	}
 }
 
 func (f *Feed) runSource(ctx context.Context, polled *source) {
@@ -100,9 +110,10 @@ func (f *Feed) recordPoll(polled *source, startedAt time.Time, failure *pollErro
 	}
 	history.needsFollowUp = !history.needsFollowUp && startedAt.Sub(polled.table.polledAt) > f.schedule.maxUnchanged*3/2
 	polled.table.applyResponse(polled.entries, startedAt)
-	for _, symbol := range polled.symbols {
-		if current := polled.table.quotes[symbol]; current != nil && current.dropReason != "" {
-			f.metrics.droppedQuotes.WithLabelValues(polled.Name, string(current.dropReason)).Inc()
+	polled.updateReadings()
+	for index := range polled.readings {
+		if current := &polled.readings[index]; current.price == chain.NoPrice && current.laterState != StateUnlisted {
+			f.metrics.droppedQuotes.WithLabelValues(polled.Name, string(current.laterState)).Inc()
 		}
 	}
 	return previousFailure

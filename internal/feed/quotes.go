@@ -55,20 +55,13 @@ func (c *changeRecord) observe(hasChanged bool, previousPoll time.Time) {
 	}
 }
 
-// changeLimits are the earliest accepted values of changeRecord.after at one instant.
-type changeLimits struct{ repeated, latest time.Time }
-
-// newChangeLimits gives twice maxUnchanged to a value that no poll has repeated, so that one late
-// or rate-limited poll does not cause an abstention (journal/staleness.md).
-func newChangeLimits(now time.Time, maxUnchanged time.Duration) changeLimits {
-	return changeLimits{repeated: now.Add(-maxUnchanged), latest: now.Add(-2 * maxUnchanged)}
-}
-
-func (c *changeRecord) isRecent(limits *changeLimits) bool {
+// getExpiry gives twice maxUnchanged to a value that no poll has repeated, so that one late or
+// rate-limited poll does not cause an abstention (journal/staleness.md).
+func (c *changeRecord) getExpiry(maxUnchanged time.Duration) time.Time {
 	if c.isLatest {
-		return c.after.After(limits.latest)
+		return c.after.Add(2 * maxUnchanged)
 	}
-	return c.after.After(limits.repeated)
+	return c.after.Add(maxUnchanged)
 }
 
 // quote is the history of one symbol at one source.
@@ -108,6 +101,7 @@ func (q *quote) observe(received *entry, polledAt time.Time) {
 // quoteTable holds every symbol of a source's last response, so that a newly listed pair is live at once.
 type quoteTable struct {
 	hasTimestamps bool
+	maxUnchanged  time.Duration
 	quotes        map[string]*quote
 	responseCount uint64
 	// polledAt is the start of the last successful poll.
@@ -146,19 +140,39 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 	}
 }
 
-// getQuote returns the symbol's price in the last response, whatever its state, or chain.NoPrice.
-func (t *quoteTable) getQuote(symbol string, isPegged bool, limits *changeLimits) (chain.Price, State) {
+// reading is all that a sample needs of a quote. Readings are prepared after each poll and stored
+// contiguously, because a sample runs with cold caches on the protocol loop.
+type reading struct {
+	// price is that of the last response, whatever its state, or chain.NoPrice.
+	price chain.Price
+	// The quote is live before expiresAt, and has laterState from then on.
+	expiresAt  time.Time
+	laterState State
+}
+
+func (r *reading) getState(now time.Time) State {
+	if now.Before(r.expiresAt) {
+		return StateLive
+	}
+	return r.laterState
+}
+
+func (t *quoteTable) readQuote(symbol string, isPegged bool) reading {
 	current := t.quotes[symbol]
 	switch {
 	case current == nil:
-		return chain.NoPrice, StateUnlisted
+		return reading{laterState: StateUnlisted}
 	case current.dropReason != "":
-		return chain.NoPrice, current.dropReason
-	case t.hasTimestamps && !current.timestampChange.isRecent(limits):
-		return current.price, StateStaleTimestamp
-	case current.priceChange.isRecent(limits) || isPegged && t.anyPriceChange.isRecent(limits):
-		return current.price, StateLive
-	default:
-		return current.price, StateUnchanged
+		return reading{laterState: current.dropReason}
 	}
+	expiresAt := current.priceChange.getExpiry(t.maxUnchanged)
+	if isPegged {
+		expiresAt = getLater(expiresAt, t.anyPriceChange.getExpiry(t.maxUnchanged))
+	}
+	if t.hasTimestamps {
+		if timestampExpiry := current.timestampChange.getExpiry(t.maxUnchanged); !timestampExpiry.After(expiresAt) {
+			return reading{current.price, timestampExpiry, StateStaleTimestamp}
+		}
+	}
+	return reading{current.price, expiresAt, StateUnchanged}
 }

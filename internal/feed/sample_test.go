@@ -16,7 +16,7 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 		"no source":                   {Config{}, nil, 0},
 		"one source":                  {Config{}, []float64{100}, 100},
 		"two agree":                   {Config{}, []float64{100, 100.8}, 100.4},
-		"two agree across a decade":   {Config{}, []float64{99.98, 100.01}, 99.99},
+		"two agree across a decade":   {Config{}, []float64{99.98, 100.01}, 99.995},
 		"two disagree":                {Config{}, []float64{100, 101.2}, 0},
 		"two within a wider bound":    {Config{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
 		"outlier among three":         {Config{}, []float64{1e9, 100, 101}, 101},
