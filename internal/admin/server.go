@@ -74,19 +74,15 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux.Handle("POST /v1/approvals", s.newHandler(s.handleApprove))
 	mux.Handle("DELETE /v1/approvals/{hash}", s.newHandler(s.handleRevoke))
 	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout}
-	served := make(chan error, 1)
-	go func() { served <- server.Serve(s.listener) }()
-	select {
-	case err := <-served:
-		return err
-	case <-ctx.Done():
-	}
-	err := server.Close()
-	<-served
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	err := server.Serve(s.listener)
 	// A change in progress finishes before the caller closes the store.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
 	return err
 }
 

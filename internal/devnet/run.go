@@ -79,8 +79,18 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	printEndpoints(options, network)
-	return printRounds(ctx, options.Output, network, exits, isResumed)
+	// A write to a pipe that nobody reads blocks, and must not delay the stop.
+	printed := make(chan error, 1)
+	go func() {
+		printEndpoints(options, network)
+		printed <- printRounds(ctx, options.Output, network, exits, isResumed)
+	}()
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-printed:
+		return err
+	}
 }
 
 func lockDirectory(directory string) (*flock.Flock, error) {

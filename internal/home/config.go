@@ -16,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/tomlfile"
 )
@@ -73,7 +74,10 @@ type GatewayConfig struct {
 
 // APIConfig configures the HTTP API and the dashboard.
 type APIConfig struct {
-	Listen string `toml:"listen" comment:"The HTTP API and the dashboard. Use \":PORT\" to serve other hosts."`
+	Listen            string `toml:"listen" comment:"The HTTP API and the dashboard. Use \":PORT\" to serve other hosts."`
+	MaxConnections    int    `toml:"max_connections"`
+	MaxSubscribers    int    `toml:"max_subscribers" comment:"Open streams. They count as connections too."`
+	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests beyond this rate wait; 0 is unlimited. Serve heavy read load from gateways."`
 }
 
 // MetricsConfig configures the Prometheus endpoint.
@@ -91,6 +95,8 @@ type StorageConfig struct {
 // gateway Gateway.Upstreams.
 func NewConfig(role Role) *Config {
 	config := &Config{FormatVersion: configFormatVersion, Role: role, Storage: StorageConfig{DataDirectory: "data"}}
+	limits := getDefaultLimits(role)
+	config.API = APIConfig{MaxConnections: limits.MaxConnections, MaxSubscribers: limits.MaxSubscribers, RequestsPerSecond: limits.RequestsPerSecond}
 	if role == RoleGateway {
 		config.API.Listen, config.Metrics.Listen = "127.0.0.1:7411", "127.0.0.1:7412"
 		return config
@@ -98,6 +104,20 @@ func NewConfig(role Role) *Config {
 	config.Peer.Listen, config.API.Listen, config.Metrics.Listen = ":7400", "127.0.0.1:7401", "127.0.0.1:7402"
 	config.Storage.RevealRetention.Duration = 7 * 24 * time.Hour
 	return config
+}
+
+func getDefaultLimits(role Role) api.Limits {
+	if role == RoleGateway {
+		return api.NewGatewayLimits()
+	}
+	return api.NewValidatorLimits()
+}
+
+// NewAPILimits returns the role's limits with the configured ones applied.
+func (c *Config) NewAPILimits() api.Limits {
+	limits := getDefaultLimits(c.Role)
+	limits.MaxConnections, limits.MaxSubscribers, limits.RequestsPerSecond = c.API.MaxConnections, c.API.MaxSubscribers, c.API.RequestsPerSecond
+	return limits
 }
 
 // ReadConfig reads and validates config.toml in directory. Absent keys have their role's defaults.
@@ -164,6 +184,10 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("role is %.40q, expected %q or %q", c.Role, RoleValidator, RoleGateway)
 	case filepath.Clean(c.Storage.DataDirectory) == ".":
 		return fmt.Errorf("storage.data_directory is %q, expected a directory other than the home", c.Storage.DataDirectory)
+	case c.API.MaxSubscribers < 1 || c.API.MaxSubscribers >= c.API.MaxConnections:
+		return fmt.Errorf("api.max_subscribers is %d, expected at least 1 and less than api.max_connections (%d)", c.API.MaxSubscribers, c.API.MaxConnections)
+	case c.API.RequestsPerSecond < 0:
+		return fmt.Errorf("api.requests_per_second is %d, expected 0 or more", c.API.RequestsPerSecond)
 	case c.Storage.RevealRetention.Duration < 0:
 		return fmt.Errorf("storage.reveal_retention is %s, expected 0s or more", c.Storage.RevealRetention)
 	}

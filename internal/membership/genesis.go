@@ -74,6 +74,9 @@ func AssembleGenesis(network *Network, records []*Record) (*chain.Genesis, error
 		PeriodMs: network.Period.Milliseconds(), EpochRounds: network.EpochRounds, MaxClockSkewMs: network.MaxClockSkew.Milliseconds()}
 	document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: network.Pairs}
 	for _, record := range records {
+		if findMember(document.Members, record.Name) >= 0 {
+			return nil, fmt.Errorf("member %q has more than one record: the name is a duplicate", record.Name)
+		}
 		document.Members = append(document.Members, record.newMember(0))
 		genesis.Addresses = append(genesis.Addresses, record.Address)
 	}
