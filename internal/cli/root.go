@@ -12,7 +12,7 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newMarketCommand(), newFeedCommand())
-	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newVersionCommand())
+	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
 	root.AddCommand(newNodeCommand())
 	return root
 }

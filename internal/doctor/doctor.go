@@ -1,0 +1,169 @@
+// Package doctor checks a home directory and its surroundings, whether or not its node is running.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/admin"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/home"
+)
+
+// Severity grades a finding.
+type Severity string
+
+// The severities. SeverityFailure means that the node cannot do its job.
+const (
+	SeverityOK      Severity = "ok"
+	SeverityWarning Severity = "warn"
+	SeverityFailure Severity = "FAIL"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check    string   `json:"check"`
+	Severity Severity `json:"severity"`
+	Detail   string   `json:"detail"`
+}
+
+func newFinding(severity Severity, format string, args ...any) Finding {
+	return Finding{Severity: severity, Detail: fmt.Sprintf(format, args...)}
+}
+
+// examination is the state that the checks share.
+type examination struct {
+	home    *home.Home
+	timeout time.Duration
+	// status is nil unless the node is running.
+	status *client.Status
+	// committee is the running validator's current one, or the genesis committee.
+	committee *chain.Committee
+}
+
+type check struct {
+	name string
+	run  func(ctx context.Context) Finding
+}
+
+// RunChecks examines the home at directory. timeout bounds each request.
+func RunChecks(ctx context.Context, directory string, timeout time.Duration) []Finding {
+	loaded, err := home.Load(directory)
+	if err != nil {
+		return []Finding{{"home", SeverityFailure, err.Error()}}
+	}
+	e := &examination{home: loaded, timeout: timeout, committee: loaded.Genesis.Committee}
+	e.status, _ = e.fetchStatus(ctx, "http://"+formatLocalAddress(loaded.Config.API.Listen))
+	checks := []check{{"home", e.describeHome}, {"node", e.checkNode}, {"disk", e.checkDisk}, {"clock", e.checkClock}}
+	if loaded.Config.Role == home.RoleGateway {
+		checks = append(checks, check{"upstreams", e.checkUpstreams})
+	} else {
+		adminCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if status, err := admin.NewClient(loaded.Directory).GetStatus(adminCtx); err == nil {
+			e.committee = status.Committee
+		} else {
+			e.status = nil // Whatever answers on api.listen is not this home's node.
+		}
+		checks = append(checks, check{"key", e.checkKey}, check{"sources", e.checkSources}, check{"peers", e.checkPeers})
+	}
+	findings := make([]Finding, len(checks))
+	var running sync.WaitGroup
+	for index, check := range checks {
+		running.Go(func() {
+			findings[index] = check.run(ctx)
+			findings[index].Check = check.name
+		})
+	}
+	running.Wait()
+	return findings
+}
+
+// formatLocalAddress returns the address at which this machine reaches a valid listen address.
+func formatLocalAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func (e *examination) fetchStatus(ctx context.Context, url string) (*client.Status, error) {
+	oracle, err := client.New(client.Options{Genesis: e.home.Genesis, Endpoints: []string{url}, RequestTimeout: e.timeout})
+	if err != nil {
+		return nil, err
+	}
+	defer oracle.Close()
+	return oracle.GetStatus(ctx)
+}
+
+func (e *examination) describeHome(context.Context) Finding {
+	return newFinding(SeverityOK, "valid %s home of network %s (%s)", e.home.Config.Role, e.home.Genesis.NetworkName, e.home.Genesis.NetworkID())
+}
+
+func (e *examination) hasLaunched() bool { return e.home.Genesis.RoundAt(time.Now().UnixMilli()) > 1 }
+
+func (e *examination) checkNode(context.Context) Finding {
+	switch status := e.status; {
+	case status != nil && status.Stale && e.hasLaunched():
+		return newFinding(SeverityFailure, "running, state %s, but its newest round %d is stale", status.State, status.LatestRound)
+	case status != nil:
+		return newFinding(SeverityOK, "running, state %s, round %d", status.State, status.LatestRound)
+	}
+	for _, configured := range e.home.Config.ListListeners() {
+		listener, err := net.Listen("tcp", configured.Address)
+		if err != nil {
+			return newFinding(SeverityFailure, "not running, and %s is unavailable: %v", configured.Key, err)
+		}
+		_ = listener.Close()
+	}
+	return newFinding(SeverityOK, "not running; its listen addresses are free")
+}
+
+func (e *examination) nameCommittee() string {
+	if e.status == nil {
+		return "the genesis committee"
+	}
+	return "the current committee"
+}
+
+func (e *examination) checkKey(context.Context) Finding {
+	publicKey := e.home.Key.PublicKey()
+	index := e.committee.FindMember(publicKey)
+	if index < 0 {
+		return newFinding(SeverityWarning, "%s is not in %s", publicKey, e.nameCommittee())
+	}
+	member := e.committee.Members[index]
+	if member != e.home.Key.NewMember(member.Name, member.Weight) {
+		return newFinding(SeverityFailure, "%s lists %s with another bls_public_key", e.nameCommittee(), publicKey)
+	}
+	return newFinding(SeverityOK, "member %s of %s, weight %d of %d", member.Name, e.nameCommittee(), member.Weight, e.committee.TotalWeight())
+}
+
+func (e *examination) checkSources(ctx context.Context) Finding {
+	config := e.home.Config.Feed
+	if len(config.Sources) == 0 {
+		return newFinding(SeverityFailure, "%s has no [[feed.sources]], so this validator abstains on every pair", home.ConfigFileName)
+	}
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	inspection, err := feed.Inspect(ctx, config, feed.Options{Period: e.home.Genesis.Period()}, e.committee.Pairs)
+	if err != nil {
+		return newFinding(SeverityFailure, "%v", err)
+	}
+	if err = inspection.Check(); err == nil {
+		return newFinding(SeverityOK, "%d sources are live, and all %d pairs have a price", len(inspection.Sources), len(inspection.Pairs))
+	}
+	severity := SeverityFailure
+	for _, pair := range inspection.Pairs {
+		if pair.Price != chain.NoPrice {
+			severity = SeverityWarning
+		}
+	}
+	return newFinding(severity, "%v: see `oracle feed check`", err)
+}

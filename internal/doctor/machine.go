@@ -1,0 +1,90 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pico-markets/oracle/internal/home"
+)
+
+const (
+	syncProbeCount = 5
+	// slowSync would add a noticeable share to the price age: a round has several synced writes in series.
+	slowSync          = 20 * time.Millisecond
+	minFreeBytes      = 256 << 20
+	advisedFreeBytes  = 10 << 30
+	largestGoodOffset = time.Second
+)
+
+func (e *examination) checkDisk(context.Context) Finding {
+	directory := e.home.DataDirectory
+	var filesystem unix.Statfs_t
+	err := unix.Statfs(directory, &filesystem)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && e.home.Config.Role == home.RoleGateway:
+		return newFinding(SeverityOK, "%s will be created at the first start", directory)
+	case errors.Is(err, fs.ErrNotExist):
+		return newFinding(SeverityWarning, "%s is missing: the node will create it and catch up from its peers before it votes", directory)
+	case err != nil:
+		return newFinding(SeverityFailure, "%s: %v", directory, err)
+	}
+	latency, err := measureSyncLatency(directory)
+	if err != nil {
+		return newFinding(SeverityFailure, "cannot write: %v", err)
+	}
+	freeBytes, severity, advice := filesystem.Bavail*uint64(filesystem.Bsize), SeverityOK, ""
+	switch {
+	case freeBytes < minFreeBytes:
+		severity, advice = SeverityFailure, "; the node stops when a write fails"
+	case freeBytes < advisedFreeBytes:
+		severity, advice = SeverityWarning, "; history grows without bound"
+	case latency > slowSync:
+		severity, advice = SeverityWarning, "; expected at most "+slowSync.String()
+	}
+	return newFinding(severity, "%.1f GiB free in %s, a synced write takes %s%s", float64(freeBytes)/(1<<30), directory, latency.Round(10*time.Microsecond), advice)
+}
+
+func measureSyncLatency(directory string) (time.Duration, error) {
+	file, err := os.CreateTemp(directory, "doctor-")
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return 0, err
+	}
+	startedAt := time.Now()
+	for range syncProbeCount {
+		if _, err := file.Write(make([]byte, 4096)); err != nil {
+			return 0, err
+		}
+		if err := file.Sync(); err != nil {
+			return 0, err
+		}
+	}
+	return time.Since(startedAt) / syncProbeCount, nil
+}
+
+func (e *examination) checkClock(context.Context) Finding {
+	// The median of fewer clocks can be this node's own, or a faulty member's.
+	if e.status == nil || !e.committee.IsQuorum(e.status.ConnectedWeight) {
+		return checkKernelClock()
+	}
+	genesis := e.home.Genesis
+	return gradeClockOffset(time.Duration(e.status.ClockOffsetMs)*time.Millisecond, time.Duration(genesis.MaxClockSkewMs)*time.Millisecond)
+}
+
+func gradeClockOffset(offset, maxSkew time.Duration) Finding {
+	switch {
+	case offset.Abs() <= largestGoodOffset:
+		return newFinding(SeverityOK, "%s from the members' median", offset)
+	case offset.Abs() <= maxSkew:
+		return newFinding(SeverityWarning, "%s from the members' median: check NTP", offset)
+	}
+	return newFinding(SeverityFailure, "%s from the members' median, beyond the network's max_clock_skew of %s: check NTP", offset, maxSkew)
+}
