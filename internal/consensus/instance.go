@@ -101,8 +101,6 @@ type Instance struct {
 	unforwarded []*wire.Certificate
 	// decision is final, but its block may still be missing.
 	decision *wire.Certificate
-	// overdueViewCount counts the views that started after the deadline.
-	overdueViewCount int
 }
 
 // New returns an instance in view 0.

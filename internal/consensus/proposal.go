@@ -34,7 +34,7 @@ func (i *Instance) ReceiveProposal(member int, proposal *wire.Proposal) {
 // propose broadcasts a block if this member holds one of the best tickets.
 func (i *Instance) propose(state *viewState, timers deadlines) {
 	clock := i.config.Clock
-	if state.ownProposal != nil || !clock.HasReached(timers.openAt) {
+	if state.ownProposal != nil {
 		return
 	}
 	ownTicket := i.drawTicket(i.view)
@@ -60,9 +60,6 @@ func (i *Instance) propose(state *viewState, timers deadlines) {
 // chooseProposal returns the acceptable proposal with the best ticket. Until timers.fallbackAt,
 // it waits for a better ticket whose proposal is missing or pending.
 func (i *Instance) chooseProposal(state *viewState, timers deadlines) (chain.Hash, bool) {
-	if i.config.Clock.Now < timers.openAt && !slices.ContainsFunc(state.lottery.tickets, func(t *ticket) bool { return t.proposal != nil }) {
-		return chain.Hash{}, false // The usual case after a notarization: verify no ticket.
-	}
 	for _, t := range i.findCandidates(state) {
 		if !i.verifyTicket(t) {
 			return i.chooseProposal(state, timers)

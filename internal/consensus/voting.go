@@ -8,12 +8,16 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-// maxBackoffShift caps the doubling of timeouts after the deadline.
-const maxBackoffShift = 6
+// After the deadline, timeouts double every viewsPerBackoff views. The cap bounds the view that is
+// in progress when the network recovers.
+const (
+	viewsPerBackoff = 2
+	maxBackoffShift = 4
+)
 
 // deadlines are the timers of the view in progress.
 type deadlines struct {
-	// openAt is the earliest time for a proposal.
+	// openAt ends the wait for the previous view's finalization.
 	openAt time.Duration
 	// proposeAt ends a leader's wait for entries.
 	proposeAt time.Duration
@@ -25,15 +29,16 @@ type deadlines struct {
 }
 
 func (i *Instance) computeDeadlines(state *viewState, conditions Conditions) deadlines {
-	if state.startedAt == 0 && conditions.IsOverdue && i.view > 1 {
-		i.overdueViewCount++
+	// Doubling from the first view would let a run of faulty leaders consume the whole period. The
+	// shift depends only on the view, or a restarted member would nullify before the others vote.
+	unit := conditions.RoundTrip
+	if conditions.IsOverdue {
+		unit <<= min(i.view/viewsPerBackoff, maxBackoffShift)
 	}
-	// Doubling from the first view would let a run of faulty leaders consume the whole period.
-	unit := conditions.RoundTrip << min(i.overdueViewCount, maxBackoffShift)
 	unit += conditions.RoundTrip * time.Duration(min(i.view, 32)/4) / 2
 	openAt := i.config.Clock.Mark(&state.startedAt)
 	if i.view > 0 && i.canFinalize(i.getView(i.view-1)) {
-		openAt += 2 * unit
+		openAt += 2 * conditions.RoundTrip
 	}
 	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2, nullifyAt: openAt + 4*unit, stragglerWait: 3 * unit / 4}
 }
@@ -67,8 +72,7 @@ func (i *Instance) voteInView(conditions Conditions) bool {
 	if state.ownVotes[chain.Notarize] == nil {
 		hash, isChosen := frozenHash, true
 		if i.view > 0 {
-			i.propose(state, timers)
-			hash, isChosen = i.chooseProposal(state, timers)
+			hash, isChosen = i.chooseBlock(state, timers)
 		}
 		if isChosen {
 			i.castVote(chain.Vote{Kind: chain.Notarize, View: i.view, BlockHash: hash})
@@ -80,6 +84,16 @@ func (i *Instance) voteInView(conditions Conditions) bool {
 	}
 	i.castVote(chain.Vote{Kind: chain.Nullify, View: i.view})
 	return true
+}
+
+// chooseBlock returns the block to notarize after view 0. A view that follows a notarization needs
+// no leader: every honest leader would repeat that block.
+func (i *Instance) chooseBlock(state *viewState, timers deadlines) (chain.Hash, bool) {
+	if notarization := i.getView(i.view - 1).certificates[chain.Notarize]; notarization != nil {
+		return chain.Hash(notarization.GetBlockHash()), i.config.Clock.HasReached(timers.openAt) && i.requireBlock(notarization)
+	}
+	i.propose(state, timers)
+	return i.chooseProposal(state, timers)
 }
 
 func (i *Instance) hasViewFailed(state *viewState, timers deadlines) bool {

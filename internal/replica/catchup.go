@@ -34,7 +34,10 @@ func (r *Replica) noteHeight(p *peer, height uint64) {
 
 // isBehind reports whether an honest member is more than a round ahead.
 func (r *Replica) isBehind() bool {
-	limit := r.current.number + maxBufferedHeights
+	return r.isHonestPeerAbove(r.current.number + maxBufferedHeights)
+}
+
+func (r *Replica) isHonestPeerAbove(limit uint64) bool {
 	if r.catchUp.highestClaim <= limit {
 		return false
 	}
@@ -53,7 +56,10 @@ func (r *Replica) advanceCatchUp() {
 		if p.isConnected && p.isSyncRequested && !r.clock.HasReached(p.syncRequestedAt+timeout) {
 			return
 		}
-		c.timeoutCount++
+		// False claims in idle time must not lengthen the timeout that a real round then waits behind.
+		if r.isHonestPeerAbove(nextHeight) {
+			c.timeoutCount++
+		}
 		r.failSync(p)
 	}
 	source := r.chooseSyncSource(nextHeight)

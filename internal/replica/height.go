@@ -94,13 +94,16 @@ func (h *height) round() uint64 {
 	return h.seal.Round
 }
 
-// findPulseTime returns when the height became due, or 0.
-func (h *height) findPulseTime() time.Duration {
+// getDueRound returns the round whose pulse makes the height due.
+func (h *height) getDueRound() uint64 {
 	if h.isSeal() {
-		return h.replica.pacer.FindPulseTime(h.replica.tip.Header.Round + 1)
+		return h.replica.tip.Header.Round + 1
 	}
-	return h.replica.pacer.FindPulseTime(h.seal.Round)
+	return h.seal.Round
 }
+
+// findPulseTime returns when the height became due, or 0.
+func (h *height) findPulseTime() time.Duration { return h.replica.pacer.FindPulseTime(h.getDueRound()) }
 
 // advance returns the decided block and its certificate, or nil.
 func (h *height) advance() (*round.Block, *chain.Certificate) {
@@ -111,8 +114,8 @@ func (h *height) advance() (*round.Block, *chain.Certificate) {
 			h.commit()
 			h.collect()
 		}
-		pulseAt := h.findPulseTime()
-		isOverdue := pulseAt != 0 && r.clock.Now > pulseAt+r.config.Genesis.Period()
+		// Pulses, unlike local timers, tell a restarted member the same as the others.
+		isOverdue := r.pacer.Pulse() > h.getDueRound()
 		h.decision = h.agreement.Advance(consensus.Conditions{CanVote: canVote, RoundTrip: h.roster.roundTrip, IsOverdue: isOverdue})
 	}
 	if h.decision == nil {

@@ -43,9 +43,17 @@ func (s *simulation) waitForStability() {
 	}
 }
 
-// listHealthyNodes returns the honest nodes that are running and not permanently paused.
+func (n *node) isHealthy() bool { return !n.isByzantine && n.machine != nil && n.pauseCount == 0 }
+
+// listHealthyNodes leaves out a non-member that knows only committees whose honest members have
+// all retired and stopped: it has nobody to learn the handovers from.
 func (s *simulation) listHealthyNodes() []*node {
-	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.isByzantine || n.machine == nil || n.pauseCount > 0 })
+	weights := s.heights[len(s.heights)-1].weights
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+		isReachable := weights[n.id] > 0 ||
+			slices.ContainsFunc(s.nodes, func(peer *node) bool { return weights[peer.id] > 0 && peer.isHealthy() && s.canConnect(n, peer) })
+		return !n.isHealthy() || !isReachable
+	})
 }
 
 func (s *simulation) waitForRound(round uint64, deadline time.Duration) {
