@@ -13,6 +13,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newMarketCommand(), newFeedCommand())
 	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
-	root.AddCommand(newNodeCommand())
+	root.AddCommand(newNodeCommand(), newGatewayCommand())
+	root.AddCommand(newPriceCommand(), newWatchCommand(), newAuditCommand(), newExportCommand(), newMembersCommand())
 	return root
 }

@@ -13,13 +13,15 @@ import (
 // checkpoint is the first round of a store that does not start at genesis, or else zero.
 // It is stored as the name of an empty file.
 type checkpoint struct {
-	index uint64
-	hash  chain.Hash
+	index, round uint64
+	hash         chain.Hash
 }
 
 func (c checkpoint) firstIndex() uint64 { return max(c.index, 1) }
 
-func (c checkpoint) getName() string { return fmt.Sprintf("checkpoint-%d-%s", c.index, c.hash) }
+func (c checkpoint) getName() string {
+	return fmt.Sprintf("checkpoint-%d-%d-%s", c.index, c.round, c.hash)
+}
 
 // StartAt makes a trusted round the first one of an empty store. Earlier rounds are ErrPruned.
 // The caller has stored the committees that it names.
@@ -31,7 +33,7 @@ func (s *Store) StartAt(round *chain.Round) error {
 		return fmt.Errorf("checkpoint at height %d of network %s %w, which has height %d of network %s",
 			header.Height, header.NetworkID, ErrConflict, current.header.Height, current.header.NetworkID)
 	}
-	start := checkpoint{header.Height / 2, header.Hash()}
+	start := checkpoint{header.Height / 2, header.Round, header.Hash()}
 	if err := errors.Join(os.WriteFile(filepath.Join(s.segments.directory, start.getName()), nil, disk.FileMode), disk.SyncPath(s.segments.directory)); err != nil {
 		return err
 	}
@@ -44,12 +46,15 @@ func (s *Store) StartAt(round *chain.Round) error {
 // FirstHeight returns the height of the oldest round that the store can hold: 2, or that of its checkpoint.
 func (s *Store) FirstHeight() uint64 { return 2 * s.tip.Load().checkpoint.firstIndex() }
 
+// FirstRound returns the lowest round number that the store can hold: 1, or that of its checkpoint.
+func (s *Store) FirstRound() uint64 { return max(s.tip.Load().checkpoint.round, 1) }
+
 func (s *Store) loadCheckpoint() (checkpoint, error) {
 	entries, err := os.ReadDir(s.segments.directory)
 	for _, entry := range entries {
 		var start checkpoint
 		var hashText []byte
-		if _, err := fmt.Sscanf(entry.Name(), "checkpoint-%d-%s", &start.index, &hashText); err == nil && start.hash.UnmarshalText(hashText) == nil {
+		if _, err := fmt.Sscanf(entry.Name(), "checkpoint-%d-%d-%s", &start.index, &start.round, &hashText); err == nil && start.hash.UnmarshalText(hashText) == nil {
 			return start, nil
 		}
 	}

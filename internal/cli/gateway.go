@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/internal/gateway"
+	"github.com/pico-markets/oracle/internal/home"
+)
+
+func newGatewayCommand() *cobra.Command {
+	var directory string
+	var options gateway.Options
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway",
+		Long: "Run the gateway of a home directory until SIGINT or SIGTERM. A gateway holds no keys: it follows\n" +
+			"validators or other gateways, verifies and stores every round, and serves the HTTP API.",
+		Example: "  oracle gateway --home /var/lib/oracle-gateway",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			loaded, err := home.Load(directory)
+			if err != nil {
+				return err
+			}
+			return gateway.Run(command.Context(), loaded, options)
+		},
+	}
+	registerHomeFlag(command, &directory)
+	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
+		"trusted checkpoint `file`: an empty gateway starts after it instead of at genesis, and no round may contradict it")
+	return command
+}

@@ -1,0 +1,201 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+const (
+	// bulkRoundCount is the number of rounds from which a batch, or a lag, counts as catch-up.
+	bulkRoundCount = 16
+	// Each round of a bulk batch extends its upstream's catch-up lease, so an upstream that sends
+	// fewer than 200 rounds a second cannot keep the lease.
+	leasePerRound    = 5 * time.Millisecond
+	maxLeaseDuration = 1500 * time.Millisecond
+	// idleCheckInterval is how often a silent subscription checks whether the store has moved on.
+	idleCheckInterval = 2 * time.Second
+	retryInterval     = time.Second
+)
+
+// errStoreWrite stops the gateway: it must not serve a round that is not durable.
+var errStoreWrite = errors.New("write to the store")
+
+// delivery describes the last append. It is immutable.
+type delivery struct {
+	upstream *upstream
+	storedAt time.Time
+	// leaseExpiry is the time until which only upstream streams, so that history is verified once.
+	leaseExpiry time.Time
+}
+
+// getLeaseWait returns how long u must leave the catch-up to another upstream. With a nil u, it
+// is positive during any catch-up.
+func (g *gateway) getLeaseWait(u *upstream) time.Duration {
+	if last := g.lastDelivery.Load(); last.upstream != u {
+		return max(0, time.Until(last.leaseExpiry))
+	}
+	return 0
+}
+
+// followUpstream races the other upstreams for each round. It fails only if the store does.
+func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
+	for ctx.Err() == nil {
+		if wait := g.getLeaseWait(u); wait > 0 {
+			sleep(ctx, wait)
+			continue
+		}
+		if err := g.followSubscription(ctx, u); errors.Is(err, errStoreWrite) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
+			g.reportUpstreamError(u, err)
+			sleep(ctx, retryInterval)
+		}
+	}
+	return nil
+}
+
+// followSubscription returns nil once the subscription is redundant or far behind the store.
+func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
+	position := g.getTrustedHeader()
+	subscription := u.client.SubscribeAfter(ctx, position)
+	defer subscription.Close()
+	for g.getLeaseWait(u) == 0 && position.Height+2*bulkRoundCount > g.store.LatestHeight() {
+		waitCtx, cancel := context.WithTimeout(ctx, idleCheckInterval)
+		snapshots, err := subscription.NextBatch(waitCtx)
+		cancel()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil {
+			continue
+		}
+		if err := g.storeBatch(ctx, u, snapshots); err != nil {
+			return err
+		}
+		position = &snapshots[len(snapshots)-1].Header
+		if !position.PendingCommitteeHash.IsZero() {
+			// This keeps the fetch off the path of the new committee's first round. A failure only costs that fetch.
+			_, _ = u.client.GetCommittee(ctx, position.PendingCommitteeHash)
+		}
+	}
+	return nil
+}
+
+// getTrustedHeader returns the header whose successor the store needs next.
+func (g *gateway) getTrustedHeader() *chain.Header {
+	header := g.store.LatestHeader()
+	if header.Height == 0 && g.checkpoint != nil {
+		return &g.checkpoint.Header
+	}
+	return header
+}
+
+func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*client.Snapshot) error {
+	rounds := extractRounds(snapshots)
+	for _, round := range rounds {
+		if err := g.checkAgainstCheckpoint(&round.Header); err != nil {
+			return err
+		}
+	}
+	committees, err := g.fetchMissingCommittees(ctx, u.client, rounds)
+	if err != nil {
+		return err
+	}
+	err = g.appendRounds(u, rounds, committees)
+	if errors.Is(err, store.ErrConflict) {
+		g.metrics.conflicts.Inc()
+		g.logger.Error("an upstream sent a certified round that contradicts the stored chain", "upstream", u.label, "error", err)
+		return fmt.Errorf("%w: %w", client.ErrUnverifiable, err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errStoreWrite, err)
+	}
+	return nil
+}
+
+// appendRounds stores the rounds that no other upstream has delivered first.
+func (g *gateway) appendRounds(u *upstream, rounds []*chain.Round, committees []*chain.Committee) error {
+	g.appendMutex.Lock()
+	defer g.appendMutex.Unlock()
+	for _, committee := range committees {
+		if err := g.store.PutCommittee(committee); err != nil {
+			return err
+		}
+	}
+	if g.store.LatestHeight() == 0 && rounds[0].Header.Height > 2 {
+		if err := g.store.StartAt(rounds[0]); err != nil {
+			return err
+		}
+		g.recordDelivery(u, 1)
+	}
+	// A subscription starts at a stored header, so its batches leave no gap.
+	if duplicateCount := min(len(rounds), int(g.store.LatestHeight()+2-rounds[0].Header.Height)/2); duplicateCount > 0 {
+		if err := g.store.Append(rounds[duplicateCount-1]); errors.Is(err, store.ErrConflict) {
+			return err
+		}
+		rounds = rounds[duplicateCount:]
+	}
+	if len(rounds) > 0 {
+		// Readers that the append wakes must already see the delivery.
+		g.recordDelivery(u, len(rounds))
+	}
+	return g.store.Append(rounds...)
+}
+
+// recordDelivery requires appendMutex.
+func (g *gateway) recordDelivery(u *upstream, roundCount int) {
+	last, now := g.lastDelivery.Load(), time.Now()
+	next := &delivery{upstream: u, storedAt: now}
+	if wait := last.leaseExpiry.Sub(now); wait > 0 && last.upstream != u {
+		next.upstream, next.leaseExpiry = last.upstream, last.leaseExpiry
+	} else if wait > 0 || roundCount >= bulkRoundCount {
+		next.leaseExpiry = now.Add(min(max(wait, 0)+time.Duration(roundCount)*leasePerRound, maxLeaseDuration))
+	}
+	g.lastDelivery.Store(next)
+	g.metrics.rounds.WithLabelValues(u.label).Add(float64(roundCount))
+}
+
+// fetchMissingCommittees returns the documents that verified rounds name and the store lacks.
+func (g *gateway) fetchMissingCommittees(ctx context.Context, source *client.Client, rounds []*chain.Round) (committees []*chain.Committee, err error) {
+	var checked []chain.Hash
+	for _, round := range rounds {
+		for _, hash := range store.ListCommitteeHashes(&round.Header) {
+			if slices.Contains(checked, hash) {
+				continue
+			}
+			checked = append(checked, hash)
+			if _, err := g.store.Committee(hash); err == nil {
+				continue
+			}
+			committee, err := source.GetCommittee(ctx, hash)
+			if err != nil {
+				return nil, fmt.Errorf("committee %s of round %d: %w", hash, round.Header.Round, err)
+			}
+			committees = append(committees, committee)
+		}
+	}
+	return committees, nil
+}
+
+func extractRounds(snapshots []*client.Snapshot) []*chain.Round {
+	rounds := make([]*chain.Round, len(snapshots))
+	for index, snapshot := range snapshots {
+		rounds[index] = snapshot.Round
+	}
+	return rounds
+}
+
+// sleep reports whether ctx is still active after duration.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}

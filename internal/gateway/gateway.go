@@ -1,0 +1,146 @@
+// Package gateway runs a read server without keys. It follows validators or other gateways through
+// the client SDK, which verifies everything, stores what they send, and serves the HTTP API.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/telemetry"
+)
+
+// Options configure Run. The zero value is the production gateway.
+type Options struct {
+	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
+	// at its successor instead of genesis, and no round may contradict it.
+	CheckpointFile string
+	// Logger defaults to text on standard error.
+	Logger *slog.Logger
+	// Now replaces the wall clock. Timers stay on the monotonic clock.
+	Now func() time.Time
+	// Dial replaces the TCP dialer for upstream connections, for fault injection.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// WrapHandler wraps the handler of the API listener, for fault injection.
+	WrapHandler func(http.Handler) http.Handler
+}
+
+type gateway struct {
+	genesis *chain.Genesis
+	// checkpoint is nil without Options.CheckpointFile.
+	checkpoint *client.Checkpoint
+	store      *store.Store
+	now        func() time.Time
+	logger     *slog.Logger
+	metrics    *metrics
+
+	upstreams []*upstream
+	// anyUpstream fails over among all upstreams, for requests that are not urgent.
+	anyUpstream   *client.Client
+	repairWarning rate.Sometimes
+
+	// appendMutex orders the upstreams' batches, and serializes the writers of lastDelivery.
+	appendMutex  sync.Mutex
+	lastDelivery atomic.Pointer[delivery]
+	// Neither flag returns to false.
+	canServeLatest, isRecovered atomic.Bool
+}
+
+// Run runs the gateway of h. It returns nil once ctx has ended and everything is closed, and an
+// error if the gateway cannot start or cannot store a round.
+func Run(ctx context.Context, h *home.Home, options Options) (err error) {
+	if err := h.RequireRole(home.RoleGateway); err != nil {
+		return err
+	}
+	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, repairWarning: rate.Sometimes{Interval: warningInterval}}
+	g.lastDelivery.Store(new(delivery))
+	if g.now == nil {
+		g.now = time.Now
+	}
+	if g.logger == nil {
+		g.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Config.LogLevel.Level}))
+	}
+	g.store, err = store.Open(h.DataDirectory, store.Options{Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: g.logger})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, g.store.Close()) }()
+	if options.CheckpointFile != "" {
+		if err := g.loadCheckpoint(options.CheckpointFile); err != nil {
+			return err
+		}
+	}
+	if err := g.createClients(h.Config.Gateway.Upstreams, options.Dial); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, g.closeClients()) }()
+	return g.serve(ctx, h.Config, options.WrapHandler)
+}
+
+func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler func(http.Handler) http.Handler) error {
+	apiListener, err := net.Listen("tcp", config.API.Listen)
+	if err != nil {
+		return fmt.Errorf("api.listen: %w", err)
+	}
+	defer apiListener.Close()
+	metricsListener, err := net.Listen("tcp", config.Metrics.Listen)
+	if err != nil {
+		return fmt.Errorf("metrics.listen: %w", err)
+	}
+	defer metricsListener.Close()
+	registry := telemetry.NewRegistry()
+	g.metrics = newMetrics(registry, g.store)
+	server, err := api.New(api.Options{
+		Genesis: g.genesis, Store: g.store, Status: g.getStatus, AwaitTranscript: g.awaitTranscript,
+		Now: g.now, Registry: registry, Limits: api.NewGatewayLimits(), Logger: g.logger,
+	})
+	if err != nil {
+		return err
+	}
+	var handler http.Handler = server
+	if wrapHandler != nil {
+		handler = wrapHandler(handler)
+	}
+
+	g.logger.Info("gateway started", "network_id", g.genesis.NetworkID(), "latest_round", g.store.LatestHeader().Round,
+		"upstream_count", len(g.upstreams), "api", apiListener.Addr(), "metrics", metricsListener.Addr())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(ctx, apiListener, handler) })
+	group.Go(func() error { return telemetry.Serve(ctx, metricsListener, registry) })
+	for _, u := range g.upstreams {
+		group.Go(func() error { return g.followUpstream(ctx, u) })
+	}
+	for _, task := range []func(context.Context){
+		g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.backfillTranscripts, g.collectEvidence, g.repairHistory,
+	} {
+		group.Go(func() error { task(ctx); return nil })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	g.logger.Info("gateway stopped", "latest_round", g.store.LatestHeader().Round)
+	return nil
+}
+
+func (g *gateway) getStatus() replica.Status {
+	if g.isRecovered.Load() {
+		return replica.Status{State: replica.StateObserver, IsRecovered: true}
+	}
+	return replica.Status{State: replica.StateSyncing, IsFetching: !g.canServeLatest.Load()}
+}

@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+type metrics struct {
+	rounds, upstreamErrors *prometheus.CounterVec
+	transcripts, conflicts prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer, rounds *store.Store) *metrics {
+	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oracle_damaged_history_runs", Help: "Runs of stored rounds that await repair."},
+		func() float64 { return float64(len(rounds.DamagedHeights())) })
+	return &metrics{
+		rounds: factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_gateway_rounds_total",
+			Help: "Rounds stored, by the upstream that delivered them first."}, []string{"upstream"}),
+		upstreamErrors: factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_gateway_upstream_errors_total",
+			Help: "Failed requests to upstreams. The reason is unverifiable or unavailable."}, []string{"upstream", "reason"}),
+		transcripts: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_gateway_transcripts_total",
+			Help: "Transcripts fetched and stored."}),
+		conflicts: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_gateway_conflicts_total",
+			Help: "Certified rounds that contradict the stored chain. Any value above 0 is a fork."}),
+	}
+}

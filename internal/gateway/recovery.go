@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/replica"
+)
+
+const (
+	statusTimeout      = time.Second
+	statusPollInterval = 100 * time.Millisecond
+	// recoveryTimeout is how long a start waits for a recovered upstream, or for the rounds that one claims to have.
+	recoveryTimeout  = 3 * time.Second
+	progressInterval = 2 * time.Second
+)
+
+// recoverFromUpstreams decides when the latest round may be served after a start, so that clients
+// see no regression after a lost or old disk: once the store holds the newest round of every
+// upstream that answers. It is stale until one of these upstreams has itself recovered.
+func (g *gateway) recoverFromUpstreams(ctx context.Context) {
+	for startedAt := time.Now(); ctx.Err() == nil; sleep(ctx, statusPollInterval) {
+		statuses := g.pollStatuses(ctx)
+		var claimedRound uint64
+		for _, status := range statuses {
+			claimedRound = max(claimedRound, status.LatestRound)
+		}
+		// No honest upstream has a round beyond the fastest tolerated clock.
+		g.waitForRound(ctx, min(claimedRound, g.genesis.RoundAt(g.now().UnixMilli()+g.genesis.MaxClockSkewMs)))
+		latestRound := g.store.LatestHeader().Round
+		for _, status := range statuses {
+			if status.State != string(replica.StateSyncing) && status.LatestRound <= latestRound {
+				g.isRecovered.Store(true)
+				g.canServeLatest.Store(true)
+				g.logger.Info("caught up with the upstreams", "latest_round", latestRound)
+				return
+			}
+		}
+		if time.Since(startedAt) >= recoveryTimeout && !g.canServeLatest.Swap(true) {
+			g.logger.Warn("no upstream is reachable and recovered, the latest round is served as stale", "latest_round", latestRound)
+		}
+	}
+}
+
+// pollStatuses returns the statuses that arrive within statusTimeout.
+func (g *gateway) pollStatuses(ctx context.Context) (statuses []*client.Status) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	for _, u := range g.upstreams {
+		requests.Go(func() {
+			if status, err := u.client.GetStatus(ctx); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				statuses = append(statuses, status)
+			}
+		})
+	}
+	requests.Wait()
+	return statuses
+}
+
+// waitForRound gives up once no catch-up is in progress, because the claim to round is unverified.
+func (g *gateway) waitForRound(ctx context.Context, round uint64) {
+	for height, deadline := g.store.LatestHeight(), time.Now().Add(recoveryTimeout); ; {
+		changed, header := g.store.Changed(), g.store.LatestHeader()
+		if header.Round >= round {
+			return
+		}
+		if header.Height >= height+2*bulkRoundCount {
+			height, deadline = header.Height, time.Now().Add(recoveryTimeout)
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Until(deadline)):
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// logProgress reports the rate of a catch-up, and the time that it needs to reach the present.
+func (g *gateway) logProgress(ctx context.Context) {
+	for previous, previousTime := g.getTrustedHeader(), time.Now(); sleep(ctx, progressInterval); {
+		header, elapsed := g.getTrustedHeader(), time.Since(previousTime).Seconds()
+		currentRound := max(header.Round, g.genesis.RoundAt(g.now().UnixMilli()))
+		if roundCount := (header.Height - previous.Height) / 2; roundCount >= bulkRoundCount && currentRound >= header.Round+bulkRoundCount {
+			roundsPerSecond := float64(roundCount) / elapsed
+			g.logger.Info("catching up", "latest_round", header.Round, "current_round", currentRound, "rounds_per_second", int(roundsPerSecond),
+				"remaining", time.Duration(float64(currentRound-header.Round)/roundsPerSecond)*time.Second)
+		}
+		previous, previousTime = header, time.Now()
+	}
+}
