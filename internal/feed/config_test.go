@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"os"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,5 +41,16 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 	} {
 		config := parseConfig(t, text)
 		require.ErrorContains(t, config.Validate(), expected, text)
+	}
+}
+
+func TestDocumentedExamplesAreValid(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/sources.md")
+	require.NoError(t, err)
+	examples := regexp.MustCompile("(?s)```toml\n(\\[+feed.*?)```").FindAllStringSubmatch(string(manual), -1)
+	require.NotEmpty(t, examples)
+	for _, example := range examples {
+		config := parseConfig(t, example[1])
+		require.NoError(t, config.Validate(), example[1])
 	}
 }

@@ -76,21 +76,9 @@ func (s *shape) appendResponse(body []byte, prefixes []string, quotes *quoteSet,
 	return append(body, s.end...)
 }
 
-// appendDecimal writes value without an exponent, as exchanges do, with 9 or 10 significant digits.
-// strconv's 'f' format with a precision is 10 times slower (journal/market.md).
+// appendDecimal writes value without an exponent, as exchanges do, with at least 9 significant digits.
 func appendDecimal(body []byte, value float64) []byte {
-	if !(value >= minPrice && value < 1e8) {
-		return strconv.AppendFloat(body, value, 'f', -1, 64)
-	}
-	_, binaryExponent := math.Frexp(value)
-	fractionDigits := 8 - int(math.Floor(float64(binaryExponent-1)*(math.Ln2/math.Ln10)))
-	var buffer [20]byte
-	digits := strconv.AppendInt(buffer[:0], int64(value*math.Pow10(fractionDigits)+0.5), 10)
-	if integerDigits := len(digits) - fractionDigits; integerDigits > 0 {
-		return append(append(append(body, digits[:integerDigits]...), '.'), digits[integerDigits:]...)
-	}
-	const zeros = "0.000000000000000000"
-	return append(append(body, zeros[:2+fractionDigits-len(digits)]...), digits...)
+	return strconv.AppendFloat(body, value, 'f', max(0, 8-int(math.Floor(math.Log10(value)))), 64)
 }
 
 // ValidatorVendors returns the distinct vendors of a validator. Within each block of c.Vendors
