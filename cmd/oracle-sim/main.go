@@ -30,6 +30,6 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "oracle-sim", Short: "Run the protocol in a deterministic simulation", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newTraceCommand(), newBenchCommand())
+	root.AddCommand(newRunCommand(), newTraceCommand(), newBenchCommand(), newMutateCommand())
 	return root
 }

@@ -18,7 +18,13 @@ func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.
 		m.config.CountFiring(SlowLeader)
 		m.delayed = append(m.delayed, delayedEnvelope{replica.Envelope{To: to, Message: message}, m.now.Monotonic + m.getProposalDelay()})
 	case Censor, Equivocate:
-		block := m.buildCensoredBlock(r, message.Height, proposal, behavior == Censor)
+		var block *wire.Block
+		if behavior == Equivocate {
+			block = r.buildRivalBlock(message.Height, proposal.Block)
+		}
+		if block == nil {
+			block = m.buildCensoredBlock(r, message.Height, proposal, behavior == Censor)
+		}
 		if block == nil {
 			m.sendMessage(to, message)
 			return
@@ -28,17 +34,31 @@ func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.
 			first, to = m.splitPeers(to, message.Height)
 			m.sendMessage(first, message)
 		}
-		censored := &wire.Proposal{View: proposal.View, Block: block, Ticket: proposal.Ticket}
-		m.sendFaulty(behavior, to, &wire.Message{Height: message.Height, Body: &wire.Message_Proposal{Proposal: censored}})
+		rewritten := &wire.Proposal{View: proposal.View, Block: block, Ticket: proposal.Ticket}
+		m.sendFaulty(behavior, to, &wire.Message{Height: message.Height, Body: &wire.Message_Proposal{Proposal: rewritten}})
 		m.endorseBlock(behavior, r, to, message.Height, proposal.View, toHash(block.Hash))
 	default:
 		m.sendMessage(to, message)
 	}
 }
 
-// getProposalDelay returns nearly all of a view's timeout.
+// getProposalDelay makes a proposal arrive around the time at which the voters stop waiting for
+// the best ticket: just before it at near peers, and just after it at distant ones.
 func (m *machine) getProposalDelay() time.Duration {
-	return 2 * m.Status().RoundTrip
+	return m.Status().RoundTrip
+}
+
+// buildRivalBlock returns another block that honest members may accept as a new proposal, even if
+// proposed repeats a notarized one: the same seal with the member's other commit, or the frozen set.
+func (r *round) buildRivalBlock(height uint64, proposed *wire.Block) *wire.Block {
+	rival := r.buildBlock(height, r.heights[height%2].frozen, nil)
+	if wire.IsSealHeight(height) && r.forgedCommit != nil {
+		rival = r.buildBlock(height, proposed.Members, append(slices.Clone(proposed.Entries), r.forgedCommit.Encode()))
+	}
+	if slices.Equal(rival.GetHash(), proposed.Hash) {
+		return nil
+	}
+	return rival
 }
 
 // buildCensoredBlock omits honest members from the frozen set: as many as a valid seal can spare
@@ -60,7 +80,7 @@ func (m *machine) buildCensoredBlock(r *round, height uint64, proposal *wire.Pro
 	if slices.Equal(members, frozen) {
 		return nil
 	}
-	return r.buildBlock(height, members)
+	return r.buildBlock(height, members, nil)
 }
 
 // supportProposal votes for a colluder's proposal without checking it.

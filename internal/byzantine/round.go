@@ -150,9 +150,9 @@ func (r *round) buildSeal(entries [][]byte) *chain.Seal {
 	return seal
 }
 
-// buildBlock returns the block of the frozen entries of members, or nil if there is no valid one.
-func (r *round) buildBlock(height uint64, members chain.Bitmap) *wire.Block {
-	entries := r.listEntries(height, members, nil)
+// buildBlock returns the block of the entries that listEntries selects, or nil if there is no valid one.
+func (r *round) buildBlock(height uint64, members chain.Bitmap, preferred [][]byte) *wire.Block {
+	entries := r.listEntries(height, members, preferred)
 	var hash chain.Hash
 	if wire.IsSealHeight(height) {
 		seal := r.buildSeal(entries)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wire"
 )
 
 // Fault applies Effect to Nodes at At, and undoes it after Duration. A Duration of 0 is permanent.
@@ -148,10 +149,13 @@ func (u Unreliable) apply(s *simulation, nodes []*node, duration time.Duration) 
 type Reorder struct {
 	Probability float64
 	MaxDelay    time.Duration
+	// HoldsFinalization delays all finalize votes until the fault ends. Members then go through
+	// many views after a block could be final, which is where a fork would arise.
+	HoldsFinalization bool
 }
 
 func (r Reorder) apply(s *simulation, nodes []*node, duration time.Duration) {
-	salt := s.random.Uint64()
+	salt, endsAt := s.random.Uint64(), s.now+duration
 	s.undoAfter(duration, s.addFilter(nodes, func(packet Packet) (time.Duration, int) {
 		class, sender := packet.Class, 0
 		switch class {
@@ -160,6 +164,9 @@ func (r Reorder) apply(s *simulation, nodes []*node, duration time.Duration) {
 			class -= ClassNotarization - ClassNotarize
 		case ClassCommit, ClassReveal, ClassProposal:
 			sender = packet.From
+		}
+		if r.HoldsFinalization && class == ClassFinalize {
+			return endsAt - s.now, 1
 		}
 		draw := mixValues(salt, packet.Message.Height<<32|uint64(packet.View), uint64(class)<<32|uint64(sender<<16|packet.To))
 		if float64(draw>>32)/(1<<32) >= r.Probability {
@@ -218,6 +225,22 @@ func (a Approve) apply(s *simulation, nodes []*node, duration time.Duration) {
 	}
 	setApproval(true)
 	s.undoAfter(duration, func() { setApproval(false) })
+}
+
+// Inject sends arbitrary messages from the nodes to all their peers. The nodes must be Byzantine.
+type Inject struct{ GetMessages func() []*wire.Message }
+
+func (i Inject) apply(s *simulation, nodes []*node, _ time.Duration) {
+	var everyone []chain.MemberKey
+	for id := range s.idCount {
+		everyone = append(everyone, newMemberKey(id))
+	}
+	for _, n := range nodes {
+		n.busyUntil = max(n.busyUntil, s.now)
+		for _, message := range i.GetMessages() {
+			s.sendMessage(n, everyone, message)
+		}
+	}
 }
 
 // SwapTwins draws anew which replica of each twin every node is connected to.

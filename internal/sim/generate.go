@@ -46,7 +46,27 @@ func Generate(seed uint64, memberCount int) Config {
 	for range g.IntN(8) {
 		g.config.Faults = append(g.config.Faults, g.drawFault())
 	}
+	if g.drawChance(0.12) {
+		g.config.Faults = append(g.config.Faults, g.drawLongAgreement()...)
+	}
 	return g.config
+}
+
+// drawLongAgreement keeps one seal, or one price block, undecided for about twenty views.
+func (g *generator) drawLongAgreement() []Fault {
+	roundTrip, everyone := max(2*g.maxDelay, 60*time.Millisecond), ListNodes(0, g.nodeCount)
+	at := max(0, g.config.GetSampleTime(uint64(1+g.IntN(g.faultRoundCount)))-300*time.Millisecond)
+	reorder := Reorder{Probability: drawOne(g, 0.3, 0.5), MaxDelay: drawOne[time.Duration](g, 3, 8, 20) * roundTrip, HoldsFinalization: true}
+	faults := []Fault{{At: at, Duration: 80 * roundTrip, Nodes: everyone, Effect: reorder}}
+	if g.drawChance(0.5) {
+		// Without the finalize votes of the seal, the first fault has no price block to act on.
+		faults[0].At += 300*time.Millisecond + g.drawDuration(8*g.maxDelay)
+	}
+	for range g.IntN(3) {
+		faults = append(faults, Fault{At: at + g.drawDuration(40*roundTrip), Duration: g.drawDuration(4 * roundTrip),
+			Nodes: g.drawNodes(1 + g.IntN(g.nodeCount)), Effect: g.drawCrash()})
+	}
+	return faults
 }
 
 func (g *generator) drawMemberCount() int {
