@@ -102,7 +102,7 @@ func (f *Feed) Run(ctx context.Context) {
 func (f *Feed) ExpectSample(at time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.schedule.recordEstimate(at)
+	f.schedule.recordEstimate(at, time.Now())
 	f.rescheduleSources()
 }
 

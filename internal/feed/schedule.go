@@ -1,6 +1,9 @@
 package feed
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// maxQuietInterval after a sample is reserved for agreement, which needs the whole core.
@@ -23,6 +26,8 @@ type schedule struct {
 	maxUnchanged time.Duration
 	sampledAt    time.Time
 	expectedAt   time.Time
+	// isOverdue is true from the replacement of an estimate that passed without a sample until the next sample.
+	isOverdue bool
 }
 
 // pollHistory is the part of a source's state that determines its next poll.
@@ -51,17 +56,21 @@ func (s *schedule) getLead(history *pollHistory) time.Duration {
 // getMaxAge bounds the time from the start of a poll to the use of its quotes. It covers a backup
 // poll or an idle interval, but not the reference poll of a long period.
 func (s *schedule) getMaxAge(history *pollHistory) time.Duration {
-	return max(2*backupLead, s.getIdleInterval(), history.minInterval) + s.getLead(history) + history.latency
+	return max(backupLead, s.getIdleInterval(), history.minInterval) + backupLead + s.getLead(history) + history.latency
 }
 
+// recordSample keeps an estimate that was already made for the following sample.
 func (s *schedule) recordSample(now time.Time) {
-	s.sampledAt, s.expectedAt = now, now.Add(s.period)
+	s.sampledAt, s.isOverdue = now, false
+	if s.expectedAt.Sub(now) <= s.getBaseLead() {
+		s.expectedAt = now.Add(s.period)
+	}
 }
 
 // recordEstimate ignores the late announcement of a sample that has just been taken.
-func (s *schedule) recordEstimate(at time.Time) {
+func (s *schedule) recordEstimate(at, now time.Time) {
 	if at.Sub(s.sampledAt) > s.getBaseLead() {
-		s.expectedAt = at
+		s.expectedAt, s.isOverdue = at, s.isOverdue || !now.Before(s.expectedAt)
 	}
 }
 
@@ -82,20 +91,24 @@ func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
 	earliest := s.findEarliestPoll(history)
 	isPending := func(planned time.Time) bool { return planned.Sub(history.startedAt) > tolerance }
 
+	idle := history.startedAt.Add(s.getIdleInterval())
 	final := s.expectedAt.Add(-s.getLead(history))
 	if !isPending(final) {
 		if history.needsFollowUp {
 			return earliest
 		}
 		// The sample itself normally comes first, and replaces this plan.
-		idle := getLater(history.startedAt.Add(s.getIdleInterval()), s.expectedAt.Add(s.getBaseLead()))
-		return getLater(idle, earliest)
+		return getLater(getLater(idle, s.expectedAt.Add(s.getBaseLead())), earliest)
 	}
 	// An earlier poll must not make the rate limit or its own response delay the final one.
 	latest := final.Add(-max(spacing, history.latency))
 	candidates := []time.Time{getLater(s.expectedAt.Add(-s.maxUnchanged*9/10), s.getQuietEnd())}
 	if backup := final.Add(-max(backupLead, spacing, 2*history.latency)); backup.Sub(candidates[0]) > backupLead {
 		candidates = append(candidates, backup)
+	}
+	if s.isOverdue {
+		candidates = append(candidates, getLater(idle, history.startedAt.Add(2*tolerance)))
+		slices.SortFunc(candidates, time.Time.Compare)
 	}
 	if history.needsFollowUp && !getLater(earliest, now).After(latest) {
 		return earliest

@@ -61,6 +61,24 @@ func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
 	})
 }
 
+// A node that is still busy with the previous round announces the next sample before it takes the current one.
+func TestSampleAfterTheNextAnnouncementIsPriced(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		for step := 1; step < 10; step++ {
+			f := startMockFeed(t, period, Config{}, mockVendors{"a": switchAfter(3*period-250*time.Millisecond, serveBitcoin(100), serveBitcoin(50))})
+			SampleNextRound(f)
+			f.ExpectSample(time.Now().Add(period))
+			time.Sleep(period + time.Millisecond)
+			nextSample := time.Now().Add(period - time.Millisecond)
+			f.ExpectSample(nextSample)
+			time.Sleep(period * time.Duration(step) / 13)
+			requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+			time.Sleep(time.Until(nextSample))
+			requirePrice(t, 50, f.Sample([]string{"BTC-USD"})[0])
+		}
+	})
+}
+
 func TestHungSourceDoesNotDelayTheSample(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		f := startMockFeed(t, period, Config{}, mockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100.2), "c": serveHang})
