@@ -1,0 +1,165 @@
+// Package apitest serves generated chains through the real store and API, for tests and benchmarks.
+package apitest
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+// Network is a generated chain with 1 s rounds, and a clock that follows its newest round.
+type Network struct {
+	*chaintest.Builder
+	Genesis *chain.Genesis
+	// Rounds and Transcripts are indexed by round number.
+	Rounds      map[uint64]*chain.Round
+	Transcripts map[uint64]*chain.Transcript
+	timeMs      atomic.Int64
+}
+
+// NewNetwork returns a chain without rounds, which began at genesisTime.
+func NewNetwork(memberCount, pairCount int, genesisTime time.Time) *Network {
+	builder := chaintest.NewBuilder(memberCount, pairCount, genesisTime.UnixMilli())
+	network := &Network{Builder: builder, Genesis: builder.Tip.Genesis, Rounds: map[uint64]*chain.Round{}, Transcripts: map[uint64]*chain.Transcript{}}
+	network.timeMs.Store(genesisTime.UnixMilli())
+	return network
+}
+
+// Now reads the network's clock.
+func (n *Network) Now() time.Time { return time.UnixMilli(n.timeMs.Load()) }
+
+// AdvanceClock moves the clock until the next round is added.
+func (n *Network) AdvanceClock(duration time.Duration) { n.timeMs.Add(duration.Milliseconds()) }
+
+// AddRound builds one round, which no node has yet.
+func (n *Network) AddRound(options chaintest.Options) *chain.Round {
+	round, transcript := n.Extend(options)
+	n.Rounds[round.Header.Round], n.Transcripts[round.Header.Round] = round, transcript
+	n.timeMs.Store(round.Header.TimestampMs)
+	return round
+}
+
+// AddRounds builds count rounds in which every member is counted.
+func (n *Network) AddRounds(count int) {
+	for range count {
+		n.AddRound(chaintest.Options{})
+	}
+}
+
+// HandOver builds rounds until a committee of the members from firstID on is in office, and
+// returns the last round of the old one.
+func (n *Network) HandOver(firstID int, pairs []string) *chain.Round {
+	next := n.NewCommittee(firstID, len(n.Tip.Committee.Members), pairs)
+	round := n.AddRound(chaintest.Options{Approve: next})
+	for round.Header.NextCommitteeHash != next.Hash() {
+		round = n.AddRound(chaintest.Options{})
+	}
+	return round
+}
+
+// WriteGenesis returns the path of a new genesis file.
+func (n *Network) WriteGenesis(t testing.TB) string {
+	data, err := json.Marshal(n.Genesis)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+// NodeOptions configure a node. The zero value is a gateway with every round built so far.
+type NodeOptions struct {
+	// API is completed with the network's genesis and clock, and the node's store and status.
+	API                 api.Options
+	TranscriptRetention time.Duration
+	// FirstRound, if not 0, starts the store at that checkpoint.
+	FirstRound         uint64
+	WithoutTranscripts bool
+	Wrap               func(http.Handler) http.Handler
+}
+
+// Node is a store with its API on a loopback port.
+type Node struct {
+	URL     string
+	Store   *store.Store
+	Status  atomic.Pointer[replica.Status]
+	Stop    func()
+	network *Network
+	options NodeOptions
+}
+
+// StartNode starts a node that stops with the test.
+func (n *Network) StartNode(t testing.TB, options NodeOptions) *Node {
+	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: n.Genesis, TranscriptRetention: options.TranscriptRetention})
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	node := &Node{URL: "http://" + listener.Addr().String(), Store: roundStore, network: n, options: options}
+	node.Status.Store(&replica.Status{State: replica.StateObserver, IsRecovered: true})
+	node.Sync(t)
+
+	options.API.Genesis, options.API.Store, options.API.Now = n.Genesis, roundStore, n.Now
+	options.API.Status = func() replica.Status { return *node.Status.Load() }
+	options.API.Limits = cmp.Or(options.API.Limits, api.NewGatewayLimits())
+	server, err := api.New(options.API)
+	require.NoError(t, err)
+	var handler http.Handler = server
+	if options.Wrap != nil {
+		handler = options.Wrap(server)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		assert.NoError(t, server.Serve(ctx, listener, handler))
+	}()
+	node.Stop = func() {
+		cancel()
+		<-stopped
+	}
+	t.Cleanup(func() {
+		node.Stop()
+		assert.NoError(t, roundStore.Close())
+	})
+	return node
+}
+
+// Sync stores the rounds that the node lacks.
+func (n *Node) Sync(t testing.TB) {
+	for _, committee := range n.network.Committees {
+		require.NoError(t, n.Store.PutCommittee(committee))
+	}
+	var rounds []*chain.Round
+	for number := max(n.Store.LatestHeader().Round+1, n.options.FirstRound); number <= n.network.Tip.Header.Round; number++ {
+		round := n.network.Rounds[number]
+		if round == nil {
+			continue
+		}
+		if !n.options.WithoutTranscripts {
+			require.NoError(t, n.Store.PutTranscript(n.network.Transcripts[number]))
+		}
+		if number == n.options.FirstRound {
+			require.NoError(t, n.Store.StartAt(round))
+		} else {
+			rounds = append(rounds, round)
+		}
+	}
+	if len(rounds) > 0 {
+		require.NoError(t, n.Store.Append(rounds...))
+	}
+}

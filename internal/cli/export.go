@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+)
+
+func newExportCommand() *cobra.Command {
+	var reader readerFlags
+	var outputFile string
+	command := &cobra.Command{
+		Use:     "export ROUND",
+		Short:   "Write a bundle from which `oracle audit --bundle` recomputes a round offline",
+		Example: "  oracle export 12 --url http://127.0.0.1:8080 --genesis genesis.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			round, err := parseRoundArgument(args[0])
+			if err != nil {
+				return err
+			}
+			return reader.runWithClient(func(oracle *client.Client) error {
+				bundle, err := oracle.ExportBundle(command.Context(), round)
+				if err != nil {
+					return err
+				}
+				path := cmp.Or(outputFile, fmt.Sprintf("round-%d.json", round))
+				if err := jsonfile.Create(path, bundle, 0o644); err != nil {
+					return err
+				}
+				fmt.Fprintf(command.OutOrStdout(), "Wrote round %d with %d reveals and %d handovers to %s\n", round, len(bundle.Transcript.Reveals), len(bundle.Handovers), path)
+				return nil
+			})
+		},
+	}
+	reader.register(command)
+	command.Flags().StringVar(&outputFile, "out", "", "the file to create (default: round-ROUND.json)")
+	return command
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/client"
+)
+
+func newMembersCommand() *cobra.Command {
+	var reader readerFlags
+	var from, to uint64
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "members",
+		Short: "Show which members are absent, lazy or far from the median",
+		Long: "Show one node's statistics, which are not certified, with the most absent and then the most deviating\n" +
+			"members first. MISSED and WITHHELD count rounds without a commit and without a reveal. REPEATS are\n" +
+			"prices equal to the previous published one, and UNCHANGED are equal to the member's own previous report.",
+		Example: "  oracle members --url http://127.0.0.1:8080 --genesis genesis.json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return reader.runWithClient(func(oracle *client.Client) error {
+				report, err := oracle.GetMemberStats(command.Context(), from, to)
+				if err != nil {
+					return err
+				}
+				if isJSON {
+					return json.NewEncoder(command.OutOrStdout()).Encode(report)
+				}
+				return printMemberStats(command.OutOrStdout(), report)
+			})
+		},
+	}
+	reader.register(command)
+	command.Flags().Uint64Var(&from, "from", 0, "the first round (default: 99 before the last)")
+	command.Flags().Uint64Var(&to, "to", 0, "the last round (default: the latest)")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+func printMemberStats(output io.Writer, report *client.StatsReport) error {
+	slices.SortStableFunc(report.Members, func(a, b client.MemberStats) int {
+		return cmp.Or(cmp.Compare(b.MissedCommits+b.WithheldReveals, a.MissedCommits+a.WithheldReveals), cmp.Compare(b.MeanDeviationBps, a.MeanDeviationBps))
+	})
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Rounds %d to %d: %d published, %d with reveals\n\n", report.From, report.To, report.RoundCount, report.TranscriptCount)
+	fmt.Fprintln(table, "MEMBER\tWEIGHT\tROUNDS\tMISSED\tWITHHELD\tABSTAINED\tREPEATS\tUNCHANGED\tMEAN BPS\tMAX BPS")
+	for _, m := range report.Members {
+		// The name is unverified, so control characters are escaped.
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.2f\n", strings.Trim(strconv.Quote(m.Name), `"`), m.Weight, m.Rounds, m.MissedCommits, m.WithheldReveals,
+			formatPercentage(m.Abstentions, m.Abstentions+m.ReportedPrices), formatPercentage(m.Repeats, m.ReportedPrices),
+			formatPercentage(m.UnchangedPrices, m.ReportedPrices), m.MeanDeviationBps, m.MaxDeviationBps)
+	}
+	return table.Flush()
+}
+
+func formatPercentage(count, total int) string {
+	if total == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f%%", 100*float64(count)/float64(total))
+}

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/schema"
+)
+
+// watchOutput is one line of oracle watch --json.
+type watchOutput struct {
+	Round         uint64               `json:"round"`
+	PreviousRound uint64               `json:"previous_round"`
+	Hash          chain.Hash           `json:"hash"`
+	TimestampMs   int64                `json:"timestamp_ms"`
+	Stale         bool                 `json:"stale"`
+	Prices        []*schema.PairResult `json:"prices"`
+}
+
+type watchOptions struct {
+	pairs       []string
+	from, count uint64
+	isJSON      bool
+}
+
+func newWatchCommand() *cobra.Command {
+	var reader readerFlags
+	var options watchOptions
+	command := &cobra.Command{
+		Use:   "watch [PAIR...]",
+		Short: "Print each verified round, in order",
+		Long: "Print each round once and in order, across reconnects and failover. Without pairs, the text output is a\n" +
+			"summary and the JSON output has every pair. Failures of nodes go to the standard error.",
+		Example: "  oracle watch BTC-USD ETH-USD --url http://127.0.0.1:8080 --genesis genesis.json",
+		RunE: func(command *cobra.Command, args []string) error {
+			for _, argument := range args {
+				pair, err := chain.NormalizePair(argument)
+				if err != nil {
+					return err
+				}
+				options.pairs = append(options.pairs, pair)
+			}
+			reader.options.OnEndpointError = func(endpoint string, err error) { fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", endpoint, err) }
+			return reader.runWithClient(func(oracle *client.Client) error {
+				return options.watchRounds(command.Context(), oracle, command.OutOrStdout())
+			})
+		},
+	}
+	reader.register(command)
+	command.Flags().Uint64Var(&options.from, "from", 0, "the first round (default: the latest)")
+	command.Flags().Uint64Var(&options.count, "count", 0, "stop after this many rounds (default: never)")
+	command.Flags().BoolVar(&options.isJSON, "json", false, "print one JSON object per line")
+	return command
+}
+
+func (o *watchOptions) watchRounds(ctx context.Context, oracle *client.Client, output io.Writer) error {
+	// The wrong genesis file would otherwise be retried forever.
+	if _, err := oracle.GetStatus(ctx); errors.Is(err, client.ErrUnverifiable) && !errors.Is(err, client.ErrUnavailable) {
+		return errors.New("no --url serves the network of --genesis")
+	}
+	subscription := oracle.Subscribe(ctx, o.from)
+	defer subscription.Close()
+	for index := uint64(0); o.count == 0 || index < o.count; index++ {
+		snapshot, err := subscription.Next(ctx)
+		stale, isStale := errors.AsType[*client.StaleError](err)
+		if isStale {
+			snapshot = stale.Snapshot
+		} else if err != nil {
+			return nil //nolint:nilerr // Only the interrupt that ends ctx fails a subscription.
+		}
+		for _, pair := range o.pairs {
+			if _, err := snapshot.GetPrice(pair); index == 0 && o.from == 0 && errors.Is(err, client.ErrNotListed) {
+				return err
+			}
+		}
+		if err := o.printRound(output, snapshot, isStale); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *watchOptions) printRound(output io.Writer, snapshot *client.Snapshot, isStale bool) error {
+	header, pairs := &snapshot.Header, o.pairs
+	if pairs == nil {
+		pairs = snapshot.Committee.Pairs
+	}
+	results, pricedCount := make([]*schema.PairResult, len(pairs)), 0
+	for index, pair := range pairs {
+		if price, err := snapshot.GetPrice(pair); err != nil {
+			results[index] = &schema.PairResult{Pair: pair, Status: classifyReadError(err)}
+		} else {
+			results[index] = newPricedResult(price)
+			pricedCount++
+		}
+	}
+	if o.isJSON {
+		return json.NewEncoder(output).Encode(watchOutput{header.Round, header.PreviousRound, header.Hash(), header.TimestampMs, isStale, results})
+	}
+	var text strings.Builder
+	if header.Round > header.PreviousRound+1 {
+		fmt.Fprintf(&text, "rounds %d to %d skipped\n", header.PreviousRound+1, header.Round-1)
+	}
+	prefix := formatRound(header.Round, header.TimestampMs, isStale)
+	if o.pairs == nil {
+		fmt.Fprintf(&text, "%s  %d/%d pairs priced  %d/%d members counted\n", prefix, pricedCount, len(pairs), header.Counted.Count(), len(snapshot.Committee.Members))
+	}
+	for index := range o.pairs {
+		fmt.Fprintf(&text, "%s  %s\n", prefix, formatResult(results[index]))
+	}
+	_, err := io.WriteString(output, text.String())
+	return err
+}
