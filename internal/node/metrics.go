@@ -129,9 +129,7 @@ func (m *metrics) observeRounds(rounds []*chain.Round, now time.Time) {
 // stateCollector reads the replica's status and the network's counters at each scrape.
 type stateCollector struct {
 	status  *statusTracker
-	store   *store.Store
 	network *p2p.Network
-	now     func() time.Time
 }
 
 // Describe implements prometheus.Collector for an unchecked collector.
@@ -143,7 +141,7 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), valueType, value)
 	}
 	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value, nil) }
-	status, header, stats := c.status.get(), c.store.LatestHeader(), c.network.GetStats()
+	status, stats := c.status.get(), c.network.GetStats()
 	totalWeight := status.Committee.TotalWeight()
 	for _, state := range []replica.State{replica.StateSyncing, replica.StateActive, replica.StateObserver, replica.StateRetired} {
 		var value float64
@@ -160,11 +158,6 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 		(float64(status.ConnectedWeight)-float64(2*totalWeight/3+1))/float64(totalWeight))
 	emitGauge("oracle_clock_offset_seconds", "The local wall clock minus the weighted median of the members' clocks.", status.ClockOffset.Seconds())
 	emitGauge("oracle_quorum_round_trip_seconds", "The unit of all timeouts: the round trip within which a quorum answers.", status.RoundTrip.Seconds())
-	emitGauge("oracle_damaged_history_runs", "Runs of stored rounds that await repair.", float64(len(c.store.DamagedHeights())))
-	emitGauge("oracle_latest_round", "The newest stored round.", float64(header.Round))
-	if header.Round > 0 {
-		emitGauge("oracle_latest_round_age_seconds", "Time since the timestamp of the newest round.", c.now().Sub(time.UnixMilli(header.TimestampMs)).Seconds())
-	}
 	emitGauge("oracle_p2p_mesh_peers", "Peers that this node keeps dialing.", float64(stats.MeshSize))
 	emitGauge("oracle_p2p_connected_members", "Connected peers of the mesh.", float64(stats.ConnectedMembers))
 	emitGauge("oracle_p2p_connected_outsiders", "Connected peers outside the mesh.", float64(stats.ConnectedOutsiders))

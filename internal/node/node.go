@@ -7,14 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
@@ -25,6 +22,7 @@ import (
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/telemetry"
 	"github.com/pico-markets/oracle/internal/wal"
 )
 
@@ -54,8 +52,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry := telemetry.NewRegistry()
 	d := &driver{
 		options: options, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
 		inbox: newInbox(), syncer: newSyncServer(), metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
@@ -87,6 +84,7 @@ func (o *Options) applyDefaults(h *home.Home) {
 func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, registry *prometheus.Registry) error {
 	apiServer, err := api.New(api.Options{
 		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
+		Limits: h.Config.NewAPILimits(),
 	})
 	if err != nil {
 		return err
@@ -107,7 +105,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	}
 	defer d.network.Close()
 	defer d.inbox.close()
-	registry.MustRegister(&stateCollector{d.status, d.store, d.network, d.options.Now})
+	registry.MustRegister(&stateCollector{d.status, d.network}, telemetry.NewStoreCollector(d.store, d.options.Now))
 	adminServer, err := admin.Open(admin.Options{
 		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store,
 		SetApprovals: func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
@@ -125,7 +123,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	group.Go(func() error { return d.syncer.outsiders.serve(ctx, d.store, d.network) })
 	group.Go(func() error { return adminServer.Serve(ctx) })
 	group.Go(func() error { return apiServer.Serve(ctx, listeners.api, apiHandler) })
-	group.Go(func() error { return serveMetrics(ctx, listeners.metrics, registry) })
+	group.Go(func() error { return telemetry.Serve(ctx, listeners.metrics, registry) })
 	group.Go(func() error { return d.run(ctx) })
 	if err := group.Wait(); err != nil {
 		return err
@@ -157,19 +155,4 @@ func (l *listeners) close() {
 			listener.Close()
 		}
 	}
-}
-
-// serveMetrics serves Prometheus metrics and profiles until ctx ends. Profiles hold stacks and sizes, and no data.
-func serveMetrics(ctx context.Context, listener net.Listener, registry *prometheus.Registry) error {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve metrics: %w", err)
-	}
-	return nil
 }

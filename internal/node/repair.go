@@ -62,8 +62,7 @@ func (r *repairer) run(ctx context.Context, network *p2p.Network) {
 		}
 		// A random run keeps one that no peer can serve from blocking the others.
 		height, peer := heights[rand.N(len(heights))], members[rand.N(len(members))]
-		if roundCount, err := r.repairFrom(ctx, network, peer, height); err == nil {
-			r.logger.Info("repaired damaged history", "from_height", height, "round_count", roundCount)
+		if err := r.repairFrom(ctx, network, peer, height); err == nil {
 			interval = repairInterval
 		} else if ctx.Err() == nil {
 			r.logger.Warn("cannot repair damaged history from a peer, retrying", "from_height", height, "peer", peer, "error", err)
@@ -71,21 +70,21 @@ func (r *repairer) run(ctx context.Context, network *p2p.Network) {
 	}
 }
 
-func (r *repairer) repairFrom(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (roundCount int, err error) {
+func (r *repairer) repairFrom(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) error {
 	request := &repairRequest{peer, make(chan *wire.SyncResponse, 1)}
 	r.pending.Store(request)
 	defer r.pending.Store(nil)
 	message := &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{IsRepair: true}}}
 	if err := sendEnvelopes(network, replica.Envelope{To: []chain.MemberKey{peer}, Message: message}); err != nil {
-		return 0, err
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	select {
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return ctx.Err()
 	case response := <-request.response:
-		return len(response.GetRounds()), r.applyResponse(response, height)
+		return r.applyResponse(response, height)
 	}
 }
 

@@ -1,0 +1,196 @@
+// Package test runs the oracle binary as separate processes, and observes them only through the SDK.
+package test
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	_ "github.com/pico-markets/oracle/internal/cli" // A change of the binary must invalidate cached test results.
+	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+const (
+	pairCount    = 20
+	period       = 500 * time.Millisecond
+	testTimeout  = 90 * time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+var executable string
+
+func TestMain(m *testing.M) {
+	if err := buildAndRun(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func buildAndRun(m *testing.M) error {
+	directory, err := os.MkdirTemp("", "oracle-test-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	executable = filepath.Join(directory, "oracle")
+	if output, err := exec.Command("go", "build", "-o", executable, "../cmd/oracle").CombinedOutput(); err != nil {
+		return fmt.Errorf("build the oracle binary: %w\n%s", err, output)
+	}
+	m.Run()
+	return nil
+}
+
+// cluster is a generated network of validators with weight 1, followed by standbys.
+type cluster struct {
+	*devnet.Network
+	t          *testing.T
+	supervisor *devnet.Supervisor
+	processes  []*devnet.Process
+	// sparePort is reserved and unused.
+	sparePort int
+	// hashes holds every round that any node has served.
+	hashes map[uint64]chain.Hash
+}
+
+// newCluster starts no node.
+func newCluster(t *testing.T, memberCount, standbyCount int) *cluster {
+	marketConfig := market.DefaultConfig()
+	marketConfig.Pairs = pairCount
+	simulator, err := market.New(marketConfig)
+	require.NoError(t, err)
+	marketServer := httptest.NewServer(simulator.NewHandler())
+	t.Cleanup(marketServer.Close)
+
+	nodes := make([]devnet.NodeSpec, memberCount+standbyCount)
+	for id := range nodes {
+		if nodes[id].Role = home.RoleValidator; id < memberCount {
+			nodes[id].Weight = 1
+		}
+	}
+	reservation, err := devnet.ReservePorts(1 + devnet.PortsPerNode*len(nodes))
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	devnet.AssignPorts(nodes, reservation.Ports[1:])
+	c := &cluster{t: t, processes: make([]*devnet.Process, len(nodes)), sparePort: reservation.Ports[0], hashes: map[uint64]chain.Hash{}}
+	c.Network, err = devnet.Generate(t.TempDir(), &devnet.Spec{
+		GenesisTimeMs: time.Now().UnixMilli(), Period: period, EpochRounds: 4, Pairs: market.Pairs(pairCount), Nodes: nodes, AddressSequence: 1,
+		NewCommand: func(node devnet.Node) []string { return []string{executable, "node", "--home", node.HomeDirectory} },
+		Configure:  func(id int, config *home.Config) { config.Feed = marketConfig.FeedConfig(marketServer.URL, id) },
+	})
+	require.NoError(t, err)
+	c.supervisor, err = devnet.NewSupervisor()
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		c.supervisor.Stop()
+		for _, node := range c.Manifest.Nodes {
+			if log, err := os.ReadFile(node.LogFile); err == nil && t.Failed() {
+				t.Logf("log of %s:\n%s", node.Name, log)
+			}
+		}
+	})
+	return c
+}
+
+func (c *cluster) start(ids ...int) {
+	for _, id := range ids {
+		var err error
+		c.processes[id], err = c.Manifest.StartNode(c.supervisor, id)
+		require.NoError(c.t, err)
+	}
+}
+
+func (c *cluster) signal(signal syscall.Signal, ids ...int) {
+	for _, id := range ids {
+		require.NoError(c.t, c.processes[id].Signal(signal))
+	}
+}
+
+func (c *cluster) kill(ids ...int) {
+	c.signal(syscall.SIGKILL, ids...)
+	for _, id := range ids {
+		<-c.processes[id].Done()
+	}
+}
+
+func (c *cluster) wipe(id int) {
+	require.NoError(c.t, os.RemoveAll(c.Manifest.Nodes[id].DataDirectory))
+}
+
+// newClient trusts only the genesis, and reads only node id.
+func (c *cluster) newClient(id int) *client.Client {
+	reader, err := client.New(client.Options{Genesis: c.Genesis, Endpoints: []string{c.Manifest.Nodes[id].APIURL}})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { assert.NoError(c.t, reader.Close()) })
+	return reader
+}
+
+// readUntil follows node id from the first round until isLast accepts one, and checks each round
+// against its predecessor and against what the other nodes have served.
+func (c *cluster) readUntil(id int, description string, isLast func(*client.Snapshot) bool) *client.Snapshot {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	defer cancel()
+	subscription := c.newClient(id).Subscribe(ctx, 1)
+	defer subscription.Close()
+	for parent := c.Genesis.Header(); ; {
+		snapshots, err := subscription.NextBatch(ctx)
+		require.NoError(c.t, err, "node %d is at round %d and lacks %s", id, parent.Round, description)
+		for _, snapshot := range snapshots {
+			header := &snapshot.Header
+			require.NoError(c.t, header.CheckParent(parent))
+			if known, isKnown := c.hashes[header.Round]; isKnown {
+				require.Equal(c.t, known, header.Hash(), "round %d of node %d", header.Round, id)
+			}
+			if c.hashes[header.Round], parent = header.Hash(), header; isLast(snapshot) {
+				return snapshot
+			}
+		}
+	}
+}
+
+// requireProgress waits until each of ids serves a priced round that is sampled from now on and counts all of them.
+func (c *cluster) requireProgress(ids ...int) (latest *client.Snapshot) {
+	c.t.Helper()
+	firstRound := c.Genesis.RoundAt(time.Now().UnixMilli()) + 1
+	for _, id := range ids {
+		latest = c.readUntil(id, fmt.Sprint("a new priced round that counts ", ids), func(snapshot *client.Snapshot) bool {
+			for _, counted := range ids {
+				if index := snapshot.Committee.FindMember(c.Members[counted].PublicKey); index < 0 || !snapshot.Header.Counted.Has(index) {
+					return false
+				}
+			}
+			return snapshot.Header.Round >= firstRound && snapshot.Results[0].IsPriced()
+		})
+	}
+	return latest
+}
+
+func (c *cluster) waitForState(id int, state string) {
+	c.t.Helper()
+	reader := c.newClient(id)
+	require.Eventually(c.t, func() bool {
+		status, err := reader.GetStatus(c.t.Context())
+		return err == nil && status.State == state
+	}, testTimeout, pollInterval, "node %d does not reach state %s", id, state)
+}
+
+func (c *cluster) requireNoEvidence(ids ...int) {
+	for _, id := range ids {
+		evidence, err := c.newClient(id).GetEvidence(c.t.Context())
+		require.NoError(c.t, err)
+		require.Empty(c.t, evidence, "node %d", id)
+	}
+}

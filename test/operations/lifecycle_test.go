@@ -1,0 +1,170 @@
+package operations_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/home"
+)
+
+func (n *network) getNextRound() uint64 { return n.genesis.RoundAt(time.Now().UnixMilli()) + 1 }
+
+func (n *network) launchMembers(members ...*operator) {
+	t := n.t
+	networkFile := strings.NewReplacer("2030-01-31T12:00:00Z", time.Now().Format(time.RFC3339),
+		`"30s"`, `"400ms"`, "= 120", "= 3").Replace(getBlock(t, "Launch", "toml", 0))
+	for _, member := range members {
+		member.runBlock("Launch", 0)
+		writeFile(t, filepath.Join(member.directory, "network.toml"), networkFile)
+		for _, recipient := range members {
+			member.sendFile(member.name+".json", recipient, "members")
+		}
+	}
+	for _, member := range members {
+		output := member.runBlock("Launch", 1)
+		if n.genesis == nil {
+			var err error
+			n.genesis, err = home.ReadGenesis(filepath.Join(member.homeDirectory, home.GenesisFileName))
+			require.NoError(t, err)
+		}
+		require.Contains(t, output, n.genesis.NetworkID().String())
+		member.editConfig()
+	}
+	require.Regexp(t, `(?s)ok +node +not running.*ok +sources.*warn +peers +1 of 4`, members[0].runBlock("Launch", 2))
+	for _, member := range members {
+		member.startNode()
+	}
+}
+
+func TestOperatorsFollowTheManual(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	alice, bob, carol, dave := n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave")
+	n.launchMembers(alice, bob, carol, dave)
+	firstRound := bob.waitForFullRound(n.genesis.Committee.Hash())
+	require.Regexp(t, `(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4`, bob.runBlock("Launch", 2))
+	require.Contains(t, bob.runBlock("Upgrade", 0), "protocol 1")
+
+	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")
+	erin := n.newOperator("erin")
+	erin.joinNetwork(bob)
+	hash := bob.proposeChange("Join", 1)
+	bob.collectApprovals(hash, alice, bob)
+	alice.stopNode()
+	alice.startNode()
+	bob.waitForFullRound(n.genesis.Committee.Hash())
+	waitUntil(t, func(collect *assert.CollectT) {
+		output, _ := alice.tryScript(`oracle committee status --home "$ORACLE_HOME"`)
+		require.Contains(collect, output, hash.String()+" open, approved by weight 20 of 40, needs 27")
+	})
+	bob.collectApprovals(hash, carol)
+	require.Len(t, erin.waitForFullRound(hash).Committee.Members, 5)
+	erin.waitForState("active")
+
+	t.Log("Leave.")
+	hash = bob.proposeChange("Leave", 0)
+	bob.collectApprovals(hash, alice, bob, carol, erin)
+	dave.waitForState("retired")
+	dave.stopNode()
+	require.Equal(t, -1, bob.waitForFullRound(hash).Committee.FindMember(firstRound.Committee.Members[3].PublicKey))
+	bob.runScript("cp proposal.json leave.json")
+
+	t.Log("Replace a leaked key.")
+	newAlice := n.newOperator("alice")
+	newAlice.joinNetwork(bob)
+	hash = bob.proposeChange("Replace a leaked key", 0)
+	bob.collectApprovals(hash, bob, carol, erin)
+	alice.waitForState("retired")
+	alice.stopNode()
+	replaced := newAlice.waitForFullRound(hash).Committee.Members[0]
+	require.Equal(t, []any{"alice", uint64(10)}, []any{replaced.Name, replaced.Weight})
+	require.NotEqual(t, firstRound.Committee.Members[0].PublicKey, replaced.PublicKey)
+	newAlice.waitForState("active")
+	bob.expectFailure(`oracle committee approve leave.json --home "$ORACLE_HOME"`, "document is stale")
+
+	t.Log("Add and remove pairs.")
+	hash = bob.proposeChange("Add and remove pairs", 0)
+	bob.collectApprovals(hash, newAlice, bob, erin)
+	require.Equal(t, []string{"BTC-USD", "SOL-USD"}, bob.waitForFullRound(hash).Committee.Pairs)
+
+	t.Log("Move hosts.")
+	movedCarol := n.newOperator("carol")
+	carol.stopNode()
+	movedCarol.runScript(`cp -pR '` + carol.homeDirectory + `' "$ORACLE_HOME"`)
+	movedCarol.editConfig()
+	movedCarol.startNode()
+	require.Contains(t, movedCarol.runBlock("Move hosts", 0), movedCarol.peerAddress)
+	movedCarol.waitForFullRound(hash)
+
+	t.Log("Restore the whole home. Only bob is left at his genesis address.")
+	erin.stopNode()
+	require.NoError(t, os.RemoveAll(filepath.Join(erin.homeDirectory, "data")))
+	require.NoError(t, os.RemoveAll(filepath.Join(erin.homeDirectory, "admin")))
+	erin.expectFailure(getBlock(t, "Join", "sh", 0), "initialized only once")
+	erin.startNode()
+	erin.waitForFullRound(hash)
+	require.Regexp(t, `ok +peers +4 of 4 members of the current committee`, erin.runBlock("Launch", 2))
+
+	t.Log("Run a gateway, which follows all four handovers from genesis.")
+	gateway := n.newOperator("gateway")
+	gateway.environment = append(gateway.environment, "UPSTREAM_URL=http://"+bob.apiAddress)
+	bob.sendFile(home.GenesisFileName, gateway, "")
+	gateway.runBlock("Run a gateway", 0)
+	gateway.editConfig()
+	gateway.startScript(getBlock(t, "Run a gateway", "sh", 1))
+	gateway.waitForFullRound(hash)
+	require.Regexp(t, `ok +upstreams +1 of 1`, gateway.runBlock("Launch", 2))
+	_, err := gateway.newClient().GetPrice(t.Context(), "ETH-USD")
+	require.ErrorIs(t, err, client.ErrDelisted)
+	delisted, err := gateway.newClient().GetPriceAt(t.Context(), "ETH-USD", firstRound.Header.Round)
+	require.NoError(t, err)
+	require.Equal(t, firstRound.Results[1].Price, delisted.Value)
+
+	checkAlertMetrics(t, bob.fetchMetrics()+gateway.fetchMetrics())
+}
+
+// checkAlertMetrics checks that the nodes export every metric and label value that the alert rules and the manual name.
+func checkAlertMetrics(t *testing.T, exported string) {
+	text := readFile(t, repositoryRoot, "deploy/alerts.yml") + readFile(t, repositoryRoot, "docs/operations.md")
+	selectors := regexp.MustCompile(`(oracle_\w+)(?:\{(\w+)!?=("\w+")\})?`).FindAllStringSubmatch(text, -1)
+	require.NotEmpty(t, selectors)
+	for _, selector := range selectors {
+		require.Contains(t, exported, "# TYPE "+selector[1]+" ")
+		if selector[2] != "" {
+			require.Regexp(t, selector[1]+`\{[^}]*`+selector[2]+"="+selector[3], exported)
+		}
+	}
+}
+
+func TestLaunchCommandsReportMistakes(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	operators := []*operator{n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave"), n.newOperator("erin")}
+	alice, erin := operators[0], operators[4]
+	for _, member := range operators[:4] {
+		member.runBlock("Launch", 0)
+		member.sendFile(member.name+".json", alice, "members")
+	}
+	alice.expectFailure(getBlock(t, "Launch", "sh", 2), "copy the network's genesis file")
+	writeFile(t, filepath.Join(alice.directory, "network.toml"), getBlock(t, "Launch", "toml", 0))
+	require.Contains(t, alice.runScript("oracle genesis assemble --help"), getBlock(t, "Launch", "toml", 0))
+	alice.runBlock("Launch", 1)
+	alice.expectFailure(getBlock(t, "Launch", "sh", 1), "genesis.json: file already exists")
+	alice.expectFailure("oracle genesis verify genesis.json --network-id "+strings.Repeat("0", 64), "expected 0000")
+	alice.expectFailure("oracle genesis verfy genesis.json", `unknown command "verfy"`)
+	alice.expectFailure(`oracle committee status --home "$ORACLE_HOME"`, "is it running")
+	erin.runBlock("Launch", 0)
+	alice.sendFile(home.GenesisFileName, erin, "")
+	erin.expectFailure("oracle genesis verify genesis.json --member erin.json", `does not list member "erin"`)
+	require.Contains(t, erin.runScript("oracle __complete committee ap"), "approve")
+	alice.runScript(`chmod 644 "$ORACLE_HOME/key.json"`)
+	alice.expectFailure(getBlock(t, "Launch", "sh", 3), "chmod 600")
+}

@@ -1,0 +1,118 @@
+// Package operations_test runs the commands of docs/operations.md with the real binary.
+package operations_test
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/devnet"
+)
+
+const (
+	repositoryRoot = "../.."
+	waitTimeout    = 2 * time.Minute
+)
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "oracle-operations-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", directory, repositoryRoot+"/cmd/oracle").CombinedOutput(); err != nil {
+		log.Panicf("build the binary: %v\n%s", err, output)
+	}
+	if err := os.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH")); err != nil {
+		log.Panic(err)
+	}
+	m.Run()
+}
+
+func readFile(t require.TestingT, pathElements ...string) string {
+	data, err := os.ReadFile(filepath.Join(pathElements...))
+	require.NoError(t, err)
+	return string(data)
+}
+
+func writeFile(t *testing.T, path, content string) {
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o750))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+}
+
+// getBlock returns the code block with the given language and index under a heading of the manual.
+func getBlock(t *testing.T, heading, language string, index int) string {
+	_, section, _ := strings.Cut(readFile(t, repositoryRoot, "docs/operations.md"), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)\n```").FindAllStringSubmatch(section, -1)
+	require.Greater(t, len(blocks), index, "%s blocks under %q", language, heading)
+	return blocks[index][1]
+}
+
+func waitUntil(t *testing.T, check func(collect *assert.CollectT)) {
+	t.Helper()
+	require.EventuallyWithT(t, check, waitTimeout, 50*time.Millisecond)
+}
+
+// shell is one user's working directory and variables.
+type shell struct {
+	t           *testing.T
+	directory   string
+	environment []string
+}
+
+func (s *shell) buildCommand(script string) []string {
+	return []string{"/bin/sh", "-ec", fmt.Sprintf("cd '%s'\n%s", s.directory, script)}
+}
+
+func (s *shell) tryScript(script string) (string, error) {
+	arguments := s.buildCommand(script)
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), s.environment...)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func (s *shell) runScript(script string) string {
+	s.t.Helper()
+	output, err := s.tryScript(script)
+	require.NoError(s.t, err, "%s\n%s", script, output)
+	return output
+}
+
+func (s *shell) expectFailure(script, expected string) {
+	s.t.Helper()
+	output, err := s.tryScript(script)
+	require.Error(s.t, err, "%s\n%s", script, output)
+	require.Contains(s.t, output, expected)
+}
+
+func (s *shell) runBlock(heading string, index int) string {
+	s.t.Helper()
+	return s.runScript(getBlock(s.t, heading, "sh", index))
+}
+
+// startScript runs script in the background until the test ends, and returns the path of its output.
+func (s *shell) startScript(script string) (*devnet.Process, string) {
+	supervisor, err := devnet.NewSupervisor()
+	require.NoError(s.t, err)
+	logFile := filepath.Join(s.t.TempDir(), "output.log")
+	s.t.Cleanup(func() {
+		supervisor.Stop()
+		if s.t.Failed() {
+			s.t.Logf("output of %q with %v:\n%s", script, s.environment, readFile(s.t, logFile))
+		}
+	})
+	process, err := supervisor.Start(s.buildCommand(script), logFile, s.environment...)
+	require.NoError(s.t, err)
+	return process, logFile
+}

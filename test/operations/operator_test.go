@@ -1,0 +1,160 @@
+package operations_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+// network is all that the operators have in common: the market and, later, the genesis.
+type network struct {
+	t            *testing.T
+	marketConfig market.Config
+	marketURL    string
+	freePorts    []int
+	genesis      *chain.Genesis
+}
+
+func newNetwork(t *testing.T) *network {
+	n := &network{t: t, marketConfig: market.DefaultConfig()}
+	n.marketConfig.Pairs = 10
+	simulator, err := market.New(n.marketConfig)
+	require.NoError(t, err)
+	server := httptest.NewServer(simulator.NewHandler())
+	t.Cleanup(server.Close)
+	reservation, err := devnet.ReservePorts(30)
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	n.marketURL, n.freePorts = server.URL, reservation.Ports
+	return n
+}
+
+func (n *network) takeAddress() string {
+	port := n.freePorts[0]
+	n.freePorts = n.freePorts[1:]
+	return fmt.Sprintf("%s:%d", devnet.LoopbackHost, port)
+}
+
+// operator has one host, on which it runs one node.
+type operator struct {
+	shell
+	network                                 *network
+	name, homeDirectory                     string
+	peerAddress, apiAddress, metricsAddress string
+	process                                 *devnet.Process
+}
+
+func (n *network) newOperator(name string) *operator {
+	o := &operator{shell: shell{t: n.t, directory: n.t.TempDir()}, network: n, name: name,
+		peerAddress: n.takeAddress(), apiAddress: n.takeAddress(), metricsAddress: n.takeAddress()}
+	o.homeDirectory = filepath.Join(o.directory, "home")
+	o.environment = []string{"ORACLE_HOME=" + o.homeDirectory, "NAME=" + name, "ADDRESS=" + o.peerAddress}
+	return o
+}
+
+// sendFile copies a file from o's working directory to the recipient's.
+func (o *operator) sendFile(name string, recipient *operator, subdirectory string) {
+	writeFile(o.t, filepath.Join(recipient.directory, subdirectory, name), readFile(o.t, o.directory, name))
+}
+
+// editConfig adds the sources, and moves the listeners to this host's loopback ports.
+func (o *operator) editConfig() {
+	config, err := home.ReadConfig(o.homeDirectory)
+	require.NoError(o.t, err)
+	config.API.Listen, config.Metrics.Listen = o.apiAddress, o.metricsAddress
+	if config.Role == home.RoleValidator {
+		config.Peer.Listen, config.Peer.AdvertisedAddress = o.peerAddress, o.peerAddress
+		config.Feed = o.network.marketConfig.FeedConfig(o.network.marketURL, len(o.name))
+	}
+	require.NoError(o.t, home.WriteConfig(o.homeDirectory, config))
+}
+
+func (o *operator) startNode() { o.process, _ = o.startScript(getBlock(o.t, "Launch", "sh", 3)) }
+
+func (o *operator) stopNode() {
+	require.NoError(o.t, o.process.Signal(syscall.SIGTERM))
+	_, err := o.process.Wait()
+	require.NoError(o.t, err)
+}
+
+// newClient starts from the genesis file, and so verifies every handover again.
+func (o *operator) newClient() *client.Client {
+	oracle, err := client.New(client.Options{Genesis: o.network.genesis, Endpoints: []string{"http://" + o.apiAddress}})
+	require.NoError(o.t, err)
+	o.t.Cleanup(func() { assert.NoError(o.t, oracle.Close()) })
+	return oracle
+}
+
+func (o *operator) waitForState(state string) {
+	o.t.Helper()
+	oracle := o.newClient()
+	waitUntil(o.t, func(collect *assert.CollectT) {
+		status, err := oracle.GetStatus(o.t.Context())
+		require.NoError(collect, err)
+		require.Equal(collect, state, status.State)
+	})
+}
+
+// waitForFullRound returns a new round of committeeHash in which every member counts and every pair has a price.
+func (o *operator) waitForFullRound(committeeHash chain.Hash) (snapshot *client.Snapshot) {
+	o.t.Helper()
+	oracle, firstRound := o.newClient(), o.network.getNextRound()
+	waitUntil(o.t, func(collect *assert.CollectT) {
+		var err error
+		snapshot, err = oracle.GetLatestRound(o.t.Context())
+		require.NoError(collect, err)
+		require.GreaterOrEqual(collect, snapshot.Header.Round, firstRound)
+		require.Equal(collect, committeeHash, snapshot.Header.CommitteeHash)
+		require.Equal(collect, len(snapshot.Committee.Members), snapshot.Header.Counted.Count())
+		require.NotContains(collect, snapshot.Results, chain.Result{})
+	})
+	return snapshot
+}
+
+// joinNetwork follows "Join" up to the proposal, with the genesis file of sponsor.
+func (o *operator) joinNetwork(sponsor *operator) {
+	writeFile(o.t, filepath.Join(o.directory, home.GenesisFileName), readFile(o.t, sponsor.homeDirectory, home.GenesisFileName))
+	o.runBlock("Join", 0)
+	o.editConfig()
+	o.startNode()
+	o.waitForState("observer")
+	o.sendFile(o.name+".json", sponsor, "")
+}
+
+// proposeChange runs a block that writes a proposal, and returns the proposal's hash.
+func (o *operator) proposeChange(heading string, index int) (hash chain.Hash) {
+	o.runScript("rm -f proposal.json")
+	match := regexp.MustCompile(`Hash: +(\w+)`).FindStringSubmatch(o.runBlock(heading, index))
+	require.NoError(o.t, hash.UnmarshalText([]byte(match[1])))
+	return hash
+}
+
+func (o *operator) collectApprovals(hash chain.Hash, members ...*operator) {
+	for _, member := range members {
+		o.sendFile("proposal.json", member, "")
+		require.Contains(o.t, member.runBlock("Approve a change", 0), "Approved "+hash.String())
+	}
+}
+
+func (o *operator) fetchMetrics() string {
+	response, err := http.Get("http://" + o.metricsAddress + "/metrics")
+	require.NoError(o.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(o.t, err)
+	return string(body)
+}
