@@ -1,0 +1,51 @@
+# The market simulator
+
+## Problem
+
+Simulators on different hosts must agree on the true price without talking, a checker must get the price at any
+past instant, and one process must answer 360 requests in the 200 ms before each sample.
+
+## True price
+
+| Option | Result |
+|---|---|
+| A random walk stepped from a start time | Not built: O(elapsed time) after a restart, and it needs a shared origin |
+| A sum of sines | Not built: smooth, so the volatility is right at one time scale only |
+| **Lévy's construction from a counter-based hash** | 43 µs for 400 pairs at any instant. The standard deviation is within 3% of 10 bps × √(t / 30 s) at 200 ms, 30 s and 1 hour |
+
+The walk has 22 levels over 25 ms ticks. Its top-level endpoints, 29 hours apart, are independent, so prices stay
+within about 4% (one standard deviation) of their base in any year. Jumps multiply the walk at their exact time.
+
+Faults have absolute start times. An offset from the process's start would differ between hosts, and so would a
+time without a UTC offset, which is therefore an error. A freeze overrides noise, bias and outliers: otherwise a frozen
+quote would change, and the test would be easier than the fault. `GET /faults` counts altered responses, not elapsed
+schedules, so a fault on a vendor that nobody reads shows as having had no effect.
+
+## Cost of a response
+
+`go test ./internal/market -run '^$' -bench . -cpu 1`, 400 pairs, including the loopback client, on a shared AMD EPYC VM.
+Symbols are formatted once, and the walk is computed once per tick.
+
+| Price formatting | Per response |
+|---|---|
+| `strconv`, shortest exact form (17 digits) | 119 to 129 µs |
+| **`strconv`, 9 significant digits** | 93 to 125 µs |
+| A custom integer formatter | 87 to 93 µs |
+
+The guess was that `strconv` would be ten times slower than the custom formatter. It costs about 25 µs more, so the
+custom one was removed. A burst of 360 requests takes about 40 ms of one core, and a host with one validator 0.3 ms.
+
+Vendor v has the generic, Binance, Kraken or OKX shape by v modulo 4, so every devnet and lab run exercises all presets.
+Binance's shape was checked against its SDK's models and endpoint tables, and OKX's against copies of its API reference.
+Kraken's reference confirms the bulk request. Its default keys are irregular (`XXBTZUSD`), so the preset asks for
+`assetVersion=1`; that parameter and its `BTC/USD` keys were confirmed only in other projects' client code.
+
+## Liquidation engine
+
+An account is 24 bytes with two positions, and an unpriced pair is NaN, so one comparison per account decides between
+solvent, insolvent and unpriced. `GOMAXPROCS=8 go test ./examples/liquidator/engine -run '^$' -bench .`, 2,000,000 accounts:
+
+| Round | 8 cores | 1 core |
+|---|---|---|
+| Quiet, 2,807 liquidations | 2.6 to 2.8 ms | 4.7 to 6.5 ms |
+| Crash, 704,643 liquidations | 6.5 to 12.6 ms | 10 to 15 ms |
