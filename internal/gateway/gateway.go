@@ -105,10 +105,10 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	}
 	defer metricsListener.Close()
 	registry := telemetry.NewRegistry()
-	g.metrics = newMetrics(registry, g.store)
+	g.metrics = newMetrics(registry, g.store, g.now)
 	server, err := api.New(api.Options{
 		Genesis: g.genesis, Store: g.store, Status: g.getStatus, AwaitTranscript: g.awaitTranscript,
-		Now: g.now, Registry: registry, Limits: api.NewGatewayLimits(), Logger: g.logger,
+		Now: g.now, Registry: registry, Limits: config.NewAPILimits(), Logger: g.logger,
 	})
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ const (
 // collectEvidence asks the upstreams in turn, because each holds different evidence.
 func (g *gateway) collectEvidence(ctx context.Context) {
 	isNeeded := func(evidence *chain.Evidence) bool {
-		// An upstream could invent a committee, and evidence against it.
+		// Clients need the committee from this gateway to verify the evidence.
 		_, err := g.store.Committee(evidence.CommitteeHash)
 		return err == nil && g.store.NeedsEvidence(evidence)
 	}
@@ -41,6 +41,9 @@ func (g *gateway) repairHistory(ctx context.Context) {
 			} else if ctx.Err() == nil {
 				g.repairWarning.Do(func() { g.logger.Warn("cannot repair damaged history, retrying", "height", height, "error", err) })
 			}
+		}
+		for _, height := range g.store.TakeDamagedTranscripts() {
+			g.backfillRange(ctx, height, height)
 		}
 	}
 }

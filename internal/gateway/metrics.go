@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/telemetry"
 )
 
 type metrics struct {
@@ -12,10 +15,9 @@ type metrics struct {
 	transcripts, conflicts prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer, rounds *store.Store) *metrics {
+func newMetrics(registry prometheus.Registerer, rounds *store.Store, now func() time.Time) *metrics {
+	registry.MustRegister(telemetry.NewStoreCollector(rounds, now))
 	factory := promauto.With(registry)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "oracle_damaged_history_runs", Help: "Runs of stored rounds that await repair."},
-		func() float64 { return float64(len(rounds.DamagedHeights())) })
 	return &metrics{
 		rounds: factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_gateway_rounds_total",
 			Help: "Rounds stored, by the upstream that delivered them first."}, []string{"upstream"}),

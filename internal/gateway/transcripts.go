@@ -66,7 +66,7 @@ func (g *gateway) followTranscripts(ctx context.Context) {
 }
 
 // backfillTranscripts fetches older transcripts: after a start or a catch-up, and periodically
-// for those that were unavailable or have been found damaged.
+// for those that were unavailable.
 func (g *gateway) backfillTranscripts(ctx context.Context) {
 	var nextRecentPass, nextFullPass time.Time
 	for previousHeight := uint64(0); sleep(ctx, retryInterval); {

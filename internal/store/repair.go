@@ -13,7 +13,7 @@ import (
 // maxDamagedCount bounds the damage set. Repair and the next scrub find what did not fit.
 const maxDamagedCount = 1024
 
-// damageSet holds the indexes of rounds that are unreadable, or that introduce an unreadable committee.
+// damageSet is a bounded set of round indexes.
 type damageSet struct {
 	mutex   sync.Mutex
 	indexes map[uint64]bool

@@ -148,4 +148,6 @@ func TestScrubDiscardsADamagedTranscript(t *testing.T) {
 	require.NoError(t, f.store.scrubHistory(t.Context()))
 	require.False(t, f.store.HasTranscript(5))
 	require.True(t, f.store.HasTranscript(6))
+	require.Equal(t, []uint64{8}, f.store.TakeDamagedTranscripts())
+	require.Empty(t, f.store.TakeDamagedTranscripts())
 }

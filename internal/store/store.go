@@ -59,7 +59,10 @@ type Store struct {
 
 	committees committeeCache
 	evidence   evidenceSet
-	damage     damageSet
+	// damage holds the indexes of rounds that are unreadable, or that introduce an unreadable committee.
+	damage damageSet
+	// damagedTranscripts holds the indexes of discarded transcripts.
+	damagedTranscripts damageSet
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup

@@ -53,6 +53,15 @@ func (s *Store) HasTranscript(number uint64) bool {
 	return err == nil
 }
 
+// TakeDamagedTranscripts returns the heights whose transcripts were found damaged since the last call.
+func (s *Store) TakeDamagedTranscripts() (heights []uint64) {
+	for _, index := range s.damagedTranscripts.list() {
+		s.damagedTranscripts.remove(index)
+		heights = append(heights, 2*index)
+	}
+	return heights
+}
+
 // FirstRetainedRound returns the lowest round number whose transcript is not pruned.
 func (s *Store) FirstRetainedRound() uint64 {
 	if s.options.TranscriptRetention == 0 {
@@ -71,6 +80,7 @@ func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) 
 	}
 	if errors.Is(err, ErrDamaged) {
 		s.options.Logger.Warn("found a damaged transcript", "round", header.Round, "error", errors.Join(err, os.Rename(path, path+damagedSuffix)))
+		s.damagedTranscripts.add(header.Height / 2)
 		err = ErrNotFound
 	}
 	if err != nil {

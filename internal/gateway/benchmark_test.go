@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+var catchUpLength = flag.Int("catch-up-rounds", 4000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")
+
+// addSignedRounds skips the commits and reveals, which catch-up does not read, and signs on all cores.
+func addSignedRounds(network *apitest.Network, count int) {
+	parent := network.AddRound(chaintest.Options{})
+	var signers errgroup.Group
+	signers.SetLimit(runtime.GOMAXPROCS(0))
+	for range count - 1 {
+		round := &chain.Round{Header: parent.Header, Results: slices.Clone(parent.Results)}
+		header := &round.Header
+		header.Height, header.Round, header.TimestampMs = header.Height+2, header.Round+1, header.TimestampMs+network.Genesis.PeriodMs
+		header.PreviousRound, header.PreviousHash = parent.Header.Round, parent.Header.Hash()
+		round.Results[header.Round%uint64(len(round.Results))].Price++
+		header.ResultsRoot = chain.NewResultTree(network.Tip.Committee.Pairs, round.Results).Root()
+		signers.Go(func() error {
+			round.Certificate = network.Certify(header, chain.Finalize, 2*len(network.Tip.Committee.Members)/3+1)
+			return nil
+		})
+		network.Rounds[header.Round], network.Tip.Header, parent = round, header, round
+		network.AdvanceClock(network.Genesis.Period())
+	}
+	_ = signers.Wait() // No task returns an error.
+}
+
+// BenchmarkCatchUp times an empty gateway from its start until it serves the newest round as
+// fresh. The upstreams run in the same process, so their work is included.
+func BenchmarkCatchUp(b *testing.B) {
+	network := apitest.NewNetwork(120, 400, time.Now())
+	addSignedRounds(network, *catchUpLength)
+	for _, setup := range []struct {
+		name          string
+		limits        api.Limits
+		upstreamCount int
+	}{{"one-gateway", api.NewGatewayLimits(), 1}, {"eight-validators", api.NewValidatorLimits(), 8}} {
+		b.Run(setup.name, func(b *testing.B) {
+			var urls []string
+			for range setup.upstreamCount {
+				urls = append(urls, network.StartNode(b, apitest.NodeOptions{API: api.Options{Limits: setup.limits}, WithoutTranscripts: true}).URL)
+			}
+			for b.Loop() {
+				gateway := newGateway(b, network, urls...)
+				gateway.options.Logger = slog.New(slog.DiscardHandler)
+				gateway.start().waitForTip()
+				gateway.waitForResponse(fmt.Sprint("/v1/rounds/", network.Tip.Header.Round), http.StatusOK, network.Tip.Header.Hash().String())
+				gateway.stop()
+			}
+			b.ReportMetric(float64(b.N**catchUpLength)/b.Elapsed().Seconds(), "rounds/s")
+		})
+	}
+}
+
+// BenchmarkTipLatency times a round from its append at one upstream until a subscriber of the
+// gateway has verified it, while another upstream is paused and a third lies.
+func BenchmarkTipLatency(b *testing.B) {
+	network := apitest.NewNetwork(120, 400, time.Now())
+	first := network.AddRound(chaintest.Options{})
+	validator := network.StartNode(b, apitest.NodeOptions{})
+	gateway := newGateway(b, network, startPausedUpstream(b), startLyingUpstream(b, first), validator.URL)
+	gateway.options.Logger = slog.New(slog.DiscardHandler)
+	gateway.start().waitForTip()
+	subscription := gateway.newClient("").Subscribe(b.Context(), 2)
+	defer subscription.Close()
+	var durations []time.Duration
+	for b.Loop() {
+		round := network.AddRound(chaintest.Options{})
+		validator.Sync(b)
+		start := time.Now()
+		snapshot, err := subscription.Next(b.Context())
+		durations = append(durations, time.Since(start))
+		require.NoError(b, err)
+		require.Equal(b, round.Header.Hash(), snapshot.Header.Hash())
+	}
+	slices.Sort(durations)
+	b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, "p99-ms")
+}
