@@ -14,8 +14,12 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 )
 
-// maxListedValidators keeps the endpoints of a large devnet on one screen.
-const maxListedValidators = 12
+const (
+	// maxListedValidators keeps the endpoints of a large devnet on one screen.
+	maxListedValidators = 12
+	// shownPair is the market's first pair.
+	shownPair = "BTC-USD"
+)
 
 func printEndpoints(options Options, network *Network) {
 	manifest, table := network.Manifest, tabwriter.NewWriter(options.Output, 0, 0, 2, ' ', 0)
@@ -35,7 +39,7 @@ func printEndpoints(options Options, network *Network) {
 	}
 	fmt.Fprintf(table, "market\t%s\ngenesis\t%s\nmanifest\t%s\n\n", manifest.MarketURL, manifest.GenesisFile, filepath.Join(options.Directory, manifestFileName))
 	fmt.Fprintf(table, "In another terminal:\n  %s price %s --url %s --genesis %s\n\n",
-		options.Executable, network.Genesis.Committee.Pairs[0], listEndpoints(manifest)[0], manifest.GenesisFile)
+		options.Executable, shownPair, listEndpoints(manifest)[0], manifest.GenesisFile)
 	_ = table.Flush() // printRounds detects a failed output.
 }
 
@@ -100,17 +104,18 @@ func describeRounds(ctx context.Context, subscription *client.Subscription, line
 }
 
 func describeRound(snapshot *client.Snapshot) string {
-	header, pricedCount, firstPrice := &snapshot.Header, 0, "no_price"
+	header, pricedCount, shownPrice := &snapshot.Header, 0, "no_price"
 	for _, result := range snapshot.Results {
 		if result.IsPriced() {
 			pricedCount++
 		}
 	}
-	if snapshot.Results[0].IsPriced() {
-		firstPrice = snapshot.Results[0].Price.String()
+	shownIndex := max(0, snapshot.Committee.FindPair(shownPair))
+	if result := snapshot.Results[shownIndex]; result.IsPriced() {
+		shownPrice = result.Price.String()
 	}
 	line := fmt.Sprintf("round %d verified: %s %s, %d/%d pairs priced, %d/%d members counted, age %s", header.Round,
-		snapshot.Committee.Pairs[0], firstPrice, pricedCount, len(snapshot.Results), header.Counted.Count(), len(snapshot.Committee.Members),
+		snapshot.Committee.Pairs[shownIndex], shownPrice, pricedCount, len(snapshot.Results), header.Counted.Count(), len(snapshot.Committee.Members),
 		time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Millisecond))
 	if header.NextCommitteeHash != header.CommitteeHash {
 		line += fmt.Sprintf(", handover to committee %.12s", header.NextCommitteeHash)

@@ -1,0 +1,37 @@
+# Build with: goreleaser release --snapshot --clean
+# blst needs cgo, so the arm64 archive needs the cross compiler aarch64-linux-gnu-gcc. It is
+# skipped unless ORACLE_ARM64_CC names one.
+version: 2
+project_name: oracle
+
+builds:
+  - &oracle
+    id: linux-amd64
+    main: ./cmd/oracle
+    binary: oracle
+    targets: [linux_amd64_v1]
+    # With __BLST_PORTABLE__, blst detects ADX at run time instead of requiring it.
+    env: [CGO_ENABLED=1, CGO_CFLAGS=-O2 -D__BLST_PORTABLE__]
+    flags: [-trimpath]
+    # A static binary does not depend on the build machine's C library.
+    tags: [netgo, osusergo]
+    ldflags:
+      - -s -w -linkmode=external -extldflags=-static
+      - -X github.com/pico-markets/oracle/internal/cli.releaseVersion=v{{ .Version }}
+    mod_timestamp: "{{ .CommitTimestamp }}"
+  - <<: *oracle
+    id: linux-arm64
+    targets: [linux_arm64]
+    skip: '{{ not (isEnvSet "ORACLE_ARM64_CC") }}'
+    env: [CGO_ENABLED=1, CGO_CFLAGS=-O2 -D__BLST_PORTABLE__, 'CC={{ envOrDefault "ORACLE_ARM64_CC" "" }}']
+
+archives:
+  - formats: [tar.gz]
+    wrap_in_directory: true
+    files: [LICENSE, README.md, CHANGELOG.md, docs/**, deploy/*.service, deploy/alerts.yml]
+
+release:
+  github: {owner: pico-markets, name: oracle}
+
+changelog:
+  disable: true

@@ -1,0 +1,79 @@
+package doctor
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+// generateStoppedNetwork returns four members, a standby and a gateway, whose vendors all fail.
+func generateStoppedNetwork(t *testing.T) []devnet.Node {
+	vendor := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(vendor.Close)
+	spec := &devnet.Spec{GenesisTimeMs: 1, Period: time.Second, EpochRounds: 4, Pairs: []string{"BTC-USD"}, NewCommand: func(devnet.Node) []string { return nil }}
+	spec.Configure = func(id int, config *home.Config) {
+		if id == 0 {
+			config.Feed = market.DefaultConfig().FeedConfig(vendor.URL, id)
+		}
+	}
+	for _, weight := range []uint64{1, 1, 1, 1, 0} {
+		spec.Nodes = append(spec.Nodes, devnet.NodeSpec{Role: home.RoleValidator, Weight: weight})
+	}
+	spec.Nodes = append(spec.Nodes, devnet.NodeSpec{Role: home.RoleGateway})
+	reservation, err := devnet.ReservePorts(devnet.PortsPerNode * len(spec.Nodes))
+	require.NoError(t, err)
+	t.Cleanup(reservation.Release)
+	devnet.AssignPorts(spec.Nodes, reservation.Ports)
+	network, err := devnet.Generate(t.TempDir(), spec)
+	require.NoError(t, err)
+	return network.Manifest.Nodes
+}
+
+func examineHome(t *testing.T, directory string) map[string]string {
+	lines := map[string]string{}
+	for _, finding := range RunChecks(t.Context(), directory, time.Second) {
+		lines[finding.Check] = string(finding.Severity) + " " + finding.Detail
+	}
+	return lines
+}
+
+func TestChecksReportEachFault(t *testing.T) {
+	nodes := generateStoppedNetwork(t)
+	config, err := home.ReadConfig(nodes[0].HomeDirectory)
+	require.NoError(t, err)
+	occupant, err := net.Listen("tcp", config.Peer.Listen)
+	require.NoError(t, err)
+	defer occupant.Close()
+	member := examineHome(t, nodes[0].HomeDirectory)
+	require.Regexp(t, "^FAIL not running, and peer.listen is unavailable", member["node"])
+	require.Regexp(t, "^FAIL 3 of 3 sources are not live", member["sources"])
+	require.Regexp(t, "^warn 1 of 4 members .* validator-1: .*refused", member["peers"])
+	require.Regexp(t, "^ok member validator-0", member["key"])
+	require.Contains(t, member["disk"], "a synced write takes")
+
+	require.NoError(t, os.RemoveAll(nodes[4].DataDirectory))
+	standby := examineHome(t, nodes[4].HomeDirectory)
+	require.Regexp(t, "^warn .* is not in the genesis committee", standby["key"])
+	require.Regexp(t, "^warn .* is missing", standby["disk"])
+	require.Regexp(t, "^FAIL .* has no", standby["sources"])
+	require.NoDirExists(t, nodes[4].DataDirectory)
+
+	require.Regexp(t, "^FAIL 0 of 5 upstreams", examineHome(t, nodes[5].HomeDirectory)["upstreams"])
+	require.Regexp(t, "^FAIL .*oracle init", examineHome(t, t.TempDir())["home"])
+}
+
+func TestClockOffsetIsGradedInBothDirections(t *testing.T) {
+	for offset, expected := range map[time.Duration]Severity{time.Second: SeverityOK, 15 * time.Second: SeverityWarning, 16 * time.Second: SeverityFailure} {
+		require.Equal(t, expected, gradeClockOffset(offset, 15*time.Second).Severity)
+		require.Equal(t, expected, gradeClockOffset(-offset, 15*time.Second).Severity)
+	}
+}
