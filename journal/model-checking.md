@@ -1,0 +1,22 @@
+# Making the agreement model small enough for CI
+
+The goal was an exhaustive search with 4 members and 3 views in two minutes on 2 cores. spin 6.5.2 stored
+0.25 to 0.4 million states per second on a shared AMD EPYC virtual machine.
+
+| Step | Price block, equal weights | Seal |
+|---|---|---|
+| Explicit view counter and view changes | Unfinished after 45 s | Unfinished after 45 s |
+| View derived from the member's votes; no nullify in the last view | Over 21 million states, unfinished after 60 s | Over 23 million, unfinished |
+| Members of equal weight sorted after each step | 6.4 million, 23 s | Over 14 million, unfinished |
+| Three seal blocks instead of four; reveals derived instead of stepped | Unchanged | 9.3 million, 29 s |
+
+Sorting alone took the weighted configuration, which has two interchangeable members, from 15,487,633 states to
+7,749,260: the expected factor of two.
+
+Wrong guess: that mutations fail quickly. With 3 views the depth-first search needed 14 million states and 68 s to
+reach one counterexample, and the script exceeded 200 s. With 2 views each needs at most 7 s, and
+`taskset -c 20,22 spec/check.sh` takes 62 s, with 1 GB in its largest process.
+
+A quorum of exactly two thirds cannot fork while faulty weight is below a third, because two such quorums overlap in at
+least a third. That mutation is therefore shown with a Byzantine member of exactly a third, where the strict quorum is
+still safe.
