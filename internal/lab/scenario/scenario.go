@@ -1,0 +1,196 @@
+// Package scenario parses scenario files and expands them into a deterministic plan.
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+const (
+	maxRounds     = 1_000_000
+	maxGateways   = 1024
+	zipfTopWeight = 1_000_000
+)
+
+// Scenario is the content of a scenario file.
+type Scenario struct {
+	Seed    int64   `toml:"seed"`
+	Rounds  int     `toml:"rounds"`
+	Network Network `toml:"network"`
+	Market  Market  `toml:"market"`
+	Load    Load    `toml:"load"`
+	Faults  []Fault `toml:"fault"`
+	// Expect and ExpectMin bound report fields from above and from below. Parse flattens nested
+	// tables, so each key is a dotted path and each value a float64.
+	Expect    map[string]any `toml:"expect"`
+	ExpectMin map[string]any `toml:"expect_min"`
+}
+
+// Network describes the cluster.
+type Network struct {
+	Validators        int               `toml:"validators"`
+	StandbyValidators int               `toml:"standby_validators"`
+	Gateways          int               `toml:"gateways"`
+	Pairs             int               `toml:"pairs"`
+	Period            tomlfile.Duration `toml:"period"`
+	EpochRounds       int               `toml:"epoch_rounds"`
+	// Weights is "equal", "zipf:S", or one integer per validator.
+	Weights       any     `toml:"weights"`
+	Topology      string  `toml:"topology"`
+	BandwidthMbit float64 `toml:"bandwidth_mbit"`
+}
+
+// Market describes the simulated vendors.
+type Market struct {
+	Vendors             int     `toml:"vendors"`
+	SourcesPerValidator int     `toml:"sources_per_validator"`
+	NoiseBps            float64 `toml:"noise_bps"`
+	VolatilityBps       float64 `toml:"volatility_bps"`
+	PeggedFraction      float64 `toml:"pegged_fraction"`
+}
+
+// Load describes the clients.
+type Load struct {
+	Subscribers     int     `toml:"subscribers"`
+	SlowSubscribers int     `toml:"slow_subscribers"`
+	ReadsPerSecond  float64 `toml:"reads_per_second"`
+	PairZipf        float64 `toml:"pair_zipf"`
+	Accounts        int     `toml:"accounts"`
+}
+
+// Parse decodes and validates a scenario file, and expands it into its plan.
+func Parse(text []byte) (*Plan, error) {
+	s := Scenario{
+		Network: Network{Validators: 120, Gateways: 1, Pairs: 400, Period: tomlfile.Duration{Duration: 30 * time.Second},
+			EpochRounds: 120, Weights: "equal", Topology: TopologyLAN},
+		Market: Market{Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05},
+		Load:   Load{Subscribers: 1, PairZipf: 1.1},
+	}
+	// A second, untyped decoding tells an absent fault key from one that is set to zero.
+	var untyped map[string]any
+	if err := tomlfile.Decode(text, &s); err != nil {
+		return nil, err
+	}
+	if err := tomlfile.Decode(text, &untyped); err != nil {
+		return nil, err
+	}
+	if err := s.validate(); err != nil {
+		return nil, err
+	}
+	faultTables, isList := untyped["fault"].([]any)
+	if !isList && untyped["fault"] != nil {
+		return nil, errors.New("fault is a table, expected a list of [[fault]] tables")
+	}
+	for index, table := range faultTables {
+		keys, _ := table.(map[string]any)
+		if err := s.Faults[index].complete(&s, keys); err != nil {
+			return nil, fmt.Errorf("fault[%d]: %w", index, err)
+		}
+	}
+	return newPlan(&s, string(text))
+}
+
+func (s *Scenario) validate() (err error) {
+	n, l := &s.Network, &s.Load
+	if s.Expect, err = flattenBounds("expect", "", s.Expect); err != nil {
+		return err
+	}
+	if s.ExpectMin, err = flattenBounds("expect_min", "", s.ExpectMin); err != nil {
+		return err
+	}
+	if period := n.Period.Duration; period%time.Millisecond != 0 || period.Milliseconds() < chain.MinPeriodMs || period > time.Hour {
+		return fmt.Errorf("network.period is %s, expected whole milliseconds from %dms to 1h", period, chain.MinPeriodMs)
+	}
+	return errors.Join(
+		checkRange("rounds", s.Rounds, 1, maxRounds),
+		checkRange("network.validators", n.Validators, chain.MinMembers, chain.MaxMembers),
+		checkRange("network.standby_validators", n.StandbyValidators, 0, chain.MaxMembers),
+		checkRange("network.gateways", n.Gateways, 0, maxGateways),
+		checkRange("network.pairs", n.Pairs, 1, chain.MaxPairs),
+		checkRange("network.epoch_rounds", n.EpochRounds, 1, maxRounds),
+		checkChoice("network.topology", n.Topology, TopologyLAN, TopologyWAN5),
+		checkRange("network.bandwidth_mbit", n.BandwidthMbit, 0, 1e6),
+		checkRange("load.subscribers", l.Subscribers, 0, 100_000),
+		checkRange("load.slow_subscribers", l.SlowSubscribers, 0, 100_000),
+		checkRange("load.reads_per_second", l.ReadsPerSecond, 0, 1e6),
+		checkRange("load.pair_zipf", l.PairZipf, 0, 100),
+		checkRange("load.accounts", l.Accounts, 0, 100_000_000),
+	)
+}
+
+func checkRange[T int | float64](key string, value, low, high T) error {
+	if value >= low && value <= high {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", key, value, low, high)
+}
+
+func checkChoice(key, value string, choices ...string) error {
+	for _, choice := range choices {
+		if value == choice {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is %.40q, expected one of %s", key, value, strings.Join(choices, ", "))
+}
+
+func flattenBounds(section, prefix string, table map[string]any) (map[string]any, error) {
+	bounds := map[string]any{}
+	for key, value := range table {
+		switch value := value.(type) {
+		case int64:
+			bounds[prefix+key] = float64(value)
+		case float64:
+			bounds[prefix+key] = value
+		case map[string]any:
+			nested, err := flattenBounds(section, prefix+key+".", value)
+			if err != nil {
+				return nil, err
+			}
+			for path, bound := range nested {
+				bounds[path] = bound
+			}
+		default:
+			return nil, fmt.Errorf("%s.%q is %.40v, expected a number", section, prefix+key, value)
+		}
+	}
+	return bounds, nil
+}
+
+// resolveWeights returns one weight per validator. A standby without a listed weight has 0.
+func (n *Network) resolveWeights() ([]uint64, error) {
+	weights := make([]uint64, n.Validators+n.StandbyValidators)
+	if list, ok := n.Weights.([]any); ok {
+		if len(list) != len(weights) {
+			return nil, fmt.Errorf("network.weights has %d entries, expected %d: one per validator, standbys included", len(list), len(weights))
+		}
+		for id, entry := range list {
+			weight, _ := entry.(int64)
+			if weight < 1 || weight > chain.MaxTotalWeight {
+				return nil, fmt.Errorf("network.weights[%d] is %v, expected an integer from 1 to %d", id, entry, chain.MaxTotalWeight)
+			}
+			weights[id] = uint64(weight)
+		}
+		return weights, nil
+	}
+	name, _ := n.Weights.(string)
+	exponentText, isZipf := strings.CutPrefix(name, "zipf:")
+	exponent, err := strconv.ParseFloat(exponentText, 64)
+	if isValidZipf := isZipf && err == nil && exponent >= 0; name != "equal" && !isValidZipf {
+		return nil, fmt.Errorf(`network.weights is %.40v, expected "equal", "zipf:S" with S >= 0, or a list of integers`, n.Weights)
+	}
+	for id := range n.Validators {
+		weights[id] = 1
+		if isZipf {
+			weights[id] = max(1, uint64(zipfTopWeight/math.Pow(float64(id+1), exponent)))
+		}
+	}
+	return weights, nil
+}
