@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
@@ -40,7 +41,7 @@ func attachAdminSession(command *cobra.Command, run func(session *adminSession, 
 	registerHomeFlag(command, &directory)
 	command.RunE = func(_ *cobra.Command, args []string) (err error) {
 		session := &adminSession{output: command.OutOrStdout(), client: admin.NewClient(directory)}
-		if session.genesis, err = home.ReadGenesis(filepath.Join(directory, home.GenesisFileName)); err != nil {
+		if session.genesis, err = client.LoadGenesis(filepath.Join(directory, home.GenesisFileName)); err != nil {
 			return err
 		}
 		if session.status, err = session.client.GetStatus(command.Context()); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/membership"
@@ -66,7 +67,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 		Example: "  oracle genesis verify genesis.json --member /var/lib/oracle/member.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			genesis, err := home.ReadGenesis(args[0])
+			genesis, err := client.LoadGenesis(args[0])
 			if err != nil {
 				return err
 			}

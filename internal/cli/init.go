@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
 )
@@ -73,7 +74,7 @@ func (o *initOptions) createHome(command *cobra.Command) error {
 	var genesis *chain.Genesis
 	if o.genesisFile != "" {
 		var err error
-		if genesis, err = home.ReadGenesis(o.genesisFile); err != nil {
+		if genesis, err = client.LoadGenesis(o.genesisFile); err != nil {
 			return err
 		}
 	}

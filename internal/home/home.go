@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/membership"
 	"github.com/pico-markets/oracle/internal/wal"
@@ -65,7 +66,7 @@ func Load(directory string) (*Home, error) {
 		}
 		home.Seeds = append(home.Seeds, records[0].Address)
 	}
-	home.Genesis, err = ReadGenesis(filepath.Join(directory, GenesisFileName))
+	home.Genesis, err = client.LoadGenesis(filepath.Join(directory, GenesisFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: copy the network's genesis file there", err)
 	}
@@ -81,19 +82,6 @@ func (h *Home) RequireRole(role Role) error {
 		return fmt.Errorf("%s: role is %q, this command needs %q", filepath.Join(h.Directory, ConfigFileName), h.Config.Role, role)
 	}
 	return nil
-}
-
-// ReadGenesis reads and validates a genesis file.
-func ReadGenesis(path string) (*chain.Genesis, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := chain.ParseGenesis(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return genesis, nil
 }
 
 // Identity is a new validator's name and secret, uniformly random seed.
