@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,8 @@ type driver struct {
 	syncer  *syncServer
 	metrics *metrics
 	status  *statusTracker
+	// transcriptMutex is held from before a round becomes visible until its transcript is stored.
+	transcriptMutex sync.Mutex
 	// feedCommittees are the next and pending committees whose pairs the feed has.
 	feedCommittees [2]chain.Hash
 }
@@ -121,6 +124,10 @@ func (d *driver) performOutput(output *replica.Output) error {
 	if len(output.Events) > 0 {
 		d.metrics.observeEvents(output.Events, d.options.Now())
 	}
+	if len(output.Rounds) > 0 {
+		d.transcriptMutex.Lock()
+		defer d.transcriptMutex.Unlock()
+	}
 	if err := d.storeRounds(output); err != nil {
 		return err
 	}
@@ -131,7 +138,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.network.SetMesh(output.Mesh)
 		d.syncer.setMesh(output.Mesh)
 	}
-	if err := d.sendMessages(output.Messages); err != nil {
+	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
 		return err
 	}
 	if output.SampleAt != 0 {
@@ -189,21 +196,11 @@ func (d *driver) writeLog(output *replica.Output) (err error) {
 	return d.log.Append(records)
 }
 
-func (d *driver) sendMessages(envelopes []replica.Envelope) error {
+// sendEnvelopes marshals each message once, whatever the number of its recipients.
+func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 	if len(envelopes) == 0 {
 		return nil
 	}
-	if err := sendEnvelopes(d.network, envelopes...); err != nil {
-		return err
-	}
-	if d.options.AfterSend != nil {
-		d.options.AfterSend(envelopes)
-	}
-	return nil
-}
-
-// sendEnvelopes marshals each message once, whatever the number of its recipients.
-func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 	messages := make([]p2p.Message, len(envelopes))
 	for index, envelope := range envelopes {
 		payload, err := proto.Marshal(envelope.Message)
@@ -238,6 +235,14 @@ func (d *driver) storeAuditData(output *replica.Output) {
 		if err := d.store.PutEvidence(evidence); err != nil {
 			d.logger.Error("cannot store evidence", "height", evidence.Height, "error", err)
 		}
+	}
+}
+
+// awaitTranscript spares a client that has just received a round a 404 for its reveals.
+func (d *driver) awaitTranscript(_ context.Context, round uint64) {
+	if !d.store.HasTranscript(round) {
+		d.transcriptMutex.Lock()
+		defer d.transcriptMutex.Unlock()
 	}
 }
 

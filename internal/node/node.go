@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,10 @@ import (
 	"github.com/pico-markets/oracle/internal/wal"
 )
 
+// heapBallastBytes is allocated and never touched. It spaces out collections of a small heap, and
+// unlike a higher GOGC costs a large one no more than this (journal/transport.md).
+const heapBallastBytes = 16 << 20
+
 // Run runs the validator of h. It returns nil once ctx has ended and everything is closed, and an
 // error if the node cannot start or a write that the protocol depends on fails.
 func Run(ctx context.Context, h *home.Home, options Options) (err error) {
@@ -33,6 +38,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	options.applyDefaults(h)
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	// The store's lock covers the log, the address file and the admin socket, so it comes first.
 	rounds, err := store.Open(h.DataDirectory, store.Options{
 		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: options.Logger,
@@ -84,7 +90,7 @@ func (o *Options) applyDefaults(h *home.Home) {
 func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, registry *prometheus.Registry) error {
 	apiServer, err := api.New(api.Options{
 		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
-		Limits: h.Config.NewAPILimits(),
+		Limits: h.Config.NewAPILimits(), AwaitTranscript: d.awaitTranscript,
 	})
 	if err != nil {
 		return err

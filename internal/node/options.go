@@ -24,11 +24,9 @@ type Options struct {
 	// Dial replaces the TCP dialer for peer connections.
 	Dial func(ctx context.Context, peer chain.MemberKey, address string) (net.Conn, error)
 	// WrapConn wraps every inbound and outbound peer connection before its TLS handshake. TLS then
-	// proves that the other side is peer. The result must honor deadlines or unblock on Close, and
-	// can implement p2p.NonblockingWriter to save a goroutine per write.
+	// proves that the other side is peer. The result must unblock on Close. It saves a
+	// goroutine per write if it implements p2p.NonblockingWriter, as conn does on Linux.
 	WrapConn func(conn net.Conn, peer chain.MemberKey) net.Conn
 	// WrapHandler wraps the handler of the API listener.
 	WrapHandler func(http.Handler) http.Handler
-	// AfterSend runs on the protocol loop once the messages of an Output are written or queued.
-	AfterSend func([]replica.Envelope)
 }

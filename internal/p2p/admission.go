@@ -29,11 +29,13 @@ type admission struct {
 	handshakes, outsiders slotPool
 	sources               limiterTable[netip.Addr]
 	keys                  limiterTable[chain.MemberKey]
+	outsiderReads         *rate.Limiter
 	warnings              [failureCount]*rate.Limiter
 }
 
-func newAdmission() *admission {
+func newAdmission(limits limits) *admission {
 	a := &admission{
+		outsiderReads: rate.NewLimiter(rate.Limit(limits.allOutsidersReadRate), limits.allOutsidersReadRate),
 		// A stalled handshake is the oldest one, whereas an established outsider is worth keeping.
 		handshakes: slotPool{evictsOldest: true},
 		sources:    limiterTable[netip.Addr]{rate: sourceHandshakeRate, burst: sourceHandshakeBurst},

@@ -143,7 +143,7 @@ func (c *connection) readMessages() error {
 				*target = nil
 			}
 		}
-		if !c.throttle(limiter, min(size+frameCostBytes, limits.readBurst)) {
+		if !c.throttle(limiter, size) || !c.isMember.Load() && !c.throttle(c.network.admission.outsiderReads, size) {
 			return net.ErrClosed
 		}
 	}
@@ -166,8 +166,8 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 
 // throttle delays the next read while the peer exceeds its rate, which pushes back on the sender
 // through TCP. It returns false once the connection is closed.
-func (c *connection) throttle(limiter *rate.Limiter, cost int) bool {
-	if now := time.Now(); !limiter.AllowN(now, cost) {
+func (c *connection) throttle(limiter *rate.Limiter, size int) bool {
+	if now, cost := time.Now(), min(size+frameCostBytes, limiter.Burst()); !limiter.AllowN(now, cost) {
 		select {
 		case <-time.After(limiter.ReserveN(now, cost).DelayFrom(now)):
 		case <-c.closed:

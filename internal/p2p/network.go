@@ -103,7 +103,7 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 	rand.Read(session[:])
 	n := &Network{
 		config: config, self: config.Key.PublicKey(), certificate: certificate, session: binary.BigEndian.Uint64(session[:]),
-		limits: limits, addresses: addresses, admission: newAdmission(), addressesNeeded: make(chan struct{}, 1),
+		limits: limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: make(chan struct{}, 1),
 		connections: map[chain.MemberKey]*connection{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())

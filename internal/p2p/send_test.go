@@ -131,16 +131,26 @@ func TestOutsidersShareOneQueueBudget(t *testing.T) {
 }
 
 func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
-	const framesPerSecond, frameCount = 100, 31
-	sender, receiver := startPair(t, func(_ *Config, limits *limits) {
-		limits.member.readRate, limits.member.readBurst = framesPerSecond*frameCostBytes, frameCostBytes
-	})
-	startedAt := time.Now()
-	for range frameCount {
-		sender.sendTo(receiver, nil)
+	// The frames exceed the burst of one second by 0.3 s.
+	const readRate, frameCount = 100 * frameCostBytes, 131
+	for name, test := range map[string]struct {
+		mesh      []chain.MemberKey
+		configure configureFunc
+	}{
+		"member":        {getKeys(0), func(_ *Config, limits *limits) { limits.member.readRate, limits.member.readBurst = readRate, readRate }},
+		"all outsiders": {nil, func(_ *Config, limits *limits) { limits.allOutsidersReadRate = readRate }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sender, receiver := startPair(t, test.configure)
+			receiver.SetMesh(test.mesh)
+			startedAt := time.Now()
+			for range frameCount {
+				sender.sendTo(receiver, nil)
+			}
+			receiver.waitForMessages(frameCount)
+			assert.GreaterOrEqual(t, time.Since(startedAt), 250*time.Millisecond)
+		})
 	}
-	receiver.waitForMessages(frameCount)
-	assert.GreaterOrEqual(t, time.Since(startedAt), (frameCount-3)*time.Second/framesPerSecond)
 }
 
 func TestRoundTripIncludesDelayAboveTCP(t *testing.T) {

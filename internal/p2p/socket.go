@@ -26,8 +26,8 @@ type socket struct {
 }
 
 func (s *socket) initialize(conn net.Conn) {
-	s.Conn = newDirectConn(conn)
-	s.writer, _ = s.Conn.(NonblockingWriter)
+	s.Conn = conn
+	s.writer, _ = conn.(NonblockingWriter)
 }
 
 func (s *socket) startBuffering() { s.isBuffering = true }

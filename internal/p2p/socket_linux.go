@@ -35,6 +35,9 @@ func setPlatformOptions(conn *net.TCPConn) {
 			timeoutMs = uncappedUserTimeoutMs
 		}
 		_ = setOption(unix.TCP_USER_TIMEOUT, timeoutMs)
+		// BBR keeps its window through the idle time between rounds. Where it is not permitted, a
+		// reveal of over 14 KB takes a second flight (journal/transport.md).
+		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 		// Bulk data waits in the send queue, where votes can overtake it, and not in the kernel.
 		_ = setOption(unix.TCP_NOTSENT_LOWAT, 2*batchBytes)
 	})
