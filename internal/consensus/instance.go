@@ -154,7 +154,7 @@ func (i *Instance) DescribeState() []*wire.Message {
 			if certificate := state.certificates[kind]; certificate != nil {
 				certificates = append(certificates, i.wrapCertificate(certificate))
 			}
-			if vote := state.ownVotes[kind]; vote != nil && (view+1 >= i.view || kind == chain.Finalize) {
+			if vote := state.ownVotes[kind]; vote != nil && view+viewWindow >= i.view {
 				votes = append(votes, i.wrapVote(vote))
 			}
 		}

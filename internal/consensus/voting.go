@@ -38,7 +38,7 @@ func (i *Instance) computeDeadlines(state *viewState, conditions Conditions) dea
 	unit += conditions.RoundTrip * time.Duration(min(i.view, 32)/4) / 2
 	openAt := i.config.Clock.Mark(&state.startedAt)
 	if i.view > 0 && i.canFinalize(i.getView(i.view-1)) {
-		openAt += 2 * conditions.RoundTrip
+		openAt += max(2*conditions.RoundTrip, unit)
 	}
 	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2, nullifyAt: openAt + 4*unit, stragglerWait: 3 * unit / 4}
 }
