@@ -7,7 +7,7 @@ import (
 )
 
 // Append stores consecutive rounds that extend the newest one, and makes them visible once they
-// are durable. The caller has verified their certificates and stored the committees that they name.
+// are durable. The caller has verified their certificates and stored their ListCommitteeHashes.
 // If a round is not the next one, nothing is stored, and the error wraps ErrDuplicate, ErrConflict or ErrGap.
 func (s *Store) Append(rounds ...*chain.Round) error {
 	if len(rounds) == 0 {

@@ -24,7 +24,7 @@ func (c checkpoint) getName() string {
 }
 
 // StartAt makes a trusted round the first one of an empty store. Earlier rounds are ErrPruned.
-// The caller has stored the committees that it names.
+// The caller has stored its ListCommitteeHashes.
 func (s *Store) StartAt(round *chain.Round) error {
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()

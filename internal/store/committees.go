@@ -66,11 +66,10 @@ func (s *Store) PutCommittee(committee *chain.Committee) error {
 	return nil
 }
 
-// ListCommitteeHashes returns the distinct committees that header names: current, next and pending.
-// They must be stored before its round is.
+// ListCommitteeHashes returns the current and next committee of header, which must be stored before
+// its round is. A pending one need not be: a member that did not approve it fetches it afterwards.
 func ListCommitteeHashes(header *chain.Header) []chain.Hash {
-	hashes := []chain.Hash{header.CommitteeHash, header.NextCommitteeHash, header.PendingCommitteeHash}
-	return slices.Compact(slices.DeleteFunc(hashes, chain.Hash.IsZero))
+	return slices.Compact([]chain.Hash{header.CommitteeHash, header.NextCommitteeHash})
 }
 
 func (s *Store) checkCommittees(header *chain.Header) error {

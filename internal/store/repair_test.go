@@ -120,12 +120,12 @@ func TestLostCommitteeOfTheTipDropsItsRounds(t *testing.T) {
 		f.flipBit(path, 50)
 	}
 	f.reopen()
-	require.Equal(t, f.rounds[0], f.store.Latest())
+	require.Equal(t, f.rounds[1], f.store.Latest())
 	f.restore()
 	f.requireAllRounds()
 }
 
-func TestScrubReportsTheRoundThatIntroducesALostCommittee(t *testing.T) {
+func TestScrubReportsTheRoundThatHandsOverToALostCommittee(t *testing.T) {
 	f := newHandoverFixture(t)
 	lost := f.Tip.Committee
 	f.appendRounds(chaintest.Options{Approve: f.NewCommittee(2, 4, lost.Pairs)}, chaintest.Options{Round: 12}, chaintest.Options{})
@@ -134,9 +134,9 @@ func TestScrubReportsTheRoundThatIntroducesALostCommittee(t *testing.T) {
 	}
 	f.reopen()
 	require.NoError(t, f.store.scrubHistory(t.Context()))
-	require.Equal(t, []uint64{4}, f.store.DamagedHeights())
-	require.ErrorIs(t, f.store.Repair(f.rounds[1:2]), ErrNotFound)
-	require.NoError(t, f.store.Repair(f.rounds[1:2], lost))
+	require.Equal(t, []uint64{6}, f.store.DamagedHeights())
+	require.ErrorIs(t, f.store.Repair(f.rounds[2:3]), ErrNotFound)
+	require.NoError(t, f.store.Repair(f.rounds[2:3], lost))
 	require.Empty(t, f.store.DamagedHeights())
 	f.reopen()
 	f.requireLastPriced("T1-USD", 10, 2)

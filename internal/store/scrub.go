@@ -48,8 +48,8 @@ func (s *Store) scrubHistory(ctx context.Context) error {
 	})
 }
 
-// reportLostCommittees reports the round that introduces a lost committee, because peers send the
-// document with that round.
+// reportLostCommittees reports the round that hands over to a lost committee, because peers send
+// the document with that round.
 func (s *Store) reportLostCommittees(header *chain.Header, parentHashes []chain.Hash, committeeErrors map[chain.Hash]error) {
 	if header == nil {
 		return

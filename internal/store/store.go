@@ -59,7 +59,7 @@ type Store struct {
 
 	committees committeeCache
 	evidence   evidenceSet
-	// damage holds the indexes of rounds that are unreadable, or that introduce an unreadable committee.
+	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage damageSet
 	// damagedTranscripts holds the indexes of discarded transcripts.
 	damagedTranscripts damageSet

@@ -61,9 +61,14 @@ func TestAppendAcceptsOnlyTheNextRound(t *testing.T) {
 	require.NoError(t, f.store.Append(second, third))
 	f.reopen()
 	f.requireAllRounds()
+}
 
-	unknown := f.buildRound(chaintest.Options{Approve: f.NewCommittee(1, 4, chaintest.NewPairs(2))})
-	require.ErrorIs(t, f.store.Append(unknown), ErrNotFound)
+func TestAppendRequiresTheNextCommitteeAndNotAPendingOne(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.store.Append(f.buildRound(chaintest.Options{Approve: f.NewCommittee(1, 4, chaintest.NewPairs(2))})))
+	f.reopen()
+	f.requireAllRounds()
+	require.ErrorIs(t, f.store.Append(f.buildRound(chaintest.Options{Round: 4})), ErrNotFound)
 }
 
 func TestFailedWriteLeavesTheRoundInvisible(t *testing.T) {
