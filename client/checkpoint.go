@@ -1,20 +1,17 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/jsonfile"
 )
 
 const (
@@ -40,15 +37,11 @@ type Term struct {
 
 // LoadCheckpoint reads a checkpoint file, and checks that it belongs to genesis and is at most maxAge old at now.
 func LoadCheckpoint(path string, genesis *chain.Genesis, maxAge time.Duration, now time.Time) (*Checkpoint, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
+	checkpoint := new(Checkpoint)
+	if err := jsonfile.Read(path, checkpoint); err != nil {
 		return nil, fmt.Errorf("read checkpoint file: %w", err)
 	}
-	checkpoint := new(Checkpoint)
-	if err = chain.UnmarshalStrict(data, checkpoint); err == nil {
-		err = checkpoint.validate(genesis, maxAge, now)
-	}
-	if err != nil {
+	if err := checkpoint.validate(genesis, maxAge, now); err != nil {
 		return nil, fmt.Errorf("checkpoint file %s: %w", path, err)
 	}
 	return checkpoint, nil
@@ -162,12 +155,8 @@ func (t *trustStore) writeFile() error {
 	if t.path == "" || current == t.saved {
 		return nil
 	}
-	data, err := json.MarshalIndent(current, "", "  ")
-	if err == nil {
-		err = renameio.WriteFile(t.path, append(data, '\n'), 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("write checkpoint file %s: %w", t.path, err)
+	if err := jsonfile.Write(t.path, current, 0o644); err != nil {
+		return fmt.Errorf("write checkpoint file: %w", err)
 	}
 	t.saved, t.savedAt = current, time.Now()
 	return nil

@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -76,6 +79,14 @@ func New(options Options) (*Client, error) {
 	verifier, err := newVerifier(options)
 	if err != nil {
 		return nil, err
+	}
+	if path := options.CheckpointFile; path != "" {
+		// Found later, this would fail every read as if the endpoints were at fault.
+		probe, err := renameio.TempFile(filepath.Dir(path), path)
+		if err != nil {
+			return nil, fmt.Errorf("checkpoint file %s is not writable: %w", path, err)
+		}
+		defer probe.Cleanup() //nolint:errcheck // It only removes an empty temporary file.
 	}
 	c := &Client{verifier: verifier, options: options}
 	httpClient := options.HTTPClient

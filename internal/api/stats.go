@@ -21,13 +21,14 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	}
 	latest := s.store.LatestHeader().Round
 	to = min(cmp.Or(to, latest), latest)
+	limit := uint64(s.options.Limits.MaxStatsRounds)
 	if !r.query.Has("from") {
-		from = to + 1 - min(to, defaultStatsRounds)
+		from = to + 1 - min(to, defaultStatsRounds, limit)
 	}
 	if from = max(from, 1); from > to {
 		return store.ErrNotPublished
 	}
-	if limit := uint64(s.options.Limits.MaxStatsRounds); to-from >= limit {
+	if to-from >= limit {
 		return newBadRequestError("from=%d and to=%d span %d rounds, the limit is %d", from, to, to-from+1, limit)
 	}
 	tally := statsTally{report: schema.StatsReport{From: from, To: to, Members: []schema.MemberStats{}}, memberIndexes: map[chain.MemberKey]int{}}

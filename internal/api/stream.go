@@ -16,6 +16,10 @@ import (
 // heartbeatInterval is below the idle timeout of common proxies.
 const heartbeatInterval = 15 * time.Second
 
+// recoveryPollInterval applies until a stream from the latest round has started, because a
+// recovery changes the status without an append.
+const recoveryPollInterval = 250 * time.Millisecond
+
 var (
 	eventHeartbeat = []byte(": heartbeat\n\n")
 	frameHeartbeat = schema.AppendFrame(nil, schema.FrameHeartbeat, nil)
@@ -101,12 +105,14 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 	defer heartbeat.Stop()
 	err := u.writeAndFlush(nil)
 	for err == nil {
-		changed := u.server.store.Changed()
+		changed, wasRecovered := u.server.store.Changed(), u.server.options.Status().IsRecovered
 		var isSent bool
 		if isSent, err = u.sendNextRound(ctx); isSent || err != nil {
 			continue
 		}
-		heartbeat.Reset(heartbeatInterval)
+		if heartbeat.Reset(heartbeatInterval); u.from == 0 && !wasRecovered {
+			heartbeat.Reset(recoveryPollInterval)
+		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -155,8 +161,9 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 	if event, err = u.server.appendRound(ctx, event, round, u.selected, age); err != nil {
 		return false, err
 	}
-	*buffer = append(event, suffix...)
-	return true, u.writeAndFlush(*buffer)
+	event = append(event, suffix...)
+	*buffer = event
+	return true, u.writeAndFlush(event)
 }
 
 func (u *subscriber) writeAndFlush(data []byte) error {

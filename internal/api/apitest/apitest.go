@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -22,6 +21,13 @@ import (
 	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/store"
 )
+
+// Test is the part of testing.TB that this package uses.
+type Test interface {
+	require.TestingT
+	TempDir() string
+	Cleanup(func())
+}
 
 // Network is a generated chain with 1 s rounds, and a clock that follows its newest round.
 type Network struct {
@@ -73,8 +79,22 @@ func (n *Network) HandOver(firstID int, pairs []string) *chain.Round {
 	return round
 }
 
+// NewEvidence returns a proof of conflicting commits and one of conflicting votes, by member 0 of the genesis committee.
+func (n *Network) NewEvidence() []*chain.Evidence {
+	key, tip := chaintest.NewKey(0), chain.Tip{Genesis: n.Genesis, Header: n.Genesis.Header(), Committee: n.Genesis.Committee}
+	commits := chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1}
+	votes := commits
+	for index := range byte(2) {
+		commits.Commits = append(commits.Commits, *tip.SignCommit(key, 1, &chain.Reveal{Salt: chain.Salt{index}}))
+		vote := chain.Vote{Kind: chain.Notarize, BlockHash: chain.Hash{index + 1}}
+		signature, _ := chain.StandardVerifier{}.Aggregate(key.SignShare(vote.Message(tip.Header.NetworkID, 1)))
+		votes.Votes = append(votes.Votes, chain.SignedVote{Vote: vote, Signature: signature})
+	}
+	return []*chain.Evidence{&commits, &votes}
+}
+
 // WriteGenesis returns the path of a new genesis file.
-func (n *Network) WriteGenesis(t testing.TB) string {
+func (n *Network) WriteGenesis(t Test) string {
 	data, err := json.Marshal(n.Genesis)
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "genesis.json")
@@ -104,7 +124,7 @@ type Node struct {
 }
 
 // StartNode starts a node that stops with the test.
-func (n *Network) StartNode(t testing.TB, options NodeOptions) *Node {
+func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: n.Genesis, TranscriptRetention: options.TranscriptRetention})
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -140,7 +160,7 @@ func (n *Network) StartNode(t testing.TB, options NodeOptions) *Node {
 }
 
 // Sync stores the rounds that the node lacks.
-func (n *Node) Sync(t testing.TB) {
+func (n *Node) Sync(t Test) {
 	for _, committee := range n.network.Committees {
 		require.NoError(t, n.Store.PutCommittee(committee))
 	}

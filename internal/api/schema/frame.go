@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
@@ -51,7 +52,7 @@ func ReadFrame(reader io.Reader, payload *bytes.Buffer, expected FrameKind, maxB
 		return &FrameError{fmt.Sprintf("frame has kind %d and %d bytes, expected kind %d and at most %d", header[0], size, expected, maxBytes)}
 	}
 	payload.Reset()
-	if _, err := io.CopyN(payload, reader, size); err != io.EOF {
+	if _, err := io.CopyN(payload, reader, size); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return io.ErrUnexpectedEOF

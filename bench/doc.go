@@ -1,0 +1,5 @@
+// Package bench holds the load benchmarks of the HTTP API. Each pins its server to the CPUs in
+// ORACLE_BENCH_SERVER_CPUS (default 0-7) with taskset, so run the benchmark itself on others:
+//
+//	taskset -c 8-31 go test ./bench -run '^$' -bench . -benchtime 1x
+package bench

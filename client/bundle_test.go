@@ -1,0 +1,88 @@
+package client_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+// exportBundles returns a network with handovers in rounds 4 and 8, and the bundle of each round.
+func exportBundles(t testing.TB) (*apitest.Network, map[uint64][]byte) {
+	network, bundles := newNetwork(0), map[uint64][]byte{}
+	network.HandOver(4, chaintest.NewPairs(2))
+	network.HandOver(8, chaintest.NewPairs(4))
+	network.AddRound(chaintest.Options{Round: 12, Withheld: chain.Bitmap{1}})
+	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
+	for number := range network.Rounds {
+		bundle, err := oracle.ExportBundle(t.Context(), number)
+		require.NoError(t, err)
+		bundles[number], err = json.Marshal(bundle)
+		require.NoError(t, err)
+	}
+	return network, bundles
+}
+
+func TestBundlesAuditOfflineAndDetectTampering(t *testing.T) {
+	t.Parallel()
+	network, bundles := exportBundles(t)
+	auditBundle := func(number uint64, edit func(*client.Bundle)) (*client.Audit, error) {
+		var bundle client.Bundle
+		require.NoError(t, chain.UnmarshalStrict(bundles[number], &bundle))
+		edit(&bundle)
+		return client.AuditBundle(client.Options{Genesis: network.Genesis}, &bundle)
+	}
+	for number, round := range network.Rounds {
+		audit, err := auditBundle(number, func(bundle *client.Bundle) { require.Len(t, bundle.Handovers, int(number-1)/4) })
+		require.NoError(t, err)
+		require.Equal(t, round, audit.Round)
+	}
+	for reason, edit := range map[string]func(*client.Bundle){
+		"format_version":           func(b *client.Bundle) { b.FormatVersion = 2 },
+		"results_root":             func(b *client.Bundle) { b.Round.Prices[0].Price++ },
+		"prices[0].pair":           func(b *client.Bundle) { b.Round.Prices[0].Pair = "T1-USD" },
+		"does not open its commit": func(b *client.Bundle) { b.Transcript.Reveals[0].Prices[0]++ },
+		"transcript has 2 reveals": func(b *client.Bundle) { b.Transcript.Reveals = b.Transcript.Reveals[1:] },
+		"reveals[0].commit":        func(b *client.Bundle) { b.Transcript.Reveals[0].Commit[0]++ },
+		"does not extend":          func(b *client.Bundle) { b.Parent.TimestampMs++ },
+		"no handover leads":        func(b *client.Bundle) { b.Handovers = b.Handovers[1:] },
+		"lacks committee":          func(b *client.Bundle) { b.Committees[0] = nil },
+	} {
+		_, err := auditBundle(12, edit)
+		require.ErrorContains(t, err, reason)
+	}
+}
+
+func TestAuditDetectsACertifiedButMiscomputedRound(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	round := network.Rounds[1]
+	round.Results[0].Price++
+	round.Header.ResultsRoot = chain.NewResultTree(network.Genesis.Committee.Pairs, round.Results).Root()
+	round.Certificate = network.Certify(&round.Header, chain.Finalize, 4)
+	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
+	_, err := oracle.GetRound(t.Context(), 1)
+	require.NoError(t, err)
+	_, err = oracle.AuditRound(t.Context(), 1)
+	require.ErrorContains(t, err, "its commits and reveals give")
+}
+
+func FuzzAuditBundle(f *testing.F) {
+	network, bundles := exportBundles(f)
+	f.Add(bundles[1])
+	f.Add(bundles[5])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var bundle client.Bundle
+		if json.Unmarshal(data, &bundle) != nil {
+			return
+		}
+		if audit, err := client.AuditBundle(client.Options{Genesis: network.Genesis}, &bundle); err == nil {
+			require.Equal(t, network.Rounds[audit.Header.Round], audit.Round)
+		}
+	})
+}

@@ -1,0 +1,216 @@
+package client_test
+
+import (
+	"bytes"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+// requireRejected checks that read rejects the dishonest endpoint for reason, and succeeds with an honest one behind it.
+func requireRejected(t *testing.T, network *apitest.Network, dishonestURL, reason string, read func(*client.Client) error) {
+	t.Helper()
+	err := read(newClient(t, network, client.Options{}, dishonestURL))
+	require.ErrorIs(t, err, client.ErrUnverifiable)
+	require.ErrorContains(t, err, reason)
+	require.NoError(t, read(newClient(t, network, client.Options{}, dishonestURL, startNode(t, network).URL)))
+}
+
+func TestForgedRoundsAreRejected(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	genuine := network.AddRound(chaintest.Options{Withheld: chain.Bitmap{1}})
+	for reason, forge := range map[string]func(*chain.Round){
+		"results_root":      func(r *chain.Round) { r.Results[0].Price++ },
+		"has 2 results":     func(r *chain.Round) { r.Results = r.Results[:2] },
+		"invalid signature": func(r *chain.Round) { r.Header.TimestampMs++ },
+		"not a quorum":      func(r *chain.Round) { r.Certificate = network.Certify(&r.Header, chain.Finalize, 2) },
+		"not final":         func(r *chain.Round) { r.Certificate = network.Certify(&r.Header, chain.Notarize, 4) },
+		"network_id": func(r *chain.Round) {
+			r.Header.NetworkID[0]++
+			r.Certificate = network.Certify(&r.Header, chain.Finalize, 4)
+		},
+		"no handover leads": func(r *chain.Round) {
+			r.Header.CommitteeHash = network.NewCommittee(100, 4, chaintest.NewPairs(3)).Hash()
+			r.Certificate = network.Certify(&r.Header, chain.Finalize, 4)
+		},
+	} {
+		forged := cloneRound(t, genuine)
+		forge(forged)
+		requireRejected(t, network, startRoundsNode(t, network, "/v1/rounds", forged), reason, func(oracle *client.Client) error {
+			_, err := oracle.GetLatestRound(ctx)
+			return err
+		})
+	}
+}
+
+func TestForgedPricesAreRejected(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(2), newContext(t)
+	// Round 2 is verified first, so that the forgeries meet the cached certificate.
+	readPrice := func(oracle *client.Client) error {
+		_, err := oracle.GetRound(ctx, 2)
+		require.NoError(t, err)
+		_, err = oracle.GetPrice(ctx, "BTC-USD")
+		return err
+	}
+	for _, test := range []struct {
+		reason string
+		forge  func(*schema.Price)
+	}{
+		{"results_root", func(p *schema.Price) { p.Price++ }},
+		{"results_root", func(p *schema.Price) { p.PairResult = schema.PairResult{Status: "no_price", MerklePath: p.MerklePath} }},
+		{"status", func(p *schema.Price) { p.Status = "no_price" }},
+		{"too short", func(p *schema.Price) { p.MerklePath = nil }},
+		{"was verified with hash", func(p *schema.Price) { p.TimestampMs++ }},
+		{"hashes to", func(p *schema.Price) { p.HeaderHash[0]++ }},
+		{"invalid signature", func(p *schema.Price) { p.Certificate = network.Rounds[1].Certificate }},
+	} {
+		requireRejected(t, network, startEditingNode(t, network, "/v1/prices", test.forge), test.reason, readPrice)
+	}
+	requireRejected(t, network, startRewritingNode(t, network, "/v1/prices", "/v1/prices/T1-USD"), "results_root", readPrice)
+	requireRejected(t, network, startRewritingNode(t, network, "/v1/prices", "/v1/prices/BTC-USD?round=1"), "replay", readPrice)
+	requireRejected(t, network, startRewritingNode(t, network, "/v1/prices", "/v1/prices/BTC-USD?round=1"), "expected 2", func(oracle *client.Client) error {
+		_, err := oracle.GetPriceAt(ctx, "BTC-USD", 2)
+		return err
+	})
+	requireRejected(t, network, startRewritingNode(t, network, "/v1/rounds/latest", "/v1/rounds/1?format=binary"), "replay", func(oracle *client.Client) error {
+		_, err := oracle.GetPrice(ctx, "BTC-USD")
+		require.NoError(t, err)
+		_, err = oracle.GetLatestRound(ctx)
+		return err
+	})
+}
+
+func TestUnsignedRefusalsCannotHideAPrice(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(2), newContext(t)
+	for _, code := range []string{"delisted", "unknown_pair", "skipped"} {
+		oracle := newClient(t, network, client.Options{}, startDishonestNode(t, network, "/v1/prices", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			http.Error(w, `{"error": {"code": "`+code+`", "next_round": 2}}`, http.StatusGone)
+		}))
+		price, err := oracle.GetPriceAt(ctx, "BTC-USD", 1)
+		require.NoError(t, err)
+		require.Equal(t, network.Rounds[1].Results[0].Price, price.Value)
+	}
+}
+
+func TestRangesWithGapsOrForksAreRejected(t *testing.T) {
+	t.Parallel()
+	network, fork, ctx := newNetwork(4), newNetwork(1), newContext(t)
+	rounds := network.Rounds
+	badCertificate := cloneRound(t, rounds[3])
+	badCertificate.Certificate = rounds[2].Certificate
+	for _, test := range []struct {
+		reason string
+		rounds []*chain.Round
+	}{
+		{"not the first from round 2", []*chain.Round{rounds[3]}},
+		{"not the first from round 2", []*chain.Round{rounds[1]}},
+		{"does not extend", []*chain.Round{rounds[2], rounds[4]}},
+		{"does not extend", []*chain.Round{rounds[2], rounds[2]}},
+		{"invalid signature", []*chain.Round{rounds[2], badCertificate}},
+		{"more than 2 rounds", []*chain.Round{rounds[2], rounds[3], rounds[4]}},
+	} {
+		requireRejected(t, network, startRoundsNode(t, network, "/v1/rounds", test.rounds...), test.reason, func(oracle *client.Client) error {
+			_, err := oracle.GetRounds(ctx, 2, 2)
+			return err
+		})
+	}
+	url := startRoundsNode(t, network, "/v1/rounds", fork.AddRound(newConstantPrices(chain.MinPrice)), rounds[3])
+	_, err := newClient(t, network, client.Options{}, url).GetRounds(ctx, 2, 2)
+	require.ErrorContains(t, err, "does not extend")
+}
+
+func TestForgedHandoversAreRejected(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(0), newContext(t)
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.HandOver(8, chaintest.NewPairs(3))
+	network.AddRounds(1)
+	readLatest := func(oracle *client.Client) error {
+		_, err := oracle.GetLatestRound(ctx)
+		return err
+	}
+	for reason, forge := range map[string]func(*schema.HandoverList){
+		"no handover leads": func(list *schema.HandoverList) { list.Handovers = nil },
+		"committee_hash":    func(list *schema.HandoverList) { list.Handovers = list.Handovers[1:] },
+		"invalid signature": func(list *schema.HandoverList) { list.Handovers[0].NextCommitteeHash = network.Tip.Committee.Hash() },
+	} {
+		requireRejected(t, network, startEditingNode(t, network, "/v1/handovers", forge), reason, readLatest)
+	}
+	changeExpiry := func(document *chain.CommitteeDocument) { document.ExpiryRound-- }
+	requireRejected(t, network, startEditingNode(t, network, "/v1/committees", changeExpiry), "committee document has hash", readLatest)
+}
+
+func TestOversizedAndRedirectedAnswersAreRefused(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	endless := startDishonestNode(t, network, "/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		for chunk := bytes.Repeat([]byte{1}, 1<<16); ; {
+			if _, err := w.Write(chunk); err != nil {
+				return
+			}
+		}
+	})
+	oracle := newClient(t, network, client.Options{}, endless)
+	_, err := oracle.GetPrice(ctx, "BTC-USD")
+	require.ErrorContains(t, err, "exceeds")
+	_, err = oracle.GetLatestRound(ctx)
+	require.ErrorContains(t, err, "at most")
+
+	honest := startNode(t, network).URL
+	redirecting := startDishonestNode(t, network, "/", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		http.Redirect(w, r, honest+r.URL.String(), http.StatusFound)
+	})
+	_, err = newClient(t, network, client.Options{}, redirecting).GetLatestRound(ctx)
+	require.ErrorContains(t, err, "HTTP status 302")
+}
+
+func TestForgedTranscriptIsRejected(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	forged, err := chain.DecodeTranscript(network.Transcripts[1].Encode())
+	require.NoError(t, err)
+	forged.Reveals[0].Prices[0]++
+	url := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_, _ = w.Write(schema.AppendFrame(schema.AppendFrame(nil, schema.FrameRound, network.Rounds[1].Encode()), schema.FrameTranscript, forged.Encode()))
+	})
+	requireRejected(t, network, url, "does not open its commit", func(oracle *client.Client) error {
+		_, err := oracle.GetTranscript(ctx, &network.Rounds[1].Header)
+		return err
+	})
+}
+
+func TestEvidenceIsVerifiedAndFiltered(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	readEvidence := func(edit func(*chain.Evidence), filters ...func(*chain.Evidence) bool) ([]*chain.Evidence, error) {
+		url := startEditingNode(t, network, "/v1/evidence", func(list *schema.EvidenceList) {
+			list.Evidence = network.NewEvidence()
+			edit(list.Evidence[1])
+		})
+		return newClient(t, network, client.Options{}, url).GetEvidence(ctx, filters...)
+	}
+	proofs, err := readEvidence(func(*chain.Evidence) {})
+	require.NoError(t, err)
+	require.Equal(t, network.NewEvidence(), proofs)
+
+	accuseAnother := func(evidence *chain.Evidence) { evidence.Member = 1 }
+	_, err = readEvidence(accuseAnother)
+	require.ErrorIs(t, err, chain.ErrInvalidSignature)
+	proofs, err = readEvidence(accuseAnother, func(evidence *chain.Evidence) bool { return evidence.Member == 0 })
+	require.NoError(t, err)
+	require.Len(t, proofs, 1)
+
+	invented := network.NewCommittee(0, 5, chaintest.NewPairs(1)).Hash()
+	_, err = readEvidence(func(evidence *chain.Evidence) { evidence.CommitteeHash = invented })
+	require.ErrorContains(t, err, "never held office")
+}

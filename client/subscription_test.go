@@ -1,0 +1,150 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+// requireRoundsFrom receives the network's rounds from round from to its newest.
+func requireRoundsFrom(t *testing.T, network *apitest.Network, subscription *client.Subscription, from uint64) {
+	t.Helper()
+	for ctx := newContext(t); from <= network.Tip.Header.Round; {
+		batch, err := subscription.NextBatch(ctx)
+		require.NoError(t, err)
+		for _, snapshot := range batch {
+			for network.Rounds[from] == nil {
+				from++
+			}
+			require.Equal(t, network.Rounds[from], snapshot.Round)
+			require.Equal(t, snapshot.Header.CommitteeHash, snapshot.Committee.Hash())
+			from++
+		}
+	}
+}
+
+func TestSubscriptionSurvivesStoppedAndSilentEndpoints(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(3)
+	first, second, third := startNode(t, network), startNode(t, network), startNode(t, network)
+	subscription := newClient(t, network, client.Options{}, first.URL, second.URL, third.URL).Subscribe(t.Context(), 0)
+	defer subscription.Close()
+	requireRoundsFrom(t, network, subscription, 3)
+
+	first.Stop()
+	network.HandOver(4, chaintest.NewPairs(2))
+	second.Sync(t)
+	next := network.Tip.Header.Round + 1
+	requireRoundsFrom(t, network, subscription, 4)
+
+	network.AddRound(chaintest.Options{Round: 20})
+	network.HandOver(8, chaintest.NewPairs(5))
+	network.AddRounds(2)
+	third.Sync(t)
+	requireRoundsFrom(t, network, subscription, next)
+}
+
+func TestSubscriptionResumesAfterCutsAtAnyByte(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(10)
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.AddRounds(20)
+	var connectionCount atomic.Int64
+	url := startDishonestNode(t, network, "/v1/stream", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		honest.ServeHTTP(&truncatingWriter{w, int(connectionCount.Add(1) * 337 % 1500)}, r)
+	})
+	subscription := newClient(t, network, client.Options{}, url).Subscribe(t.Context(), 2)
+	defer subscription.Close()
+	requireRoundsFrom(t, network, subscription, 2)
+	require.Greater(t, connectionCount.Load(), int64(10))
+}
+
+type truncatingWriter struct {
+	http.ResponseWriter
+	remainingBytes int
+}
+
+func (w *truncatingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *truncatingWriter) Write(data []byte) (int, error) {
+	count, err := w.ResponseWriter.Write(data[:min(len(data), w.remainingBytes)])
+	if w.remainingBytes -= count; count < len(data) {
+		return count, http.ErrAbortHandler
+	}
+	return count, err
+}
+
+func TestSubscriptionLeavesDishonestEndpoints(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(4)
+	rounds, forged := network.Rounds, cloneRound(t, network.Rounds[2])
+	forged.Results[0].Price++
+	heartbeatsOnly := startDishonestNode(t, network, "/v1/stream", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		for ; r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			_, _ = w.Write(schema.AppendFrame(nil, schema.FrameHeartbeat, nil))
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	for url, expected := range map[string]error{
+		startRoundsNode(t, network, "/v1/stream", rounds[2]):            client.ErrUnverifiable,
+		startRoundsNode(t, network, "/v1/stream", rounds[1], rounds[3]): client.ErrUnverifiable,
+		startRoundsNode(t, network, "/v1/stream", rounds[1], rounds[1]): client.ErrUnverifiable,
+		startRoundsNode(t, network, "/v1/stream", rounds[1], forged):    client.ErrUnverifiable,
+		heartbeatsOnly: client.ErrUnavailable,
+	} {
+		var failures []error
+		options := client.Options{OnEndpointError: func(_ string, err error) { failures = append(failures, err) }}
+		subscription := newClient(t, network, options, url, startNode(t, network).URL).Subscribe(t.Context(), 1)
+		requireRoundsFrom(t, network, subscription, 1)
+		subscription.Close()
+		require.ErrorIs(t, failures[0], expected)
+	}
+}
+
+func TestSubscribeAfterTrustsOnlyItsParent(t *testing.T) {
+	t.Parallel()
+	network, fork := newNetwork(0), newNetwork(0)
+	network.HandOver(4, chaintest.NewPairs(3))
+	parent := network.AddRound(chaintest.Options{})
+	network.HandOver(8, chaintest.NewPairs(3))
+	network.AddRounds(1)
+	fork.AddRounds(9)
+	recent := network.StartNode(t, apitest.NodeOptions{FirstRound: parent.Header.Round + 1})
+	subscription := newClient(t, network, client.Options{}, startNode(t, fork).URL, recent.URL).SubscribeAfter(t.Context(), &parent.Header)
+	defer subscription.Close()
+	requireRoundsFrom(t, network, subscription, parent.Header.Round+1)
+}
+
+func TestNextReportsStaleRoundsAndContinues(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	options := newConstantPrices(chain.MinPrice)
+	options.Round = 100
+	network.AddRound(options)
+	subscription := newClient(t, network, client.Options{}, startNode(t, network).URL).Subscribe(ctx, 1)
+	var stale *client.StaleError
+	_, err := subscription.Next(ctx)
+	require.ErrorAs(t, err, &stale)
+	require.Equal(t, network.Rounds[1], stale.Snapshot.Round)
+	snapshot, err := subscription.Next(ctx)
+	require.NoError(t, err)
+	require.Equal(t, network.Rounds[100], snapshot.Round)
+
+	expired, cancel := context.WithTimeout(ctx, time.Millisecond)
+	defer cancel()
+	_, err = subscription.Next(expired)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	subscription.Close()
+	_, err = subscription.Next(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+}

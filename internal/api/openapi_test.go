@@ -1,0 +1,82 @@
+package api_test
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/api/apitest"
+)
+
+func TestResponsesMatchOpenAPI(t *testing.T) {
+	t.Parallel()
+	network := newEventfulNetwork()
+	node := network.StartNode(t, apitest.NodeOptions{})
+	for _, evidence := range network.NewEvidence() {
+		require.NoError(t, node.Store.PutEvidence(evidence))
+	}
+	document, err := openapi3.NewLoader().LoadFromData(getResponse(t, node.URL+"/v1/openapi.json").body)
+	require.NoError(t, err)
+	require.NoError(t, document.Validate(t.Context()))
+
+	examples := map[string][]string{
+		"/v1/rounds/latest":          {"/v1/rounds/latest", "/v1/rounds/latest?pairs=BTC-USD,T4-USD,NOPE-USD", "/v1/rounds/latest?format=binary", "/v1/rounds/latest?min_round=99"},
+		"/v1/rounds/{round}":         {"/v1/rounds/1", "/v1/rounds/6", "/v1/rounds/99"},
+		"/v1/rounds/{round}/reveals": {"/v1/rounds/2/reveals", "/v1/rounds/9/reveals"},
+		"/v1/prices/{pair}":          {"/v1/prices/BTC-USD", "/v1/prices/T1-USD?round=9", "/v1/prices/T4-USD"},
+		"/v1/committees/{hash}":      {"/v1/committees/" + network.Tip.Committee.Hash().String()},
+		"/v1/stream":                 {"/v1/stream?from=x"},
+	}
+	for pattern, item := range document.Paths.Map() {
+		if examples[pattern] == nil {
+			examples[pattern] = []string{pattern}
+		}
+		for _, path := range examples[pattern] {
+			received := getResponse(t, node.URL+path)
+			declared := item.Get.Responses.Default()
+			if path == pattern || received.status == http.StatusOK {
+				declared = item.Get.Responses.Status(http.StatusOK)
+			}
+			content := declared.Value.Content.Get(received.header.Get("Content-Type"))
+			require.NotNil(t, content, path)
+			if strings.HasSuffix(received.header.Get("Content-Type"), "json") && path != "/v1/openapi.json" {
+				requireSchema(t, content.Schema.Value, received.body, path)
+			}
+		}
+	}
+	event, err := json.Marshal(openStream(t, node.URL+"/v1/stream").readEvent(t))
+	require.NoError(t, err)
+	requireSchema(t, document.Components.Schemas["Round"].Value, event, "event")
+}
+
+func requireSchema(t *testing.T, declared *openapi3.Schema, body []byte, path string) {
+	var value any
+	require.NoError(t, json.Unmarshal(body, &value))
+	require.NoError(t, declared.VisitJSON(value), path)
+	requireDocumentedFields(t, declared, value, path)
+}
+
+// requireDocumentedFields rejects additional properties, which the schemas allow for the sake of clients.
+func requireDocumentedFields(t *testing.T, declared *openapi3.Schema, value any, path string) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			requireDocumentedFields(t, declared.Items.Value, item, path)
+		}
+	case map[string]any:
+		properties := openapi3.Schemas{}
+		for _, part := range append(slices.Clone(declared.AllOf), declared.NewRef()) {
+			maps.Copy(properties, part.Value.Properties)
+		}
+		for name, field := range value {
+			require.Contains(t, properties, name, path)
+			requireDocumentedFields(t, properties[name].Value, field, path+"."+name)
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package cli_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/cli"
+)
+
+// readerFixture serves rounds 1 to 4 and 7. The handover in round 4 delists T2-USD. In round 7,
+// member-4 withholds its reveal, BTC-USD is 100 and T1-USD is no_price.
+type readerFixture struct {
+	t           *testing.T
+	node        *apitest.Node
+	genesisFile string
+}
+
+func newReaderFixture(t *testing.T, genesisTime time.Time) *readerFixture {
+	network := apitest.NewNetwork(4, 3, genesisTime)
+	network.HandOver(4, chaintest.NewPairs(2))
+	network.AddRound(chaintest.Options{Round: 7, Withheld: chain.Bitmap{1}, Price: func(member, pair int) chain.Price {
+		price, _ := chain.PriceFromFloat(float64((1 - pair) * (98 + member)))
+		return price
+	}})
+	return &readerFixture{t, network.StartNode(t, apitest.NodeOptions{}), network.WriteGenesis(t)}
+}
+
+func (f *readerFixture) runOffline(arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	var output bytes.Buffer
+	root := cli.NewRootCommand()
+	root.SetArgs(append(arguments, "--genesis", f.genesisFile))
+	root.SetOut(&output)
+	root.SetErr(new(bytes.Buffer))
+	err := root.ExecuteContext(ctx)
+	return output.String(), err
+}
+
+func (f *readerFixture) runOnline(arguments ...string) (string, error) {
+	return f.runOffline(append(arguments, "--url", f.node.URL)...)
+}
+
+// requireOutput ignores the padding of tables.
+func (f *readerFixture) requireOutput(commandLine string, expectedErr error, expectedParts ...string) {
+	f.t.Helper()
+	output, err := f.runOnline(strings.Fields(commandLine)...)
+	require.ErrorIs(f.t, err, expectedErr)
+	for _, part := range expectedParts {
+		require.Contains(f.t, strings.Join(strings.Fields(output), " "), part)
+	}
+}
+
+func TestPriceCommand(t *testing.T) {
+	f := newReaderFixture(t, time.Now().Add(time.Hour))
+	f.requireOutput("price btc/usd", nil, "BTC-USD 100 low 100 high 100 weight 3/4 round 7")
+	f.requireOutput("price BTC-USD --json", nil, `{"pair":"BTC-USD","status":"priced","price":"100",`, `"round":7,`, `"stale":false}`)
+	f.requireOutput("price T1-USD --json", client.ErrNoPrice, `{"pair":"T1-USD","status":"no_price","round":7,`, `"code":"no_price"`)
+	f.requireOutput("price T1-USD --last-priced", nil, "round 4")
+	f.requireOutput("price T2-USD --json", client.ErrDelisted, `{"error":{"code":"delisted"`)
+	f.requireOutput("price T2-USD --round 4", nil, "T2-USD", "round 4")
+	f.requireOutput("price BTC-USD --round 5 --json", client.ErrSkipped, `"next_round":7`)
+
+	checkpoint, stopped := filepath.Join(t.TempDir(), "checkpoint.json"), newReaderFixture(t, time.Now()).node
+	stopped.Stop()
+	_, err := f.runOnline("price", "BTC-USD", "--url", stopped.URL, "--checkpoint", checkpoint)
+	require.NoError(t, err)
+	require.FileExists(t, checkpoint)
+	_, err = f.runOffline("price", "BTC-USD")
+	require.ErrorContains(t, err, "--url")
+}
+
+func TestReadersReportStaleValuesAndOtherNetworks(t *testing.T) {
+	f := newReaderFixture(t, time.Now().Add(-time.Hour))
+	f.requireOutput("price BTC-USD", client.ErrStale, "BTC-USD 100", "STALE")
+	f.requireOutput("price BTC-USD --json", client.ErrStale, `"price":"100"`, `"stale":true,"error":{"code":"stale"`)
+	f.requireOutput("watch --count 1", nil, "STALE 1/2 pairs priced 3/4 members counted")
+
+	f.genesisFile = newReaderFixture(t, time.Now()).genesisFile
+	f.requireOutput("price BTC-USD --json", client.ErrUnverifiable, `"code":"unverifiable"`)
+	f.requireOutput("members", client.ErrUnverifiable)
+	_, err := f.runOnline("watch")
+	require.ErrorContains(t, err, "--genesis")
+}
+
+func TestWatchCommand(t *testing.T) {
+	f := newReaderFixture(t, time.Now().Add(time.Hour))
+	f.requireOutput("watch t2/usd T1-USD --from 4 --count 2", nil, "T2-USD 1", "rounds 5 to 6 skipped round 7", "T2-USD delisted", "T1-USD no_price")
+	f.requireOutput("watch NOPE-USD", client.ErrNotListed)
+	output, err := f.runOnline("watch", "--json", "--from", "1", "--count", "5")
+	require.NoError(t, err)
+	var summaries [][2]int
+	for line := range strings.Lines(output) {
+		var round struct {
+			Round  int
+			Prices []any
+		}
+		require.NoError(t, json.Unmarshal([]byte(line), &round))
+		summaries = append(summaries, [2]int{round.Round, len(round.Prices)})
+	}
+	require.Equal(t, [][2]int{{1, 3}, {2, 3}, {3, 3}, {4, 3}, {7, 2}}, summaries)
+}
+
+func TestAuditAndExportCommands(t *testing.T) {
+	f, path := newReaderFixture(t, time.Now()), filepath.Join(t.TempDir(), "bundle.json")
+	f.requireOutput("audit 7 --pair btc-usd", nil, "member-4 1 withheld -", "member-5 1 99 -100.00", "Round 7 is verified", "4 sealed and 3 counted of 4", "1 priced, 1 no_price")
+	f.requireOutput("audit 6", client.ErrSkipped)
+	_, err := f.runOnline("export", "7", "--out", path)
+	require.NoError(t, err)
+	_, err = f.runOnline("export", "1", "--out", path)
+	require.ErrorIs(t, err, os.ErrExist)
+
+	f.node.Stop()
+	output, err := f.runOffline("audit", "--bundle", path)
+	require.NoError(t, err)
+	require.Contains(t, output, "Round 7 is verified")
+	_, err = f.runOffline("audit", "4", "--bundle", path)
+	require.ErrorContains(t, err, "holds round 7, expected 4")
+	_, err = f.runOffline("audit", "seven")
+	require.ErrorContains(t, err, `ROUND is "seven"`)
+
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(data, []byte(`"99"`), []byte(`"98"`), 1), 0o600))
+	output, err = f.runOffline("audit", "--bundle", path)
+	require.ErrorIs(t, err, client.ErrUnverifiable)
+	require.Empty(t, output)
+}
+
+func TestMembersCommand(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.requireOutput("members --from 5", nil, "Rounds 5 to 7: 1 published", "MAX BPS member-4 1 1 0 1 - - - 0.00 0.00", "member-5 1 1 0 0 50.0% 0.0% 0.0% 100.00 100.00")
+	f.requireOutput("members --to 4 --json", nil, `{"from":1,"to":4,"round_count":4,`)
+}
