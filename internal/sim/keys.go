@@ -39,7 +39,8 @@ func mixValues(state uint64, values ...uint64) uint64 {
 	for _, value := range values {
 		var generator rand.PCG
 		generator.Seed(state, value)
-		state = generator.Uint64() ^ generator.Uint64()
+		state = generator.Uint64()
+		state ^= generator.Uint64()
 	}
 	return state
 }

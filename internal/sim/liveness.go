@@ -10,6 +10,8 @@ import (
 const (
 	// deadlineRoundCount is the least number of rounds whose deadline is checked.
 	deadlineRoundCount = 2
+	// maxTimelyDelay is a third of the replica's shortest grace interval.
+	maxTimelyDelay = 35 * time.Millisecond
 	// progressTimeout bounds the wait for one new round under LivenessProgress.
 	progressTimeout = 10 * time.Minute
 )
@@ -97,6 +99,25 @@ func (s *simulation) checkDeadline(round uint64) {
 		}
 	}
 	s.checkPricesArePresent(published.Round, nodes)
+	s.checkTimelyMembersAreCounted(&published.Round.Header, nodes)
+}
+
+// checkTimelyMembersAreCounted requires every healthy honest member's report, provided that all
+// links are so fast that its tick, commit and reveal arrive within the shortest grace interval.
+func (s *simulation) checkTimelyMembersAreCounted(header *chain.Header, nodes []*node) {
+	for _, from := range nodes {
+		for _, to := range nodes {
+			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > maxTimelyDelay || from.bandwidthMbit != 0 || s.config.Intercept != nil {
+				return
+			}
+		}
+	}
+	for _, n := range nodes {
+		// A member that has lost votes sits out for a while.
+		if member := s.heights[header.Height].committee.FindMember(n.keys.key); member >= 0 && n.lostVotesHeight == 0 && !header.Counted.Has(member) {
+			s.failf(InvariantInclusion, "round %d does not count the timely honest node %s", header.Round, n.name)
+		}
+	}
 }
 
 // checkPricesArePresent requires a price for each pair that a healthy honest quorum could have
