@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,9 +21,6 @@ import (
 
 // PortsPerNode is the number of ports that AssignPorts takes for each node.
 const PortsPerNode = 3
-
-// upstreamCount is the number of validators that a generated gateway follows.
-const upstreamCount = 8
 
 // Spec determines a network completely, so that several hosts can generate it independently.
 type Spec struct {
@@ -102,7 +98,7 @@ func Generate(directory string, spec *Spec) (*Network, error) {
 	group.SetLimit(4 * runtime.GOMAXPROCS(0)) // The tasks mostly wait for the disk.
 	for id := range spec.Nodes {
 		if node := &network.Manifest.Nodes[id]; !spec.Nodes[id].IsRemote {
-			config := spec.newConfig(id)
+			config := spec.newConfig(network.Manifest, id)
 			node.HomeDirectory = filepath.Join(directory, node.Name)
 			node.DataDirectory = config.ResolveDataDirectory(node.HomeDirectory)
 			node.LogFile = filepath.Join(directory, logDirectoryName, node.Name+".log")
@@ -146,29 +142,17 @@ func (s *Spec) buildNetwork(directory string) (*Network, error) {
 	return network, genesis.Validate()
 }
 
-func (s *Spec) newConfig(id int) *home.Config {
+func (s *Spec) newConfig(manifest *Manifest, id int) *home.Config {
 	node := s.Nodes[id]
 	config := home.NewConfig(node.Role)
 	config.API.Listen, config.Metrics.Listen = node.formatAddress(node.APIPort), node.formatAddress(node.MetricsPort)
 	if node.Role == home.RoleValidator {
 		config.Peer.Listen, config.Peer.AdvertisedAddress = node.formatAddress(node.PeerPort), node.formatAddress(node.PeerPort)
 	} else {
-		config.Gateway.Upstreams = s.selectUpstreams(id)
+		config.Gateway.Upstreams = manifest.selectUpstreams(id)
 	}
 	s.Configure(id, config)
 	return config
-}
-
-// selectUpstreams spreads over all validator IDs, so that a gateway keeps a live upstream when
-// a range of them is killed or rotated out.
-func (s *Spec) selectUpstreams(gatewayID int) (urls []string) {
-	validators := slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeSpec) bool { return node.Role != home.RoleValidator })
-	count := min(upstreamCount, len(validators))
-	for index := range count {
-		node := validators[(gatewayID+index*len(validators)/count)%len(validators)]
-		urls = append(urls, "http://"+node.formatAddress(node.APIPort))
-	}
-	return urls
 }
 
 func (n NodeSpec) formatAddress(port int) string {

@@ -13,6 +13,7 @@ const (
 	logDirectoryName      = "logs"
 	manifestFileName      = "manifest.json"
 	manifestFormatVersion = 1
+	upstreamCount         = 8
 )
 
 // Manifest tells outside tools how to reach, kill and restart the nodes. Paths are absolute.
@@ -53,6 +54,26 @@ func ReadManifest(directory string) (*Manifest, error) {
 		return nil, err
 	}
 	return manifest, nil
+}
+
+func (m *Manifest) listAPIURLs(role home.Role) (urls []string) {
+	for _, node := range m.Nodes {
+		if node.Role == role {
+			urls = append(urls, node.APIURL)
+		}
+	}
+	return urls
+}
+
+// selectUpstreams spreads over all validator IDs from offset on, so that a reader soon finds a
+// live one when a range of them is killed, paused or rotated out.
+func (m *Manifest) selectUpstreams(offset int) (urls []string) {
+	validatorURLs := m.listAPIURLs(home.RoleValidator)
+	count := min(upstreamCount, len(validatorURLs))
+	for index := range count {
+		urls = append(urls, validatorURLs[(offset+index*len(validatorURLs)/count)%len(validatorURLs)])
+	}
+	return urls
 }
 
 // StartNodes starts every local node and records its PID. The result is indexed by node ID, with

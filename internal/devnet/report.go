@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"path/filepath"
-	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	maxListedValidators = 12
 	// shownPair is the market's first pair.
 	shownPair = "BTC-USD"
+
+	listenerTimeout      = 10 * time.Second
+	listenerPollInterval = 20 * time.Millisecond
 )
 
 func printEndpoints(options Options, network *Network) {
@@ -44,16 +48,28 @@ func printEndpoints(options Options, network *Network) {
 }
 
 // listEndpoints returns the API URLs, gateways first.
-func listEndpoints(manifest *Manifest) (urls []string) {
-	for _, node := range slices.Backward(manifest.Nodes) {
-		urls = append(urls, node.APIURL)
+func listEndpoints(manifest *Manifest) []string {
+	return append(manifest.listAPIURLs(home.RoleGateway), manifest.selectUpstreams(0)...)
+}
+
+// waitForListener keeps the subscription from failing over to a validator while the gateway starts.
+func waitForListener(ctx context.Context, url string) {
+	ctx, cancel := context.WithTimeout(ctx, listenerTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(url, "http://")); err == nil {
+			_ = conn.Close()
+			return
+		}
+		time.Sleep(listenerPollInterval)
 	}
-	return urls
 }
 
 // printRounds prints rounds, exits and stalls until ctx ends.
 func printRounds(ctx context.Context, output io.Writer, network *Network, exits <-chan string, isResumed bool) error {
-	oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: listEndpoints(network.Manifest)})
+	endpoints := listEndpoints(network.Manifest)
+	waitForListener(ctx, endpoints[0])
+	oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: endpoints})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
@@ -32,7 +31,7 @@ func (n *network) launchMembers(members ...*operator) {
 		output := member.runBlock("Launch", 1)
 		if n.genesis == nil {
 			var err error
-			n.genesis, err = home.ReadGenesis(filepath.Join(member.homeDirectory, home.GenesisFileName))
+			n.genesis, err = client.LoadGenesis(filepath.Join(member.homeDirectory, home.GenesisFileName))
 			require.NoError(t, err)
 		}
 		require.Contains(t, output, n.genesis.NetworkID().String())
@@ -61,10 +60,7 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	alice.stopNode()
 	alice.startNode()
 	bob.waitForFullRound(n.genesis.Committee.Hash())
-	waitUntil(t, func(collect *assert.CollectT) {
-		output, _ := alice.tryScript(`oracle committee status --home "$ORACLE_HOME"`)
-		require.Contains(collect, output, hash.String()+" open, approved by weight 20 of 40, needs 27")
-	})
+	alice.waitForScriptOutput(`oracle committee status --home "$ORACLE_HOME"`, hash.String()+" open, approved by weight 20 of 40, needs 27")
 	bob.collectApprovals(hash, carol)
 	require.Len(t, erin.waitForFullRound(hash).Committee.Members, 5)
 	erin.waitForState("active")
@@ -104,14 +100,15 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	require.Contains(t, movedCarol.runBlock("Move hosts", 0), movedCarol.peerAddress)
 	movedCarol.waitForFullRound(hash)
 
-	t.Log("Restore the whole home. Only bob is left at his genesis address.")
+	t.Log("Restore the whole home. Only bob is left at its genesis address.")
 	erin.stopNode()
 	require.NoError(t, os.RemoveAll(filepath.Join(erin.homeDirectory, "data")))
 	require.NoError(t, os.RemoveAll(filepath.Join(erin.homeDirectory, "admin")))
 	erin.expectFailure(getBlock(t, "Join", "sh", 0), "initialized only once")
 	erin.startNode()
 	erin.waitForFullRound(hash)
-	require.Regexp(t, `ok +peers +4 of 4 members of the current committee`, erin.runBlock("Launch", 2))
+	// doctor reads the learned addresses from a file that the node saves after a delay.
+	erin.waitForScriptOutput(getBlock(t, "Launch", "sh", 2), `ok +peers +4 of 4 members of the current committee`)
 
 	t.Log("Run a gateway, which follows all four handovers from genesis.")
 	gateway := n.newOperator("gateway")

@@ -20,7 +20,7 @@ import (
 
 const (
 	repositoryRoot = "../.."
-	waitTimeout    = 2 * time.Minute
+	waitTimeout    = time.Minute
 )
 
 func TestMain(m *testing.M) {
@@ -94,6 +94,15 @@ func (s *shell) expectFailure(script, expected string) {
 	output, err := s.tryScript(script)
 	require.Error(s.t, err, "%s\n%s", script, output)
 	require.Contains(s.t, output, expected)
+}
+
+func (s *shell) waitForScriptOutput(script, pattern string) {
+	s.t.Helper()
+	waitUntil(s.t, func(collect *assert.CollectT) {
+		output, err := s.tryScript(script)
+		require.NoError(collect, err, output)
+		require.Regexp(collect, pattern, output)
+	})
 }
 
 func (s *shell) runBlock(heading string, index int) string {
