@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	testTimeout  = time.Minute
+	// testTimeout is below recentBackfillInterval, so that the periodic pass cannot hide a missed retry.
+	testTimeout  = 50 * time.Second
 	pollInterval = 10 * time.Millisecond
 )
 

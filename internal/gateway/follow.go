@@ -80,9 +80,22 @@ func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
 			return err
 		}
 		position = &snapshots[len(snapshots)-1].Header
-		if !position.PendingCommitteeHash.IsZero() {
-			// This keeps the fetch off the path of the new committee's first round. A failure only costs that fetch.
-			_, _ = u.client.GetCommittee(ctx, position.PendingCommitteeHash)
+		if err := g.prefetchCommittee(ctx, u, position.PendingCommitteeHash); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prefetchCommittee puts a pending committee in the store and in the cache of u's client, which
+// keeps the fetch off the path of the handover. The upstream may not have it yet.
+func (g *gateway) prefetchCommittee(ctx context.Context, u *upstream, hash chain.Hash) error {
+	if hash.IsZero() {
+		return nil
+	}
+	if committee, err := u.client.GetCommittee(ctx, hash); err == nil {
+		if err := g.store.PutCommittee(committee); err != nil {
+			return fmt.Errorf("%w: %w", errStoreWrite, err)
 		}
 	}
 	return nil
@@ -161,7 +174,7 @@ func (g *gateway) recordDelivery(u *upstream, roundCount int) {
 	g.metrics.rounds.WithLabelValues(u.label).Add(float64(roundCount))
 }
 
-// fetchMissingCommittees returns the documents that verified rounds name and the store lacks.
+// fetchMissingCommittees returns the documents that verified rounds require and the store lacks.
 func (g *gateway) fetchMissingCommittees(ctx context.Context, source *client.Client, rounds []*chain.Round) (committees []*chain.Committee, err error) {
 	var checked []chain.Hash
 	for _, round := range rounds {

@@ -48,6 +48,33 @@ func TestAuditWaitsForTheTranscriptOfANewRound(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestBackfillRetriesUntilTheUpstreamHasTheTranscripts(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2 * bulkRoundCount)
+	upstream := network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})
+	require.NoError(t, upstream.Store.PutTranscript(network.Transcripts[1]))
+	gateway := newGateway(t, network, upstream.URL).start()
+	gateway.waitForResponse("/metrics", http.StatusOK, "oracle_gateway_transcripts_total 1")
+	for _, transcript := range network.Transcripts {
+		require.NoError(t, upstream.Store.PutTranscript(transcript))
+	}
+	gateway.requireHistory(1)
+}
+
+func TestPendingCommitteeIsServedAndDoesNotDelayItsRound(t *testing.T) {
+	t.Parallel()
+	network, isReleased := newNetwork(0), make(chan struct{})
+	pending := network.NewCommittee(1, 4, chaintest.NewPairs(3))
+	network.AddRound(chaintest.Options{Approve: pending})
+	upstream := network.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("/v1/committees/", isReleased)})
+	gateway := newGateway(t, network, upstream.URL).start()
+	gateway.waitForTip()
+	close(isReleased)
+	network.AddRounds(1)
+	upstream.Sync(t)
+	gateway.waitForResponse("/v1/committees/"+pending.Hash().String(), http.StatusOK, "member-4")
+}
+
 func TestPausedLyingAndStoppedUpstreamsAreBypassed(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(3)

@@ -22,13 +22,12 @@ const (
 // upstream that answers. It is stale until one of these upstreams has itself recovered.
 func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 	for startedAt := time.Now(); ctx.Err() == nil; sleep(ctx, statusPollInterval) {
-		statuses := g.pollStatuses(ctx)
-		var claimedRound uint64
-		for _, status := range statuses {
-			claimedRound = max(claimedRound, status.LatestRound)
+		startHeight := g.store.LatestHeight()
+		statuses := g.waitForClaimedRounds(ctx)
+		if g.store.LatestHeight() >= startHeight+2*bulkRoundCount {
+			// The upstreams have moved on during the catch-up.
+			statuses = g.waitForClaimedRounds(ctx)
 		}
-		// No honest upstream has a round beyond the fastest tolerated clock.
-		g.waitForRound(ctx, min(claimedRound, g.genesis.RoundAt(g.now().UnixMilli()+g.genesis.MaxClockSkewMs)))
 		latestRound := g.store.LatestHeader().Round
 		for _, status := range statuses {
 			if status.State != string(replica.StateSyncing) && status.LatestRound <= latestRound {
@@ -42,6 +41,18 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 			g.logger.Warn("no upstream is reachable and recovered, the latest round is served as stale", "latest_round", latestRound)
 		}
 	}
+}
+
+// waitForClaimedRounds polls the upstreams, waits for the newest round that they claim, and returns their statuses.
+func (g *gateway) waitForClaimedRounds(ctx context.Context) []*client.Status {
+	statuses := g.pollStatuses(ctx)
+	var claimedRound uint64
+	for _, status := range statuses {
+		claimedRound = max(claimedRound, status.LatestRound)
+	}
+	// No honest upstream has a round beyond the fastest tolerated clock.
+	g.waitForRound(ctx, min(claimedRound, g.genesis.RoundAt(g.now().UnixMilli()+g.genesis.MaxClockSkewMs)))
+	return statuses
 }
 
 // pollStatuses returns the statuses that arrive within statusTimeout.

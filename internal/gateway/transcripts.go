@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	recentRoundCount       = 1024
 	recentBackfillInterval = time.Minute
 	fullBackfillInterval   = 6 * time.Hour
+
+	noHeight uint64 = math.MaxUint64
 )
 
 // awaitTranscript waits for a transcript that is probably on its way.
@@ -65,18 +68,23 @@ func (g *gateway) followTranscripts(ctx context.Context) {
 	}
 }
 
-// backfillTranscripts fetches older transcripts: after a start or a catch-up, and periodically
-// for those that were unavailable.
+// backfillTranscripts fetches older transcripts after a start or a catch-up, and retries with
+// exponential backoff, because an upstream may itself be backfilling. Periodic passes find the rest.
 func (g *gateway) backfillTranscripts(ctx context.Context) {
-	var nextRecentPass, nextFullPass time.Time
+	var nextRecentPass, nextFullPass, nextRetry time.Time
+	// retryHeight is the lowest height whose transcript a pass has left missing.
+	retryHeight, retryDelay := noHeight, retryInterval
 	for previousHeight := uint64(0); sleep(ctx, retryInterval); {
 		if g.getLeaseWait(nil) > 0 {
 			continue
 		}
-		latestHeight, now := g.store.LatestHeight(), time.Now()
-		lowHeight := latestHeight + 2
+		lowHeight, latestHeight, now := noHeight, g.store.LatestHeight(), time.Now()
 		if latestHeight >= previousHeight+2*bulkRoundCount {
-			lowHeight = previousHeight
+			lowHeight, retryDelay, nextRetry = previousHeight, retryInterval, now.Add(retryInterval)
+		}
+		if now.After(nextRetry) && retryHeight != noHeight {
+			retryDelay = min(2*retryDelay, fullBackfillInterval)
+			lowHeight, retryHeight, nextRetry = min(lowHeight, retryHeight), noHeight, now.Add(retryDelay)
 		}
 		if now.After(nextRecentPass) {
 			lowHeight, nextRecentPass = min(lowHeight, subtractRounds(latestHeight, recentRoundCount)), now.Add(recentBackfillInterval)
@@ -84,26 +92,34 @@ func (g *gateway) backfillTranscripts(ctx context.Context) {
 		if now.After(nextFullPass) {
 			lowHeight, nextFullPass = 0, now.Add(fullBackfillInterval)
 		}
-		g.backfillRange(ctx, max(lowHeight, g.store.FirstHeight()), latestHeight)
+		retryHeight = min(retryHeight, g.backfillRange(ctx, max(lowHeight, g.store.FirstHeight()), latestHeight))
 		previousHeight = latestHeight
 	}
 }
 
 // backfillRange works in windows, newest first. After a window of which no upstream has anything,
 // usually because they have pruned it, it asks for one transcript per window until one arrives.
-func (g *gateway) backfillRange(ctx context.Context, lowHeight, highHeight uint64) {
-	totalCount, isProbing := 0, false
+// It returns a height at or below all that remain missing, or noHeight.
+func (g *gateway) backfillRange(ctx context.Context, lowHeight, highHeight uint64) uint64 {
+	missingHeight, totalCount, isProbing := noHeight, 0, false
 	for ; highHeight >= lowHeight && ctx.Err() == nil; highHeight = subtractRounds(highHeight, backfillWindowSize) {
 		missing := g.findMissingTranscripts(max(lowHeight, subtractRounds(highHeight+2, backfillWindowSize)), highHeight)
-		if len(missing) == 0 || isProbing && g.fetchTranscripts(ctx, g.anyUpstream, missing[:1]) == 0 {
+		if len(missing) == 0 {
 			continue
 		}
-		storedCount := g.fetchTranscripts(ctx, g.anyUpstream, missing)
+		storedCount := 0
+		if !isProbing || g.fetchTranscripts(ctx, g.anyUpstream, missing[:1]) == 1 {
+			storedCount = g.fetchTranscripts(ctx, g.anyUpstream, missing)
+		}
+		if storedCount < len(missing) {
+			missingHeight = missing[0].Height
+		}
 		totalCount, isProbing = totalCount+storedCount, storedCount == 0
 	}
 	if totalCount > 0 {
 		g.logger.Info("backfilled transcripts", "count", totalCount)
 	}
+	return missingHeight
 }
 
 // findMissingTranscripts returns, in increasing order, the readable headers that lack a transcript within retention.
