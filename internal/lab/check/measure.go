@@ -140,7 +140,7 @@ func (c *checker) measureUsage() {
 		usages[usage.Node] = append(usages[usage.Node], usage)
 	}
 	steadyState := interval{c.plan.GetSampleTime(min(warmUpRounds, c.plan.Rounds-1)), c.end}
-	var cpuMs, sentBytes, peakMB []float64
+	var cpuMs, waitMs, sentBytes, peakMB []float64
 	roundTrips := map[string][]float64{}
 	for node, samples := range usages {
 		if len(samples) == 0 || c.isEverByzantine(node, c.end) {
@@ -157,12 +157,14 @@ func (c *checker) measureUsage() {
 			if span := (interval{previous.At, sample.At}); previous.PID == sample.PID && steadyState.covers(span) && c.getCommitteeAt(span.start).Weights[node] > 0 {
 				total.At += sample.At - previous.At
 				total.CPUMicros += sample.CPUMicros - previous.CPUMicros
+				total.CPUWaitMicros += sample.CPUWaitMicros - previous.CPUWaitMicros
 				total.SentBytes += sample.SentBytes - previous.SentBytes
 			}
 		}
 		peakMB = append(peakMB, float64(total.PeakRSSBytes)/1e6)
 		if roundCount := float64(total.At) / float64(c.period); roundCount > 0 {
 			cpuMs, sentBytes = append(cpuMs, float64(total.CPUMicros)/1000/roundCount), append(sentBytes, float64(total.SentBytes)/roundCount)
+			waitMs = append(waitMs, float64(total.CPUWaitMicros)/1000/roundCount)
 		}
 		for region, roundTrip := range lastRoundTrips {
 			if own := c.plan.GetRegion(node); roundTrip > 0 {
@@ -172,6 +174,7 @@ func (c *checker) measureUsage() {
 		}
 	}
 	c.report.CPUMsPerRound, c.report.SentBytesPerRound, c.report.PeakRSSMB = summarize(cpuMs), summarize(sentBytes), summarize(peakMB)
+	c.report.CPUWaitMsPerRound = summarize(waitMs)
 	for name, values := range roundTrips {
 		c.report.RoundTripMs[name] = summarize(values).P50
 	}

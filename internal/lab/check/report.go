@@ -62,6 +62,7 @@ type Report struct {
 	CountedWeightByRegion       map[string]float64 `json:"counted_weight_by_region"`
 
 	CPUMsPerRound     Distribution `json:"cpu_ms_per_round"`
+	CPUWaitMsPerRound Distribution `json:"cpu_wait_ms_per_round"`
 	SentBytesPerRound Distribution `json:"sent_bytes_per_round"`
 	PeakRSSMB         Distribution `json:"peak_rss_mb"`
 
@@ -165,7 +166,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printRow("price age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms; recovery %.0f ms", r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.PriceAgeMs.Max, r.RecoveryMs)
 	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max, 100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
 	printRow("honest members", "counted weight p50 %.1f%%, min %.1f%%; sampling spread max %.0f ms", 100*r.CountedHonestWeightFraction.P50, 100*r.CountedHonestWeightFraction.Min, r.SamplingSpreadMs.Max)
-	printRow("per validator", "p50 %.1f ms CPU and %.0f kB sent per round; peak RSS max %.0f MB", r.CPUMsPerRound.P50, r.SentBytesPerRound.P50/1000, r.PeakRSSMB.Max)
+	printRow("per validator", "per round p50 %.1f ms CPU, %.0f ms waiting for a core, %.0f kB sent; peak RSS max %.0f MB",
+		r.CPUMsPerRound.P50, r.CPUWaitMsPerRound.P50, r.SentBytesPerRound.P50/1000, r.PeakRSSMB.Max)
 	printRow("clients", "%d reads, %d errors, p99 %.1f ms; %d wrongful and %d missed liquidations", r.Reads, r.ReadErrors, r.ReadLatencyMs.P99, r.WrongfulLiquidations, r.MissedLiquidations)
 	var firings, violations []string
 	for _, behavior := range slices.Sorted(maps.Keys(r.BehaviorFirings)) {

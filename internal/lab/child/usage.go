@@ -2,8 +2,10 @@ package child
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -95,11 +97,18 @@ func (c *child) readUsage() *history.Usage {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // It fails only on an invalid argument.
 	usage := &history.Usage{Stamp: history.NewStamp(c.id, c.genesisTime), PID: os.Getpid(),
 		CPUMicros: (resources.Utime.Nano() + resources.Stime.Nano()) / 1000, SentBytes: c.counters.sentBytes.Load()}
-	// The peak in Rusage includes that of the harness, from before exec. Without /proc it is reported as 0.
+	// The peak in Rusage includes that of the harness, from before exec. What /proc does not tell is reported as 0.
 	status, _ := os.ReadFile("/proc/self/status")
 	if match := peakRSSPattern.FindSubmatch(status); match != nil {
 		kibibytes, _ := strconv.ParseInt(string(match[1]), 10, 64)
 		usage.PeakRSSBytes = kibibytes << 10
+	}
+	paths, _ := filepath.Glob("/proc/self/task/*/schedstat")
+	for _, path := range paths {
+		statistics, _ := os.ReadFile(path)
+		var runNanoseconds, waitNanoseconds int64
+		_, _ = fmt.Sscan(string(statistics), &runNanoseconds, &waitNanoseconds)
+		usage.CPUWaitMicros += waitNanoseconds / 1000
 	}
 	c.counters.mutex.Lock()
 	defer c.counters.mutex.Unlock()

@@ -77,14 +77,11 @@ func (h *harness) damageDisk(o *scenario.Occurrence, n *node) error {
 	case scenario.DiskRollback:
 		return errors.Join(os.RemoveAll(directory), os.Rename(h.getBackupPath(o, n.id), directory))
 	case scenario.DiskTorn:
-		// A gateway has no log, and an overlapping fault may have removed or damaged a validator's.
-		if _, err := os.Stat(filepath.Join(directory, logDirectoryName)); err != nil {
-			return nil //nolint:nilerr // There is no log to tear.
-		}
 		garbage := make([]byte, tornTailBytes)
 		for index := range garbage {
 			garbage[index] = byte(random.Uint32())
 		}
+		// A gateway has no log, and an overlapping fault may have removed or damaged a validator's.
 		if err := wal.WriteTornTail(directory, garbage); !errors.Is(err, wal.ErrLost) {
 			return err
 		}

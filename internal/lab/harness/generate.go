@@ -17,6 +17,7 @@ import (
 	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/lab/child"
 	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/membership"
 )
 
 const (
@@ -70,11 +71,12 @@ func (h *harness) generateNetwork(marketURL string) (releasePorts func(), err er
 		}
 	}
 	marketConfig := h.Plan.NewMarketConfig(h.GenesisTime)
+	spec := h.newSpec(reservation.Ports, marketConfig, marketURL)
 	if h.market, err = market.New(marketConfig); err == nil {
-		h.network, err = devnet.Generate(h.DataDirectory, h.newSpec(reservation.Ports, marketConfig, marketURL))
+		h.network, err = devnet.Generate(h.DataDirectory, spec)
 	}
 	if err == nil {
-		err = errors.Join(h.buildCommittees(), h.writeChildConfig())
+		err = errors.Join(h.buildCommittees(), h.writeChildConfig(), h.writeSeeds(spec))
 	}
 	if err != nil {
 		reservation.Release()
@@ -111,16 +113,40 @@ func (h *harness) newSpec(ports []int, marketConfig market.Config, marketURL str
 			return
 		}
 		config.Peer.Listen, config.Feed = joinAddress(bindHost, own.PeerPort), marketConfig.FeedConfig(marketURL, id)
-		// The genesis file may no longer name a running member when a node restarts after rotations.
-		if last := h.Plan.Committees[len(h.Plan.Committees)-1].Members; len(h.Plan.Committees) > 1 {
-			for index := range min(seedCount, len(last)) {
-				if seed := last[index*len(last)/min(seedCount, len(last))]; seed != id {
-					config.Peer.Seeds = append(config.Peer.Seeds, joinAddress(spec.Nodes[seed].Host, spec.Nodes[seed].PeerPort))
-				}
+		for _, seed := range h.listSeeds() {
+			if seed != id {
+				config.Peer.Seeds = append(config.Peer.Seeds, filepath.Join("..", formatSeedFileName(seed)))
 			}
 		}
 	}
 	return spec
+}
+
+// listSeeds returns some members of the last committee, because the genesis file may name no
+// running member when a node restarts after the rotations.
+func (h *harness) listSeeds() (ids []int) {
+	if last := h.Plan.Committees[len(h.Plan.Committees)-1].Members; len(h.Plan.Committees) > 1 {
+		count := min(seedCount, len(last))
+		for index := range count {
+			ids = append(ids, last[index*len(last)/count])
+		}
+	}
+	return ids
+}
+
+func formatSeedFileName(id int) string { return fmt.Sprintf("member-%d.json", id) }
+
+func (h *harness) writeSeeds(spec *devnet.Spec) error {
+	for _, id := range h.listSeeds() {
+		record, err := membership.SignRecord(chain.NewPrivateKey(spec.DeriveSeed(id)), h.network.Members[id].Name, joinAddress(spec.Nodes[id].Host, spec.Nodes[id].PeerPort))
+		if err != nil {
+			return err
+		}
+		if err := jsonfile.Write(filepath.Join(h.DataDirectory, formatSeedFileName(id)), record, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

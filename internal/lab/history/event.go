@@ -121,10 +121,12 @@ type Step struct {
 // Usage is a validator process's resource use since it started.
 type Usage struct {
 	Stamp
-	PID          int   `json:"pid"`
-	CPUMicros    int64 `json:"cpu_us"`
-	SentBytes    int64 `json:"sent_bytes"`
-	PeakRSSBytes int64 `json:"peak_rss_bytes"`
+	PID       int   `json:"pid"`
+	CPUMicros int64 `json:"cpu_us"`
+	// CPUWaitMicros is the time that the process's threads were runnable and had no core.
+	CPUWaitMicros int64 `json:"cpu_wait_us"`
+	SentBytes     int64 `json:"sent_bytes"`
+	PeakRSSBytes  int64 `json:"peak_rss_bytes"`
 	// RoundTripsMs holds the least round-trip time so far to each region, or 0. It is present when it has changed.
 	RoundTripsMs []float64 `json:"round_trips_ms,omitempty"`
 }

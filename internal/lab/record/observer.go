@@ -133,8 +133,8 @@ func (r *Recorder) probeNode(ctx context.Context, node, pair int) {
 		err = r.verifyPrice(&answer, name)
 	}
 	if read.Error = formatError(err); err == nil {
-		r.markServed(answer.Round, answer.Header.Hash())
-		read.Round, read.Hash, read.Price = answer.Round, history.NewDigest(answer.Header.Hash()), answer.PairResult.Price
+		r.markServed(answer.Round, answer.Hash())
+		read.Round, read.Hash, read.Price = answer.Round, history.NewDigest(answer.Hash()), answer.PairResult.Price
 	}
 	r.Writer.Write(history.Event{Read: read})
 }

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/lab/check"
+	"github.com/pico-markets/oracle/internal/lab/harness"
+)
+
+// mainVariable makes the test binary act as oracle-lab, also as its own children.
+const mainVariable = "ORACLE_LAB_TEST_MAIN"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(mainVariable) != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), mainVariable+"=1"), t.Output(), t.Output()
+	return command
+}
+
+func readReport(t *testing.T, directory string) *check.Report {
+	report := new(check.Report)
+	require.NoError(t, jsonfile.Read(filepath.Join(directory, reportFileName), report))
+	return report
+}
+
+func requireNoChildren(t *testing.T, manifest *devnet.Manifest) {
+	for _, node := range manifest.Nodes {
+		require.ErrorIs(t, syscall.Kill(node.PID, 0), syscall.ESRCH, node.Name)
+	}
+}
+
+func TestShippedScenariosParse(t *testing.T) {
+	paths, err := filepath.Glob("../../scenarios/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		require.NoError(t, loadScenario(newRunCommand(), path, new(harness.Options)))
+	}
+}
+
+func TestRunWithFaults(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, newCommand(t, "run", "testdata/faults.toml", "--out", directory).Run())
+	report := readReport(t, directory)
+	require.Equal(t, 1, report.Handovers)
+	require.Positive(t, report.BehaviorFirings["lie_api"])
+	require.Positive(t, report.RoundsDue)
+	require.Greater(t, report.PriceAgeMs.Min, 200.0, "no round can cross wan5 faster")
+	require.FileExists(t, filepath.Join(directory, plotFileName))
+	manifest, err := devnet.ReadManifest(directory)
+	require.NoError(t, err)
+	requireNoChildren(t, manifest)
+}
+
+func TestInterruptStopsTheChildren(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	command := newCommand(t, "run", "testdata/hosts.toml", "--out", directory)
+	require.NoError(t, command.Start())
+	var manifest *devnet.Manifest
+	require.Eventually(t, func() bool {
+		manifest, _ = devnet.ReadManifest(directory)
+		return manifest != nil
+	}, time.Minute, 20*time.Millisecond)
+	response, err := http.Get(manifest.MarketURL + "/truth")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.Error(t, command.Wait())
+	requireNoChildren(t, manifest)
+}
+
+func TestHostsAndCheck(t *testing.T) {
+	t.Parallel()
+	// One block of the reservation is contiguous, unless another program holds a port in it.
+	reservation, err := devnet.ReservePorts(5 * devnet.PortsPerNode)
+	require.NoError(t, err)
+	defer reservation.Release()
+	directory, genesisTime := t.TempDir(), strconv.FormatInt(time.Now().Unix()+5, 10)
+	var hosts []*exec.Cmd
+	var outputs []string
+	for index := range 2 {
+		outputs = append(outputs, filepath.Join(directory, fmt.Sprint("out", index)))
+		hosts = append(hosts, newCommand(t, "host", "testdata/hosts.toml", "--hosts", "127.0.0.1,127.0.0.1", "--host-index", strconv.Itoa(index), "--genesis-time", genesisTime,
+			"--first-port", strconv.Itoa(reservation.Ports[0]), "--data", filepath.Join(directory, fmt.Sprint("data", index)), "--out", outputs[index]))
+		require.NoError(t, hosts[index].Start())
+	}
+	for _, host := range hosts {
+		require.NoError(t, host.Wait())
+	}
+	require.NoError(t, newCommand(t, "check", outputs[0], outputs[1]).Run())
+	report := readReport(t, outputs[0])
+	require.Empty(t, report.Warnings)
+	require.Equal(t, 4, report.CPUMsPerRound.Count)
+	require.Error(t, newCommand(t, "check", outputs[0], outputs[0]).Run())
+}
