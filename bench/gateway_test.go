@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
@@ -45,6 +47,7 @@ type gatewayFixture struct {
 	network  *apitest.Network
 	upstream *apitest.Node
 	process  *exec.Cmd
+	log      bytes.Buffer
 	address  string
 	expected [roundCount + 1]expectedRound
 }
@@ -73,7 +76,13 @@ func startGateway(b *testing.B) *gatewayFixture {
 	require.NoError(b, home.Create(homeDirectory, config, home.Identity{}))
 	require.NoError(b, jsonfile.Create(filepath.Join(homeDirectory, home.GenesisFileName), f.network.Genesis, 0o644))
 	f.process = exec.Command("taskset", "-c", getServerCPUs(), binary, "gateway", "--home", homeDirectory)
+	f.process.Stderr = &f.log
 	require.NoError(b, f.process.Start())
+	b.Cleanup(func() {
+		if b.Failed() {
+			b.Log(f.log.String())
+		}
+	})
 	b.Cleanup(f.stop)
 	require.Eventually(b, func() bool {
 		response, err := http.Get("http://" + f.address + "/readyz")
@@ -94,8 +103,13 @@ func (f *gatewayFixture) reportUsage(b *testing.B) time.Duration {
 	price, err := oracle.GetPrice(context.Background(), "BTC-USD")
 	require.NoError(b, err)
 	require.EqualValues(b, roundCount, price.Round)
+	// The child's rusage would include this process's memory from before the exec.
+	process, err := procfs.NewProc(f.process.Process.Pid)
+	require.NoError(b, err)
+	status, err := process.NewStatus()
+	require.NoError(b, err)
 	f.stop()
-	b.ReportMetric(float64(f.process.ProcessState.SysUsage().(*syscall.Rusage).Maxrss)/1024, "server-RSS-MB")
+	b.ReportMetric(float64(status.VmHWM)/1e6, "server-RSS-MB")
 	b.ReportMetric(0, "ns/op")
 	return f.process.ProcessState.UserTime() + f.process.ProcessState.SystemTime()
 }

@@ -20,7 +20,10 @@ const (
 	maxRetryDelay   = time.Second
 )
 
-var errSilent = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
+var (
+	errSilent  = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
+	errLagging = fmt.Errorf("%w: the stream is stale and is not catching up", ErrUnavailable)
+)
 
 // Subscription delivers each published round once and in order, across reconnects and failover.
 // It retries until it is closed. Only one goroutine may receive from it.
@@ -145,8 +148,10 @@ func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
 		for range rounds { //nolint:revive // The channel closes when readStream returns.
 		}
 	}()
-	for {
+	for lag := (lagMonitor{window: e.timeout}); ; {
+		waitStart := time.Now()
 		batch := receiveBatch(rounds, s.computeSilenceTimeout(from))
+		waitTime := time.Since(waitStart)
 		if len(batch) == 0 {
 			cancel(errSilent)
 			return context.Cause(ctx)
@@ -157,13 +162,34 @@ func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
 		}
 		s.parent, s.extraDelay = &batch[len(batch)-1].Header, 0
 		from = s.parent.Round + 1
-		s.client.preferredIndex.Store(int64(endpointIndex))
+		isStale := s.client.checkAge(s.parent) != nil
+		if !isStale {
+			s.client.preferredIndex.Store(int64(endpointIndex))
+		}
 		select {
 		case s.batches <- snapshots:
 		case <-s.ctx.Done():
 			return s.ctx.Err()
 		}
+		if lag.recordBatch(isStale, waitTime, time.Duration(len(batch))*s.client.genesis.Period()) {
+			return errLagging
+		}
 	}
+}
+
+// lagMonitor detects an endpoint that keeps a subscriber stale by sending each round just before
+// the silence timeout. It counts only the time spent waiting for the endpoint, not for the consumer.
+type lagMonitor struct{ window, waitTime, chainTime time.Duration }
+
+// recordBatch reports whether stale rounds have arrived at under twice the chain's rate for a whole window.
+func (m *lagMonitor) recordBatch(isStale bool, waitTime, chainTime time.Duration) (isLagging bool) {
+	m.waitTime += waitTime
+	m.chainTime += chainTime
+	if !isStale || m.waitTime >= m.window {
+		isLagging = isStale && m.chainTime < 2*m.waitTime
+		m.waitTime, m.chainTime = 0, 0
+	}
+	return isLagging
 }
 
 func (s *Subscription) verifyBatch(e *endpoint, minRound uint64, batch []*chain.Round) ([]*Snapshot, error) {

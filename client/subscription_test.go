@@ -111,6 +111,24 @@ func TestSubscriptionLeavesDishonestEndpoints(t *testing.T) {
 	}
 }
 
+func TestSubscriptionLeavesAnEndpointThatKeepsItStale(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(40)
+	slow := startDishonestNode(t, network, "/v1/stream", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		for number := uint64(1); number <= 40 && r.Context().Err() == nil; number++ {
+			time.Sleep(700 * time.Millisecond)
+			_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, network.Rounds[number].Encode()))
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	var failed []string
+	options := client.Options{RequestTimeout: time.Second, OnEndpointError: func(endpoint string, _ error) { failed = append(failed, endpoint) }}
+	subscription := newClient(t, network, options, slow, startNode(t, network).URL).Subscribe(t.Context(), 1)
+	requireRoundsFrom(t, network, subscription, 1)
+	subscription.Close()
+	require.Contains(t, failed, slow)
+}
+
 func TestSubscribeAfterTrustsOnlyItsParent(t *testing.T) {
 	t.Parallel()
 	network, fork := newNetwork(0), newNetwork(0)

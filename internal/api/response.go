@@ -115,7 +115,10 @@ func writeValue(w http.ResponseWriter, r *request, contentType []string, round *
 	}
 	// The tag is weak because nodes hold different certificates.
 	header, tag := w.Header(), round.entityTags[age]
-	header["Etag"], header[schema.StaleHeader], header["Access-Control-Expose-Headers"] = tag, []string{strconv.FormatBool(age == stale)}, anyValue
+	header["Etag"] = tag
+	if contentType[0] == schema.FramesContentType {
+		header[schema.StaleHeader], header["Access-Control-Expose-Headers"] = []string{strconv.FormatBool(age == stale)}, anyValue
+	}
 	if strings.Contains(r.Header.Get("If-None-Match"), tag[0]) {
 		header["Cache-Control"] = cacheRevalidate
 		w.WriteHeader(http.StatusNotModified)

@@ -21,7 +21,7 @@ const (
 	CodeUnavailable      = "unavailable"
 )
 
-// StaleHeader is "true" or "false" in a response for the latest value, also a binary one.
+// StaleHeader is "true" or "false" in a binary response for the latest value.
 const StaleHeader = "Oracle-Stale"
 
 // Error is a refusal by a node.
