@@ -12,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/byzantine"
 	"github.com/pico-markets/oracle/internal/sim"
+	"github.com/pico-markets/oracle/internal/wire"
 )
 
 func TestHealthyRoundNeedsNoLeaderAndNoFinalizeVoteForThePrice(t *testing.T) {
@@ -45,16 +46,26 @@ func TestLatencyAboveThePeriodDoesNotLivelock(t *testing.T) {
 	require.Greater(t, len(runScenario(t, config).Rounds), 3)
 }
 
+// Node 0's clock is one period ahead. Node 3 withholds its ticks until the others tick round 2,
+// and then ticks far ahead, so that round 3 pulses before they have sampled round 2.
 func TestFaultyTicksSkipNoRound(t *testing.T) {
-	for seed := range uint64(20) {
-		config := sim.NewConfig(7)
-		config.Seed, config.Rounds, config.MaxClockOffset = seed, 8, period/2
-		setByzantine(&config, []int{0, 1}, byzantine.LieClock)
-		result := runScenario(t, config)
-		for index, published := range result.Rounds {
-			require.EqualValues(t, index+1, published.Round.Header.Round, "seed %d", seed)
-		}
+	const falseTick = 1000
+	config := newLANConfig(4)
+	config.Byzantine = []int{3}
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.From == 3 && p.Class == sim.ClassStatus && p.Message.GetStatus().Tick != falseTick
+	})
+	config.Faults = []sim.Fault{
+		{Nodes: []int{0}, Effect: sim.ClockStep{Min: period, Max: period}},
+		{At: 2*period - 300*time.Millisecond, Nodes: []int{3}, Effect: sim.Inject{GetMessages: func() []*wire.Message {
+			return []*wire.Message{{Height: 3, Body: &wire.Message_Status{Status: &wire.Status{Tick: falseTick}}}}
+		}}},
 	}
+	result := runScenario(t, config)
+	for index, published := range result.Rounds {
+		require.EqualValues(t, index+1, published.Round.Header.Round)
+	}
+	require.Less(t, result.FindRound(3).SampledAt, 2*period+time.Second)
 }
 
 func TestSkewedClocksSampleWithinOneSecond(t *testing.T) {

@@ -58,16 +58,20 @@ func TestRestartedMemberRevealsTheReportThatItCommittedTo(t *testing.T) {
 	require.True(t, result.Rounds[0].Round.Header.Counted.Has(0))
 }
 
-// Node 0 votes for the full set of reveals, which node 1 then holds as final. If node 0 froze a
-// smaller set after its restart, it could notarize a second block with nodes 2 and 3.
+// Node 0 votes for the full set of reveals, which can be final at once. After its restart it cannot
+// get node 1's reveal again. If it froze the smaller set, it could notarize a second block.
 func TestRestartKeepsTheFrozenSet(t *testing.T) {
 	config := newLANConfig(4)
-	const restartAt, healAt = period + time.Second, period + 10*time.Second
-	config.Twins = []int{3}
+	const restartAt, healAt = period + 500*time.Millisecond, period + 10*time.Second
 	config.Faults = []sim.Fault{{At: period / 2, Duration: 500 * time.Millisecond, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassFrozen, Height: 2}}}}
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
-		isRevealOfNode1 := p.Class == sim.ClassReveal && p.From == 1
-		return p.Message.Height >= 2 && p.SentAt < healAt && (p.Class > sim.ClassFrozen && p.Class < sim.ClassRecovery || isRevealOfNode1 && (p.To == 2 || p.SentAt > period+300*time.Millisecond))
+		if p.Message.Height != 2 || p.SentAt > healAt {
+			return false
+		}
+		if reveal, err := chain.DecodeReveal(p.Message.GetEntry()); err == nil {
+			return reveal.Member == 1 && (p.To == 2 || p.SentAt > restartAt)
+		}
+		return p.Class >= sim.ClassProposal && p.Class <= sim.ClassFinalization
 	})
 	log := recordMessages(&config)
 	runScenario(t, config)
