@@ -50,8 +50,9 @@ func (m *machine) rewriteEntry(r *round, to []chain.MemberKey, message *wire.Mes
 	if behavior == CopyCommit || behavior == LateCommit {
 		return
 	}
-	if leaderBehavior := m.drawBehavior(r, leaderBehaviors); leaderBehavior != "" && leaderBehavior != Equivocate {
-		to = m.splitFrozenSets(to, message)
+	if m.shouldSplitFrozenSets(r, message.Height) && (wire.IsSealHeight(message.Height) || behavior != WithholdReveal && behavior != BadReveal) {
+		m.splitFrozenSets(to, message)
+		return
 	}
 	if wire.IsSealHeight(message.Height) {
 		m.rewriteCommit(r, to, message)
@@ -67,17 +68,6 @@ func (m *machine) rewriteEntry(r *round, to []chain.MemberKey, message *wire.Mes
 	default:
 		m.sendMessage(to, message)
 	}
-}
-
-// splitFrozenSets returns the recipients that make the honest members freeze different sets, so that view 0 fails.
-func (m *machine) splitFrozenSets(to []chain.MemberKey, message *wire.Message) []chain.MemberKey {
-	// A member whose commit is not sealed cannot split the reveals, so each round splits one height.
-	if roundIndex := (message.Height + 1) / 2; m.drawShared(roundIndex)%2 != message.Height%2 {
-		return to
-	}
-	return selectPeers(to, func(peer chain.MemberKey) bool {
-		return m.drawShared(message.Height, getKeyPrefix(m.key), getKeyPrefix(peer))%2 == 0
-	})
 }
 
 func (m *machine) rewriteCommit(r *round, to []chain.MemberKey, message *wire.Message) {

@@ -5,9 +5,28 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/wire"
 )
+
+// graceMargin is what the replica adds to its round trip to get the grace interval.
+const graceMargin = 50 * time.Millisecond
+
+// shouldSplitFrozenSets reports whether a leader behavior needs view 0 of height to fail. A member
+// whose commit is not sealed cannot split the reveals, so each round splits one of its heights.
+func (m *machine) shouldSplitFrozenSets(r *round, height uint64) bool {
+	behavior := m.drawBehavior(r, leaderBehaviors)
+	return behavior != "" && behavior != Equivocate && m.drawShared(r.tip.SealHeight())%2 == height%2
+}
+
+// splitFrozenSets sends the member's entry to half of the honest peers as their grace interval
+// ends. The other half freezes without it, having no time left to fetch it.
+func (m *machine) splitFrozenSets(to []chain.MemberKey, entry *wire.Message) {
+	recipients, _ := m.splitPeers(to, entry.Height)
+	recipients = selectPeers(recipients, func(peer chain.MemberKey) bool { return !m.isColluder(peer) })
+	// The peers' timers are not known exactly, so each colluder aims at another moment.
+	percent := 85 + time.Duration(m.drawShared(entry.Height, getKeyPrefix(m.key))%30)
+	m.sendLater(recipients, entry, (m.Status().RoundTrip+graceMargin)*percent/100)
+}
 
 func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.Message) {
 	proposal := message.GetProposal()
@@ -16,7 +35,7 @@ func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.
 		m.config.CountFiring(SilentLeader)
 	case SlowLeader:
 		m.config.CountFiring(SlowLeader)
-		m.delayed = append(m.delayed, delayedEnvelope{replica.Envelope{To: to, Message: message}, m.now.Monotonic + m.getProposalDelay()})
+		m.sendLater(to, message, m.getProposalDelay())
 	case Censor, Equivocate:
 		var block *wire.Block
 		if behavior == Equivocate {

@@ -161,6 +161,10 @@ func (m *machine) sendFaulty(behavior Behavior, to []chain.MemberKey, message *w
 	}
 }
 
+func (m *machine) sendLater(to []chain.MemberKey, message *wire.Message, delay time.Duration) {
+	m.delayed = append(m.delayed, delayedEnvelope{replica.Envelope{To: to, Message: message}, m.now.Monotonic + delay})
+}
+
 // sendDelayed sends the envelopes that are due, and returns when the next one is.
 func (m *machine) sendDelayed() time.Duration {
 	wakeAt := noTimer

@@ -14,8 +14,8 @@ import (
 // Behavior is one deviation from the protocol, under its name in scenario files.
 type Behavior string
 
-// The behaviors. SilentLeader, SlowLeader and Censor also send the member's entry to only some
-// peers, because no view has a leader until view 0 fails.
+// The behaviors. SilentLeader, SlowLeader and Censor also send the member's entry late and to only
+// some peers, because no view has a leader until view 0 fails.
 const (
 	// Skew reports the true price shifted by Plan.SkewBps.
 	Skew Behavior = "skew"
