@@ -42,6 +42,7 @@ type Host interface {
 	LogVote(vote *wire.Vote)
 	// LogCertificate syncs certificate no later than the next vote.
 	LogCertificate(certificate *wire.Certificate)
+	// Broadcast makes message reach every member that needs it.
 	Broadcast(message *wire.Message)
 	ReportEvidence(evidence *chain.Evidence)
 	ReportDrop(reason string)
@@ -121,9 +122,7 @@ func (i *Instance) Advance(conditions Conditions) *wire.Certificate {
 			break
 		}
 	}
-	// A decision that met no dissent reaches everyone through the same votes.
-	isUndisputed := i.decision != nil && i.decision.GetKind() == uint32(chain.Notarize) && i.isUnanimous()
-	if conditions.CanVote && !isUndisputed {
+	if conditions.CanVote {
 		for _, certificate := range i.unforwarded {
 			i.config.Host.Broadcast(i.wrapCertificate(certificate))
 		}
@@ -172,11 +171,6 @@ func (i *Instance) getView(view uint32) *viewState {
 		i.views[view] = state
 	}
 	return state
-}
-
-func (i *Instance) isUnanimous() bool {
-	tallies := &i.getView(0).tallies
-	return len(tallies[chain.Notarize].blockWeights) <= 1 && tallies[chain.Nullify].weight == 0
 }
 
 func (i *Instance) requireBlock(certificate *wire.Certificate) bool {

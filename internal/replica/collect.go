@@ -35,7 +35,7 @@ func (r *Replica) readRandom(destination []byte) {
 func (h *height) sendEntry(encoded []byte) {
 	if entry, _, err := h.pool.Add(encoded); err == nil && entry.Member == h.roster.self {
 		h.ownEntry, h.entrySentAt = encoded, h.replica.clock.Now
-		h.Broadcast(h.wrapEntry(encoded))
+		h.sendToMembers(h.wrapEntry(encoded))
 		h.reportEvent(EventEntry, "")
 	}
 }

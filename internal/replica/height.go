@@ -21,6 +21,7 @@ type height struct {
 	collector round.Collector
 	agreement *consensus.Instance
 	fetcher   fetcher
+	routing   routing
 
 	// ownCommit is this member's only commit of the round, with its opening.
 	ownCommit *wire.OwnCommit
@@ -116,9 +117,11 @@ func (h *height) advance() (*round.Block, *chain.Certificate) {
 		}
 		// Pulses, unlike local timers, tell a restarted member the same as the others.
 		isOverdue := r.pacer.Pulse() > h.getDueRound()
+		h.checkRouting()
 		h.decision = h.agreement.Advance(consensus.Conditions{CanVote: canVote, RoundTrip: h.roster.roundTrip, IsOverdue: isOverdue})
 	}
 	if h.decision == nil {
+		h.checkAggregatorTimeout()
 		h.fetcher.requestEntries()
 		return nil, nil
 	}
@@ -159,6 +162,7 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 	case *wire.Message_Proposal:
 		h.agreement.ReceiveProposal(member, body.Proposal)
 	case *wire.Message_Vote:
+		h.routing.isDisputed = h.routing.isDisputed || !isRoutine(body.Vote.GetKind(), body.Vote.GetView())
 		h.agreement.ReceiveVote(member, body.Vote)
 	case *wire.Message_Certificate:
 		h.agreement.ReceiveCertificate(member, body.Certificate)
@@ -168,8 +172,8 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 // answerDissent sends the decision to a member whose late vote shows that it is not about to decide.
 func (h *height) answerDissent(p *peer, vote *wire.Vote) {
 	isDissent := vote != nil && (vote.GetView() > h.decision.GetView() || !bytes.Equal(vote.GetBlockHash(), h.decision.GetBlockHash()))
-	// A finalization was broadcast when it formed.
-	if isDissent && h.decision.GetKind() == uint32(chain.Notarize) && h.replica.admitReply(p, smallReplyCost) {
+	// In the other cases the decision went to every member when it formed.
+	if isDissent && !h.isSeal() && !h.routing.isDirect && h.replica.admitReply(p, smallReplyCost) {
 		h.replica.send(p, h.agreement.DescribeState()...)
 	}
 }
@@ -202,8 +206,9 @@ func (h *height) reportEvent(kind EventKind, detail string) {
 	h.replica.output.Events = append(h.replica.output.Events, Event{kind, h.number, h.round(), detail})
 }
 
-// Broadcast implements consensus.Host.
-func (h *height) Broadcast(message *wire.Message) { h.replica.sendToAll(h.roster.recipients, message) }
+func (h *height) sendToMembers(message *wire.Message) {
+	h.replica.sendToAll(h.roster.recipients, message)
+}
 
 // ReportDrop implements consensus.Host.
 func (h *height) ReportDrop(reason string) { h.replica.reportDrop(reason) }

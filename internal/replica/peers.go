@@ -21,10 +21,11 @@ type peer struct {
 	connectedAt time.Duration
 	roundTrip   time.Duration
 
-	height      uint64
-	tick        uint64
-	isPassive   bool
-	clockOffset time.Duration
+	height       uint64
+	tick         uint64
+	isPassive    bool
+	isAggregator bool
+	clockOffset  time.Duration
 
 	// buffered holds messages for the next heights.
 	buffered     []*wire.Message

@@ -50,6 +50,9 @@ type Replica struct {
 	suspects, missedCommitCutoff, missedRevealCutoff, equivocators round.Watchlist
 	// announced is the last status that was broadcast.
 	announced *wire.Status
+	// isAggregator is the announced role. Below aggregateBelowHeight this member takes it regardless of its neighbors.
+	isAggregator         bool
+	aggregateBelowHeight uint64
 	// estimatedSampleAt is the last Output.SampleAt, on the replica's clock.
 	estimatedSampleAt time.Duration
 }

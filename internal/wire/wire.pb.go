@@ -355,8 +355,10 @@ type Status struct {
 	// The highest round that the sender has ticked.
 	Tick uint64 `protobuf:"varint,1,opt,name=tick,proto3" json:"tick,omitempty"`
 	// The sender will not commit for now: it is recovering, catching up or sitting out.
-	IsPassive     bool  `protobuf:"varint,2,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
-	WallTimeMs    int64 `protobuf:"varint,3,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
+	IsPassive  bool  `protobuf:"varint,2,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
+	WallTimeMs int64 `protobuf:"varint,3,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
+	// The sender asks for every view-0 vote, and forwards the certificates to its neighbors.
+	IsAggregator  bool `protobuf:"varint,4,opt,name=is_aggregator,json=isAggregator,proto3" json:"is_aggregator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *Status) GetWallTimeMs() int64 {
 		return x.WallTimeMs
 	}
 	return 0
+}
+
+func (x *Status) GetIsAggregator() bool {
+	if x != nil {
+		return x.IsAggregator
+	}
+	return false
 }
 
 // Block describes a block by its members. The receiver rebuilds it and compares the hash.
@@ -1210,13 +1219,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x10recovery_request\x18\x0f \x01(\x06H\x00R\x0frecoveryRequest\x12O\n" +
 	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
 	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequestB\x06\n" +
-	"\x04body\"]\n" +
+	"\x04body\"\x82\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
 	"is_passive\x18\x02 \x01(\bR\tisPassive\x12 \n" +
 	"\fwall_time_ms\x18\x03 \x01(\x03R\n" +
-	"wallTimeMs\"O\n" +
+	"wallTimeMs\x12#\n" +
+	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\"O\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
