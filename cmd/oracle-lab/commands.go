@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -56,6 +57,10 @@ func runScenario(command *cobra.Command, options harness.Options) error {
 	return harness.Run(command.Context(), options)
 }
 
+func addProfileFlag(command *cobra.Command, options *harness.Options) {
+	command.Flags().IntSliceVar(&options.ProfiledNodes, "profile", nil, "IDs of the nodes that write a CPU profile to --out")
+}
+
 func newRunCommand() *cobra.Command {
 	var options harness.Options
 	command := &cobra.Command{
@@ -74,6 +79,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.OutputDirectory, "out", "", "directory for the manifest, history, report, plot, and the nodes' homes and logs")
+	addProfileFlag(command, &options)
 	return requireFlags(command, "out")
 }
 
@@ -110,6 +116,7 @@ func newHostCommand() *cobra.Command {
 	flags.IntVar(&options.FirstPort, "first-port", defaultFirstPort, "node i listens on three ports from this one + 3i on")
 	flags.StringVar(&options.DataDirectory, "data", "", "directory for the nodes' homes and logs; those of an earlier run are replaced")
 	flags.StringVar(&options.OutputDirectory, "out", "", "directory for "+history.CompressedFileName)
+	addProfileFlag(command, &options)
 	return requireFlags(command, "hosts", "host-index", "genesis-time", "data", "out")
 }
 
@@ -152,16 +159,30 @@ func checkHistories(output io.Writer, title, outputDirectory string, directories
 }
 
 func newChildCommand() *cobra.Command {
-	var homeDirectory string
+	var homeDirectory, profilePath string
 	var id int
 	command := &cobra.Command{
 		Use:    "child --home DIR --id ID",
 		Short:  "Run one node of a scenario",
 		Hidden: true,
 		Args:   cobra.NoArgs,
-		RunE:   func(command *cobra.Command, _ []string) error { return child.Run(command.Context(), homeDirectory, id) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if profilePath != "" {
+				file, err := os.Create(profilePath)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				if err := pprof.StartCPUProfile(file); err != nil {
+					return err
+				}
+				defer pprof.StopCPUProfile()
+			}
+			return child.Run(command.Context(), homeDirectory, id)
+		},
 	}
 	command.Flags().StringVar(&homeDirectory, "home", "", "the node's home directory")
 	command.Flags().IntVar(&id, "id", 0, "the node's ID")
+	command.Flags().StringVar(&profilePath, "cpu-profile", "", "file for a CPU profile")
 	return requireFlags(command, "home", "id")
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -100,7 +101,11 @@ func (h *harness) newSpec(ports []int, marketConfig market.Config, marketURL str
 	}
 	devnet.AssignPorts(spec.Nodes, ports)
 	spec.NewCommand = func(n devnet.Node) []string {
-		return []string{h.Executable, "child", "--home", n.HomeDirectory, "--id", strconv.Itoa(n.ID)}
+		command := []string{h.Executable, "child", "--home", n.HomeDirectory, "--id", strconv.Itoa(n.ID)}
+		if slices.Contains(h.ProfiledNodes, n.ID) {
+			command = append(command, "--cpu-profile", filepath.Join(h.OutputDirectory, n.Name+".pprof"))
+		}
+		return command
 	}
 	spec.Configure = func(id int, config *home.Config) {
 		own := spec.Nodes[id]

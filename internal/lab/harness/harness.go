@@ -44,7 +44,9 @@ type Options struct {
 	HostIndex   int
 	FirstPort   int
 	GenesisTime time.Time
-	Progress    io.Writer
+	// ProfiledNodes write a CPU profile to OutputDirectory when they stop.
+	ProfiledNodes []int
+	Progress      io.Writer
 }
 
 type harness struct {

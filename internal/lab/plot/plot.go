@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	left, right, top = 150.0, 970.0, 50.0
+	left, right, top = 170.0, 970.0, 50.0
 	bottom           = 350.0
 	laneTop          = bottom + 46
 	laneHeight       = 18.0
 	maxTickCount     = 10
 
-	medianColor, maxColor, faultColor, missColor, skipColor = "#1f6feb", "#e08a00", "#8250df", "#cf222e", "#8c959f"
+	medianColor, maxColor, faultColor, missColor, skipColor, lateColor = "#1f6feb", "#e08a00", "#8250df", "#cf222e", "#424a53", "#9ecbff"
 )
 
 type canvas struct {
@@ -30,12 +30,12 @@ type canvas struct {
 func Draw(title string, report *check.Report) []byte {
 	ageStep := chooseStep(max(1, report.PriceAgeMs.Max), maxTickCount/2)
 	c := &canvas{roundCount: len(report.Rounds), maxAgeMs: ageStep * (math.Floor(report.PriceAgeMs.Max/ageStep) + 1)}
-	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%.0f" font-family="sans-serif" font-size="12">`+"\n", laneTop+laneHeight*float64(len(report.Faults))+10)
+	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%.0f" font-family="DejaVu Sans, sans-serif" font-size="12">`+"\n", laneTop+laneHeight*float64(len(report.Faults))+10)
 	c.drawRectangle(0, 0, 1000, laneTop+laneHeight*float64(len(report.Faults))+10, "white")
 	c.drawText(left, 20, "start", "black", title+": price age by round")
-	for index, entry := range [][2]string{{medianColor, "median node"}, {maxColor, "slowest node"}, {skipColor, "not published"}, {missColor, "violation"}} {
-		c.drawRectangle(left+120*float64(index), 30, 10, 10, entry[0])
-		c.drawText(left+120*float64(index)+14, 39, "start", "black", entry[1])
+	for index, entry := range [][2]string{{medianColor, "median node"}, {maxColor, "slowest node"}, {skipColor, "not published"}, {lateColor, "no steady quorum"}, {missColor, "violation"}} {
+		c.drawRectangle(left+140*float64(index), 30, 10, 10, entry[0])
+		c.drawText(left+140*float64(index)+14, 39, "start", "black", entry[1])
 	}
 	c.drawFaults(report.Faults)
 	for age := 0.0; age <= c.maxAgeMs; age += ageStep {
@@ -96,6 +96,8 @@ func (c *canvas) drawRounds(report *check.Report) {
 		x := c.getX(float64(row.Round))
 		if !row.Published {
 			c.drawRectangle(x-radius, bottom+3, 2*radius, 6, skipColor)
+		} else if row.PriceAgeMs.Count == 0 {
+			c.drawRectangle(x-radius, bottom+3, 2*radius, 6, lateColor)
 		}
 		if row.PriceAgeMs.Count > 0 {
 			fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="%.1f" fill="%s"/>`+"\n", x, c.getY(row.PriceAgeMs.Max), radius, maxColor)
