@@ -1,0 +1,31 @@
+import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { UnverifiableError } from "./errors.js";
+
+export const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+const scheme = bls12_381.shortSignatures;
+type PublicKey = typeof bls12_381.G2.Point.BASE;
+
+// Decoding a key costs milliseconds, and most keys outlive a committee. Only keys of trusted committees get here.
+const decodedKeys = new Map<string, PublicKey>();
+
+function decodePublicKey(hex: string): PublicKey {
+  let key = decodedKeys.get(hex);
+  if (key === undefined) {
+    try {
+      key = bls12_381.G2.Point.fromHex(hex); // Includes the subgroup check.
+    } catch (cause) {
+      throw new UnverifiableError(`bls_public_key ${hex} is not a point of G2`, { cause });
+    }
+    decodedKeys.set(hex, key);
+  }
+  return key;
+}
+
+/** Reports whether `signature` is the aggregate signature of all `publicKeys` on `message`. */
+export function verifyAggregate(signature: string, message: Uint8Array, publicKeys: string[], domainTag: string): boolean {
+  const key = scheme.aggregatePublicKeys(publicKeys.map(decodePublicKey));
+  return !key.is0() && scheme.verify(hexToBytes(signature), scheme.hash(message, domainTag), key);
+}

@@ -1,0 +1,140 @@
+import { createParser } from "eventsource-parser";
+import type * as v from "valibot";
+import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
+import { apiErrorSchema, parseDocument, quoteText } from "./schema.js";
+
+/** Bounds one response or stream event, in characters. A round of 16,384 pairs needs about 2 Mi. */
+const MAX_JSON_LENGTH = 4 * 1024 * 1024;
+
+export type Query = Record<string, number | string[] | string | undefined>;
+
+function convertApiError(status: number, body: string): EndpointError {
+  let code: string, message: string;
+  try {
+    ({ code, message } = parseDocument(apiErrorSchema, body, "error response").error);
+  } catch (cause) {
+    return new UnavailableError(`HTTP status ${status}`, { cause });
+  }
+  const description = `HTTP status ${status}, code ${quoteText(code)}: ${quoteText(message)}`;
+  if (code === "not_published") return new NotPublishedError(description);
+  if (code === "pruned") return new PrunedError(description);
+  return Object.assign(new UnavailableError(description), { apiCode: code });
+}
+
+function convertTransportError(cause: unknown): UnavailableError {
+  const detail = cause instanceof Error && cause.cause instanceof Error ? cause.cause : cause;
+  return new UnavailableError(`request failed: ${String(detail)}`, { cause });
+}
+
+async function* readChunks(response: Response): AsyncGenerator<string> {
+  if (response.body === null) return;
+  const reader = response.body.getReader();
+  const decoder = new TextDecoder();
+  try {
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read())
+      yield decoder.decode(chunk.value, { stream: true });
+  } catch (cause) {
+    throw convertTransportError(cause);
+  }
+}
+
+async function readBody(response: Response): Promise<string> {
+  let body = "";
+  for await (const chunk of readChunks(response)) {
+    body += chunk;
+    if (body.length > MAX_JSON_LENGTH) throw new UnverifiableError(`response exceeds ${MAX_JSON_LENGTH} characters`);
+  }
+  return body;
+}
+
+/** One HTTP request's lifetime: it ends on the caller's signal, on a timeout or on `close`. */
+export class RequestScope {
+  readonly #controller = new AbortController();
+  readonly #parentSignal: AbortSignal | undefined;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(parentSignal: AbortSignal | undefined) {
+    parentSignal?.throwIfAborted();
+    this.#parentSignal = parentSignal;
+    parentSignal?.addEventListener("abort", this.close);
+  }
+
+  get signal(): AbortSignal {
+    return this.#controller.signal;
+  }
+
+  startTimeout(timeoutMs: number): void {
+    this.#timer = setTimeout(() => {
+      this.#controller.abort(new Error(`timeout after ${Math.round(timeoutMs)} ms`));
+    }, timeoutMs);
+  }
+
+  stopTimeout(): void {
+    clearTimeout(this.#timer);
+  }
+
+  readonly close = (): void => {
+    this.stopTimeout();
+    this.#parentSignal?.removeEventListener("abort", this.close);
+    this.#controller.abort();
+  };
+}
+
+/** The HTTP transport to one untrusted node. Every failure is an EndpointError. */
+export class Endpoint {
+  readonly #baseUrl: URL;
+
+  constructor(
+    readonly url: string,
+    readonly requestTimeoutMs: number,
+  ) {
+    if (!/^https?:\/\/[^?#@]+$/i.test(url) || !URL.canParse(url)) {
+      throw new TypeError(`endpoint ${JSON.stringify(url)} is not an http or https URL without credentials, query and fragment`);
+    }
+    this.#baseUrl = new URL(url.replace(/\/*$/, "/v1/"));
+  }
+
+  async getJson<Schema extends v.GenericSchema>(
+    schema: Schema,
+    path: string,
+    query: Query,
+    signal: AbortSignal | undefined,
+  ): Promise<v.InferOutput<Schema>> {
+    const scope = new RequestScope(signal);
+    scope.startTimeout(this.requestTimeoutMs);
+    try {
+      return parseDocument(schema, await readBody(await this.#sendRequest(path, query, scope.signal)), `response to /v1/${path}`);
+    } finally {
+      scope.close();
+    }
+  }
+
+  /** Yields the data of each server-sent event. The caller aborts `signal` to release the connection. */
+  async *readEvents(query: Query, signal: AbortSignal): AsyncGenerator<string, never> {
+    const events: string[] = [];
+    const parser = createParser({
+      maxBufferSize: MAX_JSON_LENGTH,
+      onEvent: (event) => events.push(event.data),
+      onError: (cause) => {
+        throw new UnverifiableError(`invalid event stream: ${quoteText(cause.message)}`, { cause });
+      },
+    });
+    for await (const chunk of readChunks(await this.#sendRequest("stream", query, signal))) {
+      parser.feed(chunk);
+      yield* events.splice(0);
+    }
+    throw new UnavailableError("the endpoint closed the stream");
+  }
+
+  async #sendRequest(path: string, query: Query, signal: AbortSignal): Promise<Response> {
+    const url = new URL(path, this.#baseUrl);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) url.searchParams.set(name, String(value));
+    }
+    const response = await fetch(url, { signal, redirect: "error" }).catch((cause: unknown) => {
+      throw convertTransportError(cause);
+    });
+    if (!response.ok) throw convertApiError(response.status, await readBody(response));
+    return response;
+  }
+}

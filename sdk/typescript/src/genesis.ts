@@ -1,0 +1,59 @@
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { Committee } from "./committee.js";
+import { encodeTag, encodeText, encodeU64, hashBytes, ZERO_HASH } from "./encoding.js";
+import { UnverifiableError } from "./errors.js";
+import { type GenesisDocument, genesisSchema, type Header, parseDocument } from "./schema.js";
+
+/** A parsed genesis file: the root of trust. */
+export class Genesis {
+  readonly networkId: string;
+  readonly committee: Committee;
+  readonly periodMs: number;
+  /** A price with a greater age is stale. */
+  readonly maxAgeMs: number;
+  /** The parent of the first round. */
+  readonly header: Header;
+  readonly #document: GenesisDocument;
+
+  constructor(text: string) {
+    const document = parseDocument(genesisSchema, text, "genesis");
+    if (document.committee.previous_hash !== ZERO_HASH) {
+      throw new UnverifiableError(`genesis committee has a non-zero previous_hash ${document.committee.previous_hash}`);
+    }
+    this.#document = document;
+    this.committee = new Committee(document.committee);
+    this.periodMs = document.period_ms;
+    this.maxAgeMs = 2 * document.period_ms + document.max_clock_skew_ms;
+    const parameters = [document.genesis_time_ms, document.period_ms, document.epoch_rounds, document.max_clock_skew_ms];
+    this.networkId = bytesToHex(
+      hashBytes(
+        encodeTag("genesis"),
+        encodeText(document.network_name),
+        ...parameters.map(encodeU64),
+        hexToBytes(this.committee.hash),
+      ),
+    );
+    this.header = {
+      format_version: 1,
+      network_id: this.networkId,
+      height: 0,
+      round: 0,
+      previous_round: 0,
+      previous_hash: ZERO_HASH,
+      timestamp_ms: 0,
+      committee_hash: ZERO_HASH,
+      next_committee_hash: this.committee.hash,
+      pending_committee_hash: ZERO_HASH,
+      activation_round: 0,
+      seal_hash: ZERO_HASH,
+      sealed: "",
+      counted: "",
+      suspected: "",
+      results_root: ZERO_HASH,
+    };
+  }
+
+  getSampleTimeMs(round: number): number {
+    return this.#document.genesis_time_ms + round * this.periodMs;
+  }
+}

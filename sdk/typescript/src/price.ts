@@ -1,0 +1,26 @@
+import { UnverifiableError } from "./errors.js";
+
+const SIGNIFICANT_DIGITS = 8;
+const MIN_MANTISSA = 10_000_000;
+const CODES_PER_EXPONENT = 90_000_000;
+const MIN_EXPONENT = -18;
+const MAX_CODE = 3_240_000_001;
+const OUTPUT_TEXT = /^(0|[1-9]\d{0,18})(?:\.(\d{0,24}[1-9]))?$/;
+
+/**
+ * Returns the code of a price in output text. It never rounds: the caller receives `text`, so no other
+ * text may have the certified code.
+ */
+export function parsePriceCode(text: string): number {
+  const [, integerDigits = "", fractionDigits = ""] = OUTPUT_TEXT.exec(text) ?? [];
+  const digits = integerDigits + fractionDigits;
+  const firstDigitIndex = digits.search(/[1-9]/);
+  const significantDigits = digits.slice(firstDigitIndex).replace(/0+$/, "");
+  const exponent = integerDigits.length - 1 - firstDigitIndex;
+  const mantissa = Number(significantDigits.padEnd(SIGNIFICANT_DIGITS, "0"));
+  const code = 1 + (exponent - MIN_EXPONENT) * CODES_PER_EXPONENT + (mantissa - MIN_MANTISSA);
+  if (firstDigitIndex < 0 || significantDigits.length > SIGNIFICANT_DIGITS || code < 1 || code > MAX_CODE) {
+    throw new UnverifiableError(`price ${JSON.stringify(text)} is not a canonical decimal from 1e-18 to 1e18`);
+  }
+  return code;
+}

@@ -1,0 +1,145 @@
+import { isSafeNumber, parse as parseLosslessJson } from "lossless-json";
+import * as v from "valibot";
+import { UnverifiableError } from "./errors.js";
+
+export const MAX_ROUND = 2 ** 36;
+const PAIR_PATTERN = /^[A-Z0-9]{1,20}-[A-Z0-9]{1,20}$/;
+
+const canonicalizePair = (text: string) => text.trim().toUpperCase().replace("/", "-");
+
+/** Returns the canonical name of a pair that the caller wrote as `BTC-USD`, `btc-usd` or `BTC/USD`. */
+export function parsePair(text: string): string {
+  const pair = canonicalizePair(text);
+  if (!PAIR_PATTERN.test(pair)) throw new TypeError(`pair ${JSON.stringify(text)} is not of the form BASE-QUOTE`);
+  return pair;
+}
+
+const defineInteger = (min = 0, max = Number.MAX_SAFE_INTEGER) =>
+  v.pipe(v.number(), v.integer(), v.minValue(min), v.maxValue(max));
+const defineHex = (byteCount: number) => v.pipe(v.string(), v.length(2 * byteCount), v.regex(/^[0-9a-f]*$/));
+const hashSchema = defineHex(32);
+const bitmapSchema = v.pipe(v.string(), v.maxLength(1024), v.regex(/^(?:[0-9a-f]{2})*$/));
+const nameSchema = v.pipe(v.string(), v.regex(/^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/));
+const priceSchema = v.optional(v.pipe(v.string(), v.maxLength(128)));
+
+const memberFields = {
+  name: nameSchema,
+  weight: defineInteger(1),
+  public_key: hashSchema,
+  bls_public_key: defineHex(96),
+  proof_of_possession: defineHex(48),
+};
+const defineMembers = <Member extends v.GenericSchema>(member: Member) =>
+  v.pipe(v.array(member), v.minLength(4), v.maxLength(4096));
+const committeeFields = {
+  protocol_version: v.literal(1),
+  previous_hash: hashSchema,
+  expiry_round: v.union([defineInteger(), v.pipe(v.bigint(), v.minValue(0n), v.maxValue(2n ** 64n - 1n))]),
+  pairs: v.pipe(
+    v.array(v.pipe(v.string(), v.transform(canonicalizePair), v.regex(PAIR_PATTERN))),
+    v.minLength(1),
+    v.maxLength(16384),
+  ),
+};
+export const committeeSchema = v.object({ ...committeeFields, members: defineMembers(v.object(memberFields)) });
+
+export const genesisSchema = v.strictObject({
+  format_version: v.literal(1),
+  network_name: nameSchema,
+  genesis_time_ms: defineInteger(1, 2 ** 48),
+  period_ms: defineInteger(100, 86_400_000),
+  epoch_rounds: defineInteger(1, 2 ** 32),
+  max_clock_skew_ms: defineInteger(0, 86_400_000),
+  committee: v.strictObject({ ...committeeFields, members: defineMembers(v.strictObject(memberFields)) }),
+  addresses: v.optional(v.unknown()), // Outside the network ID, and of no use to a client.
+});
+
+export const headerSchema = v.object({
+  format_version: v.literal(1),
+  network_id: hashSchema,
+  height: defineInteger(),
+  round: defineInteger(0, MAX_ROUND),
+  previous_round: defineInteger(0, MAX_ROUND),
+  previous_hash: hashSchema,
+  timestamp_ms: defineInteger(),
+  committee_hash: hashSchema,
+  next_committee_hash: hashSchema,
+  pending_committee_hash: hashSchema,
+  activation_round: defineInteger(),
+  seal_hash: hashSchema,
+  sealed: bitmapSchema,
+  counted: bitmapSchema,
+  suspected: bitmapSchema,
+  results_root: hashSchema,
+});
+
+const certifiedHeaderSchema = v.object({
+  ...headerSchema.entries,
+  hash: hashSchema,
+  certificate: v.object({
+    kind: v.picklist(["notarize", "nullify", "finalize"]),
+    view: defineInteger(0, 2 ** 32 - 1),
+    signature: defineHex(48),
+    signers: bitmapSchema,
+  }),
+});
+
+const resultSchema = v.object({
+  pair: v.pipe(v.string(), v.regex(PAIR_PATTERN)),
+  status: v.picklist(["priced", "no_price", "delisted", "unknown_pair"]),
+  price: priceSchema,
+  low: priceSchema,
+  high: priceSchema,
+  counted_weight: v.optional(defineInteger()),
+  merkle_path: v.optional(v.array(hashSchema)),
+});
+
+export const roundSchema = v.object({ ...certifiedHeaderSchema.entries, prices: v.array(resultSchema) });
+export const pairAnswerSchema = v.object({ ...certifiedHeaderSchema.entries, ...resultSchema.entries });
+export const rangeSchema = v.object({ rounds: v.array(roundSchema) });
+export const handoversSchema = v.object({ handovers: v.array(certifiedHeaderSchema) });
+export const apiErrorSchema = v.object({ error: v.object({ code: v.string(), message: v.string() }) });
+
+export const checkpointSchema = v.strictObject({
+  format_version: v.literal(1),
+  header: headerSchema,
+  terms: v.array(v.strictObject({ first_round: defineInteger(1), committee_hash: hashSchema })),
+});
+
+export type CommitteeDocument = v.InferOutput<typeof committeeSchema>;
+export type GenesisDocument = v.InferOutput<typeof genesisSchema>;
+export type Header = v.InferOutput<typeof headerSchema>;
+export type CertifiedHeader = v.InferOutput<typeof certifiedHeaderSchema>;
+export type Result = v.InferOutput<typeof resultSchema>;
+export type Round = v.InferOutput<typeof roundSchema>;
+export type Checkpoint = v.InferOutput<typeof checkpointSchema>;
+
+const MAX_MESSAGE_LENGTH = 300;
+
+/** Quotes and truncates untrusted text for an error message. */
+export const quoteText = (text: string) => JSON.stringify(text.slice(0, MAX_MESSAGE_LENGTH));
+
+// JSON.parse would round an expiry_round above 2^53, and so change the committee hash.
+const parseNumber = (text: string) => (isSafeNumber(text) || !/^\d{1,20}$/.test(text) ? Number(text) : BigInt(text));
+
+/** Parses JSON `text` against `schema`. `subject` names the document in the UnverifiableError. */
+export function parseDocument<Schema extends v.GenericSchema>(
+  schema: Schema,
+  text: string,
+  subject: string,
+): v.InferOutput<Schema> {
+  let value: unknown;
+  try {
+    value = parseLosslessJson(text.replace(/^\uFEFF/, ""), null, parseNumber);
+  } catch (cause) {
+    throw new UnverifiableError(`${subject} is not JSON: ${quoteText(String(cause))}`, { cause });
+  }
+  const result = v.safeParse(schema, value, { abortEarly: true });
+  if (!result.success) {
+    const [issue] = result.issues;
+    throw new UnverifiableError(
+      `${subject} has an invalid field ${quoteText(v.getDotPath(issue) ?? "")}: ${quoteText(issue.message)}`,
+    );
+  }
+  return result.output;
+}

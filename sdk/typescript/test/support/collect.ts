@@ -1,0 +1,14 @@
+import type { Snapshot } from "../../src/index.js";
+
+/** Returns the snapshots of `subscription` up to the first one that satisfies `isLast`. */
+export async function collectUntil(
+  subscription: AsyncIterable<Snapshot>,
+  isLast: (snapshot: Snapshot) => boolean,
+): Promise<Snapshot[]> {
+  const snapshots: Snapshot[] = [];
+  for await (const snapshot of subscription) {
+    snapshots.push(snapshot);
+    if (isLast(snapshot)) break;
+  }
+  return snapshots;
+}
