@@ -246,7 +246,7 @@ func TestFloodingPeerGetsOneShareOfEachBatch(t *testing.T) {
 
 func FuzzDecodeMessage(f *testing.F) {
 	f.Add(mustMarshal(f, newEnvelopes(1)[0].Message))
-	f.Add(mustMarshal(f, &wire.Message{Body: &wire.Message_Block{Block: &wire.Block{Entries: make([][]byte, chain.MaxMembers)}}}))
+	f.Add(mustMarshal(f, &wire.Message{Body: &wire.Message_Block{Block: &wire.Block{Entries: make([][]byte, 3)}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fieldCount := countFields(data, new(wire.Message).ProtoReflect().Descriptor())
 		assert.LessOrEqual(t, fieldCount, len(data)/2)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// dialTimeout covers two SYNs, one second apart, so a healed link is found within a second
+	// Within dialTimeout the kernel sends a SYN each second, so a healed link is found within a second
 	// however long the partition lasted.
 	dialTimeout    = 2 * time.Second
 	minRedialDelay = 100 * time.Millisecond
@@ -62,15 +62,25 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 			maxDelay = maxRefusedRedialDelay
 		}
 		delay = min(delay, maxDelay)
-		if !sleep(ctx, delay-rand.N(delay/4)-time.Since(startedAt), addressChanged) {
+		pause := delay - rand.N(delay/4) - time.Since(startedAt)
+		if delay == maxDelay && pause > 0 {
+			pause = alignToPeriod(delay)
+		}
+		if !sleep(ctx, pause, addressChanged) {
 			return
 		}
 		delay *= 2
 	}
 }
 
+// alignToPeriod returns the duration of at least period/2 that ends on a multiple of period. All
+// unreachable peers then share one wake-up of the process, which costs more than a dial.
+func alignToPeriod(period time.Duration) time.Duration {
+	return 3*period/2 - (getMonotonicTime()+period/2)%period
+}
+
 func (n *Network) dial(ctx context.Context, peer chain.MemberKey, address string) error {
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, alignToPeriod(dialTimeout))
 	defer cancel()
 	var conn net.Conn
 	var err error
