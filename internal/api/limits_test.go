@@ -85,15 +85,14 @@ func TestRequestRateIsPacedNotRefused(t *testing.T) {
 
 func TestRequestShapeIsLimited(t *testing.T) {
 	t.Parallel()
-	dashboard := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "dashboard") })
-	node := startLimitedNode(t, api.Options{Dashboard: dashboard}, func(*api.Limits) {})
+	node := startLimitedNode(t, api.Options{}, func(*api.Limits) {})
 	url := node.URL + "/v1/status"
 	sendRequest(t, http.MethodPost, url, nil).requireError(t, http.StatusMethodNotAllowed, "method_not_allowed")
 	sendRequest(t, http.MethodGet, url, strings.NewReader("body")).requireError(t, http.StatusRequestEntityTooLarge, "bad_request")
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, getResponse(t, url, "Padding", strings.Repeat("x", 32<<10)).status)
 	preflight := sendRequest(t, http.MethodOptions, url, nil, "Origin", "https://example.com", "Access-Control-Request-Headers", "last-event-id")
 	require.Equal(t, []any{204, "*"}, []any{preflight.status, preflight.header.Get("Access-Control-Allow-Headers")})
-	require.Equal(t, "dashboard", string(getResponse(t, node.URL+"/").body))
+	require.Contains(t, string(getResponse(t, node.URL+"/").body), "<title>Price oracle</title>")
 	getResponse(t, node.URL+"/v1/nothing").requireError(t, http.StatusNotFound, "not_found")
 }
 

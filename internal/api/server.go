@@ -17,6 +17,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/dashboard"
 	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/store"
 )
@@ -38,8 +39,6 @@ type Options struct {
 	// AwaitTranscript, if not nil, is called before a transcript is served. A gateway, which gets
 	// it just after the round, blocks there briefly.
 	AwaitTranscript func(ctx context.Context, round uint64)
-	// Dashboard, if not nil, serves the paths outside the API.
-	Dashboard http.Handler
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -150,8 +149,7 @@ func (s *Server) registerRoutes() {
 	notFound := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.writeError(w, r, unmatchedRoute, newError(http.StatusNotFound, schema.CodeNotFound, "path %.100q does not exist; /v1/openapi.json lists the paths", r.URL.Path))
 	})
-	s.mux.Handle("/v1/", notFound)
-	s.mux.Handle("/", cmp.Or[http.Handler](s.options.Dashboard, notFound))
+	s.mux.Handle("/", dashboard.NewHandler(notFound))
 }
 
 // ServeHTTP implements http.Handler.
