@@ -115,7 +115,9 @@ func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports 
 	}
 	for _, at := range faults.listChanges(window) {
 		group := faults.findQuorum(r.committee, unavailable, at)
-		r.isConnected = r.isConnected && group != nil
+		// Until its handover is served, the previous committee holds the round back.
+		inOffice := c.getCommitteeAt(at)
+		r.isConnected = r.isConnected && group != nil && (inOffice == r.committee || faults.findQuorum(inOffice, unavailable, at) != nil)
 		for node := range r.isHealthy {
 			r.isHealthy[node] = r.isHealthy[node] && group != nil && group[node]
 		}

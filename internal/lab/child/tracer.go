@@ -82,6 +82,8 @@ func (t *tracer) Receive(now replica.Instant, peer chain.MemberKey, message *wir
 }
 
 func (t *tracer) Advance(now replica.Instant) *replica.Output {
+	// Some Byzantine behaviors report without sampling.
+	t.sampled = history.NewStamp(t.child.id, t.child.genesisTime)
 	output := t.Machine.Advance(now)
 	t.traceRecords(output.Records)
 	for _, envelope := range output.Messages {
