@@ -40,8 +40,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "halved-weight-median", file: "chain/median.go",
-		original:    "2*weight >= total",
-		replacement: "weight >= total/2",
+		original:    "(total + 1) / 2",
+		replacement: "total / 2",
 		caughtBy:    []sim.Invariant{sim.InvariantValidity},
 	},
 	{
