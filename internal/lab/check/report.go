@@ -149,6 +149,9 @@ func (r *Report) checkExpectations(s *scenario.Scenario) error {
 			if field.Type != gjson.Number && (field.Exists() || !slices.Contains([]string{"counted_weight_by_region", "phase_ms", "freeze_counts", "round_trip_ms"}, parent)) {
 				return fmt.Errorf("%s.%q is not a numeric field of report.json", section.name, path)
 			}
+			if count := gjson.GetBytes(data, parent+".count"); count.Exists() && count.Int() == 0 {
+				r.Warnings = append(r.Warnings, fmt.Sprintf("%s has no samples, so its bound checks nothing", path))
+			}
 			if section.sign*field.Float() > section.sign*bound {
 				r.Failures = append(r.Failures, fmt.Sprintf("%s is %v, expected %s %v", path, field.Float(), section.relation, bound))
 			}

@@ -134,7 +134,7 @@ func (r *Recorder) probeNode(ctx context.Context, node, pair int) {
 	}
 	if read.Error = formatError(err); err == nil {
 		r.markServed(answer.Round, answer.Hash())
-		read.Round, read.Hash, read.Price = answer.Round, history.NewDigest(answer.Hash()), answer.PairResult.Price
+		read.Round, read.Hash, read.Price = answer.Round, history.NewDigest(answer.Hash()), answer.Price
 	}
 	r.Writer.Write(history.Event{Read: read})
 }
