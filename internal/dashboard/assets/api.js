@@ -57,12 +57,12 @@ export async function fetchSnapshot(roundNumber, includeReveals, previous) {
   return { ...round, committee, byteCount: buffer.byteLength };
 }
 
-/** @param {string} pair @param {number} from @param {number} to Inclusive. @returns {Promise<Point[]>} */
+/** Omits the rounds that do not list `pair`. @param {string} pair @param {number} from @param {number} to Inclusive. @returns {Promise<Point[]>} */
 export async function fetchHistory(pair, from, to) {
   const path = `rounds?from=${from}&limit=${to - from + 1}&pairs=${encodeURIComponent(pair)}`;
   const { rounds } = /** @type {{rounds: JsonRound[]}} */ (await fetchJson(path));
   return rounds
-    .filter(({ round }) => round <= to)
+    .filter(({ round, prices: [{ status }] }) => round <= to && (status === "priced" || status === "no_price"))
     .map(({ round, timestamp_ms, committee_hash, counted, prices: [{ status, price, low, high }] }) => ({
       round,
       timestampMs: timestamp_ms,

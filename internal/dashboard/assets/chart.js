@@ -8,7 +8,10 @@ import { formatInteger, formatPrice, formatTime, getElement, setText } from "./d
 const TOP_MARGIN = 10;
 const BOTTOM_MARGIN = 22;
 const LABEL_CHARACTER_WIDTH = 7;
-const axisFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 10 });
+
+/** @param {number} tick */
+const formatTick = (tick) =>
+  tick.toLocaleString("en-US", { maximumSignificantDigits: 10, notation: tick > 0 && tick < 1e-4 ? "scientific" : "standard" });
 
 /** Returns 3 to 7 round values that enclose the range. @param {number} min @param {number} max */
 function computeTicks(min, max) {
@@ -87,7 +90,7 @@ export class Chart {
     const ticks = values.length === 0 ? [] : computeTicks(Math.min(...values), Math.max(...values));
     const [minValue = 0, maxValue = 1] = [ticks[0], ticks.at(-1)];
     const width =
-      this.#svg.clientWidth - 12 - LABEL_CHARACTER_WIDTH * Math.max(0, ...ticks.map((tick) => axisFormat.format(tick).length));
+      this.#svg.clientWidth - 12 - LABEL_CHARACTER_WIDTH * Math.max(0, ...ticks.map((tick) => formatTick(tick).length));
     const bottom = this.#svg.clientHeight - BOTTOM_MARGIN;
     const durationMs = last.timestampMs - first.timestampMs;
     /** @param {Point} point */
@@ -97,7 +100,7 @@ export class Chart {
 
     for (const tick of ticks) {
       this.#appendShape("line", { class: "gridline", x1: 0, x2: width, y1: getY(tick), y2: getY(tick) });
-      this.#appendShape("text", { x: width + 8, y: getY(tick) + 4 }, axisFormat.format(tick));
+      this.#appendShape("text", { x: width + 8, y: getY(tick) + 4 }, formatTick(tick));
     }
     for (const [index, anchor] of ["start", "middle", "end"].entries()) {
       const label = formatTime(first.timestampMs + (durationMs * index) / 2) + (anchor === "end" ? " UTC" : "");
@@ -113,8 +116,11 @@ export class Chart {
       // The zero-length ending draws a segment of one round as a dot.
       this.#appendShape("path", { class: "median", d: `M${listCoordinates("price").join(" ")}h0` });
     }
+    // A full-height column, because a mark at any one height would read as a price.
+    const roundWidth = Math.max(1, width / Math.max(1, last.round - first.round));
     for (const point of points.filter(({ result }) => result === undefined)) {
-      this.#appendShape("circle", { class: "no-price", cx: getX(point), cy: bottom, r: 2.5 });
+      const [left, right] = [Math.max(0, getX(point) - roundWidth / 2), Math.min(width, getX(point) + roundWidth / 2)];
+      this.#appendShape("rect", { class: "no-price", x: left, y: TOP_MARGIN, width: right - left, height: bottom - TOP_MARGIN });
     }
 
     const pointerX = this.#pointerX;

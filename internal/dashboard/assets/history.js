@@ -10,7 +10,7 @@ export class PairHistory {
   points = [];
   /** Explains missing points. */
   message = "Loading history…";
-  /** `points` has every published round of the window up to this one. */
+  /** `points` has every round of the window that lists the pair, up to this one. */
   #completeRound = 0;
   #nextFetchTimeMs = 0;
 
@@ -30,7 +30,8 @@ export class PairHistory {
     try {
       const missingPoints = from <= previousRound ? await fetchHistory(this.pair, from, previousRound) : [];
       const point = { round, timestampMs, committeeHash, counted, result: findResult(snapshot, this.pair) };
-      this.points = [...this.points, ...missingPoints, point].filter((candidate) => candidate.round >= firstRound);
+      if (snapshot.committee.pairs.includes(this.pair)) missingPoints.push(point);
+      this.points = [...this.points, ...missingPoints].filter((candidate) => candidate.round >= firstRound);
       this.#completeRound = round;
       this.#nextFetchTimeMs = 0;
       this.message = "";

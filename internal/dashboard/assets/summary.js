@@ -83,5 +83,5 @@ export function renderSummary({ round, results, counted, activationRound, commit
   bar.className = severity;
   bar.style.width = `${share}%`;
   setText("margin", `${formatSigned((100 * margin) / totalWeight, 1)}%`, `figure ${severity}`);
-  setText("margin-detail", `Weight ${formatInteger(countedWeight)} counted, ${formatInteger(quorum)} needed`);
+  setText("margin-detail", `Weight ${formatInteger(countedWeight)}, quorum ${formatInteger(quorum)}`);
 }

@@ -1,5 +1,5 @@
 import { Endpoint } from "./endpoint.js";
-import { CheckpointExpiredError, SkippedError } from "./errors.js";
+import { CheckpointExpiredError, SkippedError, UnverifiableError } from "./errors.js";
 import { type EndpointErrorHandler, EndpointPool } from "./failover.js";
 import { Genesis } from "./genesis.js";
 import { readLatestRound, readRound } from "./reads.js";
@@ -15,6 +15,8 @@ const MAX_PAIR_COUNT = 512;
 export interface ClientOptions {
   /** The text of the genesis file, from a source that you trust. */
   genesis: string;
+  /** The ID that `oracle genesis verify` printed. It pins the genesis file, and saves the slow check of its keys. */
+  networkId?: string;
   /** Base URLs of gateways or validators, in order of preference. They need not be trusted. */
   endpoints: readonly string[];
   /** The text that `exportCheckpoint` returned, or that of a checkpoint file of the Go SDK. */
@@ -78,7 +80,13 @@ export class OracleClient {
     const checkpoint =
       options.checkpoint === undefined ? undefined : parseDocument(checkpointSchema, options.checkpoint, "checkpoint");
     this.#pool = new EndpointPool(endpoints, options.onEndpointError);
-    this.#verifier = new Verifier(new Genesis(options.genesis), checkpoint, now);
+    const genesis = new Genesis(options.genesis);
+    if (options.networkId !== undefined && options.networkId !== genesis.networkId) {
+      throw new UnverifiableError(`genesis has network ID ${genesis.networkId}, expected networkId ${options.networkId}`);
+    }
+    // The network ID covers the keys, and both options name the ID of a genesis file that was verified before.
+    if (options.networkId === undefined && checkpoint === undefined) genesis.committee.verifyKeys();
+    this.#verifier = new Verifier(genesis, checkpoint, now);
     if (checkpoint !== undefined && checkpoint.header.round > 0) {
       const ageMs = now() - checkpoint.header.timestamp_ms;
       if (ageMs > maxCheckpointAgeMs)

@@ -131,7 +131,8 @@ export class Endpoint {
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
-    const response = await fetch(url, { signal, redirect: "error" }).catch((cause: unknown) => {
+    // A browser would keep an unverifiable answer that is marked immutable.
+    const response = await fetch(url, { signal, redirect: "error", cache: "no-store" }).catch((cause: unknown) => {
       throw convertTransportError(cause);
     });
     if (!response.ok) throw convertApiError(response.status, await readBody(response));

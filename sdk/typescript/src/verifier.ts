@@ -49,9 +49,7 @@ export class Verifier {
     checkpoint: Checkpoint | undefined,
     readonly now: () => number,
   ) {
-    // A checkpoint names the network ID, so the client that started it has verified these keys.
-    if (checkpoint === undefined) genesis.committee.verifyKeys();
-    else validateCheckpoint(checkpoint, genesis);
+    if (checkpoint !== undefined) validateCheckpoint(checkpoint, genesis);
     this.#newestHeader = checkpoint?.header ?? genesis.header;
     this.#terms = checkpoint?.terms ?? [{ first_round: 1, committee_hash: genesis.committee.hash }];
     this.#committees.set(genesis.committee.hash, genesis.committee);

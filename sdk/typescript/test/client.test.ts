@@ -199,6 +199,8 @@ test("invalid arguments and genesis files are rejected with the field name", asy
   await assert.rejects(client.getPrice("../status"), /pair "..\/status"/);
   await assert.rejects(client.getRound(1.5), /round is 1.5/);
   assert.throws(() => client.subscribe({ pairs: [] }), /pairs.length is 0/);
+  assert.equal(createClient(endpoints, { networkId: genesis.networkId }).client.networkId, genesis.networkId);
+  assert.throws(() => createClient(endpoints, { networkId: round1.hash }), /expected networkId/);
   assert.throws(() => createClient([]), /endpoints is empty/);
   assert.throws(() => createClient(["localhost:80"]), /endpoint "localhost:80"/);
 

@@ -16,7 +16,14 @@ export const vectors = JSON.parse(readFileSync(new URL("../../../../chain/testda
   network_id: string;
   genesis_header_hash: string;
   committees: { hash: string; document: CommitteeDocument }[];
-  rounds: (VectorRound & { hash: string; vote_message: string; paths: string[][] })[];
+  rounds: (VectorRound & {
+    hash: string;
+    vote_message: string;
+    paths: string[][];
+    encoding: string;
+    transcript_encoding: string;
+    transcript: { reveals: { member_index: number; prices: (string | null)[] }[] };
+  })[];
   invalid_rounds: (VectorRound & { index: number; error: string })[];
 };
 

@@ -1,0 +1,27 @@
+# How the dashboard gets its data
+
+**Problem.** Validators serve the dashboard on one core, with 64 subscriber slots and up to 4,000 pairs. An open tab must cost little.
+
+Figures are from a devnet with 1 s rounds and headless Chromium, on a shared 32-core AMD EPYC with a load average near 100.
+
+| Option for the live round | 400 pairs | 4,000 pairs | Outcome |
+|---|--:|--:|---|
+| JSON (`curl /v1/rounds/latest \| wc -c`) | 48,279 B | 475,390 B | Rejected |
+| `pairs=` for the visible rows | Not measured | | Rejected: each result carries a Merkle path, and the count of `no_price` needs all pairs |
+| Binary frames (`?format=binary`) | 8,338 B | 80,338 B | Chosen. It costs a decoder, which is tested on the vectors |
+
+A stream would hold a subscriber slot per tab, and the status poll is needed anyway for the node's clock and connected weight. So the
+poll triggers the download. Reveals come as a binary transcript, limited by size instead of by a fixed interval, so a small network shows every round.
+
+| Through a validator | 7 members, 400 pairs | 4 members, 4,000 pairs |
+|---|--:|--:|
+| Navigation to the first chart | 424 ms | 1,364 ms |
+| Of that, the range request for 59 rounds | 117 ms | 541 ms |
+| Steady state over 15 s | 2 requests/s, 21 KB/s | 1.9 requests/s, 84 KB/s |
+| Search keystroke, with layout (100 rows a page) | 9 to 25 ms | 10 to 27 ms |
+
+The range request is the largest server cost: it returns a header and a proof per round, and a validator limits it to a quarter of a core.
+It is sent once per selection, and later points come from the live rounds.
+
+**Wrong guess.** The first test paused a validator and expected `connected_weight` to drop. It did not within 105 s, because the connection stays open.
+The stale banner depends on the round's age, so it did appear. The test now pauses for staleness and recovery, and kills for connectivity.

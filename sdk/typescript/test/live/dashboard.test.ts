@@ -1,0 +1,132 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import type { Round } from "../../src/schema.js";
+import { launchBrowser, startDevnet } from "../support/devnet.js";
+
+const waitForText = (page: Page, selector: string, hasText: string | RegExp) =>
+  page.locator(selector, { hasText }).first().waitFor();
+
+/** Returns the cell texts of the rows that match `selector`, without digit grouping. */
+async function readRows(page: Page, selector: string): Promise<string[][]> {
+  return (await page.locator(selector).allInnerTexts()).map((row) => row.replaceAll(",", "").split("\t"));
+}
+
+test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context) => {
+  const devnet = await startDevnet(context, "--validators 4 --pairs 400 --epoch-rounds 4 --period 1s");
+  const gateway = devnet.getNode("gateway-0");
+  const browser = await launchBrowser(context);
+  const openPage = async (url: string, prepare?: (page: Page) => Promise<unknown>) => {
+    const newPage = await browser.newPage({ viewport: { width: 1280, height: 860 } });
+    newPage.setDefaultTimeout(90_000);
+    await prepare?.(newPage);
+    await newPage.goto(url);
+    return newPage;
+  };
+  const problems: string[] = [];
+  const page = await openPage(gateway.api_url, async (newPage) => {
+    newPage.on("pageerror", (error) => problems.push(error.message));
+    newPage.on("console", (message) => /Content.Security.Policy|Trusted/i.test(message.text()) && problems.push(message.text()));
+    newPage.on("request", (request) => request.url().startsWith(gateway.api_url) || problems.push(request.url()));
+    await newPage.clock.setSystemTime(0); // Staleness must not depend on the browser's clock.
+  });
+
+  await context.test("search, paging and selection work", async () => {
+    await waitForText(page, "#health", "Live");
+    await page.click("#next-page");
+    await waitForText(page, "#page-range", "101–200 of 400");
+    await page.fill("#search", " eth/usd");
+    await page.getByRole("button", { name: "ETH-USD", exact: true }).click();
+    await waitForText(page, "#pair-name", "ETH-USD");
+    await page.locator("#chart .median").first().waitFor({ state: "attached" });
+    await page.fill("#search", "<b>");
+    await waitForText(page, "#page-range", "No pair matches");
+    await page.fill("#search", "");
+  });
+
+  await context.test("a phone width needs no horizontal scrolling", async () => {
+    const phonePage = await openPage(devnet.getNode("validator-0").api_url, (newPage) =>
+      newPage.setViewportSize({ width: 375, height: 740 }),
+    );
+    await waitForText(phonePage, "#member-rows", "bps");
+    assert.equal(await phonePage.evaluate("document.documentElement.scrollWidth"), 375);
+    assert.ok(await phonePage.locator("#price-scroller").evaluate((element) => element.scrollWidth <= element.clientWidth));
+    await phonePage.close();
+  });
+
+  await context.test("markup from the node is shown as text", async () => {
+    const markup = "<img src=x>";
+    const markupPage = await openPage(gateway.api_url, (newPage) =>
+      newPage.route(/v1\/(status|committees)/, async (route) => {
+        const text = await (await route.fetch()).text();
+        await route.fulfill({ body: text.replace(/"(devnet|validator-1|ETH-USD)"/g, JSON.stringify(markup)) });
+      }),
+    );
+    for (const selector of ["#network", "#member-rows", "#price-rows"]) await waitForText(markupPage, selector, markup);
+    assert.equal(await markupPage.locator("img[src=x]").count(), 0);
+    await assert.rejects(markupPage.evaluate("document.body.innerHTML = 'text'"), /TrustedHTML/);
+    await markupPage.unrouteAll({ behavior: "ignoreErrors" });
+    await markupPage.close();
+  });
+
+  await context.test("a new pair without a source shows no price", async () => {
+    await devnet.approveChange("--add-pair", "UNSOURCED-USD");
+    await page.check("#unpriced-only");
+    await page.locator("#price-rows tr", { hasText: /UNSOURCED-USD\s*No price/ }).click();
+    await waitForText(page, "#pair-price", "No price");
+    await waitForText(page, "#member-rows", "Abstained");
+    assert.equal(await page.locator("#chart .median").count(), 0);
+    await page.uncheck("#unpriced-only");
+    await page.getByRole("button", { name: "BTC-USD", exact: true }).click();
+  });
+
+  await context.test("a stopped member lowers the participation and the margin", async () => {
+    process.kill(devnet.getNode("validator-3").pid, "SIGKILL");
+    await waitForText(page, "#participation", "3 / 4");
+    await waitForText(page, "#margin-detail", "Weight 3, quorum 3");
+    await waitForText(page, "#member-rows tr", /validator-3.*No commit/);
+    assert.equal(await page.isVisible("#banner"), false);
+  });
+
+  await context.test("without a quorum, the stale banner shows above the last round", async () => {
+    const { pid } = devnet.getNode("validator-2");
+    process.kill(pid, "SIGSTOP");
+    try {
+      await waitForText(page, "#banner", "Prices are stale");
+
+      // The chain is halted, so the decoded frames can be compared with the JSON API.
+      const round = (await (await fetch(`${gateway.api_url}/v1/rounds/latest`)).json()) as Round;
+      await waitForText(page, "#banner", `Showing round ${round.round} `);
+      const priceRows = await readRows(page, "#price-rows tr");
+      assert.deepEqual(
+        priceRows.map((row) => row.slice(0, 2)),
+        round.prices.slice(0, 100).map(({ pair, price }) => [pair, price ?? "No price"]),
+      );
+      await waitForText(page, "#reveal-detail", `Round ${round.round} `);
+      const { reveals } = (await (await fetch(`${gateway.api_url}/v1/rounds/${round.round}/reveals`)).json()) as {
+        reveals: { member_index: number; prices: (string | null)[] }[];
+      };
+      const memberRows = await readRows(page, "#member-rows tr");
+      const pairIndex = round.prices.findIndex(({ pair }) => pair === "BTC-USD");
+      assert.ok(reveals.length > 0);
+      for (const { member_index, prices } of reveals) {
+        assert.equal(memberRows.find(([name]) => name === `validator-${member_index}`)?.[3], prices[pairIndex] ?? "Abstained");
+      }
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+    await page.locator("#banner").waitFor({ state: "hidden" });
+  });
+
+  await context.test("a validator reports its lost connections in the banner", async () => {
+    process.kill(devnet.getNode("validator-2").pid, "SIGKILL");
+    await waitForText(await openPage(devnet.getNode("validator-0").api_url), "#banner", "connected to weight 2 of 4");
+  });
+
+  await context.test("an unreachable node raises the banner", async () => {
+    process.kill(gateway.pid, "SIGKILL");
+    await waitForText(page, "#banner", "unreachable");
+  });
+
+  assert.deepEqual(problems, []);
+});
