@@ -88,3 +88,14 @@ func BenchmarkRound120x400(b *testing.B) {
 	runOperation(b, "Audit", func() bool { return tip.Audit(round, transcript) == nil })
 	runOperation(b, "VerifyKeys", func() bool { return tip.Committee.VerifyKeys() == nil })
 }
+
+// BenchmarkVerifyChain verifies the rounds of one sync response.
+func BenchmarkVerifyChain(b *testing.B) {
+	builder := chaintest.NewBuilder(120, 400, genesisTimeMs)
+	parent, getCommittee := builder.Tip.Header, newCommitteeLookup(builder.Committees)
+	rounds := builder.ExtendWithoutTranscripts(128)
+	for b.Loop() {
+		require.NoError(b, chain.VerifyChain(verifier, parent, rounds, getCommittee))
+	}
+	b.ReportMetric(float64(b.N*len(rounds))/b.Elapsed().Seconds(), "rounds/s")
+}

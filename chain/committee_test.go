@@ -85,6 +85,21 @@ func TestVerifyKeysRejectsInvalidKeys(t *testing.T) {
 	}
 }
 
+func TestVerifyKeyRejectsWeakEd25519Keys(t *testing.T) {
+	ones, zeros := strings.Repeat("ff", 30), strings.Repeat("00", 31)
+	for encoded, expectedError := range map[string]string{
+		"01" + zeros:       "small order", // The identity.
+		"ec" + ones + "7f": "small order", // Order 2.
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05": "small order", // Order 8.
+		"02" + zeros:       "not a canonical", // Off the curve.
+		"f0" + ones + "7f": "not a canonical", // y = p + 3, of large order.
+	} {
+		member := chaintest.NewKey(0).NewMember("member", 1)
+		require.NoError(t, member.PublicKey.UnmarshalText([]byte(encoded)))
+		require.ErrorContains(t, member.VerifyKey(), expectedError, encoded)
+	}
+}
+
 func TestParseGenesisAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 	vectors := loadVectors(t)
 	text := string(must(json.MarshalIndent(vectors.Genesis, "", " "))) + "\n"
@@ -100,6 +115,9 @@ func TestParseGenesisRejectsInvalidFiles(t *testing.T) {
 		{`"network_name":"test"`, `"network_name":"a b"`, `network_name "a b"`},
 		{`"genesis_time_ms":1`, `"genesis_time_ms":-1`, "genesis_time_ms is -1"},
 		{`"genesis_time_ms":1`, `"genesis_time_ms":1000`, "genesis_time_ms is 1000"},
+		{`"genesis_time_ms":1800000000000`, `"genesis_time_ms":1800000000`, "looks like Unix seconds"},
+		{text, "", "the file is empty"},
+		{text, "\uFEFF\r\n", "the file is empty"},
 		{`"period_ms":1000`, `"period_ms":99`, "period_ms is 99"},
 		{`"period_ms":1000`, `"period_ms":86400001`, "period_ms is 86400001"},
 		{`"epoch_rounds":4`, `"epoch_rounds":0`, "epoch_rounds is 0"},

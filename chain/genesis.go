@@ -12,7 +12,10 @@ const (
 	MaxPeriodMs           = 24 * 60 * 60 * 1000
 	DefaultMaxClockSkewMs = 15_000
 	maxEpochRounds        = 1 << 32
-	maxGenesisTimeMs      = 1 << 48
+	// As seconds this range is the years 2001 to 2286, and as milliseconds it is in 1970.
+	minUnixSeconds, maxUnixSeconds = 1e9, 1e10
+
+	maxGenesisTimeMs = 1 << 48
 	// MaxRound keeps the sample time of every round within int64 milliseconds.
 	MaxRound = 1 << 36
 	// activationDelayRounds is the least distance from an approval to the epoch's last round.
@@ -37,6 +40,9 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	genesis := new(Genesis)
 	if err := UnmarshalStrict(data, genesis); err != nil {
 		return nil, err
+	}
+	if genesis.GenesisTimeMs >= minUnixSeconds && genesis.GenesisTimeMs < maxUnixSeconds {
+		return nil, fmt.Errorf("genesis_time_ms is %d, which looks like Unix seconds, expected milliseconds", genesis.GenesisTimeMs)
 	}
 	if err := genesis.Validate(); err != nil {
 		return nil, err

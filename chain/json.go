@@ -15,7 +15,9 @@ import (
 func UnmarshalStrict(data []byte, value any) error {
 	decoder := json.NewDecoder(transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop)))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
+	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
+		return errors.New("the file is empty, expected a JSON value")
+	} else if err != nil {
 		return err
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {

@@ -5,7 +5,10 @@ import (
 	"slices"
 )
 
-const resultSize = 3*4 + 8
+const (
+	resultSize        = 3*4 + 8
+	batchGrowthFactor = 16
+)
 
 // Result is one pair's outcome. The zero value is `no_price`.
 type Result struct {
@@ -52,7 +55,20 @@ func (r *Round) Verify(networkID Hash, committee *Committee) error {
 
 // VerifyChain checks that rounds consecutively extend the trusted header parent, each with valid
 // results and a valid certificate. getCommittee returns the committee with a given hash.
+//
+// Anyone can build a chain that is valid but for its signatures. Batches therefore grow with the
+// verified prefix, which bounds the work that a forgery causes.
 func VerifyChain(verifier Verifier, parent *Header, rounds []*Round, getCommittee func(Hash) (*Committee, error)) error {
+	for start, end := 0, 1; start < len(rounds); start, end = end, min(batchGrowthFactor*end, len(rounds)) {
+		if err := verifyBatch(verifier, parent, rounds[start:end], getCommittee); err != nil {
+			return err
+		}
+		parent = &rounds[end-1].Header
+	}
+	return nil
+}
+
+func verifyBatch(verifier Verifier, parent *Header, rounds []*Round, getCommittee func(Hash) (*Committee, error)) error {
 	claims := make([]Claim, len(rounds))
 	for index, round := range rounds {
 		if err := round.Header.CheckParent(parent); err != nil {
@@ -65,10 +81,11 @@ func VerifyChain(verifier Verifier, parent *Header, rounds []*Round, getCommitte
 		if claims[index], err = round.Header.finalityClaim(parent.NetworkID, committee, &round.Certificate); err != nil {
 			return err
 		}
-		if err := round.CheckResults(committee); err != nil {
-			return err
-		}
 		parent = &round.Header
+	}
+	checkResults := func(index int) error { return rounds[index].CheckResults(claims[index].Committee) }
+	if index := findFailure(len(rounds), func(index int) bool { return checkResults(index) == nil }); index >= 0 {
+		return checkResults(index)
 	}
 	if !verifier.VerifyClaims(claims...) {
 		return fmt.Errorf("a certificate of rounds %d to %d: %w", rounds[0].Header.Round, parent.Round, ErrInvalidSignature)

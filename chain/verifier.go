@@ -2,15 +2,22 @@ package chain
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"runtime"
 	"slices"
 
+	"filippo.io/edwards25519"
 	blst "github.com/supranational/blst/bindings/go"
 	"golang.org/x/sync/errgroup"
 )
 
-const compressedPointFlag = 0x80
+const (
+	compressedPointFlag = 0x80
+	// batchScalarBits gives a batch with a false claim a probability of 2^-64 to pass. The scalars
+	// are secret and new for each batch, so there is no offline search.
+	batchScalarBits = 64
+)
 
 // Claim states that Signers, a bitmap that fits Committee, all signed Message.
 type Claim struct {
@@ -58,21 +65,39 @@ func (StandardVerifier) Aggregate(shares ...Share) (BLSSignature, bool) {
 	return BLSSignature(points.Add().Compress()), true
 }
 
-// VerifyClaims implements Verifier. It uses all cores for several claims.
+// VerifyClaims implements Verifier. Several claims are one randomized batch on all cores, which
+// shares the final exponentiation and the pairing of the signatures.
 func (StandardVerifier) VerifyClaims(claims ...Claim) bool {
-	return findFailure(len(claims), func(index int) bool { return verifyClaim(&claims[index]) }) < 0
+	if len(claims) == 1 {
+		return verifyBLS(claims[0].aggregateKeys(), claims[0].Signature, claims[0].Message, signatureSuite)
+	}
+	keys, signatures, messages := make([]*blst.P2Affine, len(claims)), make([]*blst.P1Affine, len(claims)), make([]blst.Message, len(claims))
+	isDecoded := findFailure(len(claims), func(index int) bool {
+		claim := &claims[index]
+		keys[index], signatures[index], messages[index] = claim.aggregateKeys(), new(blst.P1Affine).Uncompress(claim.Signature[:]), claim.Message
+		return keys[index] != nil && signatures[index] != nil
+	}) < 0
+	return len(claims) == 0 ||
+		isDecoded && new(blst.P1Affine).MultipleAggregateVerify(signatures, true, keys, true, messages, signatureSuite, drawScalar, batchScalarBits)
 }
 
-func verifyClaim(claim *Claim) bool {
-	keys := claim.Committee.blsKeys()
+func drawScalar(scalar *blst.Scalar) {
+	var random [blst.BLST_SCALAR_BYTES]byte
+	rand.Read(random[:])
+	scalar.FromBEndian(random[:])
+}
+
+// aggregateKeys returns nil if there is no signer, or a signer's key is malformed.
+func (c *Claim) aggregateKeys() *blst.P2Affine {
+	keys := c.Committee.blsKeys()
 	signerKeys := make([]*blst.P2Affine, 0, len(keys))
-	for index := range claim.Signers.All() {
+	for index := range c.Signers.All() {
 		signerKeys = append(signerKeys, keys[index])
 	}
 	if len(signerKeys) == 0 || slices.Contains(signerKeys, nil) {
-		return false
+		return nil
 	}
-	return verifyBLS(blst.P2AffinesAdd(signerKeys).ToAffine(), claim.Signature, claim.Message, signatureSuite)
+	return blst.P2AffinesAdd(signerKeys).ToAffine()
 }
 
 // verifyBLS includes the subgroup checks of key and signature, and rejects the identity key.
@@ -90,11 +115,15 @@ func (c *Committee) decodeBLSKeys() []*blst.P2Affine {
 	return keys
 }
 
-// VerifyKey checks the proof of possession, which rules out rogue-key attacks on aggregates.
+// VerifyKey checks the Ed25519 key, and the proof of possession, which rules out rogue-key attacks on aggregates.
 func (m *Member) VerifyKey() error {
-	// An omitted JSON field gives the zero key, a point of order 4 for which anyone can sign.
-	if m.PublicKey == (MemberKey{}) {
-		return fmt.Errorf("member %q has a missing or zero public_key", m.Name)
+	point, err := new(edwards25519.Point).SetBytes(m.PublicKey[:])
+	if err != nil || MemberKey(point.Bytes()) != m.PublicKey {
+		return fmt.Errorf("member %q has public_key %s, which is not a canonical Ed25519 point", m.Name, m.PublicKey)
+	}
+	// Anyone can sign for a point of small order. An omitted JSON field gives one, the zero key.
+	if point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return fmt.Errorf("member %q has public_key %s, which is missing or has small order", m.Name, m.PublicKey)
 	}
 	if !verifyBLS(new(blst.P2Affine).Uncompress(m.BLSPublicKey[:]), m.ProofOfPossession, m.BLSPublicKey[:], possessionSuite) {
 		return fmt.Errorf("member %q has an invalid bls_public_key or proof_of_possession", m.Name)

@@ -66,6 +66,52 @@ func TestVerifyChainChecksEveryRound(t *testing.T) {
 	}
 }
 
+func TestBatchRejectsEachFalseClaim(t *testing.T) {
+	committee, claims := chaintest.NewBuilder(4, 1, genesisTimeMs).Tip.Committee, make([]chain.Claim, 4)
+	for member := range claims {
+		message := []byte{byte(member)}
+		claims[member] = chain.NewMemberClaim(committee, member, message, signAggregate(message, member))
+	}
+	require.True(t, verifier.VerifyClaims(claims...))
+	require.True(t, verifier.VerifyClaims(claims[0], claims[0]))
+	for name, mutate := range map[string]func(claim, other *chain.Claim){
+		// A swap leaves the sum unchanged, so only the random scalars detect it.
+		"swapped signatures":  func(claim, other *chain.Claim) { claim.Signature, other.Signature = other.Signature, claim.Signature },
+		"identity signature":  func(claim, _ *chain.Claim) { claim.Signature = chain.BLSSignature{0xc0} },
+		"malformed signature": func(claim, _ *chain.Claim) { claim.Signature = chain.BLSSignature{} },
+		"no signer":           func(claim, _ *chain.Claim) { claim.Signers, claim.Signature = newBitmap(4), chain.BLSSignature{0xc0} },
+		"other message":       func(claim, other *chain.Claim) { claim.Message = other.Message },
+	} {
+		for index := range claims {
+			changed := slices.Clone(claims)
+			mutate(&changed[index], &changed[(index+1)%len(changed)])
+			require.False(t, verifier.VerifyClaims(changed...), "%s at index %d", name, index)
+		}
+	}
+}
+
+type countingVerifier struct {
+	chain.StandardVerifier
+	claimCount int
+}
+
+func (v *countingVerifier) VerifyClaims(claims ...chain.Claim) bool {
+	v.claimCount += len(claims)
+	return v.StandardVerifier.VerifyClaims(claims...)
+}
+
+func TestVerifyChainBoundsTheWorkForAForgery(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, genesisTimeMs)
+	parent, getCommittee := builder.Tip.Header, newCommitteeLookup(builder.Committees)
+	rounds := builder.ExtendWithoutTranscripts(40)
+	for forgedIndex, expectedCount := range map[int]int{0: 1, 1: 16, 15: 16, 16: 40, 39: 40} {
+		changedRounds, forged, counter := slices.Clone(rounds), *rounds[forgedIndex], new(countingVerifier)
+		forged.Certificate, changedRounds[forgedIndex] = rounds[20].Certificate, &forged
+		require.ErrorIs(t, chain.VerifyChain(counter, parent, changedRounds, getCommittee), chain.ErrInvalidSignature)
+		require.Equal(t, expectedCount, counter.claimCount)
+	}
+}
+
 func TestEveryByteOfARoundIsAuthenticated(t *testing.T) {
 	vectors := loadVectors(t)
 	for index := range vectors.Rounds[1].Encoding {
