@@ -58,6 +58,8 @@ type connection struct {
 	isMember atomic.Bool
 	// replyCredits counts the large messages that the peer was asked for.
 	replyCredits atomic.Int64
+	// unthrottledBytes are exempt from the read rates; see ExemptReply.
+	unthrottledBytes atomic.Int64
 	// closed is closed by close, finished after the last call of the handler.
 	closed, finished chan struct{}
 	// header belongs to the reader, sendOrder to the holder of the write claim.
@@ -111,6 +113,12 @@ func (c *connection) readMessages() error {
 	var limits *peerLimits
 	var limiter *rate.Limiter
 	var reportedRoundTrip time.Duration
+	// An outsider that claims a later height is asked for rounds, so any of them can earn a reply credit.
+	largeReplies, holdsReplySlot := &c.network.admission.largeReplies, false
+	replySlot := &slot{c.slot.source, func() {
+		c.close(failureAdmission.wrap("more than %d outsiders are sending large replies", c.network.limits.largeReplyCount))
+	}}
+	defer largeReplies.release(replySlot)
 	for {
 		c.reportRoundTrip(&reportedRoundTrip)
 		kind, size, err := c.readHeader()
@@ -129,6 +137,10 @@ func (c *connection) readMessages() error {
 		if isLarge && (totalSize > MaxReplyBytes || c.replyCredits.Load() <= 0) {
 			return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, limits.messageBytes)
 		}
+		if isLarge && !holdsReplySlot && !c.isMember.Load() {
+			holdsReplySlot = true
+			largeReplies.acquire(replySlot, c.network.limits.largeReplyCount)
+		}
 		if *target, err = c.readPayload(*target, size); err != nil {
 			return err
 		}
@@ -142,6 +154,13 @@ func (c *connection) readMessages() error {
 			if *target = (*target)[:0]; cap(*target) > retainedBufferBytes {
 				*target = nil
 			}
+			if holdsReplySlot && len(bulk) <= limits.messageBytes {
+				holdsReplySlot = false
+				largeReplies.release(replySlot)
+			}
+		}
+		if c.unthrottledBytes.Load() > 0 && c.unthrottledBytes.Add(-int64(size+frameCostBytes)) >= 0 {
+			continue
 		}
 		if !c.throttle(limiter, size) || !c.isMember.Load() && !c.throttle(c.network.admission.outsiderReads, size) {
 			return net.ErrClosed
@@ -161,6 +180,14 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 		return c.network.receiveAddressRecords(payload)
 	default:
 		return failureMalformed.wrap("frame has the unexpected kind %d", kind)
+	}
+}
+
+// ExemptReply exempts the next MaxReplyBytes of peer from the read rates. A peer must not be able
+// to cause the call without doing useful work.
+func (n *Network) ExemptReply(peer chain.MemberKey) {
+	if c := n.getConnection(peer); c != nil {
+		c.unthrottledBytes.Store(MaxReplyBytes)
 	}
 }
 

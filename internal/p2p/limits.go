@@ -34,6 +34,8 @@ type limits struct {
 	member, outsider       peerLimits
 	outsiderCount          int
 	allOutsidersQueueBytes int
+	// largeReplyCount bounds the outsiders that are sending more than their messageBytes.
+	largeReplyCount int
 	// allOutsidersReadRate is shared, with a burst of one second.
 	allOutsidersReadRate int
 	// handshakeCount bounds unfinished inbound handshakes, in addition to one per peer in the mesh.
@@ -48,6 +50,7 @@ var defaultLimits = limits{
 	outsider:               peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, queueBytes: 8 << 20, queueLength: 1024},
 	outsiderCount:          256,
 	allOutsidersQueueBytes: 24 << 20,
+	largeReplyCount:        4,
 	allOutsidersReadRate:   16 << 20,
 	handshakeCount:         256,
 	handshakeTimeout:       20 * time.Second,

@@ -130,6 +130,39 @@ func TestOutsidersShareOneQueueBudget(t *testing.T) {
 	assert.True(t, server.isConnected(getKey(2)), "the newer backlog stays")
 }
 
+func TestOutsidersShareTheSlotsForLargeReplies(t *testing.T) {
+	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.largeReplyCount = 1 })
+	var outsiders []*testNode
+	for id := 1; id <= 3; id++ {
+		outsider := startNode(t, id, withAddresses(server))
+		outsider.SetMesh(getKeys(0))
+		waitUntilConnected(t, server, outsider)
+		server.Send(Message{To: getKeys(id), ExpectsLargeReply: true})
+		outsiders = append(outsiders, outsider)
+	}
+	payload := make([]byte, defaultLimits.outsider.messageBytes+1)
+	// A small message does not release the slot of an unfinished reply.
+	outsiders[0].getConnection(server.self).send(frame{frameBulkPart, payload})
+	outsiders[0].sendTo(server, []byte("small"))
+	server.waitForMessages(1)
+	for index, outsider := range outsiders[1:] {
+		outsider.Send(Message{To: getKeys(0), Payload: payload, IsBulk: true})
+		server.waitForMessages(2*index + 2)
+		outsider.sendTo(server, []byte("small"))
+		server.waitForMessages(2*index + 3)
+	}
+	waitUntil(t, "eviction of the unfinished reply", func() bool { return server.getConnectCount(getKey(1)) > 1 })
+	assert.Equal(t, uint64(1), server.GetStats().Failures[failureAdmission.Error()])
+}
+
+func TestExemptReplyBypassesTheReadRate(t *testing.T) {
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.readRate, limits.member.readBurst = 1, 64<<10 })
+	receiver.ExemptReply(sender.self)
+	sender.Send(Message{To: getKeys(1), Payload: make([]byte, 1<<20), IsBulk: true})
+	receiver.waitForMessages(1)
+	assert.Less(t, receiver.getConnection(sender.self).unthrottledBytes.Load(), int64(MaxReplyBytes-1<<20))
+}
+
 func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
 	// The frames exceed the burst of one second by 0.3 s.
 	const readRate, frameCount = 100 * frameCostBytes, 131
