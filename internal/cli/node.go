@@ -9,6 +9,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var directory string
+	var options node.Options
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a validator",
@@ -21,9 +22,11 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return node.Run(command.Context(), loaded, node.Options{})
+			return node.Run(command.Context(), loaded, options)
 		},
 	}
 	registerHomeFlag(command, &directory)
+	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
+		"trusted checkpoint `file`: an empty node starts at it instead of at genesis, and no round may contradict it")
 	return command
 }

@@ -5,15 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
@@ -21,33 +18,14 @@ import (
 
 var catchUpLength = flag.Int("catch-up-rounds", 4000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")
 
-// addSignedRounds skips the commits and reveals, which catch-up does not read, and signs on all cores.
-func addSignedRounds(network *apitest.Network, count int) {
-	parent := network.AddRound(chaintest.Options{})
-	var signers errgroup.Group
-	signers.SetLimit(runtime.GOMAXPROCS(0))
-	for range count - 1 {
-		round := &chain.Round{Header: parent.Header, Results: slices.Clone(parent.Results)}
-		header := &round.Header
-		header.Height, header.Round, header.TimestampMs = header.Height+2, header.Round+1, header.TimestampMs+network.Genesis.PeriodMs
-		header.PreviousRound, header.PreviousHash = parent.Header.Round, parent.Header.Hash()
-		round.Results[header.Round%uint64(len(round.Results))].Price++
-		header.ResultsRoot = chain.NewResultTree(network.Tip.Committee.Pairs, round.Results).Root()
-		signers.Go(func() error {
-			round.Certificate = network.Certify(header, chain.Finalize, 2*len(network.Tip.Committee.Members)/3+1)
-			return nil
-		})
-		network.Rounds[header.Round], network.Tip.Header, parent = round, header, round
-		network.AdvanceClock(network.Genesis.Period())
-	}
-	_ = signers.Wait() // No task returns an error.
-}
-
 // BenchmarkCatchUp times an empty gateway from its start until it serves the newest round as
 // fresh. The upstreams run in the same process, so their work is included.
 func BenchmarkCatchUp(b *testing.B) {
 	network := apitest.NewNetwork(120, 400, time.Now())
-	addSignedRounds(network, *catchUpLength)
+	for _, round := range network.ExtendWithoutTranscripts(*catchUpLength) {
+		network.Rounds[round.Header.Round] = round
+		network.AdvanceClock(network.Genesis.Period())
+	}
 	for _, setup := range []struct {
 		name          string
 		limits        api.Limits

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/checkpoint"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -112,10 +113,8 @@ func (g *gateway) getTrustedHeader() *chain.Header {
 
 func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*client.Snapshot) error {
 	rounds := extractRounds(snapshots)
-	for _, round := range rounds {
-		if err := g.checkAgainstCheckpoint(&round.Header); err != nil {
-			return err
-		}
+	if err := checkpoint.CheckRounds(g.checkpoint, rounds...); err != nil {
+		return err
 	}
 	committees, err := g.fetchMissingCommittees(ctx, u.client, rounds)
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/checkpoint"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/store"
@@ -82,7 +83,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, g.store.Close()) }()
 	if options.CheckpointFile != "" {
-		if err := g.loadCheckpoint(options.CheckpointFile); err != nil {
+		if g.checkpoint, err = checkpoint.Load(options.CheckpointFile, h.Genesis, g.store, g.now()); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/checkpoint"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/p2p"
@@ -20,6 +22,10 @@ import (
 	"github.com/pico-markets/oracle/internal/wal"
 	"github.com/pico-markets/oracle/internal/wire"
 )
+
+// catchUpBatchSize is the number of verified rounds in one step that exempts the next sync response
+// from the read rates, which allow only about 370 rounds a second per peer.
+const catchUpBatchSize = 16
 
 // driver is the protocol loop: the only goroutine that touches the machine and the log.
 type driver struct {
@@ -35,6 +41,8 @@ type driver struct {
 	syncer  *syncServer
 	metrics *metrics
 	status  *statusTracker
+	// checkpoint is nil without Options.CheckpointFile.
+	checkpoint *client.Checkpoint
 	// transcriptMutex is held from before a round becomes visible until its transcript is stored.
 	transcriptMutex sync.Mutex
 	// feedCommittees are the next and pending committees whose pairs the feed has.
@@ -138,6 +146,11 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.network.SetMesh(output.Mesh)
 		d.syncer.setMesh(output.Mesh)
 	}
+	for _, envelope := range output.Messages {
+		if len(output.Rounds) >= catchUpBatchSize && envelope.Message.GetSyncRequest() != nil {
+			d.network.ExemptReply(envelope.To[0])
+		}
+	}
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
 		return err
 	}
@@ -168,6 +181,9 @@ func (d *driver) storeRounds(output *replica.Output) error {
 	rounds := make([]*chain.Round, len(output.Rounds))
 	for index, published := range output.Rounds {
 		rounds[index] = published.Round
+	}
+	if err := checkpoint.CheckRounds(d.checkpoint, rounds...); err != nil {
+		return fmt.Errorf("a certified round contradicts checkpoint file %s; remove the data directory to start at the checkpoint: %w", d.options.CheckpointFile, err)
 	}
 	if err := d.store.Append(rounds...); err != nil {
 		return fmt.Errorf("store round %d: %w", rounds[0].Header.Round, err)

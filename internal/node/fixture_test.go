@@ -110,11 +110,13 @@ func (p *testPeer) Receive(_ chain.MemberKey, payload []byte) {
 
 // fixture is member 0 of a test chain, run by a scripted machine.
 type fixture struct {
-	t       *testing.T
+	t       testing.TB
 	builder *chaintest.Builder
 	home    *home.Home
 	machine *scriptedMachine
 	peer    *testPeer
+	// checkpointFile is passed to the next start.
+	checkpointFile string
 	// stop ends the node, and exited receives the result of Run.
 	stop   context.CancelFunc
 	exited chan error
@@ -126,6 +128,10 @@ var (
 )
 
 func newFixture(t *testing.T) *fixture {
+	return newMemberFixture(t, chaintest.NewBuilder(4, 3, time.Now().UnixMilli()), 0)
+}
+
+func newMemberFixture(t testing.TB, builder *chaintest.Builder, id int) *fixture {
 	reservation, err := devnet.ReservePorts(devnet.PortsPerNode)
 	require.NoError(t, err)
 	t.Cleanup(reservation.Release)
@@ -137,8 +143,8 @@ func newFixture(t *testing.T) *fixture {
 	vendor := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(vendor.Close)
 	config.Feed = market.DefaultConfig().FeedConfig(vendor.URL, 0)
-	builder, directory := chaintest.NewBuilder(4, 3, time.Now().UnixMilli()), t.TempDir()
-	h := &home.Home{Directory: directory, DataDirectory: filepath.Join(directory, "data"), Config: config, Genesis: builder.Tip.Genesis, Key: chaintest.NewKey(0)}
+	directory := t.TempDir()
+	h := &home.Home{Directory: directory, DataDirectory: filepath.Join(directory, "data"), Config: config, Genesis: builder.Tip.Genesis, Key: chaintest.NewKey(id)}
 	require.NoError(t, os.Mkdir(h.DataDirectory, 0o700))
 	require.NoError(t, wal.Create(h.DataDirectory))
 	return &fixture{t: t, builder: builder, home: h}
@@ -153,7 +159,7 @@ func (f *fixture) start() {
 	go func() {
 		defer close(finished)
 		exited <- Run(ctx, f.home, Options{
-			Logger: slog.New(slog.DiscardHandler),
+			Logger: slog.New(slog.DiscardHandler), CheckpointFile: f.checkpointFile,
 			NewMachine: func(config replica.Config, _ replica.Instant) (replica.Machine, error) {
 				machine.config = config
 				return machine, nil
@@ -190,7 +196,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 	require.Eventually(f.t, condition, testTimeout, 5*time.Millisecond, description)
 }
 
-func receiveFrom[T any](t *testing.T, channel <-chan T) (value T) {
+func receiveFrom[T any](t testing.TB, channel <-chan T) (value T) {
 	t.Helper()
 	select {
 	case value = <-channel:

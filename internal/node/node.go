@@ -18,6 +18,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/checkpoint"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/p2p"
@@ -52,16 +53,26 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	listeners, err := openListeners(h.Config)
-	defer listeners.close()
-	if err != nil {
-		return err
-	}
 
 	registry := telemetry.NewRegistry()
 	d := &driver{
 		options: options, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
 		inbox: newInbox(), syncer: newSyncServer(), metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
+	}
+	if options.CheckpointFile != "" {
+		if d.checkpoint, err = checkpoint.Load(options.CheckpointFile, h.Genesis, rounds, options.Now()); err != nil {
+			return err
+		}
+		if rounds.LatestHeight() == 0 && d.checkpoint.Header.Height > 0 {
+			if err := d.bootstrapStore(ctx, h); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	listeners, err := openListeners(h.Config)
+	defer listeners.close()
+	if err != nil {
+		return err
 	}
 	if d.feed, err = feed.New(h.Config.Feed, feed.Options{Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry}); err != nil {
 		return err
@@ -100,12 +111,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		apiHandler = d.options.WrapHandler(apiHandler)
 	}
 	repairer := &repairer{store: d.store, logger: d.logger}
-	d.network, err = p2p.Start(p2p.Config{
-		Key: h.Key, NetworkID: h.Genesis.NetworkID(), ProtocolVersion: chain.ProtocolVersion,
-		Listener: listeners.peer, AdvertisedAddress: h.Config.Peer.AdvertisedAddress,
-		Addresses: h.Genesis.Addresses, Seeds: h.Seeds, AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
-		Handler: &receiver{d.inbox, repairer, d.metrics}, Logger: d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
-	})
+	d.network, err = d.startNetwork(h, listeners.peer, &receiver{d.inbox, repairer, d.metrics})
 	if err != nil {
 		return err
 	}
@@ -136,6 +142,15 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	}
 	d.logger.Info("validator stopped", "latest_round", d.store.LatestHeader().Round)
 	return nil
+}
+
+func (d *driver) startNetwork(h *home.Home, listener net.Listener, handler p2p.Handler) (*p2p.Network, error) {
+	return p2p.Start(p2p.Config{
+		Key: h.Key, NetworkID: h.Genesis.NetworkID(), ProtocolVersion: chain.ProtocolVersion,
+		Listener: listener, AdvertisedAddress: h.Config.Peer.AdvertisedAddress,
+		Addresses: h.Genesis.Addresses, Seeds: h.Seeds, AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
+		Handler: handler, Logger: d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
+	})
 }
 
 type listeners struct{ peer, api, metrics net.Listener }

@@ -13,8 +13,12 @@ import (
 	"github.com/pico-markets/oracle/internal/replica"
 )
 
-// Options are hooks for tests and fault injection. The zero value is the production node.
+// Options configure Run. The zero value is the production node, and the functions are hooks for
+// tests and fault injection.
 type Options struct {
+	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
+	// at its round instead of genesis, and a round that contradicts it stops the node.
+	CheckpointFile string
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
 	// Now replaces the wall clock. Timers stay on the monotonic clock.

@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -71,38 +71,52 @@ func (r *repairer) run(ctx context.Context, network *p2p.Network) {
 }
 
 func (r *repairer) repairFrom(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) error {
+	response, err := r.fetchHistory(ctx, network, peer, height)
+	if err != nil {
+		return err
+	}
+	return r.store.Repair(response.rounds, response.committees...)
+}
+
+// historyResponse is unverified. Its first round has the requested height.
+type historyResponse struct {
+	rounds     []*chain.Round
+	committees []*chain.Committee
+}
+
+func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (*historyResponse, error) {
 	request := &repairRequest{peer, make(chan *wire.SyncResponse, 1)}
 	r.pending.Store(request)
 	defer r.pending.Store(nil)
 	message := &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{IsRepair: true}}}
 	if err := sendEnvelopes(network, replica.Envelope{To: []chain.MemberKey{peer}, Message: message}); err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	select {
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	case response := <-request.response:
-		return r.applyResponse(response, height)
+		return decodeHistory(response, height)
 	}
 }
 
-func (r *repairer) applyResponse(response *wire.SyncResponse, height uint64) (err error) {
+func decodeHistory(response *wire.SyncResponse, height uint64) (_ *historyResponse, err error) {
 	rounds := make([]*chain.Round, len(response.GetRounds()))
 	for index, synced := range response.GetRounds() {
 		if rounds[index], err = chain.DecodeRound(synced.GetRound()); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if len(rounds) == 0 || rounds[0].Header.Height != height {
-		return errors.New("the response does not start at the requested height")
+		return nil, fmt.Errorf("the response does not start at the requested height %d", height)
 	}
 	committees := make([]*chain.Committee, len(response.GetCommittees()))
 	for index, encoded := range response.GetCommittees() {
 		if committees[index], err = chain.DecodeCommittee(encoded); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return r.store.Repair(rounds, committees...)
+	return &historyResponse{rounds, committees}, nil
 }

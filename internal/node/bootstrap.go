@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+const bootstrapRetryInterval = 200 * time.Millisecond
+
+// peerTracker lists outsiders too: the members that dial a wiped node are not in its genesis committee.
+type peerTracker struct {
+	*receiver
+	mutex sync.Mutex
+	peers map[chain.MemberKey]bool
+}
+
+func (t *peerTracker) Connect(peer chain.MemberKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.peers[peer] = true
+}
+
+func (t *peerTracker) Disconnect(peer chain.MemberKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.peers, peer)
+}
+
+func (t *peerTracker) listPeers() []chain.MemberKey {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.peers))
+}
+
+// bootstrapStore fetches the checkpoint's round and committees into the empty store, so that the
+// replica starts there and never trusts an earlier committee. It returns nil if ctx ends first.
+func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
+	listener, err := net.Listen("tcp", h.Config.Peer.Listen)
+	if err != nil {
+		return fmt.Errorf("peer.listen: %w", err)
+	}
+	defer listener.Close()
+	// There is no machine yet, so a closed inbox discards all but the responses.
+	discarded, fetcher := newInbox(), new(repairer)
+	discarded.close()
+	tracker := &peerTracker{receiver: &receiver{discarded, fetcher, d.metrics}, peers: map[chain.MemberKey]bool{}}
+	network, err := d.startNetwork(h, listener, tracker)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	var mesh []chain.MemberKey
+	for _, member := range h.Genesis.Committee.Members {
+		mesh = append(mesh, member.PublicKey)
+	}
+	network.SetMesh(mesh)
+
+	trusted, progress := &d.checkpoint.Header, rate.Sometimes{Interval: progressInterval}
+	for {
+		peers := tracker.listPeers()
+		progress.Do(func() {
+			d.logger.Info("fetching the checkpoint's round from the genesis members and peer.seeds", "round", trusted.Round, "peer_count", len(peers), "last_error", err)
+		})
+		if len(peers) > 0 {
+			var response *historyResponse
+			if response, err = fetcher.fetchHistory(ctx, network, peers[rand.N(len(peers))], trusted.Height); err == nil {
+				var committees []*chain.Committee
+				if committees, err = verifyCheckpointRound(trusted, response); err == nil {
+					return d.startStoreAt(response.rounds[0], committees)
+				}
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(bootstrapRetryInterval):
+		}
+	}
+}
+
+// verifyCheckpointRound checks the first round of response, and returns its store.ListCommitteeHashes documents.
+func verifyCheckpointRound(trusted *chain.Header, response *historyResponse) (committees []*chain.Committee, err error) {
+	round := response.rounds[0]
+	if round.Header.Hash() != trusted.Hash() {
+		return nil, fmt.Errorf("round at height %d has hash %s, the checkpoint has %s", trusted.Height, round.Header.Hash(), trusted.Hash())
+	}
+	for _, hash := range store.ListCommitteeHashes(trusted) {
+		index := slices.IndexFunc(response.committees, func(committee *chain.Committee) bool { return committee.Hash() == hash })
+		if index < 0 {
+			return nil, fmt.Errorf("the response lacks committee %s", hash)
+		}
+		committees = append(committees, response.committees[index])
+	}
+	return committees, round.Verify(trusted.NetworkID, committees[0])
+}
+
+func (d *driver) startStoreAt(round *chain.Round, committees []*chain.Committee) error {
+	for _, committee := range committees {
+		if err := d.store.PutCommittee(committee); err != nil {
+			return err
+		}
+	}
+	return d.store.StartAt(round)
+}
