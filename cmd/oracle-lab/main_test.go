@@ -7,13 +7,16 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/lab/check"
 	"github.com/pico-markets/oracle/internal/lab/harness"
@@ -89,6 +92,25 @@ func TestInterruptStopsTheChildren(t *testing.T) {
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	require.Error(t, command.Wait())
 	requireNoChildren(t, manifest)
+}
+
+func TestByzantineRejectsBadFlags(t *testing.T) {
+	directory := t.TempDir()
+	config := home.NewConfig(home.RoleValidator)
+	config.Peer.AdvertisedAddress = "127.0.0.1:1"
+	require.NoError(t, home.Create(directory, config, home.Identity{Name: "member"}))
+	require.NoError(t, jsonfile.Write(filepath.Join(directory, home.GenesisFileName), chaintest.NewBuilder(4, 1, 1).Tip.Genesis, 0o644))
+	for flags, expected := range map[string]string{
+		"--behaviors lie":                     `behavior is "lie"`,
+		"--behaviors skew --colluders ab":     "colluder: public key",
+		"--behaviors skew --skew-bps -10000":  "skew is -10000 bps",
+		"--behaviors skew --from 5 --until 4": "--until is 4",
+	} {
+		command := newByzantineCommand()
+		command.SetArgs(append(strings.Fields(flags), "--home", directory))
+		command.SilenceUsage, command.SilenceErrors = true, true
+		require.ErrorContains(t, command.ExecuteContext(t.Context()), expected)
+	}
 }
 
 func TestHostsAndCheck(t *testing.T) {

@@ -157,14 +157,12 @@ func (c *checker) measureUsage() {
 			if span := (interval{previous.At, sample.At}); previous.PID == sample.PID && steadyState.covers(span) && c.getCommitteeAt(span.start).Weights[node] > 0 {
 				total.At += sample.At - previous.At
 				total.CPUMicros += sample.CPUMicros - previous.CPUMicros
-				total.CPUWaitMicros += sample.CPUWaitMicros - previous.CPUWaitMicros
 				total.SentBytes += sample.SentBytes - previous.SentBytes
 			}
 		}
 		peakMB = append(peakMB, float64(total.PeakRSSBytes)/1e6)
 		if roundCount := float64(total.At) / float64(c.period); roundCount > 0 {
 			cpuMs, sentBytes = append(cpuMs, float64(total.CPUMicros)/1000/roundCount), append(sentBytes, float64(total.SentBytes)/roundCount)
-			waitMs = append(waitMs, float64(total.CPUWaitMicros)/1000/roundCount)
 		}
 		for region, roundTrip := range lastRoundTrips {
 			if own := c.plan.GetRegion(node); roundTrip > 0 {
@@ -174,6 +172,11 @@ func (c *checker) measureUsage() {
 		}
 	}
 	c.report.CPUMsPerRound, c.report.SentBytesPerRound, c.report.PeakRSSMB = summarize(cpuMs), summarize(sentBytes), summarize(peakMB)
+	for _, wait := range c.CPUWaits {
+		if steadyState.contains(wait.At - c.period) {
+			waitMs = append(waitMs, float64(wait.Ms))
+		}
+	}
 	c.report.CPUWaitMsPerRound = summarize(waitMs)
 	for name, values := range roundTrips {
 		c.report.RoundTripMs[name] = summarize(values).P50

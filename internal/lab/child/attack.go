@@ -1,14 +1,11 @@
 package child
 
 import (
-	"bytes"
 	"net/http"
-	"regexp"
 	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/byzantine"
 	"github.com/pico-markets/oracle/internal/lab/scenario"
 	"github.com/pico-markets/oracle/internal/market"
@@ -96,65 +93,13 @@ func (a *attacker) countFiring(behavior byzantine.Behavior) {
 	}
 }
 
-var priceDigitPattern = regexp.MustCompile(`"price":\s*"[0.]*[1-9]`)
-
-// wrapHandler applies lie_api, also to streams that were opened before the fault started.
+// wrapHandler applies lie_api.
 func (c *child) wrapHandler(handler http.Handler) http.Handler {
-	lies := slices.DeleteFunc(slices.Clone(c.attacks), func(o *scenario.Occurrence) bool { return !slices.Contains(o.Behaviors, scenario.LieAPI) })
-	if len(lies) == 0 {
-		return handler
+	for _, o := range c.attacks {
+		if slices.Contains(o.Behaviors, scenario.LieAPI) {
+			isLying := func() bool { return o.IsActive(c.getElapsed()) }
+			handler = forger{c.home.Genesis.Committee.Pairs, isLying, func() { c.countEffect(o, scenario.LieAPI) }}.wrapHandler(handler)
+		}
 	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.Header.Del("Accept-Encoding")
-		handler.ServeHTTP(&forgingWriter{writer, c, lies}, request)
-	})
-}
-
-// forgingWriter changes the prices in a response, and keeps its length.
-type forgingWriter struct {
-	http.ResponseWriter
-	child *child
-	lies  []*scenario.Occurrence
-}
-
-func (w *forgingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (w *forgingWriter) Write(data []byte) (int, error) {
-	at := w.child.getElapsed()
-	index := slices.IndexFunc(w.lies, func(o *scenario.Occurrence) bool { return o.IsActive(at) })
-	if index < 0 {
-		return w.ResponseWriter.Write(data)
-	}
-	forged := priceDigitPattern.ReplaceAllFunc(data, func(match []byte) []byte {
-		last := len(match) - 1
-		return append(match[:last:last], '1'+(match[last]-'0')%9)
-	})
-	if w.Header().Get("Content-Type") == schema.FramesContentType {
-		forged = forgeFrame(data, w.child.home.Genesis.Committee.Pairs)
-	}
-	if !bytes.Equal(forged, data) {
-		w.child.countEffect(w.lies[index], scenario.LieAPI)
-	}
-	return w.ResponseWriter.Write(forged)
-}
-
-// forgeFrame changes a round frame at the start of data. Odd rounds get a matching Merkle root, so
-// that only the signature gives them away.
-func forgeFrame(data []byte, pairs []string) []byte {
-	reader, payload := bytes.NewReader(data), new(bytes.Buffer)
-	if schema.ReadFrame(reader, payload, schema.FrameRound, schema.MaxRoundBytes) != nil {
-		return data
-	}
-	round, err := chain.DecodeRound(payload.Bytes())
-	if err != nil {
-		return data
-	}
-	for index := range round.Results {
-		round.Results[index] = chain.Result{Price: chain.MinPrice, Low: chain.MinPrice, High: chain.MinPrice, CountedWeight: max(1, round.Results[index].CountedWeight)}
-	}
-	if round.Header.Round%2 == 1 {
-		round.Header.ResultsRoot = chain.NewResultTree(pairs, round.Results).Root()
-	}
-	end := len(data) - reader.Len()
-	return slices.Concat(data[:end-payload.Len()], round.Encode(), data[end:])
+	return handler
 }

@@ -2,10 +2,8 @@ package child
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -102,13 +100,6 @@ func (c *child) readUsage() *history.Usage {
 	if match := peakRSSPattern.FindSubmatch(status); match != nil {
 		kibibytes, _ := strconv.ParseInt(string(match[1]), 10, 64)
 		usage.PeakRSSBytes = kibibytes << 10
-	}
-	paths, _ := filepath.Glob("/proc/self/task/*/schedstat")
-	for _, path := range paths {
-		statistics, _ := os.ReadFile(path)
-		var runNanoseconds, waitNanoseconds int64
-		_, _ = fmt.Sscan(string(statistics), &runNanoseconds, &waitNanoseconds)
-		usage.CPUWaitMicros += waitNanoseconds / 1000
 	}
 	c.counters.mutex.Lock()
 	defer c.counters.mutex.Unlock()

@@ -155,7 +155,7 @@ func (h *harness) runSchedule(parent context.Context) error {
 	fmt.Fprintf(h.Progress, "started %d nodes; round 1 is in %s, and the run ends in %s\n", len(h.localIDs),
 		time.Until(h.GenesisTime.Add(h.Plan.GetSampleTime(1))).Round(time.Second), time.Until(h.GenesisTime.Add(h.Plan.GetEnd())).Round(time.Second))
 	for _, id := range h.localIDs {
-		for _, runClient := range []func(context.Context, int){h.recorder.Observe, h.recorder.Probe} {
+		for _, runClient := range []func(context.Context, int){h.recorder.Observe, h.recorder.Probe, h.recordCPUWait} {
 			group.Go(func() error {
 				runClient(ctx, id)
 				return nil

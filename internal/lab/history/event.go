@@ -20,6 +20,7 @@ type Event struct {
 	Report   *Report   `json:"report,omitempty"`
 	Step     *Step     `json:"step,omitempty"`
 	Usage    *Usage    `json:"usage,omitempty"`
+	CPUWait  *CPUWait  `json:"cpu_wait,omitempty"`
 	Receipt  *Receipt  `json:"receipt,omitempty"`
 	Read     *Read     `json:"read,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
@@ -121,14 +122,18 @@ type Step struct {
 // Usage is a validator process's resource use since it started.
 type Usage struct {
 	Stamp
-	PID       int   `json:"pid"`
-	CPUMicros int64 `json:"cpu_us"`
-	// CPUWaitMicros is the time that the process's threads were runnable and had no core.
-	CPUWaitMicros int64 `json:"cpu_wait_us"`
-	SentBytes     int64 `json:"sent_bytes"`
-	PeakRSSBytes  int64 `json:"peak_rss_bytes"`
+	PID          int   `json:"pid"`
+	CPUMicros    int64 `json:"cpu_us"`
+	SentBytes    int64 `json:"sent_bytes"`
+	PeakRSSBytes int64 `json:"peak_rss_bytes"`
 	// RoundTripsMs holds the least round-trip time so far to each region, or 0. It is present when it has changed.
 	RoundTripsMs []float64 `json:"round_trips_ms,omitempty"`
+}
+
+// CPUWait is the time that a validator's threads were runnable and had no core, in the period that ends at its stamp.
+type CPUWait struct {
+	Stamp
+	Ms int64 `json:"ms"`
 }
 
 // Receipt is a round that a streaming client received. Its stamp is the arrival of the last byte.

@@ -99,6 +99,7 @@ type History struct {
 	Reports   []*Report
 	Steps     []*Step
 	Usages    []*Usage
+	CPUWaits  []*CPUWait
 	Receipts  []*Receipt
 	Reads     []*Read
 	Audits    []*Audit
@@ -157,6 +158,7 @@ func (h *History) Decode(reader io.Reader) error {
 		appendIfSet(&h.Reports, e.Report)
 		appendIfSet(&h.Steps, e.Step)
 		appendIfSet(&h.Usages, e.Usage)
+		appendIfSet(&h.CPUWaits, e.CPUWait)
 		appendIfSet(&h.Receipts, e.Receipt)
 		appendIfSet(&h.Reads, e.Read)
 		appendIfSet(&h.Audits, e.Audit)

@@ -58,7 +58,8 @@ const (
 	ReportFrozen = "report_frozen"
 )
 
-const defaultSkewBps = 500
+// DefaultSkewBps is the shift of the behavior skew.
+const DefaultSkewBps = 500
 
 // Fault is one [[fault]] table.
 type Fault struct {
@@ -134,7 +135,7 @@ func (f *Fault) complete(s *Scenario, table map[string]any) error {
 	setDefault(table, "disk", &f.Disk, DiskKeep)
 	setDefault(table, "rollback_rounds", &f.RollbackRounds, 3)
 	setDefault(table, "block", &f.Block, BlockSeal)
-	setDefault(table, "skew_bps", &f.SkewBps, defaultSkewBps)
+	setDefault(table, "skew_bps", &f.SkewBps, DefaultSkewBps)
 	setDefault(table, "mode", &f.Mode, market.ModeError)
 	setDefault(table, "timestamps", &f.Timestamps, market.TimestampsFrozen)
 	setDefault(table, "pair_fraction", &f.PairFraction, 1)
