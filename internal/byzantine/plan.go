@@ -33,7 +33,8 @@ const (
 	BadReveal Behavior = "bad_reveal"
 	// WithholdReveal commits and does not reveal.
 	WithholdReveal Behavior = "withhold_reveal"
-	// SelectiveSend sends every message to a subset of the peers.
+	// SelectiveSend sends messages to a subset of the peers. It also claims to be an aggregator,
+	// and forwards no certificate of view 0.
 	SelectiveSend Behavior = "selective_send"
 	// Equivocate sends conflicting commits, proposals and votes.
 	Equivocate Behavior = "equivocate"

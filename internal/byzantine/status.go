@@ -34,6 +34,15 @@ func (m *machine) rewriteStatus(to []chain.MemberKey, message *wire.Message) {
 		message = &wire.Message{Height: m.drawFalseHeight(height), Body: message.Body}
 		m.config.CountFiring(LieSync)
 	}
+	if m.hasBehavior(SelectiveSend) {
+		message = proto.CloneOf(message)
+		message.GetStatus().IsAggregator = true
+		// Peers rely only on an aggregator whose ticks are recent, so three of four reach them all.
+		if message.GetStatus().Tick%4 != 3 {
+			m.outbox = append(m.outbox, replica.Envelope{To: to, Message: message})
+			return
+		}
+	}
 	m.sendMessage(to, message)
 }
 

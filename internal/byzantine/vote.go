@@ -83,7 +83,11 @@ func (m *machine) rewriteVote(r *round, to []chain.MemberKey, message *wire.Mess
 
 func (m *machine) rewriteCertificate(to []chain.MemberKey, message *wire.Message) {
 	if !m.hasBehavior(BadSignature) {
-		m.sendMessage(to, message)
+		if m.hasBehavior(SelectiveSend) && message.GetCertificate().View == 0 {
+			m.config.CountFiring(SelectiveSend)
+		} else {
+			m.sendMessage(to, message)
+		}
 		return
 	}
 	// A finalization that the listed signers never signed.

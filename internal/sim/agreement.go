@@ -136,6 +136,8 @@ func (s *simulation) checkMessage(n *node, message *wire.Message) {
 		return
 	}
 	switch body := message.Body.(type) {
+	case *wire.Message_Status:
+		s.result.HasDelegation = s.result.HasDelegation || body.Status.Tick > 1 && !body.Status.IsPassive && !body.Status.IsAggregator && n.mesh[n.id]
 	case *wire.Message_Entry:
 		s.checkEntries(n, message.Height, body.Entry)
 	case *wire.Message_Proposal:

@@ -49,7 +49,26 @@ func Generate(seed uint64, memberCount int) Config {
 	if g.drawChance(0.12) {
 		g.config.Faults = append(g.config.Faults, g.drawLongAgreement()...)
 	}
+	if g.drawChance(0.4) {
+		g.drawNeighborhood()
+	}
 	return g.config
+}
+
+// drawNeighborhood puts at least four nodes so close together that some rely on the others as aggregators.
+func (g *generator) drawNeighborhood() {
+	neighbors := g.drawNodes(chain.MinMembers + g.IntN(g.nodeCount-chain.MinMembers+1))
+	isNeighbor, getDelay := make([]bool, g.nodeCount), g.config.GetDelay
+	for _, id := range neighbors {
+		isNeighbor[id] = true
+	}
+	g.config.Jitter = min(g.config.Jitter, time.Millisecond)
+	g.config.GetDelay = func(from, to int) time.Duration {
+		if isNeighbor[from] && isNeighbor[to] {
+			return 1 + getDelay(from, to)%(4*time.Millisecond)
+		}
+		return getDelay(from, to)
+	}
 }
 
 // drawLongAgreement keeps one seal, or one price block, undecided for about twenty views.

@@ -55,6 +55,8 @@ type Result struct {
 	Firings map[byzantine.Behavior]int
 
 	EventCount, CrashCount, DiskFaultCount, EvidenceCount int
+	// HasDelegation is true if an honest member relied on other members as aggregators.
+	HasDelegation bool
 	// Digest covers the time, sender and size of every message.
 	Digest uint64
 }

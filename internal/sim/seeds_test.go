@@ -29,7 +29,7 @@ func runSweep(t *testing.T, sweep Sweep) map[string]int {
 // TestFixedSeeds is also the test that `oracle-sim mutate` runs against each mutation.
 func TestFixedSeeds(t *testing.T) {
 	totals := runSweep(t, Sweep{SeedCount: 2000})
-	exercised := []string{"seeds with twins", "crashes with a disk fault", "evidence", "rounds skipped", "rounds with a handover",
+	exercised := []string{"seeds with twins", "seeds with aggregators", "crashes with a disk fault", "evidence", "rounds skipped", "rounds with a handover",
 		"rounds with a no_price", "rounds decided after view 0", "event freeze grace", "event freeze cutoff"}
 	for _, behavior := range byzantine.Behaviors {
 		exercised = append(exercised, "behavior "+string(behavior))
