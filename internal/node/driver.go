@@ -23,10 +23,6 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-// catchUpBatchSize is the number of verified rounds in one step that exempts the next sync response
-// from the read rates, which allow only about 370 rounds a second per peer.
-const catchUpBatchSize = 16
-
 // driver is the protocol loop: the only goroutine that touches the machine and the log.
 type driver struct {
 	options Options
@@ -146,11 +142,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.network.SetMesh(output.Mesh)
 		d.syncer.setMesh(output.Mesh)
 	}
-	for _, envelope := range output.Messages {
-		if len(output.Rounds) >= catchUpBatchSize && envelope.Message.GetSyncRequest() != nil {
-			d.network.ExemptReply(envelope.To[0])
-		}
-	}
+	d.exemptReplies(output)
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
 		return err
 	}
@@ -167,6 +159,26 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.syncer.enqueue(job)
 	}
 	return nil
+}
+
+// exemptReplies keeps the read rates from delaying solicited replies. Any peer can cause a sync
+// request with a false height, so that one is exempt only after verified progress.
+func (d *driver) exemptReplies(output *replica.Output) {
+	for _, envelope := range output.Messages {
+		if expectsLargeReply(envelope.Message) && (envelope.Message.GetSyncRequest() == nil || len(output.Rounds) > 0) {
+			for _, peer := range envelope.To {
+				d.network.ExemptReply(peer)
+			}
+		}
+	}
+}
+
+func expectsLargeReply(message *wire.Message) bool {
+	switch message.GetBody().(type) {
+	case *wire.Message_SyncRequest, *wire.Message_CommitteeRequest, *wire.Message_BlockRequest:
+		return true
+	}
+	return false
 }
 
 func (d *driver) storeRounds(output *replica.Output) error {
@@ -223,11 +235,7 @@ func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 		if err != nil {
 			return fmt.Errorf("encode a peer message: %w", err)
 		}
-		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk()}
-		switch envelope.Message.GetBody().(type) {
-		case *wire.Message_SyncRequest, *wire.Message_CommitteeRequest, *wire.Message_BlockRequest:
-			messages[index].ExpectsLargeReply = true
-		}
+		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(), ExpectsLargeReply: expectsLargeReply(envelope.Message)}
 	}
 	network.Send(messages...)
 	return nil

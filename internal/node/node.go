@@ -146,7 +146,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 
 func (d *driver) startNetwork(h *home.Home, listener net.Listener, handler p2p.Handler) (*p2p.Network, error) {
 	return p2p.Start(p2p.Config{
-		Key: h.Key, NetworkID: h.Genesis.NetworkID(), ProtocolVersion: chain.ProtocolVersion,
+		Key: h.Key, NetworkID: h.Genesis.NetworkID(), ProtocolVersion: chain.ProtocolVersion, Period: h.Genesis.Period(),
 		Listener: listener, AdvertisedAddress: h.Config.Peer.AdvertisedAddress,
 		Addresses: h.Genesis.Addresses, Seeds: h.Seeds, AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
 		Handler: handler, Logger: d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,

@@ -50,7 +50,8 @@ func BenchmarkBroadcast(b *testing.B) {
 		for _, path := range []string{"direct", "wrapped"} {
 			b.Run(fmt.Sprintf("peers=%d/%s", peerCount, path), func(b *testing.B) {
 				handler := &countingHandler{done: make(chan struct{}, 1)}
-				configure := func(config *Config, _ *limits) {
+				configure := func(config *Config, limits *limits) {
+					limits.member.frameRate = 1000
 					if config.Handler = handler; path == "wrapped" {
 						config.WrapConn = func(conn net.Conn, _ chain.MemberKey) net.Conn { return struct{ net.Conn }{conn} }
 					}

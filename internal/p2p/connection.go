@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -110,8 +108,7 @@ func (c *connection) getCloseCause() error {
 // readMessages delivers messages until the connection fails or is closed.
 func (c *connection) readMessages() error {
 	var buffer, bulk []byte
-	var limits *peerLimits
-	var limiter *rate.Limiter
+	var throttle readThrottle
 	var reportedRoundTrip time.Duration
 	// An outsider that claims a later height is asked for rounds, so any of them can earn a reply credit.
 	largeReplies, holdsReplySlot := &c.network.admission.largeReplies, false
@@ -125,9 +122,7 @@ func (c *connection) readMessages() error {
 		if err != nil {
 			return err
 		}
-		if current := c.getLimits(); current != limits {
-			limits, limiter = current, rate.NewLimiter(current.readRate, current.readBurst)
-		}
+		limits := c.getLimits()
 		target := &buffer
 		if kind == frameBulkPart || kind == frameBulkEnd && len(bulk) > 0 {
 			target = &bulk
@@ -159,10 +154,7 @@ func (c *connection) readMessages() error {
 				largeReplies.release(replySlot)
 			}
 		}
-		if c.unthrottledBytes.Load() > 0 && c.unthrottledBytes.Add(-int64(size+frameCostBytes)) >= 0 {
-			continue
-		}
-		if !c.throttle(limiter, size) || !c.isMember.Load() && !c.throttle(c.network.admission.outsiderReads, size) {
+		if !c.throttleRead(&throttle, kind, size) {
 			return net.ErrClosed
 		}
 	}
@@ -180,31 +172,6 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 		return c.network.receiveAddressRecords(payload)
 	default:
 		return failureMalformed.wrap("frame has the unexpected kind %d", kind)
-	}
-}
-
-// ExemptReply exempts the next MaxReplyBytes of peer from the read rates. A peer must not be able
-// to cause the call without doing useful work.
-func (n *Network) ExemptReply(peer chain.MemberKey) {
-	if c := n.getConnection(peer); c != nil {
-		c.unthrottledBytes.Store(MaxReplyBytes)
-	}
-}
-
-// throttle delays the next read while the peer exceeds its rate, which pushes back on the sender
-// through TCP. It returns false once the connection is closed.
-func (c *connection) throttle(limiter *rate.Limiter, size int) bool {
-	if now, cost := time.Now(), min(size+frameCostBytes, limiter.Burst()); !limiter.AllowN(now, cost) {
-		select {
-		case <-time.After(limiter.ReserveN(now, cost).DelayFrom(now)):
-		case <-c.closed:
-		}
-	}
-	select {
-	case <-c.closed:
-		return false
-	default:
-		return true
 	}
 }
 

@@ -15,16 +15,16 @@ import (
 // MaxReplyBytes limits a message that the receiver asked for with Message.ExpectsLargeReply.
 const MaxReplyBytes = 6 << 20
 
-// frameCostBytes is charged per frame against the read rate, so that it bounds the number of
+// frameCostBytes is charged per frame against the outsiders' shared read rate, so that it bounds the number of
 // frames too: a small frame costs about as much CPU as this many bytes.
 const frameCostBytes = 8 << 10
 
 // peerLimits apply to one connection.
 type peerLimits struct {
 	messageBytes int
-	// readRate and readBurst are in bytes, with frameCostBytes added per frame.
-	readRate  rate.Limit
-	readBurst int
+	// readRate and readBurst are in bytes.
+	readRate, frameRate   rate.Limit
+	readBurst, frameBurst int
 	// queueBytes and queueLength bound the send queue.
 	queueBytes, queueLength int
 }
@@ -46,8 +46,8 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	member:                 peerLimits{messageBytes: 2 << 20, readRate: 4 << 20, readBurst: 32 << 20, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
-	outsider:               peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, queueBytes: 8 << 20, queueLength: 1024},
+	member:                 peerLimits{messageBytes: 2 << 20, readRate: 512 << 10, readBurst: 4 << 20, frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
+	outsider:               peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256, queueBytes: 8 << 20, queueLength: 1024},
 	outsiderCount:          256,
 	allOutsidersQueueBytes: 24 << 20,
 	largeReplyCount:        4,
@@ -55,6 +55,19 @@ var defaultLimits = limits{
 	handshakeCount:         256,
 	handshakeTimeout:       20 * time.Second,
 	writeTimeout:           20 * time.Second,
+}
+
+// A member's rates grow by these amounts per round. An honest one sends about 12 frames and a reveal of up to 64 KiB.
+const (
+	framesPerRound = 24
+	bytesPerRound  = 128 << 10
+)
+
+func newLimits(period time.Duration) limits {
+	scaled := defaultLimits
+	scaled.member.frameRate += rate.Limit(framesPerRound / period.Seconds())
+	scaled.member.readRate += rate.Limit(bytesPerRound / period.Seconds())
+	return scaled
 }
 
 // failure is a counted reason for refusing or closing a connection.

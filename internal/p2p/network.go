@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -35,7 +36,9 @@ type Config struct {
 	NetworkID chain.Hash
 	// ProtocolVersion must equal that of every peer.
 	ProtocolVersion uint16
-	Listener        net.Listener
+	// Period is the positive duration of a round, which scales the read rates of members.
+	Period   time.Duration
+	Listener net.Listener
 	// AdvertisedAddress is the host:port at which peers dial this node.
 	AdvertisedAddress string
 	// Addresses are verified records to start from.
@@ -75,6 +78,10 @@ type Network struct {
 	addresses *addressBook
 	admission *admission
 	counters  counters
+	// untrimmedBytes were queued for outsiders since the last scan of trimOutsiderQueues.
+	untrimmedBytes atomic.Int64
+	// meshSize is len(mesh), for readers that hold no lock.
+	meshSize atomic.Int64
 	// addressesNeeded wakes the address requester.
 	addressesNeeded chan struct{}
 	ctx             context.Context
@@ -88,7 +95,7 @@ type Network struct {
 }
 
 // Start accepts connections on config.Listener until Close. It dials after SetMesh.
-func Start(config Config) (*Network, error) { return startWithLimits(config, defaultLimits) }
+func Start(config Config) (*Network, error) { return startWithLimits(config, newLimits(config.Period)) }
 
 func startWithLimits(config Config, limits limits) (*Network, error) {
 	certificate, err := newCertificate(config.Key)
@@ -148,6 +155,7 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 		}
 	}
 	n.mesh = mesh
+	n.meshSize.Store(int64(len(mesh)))
 	for key, c := range n.connections {
 		if isMember := mesh[key] != nil; c.isMember.Swap(isMember) != isMember {
 			n.updateMembership(c)

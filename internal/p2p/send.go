@@ -11,18 +11,19 @@ import (
 // message. It bounds the bulk data that a later vote waits for.
 const batchBytes = 32 << 10
 
+// trimIntervalBytes is how far the queues of outsiders can exceed their shared budget.
+const trimIntervalBytes = 128 << 10
+
 // Send queues messages for their connected recipients and never blocks. Each peer's messages leave
 // in one write, the most distant peer's first, because its answer takes longest.
 func (n *Network) Send(messages ...Message) {
 	var claimed []*connection
-	var hasLargeMessage bool
 	n.mutex.RLock()
 	for _, message := range messages {
 		kind := frameMessage
 		if message.IsBulk {
 			kind = frameBulkEnd
 		}
-		hasLargeMessage = hasLargeMessage || len(message.Payload) > n.limits.outsider.messageBytes
 		claimed = slices.Grow(claimed, max(0, len(message.To)-len(claimed)))
 		for _, key := range message.To {
 			c := n.connections[key]
@@ -43,13 +44,16 @@ func (n *Network) Send(messages ...Message) {
 	for _, c := range claimed {
 		c.flush()
 	}
-	if hasLargeMessage {
-		n.trimOutsiderQueues()
-	}
+	n.trimOutsiderQueues()
 }
 
 // trimOutsiderQueues closes the outsiders with the oldest backlog until all their queues fit the shared budget.
+// It scans the connections once per trimIntervalBytes, however small the messages are.
 func (n *Network) trimOutsiderQueues() {
+	if n.untrimmedBytes.Load() < trimIntervalBytes {
+		return
+	}
+	n.untrimmedBytes.Store(0)
 	type backlog struct {
 		connection *connection
 		bytes      int
@@ -134,6 +138,9 @@ func (c *connection) enqueue(f frame) (isClaimed bool) {
 		list = &q.bulk
 	}
 	list.frames, q.bytes = append(list.frames, f), q.bytes+len(f.payload)
+	if !c.isMember.Load() {
+		c.network.untrimmedBytes.Add(int64(len(f.payload)))
+	}
 	isClaimed, q.isClaimed = !q.isClaimed, true
 	return isClaimed
 }
@@ -143,6 +150,7 @@ func (c *connection) send(f frame) {
 	if c.enqueue(f) {
 		c.flush()
 	}
+	c.network.trimOutsiderQueues()
 }
 
 // getBacklog returns the queued bytes, and since when the socket has been behind.

@@ -53,6 +53,7 @@ func TestVoteOvertakesAPartlySentBulkMessage(t *testing.T) {
 	unblock := receiver.blockReads()
 	sender.sendTo(receiver, []byte("blocks the reader"))
 	receiver.Send(Message{To: getKeys(0), Payload: []byte("request"), ExpectsLargeReply: true})
+	receiver.ExemptReply(sender.self)
 	bulk := newPayload(MaxReplyBytes)
 	sender.Send(Message{To: getKeys(1), Payload: bulk, IsBulk: true})
 	sender.sendTo(receiver, []byte("vote"))
@@ -130,6 +131,29 @@ func TestOutsidersShareOneQueueBudget(t *testing.T) {
 	assert.True(t, server.isConnected(getKey(2)), "the newer backlog stays")
 }
 
+func TestSmallMessagesCountTowardTheOutsidersQueueBudget(t *testing.T) {
+	payload := make([]byte, batchBytes)
+	for name, send := range map[string]func(server, outsider *testNode){
+		"message": func(server, outsider *testNode) { server.sendTo(outsider, payload) },
+		"frame": func(server, outsider *testNode) {
+			if c := server.getConnection(outsider.self); c != nil {
+				c.send(frame{frameMessage, payload})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, outsider := startPair(t, func(_ *Config, limits *limits) { limits.allOutsidersQueueBytes = 1 << 20 })
+			server.SetMesh(nil)
+			outsider.blockReads()
+			// The total stays below the limit of one connection.
+			for range (7 << 20) / len(payload) {
+				send(server, outsider)
+			}
+			server.waitForFailure(failureQueueOverflow)
+		})
+	}
+}
+
 func TestOutsidersShareTheSlotsForLargeReplies(t *testing.T) {
 	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.largeReplyCount = 1 })
 	var outsiders []*testNode
@@ -155,12 +179,28 @@ func TestOutsidersShareTheSlotsForLargeReplies(t *testing.T) {
 	assert.Equal(t, uint64(1), server.GetStats().Failures[failureAdmission.Error()])
 }
 
+func TestFrameRateIsLimitedWithoutLoss(t *testing.T) {
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.frameRate, limits.member.frameBurst = 100, 10 })
+	receiver.ExemptReply(sender.self)
+	startedAt := time.Now()
+	for range 50 {
+		sender.Send(Message{To: getKeys(1), Payload: []byte("entry"), IsBulk: true})
+	}
+	receiver.waitForMessages(50)
+	assert.Greater(t, time.Since(startedAt), 350*time.Millisecond)
+}
+
+func TestMemberRatesScaleWithThePeriod(t *testing.T) {
+	assert.InDelta(t, 48.8, float64(newLimits(30*time.Second).member.frameRate), 0.01)
+	assert.InDelta(t, 288, float64(newLimits(100*time.Millisecond).member.frameRate), 0.01)
+}
+
 func TestExemptReplyBypassesTheReadRate(t *testing.T) {
 	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.readRate, limits.member.readBurst = 1, 64<<10 })
 	receiver.ExemptReply(sender.self)
 	sender.Send(Message{To: getKeys(1), Payload: make([]byte, 1<<20), IsBulk: true})
 	receiver.waitForMessages(1)
-	assert.Less(t, receiver.getConnection(sender.self).unthrottledBytes.Load(), int64(MaxReplyBytes-1<<20))
+	assert.Less(t, receiver.getConnection(sender.self).unthrottledBytes.Load(), int64(MaxReplyBytes-512<<10))
 }
 
 func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
@@ -170,7 +210,9 @@ func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
 		mesh      []chain.MemberKey
 		configure configureFunc
 	}{
-		"member":        {getKeys(0), func(_ *Config, limits *limits) { limits.member.readRate, limits.member.readBurst = readRate, readRate }},
+		"member": {getKeys(0), func(_ *Config, limits *limits) {
+			limits.member.readRate, limits.member.readBurst, limits.member.frameBurst = 100, 100, frameCount
+		}},
 		"all outsiders": {nil, func(_ *Config, limits *limits) { limits.allOutsidersReadRate = readRate }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -178,7 +220,7 @@ func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
 			receiver.SetMesh(test.mesh)
 			startedAt := time.Now()
 			for range frameCount {
-				sender.sendTo(receiver, nil)
+				sender.sendTo(receiver, []byte{0})
 			}
 			receiver.waitForMessages(frameCount)
 			assert.GreaterOrEqual(t, time.Since(startedAt), 250*time.Millisecond)

@@ -1,0 +1,65 @@
+package p2p
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// minThrottleDelay lets tokens accumulate, so that a flood costs few wake-ups.
+const minThrottleDelay = 50 * time.Millisecond
+
+// readThrottle holds one reader's token buckets, and the inputs that they were built from.
+type readThrottle struct {
+	limits        *peerLimits
+	meshSize      int64
+	bytes, frames *rate.Limiter
+}
+
+// ExemptReply exempts the next MaxReplyBytes of large bulk messages of peer from the read rates.
+func (n *Network) ExemptReply(peer chain.MemberKey) {
+	if c := n.getConnection(peer); c != nil {
+		c.unthrottledBytes.Store(MaxReplyBytes)
+	}
+}
+
+// throttleRead delays the next read while the peer exceeds a rate, which pushes back on the sender
+// through TCP. It returns false once the connection is closed.
+func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) bool {
+	if limits, meshSize := c.getLimits(), c.network.meshSize.Load(); limits != t.limits || meshSize != t.meshSize {
+		// The answer to a request for entries has one frame per member.
+		frameBurst := limits.frameBurst + int(meshSize/2)
+		*t = readThrottle{limits, meshSize, rate.NewLimiter(limits.readRate, limits.readBurst), rate.NewLimiter(limits.frameRate, frameBurst)}
+	}
+	// Only full parts are exempt, so that an exemption admits no flood of small frames.
+	if kind != frameBulkPart || size != batchBytes || c.unthrottledBytes.Add(-batchBytes) < 0 {
+		now := time.Now()
+		delay := max(reserveTokens(t.bytes, now, size), reserveTokens(t.frames, now, 1))
+		if !c.isMember.Load() {
+			delay = max(delay, reserveTokens(c.network.admission.outsiderReads, now, size+frameCostBytes))
+		}
+		if delay > 0 {
+			select {
+			case <-time.After(max(delay, minThrottleDelay)):
+			case <-c.closed:
+			}
+		}
+	}
+	select {
+	case <-c.closed:
+		return false
+	default:
+		return true
+	}
+}
+
+// reserveTokens returns the delay until limiter has count tokens.
+func reserveTokens(limiter *rate.Limiter, now time.Time, count int) time.Duration {
+	// AllowN does not allocate.
+	if count = min(count, limiter.Burst()); limiter.AllowN(now, count) {
+		return 0
+	}
+	return limiter.ReserveN(now, count).DelayFrom(now)
+}
