@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -148,16 +149,21 @@ func (r *Replica) applySyncResponse(response *wire.SyncResponse, requestedHeight
 	if count := len(response.GetRounds()); count == 0 || count > maxSyncRounds || len(response.GetCommittees()) > 2*count {
 		return fmt.Errorf("sync response has %d rounds and %d committees", count, len(response.GetCommittees()))
 	}
-	offered := map[chain.Hash]*chain.Committee{}
-	for _, encoded := range response.GetCommittees() {
-		committee, err := chain.DecodeCommittee(encoded)
-		if err != nil {
-			return err
+	// Decoding can take long, so it waits until a certificate has verified and a document is missing.
+	getOffered := sync.OnceValue(func() map[chain.Hash]*chain.Committee {
+		offered := map[chain.Hash]*chain.Committee{}
+		for _, encoded := range response.GetCommittees() {
+			if committee, err := chain.DecodeCommittee(encoded); err == nil {
+				offered[committee.Hash()] = committee
+			}
 		}
-		offered[committee.Hash()] = committee
-	}
+		return offered
+	})
 	getCommittee := func(hash chain.Hash) (*chain.Committee, error) {
-		if committee := cmp.Or(r.documents.byHash[hash], offered[hash]); committee != nil {
+		if committee := r.documents.byHash[hash]; committee != nil {
+			return committee, nil
+		}
+		if committee := getOffered()[hash]; committee != nil {
 			return committee, nil
 		}
 		return nil, fmt.Errorf("sync response lacks committee %s", hash)
@@ -185,8 +191,10 @@ func (r *Replica) applySyncResponse(response *wire.SyncResponse, requestedHeight
 			return err
 		}
 		r.addDocument(next)
-		if pending := offered[synced.Header.PendingCommitteeHash]; pending != nil {
-			r.addDocument(pending)
+		if hash := synced.Header.PendingCommitteeHash; !hash.IsZero() {
+			if pending, err := getCommittee(hash); err == nil {
+				r.addDocument(pending)
+			}
 		}
 		r.checkOwnSignature(synced)
 		r.publish(Published{synced, r.verifyTranscript(synced, transcripts[index])})
