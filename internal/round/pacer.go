@@ -14,11 +14,15 @@ const (
 	// maxLead covers two one-way delays between continents: the ticks and their echoes.
 	maxLead       = 300 * time.Millisecond
 	maxPulseCount = 16
+	// earlyPulseMargin is how long before their expected time the feed has usable quotes.
+	earlyPulseMargin = time.Second
 )
 
 type pulse struct {
 	round uint64
 	at    time.Duration
+	// isEarly is true if the pulse came well under a period after the previous one.
+	isEarly bool
 }
 
 // Pacer synchronizes sampling without trusting any one clock (Srikanth and Toueg). A member ticks a
@@ -83,7 +87,9 @@ func (p *Pacer) Advance(wall time.Time) {
 		if len(p.pulses) == maxPulseCount {
 			p.pulses = slices.Delete(p.pulses, 1, 2)
 		}
-		p.pulses = append(p.pulses, pulse{p.findHighestTick(p.committee.IsQuorum), p.clock.Now})
+		previous := p.pulses[len(p.pulses)-1]
+		isEarly := previous.round > 0 && p.clock.Now-previous.at < p.genesis.Period()-earlyPulseMargin
+		p.pulses = append(p.pulses, pulse{p.findHighestTick(p.committee.IsQuorum), p.clock.Now, isEarly})
 		p.recount()
 	}
 	p.clock.HasReached(p.toMonotonic(p.ownTick+1, wall) - p.Lead())
@@ -116,6 +122,10 @@ func (p *Pacer) FindSampleTime(round uint64, wall time.Time) time.Duration {
 	pulseAt := p.FindPulseTime(round)
 	if pulseAt == 0 || round < p.Pulse() {
 		return pulseAt
+	}
+	// The feed needs the lead to poll for a sample that it did not expect yet.
+	if p.pulses[len(p.pulses)-1].isEarly {
+		return pulseAt + p.Lead()
 	}
 	return min(max(p.toMonotonic(round, wall), pulseAt), pulseAt+p.Lead())
 }
