@@ -47,6 +47,13 @@ func (i *Instance) acceptCertificate(certificate *wire.Certificate) {
 	i.unforwarded = append(i.unforwarded, certificate)
 }
 
+func (i *Instance) forwardCertificates() {
+	for _, certificate := range i.unforwarded {
+		i.config.Host.Broadcast(i.wrapCertificate(certificate))
+	}
+	i.unforwarded = nil
+}
+
 func (i *Instance) checkFastFinality() {
 	notarization := i.getView(0).certificates[chain.Notarize]
 	if i.decision == nil && notarization != nil && i.requireBlock(notarization) && i.config.Host.IsFastFinal(chain.Hash(notarization.GetBlockHash())) {

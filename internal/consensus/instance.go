@@ -99,6 +99,7 @@ type Instance struct {
 	quorumVotes []chain.Vote
 	// unfinalized are the notarizations that this member may still have to finalize.
 	unfinalized []*wire.Certificate
+	// unforwarded certificates wait for the next vote or proposal, and share its packets.
 	unforwarded []*wire.Certificate
 	// decision is final, but its block may still be missing.
 	decision *wire.Certificate
@@ -122,12 +123,9 @@ func (i *Instance) Advance(conditions Conditions) *wire.Certificate {
 			break
 		}
 	}
-	if conditions.CanVote {
-		for _, certificate := range i.unforwarded {
-			i.config.Host.Broadcast(i.wrapCertificate(certificate))
-		}
+	if conditions.CanVote && i.decision != nil {
+		i.forwardCertificates()
 	}
-	i.unforwarded = nil
 	if i.decision == nil || !i.requireBlock(i.decision) {
 		return nil
 	}

@@ -37,8 +37,7 @@ func (i *Instance) propose(state *viewState, timers deadlines) {
 	if state.ownProposal != nil {
 		return
 	}
-	ownTicket := i.drawTicket(i.view)
-	rank := slices.IndexFunc(i.findCandidates(state), func(t *ticket) bool { return t.member == i.config.Self })
+	rank := i.findOwnRank(i.view)
 	if rank < 0 || rank >= leaderCount && !clock.HasReached(timers.fallbackAt) {
 		return
 	}
@@ -50,10 +49,37 @@ func (i *Instance) propose(state *viewState, timers deadlines) {
 	case i.requireBlock(notarization):
 		block = i.config.Host.DescribeBlock(chain.Hash(notarization.GetBlockHash()))
 	}
+	i.sendProposal(i.view, block)
+}
+
+// proposeEarly proposes for the next view while this one is being nullified, which saves a message delay.
+func (i *Instance) proposeEarly() {
+	next := i.view + 1
+	if i.getView(next).ownProposal != nil {
+		return
+	}
+	if rank := i.findOwnRank(next); rank < 0 || rank >= leaderCount {
+		return
+	}
+	if notarization, ok := i.findParent(i.view, func(chain.Hash) bool { return true }); ok && notarization == nil {
+		i.sendProposal(next, i.config.Host.BuildProposal(false))
+	}
+}
+
+// findOwnRank returns the index of this member's ticket among the candidates of view, or -1.
+func (i *Instance) findOwnRank(view uint32) int {
+	i.drawTicket(view)
+	return slices.IndexFunc(i.findCandidates(i.getView(view)), func(t *ticket) bool { return t.member == i.config.Self })
+}
+
+// sendProposal does nothing for a nil block.
+func (i *Instance) sendProposal(view uint32, block *wire.Block) {
 	if block != nil {
-		state.ownProposal = &wire.Proposal{View: i.view, Block: block, Ticket: ownTicket}
-		i.ReceiveProposal(i.config.Self, state.ownProposal)
-		i.config.Host.Broadcast(i.wrapProposal(state.ownProposal))
+		proposal := &wire.Proposal{View: view, Block: block, Ticket: i.drawTicket(view)}
+		i.getView(view).ownProposal = proposal
+		i.ReceiveProposal(i.config.Self, proposal)
+		i.forwardCertificates()
+		i.config.Host.Broadcast(i.wrapProposal(proposal))
 	}
 }
 

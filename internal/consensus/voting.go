@@ -65,7 +65,11 @@ func (i *Instance) finalizeNotarized() bool {
 func (i *Instance) voteInView(conditions Conditions) bool {
 	frozenHash, isFrozen := i.config.Host.FrozenHash()
 	state := i.getView(i.view)
-	if !isFrozen || state.ownVotes[chain.Nullify] != nil || state.ownVotes[chain.Finalize] != nil {
+	if !isFrozen || state.ownVotes[chain.Finalize] != nil {
+		return false
+	}
+	if state.ownVotes[chain.Nullify] != nil {
+		i.proposeEarly()
 		return false
 	}
 	timers := i.computeDeadlines(state, conditions)
@@ -116,5 +120,6 @@ func (i *Instance) castVote(vote chain.Vote) {
 	}
 	i.RestoreVote(message)
 	i.config.Host.LogVote(message)
+	i.forwardCertificates()
 	i.config.Host.Broadcast(i.wrapVote(message))
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
 )
@@ -13,7 +11,6 @@ const (
 	// maxSyncTranscriptSize. With two committees it then stays within a frame of 4 MiB.
 	syncResponseSize      = 1 << 20
 	maxSyncTranscriptSize = 2 << 20
-	syncReplyCost         = 25 * time.Millisecond
 )
 
 // AnswerSync returns the response to a SyncJob. It ends before a round that cannot be read.

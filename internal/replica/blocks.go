@@ -10,17 +10,13 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-// maxInlineCommits bounds the seal proposals that carry their commits, to about 30 KB per recipient.
-// A larger one is rebuilt from the recipient's pool, or fetched by hash if a member equivocated.
-const maxInlineCommits = 256
-
 // addCandidate records a well-formed description by member, who thereby claims to hold its entries.
 func (h *height) addCandidate(member int, description *wire.Block) *round.Candidate {
 	h.fetcher.noteHolder(member, description.GetMembers())
 	hash := chain.Hash(description.GetHash())
 	if len(description.GetEntries()) == 0 {
 		isEqual := func(known *round.Candidate) bool { return bytes.Equal(known.Members, description.GetMembers()) }
-		if index := slices.IndexFunc(h.candidates[hash], isEqual); index >= 0 && !h.candidates[hash][index].HasEntries {
+		if index := slices.IndexFunc(h.candidates[hash], isEqual); index >= 0 && h.candidates[hash][index].EntryCount == 0 {
 			return h.candidates[hash][index]
 		}
 	}
@@ -92,7 +88,8 @@ func (h *height) CheckProposal(proposer int, description *wire.Block) consensus.
 		return consensus.Accepted
 	case block == nil && isPending:
 		return consensus.Pending
-	case block == nil && h.isSeal() && !candidate.HasEntries:
+	case block == nil && h.isSeal() && candidate.EntryCount < candidate.Members.Count():
+		// The proposer may hold another commit of a member that is not yet known to equivocate.
 		holder := chain.NewBitmap(len(h.roster.peers))
 		holder.Set(proposer)
 		h.fetcher.requestBlock(candidate.Hash, holder, false)
@@ -125,8 +122,9 @@ func (h *height) BuildProposal(isDue bool) *wire.Block {
 	return h.DescribeBlock(block.Hash)
 }
 
-// DescribeBlock implements consensus.Host.
+// DescribeBlock implements consensus.Host. Only the commits of known equivocators travel with it:
+// all commits would be 13 KB per recipient, which takes a slow link out for seconds.
 func (h *height) DescribeBlock(hash chain.Hash) *wire.Block {
-	block := h.pool.Block(hash)
-	return block.Describe(func(*round.Entry) bool { return h.isSeal() && len(block.Entries) <= maxInlineCommits })
+	equivocators := h.replica.equivocators.Find(h.roster.committee, h.number)
+	return h.pool.Block(hash).Describe(func(entry *round.Entry) bool { return h.isSeal() && equivocators.Has(entry.Member) })
 }

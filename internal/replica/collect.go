@@ -99,7 +99,7 @@ func (h *height) freeze(reason string) {
 	if err != nil {
 		panic("replica: verified entries of quorum weight do not build a block: " + err.Error())
 	}
-	h.frozen, h.fetcher.overdue = block, nil
+	h.frozen, h.fetcher.overdue, h.retransmittedAt = block, nil, 0
 	h.replica.logNow(&wire.Record{Height: h.number, Body: &wire.Record_Frozen{Frozen: block.Describe(withAllEntries)}})
 	h.Broadcast(h.newAnnouncement())
 	h.reportEvent(EventFreeze, reason)

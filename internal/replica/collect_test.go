@@ -191,7 +191,7 @@ func TestMemberThatFreezesInALaterViewAnnouncesItsSet(t *testing.T) {
 	log := recordMessages(&config)
 	runScenario(t, config)
 	announcement, nullifications := log.findMessages(3, 1, sim.ClassFrozen)[0], log.findMessages(3, 1, sim.ClassNullification)
-	require.Less(t, nullifications[0].at, announcement.at)
+	require.LessOrEqual(t, nullifications[0].at, announcement.at, "the member had not left view 0 when it froze")
 	for _, vote := range log.findMessages(3, 1, sim.ClassNullify) {
 		require.Greater(t, vote.at, announcement.at, "the view timer ran before the set was frozen")
 	}

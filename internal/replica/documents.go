@@ -2,17 +2,13 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-const (
-	documentReplyCost = 100 * time.Millisecond
-	// documentFanout peers are asked at once. Honest approvers of more than W/3 hold the document.
-	documentFanout = 3
-)
+// documentFanout peers are asked at once. Honest approvers of more than W/3 hold the document.
+const documentFanout = 3
 
 // documents holds the committee documents that the tip refers to, and the operator's approvals.
 type documents struct {
@@ -101,7 +97,7 @@ func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 func (r *Replica) answerDocumentRequest(p *peer, hash []byte) {
 	if len(hash) != len(chain.Hash{}) {
 		r.reportDrop(wire.DropMalformed)
-	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.admitReply(p, documentReplyCost) {
+	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.admitReply(&p.controlAllowance, documentReplyCost) {
 		r.send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}})
 	}
 }

@@ -7,12 +7,7 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-const (
-	// fullSetReplyCost allows a peer four complete sets of entries a second.
-	fullSetReplyCost = 250 * time.Millisecond
-	blockReplyCost   = 50 * time.Millisecond
-	maxRetryShift    = 4
-)
+const maxRetryShift = 4
 
 // retry schedules the requests for one missing item.
 type retry struct {
@@ -73,7 +68,7 @@ func (f *fetcher) requestEntries() {
 		state := f.entryRetries[member]
 		if state == nil {
 			// A nearby member's announcement often overtakes the last entries, which need no request.
-			state = &retry{dueAt: clock.Now + settleTime}
+			state = &retry{dueAt: clock.Now + settleTime, askedCount: len(f.entryRetries) / h.roster.getEntryBatchSize()}
 			if f.overdue.Has(member) {
 				state.dueAt = clock.Now
 			}
@@ -159,11 +154,12 @@ func (h *height) answerEntryRequest(p *peer, requested chain.Bitmap) {
 		h.ReportDrop(wire.DropMalformed)
 		return
 	}
-	held := requested.Intersect(h.pool.Members)
-	if h.replica.admitReply(p, smallReplyCost+fullSetReplyCost*time.Duration(held.Count())/time.Duration(len(h.roster.peers))) {
-		for member := range held.All() {
-			h.replica.send(p, h.wrapEntry(h.pool.Entry(member).Encoded))
+	entryCost := time.Second / time.Duration(h.roster.getEntryBatchSize())
+	for member := range requested.Intersect(h.pool.Members).All() {
+		if !h.replica.admitReply(&p.entryAllowance, entryCost) {
+			return
 		}
+		h.replica.send(p, h.wrapEntry(h.pool.Entry(member).Encoded))
 	}
 }
 
@@ -173,7 +169,7 @@ func (h *height) answerBlockRequest(p *peer, hash []byte) {
 		h.ReportDrop(wire.DropMalformed)
 		return
 	}
-	if block := h.pool.Block(chain.Hash(hash)); block != nil && h.replica.admitReply(p, blockReplyCost) {
+	if block := h.pool.Block(chain.Hash(hash)); block != nil && h.replica.admitReply(&p.controlAllowance, blockReplyCost) {
 		isExplicit := withNoEntries
 		if h.isSeal() {
 			isExplicit = withAllEntries

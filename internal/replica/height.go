@@ -173,7 +173,7 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 func (h *height) answerDissent(p *peer, vote *wire.Vote) {
 	isDissent := vote != nil && (vote.GetView() > h.decision.GetView() || !bytes.Equal(vote.GetBlockHash(), h.decision.GetBlockHash()))
 	// In the other cases the decision went to every member when it formed.
-	if isDissent && !h.isSeal() && !h.routing.isDirect && h.replica.admitReply(p, smallReplyCost) {
+	if isDissent && !h.isSeal() && !h.routing.isDirect && h.replica.admitReply(&p.controlAllowance, smallReplyCost) {
 		h.replica.send(p, h.agreement.DescribeState()...)
 	}
 }

@@ -128,6 +128,7 @@ func (h *height) LogVote(vote *wire.Vote) {
 // LogCertificate implements consensus.Host.
 func (h *height) LogCertificate(certificate *wire.Certificate) {
 	h.replica.log.deferred = append(h.replica.log.deferred, &wire.Record{Height: h.number, Body: &wire.Record_Certificate{Certificate: certificate}})
+	h.retransmittedAt = 0 // Progress needs no retransmission.
 	switch chain.VoteKind(certificate.GetKind()) {
 	case chain.Notarize:
 		h.reportEvent(EventNotarization, "")

@@ -8,9 +8,6 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-// replyBurst is how far ahead of its allowance a peer may run; see admitReply.
-const replyBurst = time.Second
-
 // peer is what is known about another node. Everything but the connection state is its own claim.
 type peer struct {
 	key chain.MemberKey
@@ -30,8 +27,8 @@ type peer struct {
 	// buffered holds messages for the next heights.
 	buffered     []*wire.Message
 	bufferedSize int
-	// busyUntil is the virtual time up to which replies to this peer have been charged.
-	busyUntil time.Duration
+	// Separate allowances keep large replies from blocking small ones.
+	controlAllowance, entryAllowance, syncAllowance allowance
 
 	recoveryResponse *wire.Message
 	isSyncRequested  bool
@@ -105,15 +102,4 @@ func (r *Replica) SetRoundTrip(key chain.MemberKey, roundTrip time.Duration) {
 	if p := r.peers.byKey[key]; p != nil {
 		p.roundTrip = roundTrip
 	}
-}
-
-// admitReply charges p for a reply, so that small requests cannot cause unbounded work. A peer
-// earns one second of cost per second.
-func (r *Replica) admitReply(p *peer, cost time.Duration) bool {
-	if p.busyUntil > r.clock.Now+replyBurst {
-		r.reportDrop(wire.DropRateLimited)
-		return false
-	}
-	p.busyUntil = max(p.busyUntil, r.clock.Now) + cost
-	return true
 }

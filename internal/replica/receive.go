@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
@@ -16,9 +14,6 @@ const (
 	maxBufferedSize    = 256 << 10
 )
 
-// smallReplyCost allows a peer 200 small replies a second.
-const smallReplyCost = 5 * time.Millisecond
-
 // Receive implements Machine.
 func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Message) {
 	r.setTime(now)
@@ -31,7 +26,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case nil:
 		r.reportDrop(wire.DropMalformed)
 	case *wire.Message_SyncRequest:
-		if r.admitReply(p, syncReplyCost) {
+		if r.admitReply(&p.syncAllowance, r.estimateSyncCost(message)) {
 			r.output.SyncJobs = append(r.output.SyncJobs, SyncJob{key, message})
 		}
 	case *wire.Message_SyncResponse:

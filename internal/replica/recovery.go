@@ -33,7 +33,7 @@ func (r *Replica) requestRecovery(p *peer) {
 }
 
 func (r *Replica) answerRecoveryRequest(p *peer, nonce uint64) {
-	if !r.admitReply(p, smallReplyCost) {
+	if !r.admitReply(&p.controlAllowance, smallReplyCost) {
 		return
 	}
 	h := r.current
@@ -57,7 +57,7 @@ func (r *Replica) receiveRecoveryResponse(p *peer, message *wire.Message) {
 		r.reportDrop(wire.DropUnsolicited)
 	case len(response.GetVotes()) > maxAdoptedVotes:
 		r.reportDrop(wire.DropMalformed)
-	case r.admitReply(p, stateReplyCost):
+	case r.admitReply(&p.controlAllowance, stateReplyCost):
 		p.recoveryResponse = message
 		r.adoptOwnMessages(p)
 	}

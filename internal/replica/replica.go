@@ -211,17 +211,12 @@ func (r *Replica) estimateSampleTime() {
 
 // Status implements Machine.
 func (r *Replica) Status() Status {
-	status := Status{
+	return Status{
 		State: r.findState(), IsRecovered: r.recovery.isDone, IsFetching: r.isFetching(),
 		Height: r.current.number, View: r.current.agreement.View(), Committee: r.roster.committee, MemberIndex: r.roster.self,
 		ClockOffset: r.roster.clockOffset, RoundTrip: r.roster.roundTrip,
+		ConnectedWeight: r.roster.committee.SumWeights(r.findLiveMembers()),
 	}
-	for member, p := range r.roster.peers {
-		if p.isConnected || member == r.roster.self {
-			status.ConnectedWeight += r.roster.committee.Members[member].Weight
-		}
-	}
-	return status
 }
 
 func (r *Replica) findState() State {

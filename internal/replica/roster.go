@@ -69,6 +69,15 @@ func (r *roster) selectMembers(isSelected func(*peer) bool) chain.Bitmap {
 	return members
 }
 
+// findLiveMembers returns this member, and the connected ones that have kept up with the pulse.
+func (r *Replica) findLiveMembers() chain.Bitmap {
+	members := r.roster.selectMembers(func(p *peer) bool { return p.isConnected && p.tick+1 >= r.pacer.Pulse() })
+	if r.roster.self >= 0 {
+		members.Set(r.roster.self)
+	}
+	return members
+}
+
 // refreshMeasurements updates the timeout unit: the round trip within which a quorum answers.
 // Faulty members can raise it only to that of an honest one.
 func (r *Replica) refreshMeasurements() {
@@ -87,6 +96,10 @@ func (r *Replica) refreshMeasurements() {
 	}
 	if roundTrip, hasQuorum := chain.FindWeightedQuantile(roundTrips, roster.committee.IsQuorum); hasQuorum || roster.roundTrip == 0 {
 		roster.roundTrip = min(max(roundTrip, baseRoundTripFloor+roundTripFloorPerMember*time.Duration(len(roster.peers))), maxRoundTrip)
+	}
+	// Finding an offender again costs signature checks, so they are readmitted only when needed.
+	if roster.offenders.Count() > 0 && !roster.committee.IsQuorum(roster.committee.SumWeights(r.findLiveMembers().Subtract(roster.offenders))) {
+		clear(roster.offenders)
 	}
 	roster.clockOffset = chain.FindWeightedMedian(offsets)
 	slices.SortStableFunc(roster.byDistance, func(a, b int) int { return cmp.Compare(roster.peers[a].roundTrip, roster.peers[b].roundTrip) })

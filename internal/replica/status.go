@@ -10,7 +10,8 @@ import (
 const (
 	minRetransmitInterval = time.Second
 	maxRetransmitInterval = 4 * time.Second
-	stateReplyCost        = 50 * time.Millisecond
+	// offenderRetransmitCount retransmissions show that the members other than offenders do not suffice.
+	offenderRetransmitCount = 3
 )
 
 func (r *Replica) newStatus() *wire.Message {
@@ -71,8 +72,9 @@ func (r *Replica) retransmit() {
 	}
 	h.retransmittedAt = 0
 	h.retransmitCount++
-	// If the honest members alone make no progress, an offender's valid vote is better than none.
-	clear(r.roster.offenders)
+	if h.retransmitCount%offenderRetransmitCount == 0 {
+		clear(r.roster.offenders)
+	}
 	r.requestState()
 	for _, p := range r.roster.peers {
 		r.requestRecovery(p)
@@ -87,7 +89,7 @@ func (r *Replica) requestState() {
 }
 
 func (r *Replica) answerStateRequest(p *peer, request *wire.Message) {
-	if !r.admitReply(p, stateReplyCost) {
+	if !r.admitReply(&p.controlAllowance, stateReplyCost) {
 		return
 	}
 	r.send(p, r.newStatus())

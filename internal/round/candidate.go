@@ -9,8 +9,8 @@ import (
 type Candidate struct {
 	Hash    chain.Hash
 	Members chain.Bitmap
-	// HasEntries is true if the description carried entries.
-	HasEntries bool
+	// EntryCount is the number of entries that the description carried.
+	EntryCount int
 	// IsUnbuildable is set once the description turns out not to give its hash. An honest one can
 	// fail too, if it leaves out a commit of which this pool holds an equivocated twin.
 	IsUnbuildable bool
@@ -22,7 +22,7 @@ type Candidate struct {
 // NewCandidate wraps a well-formed description.
 func NewCandidate(description *wire.Block) *Candidate {
 	return &Candidate{Hash: chain.Hash(description.GetHash()), Members: description.GetMembers(),
-		HasEntries: len(description.GetEntries()) > 0, unverified: description.GetEntries()}
+		EntryCount: len(description.GetEntries()), unverified: description.GetEntries()}
 }
 
 // Resolve returns the candidate's block, or nil if entries are missing or it is unbuildable.
