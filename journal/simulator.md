@@ -1,0 +1,70 @@
+# The deterministic simulator and what it found
+
+## Problem
+
+The agreement core was model-checked for 4 members; the collector, recovery, catch-up and handovers were checked by
+reasoning only. Real processes run a round in seconds and do not replay, so they cannot search for rare interleavings.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Signatures | Real BLS costs about 1.2 ms per check, and a small seed makes hundreds of them. 64-bit tags cost one SHA-256 | Tags. A seed of 4 to 6 members takes 6.6 ms, of which about 55% is the replica |
+| Forks | Compare what nodes publish, or ask whether the honest votes plus all faulty weight could certify two blocks | The second. It needs no faulty member that assembles both certificates and delivers them in time |
+| Fault times | Uniform, or near sample times and on sent messages | The second: the protocol is idle for 98% of a 30 s period |
+| Reordering | A random delay per packet, or one per height, view, class and receiver | Both. A quorum survives independent delays, so only the second makes members disagree about a view |
+| Sizes | 120 members cost seconds per seed, 4 members milliseconds | 96% of the seeds have 4 to 7 members, and 50 per million have 120 |
+| Byzantine members | A second implementation, or a wrapper around the replica | A wrapper, which keeps up with protocol changes and also runs in the lab |
+| Mutations | Build tags or switches, or a build overlay | Overlay: production code stays clean, and a mutation that no longer applies fails a test |
+
+## Defects of the protocol
+
+1. **An approved document was never stored** (34 of the first 2,000 seeds; 56, 1552, 1882). `SetApprovals` put it in
+   memory only, so the later `addDocument` took it for stored. After a restart the member could not load the round that
+   names it, and resumed at an older height. With several such members the chain halted; in seed 1552 a rolled-back
+   member then signed `nullify` after `finalize`. Fix: approvals go through `addDocument`.
+2. **Backoff was counted locally** (4 of 160,000 seeds: 81273, 108809, 120655, 155179). A restarted member had a timeout
+   unit up to 64 times shorter than the others, and nullified each view before they voted. With the faulty weight silent,
+   57 views were notarized and none finalized. Fix: the backoff is a function of the view, the deadline comes from pulses,
+   and the cap is 16. A view that follows a notarization also repeats that block without a lottery, since every honest
+   leader would propose it.
+3. **False heights lengthened the sync timeout** (84246, 84481). Between rounds only liars claim a new round, and their
+   timeouts doubled the shared timeout to 8 s. The real round then waited behind them, and an observer missed its
+   deadline. Fix: only claims of a third of the weight back off.
+4. **A state reply repeated every `finalize` vote** (a scripted hour of lost `finalize` votes, which ran for over 10
+   minutes). The first version of fix 2 did not back off after a notarization, which made it worse. Fix: only votes of the
+   last three views are repeated, and that wait backs off too. The test now takes about 2 s.
+
+Each has a scripted test in `internal/replica` or `internal/consensus`, and its seeds are in `TestRegressionSeeds`.
+No seed produced a fork or a price outside the honest range.
+
+## Defects of the simulator
+
+Fifteen seeds failed through the simulator's own mistakes:
+
+- It counted votes when they were sent. A logged vote can leave inside a certificate while power loss drops the vote itself.
+- It stopped a retired node that a later document lists again, and expected a wiped node to catch up although every member that it knew had retired.
+- It let a member lose its log while another was down for good, which is half of a committee of 4. Seed 51357 shows that
+  this can halt the chain: the member adopts its own `finalize`, the notarization is lost, and the others have nullified.
+  That is outside the fault assumption, and ends when the stopped member returns.
+
+## Wrong guesses
+
+- Sending an entry to half of the members was meant to break view 0 for the leader behaviors. At 120 members it never did,
+  because the others fetch the entry within the grace interval. Sending it as that interval ends breaks 10 of 10 rounds.
+- Two scripted tests (early ticks, refreezing) passed with their rule removed. Both were rewritten until they failed.
+- Dropping only the nullification check from `findParent` is too deep for the fixed seeds: none of 2,000 caught it, and
+  1 of 10,000 once 12% of the seeds held finalizations back. The repeated block of fix 2 masks it. The mutation in CI
+  ignores earlier notarizations altogether, and about 1 seed in 340 shows the fork.
+
+## Results
+
+AMD EPYC, 32 shared logical cores. `nice -n 19 oracle-sim run --workers 16 --first 0 --seeds 1000000` at commit b9ac69a:
+**no failure**, in 261 CPU minutes (25.5 minutes on the loaded machine; 16 minutes on 16 free cores, by division).
+
+| Members | 4 | 5 to 7 | 8 to 13 | 14 to 40 | 41 to 119 | 120 |
+|---|---|---|---|---|---|---|
+| Seeds | 560,121 | 399,500 | 36,341 | 3,862 | 131 | 45 |
+
+They ran 5.4 billion events and 6.3 million rounds, of which 1.5 million were decided after view 0 and 290,047 handed over,
+with 2.9 million crashes, 531,780 of them with a disk fault. 472,984 seeds had Byzantine nodes and 169,068 had twins.
