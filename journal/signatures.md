@@ -61,8 +61,8 @@ BLS signatures are unique, which the leader lottery requires. An Ed25519 signer 
 - Wrong assumption: that a 96-byte share has one encoding. blst's deserializer also accepts a compressed point and
   ignores the remaining 48 bytes. `Aggregate` now rejects the compression flag.
 - The proof of possession does not cover the Ed25519 key, so a member entry without `public_key` passed as the
-  all-zero key, a point of small order for which anyone can sign. `VerifyKey` now rejects that key. Other small-order keys
-  are not detected; a member that chooses one counts as faulty weight.
+  all-zero key, a point of small order for which anyone can sign. `VerifyKey` now rejects every key of small order, and every
+  encoding that is not a canonical point.
 
 ## For comparison: the median
 

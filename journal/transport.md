@@ -111,6 +111,8 @@ paced over a quarter of a round trip, which is still better than a second flight
   node sends only its own, and asks two random peers about members that it cannot reach.
 - **Large messages must be asked for.** A node with an empty disk may need a 4 MB answer from a peer
   outside its mesh. Each request grants one, so other outsiders stay at 128 KiB.
+- **Read rates** were 512 frames and 4 MB a second per member, at which 39 flooding members saturated one core. An honest
+  member sends about 12 frames a round, so the rates are now 48 frames and 0.5 MiB a second, plus 24 frames and 128 KiB a round.
 - **Round trips** ride on frames, 8 bytes each. The link above read 201 to 203 ms for 200.
 - **Reads against votes.** No priority scheme was built. One validator of 7, pinned to one core,
   published after 16, 30 and 21 ms idle, 26, 28 and 23 ms under `wrk -c200` on one price, and 31, 23 and

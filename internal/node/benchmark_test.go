@@ -2,10 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,13 +21,16 @@ import (
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-var catchUpLength = flag.Int("catch-up-rounds", 8000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")
+var (
+	catchUpLength    = flag.Int("catch-up-rounds", 8000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")
+	catchUpPeerCount = flag.Int("catch-up-peers", 119, "number of members, of 119, that serve BenchmarkCatchUp")
+)
 
 // runInBackground returns a function that stops the node and waits for it.
-func (f *fixture) runInBackground(logger *slog.Logger) func() {
+func (f *fixture) runInBackground(options Options) func() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	exited := make(chan error, 1)
-	go func() { exited <- Run(ctx, f.home, Options{Logger: logger}) }()
+	go func() { exited <- Run(ctx, f.home, options) }()
 	return func() {
 		cancel()
 		require.NoError(f.t, <-exited)
@@ -34,27 +42,34 @@ func (f *fixture) runInBackground(logger *slog.Logger) func() {
 func BenchmarkCatchUp(b *testing.B) {
 	builder := chaintest.NewBuilder(120, 400, time.Now().UnixMilli()-int64(*catchUpLength)*1000)
 	rounds := builder.ExtendWithoutTranscripts(*catchUpLength)
-	for _, peerCount := range []int{1, 8} {
-		b.Run(fmt.Sprintf("peers=%d", peerCount), func(b *testing.B) {
-			var seeds []chain.AddressRecord
-			for id := 1; id <= peerCount; id++ {
-				peer := newMemberFixture(b, builder, id)
-				history, err := store.Open(peer.home.DataDirectory, store.Options{Genesis: peer.home.Genesis})
-				require.NoError(b, err)
-				require.NoError(b, history.Append(rounds...))
-				require.NoError(b, history.Close())
-				defer peer.runInBackground(slog.New(slog.DiscardHandler))()
-				peer.waitForResponse(peer.home.Config.API.Listen, "/v1/status", http.StatusOK, "")
-				seeds = append(seeds, chain.SignAddress(peer.home.Key, 1, peer.home.Config.Peer.Listen))
-			}
-			for b.Loop() {
-				empty := newMemberFixture(b, builder, 0)
-				empty.home.Seeds = seeds
-				stop := empty.runInBackground(slog.New(slog.NewTextHandler(b.Output(), nil)))
-				empty.waitForResponse(empty.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", len(rounds)), http.StatusOK, builder.Tip.Header.Hash().String())
-				stop()
-			}
-			b.ReportMetric(float64(b.N*len(rounds))/b.Elapsed().Seconds(), "rounds/s")
-		})
+	directory := b.TempDir()
+	history, err := store.Open(directory, store.Options{Genesis: builder.Tip.Genesis})
+	require.NoError(b, err)
+	require.NoError(b, errors.Join(history.Append(rounds...), history.Close()))
+	segments, err := filepath.Glob(filepath.Join(directory, "rounds", "*"))
+	require.NoError(b, err)
+	// The peers do not connect to each other, so the chain stays at its tip.
+	peerOptions := Options{Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, chain.MemberKey, string) (net.Conn, error) {
+		return nil, syscall.ECONNREFUSED
+	}}
+	var seeds []chain.AddressRecord
+	for id := 1; id <= *catchUpPeerCount; id++ {
+		peer := newMemberFixture(b, builder, id)
+		roundsDirectory := filepath.Join(peer.home.DataDirectory, "rounds")
+		require.NoError(b, os.Mkdir(roundsDirectory, 0o700))
+		for _, segment := range segments {
+			require.NoError(b, os.Link(segment, filepath.Join(roundsDirectory, filepath.Base(segment))))
+		}
+		defer peer.runInBackground(peerOptions)()
+		peer.waitForResponse(peer.home.Config.API.Listen, "/v1/status", http.StatusOK, "")
+		seeds = append(seeds, chain.SignAddress(peer.home.Key, 1, peer.home.Config.Peer.Listen))
 	}
+	for b.Loop() {
+		empty := newMemberFixture(b, builder, 0)
+		empty.home.Seeds = seeds
+		stop := empty.runInBackground(Options{Logger: slog.New(slog.NewTextHandler(b.Output(), nil))})
+		empty.waitForResponse(empty.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", len(rounds)), http.StatusOK, builder.Tip.Header.Hash().String())
+		stop()
+	}
+	b.ReportMetric(float64(b.N*len(rounds))/b.Elapsed().Seconds(), "rounds/s")
 }

@@ -1,0 +1,53 @@
+# Catch-up of an empty validator
+
+## Problem
+
+The target is 2,000 verified rounds a second. A validator reached 640 from one peer. All figures are for 120 members
+and 400 pairs, on a 32-core AMD EPYC virtual machine at a load average of 100 to 340 from other jobs, so they vary widely.
+
+## Verification
+
+`GOMAXPROCS=N go test ./chain -run '^$' -bench VerifyChain -benchtime 6x`, old and new alternately, in rounds a second:
+
+| | 1 core | 8 cores |
+|---|---|---|
+| One pairing check per round, Merkle roots in series | 564, 536, 540 | 2,580, 2,521, 1,795 |
+| `MultipleAggregateVerify` with 64-bit scalars, Merkle roots in parallel | 1,034, 1,170, 1,067 | 4,447, 4,237, 3,996 |
+
+The one-core gain is that of the batch alone. What remains per round is a hash to the curve, two subgroup checks and a
+Miller loop (0.57 ms), the Merkle root (0.16 ms) and the sum of 81 keys (0.1 ms), so one core stays below 2,000.
+
+## The peer protocol
+
+`GOMAXPROCS=8 go test ./internal/node -run '^$' -bench CatchUp -benchtime 1x -catch-up-peers N`, 8,000 rounds on loopback,
+with the peers in the same process:
+
+| | 1 peer | 8 peers | 119 peers |
+|---|---|---|---|
+| Before | 639, 641, 642 | 1,110, 1,518, 835 | |
+| Batches, and replies exempt from the read rate | 1,652, 1,491, 1,921 | 3,052, 1,978, 2,717 | |
+| Also a sync allowance of 32 MiB/s divided by the member count per peer | | About 120 | 994, 2,440, 1,290, 1,250, 1,400 |
+
+- With one peer the bottleneck was the receiver's read rate, 370 rounds a second after the burst, and not verification.
+  Exempting every sync reply would let any peer send 6 MiB per false height claim, so only verified progress earns it.
+- The allowance drops a request that is over budget, and each drop costs the requester a timeout.
+- Requests are not pipelined: a response has 125 rounds, so a round trip of 60 ms alone caps the rate near 2,000.
+
+## What a sync request allowed a peer to do
+
+Any connected peer is asked for rounds once it claims a later height.
+
+| Response | Cost before | Now |
+|---|---|---|
+| 256 rounds with false signatures | 256 pairing checks on the protocol loop | Batches end at 1, 16 and 256 rounds, so the first fails alone |
+| 6 MiB of committee documents | 508 ms of decoding on the protocol loop | Decoded only after a certificate has verified |
+| An unfinished 6 MiB reply from each of 256 outsiders | 1.5 GiB, computed | At most four at once |
+
+Likewise, replies under 128 KiB did not trigger the check of the outsiders' shared send budget, so each outsider that
+never read could hold 8 MiB.
+
+## Starting at a checkpoint
+
+Syncing from genesis and only pinning the checkpoint keeps all history, but retired keys could fill the store with a
+fork that never reaches the checkpoint. So the node fetches the checkpoint's round with a repair request before it creates
+the replica, which needs no change to the protocol. The cost is that it cannot serve earlier history.
