@@ -87,10 +87,14 @@ func TestEachBehaviorFiresAndReachesHonestMembers(t *testing.T) {
 	}
 }
 
-func TestAllBehaviorsTogetherFire(t *testing.T) {
-	result := runBehaviors(t, byzantine.Behaviors...)
-	for _, behavior := range byzantine.Behaviors {
-		require.Positive(t, result.Firings[behavior], behavior)
+// A member that is known to equivocate is out of the lottery, so it cannot also act as a leader.
+func TestCombinedBehaviorsAllFire(t *testing.T) {
+	for _, excluded := range [][]byzantine.Behavior{{byzantine.Equivocate}, {byzantine.SilentLeader, byzantine.SlowLeader, byzantine.Censor}} {
+		behaviors := slices.DeleteFunc(slices.Clone(byzantine.Behaviors), func(b byzantine.Behavior) bool { return slices.Contains(excluded, b) })
+		result := runBehaviors(t, behaviors...)
+		for _, behavior := range behaviors {
+			require.Positive(t, result.Firings[behavior], behavior)
+		}
 	}
 }
 

@@ -58,9 +58,11 @@ func (m *machine) drawBehavior(r *round, group []Behavior) Behavior {
 	if len(planned) == 0 {
 		return ""
 	}
-	// A rotation rather than independent draws, so that every behavior gets its turn.
-	height := r.tip.SealHeight()
-	return planned[(m.drawShared(m.getFaction(height))>>1+height/4)%uint64(len(planned))]
+	// A rotation gives every behavior its turn. Each cycle of each group starts at a random offset,
+	// or a behavior would always meet the same ones of the other groups.
+	height, count := r.tip.SealHeight(), uint64(len(planned))
+	turn := height / 4
+	return planned[(m.drawShared(m.getFaction(height), uint64(len(group)), turn/count)%count+turn)%count]
 }
 
 // splitPeers divides the honest peers into two halves that last for one height. Colluders are in the first.

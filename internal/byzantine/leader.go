@@ -68,12 +68,13 @@ func (m *machine) getProposalDelay() time.Duration {
 }
 
 // buildRivalBlock returns another block that honest members may accept as a new proposal, even if
-// proposed repeats a notarized one: the same seal with the member's other commit, or the frozen set.
+// proposed repeats a notarized one: the frozen set, with the member's other commit if it has one.
 func (r *round) buildRivalBlock(height uint64, proposed *wire.Block) *wire.Block {
-	rival := r.buildBlock(height, r.heights[height%2].frozen, nil)
+	var preferred [][]byte
 	if wire.IsSealHeight(height) && r.forgedCommit != nil {
-		rival = r.buildBlock(height, proposed.Members, append(slices.Clone(proposed.Entries), r.forgedCommit.Encode()))
+		preferred = [][]byte{r.forgedCommit.Encode()}
 	}
+	rival := r.buildBlock(height, r.heights[height%2].frozen, preferred)
 	if slices.Equal(rival.GetHash(), proposed.Hash) {
 		return nil
 	}

@@ -21,10 +21,13 @@ type harness struct {
 	clock      timer.Clock
 	conditions Conditions
 	frozenHash chain.Hash
+	// newBlock is what member 0 proposes as a leader, or nil.
+	newBlock *wire.Block
 
 	decision   *wire.Certificate
 	loggedVote *wire.Vote
 	votes      []chain.Vote
+	proposals  []*wire.Proposal
 	drops      []string
 	evidence   []*chain.Evidence
 }
@@ -98,7 +101,7 @@ func (h *harness) FrozenHash() (chain.Hash, bool)             { return h.frozenH
 func (h *harness) RequireBlock(chain.Hash, chain.Bitmap) bool { return true }
 func (h *harness) IsFastFinal(chain.Hash) bool                { return false }
 func (h *harness) CheckProposal(int, *wire.Block) Verdict     { return Accepted }
-func (h *harness) BuildProposal(bool) *wire.Block             { return nil }
+func (h *harness) BuildProposal(bool) *wire.Block             { return h.newBlock }
 func (h *harness) LogVote(vote *wire.Vote)                    { h.loggedVote = vote }
 func (h *harness) LogCertificate(*wire.Certificate)           {}
 func (h *harness) ReportDrop(reason string)                   { h.drops = append(h.drops, reason) }
@@ -109,6 +112,9 @@ func (h *harness) DescribeBlock(hash chain.Hash) *wire.Block {
 }
 
 func (h *harness) Broadcast(message *wire.Message) {
+	if proposal := message.GetProposal(); proposal != nil {
+		h.proposals = append(h.proposals, proposal)
+	}
 	if vote, isVote := message.GetVote().Parse(); isVote {
 		if message.GetVote() != h.loggedVote {
 			panic("a vote is broadcast before it is logged")

@@ -169,6 +169,31 @@ func TestViewAfterANotarizationRepeatsItsBlockWithoutALeader(t *testing.T) {
 	require.Equal(t, blockB[:], h.decision.GetBlockHash())
 }
 
+func TestLeaderProposesForTheNextViewOnceItHasNullified(t *testing.T) {
+	h := newHarness(4)
+	h.newBlock = h.DescribeBlock(blockB)
+	h.advanceBy(0)
+	require.Empty(t, h.proposals)
+	h.measureTimeout()
+	require.Len(t, h.proposals, 1)
+	require.EqualValues(t, 1, h.proposals[0].View)
+	require.NotContains(t, h.votes, newNotarize(1, blockB))
+	h.deliverVotes(newNullify(0), 1, 2)
+	require.Len(t, h.proposals, 1)
+	require.Contains(t, h.votes, newNotarize(1, blockB))
+}
+
+func TestEarlyProposalGetsNoVoteIfTheViewIsNotarizedAfterAll(t *testing.T) {
+	h := newHarness(4)
+	h.newBlock = h.DescribeBlock(blockB)
+	h.measureTimeout()
+	h.deliverVotes(newNotarize(0, blockA), 1, 2)
+	h.measureTimeout()
+	require.Len(t, h.proposals, 1)
+	require.Contains(t, h.votes, newNotarize(1, blockA))
+	require.NotContains(t, h.votes, newNotarize(1, blockB))
+}
+
 func TestStateHoldsOnlyRecentVotes(t *testing.T) {
 	h := newHarness(4)
 	for view := range uint32(12) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/byzantine"
+	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/sim"
 	"github.com/pico-markets/oracle/internal/wire"
 )
@@ -189,9 +190,11 @@ func TestMemberThatFreezesInALaterViewAnnouncesItsSet(t *testing.T) {
 		return 0
 	}
 	log := recordMessages(&config)
+	nullifiedAt := recordFirstEvent(&config, 3, replica.EventNullification)
 	runScenario(t, config)
-	announcement, nullifications := log.findMessages(3, 1, sim.ClassFrozen)[0], log.findMessages(3, 1, sim.ClassNullification)
-	require.LessOrEqual(t, nullifications[0].at, announcement.at, "the member had not left view 0 when it froze")
+	announcement := log.findMessages(3, 1, sim.ClassFrozen)[0]
+	require.Positive(t, *nullifiedAt)
+	require.Less(t, *nullifiedAt, announcement.at, "the member had not left view 0 when it froze")
 	for _, vote := range log.findMessages(3, 1, sim.ClassNullify) {
 		require.Greater(t, vote.at, announcement.at, "the view timer ran before the set was frozen")
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,18 @@ func (l *messageLog) findMessages(node int, height uint64, class sim.Class) (fou
 		}
 	}
 	return found
+}
+
+// recordFirstEvent, called after recordMessages, records the time of node's first event of kind.
+func recordFirstEvent(config *sim.Config, node int, kind replica.EventKind) *time.Duration {
+	at, observe := new(time.Duration), config.Observe
+	config.Observe = func(now time.Duration, id int, output *replica.Output) {
+		if *at == 0 && id == node && slices.ContainsFunc(output.Events, func(event replica.Event) bool { return event.Kind == kind }) {
+			*at = now
+		}
+		observe(now, id, output)
+	}
+	return at
 }
 
 // getLastStoreTime returns when the last honest node stored the round.

@@ -1,0 +1,83 @@
+package replica_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/byzantine"
+	"github.com/pico-markets/oracle/internal/sim"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+// countReplies injects requests at once, and counts node 0's messages of class to the sender within a second.
+func countReplies(t *testing.T, pairCount int, class sim.Class, requests ...*wire.Message) (count int) {
+	const offset = -5 * time.Second
+	config := newInjectionConfig(faultyMember, offset, func() []*wire.Message { return requests })
+	config.Committees[0].PairCount = pairCount
+	config.Intercept = func(p sim.Packet) time.Duration {
+		if p.From == 0 && p.To == faultyMember && p.Class == class && (p.SentAt-2*period-offset).Abs() < time.Second {
+			count++
+		}
+		return 0
+	}
+	runScenario(t, config)
+	return count
+}
+
+func TestRepliesAreLimitedByKindAndBySize(t *testing.T) {
+	const requestCount = 200
+	repeat := func(request *wire.Message) []*wire.Message {
+		return slices.Repeat([]*wire.Message{request}, requestCount)
+	}
+	syncRequests := repeat(&wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}})
+	entryRequests := repeat(&wire.Message{Height: 2, Body: &wire.Message_EntryRequest{EntryRequest: []byte{0b1111}}})
+
+	smallCount, largeCount := countReplies(t, 2, sim.ClassSync, syncRequests...), countReplies(t, 8000, sim.ClassSync, syncRequests...)
+	require.Less(t, smallCount, requestCount/2)
+	require.Less(t, largeCount, smallCount/2)
+	require.Positive(t, largeCount)
+
+	revealCount := countReplies(t, 2, sim.ClassReveal, entryRequests...)
+	require.GreaterOrEqual(t, revealCount, 4)
+	require.Less(t, revealCount, requestCount/2)
+
+	recoveryRequest := &wire.Message{Height: 3, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
+	require.Equal(t, 1, countReplies(t, 2, sim.ClassRecovery, slices.Concat(syncRequests, entryRequests, []*wire.Message{recoveryRequest})...),
+		"large replies must not use up the allowance of small ones")
+}
+
+func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {
+	forged := &wire.Message{Height: 3, Body: &wire.Message_Certificate{Certificate: &wire.Certificate{
+		Kind: uint32(chain.Finalize), BlockHash: bytes.Repeat([]byte{1}, 32), Signature: make([]byte, 48), Signers: []byte{0b1111}}}}
+	config := newInjectionConfig(faultyMember, -time.Second, func() []*wire.Message { return []*wire.Message{forged} })
+	config.Faults = append(config.Faults, sim.Fault{At: 7 * period / 2, Nodes: []int{2}, Effect: sim.Crash{}})
+	result := runScenario(t, config)
+	require.Positive(t, result.Events["drop "+wire.DropOffender])
+	for _, round := range []uint64{4, 5} {
+		require.True(t, result.FindRound(round).Round.Certificate.Signers.Has(faultyMember))
+		require.Less(t, getPriceAge(result.FindRound(round)), time.Second)
+	}
+}
+
+func TestSealProposalsCarryOnlyTheCommitsOfEquivocators(t *testing.T) {
+	for behavior, expectedMaximum := range map[byzantine.Behavior]int{byzantine.SilentLeader: 0, byzantine.Equivocate: 3} {
+		config := sim.NewConfig(10)
+		config.Rounds = 12
+		setByzantine(&config, []int{0, 1, 2}, behavior)
+		log := recordMessages(&config)
+		runScenario(t, config)
+		var entryCounts []int
+		for _, sent := range *log {
+			if sent.node > 2 && sent.class == sim.ClassProposal && wire.IsSealHeight(sent.Height) {
+				entryCounts = append(entryCounts, len(sent.GetProposal().Block.Entries))
+			}
+		}
+		require.NotEmpty(t, entryCounts, behavior)
+		require.Equal(t, expectedMaximum, slices.Max(entryCounts), behavior)
+	}
+}
