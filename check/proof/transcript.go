@@ -1,0 +1,170 @@
+package proof
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+)
+
+// Commit is a member's signed commitment.
+type Commit struct {
+	MemberIndex int   `json:"member_index"`
+	Round       int64 `json:"round"`
+	Digest      Hash  `json:"commit"`
+	Signature   Bytes `json:"signature"`
+}
+
+// BuildMessage returns the bytes that the commit signs at the seal height.
+func (c *Commit) BuildMessage(networkID, committeeHash Hash, height int64) []byte {
+	return newMessage("commit").hash(networkID).hash(committeeHash).i64(height).u16(c.MemberIndex).i64(c.Round).hash(c.Digest)
+}
+
+// Seal fixes the commits of a round.
+type Seal struct {
+	Height     int64    `json:"height"`
+	ParentHash Hash     `json:"parent_hash"`
+	Round      int64    `json:"round"`
+	Commits    []Commit `json:"commits"`
+}
+
+func (s *Seal) computeHash() Hash {
+	m := newMessage("seal").i64(s.Height).hash(s.ParentHash).i64(s.Round).u16(len(s.Commits))
+	for _, commit := range s.Commits {
+		m = m.u16(commit.MemberIndex).i64(commit.Round).hash(commit.Digest).raw(commit.Signature)
+	}
+	return m.sum()
+}
+
+// Reveal is the opening of a commit.
+type Reveal struct {
+	MemberIndex int     `json:"member_index"`
+	Salt        Hash    `json:"salt"`
+	SampledAtMs int64   `json:"sampled_at_ms"`
+	Approvals   []Hash  `json:"approvals"`
+	Prices      []Price `json:"prices"`
+}
+
+// ComputeDigest returns the digest that the reveal opens for publicKey, in the round after parent.
+func (r *Reveal) ComputeDigest(parent *Header, round int64, publicKey Hash) Hash {
+	m := newMessage("commitment").hash(parent.NetworkID).hash(parent.NextCommitteeHash).i64(parent.Height + 1).i64(round).
+		hash(publicKey).hash(r.Salt).i64(r.SampledAtMs).u16(len(r.Approvals))
+	for _, approval := range r.Approvals {
+		m = m.hash(approval)
+	}
+	m = m.u16(len(r.Prices))
+	for _, price := range r.Prices {
+		m = m.u32(uint32(price))
+	}
+	return m.sum()
+}
+
+// Transcript is a round's seal and counted reveals.
+type Transcript struct {
+	Seal    Seal     `json:"seal"`
+	Reveals []Reveal `json:"reveals"`
+}
+
+// Verify checks that the transcript is the one that header names, that a quorum of members signed
+// its commits, and that each reveal opens its own member's commit.
+func (t *Transcript) Verify(committee *Committee, parent, header *Header) error {
+	seal := &t.Seal
+	if seal.computeHash() != header.SealHash || seal.Height != parent.Height+1 || seal.ParentHash != parent.ComputeHash() {
+		return errors.New("the seal does not match seal_hash or the parent")
+	}
+	digests, err := seal.verifyCommits(committee, parent)
+	if err != nil {
+		return err
+	}
+	previousIndex := -1
+	for _, reveal := range t.Reveals {
+		index := reveal.MemberIndex
+		digest, isSealed := digests[index]
+		if !isSealed || index <= previousIndex || !header.Counted.HasBit(index) {
+			return fmt.Errorf("the reveal of member %d is repeated, unsealed or uncounted", index)
+		}
+		if len(reveal.Prices) != len(committee.Pairs) || reveal.ComputeDigest(parent, seal.Round, committee.Members[index].PublicKey) != digest {
+			return fmt.Errorf("the reveal of member %d does not open its commit", index)
+		}
+		previousIndex = index
+	}
+	if t.sumRevealWeight(committee) != committee.SumWeight(header.Counted.HasBit) {
+		return errors.New("a counted member has no reveal")
+	}
+	return nil
+}
+
+func (t *Transcript) sumRevealWeight(committee *Committee) (weight int64) {
+	for _, reveal := range t.Reveals {
+		weight += committee.Members[reveal.MemberIndex].Weight
+	}
+	return weight
+}
+
+// verifyCommits returns the digests of the sealed members by index.
+func (s *Seal) verifyCommits(committee *Committee, parent *Header) (map[int]Hash, error) {
+	digests := map[int]Hash{}
+	var rounds samples
+	previousIndex := -1
+	for _, commit := range s.Commits {
+		index := commit.MemberIndex
+		if index <= previousIndex || index >= len(committee.Members) || commit.Round <= parent.Round {
+			return nil, fmt.Errorf("the commit of member %d for round %d is repeated, old or from a non-member", index, commit.Round)
+		}
+		member := committee.Members[index]
+		if !ed25519.Verify(member.PublicKey[:], commit.BuildMessage(parent.NetworkID, parent.NextCommitteeHash, s.Height), commit.Signature) {
+			return nil, fmt.Errorf("the commit of member %d has an invalid signature", index)
+		}
+		if commit.Round == s.Round {
+			digests[index] = commit.Digest
+		}
+		rounds, previousIndex = append(rounds, sample{commit.Round, member.Weight}), index
+	}
+	if !committee.IsQuorum(rounds.sumWeight()) || rounds.findMedian() != s.Round {
+		return nil, fmt.Errorf("the seal lacks a quorum, or its round %d is not the median", s.Round)
+	}
+	return digests, nil
+}
+
+// Evidence is a proof that a member equivocated.
+type Evidence struct {
+	CommitteeHash Hash     `json:"committee_hash"`
+	Height        int64    `json:"height"`
+	MemberIndex   int      `json:"member_index"`
+	Commits       []Commit `json:"commits"`
+	Votes         []Vote   `json:"votes"`
+}
+
+// Verify checks that the member of committee signed two conflicting messages.
+func (e *Evidence) Verify(networkID Hash, committee *Committee) error {
+	if e.MemberIndex < 0 || e.MemberIndex >= len(committee.Members) || !e.isConflict() {
+		return fmt.Errorf("the evidence against member %d holds no conflict", e.MemberIndex)
+	}
+	for _, commit := range e.Commits {
+		signed := commit.BuildMessage(networkID, e.CommitteeHash, e.Height)
+		if commit.MemberIndex != e.MemberIndex || !ed25519.Verify(committee.Members[e.MemberIndex].PublicKey[:], signed, commit.Signature) {
+			return fmt.Errorf("member %d did not sign a commit of the evidence", e.MemberIndex)
+		}
+	}
+	signers := NewBitmap(len(committee.Members))
+	signers.SetBit(e.MemberIndex)
+	for _, vote := range e.Votes {
+		if err := vote.verifySignature(networkID, e.Height, committee, signers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Evidence) isConflict() bool {
+	if len(e.Commits) == 2 {
+		return e.Commits[0].Round != e.Commits[1].Round || e.Commits[0].Digest != e.Commits[1].Digest
+	}
+	if len(e.Votes) != 2 || e.Votes[0].View != e.Votes[1].View {
+		return false
+	}
+	first, second := e.Votes[0], e.Votes[1]
+	if first.Kind == second.Kind {
+		return first.BlockHash != second.BlockHash
+	}
+	return min(first.Kind, second.Kind) == "finalize" && max(first.Kind, second.Kind) == "nullify"
+}

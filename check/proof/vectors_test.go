@@ -1,0 +1,85 @@
+package proof
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type roundVector struct {
+	Name        string
+	Index       int
+	Header      *Header
+	Certificate Certificate
+	Results     []Result
+	Hash        Hash
+	Paths       [][]Hash
+	Transcript  Transcript
+}
+
+func TestPublishedVectors(t *testing.T) {
+	var vectors struct {
+		Prices []struct {
+			Code   uint32
+			Output Price
+		}
+		InvalidPrices      []string `json:"invalid_prices"`
+		Genesis            Genesis
+		Committees         []struct{ Document *Committee }
+		Rounds             []roundVector
+		InvalidRounds      []roundVector `json:"invalid_rounds"`
+		InvalidTranscripts []roundVector `json:"invalid_transcripts"`
+		Evidence           []struct {
+			Name     string
+			Valid    bool
+			Evidence Evidence
+		}
+	}
+	content, err := os.ReadFile("../../chain/testdata/vectors.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(content, &vectors))
+	for _, vector := range vectors.Prices {
+		require.Equal(t, Price(vector.Code), vector.Output)
+	}
+	for _, text := range append(vectors.InvalidPrices, "1.50", "01", "1e3", "1.000000001") {
+		require.Error(t, new(Price).UnmarshalText([]byte(text)), text)
+	}
+
+	committees := map[Hash]*Committee{}
+	for _, vector := range vectors.Committees {
+		committees[vector.Document.ComputeHash()] = vector.Document
+	}
+	parents := []*Header{vectors.Genesis.BuildHeader()}
+	networkID := parents[0].NetworkID
+	isValid := func(vector roundVector, parent *Header) bool {
+		committee := committees[parent.NextCommitteeHash]
+		return vector.Header.Extends(parent) && vector.Certificate.VerifyFinal(networkID, committee, vector.Header) == nil &&
+			len(vector.Results) == len(committee.Pairs) && ComputeRoot(committee.Pairs, vector.Results) == vector.Header.ResultsRoot
+	}
+	require.NotEmpty(t, vectors.Rounds)
+	for index, vector := range vectors.Rounds {
+		parent, committee := parents[index], committees[vector.Header.CommitteeHash]
+		require.True(t, isValid(vector, parent), vector.Name)
+		require.NoError(t, vector.Transcript.Verify(committee, parent, vector.Header), vector.Name)
+		header, results := vector.Transcript.Recompute(&vectors.Genesis, committee, parent)
+		require.Equal(t, vector.Hash, header.ComputeHash(), vector.Name)
+		require.Equal(t, vector.Results, results, vector.Name)
+		for pairIndex, path := range vector.Paths {
+			require.True(t, VerifyPath(header.ResultsRoot, committee.Pairs, pairIndex, results[pairIndex], path))
+			require.False(t, VerifyPath(header.ResultsRoot, committee.Pairs, pairIndex, Result{Price: 1}, path))
+		}
+		parents = append(parents, header)
+	}
+	for _, vector := range vectors.InvalidRounds {
+		require.False(t, isValid(vector, parents[vector.Index]), vector.Name)
+	}
+	for _, vector := range vectors.InvalidTranscripts {
+		header := parents[vector.Index+1]
+		require.Error(t, vector.Transcript.Verify(committees[header.CommitteeHash], parents[vector.Index], header), vector.Name)
+	}
+	for _, vector := range vectors.Evidence {
+		require.Equal(t, vector.Valid, vector.Evidence.Verify(networkID, &vectors.Genesis.Committee) == nil, vector.Name)
+	}
+}

@@ -1,0 +1,138 @@
+// Package recorder puts a network under client load and records every request and response.
+// It judges nothing: package verify does that afterwards.
+package recorder
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/check/record"
+)
+
+const (
+	readTimeout = 3 * time.Second
+	bulkTimeout = 20 * time.Second
+	retryDelay  = 250 * time.Millisecond
+)
+
+// Options configures one of the Count recorders of a network.
+type Options struct {
+	record.Setup
+	Index, Count   int
+	MarketURL      string
+	ReadsPerSecond int
+	// SubscriberCount is the number of streams that move to another gateway on each reconnection.
+	SubscriberCount int
+	// Consumers holds the shell command of each consumer whose output is recorded.
+	Consumers map[record.Kind]string
+}
+
+type recorder struct {
+	Options
+	writer             *record.Writer
+	client             *http.Client
+	ownNodes, gateways []record.Node
+	tasks              sync.WaitGroup
+}
+
+// Run records the load until ctx is canceled, and then the whole history of each of its nodes.
+func Run(ctx context.Context, options Options, output io.Writer) error {
+	writer, err := record.NewWriter(output, options.Setup)
+	if err != nil {
+		return err
+	}
+	r := &recorder{Options: options, writer: writer, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
+	defer r.client.CloseIdleConnections()
+	for _, node := range options.Nodes {
+		if node.Recorder == options.Index {
+			r.ownNodes = append(r.ownNodes, node)
+		}
+		if node.IsGateway {
+			r.gateways = append(r.gateways, node)
+		}
+	}
+	// Audits outlive the load, so that its last rounds get their transcripts.
+	auditContext, stopAudits := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopAudits()
+	r.startLoad(ctx, auditContext)
+	<-ctx.Done()
+	writer.Append(&record.Event{Kind: record.End, ReceivedMs: time.Now().UnixMilli()})
+	defer time.AfterFunc(bulkTimeout, stopAudits).Stop()
+	for _, node := range r.ownNodes {
+		r.tasks.Go(func() { r.readFinalState(context.WithoutCancel(ctx), node) })
+	}
+	r.tasks.Wait()
+	return writer.Close()
+}
+
+func (r *recorder) startLoad(ctx, auditContext context.Context) {
+	for _, node := range r.ownNodes {
+		r.tasks.Go(func() { r.subscribe(ctx, []record.Node{node}, 0) })
+		r.tasks.Go(func() { r.probeNode(ctx, node) })
+	}
+	for index := range r.SubscriberCount {
+		r.tasks.Go(func() { r.subscribe(ctx, r.gateways, index) })
+	}
+	for kind, command := range r.Consumers {
+		r.tasks.Go(func() { r.runConsumer(ctx, kind, command) })
+	}
+	r.tasks.Go(func() { r.generateReads(ctx) })
+	r.tasks.Go(func() {
+		for round := int64(r.Index + 1); sleep(ctx, time.Until(time.UnixMilli(r.Genesis.SampleTimeMs(round)))); round += int64(r.Count) {
+			r.tasks.Go(func() { r.auditRound(auditContext, round) })
+		}
+	})
+}
+
+// fetch requests event.Path from node and fills in the event, except for its body.
+func (r *recorder) fetch(ctx context.Context, timeout time.Duration, node record.Node, event *record.Event) []byte {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var body []byte
+	response, err := r.send(ctx, node, event, nil)
+	if err == nil {
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
+	}
+	event.ReceivedMs = time.Now().UnixMilli()
+	if err != nil {
+		event.StatusCode, event.Error = 0, err.Error()
+		return nil
+	}
+	return body
+}
+
+func (r *recorder) send(ctx context.Context, node record.Node, event *record.Event, header http.Header) (*http.Response, error) {
+	event.Node, event.SentMs = node.Name, time.Now().UnixMilli()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+event.Path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header = header
+	response, err := r.client.Do(request)
+	if err == nil {
+		event.StatusCode = response.StatusCode
+	}
+	return response, err
+}
+
+// get performs and records one request.
+func (r *recorder) get(ctx context.Context, timeout time.Duration, node record.Node, event record.Event) *record.Event {
+	event.SetBody(r.fetch(ctx, timeout, node, &event))
+	if ctx.Err() == nil {
+		r.writer.Append(&event)
+	}
+	return &event
+}
+
+// sleep returns false if ctx is canceled first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,157 @@
+package verify
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/check/proof"
+	"github.com/pico-markets/oracle/check/record"
+)
+
+// pairResult is a result as the API writes it.
+type pairResult struct {
+	Pair   string `json:"pair,omitzero"`
+	Status string `json:"status,omitzero"`
+	proof.Result
+}
+
+// roundBody is a whole round (Prices) or one pair of it (pairResult and MerklePath).
+type roundBody struct {
+	proof.Header
+	Hash   proof.Hash   `json:"hash"`
+	Prices []pairResult `json:"prices,omitzero"`
+	pairResult
+	MerklePath []proof.Hash `json:"merkle_path,omitzero"`
+}
+
+// answer is an event whose body is certified.
+type answer struct {
+	*record.Event
+	body *roundBody
+	// recorderIndex identifies the clock of the event's times.
+	recorderIndex int
+}
+
+func getInterval(event *record.Event) Interval {
+	if event.Kind == record.Stream {
+		return Interval{event.ReceivedMs, event.ReceivedMs}
+	}
+	return Interval{event.SentMs, event.ReceivedMs}
+}
+
+func (v *verifier) isFromByzantine(event *record.Event) bool {
+	return v.isAffected(event.Node, Interval{event.SentMs, event.ReceivedMs}, Byzantine)
+}
+
+func isSuccess(event *record.Event) bool {
+	return event.StatusCode == http.StatusOK && event.Error == ""
+}
+
+// memoize returns the cached result for key, which compute produces once.
+func memoize[T any](cache *sync.Map, key any, compute func() (T, error)) (T, error) {
+	once, _ := cache.LoadOrStore(key, sync.OnceValues(compute))
+	return once.(func() (T, error))()
+}
+
+// runParallel calls task for each index below count, on all cores.
+func runParallel(count int, task func(index int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		group.Go(func() error { task(index); return nil })
+	}
+	_ = group.Wait() // No task returns an error.
+}
+
+// checkCertificates verifies every answer that carries a round, and keeps the certified ones in v.answers.
+func (v *verifier) checkCertificates(promise *Promise) {
+	var candidates []answer
+	for recorderIndex, record := range v.records {
+		for _, event := range record.Events {
+			if isSuccess(event) && slices.Contains(roundKinds, event.Kind) {
+				candidates = append(candidates, answer{Event: event, recorderIndex: recorderIndex})
+			}
+		}
+	}
+	var bodies, certificates sync.Map
+	errs := make([]error, len(candidates))
+	runParallel(len(candidates), func(index int) {
+		candidate := &candidates[index]
+		body, err := memoize(&bodies, candidate.Body, func() (*roundBody, error) { return v.decodeRound(candidate.Body) })
+		if err == nil {
+			_, err = memoize(&certificates, body.Hash.String()+candidate.Certificate, func() (any, error) {
+				var certificate proof.Certificate
+				if err := json.Unmarshal([]byte(candidate.Certificate), &certificate); err != nil {
+					return nil, fmt.Errorf("certificate: %w", err)
+				}
+				return nil, certificate.VerifyFinal(v.genesisHeader.NetworkID, v.committees[body.CommitteeHash], &body.Header)
+			})
+		}
+		candidate.body, errs[index] = body, err
+	})
+	forgedCount := 0
+	for index, candidate := range candidates {
+		if errs[index] != nil && v.isFromByzantine(candidate.Event) {
+			forgedCount++
+		} else if promise.expect(errs[index] == nil, "%s: %v", describe{candidate.Event}, errs[index]) {
+			v.answers = append(v.answers, candidate)
+		}
+	}
+	v.addFigure("forged answers from Byzantine nodes, all rejected", forgedCount)
+}
+
+var roundKinds = []record.Kind{record.Latest, record.Numbered, record.Stream, record.History}
+
+// decodeRound checks a body's hash, and its results against results_root.
+func (v *verifier) decodeRound(text string) (*roundBody, error) {
+	var body roundBody
+	if err := json.Unmarshal([]byte(text), &body); err != nil {
+		return nil, err
+	}
+	committee := v.committees[body.CommitteeHash]
+	if committee == nil || body.Hash != body.ComputeHash() {
+		return nil, errors.New("unknown committee_hash, or hash is not that of the header")
+	}
+	entries := body.Prices
+	if entries == nil {
+		entries = []pairResult{body.pairResult}
+	}
+	var pairs []string
+	var results []proof.Result
+	for _, entry := range entries {
+		if entry.Status != getStatus(entry.Result) {
+			return nil, fmt.Errorf("%s has status %q and price %s", entry.Pair, entry.Status, entry.Price)
+		}
+		pairs, results = append(pairs, entry.Pair), append(results, entry.Result)
+	}
+	if body.Prices == nil {
+		index := slices.Index(committee.Pairs, body.Pair)
+		if index < 0 || !proof.VerifyPath(body.ResultsRoot, committee.Pairs, index, body.Result, body.MerklePath) {
+			return nil, fmt.Errorf("merkle_path does not prove the result of %q", body.Pair)
+		}
+	} else if !slices.Equal(pairs, committee.Pairs) || proof.ComputeRoot(pairs, results) != body.ResultsRoot {
+		return nil, errors.New("prices do not match results_root")
+	}
+	return &body, nil
+}
+
+func getStatus(result proof.Result) string {
+	if result.Price == 0 {
+		return "no_price"
+	}
+	return "priced"
+}
+
+// describe formats an event only if a violation is reported.
+type describe struct{ *record.Event }
+
+func (d describe) String() string {
+	return fmt.Sprintf("%s %s%s at %d", d.Kind, d.Node, d.Path, d.ReceivedMs)
+}

@@ -1,0 +1,176 @@
+package verify
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/pico-markets/oracle/check/proof"
+	"github.com/pico-markets/oracle/check/record"
+)
+
+const (
+	genesisMs = 1_800_000_000_000
+	periodMs  = 1000
+	// truePrice is the code of 100.
+	truePrice  = proof.Price(1 + 20*90_000_000)
+	roundCount = 14
+	// Members a to d approve in approvalRound that e replaces d.
+	approvalRound = 10
+)
+
+// The fixture's partition leaves no quorum for these rounds, and its last value becomes stale.
+var skippedRounds = []int64{4, 5, 6, 7}
+
+func getTime(round, offsetMs int64) int64 { return genesisMs + round*periodMs + offsetMs }
+
+func encode(value any) string {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return string(text)
+}
+
+func deriveKeys(name string) (ed25519.PrivateKey, *blst.SecretKey) {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:]), blst.KeyGen(seed[:])
+}
+
+func buildCommittee(previousHash proof.Hash, names ...string) *proof.Committee {
+	committee := &proof.Committee{ProtocolVersion: 1, PreviousHash: previousHash, Pairs: []string{"BTC-USD"}}
+	for _, name := range names {
+		key, blsKey := deriveKeys(name)
+		committee.Members = append(committee.Members, proof.Member{
+			Name: name, Weight: 1, PublicKey: proof.Hash(key.Public().(ed25519.PublicKey)), BLSPublicKey: new(blst.P2Affine).From(blsKey).Compress(),
+		})
+	}
+	return committee
+}
+
+func certify(committee *proof.Committee, header *proof.Header, signerCount int) string {
+	certificate := proof.Certificate{Vote: proof.Vote{Kind: "finalize", BlockHash: header.ComputeHash()}, Signers: proof.NewBitmap(len(committee.Members))}
+	var aggregate blst.P1Aggregate
+	for index, member := range committee.Members[:signerCount] {
+		_, key := deriveKeys(member.Name)
+		aggregate.Add(new(blst.P1Affine).Sign(key, certificate.BuildMessage(header.NetworkID, header.Height), []byte(proof.SignatureTag)), false)
+		certificate.Signers.SetBit(index)
+	}
+	certificate.Signature = aggregate.ToAffine().Compress()
+	return encode(certificate)
+}
+
+func signCommit(name string, parent *proof.Header, commit proof.Commit) proof.Commit {
+	key, _ := deriveKeys(name)
+	commit.Signature = ed25519.Sign(key, commit.BuildMessage(parent.NetworkID, parent.NextCommitteeHash, parent.Height+1))
+	return commit
+}
+
+// defects alters what the members report, and what a quorum certifies.
+type defects struct {
+	editReveal  func(round int64, reveal *proof.Reveal)
+	editResults func(round int64, results []proof.Result)
+}
+
+// fixture is the record of a small correct run, with a partition, a vendor outage and a handover.
+type fixture struct {
+	record.Record
+	timeline Timeline
+	bodies   map[int64]*roundBody
+}
+
+func (f *fixture) add(event record.Event) {
+	event.StatusCode = http.StatusOK
+	f.Events = append(f.Events, &event)
+}
+
+// find returns the first event of kind that names or carries round.
+func (f *fixture) find(kind record.Kind, round int64) *record.Event {
+	return f.Events[slices.IndexFunc(f.Events, func(event *record.Event) bool { return event.Kind == kind && event.Path == fmt.Sprint(round) })]
+}
+
+func (f *fixture) remove(event *record.Event) {
+	f.Events = slices.DeleteFunc(f.Events, func(other *record.Event) bool { return other == event })
+}
+
+func buildFixture(defects defects) *fixture {
+	committee := buildCommittee(proof.Hash{}, "a", "b", "c", "d")
+	nextCommittee := buildCommittee(committee.ComputeHash(), "a", "b", "c", "e")
+	f := &fixture{bodies: map[int64]*roundBody{}, timeline: Timeline{FormatVersion: 1, Departing: []string{"d"}, Joining: []string{"e"}}}
+	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
+	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
+	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(12, 0), getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
+	f.timeline.Faults = []Fault{
+		{Name: "partition", Effect: Partition, Nodes: []string{"a", "b"}, Possible: partition, Certain: partition},
+		{Name: "outage", Effect: NoSources, Possible: outage, Certain: outage},
+		{Name: "crash", Effect: Down, Nodes: []string{"c"}, Possible: crash, Certain: crash},
+	}
+	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
+	parent := f.Genesis.BuildHeader()
+	for round := int64(1); round <= roundCount; round++ {
+		if slices.Contains(skippedRounds, round) {
+			continue
+		}
+		if parent.NextCommitteeHash == nextCommittee.ComputeHash() {
+			committee = nextCommittee
+		}
+		transcript := &proof.Transcript{Seal: proof.Seal{Height: parent.Height + 1, ParentHash: parent.ComputeHash(), Round: round}}
+		for index, member := range committee.Members {
+			reveal := proof.Reveal{MemberIndex: index, SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
+			switch round {
+			case approvalRound:
+				reveal.Approvals = []proof.Hash{nextCommittee.ComputeHash()}
+			case roundCount:
+				reveal.Prices[0] = 0
+			}
+			if defects.editReveal != nil {
+				defects.editReveal(round, &reveal)
+			}
+			commit := proof.Commit{MemberIndex: index, Round: round, Digest: reveal.ComputeDigest(parent, round, member.PublicKey)}
+			transcript.Seal.Commits = append(transcript.Seal.Commits, signCommit(member.Name, parent, commit))
+			transcript.Reveals = append(transcript.Reveals, reveal)
+		}
+		header, results := transcript.Recompute(&f.Genesis, committee, parent)
+		if defects.editResults != nil {
+			defects.editResults(round, results)
+			header.ResultsRoot = proof.ComputeRoot(committee.Pairs, results)
+		}
+		f.addRound(committee, header, results[0], transcript)
+		parent = header
+	}
+	stale := *f.find(record.Latest, 3)
+	stale.Path, stale.SentMs, stale.ReceivedMs, stale.IsStale = "-3", getTime(7, 0), getTime(7, 1), true
+	f.add(stale)
+	endMs := getTime(roundCount, 900)
+	f.add(record.Event{Kind: record.End, ReceivedMs: endMs})
+	f.add(record.Event{Kind: record.Status, Path: "0", Node: "d", SentMs: endMs, ReceivedMs: endMs, Body: `{"state": "retired"}`})
+	f.add(record.Event{Kind: record.Evidence, Path: "0", Node: "a", SentMs: endMs, ReceivedMs: endMs, Body: `{"evidence": []}`})
+	return f
+}
+
+func (f *fixture) addRound(committee *proof.Committee, header *proof.Header, result proof.Result, transcript *proof.Transcript) {
+	body := &roundBody{Header: *header, Hash: header.ComputeHash(), Prices: []pairResult{{"BTC-USD", getStatus(result), result}}}
+	round, certificate := header.Round, certify(committee, header, 3)
+	f.bodies[round] = body
+	add := func(kind record.Kind, node string, requestedRound, offsetMs int64, text string) {
+		f.add(record.Event{
+			Kind: kind, Node: node, Path: fmt.Sprint(round), Round: requestedRound, Body: text, Certificate: certificate,
+			SentMs: getTime(round, offsetMs), ReceivedMs: getTime(round, offsetMs+1),
+		})
+	}
+	add(record.Stream, "a", header.PreviousRound, 100, encode(body))
+	add(record.Latest, "a", 0, 200, encode(body))
+	add(record.Numbered, "b", round, 200, encode(body))
+	add(record.Reveals, "a", round, 200, encode(transcript))
+	add(record.Truth, "market", round, 200, `{"BTC-USD": "100"}`)
+	add(record.Watch, "", 0, 200, encode(body))
+	add(record.Liquidator, "", 0, 200, fmt.Sprintf("round %d: 0 liquidated", round))
+	for _, node := range f.Nodes {
+		add(record.History, node.Name, header.PreviousRound, (roundCount+1-round)*periodMs, encode(body))
+	}
+}

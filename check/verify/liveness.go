@@ -1,0 +1,110 @@
+package verify
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/pico-markets/oracle/check/record"
+)
+
+// clockMarginMs covers the offset between correct clocks, and the lead of a tick before its sample time.
+const clockMarginMs = 500
+
+// isDue reports whether an honest quorum was connected from the round's sample time until it was
+// published or its deadline passed.
+func (v *verifier) isDue(number int64) bool {
+	interval := Interval{v.genesis.SampleTimeMs(number), v.genesis.SampleTimeMs(number + 1)}
+	if round := v.rounds[number]; round != nil {
+		interval[1] = max(interval[0], min(interval[1], round.firstReceivedMs))
+	}
+	return interval[1] <= v.endMs && v.hasHealthyQuorum(v.getCommittee(number), interval)
+}
+
+// checkDeadlines requires that a client receives each due round r by the sample time of round r+1.
+func (v *verifier) checkDeadlines(promise *Promise) {
+	for number := int64(1); number <= v.getRoundAt(v.endMs); number++ {
+		if !v.isDue(number) {
+			continue
+		}
+		if round := v.rounds[number]; round == nil {
+			promise.expect(false, "round %d was due and was not published", number)
+		} else {
+			delayMs := round.firstReceivedMs - v.genesis.SampleTimeMs(number)
+			promise.expect(delayMs <= v.genesis.PeriodMs, "round %d was first received %d ms after its sample time", number, delayMs)
+		}
+	}
+}
+
+// checkInclusion requires a price for every pair of a due round, unless the round marks a Byzantine
+// member as a suspect: docs/simulation.md excepts that.
+func (v *verifier) checkInclusion(promise *Promise) {
+	for _, round := range v.chain {
+		lifetime := v.getLifetime(round)
+		// A quote is live only once it is seen to change, which takes up to a period after an outage.
+		if !v.isDue(round.Round) || v.isAffected("", Interval{lifetime[0] - v.genesis.PeriodMs, lifetime[1]}, NoSources) {
+			continue
+		}
+		hasByzantineSuspect := 0 < round.committee.SumWeight(func(index int) bool {
+			return round.Suspected.HasBit(index) && v.isAffected(round.committee.Members[index].Name, lifetime, Byzantine)
+		})
+		index := slices.IndexFunc(round.Prices, func(result pairResult) bool { return result.Price == 0 })
+		promise.expect(index < 0 || hasByzantineSuspect, "round %d has no price at pair index %d; counted %x, suspected %x",
+			round.Round, index, round.Counted, round.Suspected)
+	}
+}
+
+// listHalts returns the faults during which certainly no quorum was connected.
+func (v *verifier) listHalts() []Fault {
+	return slices.DeleteFunc(slices.Clone(v.timeline.Faults), func(fault Fault) bool {
+		return fault.Certain == Interval{} || !fault.preventsQuorum(v.getCommittee(v.getRoundAt(fault.Certain[0])+1))
+	})
+}
+
+// checkHalt requires that no round that is sampled without a quorum appears before the quorum returns.
+func (v *verifier) checkHalt(promise *Promise) {
+	for _, fault := range v.listHalts() {
+		for number := v.getRoundAt(fault.Certain[0]+clockMarginMs) + 1; number <= v.getRoundAt(fault.Certain[1]); number++ {
+			round := v.rounds[number]
+			promise.expect(round == nil || round.firstReceivedMs > fault.Certain[1], "round %d was published during %s", number, fault.Name)
+		}
+	}
+}
+
+// checkLastValue requires that the running nodes keep serving their last round during a halt.
+// A client that a partition cuts off from a node gets no response, which is not the node's answer.
+func (v *verifier) checkLastValue(promise *Promise) {
+	for _, fault := range v.listHalts() {
+		hasAnswered := map[string]bool{}
+		for _, event := range v.events[record.Latest] {
+			interval := getInterval(event)
+			if fault.Certain.contains(interval) && !v.isAffected(event.Node, interval, Down, Wiped, Degraded, Byzantine) {
+				hasAnswered[event.Node] = hasAnswered[event.Node] || isSuccess(event)
+				if event.StatusCode != 0 {
+					promise.expect(event.StatusCode == http.StatusOK, "%s: %s during %s", describe{event}, event.Body, fault.Name)
+				}
+			}
+		}
+		for name, isAnswered := range hasAnswered {
+			promise.expect(isAnswered, "%s answered no read during %s", name, fault.Name)
+		}
+	}
+}
+
+// checkStaleness requires the stale flag on an old latest value, and forbids it on a fresh one at a healthy node.
+func (v *verifier) checkStaleness(promise *Promise) {
+	limitMs := 2*v.genesis.PeriodMs + v.genesis.MaxClockSkewMs
+	oldCount := 0
+	for _, answer := range v.answers {
+		interval := getInterval(answer.Event)
+		if answer.Kind != record.Latest || v.isAffected(answer.Node, interval, Clock, Byzantine) {
+			continue
+		}
+		if ageMs := answer.SentMs - answer.body.TimestampMs; ageMs > limitMs+clockMarginMs {
+			oldCount++
+			promise.expect(answer.IsStale, "%s: a value of age %d ms is not marked stale", describe{answer.Event}, ageMs)
+		} else if answer.ReceivedMs-answer.body.TimestampMs < limitMs-clockMarginMs && v.isHealthy(answer.Node, interval) {
+			promise.expect(!answer.IsStale, "%s: a value of age %d ms is marked stale", describe{answer.Event}, ageMs)
+		}
+	}
+	v.addFigure("answers with a value past the staleness limit", oldCount)
+}

@@ -1,0 +1,126 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pico-markets/oracle/check/record"
+)
+
+const maxListedViolations = 10
+
+// Promise is the result of one check.
+type Promise struct {
+	Name                      string
+	CaseCount, ViolationCount int
+	// Violations holds the first few.
+	Violations []string
+}
+
+// expect counts one case, records a violation unless it holds, and returns holds.
+func (p *Promise) expect(holds bool, format string, arguments ...any) bool {
+	p.CaseCount++
+	if !holds {
+		if p.ViolationCount++; p.ViolationCount <= maxListedViolations {
+			p.Violations = append(p.Violations, fmt.Sprintf(format, arguments...))
+		}
+	}
+	return holds
+}
+
+// Report is the promise-by-promise result, with figures that are measured and not judged.
+type Report struct {
+	Promises []*Promise
+	Figures  []string
+}
+
+// ListViolated returns the names of the violated promises.
+func (r *Report) ListViolated() (names []string) {
+	for _, promise := range r.Promises {
+		if promise.ViolationCount > 0 {
+			names = append(names, promise.Name)
+		}
+	}
+	return names
+}
+
+// String formats the report as Markdown.
+func (r *Report) String() string {
+	var table, details strings.Builder
+	for _, promise := range r.Promises {
+		result := "held"
+		if promise.CaseCount == 0 {
+			result = "NOT SHOWN"
+		} else if promise.ViolationCount > 0 {
+			result = fmt.Sprintf("VIOLATED %d times", promise.ViolationCount)
+		}
+		fmt.Fprintf(&table, "| %s | %s | %d |\n", promise.Name, result, promise.CaseCount)
+		for _, violation := range promise.Violations {
+			fmt.Fprintf(&details, "- VIOLATION of %s: %s\n", promise.Name, violation)
+		}
+	}
+	return fmt.Sprintf("| Promise | Result | Cases |\n|---|---|--:|\n%s\n%s- %s\n", &table, &details, strings.Join(r.Figures, "\n- "))
+}
+
+func (v *verifier) addFigure(name string, value any) {
+	v.report.Figures = append(v.report.Figures, fmt.Sprintf("%s: %v", name, value))
+}
+
+func formatDistribution(values []float64) string {
+	if len(values) == 0 {
+		return "no samples"
+	}
+	slices.Sort(values)
+	count := len(values)
+	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.1f (n = %d)", values[count/2], values[count*99/100], values[count-1], count)
+}
+
+func (v *verifier) measure() {
+	var ages, latencies []float64
+	for _, answer := range v.answers {
+		sampleMs := v.genesis.SampleTimeMs(answer.body.Round)
+		isLive := answer.Kind == record.Stream && answer.SentMs < sampleMs
+		if isLive && v.isDue(answer.body.Round) && v.isHealthy(answer.Node, Interval{sampleMs, answer.ReceivedMs}) {
+			ages = append(ages, float64(answer.ReceivedMs-min(sampleMs, answer.body.TimestampMs)))
+		}
+	}
+	errorCount := 0
+	for _, event := range v.events[record.Latest] {
+		if event.SentMs < v.genesis.SampleTimeMs(2) || !v.isHealthy(event.Node, getInterval(event)) {
+			continue
+		}
+		if isSuccess(event) {
+			latencies = append(latencies, float64(event.ReceivedMs-event.SentMs))
+		} else {
+			errorCount++
+		}
+	}
+	v.addFigure("rounds published, of those scheduled", fmt.Sprintf("%d of %d", len(v.chain), v.getRoundAt(v.endMs)))
+	v.addFigure("ms from the sample to the stream event of a healthy node, in due rounds", formatDistribution(ages))
+	v.addFigure("ms per read of the latest value at healthy nodes", formatDistribution(latencies))
+	v.addFigure("failed reads of the latest value at healthy nodes, and across partitions", errorCount)
+	for _, fault := range v.timeline.Faults {
+		v.addFigure("fault "+fault.Name, v.summarizeFault(&fault))
+	}
+}
+
+func (v *verifier) summarizeFault(fault *Fault) string {
+	scheduledCount, dueCount, publishedCount, leastShare := 0, 0, 0, 1.0
+	for number := max(1, v.getRoundAt(fault.Possible[0]-1)+1); number <= v.getRoundAt(min(fault.Possible[1], v.endMs)); number++ {
+		scheduledCount++
+		if v.isDue(number) {
+			dueCount++
+		}
+		if round := v.rounds[number]; round != nil {
+			publishedCount++
+			leastShare = min(leastShare, float64(round.committee.SumWeight(round.Counted.HasBit))/float64(round.committee.TotalWeight()))
+		}
+	}
+	summary := fmt.Sprintf("%d rounds, %d due, %d published, least counted weight %.2f", scheduledCount, dueCount, publishedCount, leastShare)
+	current := v.getRoundAt(fault.Possible[1])
+	if next := v.findNextRound(current); next != nil && fault.preventsQuorum(v.getCommittee(current)) {
+		summary += fmt.Sprintf(", a current round %d ms after its end", next.firstReceivedMs-fault.Possible[1])
+	}
+	return summary
+}

@@ -1,0 +1,107 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/check/proof"
+	"github.com/pico-markets/oracle/check/record"
+)
+
+// Effect says how a fault changes what is promised.
+type Effect string
+
+// The effects of faults.
+const (
+	Down      Effect = "down"       // The nodes are killed or paused.
+	Wiped     Effect = "wiped"      // The nodes are killed, and restart with empty disks.
+	Degraded  Effect = "degraded"   // The nodes run, and liveness must not depend on them.
+	Byzantine Effect = "byzantine"  // The nodes lie to peers and clients.
+	Partition Effect = "partition"  // No traffic passes between the nodes and all others.
+	Clock     Effect = "clock"      // The nodes' wall clocks are wrong.
+	NoSources Effect = "no_sources" // Every vendor fails.
+	Tolerated Effect = "tolerated"  // Every promise holds unchanged.
+)
+
+var effects = []Effect{Down, Wiped, Degraded, Byzantine, Partition, Clock, NoSources, Tolerated}
+
+// Interval is a closed range of Unix milliseconds: [begin, end] in JSON.
+type Interval [2]int64
+
+func (i Interval) overlaps(other Interval) bool { return i[0] <= other[1] && other[0] <= i[1] }
+func (i Interval) contains(other Interval) bool { return i[0] <= other[0] && other[1] <= i[1] }
+
+// Fault is one injected fault. Injection takes time, so it has two intervals.
+type Fault struct {
+	Name   string   `json:"name"`
+	Effect Effect   `json:"effect"`
+	Nodes  []string `json:"nodes"`
+	// Possible covers every instant at which the fault may have been in force. It suspends liveness promises.
+	Possible Interval `json:"possible_ms"`
+	// Certain, if set, covers instants at which it was in force on all Nodes. It forbids progress without a quorum.
+	Certain Interval `json:"certain_ms"`
+}
+
+// Timeline lists what was done to a network from outside.
+type Timeline struct {
+	FormatVersion int `json:"format_version"`
+	// SettleMs is the time that a node gets to reconnect after a fault. A wiped node gets two periods more.
+	SettleMs int64   `json:"settle_ms"`
+	Faults   []Fault `json:"faults"`
+	// Departing and Joining name the members of the one approved committee change, if any.
+	Departing []string `json:"departing"`
+	Joining   []string `json:"joining"`
+}
+
+func (t *Timeline) validate(nodes []record.Node) error {
+	if t.FormatVersion != 1 {
+		return fmt.Errorf("timeline format_version is %d, expected 1", t.FormatVersion)
+	}
+	for _, fault := range t.Faults {
+		if !slices.Contains(effects, fault.Effect) {
+			return fmt.Errorf("fault %q has effect %q, expected one of %v", fault.Name, fault.Effect, effects)
+		}
+		if fault.Possible[0] > fault.Possible[1] || fault.Certain != (Interval{}) && !fault.Possible.contains(fault.Certain) {
+			return fmt.Errorf("fault %q has possible_ms %v, which is reversed or lacks certain_ms %v", fault.Name, fault.Possible, fault.Certain)
+		}
+		for _, name := range fault.Nodes {
+			if !slices.ContainsFunc(nodes, func(node record.Node) bool { return node.Name == name }) {
+				return fmt.Errorf("fault %q names the unknown node %q", fault.Name, name)
+			}
+		}
+	}
+	return nil
+}
+
+// isAffected reports whether a fault with one of the effects may have hit the node during interval.
+// An empty name matches every fault.
+func (v *verifier) isAffected(name string, interval Interval, effects ...Effect) bool {
+	for _, fault := range v.timeline.Faults {
+		possible := Interval{fault.Possible[0], fault.Possible[1] + v.timeline.SettleMs}
+		if fault.Effect == Wiped {
+			possible[1] += 2 * v.genesis.PeriodMs
+		}
+		if possible.overlaps(interval) && slices.Contains(effects, fault.Effect) && (name == "" || slices.Contains(fault.Nodes, name)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *verifier) isHealthy(name string, interval Interval) bool {
+	return !v.isAffected(name, interval, Down, Wiped, Degraded, Byzantine, Partition)
+}
+
+// hasHealthyQuorum reports whether an honest quorum was certainly connected throughout interval.
+func (v *verifier) hasHealthyQuorum(committee *proof.Committee, interval Interval) bool {
+	return committee.IsQuorum(committee.SumWeight(func(index int) bool { return v.isHealthy(committee.Members[index].Name, interval) }))
+}
+
+// preventsQuorum reports whether the fault alone leaves no connected quorum.
+func (f *Fault) preventsQuorum(committee *proof.Committee) bool {
+	weight := committee.SumWeight(func(index int) bool { return slices.Contains(f.Nodes, committee.Members[index].Name) })
+	if committee.IsQuorum(committee.TotalWeight() - weight) {
+		return false
+	}
+	return f.Effect == Down || f.Effect == Partition && !committee.IsQuorum(weight)
+}

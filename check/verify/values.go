@@ -1,0 +1,141 @@
+package verify
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+
+	"github.com/pico-markets/oracle/check/proof"
+	"github.com/pico-markets/oracle/check/record"
+)
+
+const (
+	// transcriptSyncMs is how long a transcript may stay unsynced (docs/storage.md).
+	transcriptSyncMs = 5000
+	// finalPollMs bounds how long before a sample its last poll starts (docs/sources.md).
+	finalPollMs = 2000
+	// toleranceBps is the price error at which a liquidation counts as wrongful.
+	toleranceBps = 50
+)
+
+// checkEligibility verifies each transcript from an honest node, and attaches one to each round.
+func (v *verifier) checkEligibility(promise *Promise) {
+	type key struct {
+		round int64
+		body  string
+	}
+	var events []*record.Event
+	isQueued := map[key]bool{}
+	for _, event := range v.events[record.Reveals] {
+		if isSuccess(event) && !v.isFromByzantine(event) && !isQueued[key{event.Round, event.Body}] && v.rounds[event.Round] != nil {
+			events, isQueued[key{event.Round, event.Body}] = append(events, event), true
+		}
+	}
+	transcripts, errs := make([]proof.Transcript, len(events)), make([]error, len(events))
+	runParallel(len(events), func(index int) {
+		round := v.rounds[events[index].Round]
+		if errs[index] = json.Unmarshal([]byte(events[index].Body), &transcripts[index]); errs[index] == nil {
+			errs[index] = transcripts[index].Verify(round.committee, round.parent, &round.Header)
+		}
+	})
+	for index, event := range events {
+		if promise.expect(errs[index] == nil, "%s: %v", describe{event}, errs[index]) {
+			v.rounds[event.Round].transcript = &transcripts[index]
+		}
+	}
+	var lostRounds []int64
+	for _, round := range v.chain {
+		if round.transcript == nil && round.firstReceivedMs < v.endMs {
+			// A power loss may drop a transcript everywhere, and with it the means to check the round.
+			mayBeLost := !v.hasHealthyQuorum(round.committee, Interval{round.firstReceivedMs, round.firstReceivedMs + transcriptSyncMs})
+			promise.expect(mayBeLost, "no gateway served a valid transcript of round %d", round.Round)
+			lostRounds = append(lostRounds, round.Round)
+		}
+	}
+	v.addFigure("rounds without a transcript, whose medians are unchecked", lostRounds)
+}
+
+// checkMedians rebuilds each header, with every result, from the round's transcript.
+func (v *verifier) checkMedians(promise *Promise) {
+	for _, round := range v.chain {
+		if round.transcript != nil {
+			header, _ := round.transcript.Recompute(v.genesis, round.committee, round.parent)
+			promise.expect(header.ComputeHash() == round.Hash, "round %d is %+v, and its reveals yield %+v", round.Round, round.Header, header)
+		}
+	}
+}
+
+func (v *verifier) checkHonestRange(promise *Promise) {
+	for _, round := range v.chain {
+		if round.transcript == nil {
+			continue
+		}
+		honestReveals := slices.DeleteFunc(slices.Clone(round.transcript.Reveals), func(reveal proof.Reveal) bool {
+			return v.isAffected(round.committee.Members[reveal.MemberIndex].Name, v.getLifetime(round), Byzantine)
+		})
+		for pairIndex, result := range round.Prices {
+			if result.Price == 0 {
+				continue
+			}
+			lowest, highest := proof.Price(math.MaxUint32), proof.Price(0)
+			for _, reveal := range honestReveals {
+				if price := reveal.Prices[pairIndex]; price != 0 {
+					lowest, highest = min(lowest, price), max(highest, price)
+				}
+			}
+			promise.expect(slices.IsSorted([]proof.Price{lowest, result.Low, result.Price, result.High, highest}),
+				"round %d %s: %+v is outside the honest reveals [%s, %s]", round.Round, result.Pair, result.Result, lowest, highest)
+		}
+	}
+}
+
+// checkNoGuess requires no_price without a quorum of reports, and while every vendor fails.
+func (v *verifier) checkNoGuess(promise *Promise) {
+	for _, round := range v.chain {
+		hasNoSources := slices.ContainsFunc(v.timeline.Faults, func(fault Fault) bool {
+			return fault.Effect == NoSources && fault.Certain.contains(Interval{round.TimestampMs - finalPollMs, round.firstReceivedMs})
+		})
+		for pairIndex, result := range round.Prices {
+			if hasNoSources || round.transcript != nil && !round.committee.IsQuorum(sumReportedWeight(round, pairIndex)) {
+				promise.expect(result.Price == 0, "round %d prices %s without a quorum of live reports", round.Round, result.Pair)
+			}
+		}
+	}
+}
+
+func sumReportedWeight(round *publishedRound, pairIndex int) (weight int64) {
+	for _, reveal := range round.transcript.Reveals {
+		if reveal.Prices[pairIndex] != 0 {
+			weight += round.committee.Members[reveal.MemberIndex].Weight
+		}
+	}
+	return weight
+}
+
+// checkAccuracy compares each price with the true prices at and just before the round's timestamp.
+func (v *verifier) checkAccuracy(promise *Promise) {
+	truths := map[int64][]map[string]json.Number{}
+	for _, event := range v.events[record.Truth] {
+		var truth map[string]json.Number
+		if isSuccess(event) && json.Unmarshal([]byte(event.Body), &truth) == nil {
+			truths[event.Round] = append(truths[event.Round], truth)
+		}
+	}
+	var errorsBps []float64
+	for _, round := range v.chain {
+		for _, result := range round.Prices {
+			if result.Price == 0 || truths[round.Round] == nil && round.firstReceivedMs >= v.endMs {
+				continue
+			}
+			errorBps := math.Inf(1)
+			for _, truth := range truths[round.Round] {
+				if truePrice, err := truth[result.Pair].Float64(); err == nil {
+					errorBps = min(errorBps, 1e4*math.Abs(result.Price.Float64()/truePrice-1))
+				}
+			}
+			promise.expect(errorBps <= toleranceBps, "round %d %s: %s is %.0f bps from the true price", round.Round, result.Pair, result.Price, errorBps)
+			errorsBps = append(errorsBps, errorBps)
+		}
+	}
+	v.addFigure("price error in bps", formatDistribution(errorsBps))
+}

@@ -1,0 +1,193 @@
+package verify
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/check/proof"
+	"github.com/pico-markets/oracle/check/record"
+)
+
+// verifyFixture passes the fixture through the record format.
+func verifyFixture(t *testing.T, f *fixture) *Report {
+	t.Helper()
+	var buffer bytes.Buffer
+	writer, err := record.NewWriter(&buffer, f.Setup)
+	require.NoError(t, err)
+	for _, event := range f.Events {
+		writer.Append(event)
+	}
+	require.NoError(t, writer.Close())
+	decoded, err := record.Read(&buffer)
+	require.NoError(t, err)
+	require.Equal(t, f.Events, decoded.Events)
+	report, err := Run([]*record.Record{decoded}, &f.timeline)
+	require.NoError(t, err)
+	return report
+}
+
+func editResult(round int64, result proof.Result) defects {
+	return defects{editResults: func(current int64, results []proof.Result) {
+		if current == round {
+			results[0] = result
+		}
+	}}
+}
+
+func editReports(round int64, price proof.Price) defects {
+	return defects{editReveal: func(current int64, reveal *proof.Reveal) {
+		if current == round {
+			reveal.Prices[0] = price
+		}
+	}}
+}
+
+func buildResult(price proof.Price) proof.Result {
+	return proof.Result{Price: price, Low: price, High: price, CountedWeight: 4}
+}
+
+func replaceText(event *record.Event, old, replacement string) {
+	event.Body = strings.Replace(event.Body, old, replacement, 1)
+}
+
+func addEvidence(f *fixture, signer string) {
+	parent := f.Genesis.BuildHeader()
+	evidence := proof.Evidence{CommitteeHash: parent.NextCommitteeHash, Height: 1, Commits: []proof.Commit{
+		signCommit(signer, parent, proof.Commit{Round: 1}), signCommit(signer, parent, proof.Commit{Round: 2}),
+	}}
+	f.find(record.Evidence, 0).Body = `{"evidence": [` + encode(evidence) + `]}`
+}
+
+func addFault(f *fixture, effect Effect, interval Interval, nodes ...string) {
+	f.timeline.Faults = append(f.timeline.Faults, Fault{Name: "added", Effect: effect, Nodes: nodes, Possible: interval, Certain: interval})
+}
+
+func delayRound(f *fixture, round int64) {
+	for _, event := range f.Events {
+		if event.ReceivedMs > getTime(round, 0) && event.ReceivedMs < getTime(round+1, 0) {
+			event.ReceivedMs = getTime(round+1, 1)
+		}
+	}
+}
+
+func refuse(event *record.Event, statusCode int, body string) {
+	event.StatusCode, event.Body, event.Certificate = statusCode, body, ""
+}
+
+var doctoredRecords = []struct {
+	promise, name string
+	defects       defects
+	doctor        func(f *fixture)
+}{
+	{promise: "certificate", name: "signers below a quorum", doctor: func(f *fixture) {
+		f.find(record.Latest, 2).Certificate = certify(&f.Genesis.Committee, &f.bodies[2].Header, 2)
+	}},
+	{promise: "certificate", name: "certificate of another round", doctor: func(f *fixture) {
+		f.find(record.Latest, 2).Certificate = f.find(record.Latest, 1).Certificate
+	}},
+	{promise: "certificate", name: "changed price", doctor: func(f *fixture) { replaceText(f.find(record.Latest, 2), `"100.00001"`, `"101"`) }},
+	{promise: "certificate", name: "changed price of one pair", doctor: func(f *fixture) {
+		body := roundBody{Header: f.bodies[2].Header, Hash: f.bodies[2].Hash, pairResult: pairResult{"BTC-USD", "priced", buildResult(truePrice)}}
+		f.find(record.Latest, 2).Body = encode(body)
+	}},
+	{promise: "agreement", name: "fork", doctor: func(f *fixture) { f.add(*buildFixture(editReports(2, truePrice)).find(record.Numbered, 2)) }},
+	{promise: "agreement", name: "published round called skipped", doctor: func(f *fixture) {
+		refuse(f.find(record.Numbered, 2), http.StatusGone, `{"error": {"code": "skipped", "next_round": 3}}`)
+	}},
+	{promise: "order", name: "stream omits a round", doctor: func(f *fixture) { f.find(record.Stream, 3).Round = 1 }},
+	{promise: "order", name: "stream repeats a round", doctor: func(f *fixture) { f.find(record.Stream, 3).Round = 3 }},
+	{promise: "order", name: "another round than requested", doctor: func(f *fixture) { f.find(record.Numbered, 3).Round = 2 }},
+	{promise: "order", name: "break in the chain", doctor: func(f *fixture) {
+		f.Events = slices.DeleteFunc(f.Events, func(event *record.Event) bool { return event.Path == "2" })
+	}},
+	{promise: "eligibility", name: "reveal that opens no commit", doctor: func(f *fixture) { replaceText(f.find(record.Reveals, 2), `"100.00003"`, `"100.00004"`) }},
+	{promise: "eligibility", name: "reveal of a non-member", doctor: func(f *fixture) {
+		replaceText(f.find(record.Reveals, 2), `"member_index":3,"salt"`, `"member_index":4,"salt"`)
+	}},
+	{promise: "eligibility", name: "missing transcript", doctor: func(f *fixture) { f.remove(f.find(record.Reveals, 9)) }},
+	{promise: "median", name: "upper median", defects: editResult(2, buildResult(truePrice+2))},
+	{promise: "validity", name: "price above all reveals", defects: editResult(2, buildResult(truePrice+4))},
+	{promise: "validity", name: "price that only Byzantine members support", defects: editResult(2, buildResult(truePrice+3)), doctor: func(f *fixture) {
+		addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d")
+	}},
+	{promise: "no-guess", name: "price without reports", defects: editResult(roundCount, buildResult(truePrice))},
+	{promise: "no-guess", name: "reports without sources", defects: editReports(roundCount, truePrice)},
+	{promise: "durability", name: "round missing from a history", doctor: func(f *fixture) { f.remove(f.find(record.History, 2)) }},
+	{promise: "recovery", name: "latest round regresses", doctor: func(f *fixture) {
+		event := f.find(record.Latest, 2)
+		event.SentMs, event.ReceivedMs = getTime(3, 300), getTime(3, 301)
+	}},
+	{promise: "recovery", name: "served round is denied", doctor: func(f *fixture) {
+		event := f.find(record.Numbered, 2)
+		event.Node = "a"
+		refuse(event, http.StatusNotFound, "{}")
+	}},
+	{promise: "deadline", name: "late round", doctor: func(f *fixture) { delayRound(f, 2) }},
+	{promise: "deadline", name: "late round with a quarter down", doctor: func(f *fixture) {
+		delayRound(f, 2)
+		addFault(f, Down, Interval{getTime(2, 0), getTime(3, 0)}, "d")
+	}},
+	{promise: "deadline", name: "skipped rounds without a fault", doctor: func(f *fixture) { f.timeline.Faults = f.timeline.Faults[1:] }},
+	{promise: "inclusion", name: "no price with live sources", defects: editReports(2, 0)},
+	{promise: "halt", name: "round during a partition", doctor: func(f *fixture) { addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d") }},
+	{promise: "last-value", name: "refusal during a partition", doctor: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
+	{promise: "last-value", name: "silence during a partition", doctor: func(f *fixture) { refuse(f.find(record.Latest, -3), 0, "") }},
+	{promise: "staleness", name: "old value not marked", doctor: func(f *fixture) { f.find(record.Latest, -3).IsStale = false }},
+	{promise: "staleness", name: "fresh value marked", doctor: func(f *fixture) { f.find(record.Latest, 2).IsStale = true }},
+	{promise: "accuracy", name: "price 60 bps off", doctor: func(f *fixture) { replaceText(f.find(record.Truth, 2), "100", "100.6") }},
+	{promise: "rotation", name: "unapproved change", doctor: func(f *fixture) { f.timeline.Departing = []string{"c"} }},
+	{promise: "rotation", name: "member never retires", doctor: func(f *fixture) { replaceText(f.find(record.Status, 0), "retired", "active") }},
+	{promise: "evidence", name: "honest member equivocates", doctor: func(f *fixture) { addEvidence(f, "a") }},
+	{promise: "evidence", name: "proof signed by another member", doctor: func(f *fixture) {
+		addEvidence(f, "b")
+		addFault(f, Byzantine, Interval{getTime(1, 0), getTime(1, 1)}, "a")
+	}},
+	{promise: "consumers", name: "watch omits a round", doctor: func(f *fixture) { f.remove(f.find(record.Watch, 2)) }},
+	{promise: "consumers", name: "watch prints another price", doctor: func(f *fixture) { replaceText(f.find(record.Watch, 2), `"100.00001"`, `"101"`) }},
+	{promise: "consumers", name: "liquidator stalls", doctor: func(f *fixture) { f.remove(f.find(record.Liquidator, roundCount)) }},
+	{promise: "consumers", name: "liquidation without a price", doctor: func(f *fixture) { replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ") }},
+	{promise: "injection", name: "crashed node answers", doctor: func(f *fixture) { addFault(f, Down, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
+	{promise: "injection", name: "clock is not stepped", doctor: func(f *fixture) { addFault(f, Clock, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
+	{promise: "injection", name: "Byzantine member behaves", doctor: func(f *fixture) { addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d") }},
+}
+
+func TestCorrectRecordShowsEveryPromise(t *testing.T) {
+	report := verifyFixture(t, buildFixture(defects{}))
+	require.Empty(t, report.ListViolated(), "%s", report)
+	doctoredPromises := map[string]bool{}
+	for _, test := range doctoredRecords {
+		doctoredPromises[test.promise] = true
+	}
+	for _, promise := range report.Promises {
+		require.Positive(t, promise.CaseCount, promise.Name)
+		require.True(t, doctoredPromises[promise.Name], "no doctored record violates %s", promise.Name)
+	}
+}
+
+func TestDoctoredRecordsAreRejected(t *testing.T) {
+	for _, test := range doctoredRecords {
+		t.Run(test.promise+"/"+test.name, func(t *testing.T) {
+			f := buildFixture(test.defects)
+			if test.doctor != nil {
+				test.doctor(f)
+			}
+			require.Contains(t, verifyFixture(t, f).ListViolated(), test.promise)
+		})
+	}
+}
+
+func TestInvalidTimelineNamesTheValue(t *testing.T) {
+	for expected, fault := range map[string]Fault{
+		`effect "asleep"`:   {Effect: "asleep"},
+		`unknown node "z"`:  {Effect: Down, Nodes: []string{"z"}},
+		"certain_ms [1 20]": {Effect: Down, Possible: Interval{1, 10}, Certain: Interval{1, 20}},
+	} {
+		_, err := Run([]*record.Record{&buildFixture(defects{}).Record}, &Timeline{FormatVersion: 1, Faults: []Fault{fault}})
+		require.ErrorContains(t, err, expected)
+	}
+}
