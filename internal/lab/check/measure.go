@@ -177,7 +177,9 @@ func (c *checker) measureUsage() {
 			waitMs = append(waitMs, float64(wait.Ms))
 		}
 	}
-	c.report.CPUWaitMsPerRound = summarize(waitMs)
+	if c.report.CPUWaitMsPerRound = summarize(waitMs); c.report.CPUWaitMsPerRound.P99 > toMs(c.period)/2 {
+		c.addWarning("the machine was overloaded: in some periods validators waited %.0f ms for a core", c.report.CPUWaitMsPerRound.P99)
+	}
 	for name, values := range roundTrips {
 		c.report.RoundTripMs[name] = summarize(values).P50
 	}
