@@ -102,7 +102,14 @@ func (i *Instance) chooseBlock(state *viewState, timers deadlines) (chain.Hash, 
 
 func (i *Instance) hasViewFailed(state *viewState, timers deadlines) bool {
 	committee, clock, votes := i.config.Committee, i.config.Clock, &state.tallies[chain.Notarize]
-	isSplit := !committee.IsQuorum(votes.leadingWeight + committee.TotalWeight() - votes.weight)
+	outstandingWeight := committee.TotalWeight() - votes.weight
+	for member := range i.config.Offenders.All() {
+		if votes.getBallot(member) == nil {
+			outstandingWeight -= committee.Members[member].Weight
+		}
+	}
+	// Without two blocks there is no split, even if too many members are offenders for now.
+	isSplit := len(votes.blockWeights) > 1 && !committee.IsQuorum(votes.leadingWeight+outstandingWeight)
 	if isSplit || !i.canFinalize(state) {
 		return true
 	}

@@ -13,16 +13,13 @@ type allowance time.Duration
 
 const allowanceBurst = time.Second
 
-// Costs of the replies other than entries and rounds.
+// Costs of the replies other than entries.
 const (
 	smallReplyCost    = 25 * time.Millisecond
 	stateReplyCost    = 100 * time.Millisecond
 	blockReplyCost    = 100 * time.Millisecond
 	documentReplyCost = 500 * time.Millisecond
 )
-
-// syncBytesPerSecond is what all members together serve to one node, or one member to all others.
-const syncBytesPerSecond = 32 << 20
 
 // admitReply charges cost to a, or counts a drop and returns false.
 func (r *Replica) admitReply(a *allowance, cost time.Duration) bool {
@@ -37,16 +34,3 @@ func (r *Replica) admitReply(a *allowance, cost time.Duration) bool {
 // getEntryBatchSize returns how many entries one request can draw, and one peer per second. It
 // covers the entries of a faulty third, which may have reached only one honest member.
 func (r *roster) getEntryBatchSize() int { return max(len(r.peers)/3, 16) }
-
-// estimateSyncCost charges a sync request by the size of its response.
-func (r *Replica) estimateSyncCost(request *wire.Message) time.Duration {
-	const bytesPerResult, bytesPerPrice, bytesPerHeader = 20, 4, 512
-	memberCount, pairCount := len(r.tip.Committee.Members), len(r.tip.Committee.Pairs)
-	roundSize := bytesPerHeader + bytesPerResult*pairCount
-	if request.GetSyncRequest().GetWithTranscripts() {
-		roundSize += bytesPerPrice * pairCount * memberCount
-	}
-	roundCount := min((r.storedHeight+2-min(request.GetHeight(), r.storedHeight+2))/2, maxSyncRounds)
-	size := min(int(roundCount)*roundSize, syncResponseSize)
-	return smallReplyCost + time.Duration(size*memberCount)*time.Second/syncBytesPerSecond
-}

@@ -87,11 +87,13 @@ func (r *Replica) chooseSyncSource(nextHeight uint64) *peer {
 	if r.catchUp.highestClaim <= nextHeight {
 		return nil
 	}
+	// Outsiders matter only to a node whose committee is gone, and can make it verify large forgeries.
+	isMeshEnough := r.recovery.isDone && r.roster.committee.IsQuorum(r.roster.committee.SumWeights(r.findLiveMembers()))
 	var best *peer
 	r.catchUp.highestClaim = 0
 	for _, p := range r.peers.list {
 		r.catchUp.highestClaim = max(r.catchUp.highestClaim, p.height)
-		if p.isConnected && p.height > nextHeight && (best == nil || compareSyncSources(p, best) < 0) {
+		if p.isConnected && (p.isInMesh || !isMeshEnough) && p.height > nextHeight && (best == nil || compareSyncSources(p, best) < 0) {
 			best = p
 		}
 	}

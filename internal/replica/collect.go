@@ -85,9 +85,14 @@ func (h *height) computeOutlook() round.Outlook {
 		members.Set(h.roster.self)
 		return members
 	}
+	// A slow member's tick is late too, so the previous one is enough to be expected.
+	awaited, expected := selectTicked(number), selectTicked(number-1)
+	// If one lost tick excluded a member, packet loss would give most members different sets.
+	if parent := r.tip.Header; parent.CommitteeHash == parent.NextCommitteeHash {
+		awaited = awaited.Union(expected.Intersect(parent.Sealed))
+	}
 	return round.Outlook{
-		// A slow member's tick is late too, so the previous one is enough to be expected.
-		Awaited: selectTicked(number), Expected: selectTicked(number - 1).Subtract(h.missedCutoff),
+		Awaited: awaited, Expected: expected.Subtract(h.missedCutoff),
 		// Under clock skew honest members sample up to one lead after the pulse.
 		Grace: grace, GraceFrom: pulseAt + r.pacer.Lead(), CutoffAt: max(pulseAt+period/2, startedAt+grace),
 	}

@@ -149,12 +149,16 @@ func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []
 	return chosen
 }
 
-func (h *height) answerEntryRequest(p *peer, requested chain.Bitmap) {
+func (h *height) answerEntryRequest(requester int, requested chain.Bitmap) {
+	if h.roster.offenders.Has(requester) {
+		h.ReportDrop(wire.DropOffender)
+		return
+	}
 	if !requested.Fits(len(h.roster.peers)) {
 		h.ReportDrop(wire.DropMalformed)
 		return
 	}
-	entryCost := time.Second / time.Duration(h.roster.getEntryBatchSize())
+	p, entryCost := h.roster.peers[requester], time.Second/time.Duration(h.roster.getEntryBatchSize())
 	for member := range requested.Intersect(h.pool.Members).All() {
 		if !h.replica.admitReply(&p.entryAllowance, entryCost) {
 			return

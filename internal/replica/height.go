@@ -132,7 +132,7 @@ func (h *height) advance() (*round.Block, *chain.Certificate) {
 func (h *height) receive(member int, message *wire.Message) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_EntryRequest:
-		h.answerEntryRequest(h.roster.peers[member], body.EntryRequest)
+		h.answerEntryRequest(member, body.EntryRequest)
 	case *wire.Message_BlockRequest:
 		h.answerBlockRequest(h.roster.peers[member], body.BlockRequest)
 	default:
@@ -217,6 +217,9 @@ func (h *height) ReportDrop(reason string) { h.replica.reportDrop(reason) }
 // so that an equivocator cannot cause a write in every round.
 func (h *height) ReportEvidence(evidence *chain.Evidence) {
 	r, committee := h.replica, h.roster.committee
+	if evidence.Member != h.roster.self {
+		h.roster.offenders.Set(evidence.Member)
+	}
 	if !r.equivocators.Find(committee, h.number).Has(evidence.Member) {
 		r.equivocators[committee.Members[evidence.Member].PublicKey] = h.number
 		r.output.Evidence = append(r.output.Evidence, evidence)

@@ -28,7 +28,10 @@ type peer struct {
 	buffered     []*wire.Message
 	bufferedSize int
 	// Separate allowances keep large replies from blocking small ones.
-	controlAllowance, entryAllowance, syncAllowance allowance
+	controlAllowance, entryAllowance allowance
+	// syncRequest waits in the sync queue, which syncUsage orders.
+	syncRequest *wire.Message
+	syncUsage   time.Duration
 
 	recoveryResponse *wire.Message
 	isSyncRequested  bool

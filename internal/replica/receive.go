@@ -26,9 +26,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case nil:
 		r.reportDrop(wire.DropMalformed)
 	case *wire.Message_SyncRequest:
-		if r.admitReply(&p.syncAllowance, r.estimateSyncCost(message)) {
-			r.output.SyncJobs = append(r.output.SyncJobs, SyncJob{key, message})
-		}
+		r.queueSyncRequest(p, message)
 	case *wire.Message_SyncResponse:
 		r.receiveSyncResponse(p, body.SyncResponse)
 	case *wire.Message_CommitteeRequest:

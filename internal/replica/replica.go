@@ -43,6 +43,7 @@ type Replica struct {
 	log       voteLog
 	recovery  recovery
 	catchUp   catchUp
+	syncQueue syncQueue
 	// storedHeight is the newest round that the driver has stored.
 	storedHeight uint64
 
@@ -115,6 +116,7 @@ func (r *Replica) Advance(now Instant) *Output {
 	r.refreshMeasurements()
 	r.advanceHeights()
 	r.advanceCatchUp()
+	r.releaseSyncJobs()
 	r.fetchPendingDocument()
 	r.announceStatus()
 	r.retransmit()
