@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"testing"
@@ -55,6 +56,9 @@ type gatewayFixture struct {
 func getServerCPUs() string { return cmp.Or(os.Getenv("ORACLE_BENCH_SERVER_CPUS"), "0-7") }
 
 func startGateway(b *testing.B) *gatewayFixture {
+	// Collections in the load generator would count as the server's latency.
+	previousPercent := debug.SetGCPercent(1000)
+	b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
 	directory := b.TempDir()
 	binary := filepath.Join(directory, "oracle")
 	output, err := exec.Command("go", "build", "-o", binary, "../cmd/oracle").CombinedOutput()

@@ -39,7 +39,7 @@ func (c *Client) GetTranscripts(ctx context.Context, headers []*chain.Header) ([
 			start = end
 		}
 		if index := slices.Index(transcripts, nil); index >= 0 {
-			return struct{}{}, fmt.Errorf("transcript of round %d is %w", headers[index].Round, ErrPruned)
+			return struct{}{}, fmt.Errorf("transcript of round %d is %w or was never received; ask a gateway, which backfills and keeps transcripts", headers[index].Round, ErrPruned)
 		}
 		return struct{}{}, nil
 	})

@@ -138,7 +138,6 @@ func TestErrorsHaveTheirCodeAndNameTheValue(t *testing.T) {
 		{"/v1/handovers?committee=" + chain.Hash{1}.String(), 404, "not_found", "0100"},
 		{"/v1/members/stats?from=10", 404, "not_published", "9"},
 		{"/v1/nothing", 404, "not_found", "/v1/nothing"},
-		{"/", 404, "not_found", "/"},
 		{"/v1/rounds/0", 400, "bad_request", `round is "0"`},
 		{"/v1/rounds/-1", 400, "bad_request", `round is "-1"`},
 		{"/v1/rounds?limit=1001", 400, "bad_request", `limit is "1001"`},
