@@ -68,3 +68,25 @@ AMD EPYC VM shared with other jobs (load 10 to 30 on 32 cores), `GOMAXPROCS=1`, 
 Warm figures are from `go test ./internal/feed -run '^$' -bench .`. Parsing is about a third of a poll against the
 simulator; the rest is system calls, wake-ups and table updates. Real bulk tickers list more than 400 symbols and
 need TLS, so they will cost more than 8 ms per round; that was not measured.
+
+## Scenarios
+
+`oracle-lab run scenarios/market-NAME.toml`, 120 validators, 400 pairs and 2,000,000 accounts on one 32-core AMD EPYC VM
+that other jobs kept at a load of 60 to 170. No run had a wrongful or a missed liquidation.
+
+| Scenario | Rounds | Error p99 / max, bps | `no_price` |
+|---|---|---|---|
+| `healthy` | 20 of 3 s | 6.9 / 10.9 | 0 |
+| `frozen-vendors` | 128 of 15 s | 6.4 / 9.7 | 0 |
+| `frozen-pairs` | 20 of 3 s | 2.4 / 3.4 | The 115 unpegged of the 120 frozen pairs, in exactly rounds 5 to 14 |
+| `crash` | 16 of 3 s | 2.4 / 4.4 | 0 |
+| `vendor-faults` | 16 of 3 s | 2.8 / 3.9 | 0 |
+
+The first runs of the last three, at a load of 1,100, missed most deadlines. Their prices were still within 6 bps, with
+no avoidable `no_price`.
+
+`frozen-vendors` passed but showed a wrong guess: that an early sample always has 300 ms of notice. In the round after
+the clocks stepped, 38 members with fast clocks sampled at the pulse, before their final poll, and abstained on every
+pair; 82 reports remained. Evenly spaced polls would have needed a fourth poll and quotes 10 s old. Instead, after a
+pulse that is more than 1 s early, members sample at the end of the lead. `market-early-pulse.toml` isolates the case:
+25% `no_price` before, none after.
