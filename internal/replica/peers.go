@@ -84,9 +84,16 @@ func (r *Replica) Connect(now Instant, key chain.MemberKey) {
 	r.setTime(now)
 	p := r.peers.getOrAdd(key)
 	p.isConnected, p.connectedAt, p.height, p.isSyncRequested = true, r.clock.Now, 0, false
+	member := r.roster.committee.FindMember(key)
+	// The peer may have restarted with a corrected clock, and repeats its tick at once.
+	if p.tick > r.pacer.OwnTick()+1 {
+		if p.tick = 0; member >= 0 {
+			r.pacer.ForgetTick(member)
+		}
+	}
 	r.send(p, r.newStatus())
 	r.requestRecovery(p)
-	if r.roster.self >= 0 && r.roster.committee.FindMember(key) >= 0 {
+	if r.roster.self >= 0 && member >= 0 {
 		r.send(p, r.current.newStateRequest())
 	}
 }

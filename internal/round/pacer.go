@@ -73,6 +73,13 @@ func (p *Pacer) ReceiveTick(member int, round uint64) {
 	p.ticks[member] = max(previous, round)
 }
 
+// ForgetTick drops a member's tick. Otherwise the far-future ticks of clocks that were once wrong
+// would add up over the years, and at more than W/3 take the chain to that future.
+func (p *Pacer) ForgetTick(member int) {
+	p.ticks[member] = 0
+	p.recount()
+}
+
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time) {
 	tick := min(p.genesis.RoundAt(wall.Add(p.Lead()).UnixMilli()), chain.MaxRound)

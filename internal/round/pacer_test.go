@@ -69,3 +69,11 @@ func TestHandoverRecountsTheTicksOfTheNewMembers(t *testing.T) {
 	pacer.Advance(getWall(3))
 	require.EqualValues(t, 3, pacer.Pulse())
 }
+
+func TestForgottenTicksDoNotAddUp(t *testing.T) {
+	pacer := newTestPacer()
+	deliverTicks(pacer, getWall(0), 1_000_000, 1, 2)
+	pacer.ForgetTick(1)
+	deliverTicks(pacer, getWall(0), 1_000_000, 3)
+	require.Zero(t, pacer.OwnTick())
+}
