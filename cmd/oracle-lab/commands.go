@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	reportFileName = "report.json"
-	plotFileName   = "price-age.svg"
+	reportFileName    = "report.json"
+	nodeDirectoryName = "nodes"
+	plotFileName      = "price-age.svg"
 	// defaultFirstPort keeps the ports of 2,000 nodes below 16384, and clear of those that devnet picks for up to 400.
 	defaultFirstPort = 9000
 )
@@ -68,7 +69,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Run a scenario on this machine; exit 0 only if every invariant held",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.DataDirectory = filepath.Join(options.OutputDirectory, "nodes")
+			options.DataDirectory = filepath.Join(options.OutputDirectory, nodeDirectoryName)
 			if err := loadScenario(command, arguments[0], &options); err != nil {
 				return err
 			}
@@ -137,23 +138,27 @@ func newCheckCommand() *cobra.Command {
 	return command
 }
 
-func checkHistories(output io.Writer, title, outputDirectory string, directories ...string) error {
+// writeReport checks the histories in directories, and writes the report and the plot.
+func writeReport(title, outputDirectory string, directories ...string) (*check.Report, error) {
 	recorded, err := history.ReadDirectories(directories...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	report, err := check.Check(recorded)
 	if err != nil {
+		return nil, err
+	}
+	return report, errors.Join(os.MkdirAll(outputDirectory, 0o750), jsonfile.Write(filepath.Join(outputDirectory, reportFileName), report, 0o644),
+		os.WriteFile(filepath.Join(outputDirectory, plotFileName), plot.Draw(title, report), 0o644))
+}
+
+func checkHistories(output io.Writer, title, outputDirectory string, directories ...string) error {
+	report, err := writeReport(title, outputDirectory, directories...)
+	if err != nil {
 		return err
 	}
-	report.WriteSummary(output)
-	reportPath := filepath.Join(outputDirectory, reportFileName)
-	if err := errors.Join(os.MkdirAll(outputDirectory, 0o750), jsonfile.Write(reportPath, report, 0o644),
-		os.WriteFile(filepath.Join(outputDirectory, plotFileName), plot.Draw(title, report), 0o644)); err != nil {
-		return err
-	}
-	if !report.Passed {
-		return fmt.Errorf("%d violations and %d other failures; see %s", len(report.Violations), len(report.Failures), reportPath)
+	if report.WriteSummary(output); !report.Passed {
+		return fmt.Errorf("%d violations and %d other failures; see %s", len(report.Violations), len(report.Failures), filepath.Join(outputDirectory, reportFileName))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/lab/check"
 	"github.com/pico-markets/oracle/internal/lab/harness"
+	"github.com/pico-markets/oracle/internal/lab/history"
 )
 
 // mainVariable makes the test binary act as oracle-lab, also as its own children.
@@ -73,6 +75,17 @@ func TestRunWithFaults(t *testing.T) {
 	manifest, err := devnet.ReadManifest(directory)
 	require.NoError(t, err)
 	requireNoChildren(t, manifest)
+}
+
+func TestSuiteFailsOnAMajorityOfLiars(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	command := newCommand(t, "suite", "testdata/majority.toml", "--out", directory)
+	command.Stdout = nil
+	output, err := command.Output()
+	require.Error(t, err)
+	require.Contains(t, string(output), "| majority | FAIL |")
+	require.True(t, slices.ContainsFunc(readReport(t, filepath.Join(directory, "majority")).Violations, func(v history.Violation) bool { return v.Invariant == "validity" }))
 }
 
 func TestInterruptStopsTheChildren(t *testing.T) {
