@@ -120,7 +120,7 @@ func (v *verifier) summarizeFault(fault *Fault) string {
 	summary := fmt.Sprintf("%d rounds, %d due, %d published, least counted weight %.2f", scheduledCount, dueCount, publishedCount, leastShare)
 	current := v.getRoundAt(fault.Possible[1])
 	if next := v.findNextRound(current); next != nil && fault.preventsQuorum(v.getCommittee(current)) {
-		summary += fmt.Sprintf(", a current round %d ms after its end", next.firstReceivedMs-fault.Possible[1])
+		summary += fmt.Sprintf(", a current round %d ms after its end", max(0, next.firstReceivedMs-fault.Possible[1]))
 	}
 	return summary
 }

@@ -1,0 +1,38 @@
+# The independent check
+
+## Problem
+
+The simulator and the lab share `chain` with the product, so a mistake in a format or in the median could be on both sides
+of their comparisons. Neither has real power loss, TCP over lossy links, or homes made with the operator's commands.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Source of the checker | The SDK; or the documents alone | The documents. `check/proof` passed every vector that it reads on its first run, so `formats.md` does suffice for a verifier |
+| When to judge | While recording; or afterwards | Afterwards. A wrong check can be fixed without another run on 168 machines, and a check can be tested on a doctored record |
+| Record size | Every body; hashes only; each distinct body once | Each distinct body once, without `certificate` and `stale`, under zstd. Hashes would not show what a wrong answer said. With 121 nodes and all reveals, 16 rounds took 5.0 MB |
+| Fault times | One interval; or two | Two. Injection takes seconds. A wide interval would demand a halt that has not begun, and a narrow one a deadline that is not owed |
+| Clock steps and 2% loss | Excuse the nodes; or not | Not excused: the requirements promise the deadline while a quorum is connected. That is stricter than the lab, which needs clocks within a period |
+| Enough rounds in little time | One network after the other; or both at once | A 30 s and a 3 s network on the same machines. Both see every fault |
+
+A check without a case prints NOT SHOWN, and `injection` fails if a stopped node answered, so an empty run cannot pass for a good one.
+
+## Rehearsals on one machine
+
+Both ran on loopback, on 32 cores with a load average of 80 to 200 from other work, so their latencies mean little.
+
+| Run | Faults | Result |
+|---|---|---|
+| 15 validators with Zipf weights, 5 standbys, 5 gateways and 3 recorders, for 577 s at both periods | SIGKILL of 30% of the weight and of everything; 12 s pauses of 28% and 47%; three emptied disks; 22% Byzantine; a freeze of 3 of 10 vendors with a 5% jump; an outage of all vendors; a rotation of 5 members; a rolling restart | No violation in 704,000 answers. 19 of 19 and 188 of 192 rounds were published, and all 195 due rounds met their deadline. 2,571 forged answers were rejected. The largest price error was 8.6 bps |
+| A devnet of 120 validators and a gateway, for 16 rounds of 3 s | None | No violation. Verifying 24,000 answers took 1.3 s |
+
+Neither had power loss, partitions, packet loss, disk faults or clock steps, and no value became old enough to be stale.
+
+## Limits of the check
+
+- It sees only what clients see: not the secrecy of reports, and not an honest reveal that was left out of a priced round.
+- The honest range comes from the counted reveals, which is at least as narrow as that of all honest reveals.
+- It cannot see the liquidator's accounts. The bound of 50 bps on the price error stands in for wrongful liquidations.
+- The deadline is met when the first client has the round. Other nodes must only hold it at the end; their delay is a printed figure.
+- It reads JSON. The binary format is covered only through gateways, `oracle watch` and the liquidator.
