@@ -33,7 +33,7 @@ reasoning only. Real processes run a round in seconds and do not replay, so they
    deadline. Fix: only claims of a third of the weight back off.
 4. **A state reply repeated every `finalize` vote** (a scripted hour of lost `finalize` votes, which ran for over 10
    minutes). The first version of fix 2 did not back off after a notarization, which made it worse. Fix: only votes of the
-   last three views are repeated, and that wait backs off too. The test now takes about 2 s.
+   last three views are repeated, and that wait backs off too. The test now takes seconds.
 
 Each has a scripted test in `internal/replica` or `internal/consensus`, and its seeds are in `TestRegressionSeeds`.
 No seed produced a fork or a price outside the honest range.
@@ -68,3 +68,6 @@ AMD EPYC, 32 shared logical cores. `nice -n 19 oracle-sim run --workers 16 --fir
 
 They ran 5.4 billion events and 6.3 million rounds, of which 1.5 million were decided after view 0 and 290,047 handed over,
 with 2.9 million crashes, 531,780 of them with a disk fault. 472,984 seeds had Byzantine nodes and 169,068 had twins.
+
+After aggregators and early proposals, commit 7aee237 ran 301,982 further seeds from 1,000,000 on without a failure, 140,928
+of them with members that relied on aggregators.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,15 +88,39 @@ func TestEachBehaviorFiresAndReachesHonestMembers(t *testing.T) {
 	}
 }
 
-// A member that is known to equivocate is out of the lottery, so it cannot also act as a leader.
-func TestCombinedBehaviorsAllFire(t *testing.T) {
-	for _, excluded := range [][]byzantine.Behavior{{byzantine.Equivocate}, {byzantine.SilentLeader, byzantine.SlowLeader, byzantine.Censor}} {
-		behaviors := slices.DeleteFunc(slices.Clone(byzantine.Behaviors), func(b byzantine.Behavior) bool { return slices.Contains(excluded, b) })
-		result := runBehaviors(t, behaviors...)
-		for _, behavior := range behaviors {
-			require.Positive(t, result.Firings[behavior], behavior)
-		}
+func TestAllBehaviorsTogetherFire(t *testing.T) {
+	result := runBehaviors(t, byzantine.Behaviors...)
+	for _, behavior := range byzantine.Behaviors {
+		require.Positive(t, result.Firings[behavior], behavior)
 	}
+}
+
+// The firing counts of the leader behaviors include breaking view 0, so this looks at the proposals.
+func TestLeaderBehaviorsChangeTheProposals(t *testing.T) {
+	countProposals := func(behavior byzantine.Behavior) (sentCount, censoredCount int) {
+		config := sim.NewConfig(10)
+		config.Rounds, config.Byzantine, config.Plan = 16, []int{0, 1, 2}, byzantine.Plan{Behaviors: []byzantine.Behavior{behavior}}
+		config.Intercept = func(p sim.Packet) time.Duration {
+			if p.From < 3 && p.Class == sim.ClassProposal {
+				sentCount++
+				if !chain.Bitmap(p.Message.GetProposal().Block.Members).Contains(chain.Bitmap{0b11111000, 0b11}) {
+					censoredCount++
+				}
+			}
+			return 0
+		}
+		result, err := sim.Run(config)
+		require.NoError(t, err)
+		require.Nil(t, result.Violation)
+		return sentCount, censoredCount
+	}
+	sentCount, censoredCount := countProposals(byzantine.SlowLeader)
+	require.Positive(t, sentCount)
+	require.Zero(t, censoredCount)
+	_, censoredCount = countProposals(byzantine.Censor)
+	require.Positive(t, censoredCount)
+	sentCount, _ = countProposals(byzantine.SilentLeader)
+	require.Zero(t, sentCount)
 }
 
 func TestParseBehavior(t *testing.T) {

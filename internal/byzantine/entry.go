@@ -51,6 +51,7 @@ func (m *machine) rewriteEntry(r *round, to []chain.MemberKey, message *wire.Mes
 		return
 	}
 	if m.shouldSplitFrozenSets(r, message.Height) && (wire.IsSealHeight(message.Height) || behavior != WithholdReveal && behavior != BadReveal) {
+		m.config.CountFiring(m.drawBehavior(r, leaderBehaviors))
 		m.splitFrozenSets(to, message)
 		return
 	}

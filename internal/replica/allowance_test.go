@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/byzantine"
@@ -15,10 +16,9 @@ import (
 )
 
 // countReplies injects requests at once, and counts node 0's messages of class to the sender within a second.
-func countReplies(t *testing.T, pairCount int, class sim.Class, requests ...*wire.Message) (count int) {
+func countReplies(t *testing.T, class sim.Class, requests ...*wire.Message) (count int) {
 	const offset = -5 * time.Second
 	config := newInjectionConfig(faultyMember, offset, func() []*wire.Message { return requests })
-	config.Committees[0].PairCount = pairCount
 	config.Intercept = func(p sim.Packet) time.Duration {
 		if p.From == 0 && p.To == faultyMember && p.Class == class && (p.SentAt-2*period-offset).Abs() < time.Second {
 			count++
@@ -29,7 +29,7 @@ func countReplies(t *testing.T, pairCount int, class sim.Class, requests ...*wir
 	return count
 }
 
-func TestRepliesAreLimitedByKindAndBySize(t *testing.T) {
+func TestRepliesAreLimitedByKind(t *testing.T) {
 	const requestCount = 200
 	repeat := func(request *wire.Message) []*wire.Message {
 		return slices.Repeat([]*wire.Message{request}, requestCount)
@@ -37,18 +37,38 @@ func TestRepliesAreLimitedByKindAndBySize(t *testing.T) {
 	syncRequests := repeat(&wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}})
 	entryRequests := repeat(&wire.Message{Height: 2, Body: &wire.Message_EntryRequest{EntryRequest: []byte{0b1111}}})
 
-	smallCount, largeCount := countReplies(t, 2, sim.ClassSync, syncRequests...), countReplies(t, 8000, sim.ClassSync, syncRequests...)
-	require.Less(t, smallCount, requestCount/2)
-	require.Less(t, largeCount, smallCount/2)
-	require.Positive(t, largeCount)
+	require.Equal(t, 2, countReplies(t, sim.ClassSync, syncRequests...), "one request is answered at once, and only the newest of the others waits")
 
-	revealCount := countReplies(t, 2, sim.ClassReveal, entryRequests...)
+	revealCount := countReplies(t, sim.ClassReveal, entryRequests...)
 	require.GreaterOrEqual(t, revealCount, 4)
 	require.Less(t, revealCount, requestCount/2)
 
 	recoveryRequest := &wire.Message{Height: 3, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
-	require.Equal(t, 1, countReplies(t, 2, sim.ClassRecovery, slices.Concat(syncRequests, entryRequests, []*wire.Message{recoveryRequest})...),
+	require.Equal(t, 1, countReplies(t, sim.ClassRecovery, slices.Concat(syncRequests, entryRequests, []*wire.Message{recoveryRequest})...),
 		"large replies must not use up the allowance of small ones")
+}
+
+// A member asks for a round of 288 kB every millisecond: between rounds, and between a pulse and its sample time.
+func TestSyncRepliesArePacedBySizeAndYieldToARoundInProgress(t *testing.T) {
+	const window = 200 * time.Millisecond
+	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
+	for offset, bytesPerSecond := range map[time.Duration]float64{-5 * time.Second: 32 << 20, -250 * time.Millisecond: 1 << 20} {
+		config := newInjectionConfig(faultyMember, offset, func() []*wire.Message { return request })
+		config.Committees[0].PairCount = 8000
+		for fault := config.Faults[0]; fault.At < 2*period+offset+window; config.Faults = append(config.Faults, fault) {
+			fault.At += time.Millisecond
+		}
+		var sizes []int
+		config.Intercept = func(p sim.Packet) time.Duration {
+			if elapsed := p.SentAt - 2*period - offset - linkDelay; p.From == 0 && p.To == faultyMember && p.Class == sim.ClassSync && elapsed >= 0 && elapsed < window {
+				sizes = append(sizes, proto.Size(p.Message))
+			}
+			return 0
+		}
+		require.Less(t, getPriceAge(runScenario(t, config).FindRound(2)), time.Second)
+		require.NotEmpty(t, sizes)
+		require.InDelta(t, bytesPerSecond*window.Seconds()/float64(sizes[0]), len(sizes), 1.5, "offset %v", offset)
+	}
 }
 
 func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {

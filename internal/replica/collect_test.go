@@ -97,6 +97,22 @@ func TestGraceCountsHonestMembersThatAFaultyThirdOutruns(t *testing.T) {
 	}
 }
 
+func TestMemberOfTheLastSealIsAwaitedAlthoughItsTickIsLost(t *testing.T) {
+	config := newLANConfig(4)
+	config.Intercept = func(p sim.Packet) time.Duration {
+		switch {
+		case p.From != 3 || p.Message.Height != 3:
+			return 0
+		case p.Class == sim.ClassStatus:
+			return sim.Drop
+		case p.Class == sim.ClassCommit:
+			return 20 * time.Millisecond
+		}
+		return 0
+	}
+	require.True(t, runScenario(t, config).FindRound(2).Round.Header.Counted.Has(3))
+}
+
 func TestPausedMembersCountWhenThePriceDependsOnThem(t *testing.T) {
 	for _, after := range []sim.Class{sim.ClassStatus, sim.ClassCommit, sim.ClassFinalize} {
 		config := sim.NewConfig(20)
