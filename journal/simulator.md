@@ -34,6 +34,11 @@ reasoning only. Real processes run a round in seconds and do not replay, so they
 4. **A state reply repeated every `finalize` vote** (a scripted hour of lost `finalize` votes, which ran for over 10
    minutes). The first version of fix 2 did not back off after a notarization, which made it worse. Fix: only votes of the
    last three views are repeated, and that wait backs off too. The test now takes seconds.
+5. **One honest suspect disabled the wait for slow members** (seed 2056641, 1 in about 2 million). With an honest member
+   among the suspects, the others were no quorum, so any quorum was enough. Known faulty members then crowded out a slow
+   honest one, and could force `no_price` for 120 rounds. Fix: the collector then leaves out only the suspects of the parent
+   round. Faulty members that behave in every second round can still do it in the others, if an honest member is slower than
+   the grace interval. Waiting for every responsive member would close that, but one paused member would then delay prices.
 
 Each has a scripted test in `internal/replica` or `internal/consensus`, and its seeds are in `TestRegressionSeeds`.
 No seed produced a fork or a price outside the honest range.

@@ -140,6 +140,20 @@ func TestSuspectsCannotCrowdOutASlowHonestMemberTwice(t *testing.T) {
 	}
 }
 
+// Node 1 withholds one reveal, so the members other than suspects are no quorum for 120 rounds.
+func TestHonestSuspectDoesNotLetFaultyOnesCrowdOutASlowMember(t *testing.T) {
+	config := newLANConfig(4)
+	config.Rounds = 6
+	setByzantine(&config, []int{0}, byzantine.CopyCommit)
+	config.Faults = []sim.Fault{{At: period / 2, Duration: 2 * period / 3, Nodes: []int{1}, Effect: sim.Pause{Trigger: sim.Trigger{After: sim.ClassFinalize}}}}
+	config.Intercept = newInterceptor(3*time.Second, func(p sim.Packet) bool { return p.From == 3 && p.Class == sim.ClassCommit && p.Message.Height > 1 })
+	result := runScenario(t, config)
+	require.Equal(t, chain.Bitmap{0b0011}, result.Rounds[0].Round.Header.Suspected)
+	for _, published := range result.Rounds[2:] {
+		require.True(t, published.Round.Results[0].IsPriced())
+	}
+}
+
 func TestHonestSuspectsAndACrashDoNotDelayLaterRounds(t *testing.T) {
 	config := newLANConfig(7)
 	config.Rounds = 5

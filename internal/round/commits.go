@@ -2,13 +2,19 @@ package round
 
 import "github.com/pico-markets/oracle/chain"
 
+// suspectList is one set of members whose commits are not relied on.
+type suspectList struct {
+	members chain.Bitmap
+	// trustedWeights is the weight of the other members that committed for each round.
+	trustedWeights map[uint64]uint64
+}
+
 type commitPhase struct {
 	tip      chain.Tip
 	verifier chain.Verifier
-	suspects chain.Bitmap
 	rounds   []chain.Weighted[uint64]
-	// trustedWeights is the weight of the members other than suspects that committed for each round.
-	trustedWeights map[uint64]uint64
+	// suspectLists holds all suspects, and then those of the parent round alone.
+	suspectLists []suspectList
 }
 
 // NewCommitPool returns the pool of the seal that follows tip.
@@ -17,7 +23,11 @@ func NewCommitPool(tip chain.Tip, verifier chain.Verifier, suspects chain.Bitmap
 	for member := range tip.Committee.Members {
 		everyone.Set(member)
 	}
-	return newPool(tip.Committee, everyone, &commitPhase{tip: tip, verifier: verifier, suspects: suspects, trustedWeights: map[uint64]uint64{}})
+	suspectLists := []suspectList{{suspects, map[uint64]uint64{}}}
+	if tip.Header.CommitteeHash == tip.Committee.Hash() {
+		suspectLists = append(suspectLists, suspectList{tip.Header.Suspected, map[uint64]uint64{}})
+	}
+	return newPool(tip.Committee, everyone, &commitPhase{tip: tip, verifier: verifier, suspectLists: suspectLists})
 }
 
 func (c *commitPhase) decode(encoded []byte) (*Entry, error) {
@@ -33,8 +43,10 @@ func (c *commitPhase) verify(entry *Entry) error { return c.tip.VerifyCommit(c.v
 func (c *commitPhase) count(entry *Entry) {
 	weight := c.tip.Committee.Members[entry.Member].Weight
 	c.rounds = append(c.rounds, chain.Weighted[uint64]{Value: entry.Commit.Round, Weight: weight})
-	if !c.suspects.Has(entry.Member) {
-		c.trustedWeights[entry.Commit.Round] += weight
+	for _, suspects := range c.suspectLists {
+		if !suspects.members.Has(entry.Member) {
+			suspects.trustedWeights[entry.Commit.Round] += weight
+		}
 	}
 }
 
@@ -51,12 +63,18 @@ func (c *commitPhase) build(block *Block) (err error) {
 
 // isEnough needs a quorum for the median round without the suspects, who could otherwise commit
 // promptly, crowd out one slow honest member and then abstain. If the expected members cannot
-// complete such a quorum, waiting for it is futile and any quorum is enough.
+// complete such a quorum, some suspects are honest, and only those of the parent round are left
+// out. If that is futile too, any quorum is enough.
 func (c *commitPhase) isEnough(pool *Pool, expected chain.Bitmap) bool {
 	if !pool.HasQuorum() {
 		return false
 	}
-	committee := c.tip.Committee
-	trustedWeight := c.trustedWeights[chain.FindWeightedMedian(c.rounds)]
-	return committee.IsQuorum(trustedWeight) || !committee.IsQuorum(trustedWeight+committee.SumWeights(expected.Subtract(c.suspects)))
+	committee, medianRound := c.tip.Committee, chain.FindWeightedMedian(c.rounds)
+	for _, suspects := range c.suspectLists {
+		trustedWeight := suspects.trustedWeights[medianRound]
+		if committee.IsQuorum(trustedWeight + committee.SumWeights(expected.Subtract(suspects.members))) {
+			return committee.IsQuorum(trustedWeight)
+		}
+	}
+	return true
 }
