@@ -1,0 +1,101 @@
+# The scenario lab
+
+Problem: run any scenario file on about 120 real processes on one machine, and get figures that
+describe the product rather than the harness, with a checker that neither misses a violation nor invents one.
+
+## Controlling the children
+
+| Option | Outcome |
+|---|---|
+| A control socket per child | Not built. State must be replayed after each restart, a paused child misses updates, and several hosts need a remote channel |
+| Every process derives the schedule from the scenario text and the clock | Chosen. Restarts and several hosts need nothing more |
+
+Only `after` faults are dynamic. The child cuts its output at the message, appends a line to a file and
+stops itself; the harness then kills or resumes it. The price of a static plan: selectors after a
+rotation use the planned handover round, not the actual one.
+
+## Link emulation
+
+| Option | Outcome |
+|---|---|
+| The sender queues data until it is due | Not built. SIGSTOP and SIGKILL would take packets that are already on the wire |
+| The sender stamps and writes at once; the receiver waits for the stamp | Chosen. No goroutine or queue besides the runtime's timers |
+
+At 120 x 400 the nodes measured round trips 0.5 to 1.6 ms above the nominal ones (226.1 for 225, 2.5 for 2). In CPU
+profiles of four validators, waiting took 2.6% and timers 1.7%, framing 0.9%, and tracing under 2%;
+an unknown part of the scheduler's 8.8% comes on top. Reading `schedstat` inside the validator cost it 2 ms
+per round, so the harness reads it. A write error must stay hidden until the reader reaches it: otherwise
+a killed peer's reset closes the connection before its last, delayed vote is read.
+
+## History size
+
+Reveals are 190 kB per round, so a client recomputes each round after the run and the history keeps the result.
+Compressed, a 30-round run had 180 bytes per validator and round, and 3.7 kB per audit. That projects to
+25 MB for 1,000 rounds on 120 hosts.
+
+## Does the checker work?
+
+Unit tests doctor a history for each invariant, most with a legitimate neighbor. On real processes:
+
+| Defect | Reported as |
+|---|---|
+| A quorum of exactly two thirds | `durability`, `partition`, `secrecy`, `validity` |
+| A reveal on the seal's notarization | `secrecy`, `inclusion` |
+| A halved-weight median | `validity` |
+| 4 of 7 members skew | `validity` |
+
+58 random scenarios of 4 to 10 validators and four faults each gave no safety violation, and four runs with missed deadlines.
+Two were members still ignored after their bad signatures had stopped, which a later protocol fixed; one was a silent leader at a 1 s
+period; one, after a wipe at a 1 s period, did not recur and was not diagnosed. Wrong guesses in the lab itself:
+
+- A round was judged under its own committee, although the halted previous one still held the handover. That gave a false miss.
+- A member that reports without sampling got a zero timestamp, which showed as a 38 s sampling spread.
+- Deadline misses looked like protocol faults when the machine was overloaded: the healthy scenario gave maxima from 2.2 s to 5.1 s
+  between runs. Hence `cpu_wait_ms_per_round` and its warning.
+
+## Results
+
+`oracle-lab run scenarios/NAME.toml`, 120 x 400 on `wan5`, 32 AMD EPYC cores shared with other clusters and builds
+(load average 35 to 330). These are the last runs, spread over 45 minutes of protocol changes. They show safety and recovery;
+their price ages are inflated by the waits for a core, which are summed over a validator's threads. Times are in ms.
+
+| Scenario | Result | Published / skipped | Missed | Safety violations | Age p50 / max | Recovery | CPU per round | CPU wait |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| byzantine-all-count | pass | 30 / 0 | 0 of 30 | 0 | 1,723 / 3,347 | 0 | 254 | 1,355 |
+| byzantine-all-heaviest | pass | 30 / 0 | 0 of 30 | 0 | 1,639 / 3,289 | 0 | 231 | 577 |
+| byzantine-each-count | pass | 66 / 0 | 0 of 66 | 0 | 900 / 2,640 | 0 | 142 | 270 |
+| byzantine-each-heaviest | pass | 66 / 0 | 0 of 66 | 0 | 850 / 3,170 | 0 | 106 | 101 |
+| clock-skew | pass | 6 / 0 | 0 of 5 | 0 | 1,301 / 3,522 | 0 | 137 | 690 |
+| crashed | pass | 20 / 0 | 0 of 20 | 0 | 639 / 2,216 | 0 | 82 | 228 |
+| disks | pass | 26 / 0 | 0 of 24 | 0 | 691 / 1,950 | 6,810 | 122 | 818 |
+| healthy | pass | 30 / 0 | 0 of 30 | 0 | 579 / 2,190 | 0 | 76 | 242 |
+| kill-all | pass | 27 / 0 | 0 of 16 | 0 | 624 / 1,194 | 5,103 | 153 | 473 |
+| partition-bridged | pass | 13 / 2 | 0 of 7 | 0 | 550 / 1,049 | 1,098 | 97 | 147 |
+| partition-half | pass | 13 / 2 | 0 of 7 | 0 | 658 / 770 | 1,985 | 106 | 620 |
+| partition-hour | pass | 10 / 118 | 0 of 6 | 0 | 1,058 / 3,300 | 3,327 | 72 | 389 |
+| partition-three-way | pass | 13 / 2 | 0 of 7 | 0 | 719 / 869 | 1,808 | 105 | 496 |
+| partition-two-thirds | pass | 13 / 2 | 0 of 7 | 0 | 657 / 2,649 | 4,469 | 124 | 455 |
+| rotate-byzantine | pass | 14 / 0 | 0 of 14 | 0 | 655 / 1,322 | 0 | 140 | 332 |
+| rotate-halt | pass | 16 / 4 | 0 of 14 | 0 | 656 / 3,243 | 3,246 | 120 | 976 |
+| rotate-kill-all | pass | 23 / 5 | 0 of 17 | 0 | 705 / 2,673 | 32,110 | 170 | 858 |
+| rotate-partition | pass | 17 / 1 | 0 of 13 | 0 | 995 / 2,626 | 3,506 | 163 | 846 |
+| rotate-pause | pass | 14 / 0 | 0 of 12 | 0 | 662 / 1,198 | 0 | 103 | 504 |
+| rotate-whole | pass | 22 / 0 | 0 of 22 | 0 | 656 / 2,142 | 0 | 128 | 438 |
+| storm-pause-45 | pass | 4 / 0 | 0 of 1 | 0 | 815 / 883 | 728 | 178 | 754 |
+| storm-pause | pass | 5 / 0 | 0 of 5 | 0 | 802 / 1,086 | 0 | 109 | 482 |
+| storm-slow-links | pass | 10 / 0 | 0 of 10 | 0 | 1,555 / 2,211 | 0 | 251 | 343 |
+
+The recovery of `rotate-kill-all` spans six consecutive kills within one round.
+
+Earlier runs that failed, none on safety:
+
+| Scenario | Failure | Cause |
+|---|---|---|
+| `clock-skew` | 2 of 6 rounds without prices | Members abstained after an unexpectedly early pulse. Fixed |
+| `byzantine-all-count` | 29 misses, then 16 with 4.3 MB sent per round and 179 MB RSS | Overload, and the cost of floods and failed views, which was then cut |
+| `byzantine-each-count`, `byzantine-each-heaviest` | 33 and 3 misses | Overload; `slow_leader` also went uncounted unless it won a lottery |
+| `partition-bridged`, `kill-all` | 6, then 3 misses; 1 miss | Overload, and a backlog: rounds that start after their cutoff freeze at a bare quorum, so view 0 splits |
+| `rotate-byzantine`, `rotate-partition`, `partition-hour`, `healthy`, `storm-pause` | 1 to 6 misses, or a round without prices | Overload: seconds of waiting for a core |
+
+Open: `flood` raises an honest member's peak RSS from 57 to 167 MB. On 1 Mbit/s links the slow members' reveals straddle
+the grace interval, so view 0 usually splits.
