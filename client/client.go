@@ -4,7 +4,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -21,6 +20,7 @@ import (
 // Defaults of Options.
 const (
 	DefaultRequestTimeout   = 5 * time.Second
+	DefaultHedgeDelay       = 500 * time.Millisecond
 	DefaultMaxCheckpointAge = 14 * 24 * time.Hour
 )
 
@@ -39,6 +39,8 @@ type Options struct {
 	MaxCheckpointAge time.Duration
 	// RequestTimeout bounds one HTTP request to one endpoint.
 	RequestTimeout time.Duration
+	// HedgeDelay is how long a read of the latest value waits for an endpoint before it also asks the next.
+	HedgeDelay time.Duration
 	// HTTPClient must have no Timeout, which would end subscriptions.
 	HTTPClient *http.Client
 	// OnEndpointError observes each failure that causes a failover. It may be called concurrently.
@@ -80,6 +82,9 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.HedgeDelay < 0 {
+		return nil, fmt.Errorf("Options.HedgeDelay is %s, expected a positive duration", options.HedgeDelay)
+	}
 	if path := options.CheckpointFile; path != "" {
 		// Found later, this would fail every read as if the endpoints were at fault.
 		probe, err := renameio.TempFile(filepath.Dir(path), path)
@@ -116,32 +121,3 @@ func (c *Client) Close() error {
 
 // Checkpoint returns what the client has verified so far.
 func (c *Client) Checkpoint() Checkpoint { return *c.trust.current.Load() }
-
-// tryEndpoints calls attempt for each endpoint, from the preferred one on, until it succeeds.
-func tryEndpoints[T any](ctx context.Context, c *Client, attempt func(*endpoint) (T, error)) (T, error) {
-	var zero T
-	var failures []error
-	firstIndex := int(c.preferredIndex.Load())
-	for offset := range c.endpoints {
-		index := (firstIndex + offset) % len(c.endpoints)
-		value, err := attempt(c.endpoints[index])
-		switch {
-		case err == nil:
-			c.preferredIndex.Store(int64(index))
-			return value, nil
-		case ctx.Err() != nil:
-			// The next call must not spend its whole deadline on the same hung endpoint.
-			c.preferredIndex.CompareAndSwap(int64(firstIndex), int64((index+1)%len(c.endpoints)))
-			return zero, errors.Join(append(failures, ctx.Err())...)
-		}
-		failures = append(failures, c.reportFailure(c.endpoints[index], err))
-	}
-	return zero, errors.Join(failures...)
-}
-
-func (c *Client) reportFailure(e *endpoint, err error) error {
-	if c.options.OnEndpointError != nil {
-		c.options.OnEndpointError(e.name, err)
-	}
-	return fmt.Errorf("%s: %w", e.name, err)
-}

@@ -125,13 +125,32 @@ func TestFailoverFindsTheFreshEndpoint(t *testing.T) {
 	network.AddRounds(1)
 
 	var failed []string
-	options := client.Options{RequestTimeout: 2 * time.Second, OnEndpointError: func(endpoint string, _ error) { failed = append(failed, endpoint) }}
+	options := client.Options{RequestTimeout: 2 * time.Second, HedgeDelay: time.Hour, OnEndpointError: func(endpoint string, _ error) { failed = append(failed, endpoint) }}
 	oracle := newClient(t, network, options, stopped.URL, hung, partitioned.URL, restarted.URL, startNode(t, network).URL)
 	for range 2 {
 		price, err := oracle.GetPrice(ctx, "BTC-USD")
 		require.NoError(t, err)
 		require.EqualValues(t, 51, price.Round)
 		require.Equal(t, []string{stopped.URL, hung, partitioned.URL, restarted.URL}, failed)
+	}
+}
+
+func TestLatestReadsHedgePastHungEndpoints(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	hang := func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
+	first, second := startDishonestNode(t, network, "/", hang), startDishonestNode(t, network, "/", hang)
+	var failed []string
+	options := client.Options{RequestTimeout: time.Hour, HedgeDelay: 10 * time.Millisecond, OnEndpointError: func(endpoint string, err error) {
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		failed = append(failed, endpoint)
+	}}
+	oracle := newClient(t, network, options, first, second, startNode(t, network).URL)
+	for range 2 {
+		price, err := oracle.GetPrice(ctx, "BTC-USD")
+		require.NoError(t, err)
+		require.EqualValues(t, 1, price.Round)
+		require.Equal(t, []string{first, second}, failed)
 	}
 }
 

@@ -22,7 +22,7 @@ func (c *Client) GetPrice(ctx context.Context, pair string) (*Price, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := findLatest(ctx, c, func(e *endpoint, minRound uint64) (latestAnswer[priceOutcome], error) {
+	outcome, err := findLatest(ctx, c, func(ctx context.Context, e *endpoint, minRound uint64) (latestAnswer[priceOutcome], error) {
 		return c.fetchLatestPrice(ctx, e, pair, minRound)
 	})
 	if err != nil {
@@ -54,7 +54,7 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := findLatest(ctx, c, func(e *endpoint, minRound uint64) (latestAnswer[priceOutcome], error) {
+	outcome, err := findLatest(ctx, c, func(ctx context.Context, e *endpoint, minRound uint64) (latestAnswer[priceOutcome], error) {
 		answer, err := c.fetchPrice(ctx, e, pair, fmt.Sprintf("last_priced=true&min_round=%d", minRound))
 		switch code := getErrorCode(err); {
 		case code == schema.CodeDelisted || code == schema.CodeUnknownPair || code == schema.CodeNeverPriced:

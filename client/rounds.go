@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"sync"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
@@ -15,9 +17,7 @@ const MaxRangeRounds = 1000
 // GetLatestRound returns the newest round, never one older than the client has seen. If no
 // endpoint has a fresh round, a *StaleError carries the newest one.
 func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
-	snapshot, err := findLatest(ctx, c, func(e *endpoint, minRound uint64) (latestAnswer[*Snapshot], error) {
-		return c.fetchLatestRound(ctx, e, minRound)
-	})
+	snapshot, err := findLatest(ctx, c, c.fetchLatestRound)
 	if err == nil {
 		err = snapshot.CheckAge()
 	}
@@ -36,13 +36,16 @@ type latestAnswer[T any] struct {
 }
 
 // findLatest returns the first fresh answer, or else the newest stale one.
-func findLatest[T any](ctx context.Context, c *Client, fetch func(e *endpoint, minRound uint64) (latestAnswer[T], error)) (T, error) {
+func findLatest[T any](ctx context.Context, c *Client, fetch func(ctx context.Context, e *endpoint, minRound uint64) (latestAnswer[T], error)) (T, error) {
 	var newest latestAnswer[T]
-	value, err := tryEndpoints(ctx, c, func(e *endpoint) (T, error) {
-		answer, err := fetch(e, c.trust.current.Load().Header.Round)
+	var newestMutex sync.Mutex
+	value, err := hedgeEndpoints(ctx, c, cmp.Or(c.options.HedgeDelay, DefaultHedgeDelay), func(ctx context.Context, e *endpoint) (T, error) {
+		answer, err := fetch(ctx, e, c.trust.current.Load().Header.Round)
 		if err != nil {
 			return answer.value, err
 		}
+		newestMutex.Lock()
+		defer newestMutex.Unlock()
 		if newest.header == nil || answer.header.Round > newest.header.Round {
 			newest = answer
 		}
