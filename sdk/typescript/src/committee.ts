@@ -1,6 +1,7 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { POSSESSION_TAG, verifyAggregate } from "./bls.js";
-import { encodeList, encodeTag, encodeText, encodeU16, encodeU64, hashBytes, ZERO_HASH } from "./encoding.js";
+import { encodeList, encodeTag, encodeText, encodeU16, encodeU64, hashBytes } from "./encoding.js";
 import { UnverifiableError } from "./errors.js";
 import type { CommitteeDocument } from "./schema.js";
 
@@ -59,10 +60,15 @@ export class Committee {
     );
   }
 
-  /** Verifies each proof of possession. Without them, one rogue key could forge an aggregate signature. */
+  /** Verifies each Ed25519 key and proof of possession. Without the proofs, one rogue key could forge an aggregate signature. */
   verifyKeys(): void {
     for (const { name, public_key, bls_public_key, proof_of_possession } of this.members) {
-      if (public_key === ZERO_HASH) throw new UnverifiableError(`member ${name} has an all-zero public_key`);
+      if (!ed25519.utils.isValidPublicKey(hexToBytes(public_key), false)) {
+        throw new UnverifiableError(`member ${name} has public_key ${public_key}, which is not a canonical Ed25519 point`);
+      }
+      if (ed25519.Point.fromHex(public_key).isSmallOrder()) {
+        throw new UnverifiableError(`member ${name} has public_key ${public_key}, which has small order`);
+      }
       if (!verifyAggregate(proof_of_possession, hexToBytes(bls_public_key), [bls_public_key], POSSESSION_TAG)) {
         throw new UnverifiableError(`member ${name} has an invalid proof_of_possession`);
       }

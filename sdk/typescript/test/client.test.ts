@@ -211,6 +211,11 @@ test("invalid arguments and genesis files are rejected with the field name", asy
     [first.proof_of_possession, second.proof_of_possession, /invalid proof_of_possession/],
     [first.bls_public_key, "c0".padEnd(192, "0"), /invalid proof_of_possession|not a point/],
     [first.bls_public_key, second.bls_public_key, /duplicate bls_public_key/],
+    [first.public_key, "00".repeat(32), /small order/],
+    [first.public_key, "01".padEnd(64, "0"), /small order/],
+    [first.public_key, "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05", /small order/],
+    [first.public_key, "02".padEnd(64, "0"), /not a canonical/], // Off the curve.
+    [first.public_key, `f0${"ff".repeat(30)}7f`, /not a canonical/], // y = p + 3.
     ['"weight":1', '"weight":2', /a third or more/],
   ];
   for (const [original, replacement, message] of replacements) {

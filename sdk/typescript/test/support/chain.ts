@@ -1,3 +1,4 @@
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
@@ -28,7 +29,7 @@ export function createCommittee(firstSecret: number, pairs: string[], previousHa
     return {
       name: `member-${secret}`,
       weight: 1,
-      public_key: bytesToHex(numberToBytesBE(secret, 32)),
+      public_key: bytesToHex(ed25519.getPublicKey(numberToBytesBE(secret, 32))),
       bls_public_key: bytesToHex(key),
       proof_of_possession: signMessage(key, secret, POSSESSION_TAG),
     };
