@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"slices"
 	"strconv"
@@ -36,6 +37,9 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint) (*Status, error) 
 // GetMemberStats returns one endpoint's uncertified statistics for the rounds from from to to.
 // A to of 0 is the newest round, and a from of 0 selects the 100 rounds up to to.
 func (c *Client) GetMemberStats(ctx context.Context, from, to uint64) (*StatsReport, error) {
+	if to != 0 && from > to {
+		return nil, fmt.Errorf("from is %d, expected at most to, which is %d", from, to)
+	}
 	query := url.Values{}
 	for name, round := range map[string]uint64{"from": from, "to": to} {
 		if round != 0 {

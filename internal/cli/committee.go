@@ -116,7 +116,7 @@ func parseWeights(entries []string) (map[string]uint64, error) {
 }
 
 func newDiffCommand() *cobra.Command {
-	command := &cobra.Command{Use: "diff PROPOSAL_FILE", Short: "Show what a committee document changes, and its hash", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "diff PROPOSAL_FILE", Short: "Show what a committee document changes, and its hash", Args: withUsage(cobra.ExactArgs(1))}
 	return attachAdminSession(command, func(session *adminSession, args []string) error {
 		document, err := readProposal(args[0])
 		if err != nil {
@@ -128,7 +128,7 @@ func newDiffCommand() *cobra.Command {
 }
 
 func newApproveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "approve PROPOSAL_FILE", Short: "Approve a committee document in this validator's reports", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "approve PROPOSAL_FILE", Short: "Approve a committee document in this validator's reports", Args: withUsage(cobra.ExactArgs(1))}
 	return attachAdminSession(command, func(session *adminSession, args []string) error {
 		document, err := readProposal(args[0])
 		if err != nil {
@@ -144,7 +144,7 @@ func newApproveCommand() *cobra.Command {
 }
 
 func newRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates", Args: withUsage(cobra.ExactArgs(1))}
 	return attachAdminSession(command, func(session *adminSession, args []string) (err error) {
 		var hash chain.Hash
 		if err := hash.UnmarshalText([]byte(args[0])); err != nil {

@@ -17,7 +17,7 @@ func newExportCommand() *cobra.Command {
 		Use:     "export ROUND",
 		Short:   "Write a bundle from which `oracle audit --bundle` recomputes a round offline",
 		Example: "  oracle export 12 --url http://127.0.0.1:8080 --genesis genesis.json",
-		Args:    cobra.ExactArgs(1),
+		Args:    withUsage(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {
 			round, err := parseRoundArgument(args[0])
 			if err != nil {

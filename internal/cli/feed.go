@@ -45,9 +45,7 @@ func newFeedCommand() *cobra.Command {
 	check.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to wait for every listed quote to be seen to change")
 	check.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	_ = check.MarkFlagRequired("home")
-	command := &cobra.Command{Use: "feed", Short: "Inspect a validator's price sources"}
-	command.AddCommand(check)
-	return command
+	return newCommandGroup("feed", "Inspect a validator's price sources", check)
 }
 
 func checkFeed(ctx context.Context, homeDirectory string, pairs []string, timeout time.Duration) (feed.Inspection, error) {

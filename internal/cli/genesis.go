@@ -19,14 +19,6 @@ func newGenesisCommand() *cobra.Command {
 	return newCommandGroup("genesis", "Assemble and verify a network's genesis file", newGenesisAssembleCommand(), newGenesisVerifyCommand())
 }
 
-// newCommandGroup is runnable so that an unknown subcommand is an error, not a help page with status 0.
-func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
-	group.AddCommand(subcommands...)
-	return group
-}
-
 func newGenesisAssembleCommand() *cobra.Command {
 	var outputFile string
 	command := &cobra.Command{
@@ -35,7 +27,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 		Long: "Build the genesis file. The same files give the same network ID on every machine, in any order.\n" +
 			"NETWORK_FILE is TOML:\n\n" + membership.ExampleNetwork,
 		Example: "  oracle genesis assemble network.toml members/*.json",
-		Args:    cobra.MinimumNArgs(2),
+		Args:    withUsage(cobra.MinimumNArgs(2)),
 		RunE: func(command *cobra.Command, args []string) error {
 			network, err := membership.ReadNetwork(args[0])
 			if err != nil {
@@ -65,7 +57,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 		Use:     "verify GENESIS_FILE",
 		Short:   "Check a genesis file's parameters, keys and signatures, and print its network ID",
 		Example: "  oracle genesis verify genesis.json --member /var/lib/oracle/member.json",
-		Args:    cobra.ExactArgs(1),
+		Args:    withUsage(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {
 			genesis, err := client.LoadGenesis(args[0])
 			if err != nil {

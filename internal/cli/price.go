@@ -32,7 +32,7 @@ func newPriceCommand() *cobra.Command {
 		Long: "Print one pair's price, verified from the genesis file. The exit status is 0 only for a price that is\n" +
 			"fresh or was requested by --round. A stale price is printed, with status 1.",
 		Example: "  oracle price BTC-USD --url http://127.0.0.1:8080 --genesis genesis.json",
-		Args:    cobra.ExactArgs(1),
+		Args:    withUsage(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {
 			getPrice, isHistorical := (*client.Client).GetPrice, command.Flags().Changed("round")
 			if isLastPriced {

@@ -1,7 +1,11 @@
 // Package cli defines the commands of the oracle binary, one file per command.
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
 
 // NewRootCommand returns the oracle command with all its subcommands.
 func NewRootCommand() *cobra.Command {
@@ -16,4 +20,22 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newNodeCommand(), newGatewayCommand())
 	root.AddCommand(newPriceCommand(), newWatchCommand(), newAuditCommand(), newExportCommand(), newMembersCommand())
 	return root
+}
+
+// newCommandGroup is runnable so that an unknown subcommand is an error, not a help page with status 0.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// withUsage adds the usage line to the error of checkArguments, which does not name the arguments.
+func withUsage(checkArguments cobra.PositionalArgs) cobra.PositionalArgs {
+	return func(command *cobra.Command, args []string) error {
+		if err := checkArguments(command, args); err != nil {
+			return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+		}
+		return nil
+	}
 }
