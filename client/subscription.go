@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 const (
@@ -117,12 +118,10 @@ func (s *Subscription) followEndpoints() {
 		}
 		s.extraDelay = min(s.extraDelay+maxRetryDelay, endpoints[index].timeout)
 		// The jitter spreads the reconnects of a restarted gateway's subscribers.
-		select {
-		case <-time.After(retryDelay/2 + rand.N(retryDelay/2)):
-			retryDelay = min(2*retryDelay, maxRetryDelay)
-		case <-s.ctx.Done():
+		if !ctxtime.Sleep(s.ctx, retryDelay/2+rand.N(retryDelay/2)) {
 			return
 		}
+		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
 }
 

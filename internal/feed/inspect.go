@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 const maxInspectionInterval = 500 * time.Millisecond
@@ -60,10 +61,7 @@ func Inspect(ctx context.Context, config Config, options Options, pairs []string
 	interval := min(maxInspectionInterval, options.Period)
 	for {
 		f.ExpectSample(time.Now().Add(interval))
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-		}
+		ctxtime.Sleep(ctx, interval)
 		if inspection := f.inspectPairs(pairs); ctx.Err() != nil || inspection.isSettled() {
 			return inspection, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/checkpoint"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -49,14 +50,14 @@ func (g *gateway) getLeaseWait(u *upstream) time.Duration {
 func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 	for ctx.Err() == nil {
 		if wait := g.getLeaseWait(u); wait > 0 {
-			sleep(ctx, wait)
+			ctxtime.Sleep(ctx, wait)
 			continue
 		}
 		if err := g.followSubscription(ctx, u); errors.Is(err, errStoreWrite) {
 			return err
 		} else if err != nil && ctx.Err() == nil {
 			g.reportUpstreamError(u, err)
-			sleep(ctx, retryInterval)
+			ctxtime.Sleep(ctx, retryInterval)
 		}
 	}
 	return nil
@@ -201,13 +202,4 @@ func extractRounds(snapshots []*client.Snapshot) []*chain.Round {
 		rounds[index] = snapshot.Round
 	}
 	return rounds
-}
-
-// sleep reports whether ctx is still active after duration.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 const (
@@ -20,7 +21,7 @@ func (g *gateway) collectEvidence(ctx context.Context) {
 		_, err := g.store.Committee(evidence.CommitteeHash)
 		return err == nil && g.store.NeedsEvidence(evidence)
 	}
-	for index, interval := 0, retryInterval; sleep(ctx, interval); index = (index + 1) % len(g.upstreams) {
+	for index, interval := 0, retryInterval; ctxtime.Sleep(ctx, interval); index = (index + 1) % len(g.upstreams) {
 		interval = evidenceCycle / time.Duration(len(g.upstreams))
 		list, _ := g.upstreams[index].client.GetEvidence(ctx, isNeeded) // The client reports its failures.
 		for _, evidence := range list {
@@ -33,7 +34,7 @@ func (g *gateway) collectEvidence(ctx context.Context) {
 
 // repairHistory refetches what reads and the scrub have found damaged.
 func (g *gateway) repairHistory(ctx context.Context) {
-	for interval := retryInterval; sleep(ctx, interval); {
+	for interval := retryInterval; ctxtime.Sleep(ctx, interval); {
 		interval = retryInterval
 		for _, height := range g.store.DamagedHeights() {
 			if err := g.repairFrom(ctx, height); err == nil {

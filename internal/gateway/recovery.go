@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/replica"
 )
 
@@ -21,7 +22,7 @@ const (
 // see no regression after a lost or old disk: once the store holds the newest round of every
 // upstream that answers. It is stale until one of these upstreams has itself recovered.
 func (g *gateway) recoverFromUpstreams(ctx context.Context) {
-	for startedAt := time.Now(); ctx.Err() == nil; sleep(ctx, statusPollInterval) {
+	for startedAt := time.Now(); ctx.Err() == nil; ctxtime.Sleep(ctx, statusPollInterval) {
 		startHeight := g.store.LatestHeight()
 		statuses := g.waitForClaimedRounds(ctx)
 		if g.store.LatestHeight() >= startHeight+2*bulkRoundCount {
@@ -96,7 +97,7 @@ func (g *gateway) waitForRound(ctx context.Context, round uint64) {
 
 // logProgress reports the rate of a catch-up, and the time that it needs to reach the present.
 func (g *gateway) logProgress(ctx context.Context) {
-	for previous, previousTime := g.getTrustedHeader(), time.Now(); sleep(ctx, progressInterval); {
+	for previous, previousTime := g.getTrustedHeader(), time.Now(); ctxtime.Sleep(ctx, progressInterval); {
 		header, elapsed := g.getTrustedHeader(), time.Since(previousTime).Seconds()
 		currentRound := max(header.Round, g.genesis.RoundAt(g.now().UnixMilli()))
 		if roundCount := (header.Height - previous.Height) / 2; roundCount >= bulkRoundCount && currentRound >= header.Round+bulkRoundCount {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 const (
@@ -34,7 +35,7 @@ const (
 func (g *gateway) awaitTranscript(ctx context.Context, round uint64) {
 	deadline, latest := g.lastDelivery.Load().storedAt.Add(transcriptGracePeriod), g.store.LatestHeader().Round
 	for round <= latest && round+bulkRoundCount > latest && !g.store.HasTranscript(round) && time.Now().Before(deadline) {
-		if !sleep(ctx, transcriptPollInterval) {
+		if !ctxtime.Sleep(ctx, transcriptPollInterval) {
 			return
 		}
 	}
@@ -63,7 +64,7 @@ func (g *gateway) followTranscripts(ctx context.Context) {
 		case <-changed:
 			retryDelay = minTranscriptRetryDelay
 		}
-		for g.getLeaseWait(nil) > 0 && sleep(ctx, g.getLeaseWait(nil)) { //nolint:revive // Rounds come first during catch-up.
+		for g.getLeaseWait(nil) > 0 && ctxtime.Sleep(ctx, g.getLeaseWait(nil)) { //nolint:revive // Rounds come first during catch-up.
 		}
 	}
 }
@@ -74,7 +75,7 @@ func (g *gateway) backfillTranscripts(ctx context.Context) {
 	var nextRecentPass, nextFullPass, nextRetry time.Time
 	// retryHeight is the lowest height whose transcript a pass has left missing.
 	retryHeight, retryDelay := noHeight, retryInterval
-	for previousHeight := uint64(0); sleep(ctx, retryInterval); {
+	for previousHeight := uint64(0); ctxtime.Sleep(ctx, retryInterval); {
 		if g.getLeaseWait(nil) > 0 {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/store"
 )
@@ -82,10 +83,8 @@ func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
 				}
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, bootstrapRetryInterval) {
 			return nil
-		case <-time.After(bootstrapRetryInterval):
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/store"
@@ -45,12 +46,7 @@ func (r *repairer) offerResponse(peer chain.MemberKey, response *wire.SyncRespon
 }
 
 func (r *repairer) run(ctx context.Context, network *p2p.Network) {
-	for interval := damageCheckInterval; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(interval):
-		}
+	for interval := damageCheckInterval; ctxtime.Sleep(ctx, interval); {
 		interval = damageCheckInterval
 		heights := r.store.DamagedHeights()
 		if len(heights) == 0 {

@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 const (
@@ -110,7 +111,7 @@ func (n *Network) saveAddresses() {
 	for {
 		select {
 		case <-n.addresses.changed:
-			sleep(n.ctx, saveDelay, nil)
+			ctxtime.Sleep(n.ctx, saveDelay)
 		case <-n.ctx.Done():
 		}
 		isLast := n.ctx.Err() != nil

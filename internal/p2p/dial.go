@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 const (
@@ -66,7 +67,7 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 		if delay == maxDelay && pause > 0 {
 			pause = alignToPeriod(delay)
 		}
-		if !sleep(ctx, pause, addressChanged) {
+		if !sleepUnlessWoken(ctx, pause, addressChanged) {
 			return
 		}
 		delay *= 2
@@ -111,7 +112,7 @@ func (n *Network) acceptConnections() {
 		if n.ctx.Err() == nil && n.admission.warnings[failureAdmission].Allow() {
 			n.config.Logger.Warn("cannot accept a peer connection", "error", err)
 		}
-		if !sleep(n.ctx, acceptRetryDelay, nil) {
+		if !ctxtime.Sleep(n.ctx, acceptRetryDelay) {
 			return
 		}
 	}

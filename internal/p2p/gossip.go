@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 // Address gossip is pull-only. A node's own record travels in its hello. For the peers of the mesh
@@ -23,7 +24,7 @@ const (
 )
 
 func (n *Network) requestAddresses() {
-	for interval := minRequestInterval; sleep(n.ctx, minRequestInterval, nil); {
+	for interval := minRequestInterval; ctxtime.Sleep(n.ctx, minRequestInterval); {
 		request, recipients := n.buildAddressRequest()
 		rand.Shuffle(len(recipients), func(a, b int) { recipients[a], recipients[b] = recipients[b], recipients[a] })
 		for _, c := range recipients[:min(len(recipients), requestFanout)] {

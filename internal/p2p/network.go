@@ -255,8 +255,8 @@ func notify(signal chan struct{}) {
 	}
 }
 
-// sleep waits for duration or a signal on wake, and returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
+// sleepUnlessWoken waits for duration or a signal on wake, and returns false if ctx ends first.
+func sleepUnlessWoken(ctx context.Context, duration time.Duration, wake <-chan struct{}) bool {
 	select {
 	case <-ctx.Done():
 		return false

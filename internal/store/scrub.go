@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 const (
@@ -73,8 +74,8 @@ func (s *Store) scrubRounds(ctx context.Context, visit func(*chain.Header) int) 
 		}
 		source, _ := s.segments.findSegment(index)
 		if byteCount += max(int(source.recordSize), minScrubReadBytes); byteCount >= scrubBurstBytes {
-			if err := sleep(ctx, scrubPause); err != nil {
-				return err
+			if !ctxtime.Sleep(ctx, scrubPause) {
+				return ctx.Err()
 			}
 			byteCount = 0
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/disk"
 )
 
@@ -180,18 +181,9 @@ func (s *Store) startPeriodicTask(ctx context.Context, name string, interval tim
 			if err := task(ctx); err != nil && ctx.Err() == nil {
 				s.options.Logger.Error("store task failed", "task", name, "error", err)
 			}
-			if sleep(ctx, interval) != nil {
+			if !ctxtime.Sleep(ctx, interval) {
 				return
 			}
 		}
 	})
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/lab/history"
 	"github.com/pico-markets/oracle/internal/lab/scenario"
 	"github.com/pico-markets/oracle/internal/p2p"
@@ -78,10 +79,8 @@ func (c *child) recordUsage(ctx context.Context) {
 	period := c.plan.Network.Period.Duration
 	for {
 		sincePhase := ((c.getElapsed()-time.Duration(usagePhase*float64(period)))%period + period) % period
-		select {
-		case <-ctx.Done():
+		if !ctxtime.Sleep(ctx, period-sincePhase) {
 			return
-		case <-time.After(period - sincePhase):
 		}
 		c.flushEffects()
 		if !c.plan.IsGateway(c.id) {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/lab/child"
 	"github.com/pico-markets/oracle/internal/lab/history"
-	"github.com/pico-markets/oracle/internal/lab/record"
 	"github.com/pico-markets/oracle/internal/lab/scenario"
 	"github.com/pico-markets/oracle/internal/replica"
 )
@@ -57,7 +57,7 @@ func (h *harness) scheduleFaults(ctx context.Context, group *errgroup.Group) {
 
 func (h *harness) refreshManifest(ctx context.Context) error {
 	var written []int
-	for record.Sleep(ctx, manifestInterval) {
+	for ctxtime.Sleep(ctx, manifestInterval) {
 		var pids []int
 		h.manifestMutex.Lock()
 		for _, id := range h.localIDs {
@@ -85,7 +85,7 @@ func (h *harness) followTriggers(ctx context.Context, group *errgroup.Group) err
 	for reader, line := bufio.NewReader(file), ""; ; {
 		part, err := reader.ReadString('\n')
 		if line += part; err != nil {
-			if !record.Sleep(ctx, triggerPollInterval) {
+			if !ctxtime.Sleep(ctx, triggerPollInterval) {
 				return nil
 			}
 			continue
@@ -132,7 +132,7 @@ func (h *harness) rotateMember(ctx context.Context, o *scenario.Occurrence, n *n
 		if status, err := client.GetStatus(ctx); err == nil && h.findCommitteeIndex(status) >= o.CommitteeIndex {
 			break
 		}
-		if !record.Sleep(ctx, statusPollInterval) {
+		if !ctxtime.Sleep(ctx, statusPollInterval) {
 			return nil
 		}
 	}
@@ -142,7 +142,7 @@ func (h *harness) rotateMember(ctx context.Context, o *scenario.Occurrence, n *n
 	case o.Stop == scenario.StopImmediately:
 		return h.applyProcessFault(ctx, o, n)
 	}
-	for record.Sleep(ctx, statusPollInterval) {
+	for ctxtime.Sleep(ctx, statusPollInterval) {
 		var status schema.Status
 		if h.recorder.GetJSON(ctx, n.id, "/v1/status", statusTimeout, &status) == nil && status.State == string(replica.StateRetired) {
 			return n.stop(syscall.SIGTERM, history.Process{State: history.Retired}, nil)

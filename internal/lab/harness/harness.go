@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/lab/child"
 	"github.com/pico-markets/oracle/internal/lab/history"
@@ -111,7 +112,7 @@ func Run(ctx context.Context, options Options) error {
 func (h *harness) getHost(id int) int { return id % max(1, len(h.Hosts)) }
 
 func (h *harness) sleepUntil(ctx context.Context, at time.Duration) bool {
-	return record.Sleep(ctx, at-time.Since(h.GenesisTime))
+	return ctxtime.Sleep(ctx, at-time.Since(h.GenesisTime))
 }
 
 func (h *harness) execute(ctx context.Context, marketListener net.Listener) error {
@@ -201,7 +202,7 @@ func (h *harness) auditRun(ctx context.Context) error {
 				return err
 			}
 		}
-		if !record.Sleep(ctx, 2*time.Second) {
+		if !ctxtime.Sleep(ctx, 2*time.Second) {
 			break
 		}
 		rounds = h.recorder.AuditRounds(ctx, rounds, h.listTruthfulNodes())

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/lab/history"
 )
 
@@ -86,7 +87,7 @@ func (r *Recorder) holdStream(ctx context.Context, node int) {
 			<-ctx.Done()
 			_ = body.Close()
 		}
-		if !Sleep(ctx, time.Second) {
+		if !ctxtime.Sleep(ctx, time.Second) {
 			return
 		}
 	}
@@ -109,7 +110,7 @@ func (r *Recorder) issueReads(ctx context.Context, clients []*client.Client, gro
 		read := &history.Read{Stamp: start, Reader: index%len(clients) + 1}
 		read.At += time.Duration(float64(index) / r.Plan.Load.ReadsPerSecond * float64(time.Second))
 		read.Pair, _ = slices.BinarySearch(cumulative, random.Float64()*total)
-		if wait := read.At - time.Since(r.genesisTime); ctx.Err() != nil || wait > 0 && !Sleep(ctx, wait) {
+		if wait := read.At - time.Since(r.genesisTime); ctx.Err() != nil || wait > 0 && !ctxtime.Sleep(ctx, wait) {
 			return
 		}
 		// A wait for a slot counts as latency, because that runs from the scheduled start.

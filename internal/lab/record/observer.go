@@ -9,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/lab/history"
 	"github.com/pico-markets/oracle/internal/lab/scenario"
 )
@@ -39,7 +40,7 @@ func (r *Recorder) Observe(ctx context.Context, node int) {
 		if last, isForged = r.followStream(ctx, node, last); isForged {
 			delay = r.Genesis.Period()
 		}
-		if !Sleep(ctx, delay) {
+		if !ctxtime.Sleep(ctx, delay) {
 			return
 		}
 	}
@@ -65,7 +66,7 @@ func (r *Recorder) followStream(ctx context.Context, node int, last uint64) (_ u
 		if isForged {
 			continue
 		}
-		Sleep(ctx, f.stamp.At+verificationDelay-time.Since(r.genesisTime))
+		ctxtime.Sleep(ctx, f.stamp.At+verificationDelay-time.Since(r.genesisTime))
 		receipt := r.verifyFrame(f, last)
 		r.Writer.Write(history.Event{Receipt: receipt})
 		if isForged = receipt.Error != ""; isForged {
@@ -112,7 +113,7 @@ func (r *Recorder) Probe(ctx context.Context, node int) {
 		if at < time.Since(r.genesisTime) {
 			continue
 		}
-		if !Sleep(ctx, at-time.Since(r.genesisTime)) {
+		if !ctxtime.Sleep(ctx, at-time.Since(r.genesisTime)) {
 			return
 		}
 		if slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool { return o.Start <= at && at < o.End+r.Genesis.Period()+probeMargin }) {

@@ -125,15 +125,6 @@ func (r *Recorder) GetJSON(ctx context.Context, node int, path string, timeout t
 	return json.Unmarshal(data, value)
 }
 
-// Sleep waits for duration, and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}
-
 func formatError(err error) string {
 	if err == nil {
 		return ""
