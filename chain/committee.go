@@ -154,6 +154,9 @@ func (c *Committee) TotalWeight() uint64 { return c.totalWeight }
 // IsQuorum reports whether weight is more than two thirds of W.
 func (c *Committee) IsQuorum(weight uint64) bool { return 3*weight > 2*c.totalWeight }
 
+// QuorumWeight returns the lowest weight that is a quorum.
+func (c *Committee) QuorumWeight() uint64 { return 2*c.totalWeight/3 + 1 }
+
 // ReachesThird reports whether weight is at least W/3, and therefore includes an honest member.
 func (c *Committee) ReachesThird(weight uint64) bool { return 3*weight >= c.totalWeight }
 

@@ -60,6 +60,7 @@ func TestPairSpellingIsCanonical(t *testing.T) {
 
 func TestWeightThresholds(t *testing.T) {
 	committee := newKeylessCommittee(newEqualWeights(120), 1)
+	require.EqualValues(t, 81, committee.QuorumWeight())
 	for weight := range uint64(121) {
 		require.Equal(t, weight >= 81, committee.IsQuorum(weight))
 		require.Equal(t, weight >= 40, committee.ReachesThird(weight))

@@ -201,8 +201,8 @@ func (s *adminSession) printStatus() {
 	for _, approval := range status.Approvals {
 		fmt.Fprintf(s.output, "Approval:  %s %s", approval.Hash, approval.State)
 		if approval.State == admin.StateOpen {
-			if total := status.Committee.TotalWeight(); approval.ApprovingWeight != nil {
-				fmt.Fprintf(s.output, ", approved by weight %d of %d, needs %d", *approval.ApprovingWeight, total, 2*total/3+1)
+			if approval.ApprovingWeight != nil {
+				fmt.Fprintf(s.output, ", approved by weight %d of %d, needs %d", *approval.ApprovingWeight, status.Committee.TotalWeight(), status.Committee.QuorumWeight())
 			}
 			fmt.Fprintf(s.output, ", expires in round %d", approval.ExpiryRound)
 		}

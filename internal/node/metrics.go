@@ -155,7 +155,7 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 	emitGauge("oracle_connected_weight", "Weight of the connected members, this one included.", float64(status.ConnectedWeight))
 	emitGauge("oracle_total_weight", "Weight of the committee.", float64(totalWeight))
 	emitGauge("oracle_quorum_margin_ratio", "Share of the total weight that can disconnect before the quorum is lost; negative without a quorum.",
-		(float64(status.ConnectedWeight)-float64(2*totalWeight/3+1))/float64(totalWeight))
+		(float64(status.ConnectedWeight)-float64(status.Committee.QuorumWeight()))/float64(totalWeight))
 	emitGauge("oracle_clock_offset_seconds", "The local wall clock minus the weighted median of the members' clocks.", status.ClockOffset.Seconds())
 	emitGauge("oracle_quorum_round_trip_seconds", "The unit of all timeouts: the round trip within which a quorum answers.", status.RoundTrip.Seconds())
 	emitGauge("oracle_p2p_mesh_peers", "Peers that this node keeps dialing.", float64(stats.MeshSize))
