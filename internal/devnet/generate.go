@@ -156,7 +156,7 @@ func (s *Spec) newConfig(manifest *Manifest, id int) *home.Config {
 }
 
 func (n NodeSpec) formatAddress(port int) string {
-	return joinAddress(cmp.Or(n.Host, LoopbackHost), port)
+	return JoinAddress(cmp.Or(n.Host, LoopbackHost), port)
 }
 
 func (s *Spec) writeHome(node *Node, config *home.Config, genesis *chain.Genesis) error {

@@ -78,7 +78,7 @@ func (r *Reservation) Release() {
 }
 
 func (r *Reservation) lockBlock(lockPort int) error {
-	lock, err := net.Listen("tcp", joinAddress(LoopbackHost, lockPort))
+	lock, err := net.Listen("tcp", JoinAddress(LoopbackHost, lockPort))
 	if err == nil {
 		r.locks = append(r.locks, lock)
 	}
@@ -86,11 +86,12 @@ func (r *Reservation) lockBlock(lockPort int) error {
 }
 
 func probePort(port int) error {
-	listener, err := net.Listen("tcp", joinAddress(LoopbackHost, port))
+	listener, err := net.Listen("tcp", JoinAddress(LoopbackHost, port))
 	if err != nil {
 		return err
 	}
 	return listener.Close()
 }
 
-func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+// JoinAddress returns host:port, with brackets around an IPv6 host.
+func JoinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

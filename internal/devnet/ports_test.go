@@ -42,7 +42,7 @@ func TestResumeKeepsPortsOnlyIfAllAreFree(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isUnchanged)
 	require.Equal(t, first.Ports, second.Ports)
-	listener, err := net.Listen("tcp", joinAddress(LoopbackHost, first.Ports[5]))
+	listener, err := net.Listen("tcp", JoinAddress(LoopbackHost, first.Ports[5]))
 	require.NoError(t, err)
 	defer listener.Close()
 	second.Release()

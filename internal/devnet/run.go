@@ -138,7 +138,7 @@ func (s *state) generateFiles(options Options, keepsConfig bool) (*Network, erro
 	return Generate(options.Directory, spec)
 }
 
-func (s *state) formatMarketAddress() string { return joinAddress(LoopbackHost, s.Ports[0]) }
+func (s *state) formatMarketAddress() string { return JoinAddress(LoopbackHost, s.Ports[0]) }
 
 func (s *state) listNodes() []NodeSpec {
 	nodes := make([]NodeSpec, s.Settings.countNodes())

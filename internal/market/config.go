@@ -120,12 +120,12 @@ func (c Config) Validate() error {
 		return fmt.Errorf("version is %d, this release supports %d", c.Version, configVersion)
 	}
 	for _, err := range []error{
-		checkRange("pairs", c.Pairs, 1, chain.MaxPairs),
-		checkRange("vendors", c.Vendors, 1, maxVendorCount),
-		checkRange("sources_per_validator", c.SourcesPerValidator, 1, min(c.Vendors, maxSourceCount)),
-		checkRange("noise_bps", c.NoiseBps, 0, maxBps),
-		checkRange("volatility_bps", c.VolatilityBps, 0, maxBps),
-		checkRange("pegged_fraction", c.PeggedFraction, 0, 1),
+		tomlfile.CheckRange("pairs", c.Pairs, 1, chain.MaxPairs),
+		tomlfile.CheckRange("vendors", c.Vendors, 1, maxVendorCount),
+		tomlfile.CheckRange("sources_per_validator", c.SourcesPerValidator, 1, min(c.Vendors, maxSourceCount)),
+		tomlfile.CheckRange("noise_bps", c.NoiseBps, 0, maxBps),
+		tomlfile.CheckRange("volatility_bps", c.VolatilityBps, 0, maxBps),
+		tomlfile.CheckRange("pegged_fraction", c.PeggedFraction, 0, 1),
 	} {
 		if err != nil {
 			return err
@@ -145,7 +145,7 @@ func (c Config) ValidateFault(fault Fault) error {
 		return err
 	}
 	for _, vendor := range fault.Vendors {
-		if err := checkRange("an element of vendors", vendor, 0, c.Vendors-1); err != nil {
+		if err := tomlfile.CheckRange("an element of vendors", vendor, 0, c.Vendors-1); err != nil {
 			return err
 		}
 	}
@@ -164,13 +164,13 @@ func (c Config) ValidateFault(fault Fault) error {
 	case fault.Kind == KindPriceJump && (fault.Pegged && peggedCount == 0 || !fault.Pegged && peggedCount == c.Pairs):
 		return fmt.Errorf("pegged is %t, but %d of %d pairs are pegged", fault.Pegged, peggedCount, c.Pairs)
 	}
-	if err := checkRange("pair_fraction", fault.PairFraction, 0, 1); err != nil {
+	if err := tomlfile.CheckRange("pair_fraction", fault.PairFraction, 0, 1); err != nil {
 		return err
 	}
-	if err := checkRange("probability", fault.Probability, 0, 1); err != nil {
+	if err := tomlfile.CheckRange("probability", fault.Probability, 0, 1); err != nil {
 		return err
 	}
-	return checkRange("bias_bps", fault.BiasBps, -9999, 1e9)
+	return tomlfile.CheckRange("bias_bps", fault.BiasBps, -9999, 1e9)
 }
 
 var faultKeys = map[string]struct{ required, optional []string }{
@@ -179,12 +179,6 @@ var faultKeys = map[string]struct{ required, optional []string }{
 	KindVendorOutlier: {required: []string{"vendors", "probability", "factor"}},
 	KindVendorBias:    {required: []string{"vendors", "bias_bps"}},
 	KindPriceJump:     {required: []string{"factor"}, optional: []string{"pair_fraction", "pegged"}},
-}
-
-// IsFaultKind reports whether the simulator implements kind.
-func IsFaultKind(kind string) bool {
-	_, ok := faultKeys[kind]
-	return ok
 }
 
 func (f *Fault) checkKeys() error {
@@ -211,10 +205,3 @@ func (f *Fault) checkKeys() error {
 }
 
 func (c Config) countPeggedPairs() int { return int(math.Round(c.PeggedFraction * float64(c.Pairs))) }
-
-func checkRange[Number int | float64](name string, value, minimum, maximum Number) error {
-	if value >= minimum && value <= maximum {
-		return nil
-	}
-	return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
-}

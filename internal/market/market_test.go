@@ -54,7 +54,7 @@ func TestPairsAreValidAndDistinctInEveryShape(t *testing.T) {
 		normalized, err := chain.NormalizePair(pair)
 		require.NoError(t, err)
 		require.Equal(t, pair, normalized)
-		require.NoError(t, checkRange(pair, getListing(index).basePrice, 1e-9, 1e9))
+		require.NoError(t, tomlfile.CheckRange(pair, getListing(index).basePrice, 1e-9, 1e9))
 		symbols[strings.Replace(pair, "-", "", 1)] = true
 	}
 	assert.Len(t, symbols, len(pairs))

@@ -23,9 +23,6 @@ import (
 	"github.com/pico-markets/oracle/internal/disk"
 )
 
-// ValidatorTranscriptRetention is how long a validator keeps transcripts by default.
-const ValidatorTranscriptRetention = 7 * 24 * time.Hour
-
 // The entries of a data directory.
 const (
 	lockName                 = "lock"

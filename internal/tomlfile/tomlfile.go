@@ -65,3 +65,11 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	}
 	return nil
 }
+
+// CheckRange returns an error that names key unless value is from minimum to maximum. NaN is out of range.
+func CheckRange[Number int | float64](key string, value, minimum, maximum Number) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("%s is %v, expected %v to %v", key, value, minimum, maximum)
+}

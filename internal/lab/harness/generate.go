@@ -113,11 +113,11 @@ func (h *harness) newSpec(ports []int, marketConfig market.Config, marketURL str
 		if net.ParseIP(own.Host).IsLoopback() {
 			bindHost = own.Host
 		}
-		config.API.Listen, config.Metrics.Listen = joinAddress(bindHost, own.APIPort), joinAddress(bindHost, own.MetricsPort)
+		config.API.Listen, config.Metrics.Listen = devnet.JoinAddress(bindHost, own.APIPort), devnet.JoinAddress(bindHost, own.MetricsPort)
 		if own.Role == home.RoleGateway {
 			return
 		}
-		config.Peer.Listen, config.Feed = joinAddress(bindHost, own.PeerPort), marketConfig.FeedConfig(marketURL, id)
+		config.Peer.Listen, config.Feed = devnet.JoinAddress(bindHost, own.PeerPort), marketConfig.FeedConfig(marketURL, id)
 		for _, seed := range h.listSeeds() {
 			if seed != id {
 				config.Peer.Seeds = append(config.Peer.Seeds, filepath.Join("..", formatSeedFileName(seed)))
@@ -143,7 +143,7 @@ func formatSeedFileName(id int) string { return fmt.Sprintf("member-%d.json", id
 
 func (h *harness) writeSeeds(spec *devnet.Spec) error {
 	for _, id := range h.listSeeds() {
-		record, err := membership.SignRecord(chain.NewPrivateKey(spec.DeriveSeed(id)), h.network.Members[id].Name, joinAddress(spec.Nodes[id].Host, spec.Nodes[id].PeerPort))
+		record, err := membership.SignRecord(chain.NewPrivateKey(spec.DeriveSeed(id)), h.network.Members[id].Name, devnet.JoinAddress(spec.Nodes[id].Host, spec.Nodes[id].PeerPort))
 		if err != nil {
 			return err
 		}
@@ -153,8 +153,6 @@ func (h *harness) writeSeeds(spec *devnet.Spec) error {
 	}
 	return nil
 }
-
-func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 func (h *harness) buildCommittees() error {
 	h.committees = []*chain.Committee{h.network.Genesis.Committee}

@@ -157,16 +157,16 @@ func (f *Fault) complete(s *Scenario, table map[string]any) error {
 		}
 	}
 	return errors.Join(
-		checkRange("round", f.Round, 1, s.Rounds),
-		checkRange("repeat_rounds", f.RepeatRounds, 0, maxRounds),
-		checkRange("last_round", f.LastRound, f.Round, maxRounds),
-		checkRange("rollback_rounds", f.RollbackRounds, 1, maxRounds),
+		tomlfile.CheckRange("round", f.Round, 1, s.Rounds),
+		tomlfile.CheckRange("repeat_rounds", f.RepeatRounds, 0, maxRounds),
+		tomlfile.CheckRange("last_round", f.LastRound, f.Round, maxRounds),
+		tomlfile.CheckRange("rollback_rounds", f.RollbackRounds, 1, maxRounds),
 		checkChoice("disk", f.Disk, DiskKeep, DiskWipe, DiskRollback, DiskTorn, DiskCorrupt),
 		checkChoice("block", f.Block, BlockSeal, BlockPrice),
 		checkChoice("stop", f.Stop, StopNever, StopRetired, StopImmediately),
-		checkRange("bandwidth_mbit", f.BandwidthMbit, 0, 1e6),
-		checkRange("skew_bps", f.SkewBps, -9999, 1e12),
-		checkRange("pair_fraction", f.PairFraction, 1e-9, 1),
+		tomlfile.CheckRange("bandwidth_mbit", f.BandwidthMbit, 0, 1e6),
+		tomlfile.CheckRange("skew_bps", f.SkewBps, -9999, 1e12),
+		tomlfile.CheckRange("pair_fraction", f.PairFraction, 1e-9, 1),
 		f.checkKindValues(),
 	)
 }

@@ -109,27 +109,20 @@ func (s *Scenario) validate() (err error) {
 		return fmt.Errorf("network.period is %s, expected whole milliseconds from %dms to 1h", period, chain.MinPeriodMs)
 	}
 	return errors.Join(
-		checkRange("rounds", s.Rounds, 1, maxRounds),
-		checkRange("network.validators", n.Validators, chain.MinMembers, chain.MaxMembers),
-		checkRange("network.standby_validators", n.StandbyValidators, 0, chain.MaxMembers),
-		checkRange("network.gateways", n.Gateways, 0, maxGateways),
-		checkRange("network.pairs", n.Pairs, 1, chain.MaxPairs),
-		checkRange("network.epoch_rounds", n.EpochRounds, 1, maxRounds),
+		tomlfile.CheckRange("rounds", s.Rounds, 1, maxRounds),
+		tomlfile.CheckRange("network.validators", n.Validators, chain.MinMembers, chain.MaxMembers),
+		tomlfile.CheckRange("network.standby_validators", n.StandbyValidators, 0, chain.MaxMembers),
+		tomlfile.CheckRange("network.gateways", n.Gateways, 0, maxGateways),
+		tomlfile.CheckRange("network.pairs", n.Pairs, 1, chain.MaxPairs),
+		tomlfile.CheckRange("network.epoch_rounds", n.EpochRounds, 1, maxRounds),
 		checkChoice("network.topology", n.Topology, TopologyLAN, TopologyWAN5),
-		checkRange("network.bandwidth_mbit", n.BandwidthMbit, 0, 1e6),
-		checkRange("load.subscribers", l.Subscribers, 0, 100_000),
-		checkRange("load.slow_subscribers", l.SlowSubscribers, 0, 100_000),
-		checkRange("load.reads_per_second", l.ReadsPerSecond, 0, 1e6),
-		checkRange("load.pair_zipf", l.PairZipf, 0, 100),
-		checkRange("load.accounts", l.Accounts, 0, 100_000_000),
+		tomlfile.CheckRange("network.bandwidth_mbit", n.BandwidthMbit, 0, 1e6),
+		tomlfile.CheckRange("load.subscribers", l.Subscribers, 0, 100_000),
+		tomlfile.CheckRange("load.slow_subscribers", l.SlowSubscribers, 0, 100_000),
+		tomlfile.CheckRange("load.reads_per_second", l.ReadsPerSecond, 0, 1e6),
+		tomlfile.CheckRange("load.pair_zipf", l.PairZipf, 0, 100),
+		tomlfile.CheckRange("load.accounts", l.Accounts, 0, 100_000_000),
 	)
-}
-
-func checkRange[T int | float64](key string, value, low, high T) error {
-	if value >= low && value <= high {
-		return nil
-	}
-	return fmt.Errorf("%s is %v, expected %v to %v", key, value, low, high)
 }
 
 func checkChoice(key, value string, choices ...string) error {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
 // Selector picks nodes. Exactly one of IDs, Count, Weight, Region, All, Gateways and Union is set.
@@ -70,7 +72,7 @@ func (c selection) listNodes(s Selector) (nodes []int, err error) {
 	validatorCount := c.plan.ValidatorCount()
 	for index, id := range s.IDs {
 		nodes = append(nodes, id)
-		err = errors.Join(err, checkRange(fmt.Sprintf("ids[%d]", index), id, 0, validatorCount-1))
+		err = errors.Join(err, tomlfile.CheckRange(fmt.Sprintf("ids[%d]", index), id, 0, validatorCount-1))
 	}
 	for index, gateway := range s.Gateways {
 		nodes = append(nodes, validatorCount+gateway)
@@ -116,7 +118,7 @@ func (c selection) takeInOrder(s Selector, candidates []int) ([]int, error) {
 		}
 		return candidates[:*s.Count], nil
 	}
-	if err := checkRange("weight", *s.Weight, 0, 1); err != nil {
+	if err := tomlfile.CheckRange("weight", *s.Weight, 0, 1); err != nil {
 		return nil, err
 	}
 	var nodes []int
