@@ -40,7 +40,7 @@ func (h *Header) Hash() Hash { return h.encode(newMessage("header")).hash() }
 func (h *Header) CountsAllSealed() bool { return bytes.Equal(h.Counted, h.Sealed) }
 
 // Verify checks that certificate proves h final under committee on the given network. The
-// caller must have established that committee is in office for h.Round.
+// caller must have established that committee is active in h.Round.
 func (h *Header) Verify(networkID Hash, committee *Committee, certificate *Certificate) error {
 	claim, err := h.finalityClaim(networkID, committee, certificate)
 	if err == nil && !(StandardVerifier{}).VerifyClaims(claim) {

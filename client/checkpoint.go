@@ -88,7 +88,7 @@ func (c *Checkpoint) CheckHeader(header *chain.Header) error {
 	case header.NetworkID != c.Header.NetworkID:
 		return fmt.Errorf("round %d has network_id %s, the genesis file has %s", header.Round, header.NetworkID, c.Header.NetworkID)
 	case header.CommitteeHash != expected && (!isLater || c.hasCommittee(header.CommitteeHash)):
-		return fmt.Errorf("round %d has committee_hash %s, which is not in office in that round", header.Round, header.CommitteeHash)
+		return fmt.Errorf("round %d has committee_hash %s, which is not active in that round", header.Round, header.CommitteeHash)
 	case !isLater && header.NextCommitteeHash != c.findTerm(header.Round+1).CommitteeHash:
 		return fmt.Errorf("round %d has next_committee_hash %s, which contradicts the verified handovers", header.Round, header.NextCommitteeHash)
 	case header.Round == c.Header.Round && header.Hash() != c.Header.Hash():

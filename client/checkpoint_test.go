@@ -23,7 +23,7 @@ func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
 	_, err := newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, network).URL).GetRounds(ctx, 1, 4)
 	require.NoError(t, err)
 
-	// Both forks are signed by the genesis keys. One stays in office, and one hands over to other keys.
+	// Both forks are signed by the genesis keys. One stays active, and one hands over to other keys.
 	staying, handingOver := newNetwork(9), newNetwork(1)
 	handingOver.HandOver(100, chaintest.NewPairs(3))
 	handingOver.AddRounds(5)
@@ -42,7 +42,7 @@ func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
 		require.Equal(t, network.Rounds[4].Header, oracle.Checkpoint().Header)
 	}
 	_, err = newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, staying).URL).GetLatestRound(ctx)
-	require.ErrorContains(t, err, "not in office")
+	require.ErrorContains(t, err, "not active")
 }
 
 func TestCheckpointResumesWithoutOldHandovers(t *testing.T) {

@@ -212,5 +212,5 @@ func TestEvidenceIsVerifiedAndFiltered(t *testing.T) {
 
 	invented := network.NewCommittee(0, 5, chaintest.NewPairs(1)).Hash()
 	_, err = readEvidence(func(evidence *chain.Evidence) { evidence.CommitteeHash = invented })
-	require.ErrorContains(t, err, "never held office")
+	require.ErrorContains(t, err, "never been active")
 }

@@ -78,14 +78,14 @@ func (c *Client) GetEvidence(ctx context.Context, filters ...func(*chain.Evidenc
 	})
 }
 
-// verifyEvidence requires a committee that has held office, because anyone can invent another.
+// verifyEvidence requires a committee that has been active, because anyone can invent another.
 func (c *Client) verifyEvidence(ctx context.Context, e *endpoint, evidence *chain.Evidence) error {
 	if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
 		if _, err := c.fetchLatestRound(ctx, e, 0); err != nil {
 			return err
 		}
 		if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
-			return newUnverifiableError("evidence names committee %s, which has never held office", evidence.CommitteeHash)
+			return newUnverifiableError("evidence names committee %s, which has never been active", evidence.CommitteeHash)
 		}
 	}
 	committee, err := c.loadCommittee(ctx, e, evidence.CommitteeHash)

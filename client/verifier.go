@@ -94,7 +94,7 @@ func (v *verifier) wasListedBefore(pair string, round uint64) bool {
 	return ok && listedRound < round
 }
 
-// findCommittee follows handovers until it reaches the committee of header, which must be in office.
+// findCommittee follows handovers until it reaches the committee of header, which must be active.
 func (v *verifier) findCommittee(ctx context.Context, source proofSource, header *chain.Header) (*chain.Committee, error) {
 	for {
 		checkpoint := v.trust.current.Load()

@@ -54,7 +54,7 @@ func (s *Server) serveHandovers(w http.ResponseWriter, r *request) error {
 	case !isKnown && s.store.FirstHeight() > firstRoundHeight:
 		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no round of committee %s", hash)
 	case !isKnown:
-		return newError(http.StatusNotFound, schema.CodeNotFound, "committee %s is in office in no round that this node has", hash)
+		return newError(http.StatusNotFound, schema.CodeNotFound, "committee %s is not active in any round that this node has", hash)
 	}
 	cacheControl := cacheNever
 	if len(handovers) >= maxHandoversPerPage {

@@ -41,7 +41,7 @@ func (h *committeeHistory) findFirstListing(ctx context.Context, pair string) (u
 }
 
 // listHandovers returns the handovers from that of a committee on. isKnown is false if the
-// committee is in office in no stored round, nor in the next.
+// committee is not active in any stored round, nor in the next.
 func (h *committeeHistory) listHandovers(ctx context.Context, hash chain.Hash) (handovers []schema.CertifiedHeader, isKnown bool, err error) {
 	err = h.updateIndex(ctx)
 	h.mutex.RLock()

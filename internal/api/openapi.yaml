@@ -94,7 +94,7 @@ paths:
         - {name: committee, in: query, description: The committee that signs the first handover; by default that of genesis, schema: *hash}
       responses:
         "200":
-          description: The handovers in order; none if the committee is in office
+          description: The handovers in order; none if the committee is active
           content:
             application/json:
               schema:

@@ -68,7 +68,7 @@ func (n *Network) AddRounds(count int) {
 	}
 }
 
-// HandOver builds rounds until a committee of the members from firstID on is in office, and
+// HandOver builds rounds until a committee of the members from firstID on is active, and
 // returns the last round of the old one.
 func (n *Network) HandOver(firstID int, pairs []string) *chain.Round {
 	next := n.NewCommittee(firstID, len(n.Tip.Committee.Members), pairs)
