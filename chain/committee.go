@@ -75,7 +75,7 @@ func NormalizePair(pair string) (string, error) {
 }
 
 // NewCommittee validates document and normalizes its pairs. It does not check proofs of
-// possession: call VerifyKeys on a document that no certified header vouches for.
+// possession: call VerifyKeys on a document whose hash is in no certified header.
 func NewCommittee(document CommitteeDocument) (*Committee, error) {
 	if document.ProtocolVersion != ProtocolVersion {
 		return nil, fmt.Errorf("protocol_version is %d, this release supports %d", document.ProtocolVersion, ProtocolVersion)

@@ -1,5 +1,5 @@
 // Package client reads prices from untrusted validators and gateways, and verifies every answer
-// from the genesis file or a checkpoint. An endpoint that fails, lags or lies is replaced by the next.
+// from the genesis file or a checkpoint. An endpoint that fails, lags or sends invalid data is replaced by the next.
 package client
 
 import (

@@ -32,7 +32,7 @@ type verifier struct {
 	now        func() time.Time
 	trust      *trustStore
 	committees *lru.Cache[chain.Hash, *chain.Committee]
-	// lastVerified spares the pairing check when many pairs of one round are read.
+	// lastVerified avoids repeating the pairing check when many pairs of one round are read.
 	lastVerified atomic.Pointer[schema.CertifiedHeader]
 
 	listingMutex sync.Mutex

@@ -125,7 +125,7 @@ func (c *cluster) kill(ids ...int) {
 	}
 }
 
-func (c *cluster) wipe(id int) {
+func (c *cluster) removeDataDirectory(id int) {
 	require.NoError(c.t, os.RemoveAll(c.Manifest.Nodes[id].DataDirectory))
 }
 

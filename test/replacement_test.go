@@ -65,7 +65,7 @@ func TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped(t *testing.T) {
 
 	// A wiped member needs no seed, because the other members dial it.
 	c.kill(4)
-	c.wipe(4)
+	c.removeDataDirectory(4)
 	c.start(4)
 	c.requireProgress(third...)
 
@@ -79,7 +79,7 @@ func TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	c.kill(7)
-	c.wipe(7)
+	c.removeDataDirectory(7)
 	c.setSeed(checkpointObserver, 5)
 	for id, state := range map[int]string{7: "active", checkpointObserver: "observer"} {
 		node := &c.Manifest.Nodes[id]

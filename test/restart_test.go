@@ -27,7 +27,7 @@ func TestKilledNodesRejoinWithIntactAndWipedDisks(t *testing.T) {
 
 	c.kill(5, 6)
 	c.requireProgress(0, 1, 2, 3, 4)
-	c.wipe(6)
+	c.removeDataDirectory(6)
 	c.start(5, 6)
 	c.requireProgress(all...)
 
@@ -132,7 +132,7 @@ func TestStandbyReplacesAMemberAndAMemberMovesHosts(t *testing.T) {
 
 	// The moved node has no disk either, so it knows the newcomer neither by key nor by address.
 	c.kill(1)
-	c.wipe(1)
+	c.removeDataDirectory(1)
 	directory := c.Manifest.Nodes[1].HomeDirectory
 	config, err := home.ReadConfig(directory)
 	require.NoError(t, err)

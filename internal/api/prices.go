@@ -42,7 +42,7 @@ func (s *Server) servePrice(w http.ResponseWriter, r *request) error {
 			return err
 		}
 		if index = round.committee.FindPair(pair); age == fresh {
-			age = s.judgeAge(round, true)
+			age = s.computeStaleness(round, true)
 		}
 	}
 	buffer := bufferPool.Get().(*[]byte)

@@ -14,7 +14,7 @@ import (
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// Header values, shared between responses to spare allocations.
+// Header values, shared between responses to avoid allocations.
 var (
 	cacheForever    = []string{"public, max-age=31536000, immutable"}
 	cacheRevalidate = []string{"public, no-cache"}

@@ -11,7 +11,7 @@ import (
 
 // getLatestRound returns the newest round if this node may answer with it.
 func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, error) {
-	// The status is read first, so that a recovery cannot vouch for a round read before it.
+	// The status is read first, so that IsRecovered never applies to a round read before the recovery.
 	status := s.options.Status()
 	round, err := s.rounds.getLatest()
 	switch {
@@ -24,10 +24,10 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 	case round.Header.Round < minRound:
 		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeBehind, "min_round is %d, this node's latest round is %d", minRound, round.Header.Round)
 	}
-	return round, s.judgeAge(round, status.IsRecovered), nil
+	return round, s.computeStaleness(round, status.IsRecovered), nil
 }
 
-func (s *Server) judgeAge(round *encodedRound, isRecovered bool) staleness {
+func (s *Server) computeStaleness(round *encodedRound, isRecovered bool) staleness {
 	if !isRecovered || s.options.Genesis.IsStale(round.Header.TimestampMs, s.options.Now().UnixMilli()) {
 		return stale
 	}

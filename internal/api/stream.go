@@ -143,7 +143,7 @@ func (u *subscriber) findNextRound(ctx context.Context) (*encodedRound, stalenes
 	} else if err != nil {
 		return nil, stale, err
 	}
-	return round, u.server.judgeAge(round, u.server.options.Status().IsRecovered), nil
+	return round, u.server.computeStaleness(round, u.server.options.Status().IsRecovered), nil
 }
 
 func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error) {

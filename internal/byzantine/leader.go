@@ -39,7 +39,7 @@ func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.
 	case Censor, Equivocate:
 		var block *wire.Block
 		if behavior == Equivocate {
-			block = r.buildRivalBlock(message.Height, proposal.Block)
+			block = r.buildConflictingBlock(message.Height, proposal.Block)
 		}
 		if block == nil {
 			block = m.buildCensoredBlock(r, message.Height, proposal, behavior == Censor)
@@ -67,21 +67,21 @@ func (m *machine) getProposalDelay() time.Duration {
 	return m.Status().RoundTrip
 }
 
-// buildRivalBlock returns another block that honest members may accept as a new proposal, even if
+// buildConflictingBlock returns another block that honest members may accept as a new proposal, even if
 // proposed repeats a notarized one: the frozen set, with the member's other commit if it has one.
-func (r *round) buildRivalBlock(height uint64, proposed *wire.Block) *wire.Block {
+func (r *round) buildConflictingBlock(height uint64, proposed *wire.Block) *wire.Block {
 	var preferred [][]byte
 	if wire.IsSealHeight(height) && r.forgedCommit != nil {
 		preferred = [][]byte{r.forgedCommit.Encode()}
 	}
-	rival := r.buildBlock(height, r.heights[height%2].frozen, preferred)
-	if slices.Equal(rival.GetHash(), proposed.Hash) {
+	conflicting := r.buildBlock(height, r.heights[height%2].frozen, preferred)
+	if slices.Equal(conflicting.GetHash(), proposed.Hash) {
 		return nil
 	}
-	return rival
+	return conflicting
 }
 
-// buildCensoredBlock omits honest members from the frozen set: as many as a valid seal can spare
+// buildCensoredBlock omits honest members from the frozen set: as many as a valid seal can lack
 // if isThorough, and otherwise one. A thorough price block of an odd view falls below a quorum,
 // which would turn every pair into no_price. The result is nil if no member can be omitted.
 func (m *machine) buildCensoredBlock(r *round, height uint64, proposal *wire.Proposal, isThorough bool) *wire.Block {

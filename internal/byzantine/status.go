@@ -25,7 +25,7 @@ func (m *machine) rewriteStatus(to []chain.MemberKey, message *wire.Message) {
 	if m.hasBehavior(LieClock) {
 		message = proto.CloneOf(message)
 		status := message.GetStatus()
-		// One round early is the lie that could skip a round. A tick of 0 withholds the member's weight.
+		// One round early is the false tick that could skip a round. A tick of 0 withholds the member's weight.
 		status.Tick = []uint64{status.Tick + 1, status.Tick + 1, status.Tick + 3, 0}[m.drawShared(status.Tick)%4]
 		status.WallTimeMs += m.drawClockError(height).Milliseconds()
 		m.config.CountFiring(LieClock)

@@ -15,7 +15,7 @@ func TestWrongArgumentsAreErrorsThatNameTheCommand(t *testing.T) {
 		"price":            "usage: oracle price PAIR",
 		"export 1 2":       "usage: oracle export ROUND",
 		"committee revoke": "usage: oracle committee revoke HASH",
-		"feed inspect":        `unknown command "inspect" for "oracle feed"`,
+		"feed inspect":     `unknown command "inspect" for "oracle feed"`,
 	} {
 		root := cli.NewRootCommand()
 		root.SetArgs(strings.Fields(commandLine))

@@ -49,7 +49,7 @@ func BenchmarkCatchUp(b *testing.B) {
 }
 
 // BenchmarkTipLatency times a round from its append at one upstream until a subscriber of the
-// gateway has verified it, while another upstream is paused and a third lies.
+// gateway has verified it, while another upstream is paused and a third sends forged rounds.
 func BenchmarkTipLatency(b *testing.B) {
 	network := apitest.NewNetwork(120, 400, time.Now())
 	first := network.AddRound(chaintest.Options{})

@@ -75,7 +75,7 @@ func (g *gateway) pollStatuses(ctx context.Context) (statuses []*client.Status) 
 	return statuses
 }
 
-// waitForRound gives up once no catch-up is in progress, because the claim to round is unverified.
+// waitForRound returns early once no catch-up is in progress, because the claim to round is unverified.
 func (g *gateway) waitForRound(ctx context.Context, round uint64) {
 	for height, deadline := g.store.LatestHeight(), time.Now().Add(recoveryTimeout); ; {
 		changed, header := g.store.Changed(), g.store.LatestHeader()

@@ -22,7 +22,7 @@ type upstream struct {
 	// label is its index in gateway.upstreams. Metrics are public, so they hold no URL.
 	label  string
 	client *client.Client
-	// Lies have their own limit, so that timeouts cannot hide them.
+	// Unverifiable answers have their own warning rate limit, so that timeouts cannot hide them.
 	unavailableWarning, unverifiableWarning rate.Sometimes
 }
 

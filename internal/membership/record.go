@@ -30,7 +30,7 @@ func SignRecord(key *chain.PrivateKey, name, address string) (*Record, error) {
 	member := key.NewMember(name, 0)
 	record := &Record{FormatVersion: recordFormatVersion, Name: name, PublicKey: member.PublicKey, BLSPublicKey: member.BLSPublicKey,
 		ProofOfPossession: member.ProofOfPossession, Address: chain.SignAddress(key, uint64(time.Now().UnixMilli()), address)}
-	record.Signature = key.Sign(record.message())
+	record.Signature = key.Sign(record.buildMessage())
 	return record, record.verify()
 }
 
@@ -69,14 +69,14 @@ func (r *Record) verify() error {
 	if err := member.VerifyKey(); err != nil {
 		return err
 	}
-	if !(chain.StandardVerifier{}).Verify(r.PublicKey, r.message(), r.Signature) {
+	if !(chain.StandardVerifier{}).Verify(r.PublicKey, r.buildMessage(), r.Signature) {
 		return fmt.Errorf("member %q has an invalid signature: the record was changed after it was signed", r.Name)
 	}
 	return r.Address.Verify()
 }
 
-// message differs in its first byte from every message of package chain, which starts with a length.
-func (r *Record) message() []byte {
+// buildMessage returns the signed bytes. Their first byte differs from that of every message of package chain, which starts with a length.
+func (r *Record) buildMessage() []byte {
 	return fmt.Appendf(nil, "pico-oracle/v1/member-record %s %x %s", r.PublicKey, r.BLSPublicKey[:], r.Name)
 }
 

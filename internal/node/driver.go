@@ -262,7 +262,7 @@ func (d *driver) storeAuditData(output *replica.Output) {
 	}
 }
 
-// awaitTranscript spares a client that has just received a round a 404 for its reveals.
+// awaitTranscript prevents a 404 for the reveals of a round that a client has just received.
 func (d *driver) awaitTranscript(_ context.Context, round uint64) {
 	if !d.store.HasTranscript(round) {
 		d.transcriptMutex.Lock()

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// statusInterval spares most steps the snapshot, which takes time linear in the committee.
+	// statusInterval lets most steps skip the snapshot, which takes time linear in the committee.
 	statusInterval = 100 * time.Millisecond
 	// recoveryTimeout is how long a restarted node waits for a quorum before it serves its newest round as stale.
 	recoveryTimeout  = 3 * time.Second

@@ -48,7 +48,7 @@ func openAddressBook(config Config) (*addressBook, error) {
 	for _, record := range slices.Concat(config.Addresses, config.Seeds, saved) {
 		book.put(&record)
 	}
-	// Only the clock orders a record after those that a lost disk has forgotten.
+	// Only the clock orders a record after those whose sequence numbers were lost with the disk.
 	sequence := max(book.records[config.Key.PublicKey()].Sequence+1, uint64(time.Now().UnixMilli()))
 	book.own = chain.SignAddress(config.Key, sequence, config.AdvertisedAddress)
 	if err := book.own.Verify(); err != nil {

@@ -208,7 +208,7 @@ func (c *connection) readPayload(buffer []byte, size int) ([]byte, error) {
 }
 
 func (c *connection) appendFrame(buffer []byte, f frame, now time.Duration) []byte {
-	timestamp, echo := c.clock.stamp(now)
+	timestamp, echo := c.clock.newTimestamps(now)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(f.kind)<<24|uint32(len(f.payload)))
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, timestamp), echo)
 	return append(buffer, f.payload...)

@@ -30,7 +30,7 @@ type roundTripClock struct {
 	bucketStart  time.Duration
 }
 
-func (c *roundTripClock) stamp(now time.Duration) (timestamp, echo uint32) {
+func (c *roundTripClock) newTimestamps(now time.Duration) (timestamp, echo uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if timestamp = uint32(now.Microseconds()); c.hasTimestamp {

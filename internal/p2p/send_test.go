@@ -245,9 +245,9 @@ func TestRoundTripClock(t *testing.T) {
 	// The 32-bit timestamps wrap during the test.
 	now := 71 * time.Minute
 	exchange := func(oneWay, hold time.Duration) {
-		timestamp, echo := local.stamp(now)
+		timestamp, echo := local.newTimestamps(now)
 		remote.observe(now+oneWay+peerClockOffset, timestamp, echo)
-		timestamp, echo = remote.stamp(now + oneWay + hold + peerClockOffset)
+		timestamp, echo = remote.newTimestamps(now + oneWay + hold + peerClockOffset)
 		now += 2*oneWay + hold
 		local.observe(now, timestamp, echo)
 	}

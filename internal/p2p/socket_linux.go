@@ -16,7 +16,7 @@ const (
 	tcpRTOMaxMs         = 44
 	maxRetransmissionMs = 1000
 	userTimeoutMs       = 20_000
-	// uncappedUserTimeoutMs gives up on older kernels before the backoff exceeds about 1.5 s. A paused
+	// uncappedUserTimeoutMs closes the connection on older kernels before the backoff exceeds about 1.5 s. A paused
 	// process survives it, because its kernel still acknowledges.
 	uncappedUserTimeoutMs = 4000
 )

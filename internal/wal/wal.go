@@ -115,9 +115,9 @@ func (l *Log) Close() (err error) {
 	return err
 }
 
-// WriteTornTail writes garbage after the last synced batch of a closed log, as a power loss during
+// WriteTornTail writes data after the last synced batch of a closed log, as a power loss during
 // Append can. It exists for fault injection.
-func WriteTornTail(dataDirectory string, garbage []byte) error {
+func WriteTornTail(dataDirectory string, data []byte) error {
 	log, recovery, err := Open(dataDirectory)
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func WriteTornTail(dataDirectory string, garbage []byte) error {
 	if recovery.IsLost {
 		return fmt.Errorf("%w: %s", ErrLost, recovery.Reason)
 	}
-	return errors.Join(disk.WriteSynced(log.files[log.end.slot()], garbage, log.end.offset), log.Close())
+	return errors.Join(disk.WriteSynced(log.files[log.end.slot()], data, log.end.offset), log.Close())
 }
 
 func (l *Log) keepError(err error) error {

@@ -125,14 +125,14 @@ func (o *operator) waitForFullRound(committeeHash chain.Hash) (snapshot *client.
 	return snapshot
 }
 
-// joinNetwork follows "Join" up to the proposal, with the genesis file of sponsor.
-func (o *operator) joinNetwork(sponsor *operator) {
-	writeFile(o.t, filepath.Join(o.directory, home.GenesisFileName), readFile(o.t, sponsor.homeDirectory, home.GenesisFileName))
+// joinNetwork follows "Join" up to the proposal, with the genesis file of member.
+func (o *operator) joinNetwork(member *operator) {
+	writeFile(o.t, filepath.Join(o.directory, home.GenesisFileName), readFile(o.t, member.homeDirectory, home.GenesisFileName))
 	o.runBlock("Join", 0)
 	o.editConfig()
 	o.startNode()
 	o.waitForState("observer")
-	o.sendFile(o.name+".json", sponsor, "")
+	o.sendFile(o.name+".json", member, "")
 }
 
 // proposeChange runs a block that writes a proposal, and returns the proposal's hash.

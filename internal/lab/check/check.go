@@ -1,4 +1,4 @@
-// Package check judges a recorded history against the nine invariants, and measures the run. It
+// Package check checks a recorded history against the nine invariants, and measures the run. It
 // reads only the history, and derives the fault schedule and the true prices from the scenario in it.
 package check
 

@@ -77,12 +77,12 @@ func (h *harness) damageDisk(o *scenario.Occurrence, n *node) error {
 	case scenario.DiskRollback:
 		return errors.Join(os.RemoveAll(directory), os.Rename(h.getBackupPath(o, n.id), directory))
 	case scenario.DiskTorn:
-		garbage := make([]byte, tornTailBytes)
-		for index := range garbage {
-			garbage[index] = byte(random.Uint32())
+		randomBytes := make([]byte, tornTailBytes)
+		for index := range randomBytes {
+			randomBytes[index] = byte(random.Uint32())
 		}
 		// A gateway has no log, and an overlapping fault may have removed or damaged a validator's.
-		if err := wal.WriteTornTail(directory, garbage); !errors.Is(err, wal.ErrLost) {
+		if err := wal.WriteTornTail(directory, randomBytes); !errors.Is(err, wal.ErrLost) {
 			return err
 		}
 	case scenario.DiskCorrupt:

@@ -107,7 +107,7 @@ func (h *harness) applyProcessFault(ctx context.Context, o *scenario.Occurrence,
 	}
 	crashDelta, pauseDelta := -1, 0
 	if o.Kind == scenario.Pause {
-		crashDelta, pauseDelta, err = 0, -1, n.adjust(0, 1)
+		crashDelta, pauseDelta, err = 0, -1, n.adjustFaultCounts(0, 1)
 	} else {
 		err = n.stop(syscall.SIGKILL, history.Process{State: history.Killed, LosesDisk: o.LosesDisk()}, func() error { return h.damageDisk(o, n) })
 	}
@@ -118,7 +118,7 @@ func (h *harness) applyProcessFault(ctx context.Context, o *scenario.Occurrence,
 	if !h.sleepUntil(ctx, end) {
 		return nil
 	}
-	return n.adjust(crashDelta, pauseDelta)
+	return n.adjustFaultCounts(crashDelta, pauseDelta)
 }
 
 // rotateMember approves the change at n, and stops n if it departs. It retries while n is down, or

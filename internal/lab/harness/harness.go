@@ -28,8 +28,8 @@ import (
 const (
 	// drainDelay lets a round that meets the last deadline reach the clients of every host.
 	drainDelay = 300 * time.Millisecond
-	// reviveTimeout bounds the wait for nodes that are restarted only to be audited.
-	reviveTimeout = 20 * time.Second
+	// restartTimeout bounds the wait for nodes that are restarted only to be audited.
+	restartTimeout = 20 * time.Second
 )
 
 // Options describe one host's part in a run.
@@ -196,9 +196,9 @@ func (h *harness) auditRun(ctx context.Context) error {
 		}
 		rounds = h.recorder.AuditRounds(ctx, h.selectOwnRounds(h.recorder.ListServedRounds()), nodes)
 	}
-	for deadline := time.Now().Add(reviveTimeout); len(rounds) > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(restartTimeout); len(rounds) > 0 && time.Now().Before(deadline); {
 		for _, id := range h.localIDs {
-			if err := h.nodes[id].revive(); err != nil {
+			if err := h.nodes[id].clearFaults(); err != nil {
 				return err
 			}
 		}

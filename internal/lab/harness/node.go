@@ -115,8 +115,8 @@ func (n *node) stop(signal syscall.Signal, event history.Process, damageDisk fun
 	return damageDisk()
 }
 
-// adjust changes the counts of the crashes and pauses in force.
-func (n *node) adjust(crashDelta, pauseDelta int) error {
+// adjustFaultCounts changes the counts of the crashes and pauses in force.
+func (n *node) adjustFaultCounts(crashDelta, pauseDelta int) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.crashCount += crashDelta
@@ -124,8 +124,8 @@ func (n *node) adjust(crashDelta, pauseDelta int) error {
 	return n.reconcile()
 }
 
-// revive undoes every crash and pause.
-func (n *node) revive() error {
+// clearFaults undoes every crash and pause.
+func (n *node) clearFaults() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.crashCount, n.pauseCount = 0, 0

@@ -127,8 +127,8 @@ func (f *Fault) LosesDisk() bool {
 	return f.Disk == DiskWipe || f.Disk == DiskRollback || f.Disk == DiskCorrupt
 }
 
-// complete fills in the defaults of the keys that table lacks, and validates the fault.
-func (f *Fault) complete(s *Scenario, table map[string]any) error {
+// applyDefaultsAndValidate fills in the defaults of the keys that table lacks, and validates the fault.
+func (f *Fault) applyDefaultsAndValidate(s *Scenario, table map[string]any) error {
 	if err := f.checkKeys(table); err != nil {
 		return err
 	}

@@ -90,7 +90,7 @@ func Parse(text []byte) (*Plan, error) {
 	}
 	for index, table := range faultTables {
 		keys, _ := table.(map[string]any)
-		if err := s.Faults[index].complete(&s, keys); err != nil {
+		if err := s.Faults[index].applyDefaultsAndValidate(&s, keys); err != nil {
 			return nil, fmt.Errorf("fault[%d]: %w", index, err)
 		}
 	}

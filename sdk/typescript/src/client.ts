@@ -27,7 +27,7 @@ export interface ClientOptions {
   requestTimeoutMs?: number;
   /** Observes the failures that a failover hides. */
   onEndpointError?: EndpointErrorHandler;
-  /** The clock that staleness is judged on, in Unix milliseconds. Default: `Date.now`. */
+  /** The clock for staleness checks, in Unix milliseconds. Default: `Date.now`. */
   now?: () => number;
 }
 
