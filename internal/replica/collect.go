@@ -2,11 +2,32 @@ package replica
 
 import (
 	"io"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/round"
 	"github.com/pico-markets/oracle/internal/wire"
 )
+
+const (
+	graceMargin = 50 * time.Millisecond
+	// maxCongestionFactor bounds the stretch of timeouts, since a slow quorum may only have been paused.
+	maxCongestionFactor = 4
+)
+
+// getTimeoutUnit returns the round trip, stretched in view 0 if the entries were slow to reach a
+// quorum: the last third then takes at least half as long again, and a timeout would add the
+// traffic of a failed view to the congestion. Later views need the same unit on all members.
+func (h *height) getTimeoutUnit() time.Duration {
+	roundTrip := h.roster.roundTrip
+	if h.entrySentAt == 0 || h.agreement.View() > 0 {
+		return roundTrip
+	}
+	return min(max(h.quorumAt-h.entrySentAt, roundTrip), maxCongestionFactor*roundTrip)
+}
+
+// getGrace returns how long a responsive member's entry is awaited once there are enough.
+func (h *height) getGrace() time.Duration { return h.getTimeoutUnit() + graceMargin }
 
 // commit samples and commits once per seal height, at the round's sample time.
 func (h *height) commit() {
@@ -42,7 +63,9 @@ func (h *height) sendEntry(encoded []byte) {
 
 // collect freezes the pool when the collector says so. Commits wait for a quorum in any case.
 func (h *height) collect() {
-	if h.isSeal() && !h.pool.HasQuorum() {
+	if h.pool.HasQuorum() {
+		h.replica.clock.Mark(&h.quorumAt)
+	} else if h.isSeal() {
 		return
 	}
 	outlook := h.computeOutlook()
@@ -67,7 +90,7 @@ func (h *height) collect() {
 
 func (h *height) computeOutlook() round.Outlook {
 	r := h.replica
-	period, grace, startedAt := r.config.Genesis.Period(), h.roster.grace(), r.clock.Mark(&h.collectingFrom)
+	period, grace, startedAt := r.config.Genesis.Period(), h.getGrace(), r.clock.Mark(&h.collectingFrom)
 	pulseAt := h.findPulseTime()
 	if pulseAt == 0 {
 		pulseAt = startedAt

@@ -33,7 +33,9 @@ type height struct {
 	missedCutoff chain.Bitmap
 	// collectingFrom is when this member could first have frozen.
 	collectingFrom time.Duration
-	frozen         *round.Block
+	// quorumAt is when the entries reached quorum weight.
+	quorumAt time.Duration
+	frozen   *round.Block
 	// announcers have announced a frozen set, and announcedUnion is the union of those sets.
 	announcers, announcedUnion chain.Bitmap
 	// candidates are the described blocks by hash, in order of arrival.
@@ -118,7 +120,7 @@ func (h *height) advance() (*round.Block, *chain.Certificate) {
 		// Pulses, unlike local timers, tell a restarted member the same as the others.
 		isOverdue := r.pacer.Pulse() > h.getDueRound()
 		h.checkRouting()
-		h.decision = h.agreement.Advance(consensus.Conditions{CanVote: canVote, RoundTrip: h.roster.roundTrip, IsOverdue: isOverdue})
+		h.decision = h.agreement.Advance(consensus.Conditions{CanVote: canVote, RoundTrip: h.getTimeoutUnit(), IsOverdue: isOverdue})
 	}
 	if h.decision == nil {
 		h.checkAggregatorTimeout()

@@ -14,7 +14,6 @@ const (
 	baseRoundTripFloor      = 60 * time.Millisecond
 	roundTripFloorPerMember = 500 * time.Microsecond
 	maxRoundTrip            = time.Minute
-	graceMargin             = 50 * time.Millisecond
 )
 
 // roster is one committee as this node sees it.
@@ -54,9 +53,6 @@ func (r *Replica) newRoster(committee *chain.Committee) *roster {
 	r.pacer.SetCommittee(committee, roster.self, ticks)
 	return roster
 }
-
-// grace is how long a responsive member's entry is awaited once there are enough.
-func (r *roster) grace() time.Duration { return r.roundTrip + graceMargin }
 
 // selectMembers returns the other members whose peer isSelected accepts.
 func (r *roster) selectMembers(isSelected func(*peer) bool) chain.Bitmap {

@@ -105,7 +105,7 @@ func (h *height) checkRouting() {
 // checkAggregatorTimeout asks every member directly if no certificate has followed a routine vote.
 func (h *height) checkAggregatorTimeout() {
 	r, routing := h.replica, &h.routing
-	if !routing.isDirect && routing.votedAt != 0 && r.clock.HasReached(routing.votedAt+h.roster.grace()) {
+	if !routing.isDirect && routing.votedAt != 0 && r.clock.HasReached(routing.votedAt+h.getGrace()) {
 		r.aggregateBelowHeight = h.number + selfServiceHeights
 		h.switchToDirect()
 		r.requestState()
