@@ -113,7 +113,7 @@ func (v *verifier) findNextRound(round int64) *publishedRound {
 	return v.chain[index]
 }
 
-// getCommittee returns the committee in office at round, whether or not that round was published.
+// getCommittee returns the committee active at round, whether or not that round was published.
 func (v *verifier) getCommittee(round int64) *proof.Committee {
 	if next := v.findNextRound(round); next != nil {
 		return next.committee

@@ -13,7 +13,7 @@ import (
 // viewWindow bounds the views ahead for which votes are kept. A certificate skips any distance.
 const viewWindow = 2
 
-// Verdict is the host's opinion of a new proposal.
+// Verdict is the host's result for a new proposal.
 type Verdict int
 
 // The verdicts. Pending means that the host is fetching entries.

@@ -153,8 +153,8 @@ func TestNewProposalNeedsNullificationsOfAllEarlierViews(t *testing.T) {
 			h.deliverCertificate(newNullify(0), 1, 2, 3)
 		}
 		h.deliverCertificate(newNullify(1), 1, 2, 3)
-		require.Equal(t, isView0Nullified, h.judgeProposal(1, h.DescribeBlock(blockB)) == Accepted)
-		require.Equal(t, Accepted, h.judgeProposal(1, h.DescribeBlock(blockA)))
+		require.Equal(t, isView0Nullified, h.validateProposal(1, h.DescribeBlock(blockB)) == Accepted)
+		require.Equal(t, Accepted, h.validateProposal(1, h.DescribeBlock(blockA)))
 	}
 }
 

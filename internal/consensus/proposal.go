@@ -92,7 +92,7 @@ func (i *Instance) chooseProposal(state *viewState, timers deadlines) (chain.Has
 		}
 		verdict := Pending
 		if t.proposal != nil {
-			verdict = i.judgeProposal(t.member, t.proposal)
+			verdict = i.validateProposal(t.member, t.proposal)
 		}
 		if verdict == Accepted {
 			return chain.Hash(t.proposal.GetHash()), true
@@ -104,7 +104,7 @@ func (i *Instance) chooseProposal(state *viewState, timers deadlines) (chain.Has
 	return chain.Hash{}, false
 }
 
-func (i *Instance) judgeProposal(proposer int, block *wire.Block) Verdict {
+func (i *Instance) validateProposal(proposer int, block *wire.Block) Verdict {
 	switch notarization, ok := i.findParent(i.view, func(hash chain.Hash) bool { return hash == chain.Hash(block.GetHash()) }); {
 	case !ok:
 		return Pending

@@ -19,7 +19,7 @@ const (
 
 // catchUp fetches published rounds from one peer at a time.
 type catchUp struct {
-	// highestClaim is at least every peer's height, and spares the scan while none is ahead.
+	// highestClaim is at least every peer's height, and avoids the scan while none is ahead.
 	highestClaim uint64
 	// behindSince is when a peer first claimed the round that follows behindHeight.
 	behindSince  time.Duration

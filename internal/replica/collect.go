@@ -35,7 +35,7 @@ func (h *height) commit() {
 	if !h.isSeal() || h.ownCommit != nil {
 		return
 	}
-	number := h.round()
+	number := h.getRound()
 	if sampleAt := r.pacer.FindSampleTime(number, r.wall); sampleAt == 0 || !r.clock.HasReached(sampleAt) {
 		return
 	}
@@ -68,12 +68,12 @@ func (h *height) collect() {
 	} else if h.isSeal() {
 		return
 	}
-	outlook := h.computeOutlook()
-	reason := h.collector.Check(outlook)
+	conditions := h.computeFreezeConditions()
+	reason := h.collector.Check(conditions)
 	if reason == "" {
 		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
-		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, outlook.GraceFrom)+outlook.Grace/3) {
-			h.fetcher.overdue = outlook.Awaited
+		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, conditions.GraceFrom)+conditions.Grace/3) {
+			h.fetcher.overdue = conditions.Awaited
 		}
 		return
 	}
@@ -83,12 +83,12 @@ func (h *height) collect() {
 	}
 	missedCutoff.Remove(h.roster.committee, h.pool.Members)
 	if reason == round.FreezeCutoff {
-		missedCutoff.Add(h.roster.committee, outlook.Expected.Subtract(h.pool.Members), h.number)
+		missedCutoff.Add(h.roster.committee, conditions.Expected.Subtract(h.pool.Members), h.number)
 	}
 	h.freeze(reason)
 }
 
-func (h *height) computeOutlook() round.Outlook {
+func (h *height) computeFreezeConditions() round.FreezeConditions {
 	r := h.replica
 	period, grace, startedAt := r.config.Genesis.Period(), h.getGrace(), r.clock.Mark(&h.collectingFrom)
 	pulseAt := h.findPulseTime()
@@ -96,13 +96,13 @@ func (h *height) computeOutlook() round.Outlook {
 		pulseAt = startedAt
 	}
 	if !h.isSeal() {
-		return round.Outlook{
+		return round.FreezeConditions{
 			Awaited:  h.roster.selectMembers(func(p *peer) bool { return p.isConnected }).Intersect(h.pool.Possible),
 			Expected: h.pool.Possible.Subtract(h.missedCutoff),
 			Grace:    grace, CutoffAt: max(pulseAt+period/2, startedAt+max(period/4, 2*grace)),
 		}
 	}
-	number := h.round()
+	number := h.getRound()
 	selectTicked := func(round uint64) chain.Bitmap {
 		members := h.roster.selectMembers(func(p *peer) bool { return p.isConnected && !p.isPassive && p.tick >= round })
 		members.Set(h.roster.self)
@@ -114,14 +114,14 @@ func (h *height) computeOutlook() round.Outlook {
 	if parent := r.tip.Header; parent.CommitteeHash == parent.NextCommitteeHash {
 		awaited = awaited.Union(expected.Intersect(parent.Sealed))
 	}
-	return round.Outlook{
+	return round.FreezeConditions{
 		Awaited: awaited, Expected: expected.Subtract(h.missedCutoff),
 		// Under clock skew honest members sample up to one lead after the pulse.
 		Grace: grace, GraceFrom: pulseAt + r.pacer.Lead(), CutoffAt: max(pulseAt+period/2, startedAt+grace),
 	}
 }
 
-// freeze fixes this member's set for the height, for good: it is logged before any vote that depends on it.
+// freeze fixes this member's set for the height, permanently: it is logged before any vote that depends on it.
 func (h *height) freeze(reason string) {
 	block, err := h.pool.Build(h.pool.Members)
 	if err != nil {

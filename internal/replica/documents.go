@@ -34,8 +34,8 @@ func (r *Replica) loadDocument(hash chain.Hash) (*chain.Committee, error) {
 	return committee, err
 }
 
-// loadLineage loads the pending document, and looks for this node in all earlier committees.
-func (r *Replica) loadLineage() {
+// loadCommitteeHistory loads the pending document, and looks for this node in all earlier committees.
+func (r *Replica) loadCommitteeHistory() {
 	if pending := r.tip.Header.PendingCommitteeHash; !pending.IsZero() {
 		_, _ = r.loadDocument(pending) // A missing document is fetched from peers.
 	}

@@ -75,7 +75,7 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 		missedCutoff: missedCutoff.Find(committee, number), announcers: chain.NewBitmap(memberCount), announcedUnion: chain.NewBitmap(memberCount),
 		candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
 	}
-	// So much weight cannot all be faulty: the network was slow, and they deserve the wait.
+	// So much weight cannot all be faulty: the network was slow, so they are waited for again.
 	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
 		clear(h.missedCutoff)
 	}
@@ -89,8 +89,8 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 
 func (h *height) isSeal() bool { return h.seal == nil }
 
-// round returns the seal's round, or the one that this member would commit for.
-func (h *height) round() uint64 {
+// getRound returns the seal's round, or the one that this member would commit for.
+func (h *height) getRound() uint64 {
 	if h.isSeal() {
 		return h.replica.pacer.CommitRound(h.replica.tip.Header.Round)
 	}
@@ -141,7 +141,7 @@ func (h *height) receive(member int, message *wire.Message) {
 		if h.decision == nil {
 			h.receiveUndecided(member, message)
 		} else {
-			h.answerDissent(h.roster.peers[member], message.GetVote())
+			h.answerConflictingVote(h.roster.peers[member], message.GetVote())
 		}
 	}
 }
@@ -171,11 +171,11 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 	}
 }
 
-// answerDissent sends the decision to a member whose late vote shows that it is not about to decide.
-func (h *height) answerDissent(p *peer, vote *wire.Vote) {
-	isDissent := vote != nil && (vote.GetView() > h.decision.GetView() || !bytes.Equal(vote.GetBlockHash(), h.decision.GetBlockHash()))
+// answerConflictingVote sends the decision to a member whose late vote shows that it is not about to decide.
+func (h *height) answerConflictingVote(p *peer, vote *wire.Vote) {
+	isConflicting := vote != nil && (vote.GetView() > h.decision.GetView() || !bytes.Equal(vote.GetBlockHash(), h.decision.GetBlockHash()))
 	// In the other cases the decision went to every member when it formed.
-	if isDissent && !h.isSeal() && !h.routing.isDirect && h.replica.admitReply(&p.controlAllowance, smallReplyCost) {
+	if isConflicting && !h.isSeal() && !h.routing.isDirect && h.replica.admitReply(&p.controlAllowance, smallReplyCost) {
 		h.replica.send(p, h.agreement.DescribeState()...)
 	}
 }
@@ -205,7 +205,7 @@ func (h *height) wrapEntry(encoded []byte) *wire.Message {
 }
 
 func (h *height) reportEvent(kind EventKind, detail string) {
-	h.replica.output.Events = append(h.replica.output.Events, Event{kind, h.number, h.round(), detail})
+	h.replica.output.Events = append(h.replica.output.Events, Event{kind, h.number, h.getRound(), detail})
 }
 
 func (h *height) sendToMembers(message *wire.Message) {

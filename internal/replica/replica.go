@@ -105,7 +105,7 @@ func (r *Replica) loadHistory() error {
 		r.suspects.Add(committee, header.Suspected, height)
 		r.tip.Header, r.tip.Committee = header, next
 	}
-	r.loadLineage()
+	r.loadCommitteeHistory()
 	return nil
 }
 

@@ -25,8 +25,8 @@ type routing struct {
 	// isDirect means that every message goes to every member.
 	isDirect   bool
 	isDisputed bool
-	// audience receives the routine messages, and others is the rest of the committee.
-	audience, others []chain.MemberKey
+	// routineRecipients receives the routine messages, and others is the rest of the committee.
+	routineRecipients, others []chain.MemberKey
 	// withheld are the messages that others lack.
 	withheld []*wire.Message
 	votedAt  time.Duration
@@ -67,7 +67,7 @@ func (h *height) Broadcast(message *wire.Message) {
 		return
 	}
 	if routing.withheld == nil {
-		h.chooseAudience()
+		h.chooseRecipients()
 	}
 	routing.withheld = append(routing.withheld, message)
 	if vote != nil {
@@ -75,16 +75,16 @@ func (h *height) Broadcast(message *wire.Message) {
 	}
 	// A notarization shares its packets with the finalize vote, but a decision would need its own.
 	if certificate == nil || h.isSeal() || r.isAggregator {
-		r.sendToAll(routing.audience, message)
+		r.sendToAll(routing.routineRecipients, message)
 	}
 }
 
-func (h *height) chooseAudience() {
+func (h *height) chooseRecipients() {
 	for member, p := range h.roster.peers {
 		switch {
 		case member == h.roster.self:
 		case p.isAggregator || h.replica.isAggregator && p.roundTrip <= 2*neighborRoundTrip:
-			h.routing.audience = append(h.routing.audience, p.key)
+			h.routing.routineRecipients = append(h.routing.routineRecipients, p.key)
 		default:
 			h.routing.others = append(h.routing.others, p.key)
 		}

@@ -60,7 +60,7 @@ func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
 }
 
 // retransmit asks the peers for their state while a height that is due makes no progress. It is
-// the one remedy for lost messages, whatever lost them.
+// the only recovery from lost messages, whatever the cause.
 func (r *Replica) retransmit() {
 	h := r.current
 	if r.recovery.isDone && h.isSeal() && r.pacer.OwnTick() <= r.tip.Header.Round {

@@ -14,8 +14,8 @@ const (
 	FreezeCutoff   = "cutoff"
 )
 
-// Outlook says which entries may still arrive, and how long they may take.
-type Outlook struct {
+// FreezeConditions says which entries may still arrive, and how long they may take.
+type FreezeConditions struct {
 	// Awaited members are connected and responsive. They get the grace interval.
 	Awaited chain.Bitmap
 	// Expected members get until the cutoff, if a price depends on them.
@@ -36,18 +36,18 @@ type Collector struct {
 }
 
 // Check returns the reason to freeze now, or "".
-func (c *Collector) Check(outlook Outlook) string {
+func (c *Collector) Check(conditions FreezeConditions) string {
 	held := c.Pool.Members
 	switch {
 	case held.Contains(c.Pool.Possible):
 		return FreezeComplete
-	case !c.Pool.phase.isEnough(c.Pool, outlook.Expected.Subtract(held)):
-		if c.Clock.HasReached(outlook.CutoffAt) {
+	case !c.Pool.phase.isEnough(c.Pool, conditions.Expected.Subtract(held)):
+		if c.Clock.HasReached(conditions.CutoffAt) {
 			return FreezeCutoff
 		}
-	case held.Contains(outlook.Awaited):
+	case held.Contains(conditions.Awaited):
 		return FreezeComplete
-	case c.Clock.HasReached(max(c.Clock.Mark(&c.EnoughAt), outlook.GraceFrom) + outlook.Grace):
+	case c.Clock.HasReached(max(c.Clock.Mark(&c.EnoughAt), conditions.GraceFrom) + conditions.Grace):
 		return FreezeGrace
 	}
 	return ""

@@ -21,11 +21,11 @@ func requireFreeze(t *testing.T, pool *Pool, responsive chain.Bitmap, expectedRe
 	t.Helper()
 	const startedAt = time.Second
 	collector := Collector{Pool: pool, Clock: &timer.Clock{Now: startedAt}}
-	outlook := Outlook{Awaited: responsive, Expected: responsive, Grace: testGrace, CutoffAt: startedAt + testCutoff}
+	conditions := FreezeConditions{Awaited: responsive, Expected: responsive, Grace: testGrace, CutoffAt: startedAt + testCutoff}
 	reason := ""
 	for range 3 {
 		collector.Clock.WakeAt = time.Hour
-		if reason = collector.Check(outlook); reason != "" {
+		if reason = collector.Check(conditions); reason != "" {
 			break
 		}
 		collector.Clock.Now = collector.Clock.WakeAt

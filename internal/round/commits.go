@@ -64,7 +64,7 @@ func (c *commitPhase) build(block *Block) (err error) {
 // isEnough needs a quorum for the median round without the suspects, who could otherwise commit
 // promptly, crowd out one slow honest member and then abstain. If the expected members cannot
 // complete such a quorum, some suspects are honest, and only those of the parent round are left
-// out. If that is futile too, any quorum is enough.
+// out. If that is impossible too, any quorum is enough.
 func (c *commitPhase) isEnough(pool *Pool, expected chain.Bitmap) bool {
 	if !pool.HasQuorum() {
 		return false

@@ -34,7 +34,7 @@ type Pacer struct {
 	self      int
 	// ticks holds each member's highest tick.
 	ticks []uint64
-	// aboveOwnWeight and abovePulseWeight spare a sort for each tick that crosses no threshold.
+	// aboveOwnWeight and abovePulseWeight avoid a sort for each tick that crosses no threshold.
 	aboveOwnWeight, abovePulseWeight uint64
 	ownTick                          uint64
 	// pulses ends with the newest pulse, and holds those of unpublished rounds.
