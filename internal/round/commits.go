@@ -70,6 +70,10 @@ func (c *commitPhase) isEnough(pool *Pool, expected chain.Bitmap) bool {
 		return false
 	}
 	committee, medianRound := c.tip.Committee, chain.FindWeightedMedian(c.rounds)
+	// A member that is no suspect may be the one that a price needs, even if it completes no such quorum.
+	if all := c.suspectLists[0]; !all.members.Contains(expected) {
+		return committee.IsQuorum(all.trustedWeights[medianRound])
+	}
 	for _, suspects := range c.suspectLists {
 		trustedWeight := suspects.trustedWeights[medianRound]
 		if committee.IsQuorum(trustedWeight + committee.SumWeights(expected.Subtract(suspects.members))) {

@@ -51,7 +51,7 @@ func TestRegressionSeeds(t *testing.T) {
 			1227, 1240, 1291, 1300, 1330, 1353, 1406, 1520, 1552, 1639, 1696, 1815, 1823, 1846, 1865, 1882, 1964, 1996},
 		"backoff differs between members":                      {81273, 108809, 120655, 155179},
 		"false heights lengthen the sync timeout":              {84246, 84481},
-		"an honest suspect disables the wait for slow members": {2056641},
+		"an honest suspect disables the wait for slow members": {2056641, 532163},
 		"defect of the simulator":                              {318, 1317, 8278, 16717, 22019, 25525, 28797, 30156, 34309, 49048, 49878, 51006, 51357, 53662, 148490},
 	} {
 		for _, seed := range seeds {
