@@ -71,6 +71,25 @@ func TestSyncRepliesArePacedBySizeAndYieldToARoundInProgress(t *testing.T) {
 	}
 }
 
+// A member asks for one round of 288 kB every 20 ms, for 4 s between rounds.
+func TestRepeatedSyncRequestsDrawABoundedSize(t *testing.T) {
+	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
+	config := newInjectionConfig(faultyMember, -5*time.Second, func() []*wire.Message { return request })
+	config.Committees[0].PairCount = 8000
+	for fault := config.Faults[0]; fault.At < 2*period-time.Second; config.Faults = append(config.Faults, fault) {
+		fault.At += 20 * time.Millisecond
+	}
+	totalSize := 0
+	config.Intercept = func(p sim.Packet) time.Duration {
+		if p.From == 0 && p.To == faultyMember && p.Class == sim.ClassSync {
+			totalSize += proto.Size(p.Message)
+		}
+		return 0
+	}
+	runScenario(t, config)
+	require.InDelta(t, 8<<20, totalSize, 1<<20)
+}
+
 func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {
 	forged := &wire.Message{Height: 3, Body: &wire.Message_Certificate{Certificate: &wire.Certificate{
 		Kind: uint32(chain.Finalize), BlockHash: bytes.Repeat([]byte{1}, 32), Signature: make([]byte, 48), Signers: []byte{0b1111}}}}

@@ -32,6 +32,9 @@ type peer struct {
 	// syncRequest waits in the sync queue, which syncUsage orders.
 	syncRequest *wire.Message
 	syncUsage   time.Duration
+	// syncedHeight is about where the rounds served on this connection end.
+	syncedHeight    uint64
+	repeatSyncUsage time.Duration
 
 	recoveryResponse *wire.Message
 	isSyncRequested  bool
@@ -84,6 +87,7 @@ func (r *Replica) Connect(now Instant, key chain.MemberKey) {
 	r.setTime(now)
 	p := r.peers.getOrAdd(key)
 	p.isConnected, p.connectedAt, p.height, p.isSyncRequested = true, r.clock.Now, 0, false
+	p.syncedHeight = 0
 	member := r.roster.committee.FindMember(key)
 	// The peer may have restarted with a corrected clock, and repeats its tick at once.
 	if p.tick > r.pacer.OwnTick()+1 {

@@ -14,6 +14,13 @@ const (
 	busySyncRate = 1 << 20
 )
 
+// A peer that catches up asks for ever later rounds. Asking again for earlier ones is limited to
+// repeatSyncBurst bytes, and then to repeatSyncRate bytes per second.
+const (
+	repeatSyncBurst = 8 << 20
+	repeatSyncRate  = 32 << 10
+)
+
 // syncQueue paces sync requests instead of dropping them, which would cost the requester a timeout.
 type syncQueue struct {
 	// waiting peers each have one request.
@@ -24,6 +31,10 @@ type syncQueue struct {
 }
 
 func (r *Replica) queueSyncRequest(p *peer, request *wire.Message) {
+	if request.GetHeight() < p.syncedHeight && p.repeatSyncUsage > r.clock.Now+repeatSyncBurst/repeatSyncRate*time.Second {
+		r.reportDrop(wire.DropRateLimited)
+		return
+	}
 	if p.syncRequest == nil {
 		r.syncQueue.waiting = append(r.syncQueue.waiting, p)
 	} else {
@@ -43,19 +54,26 @@ func (r *Replica) releaseSyncJobs() {
 		q.waiting = slices.DeleteFunc(q.waiting, func(p *peer) bool { return p == next })
 		request := next.syncRequest
 		if next.syncRequest = nil; next.isConnected {
-			q.releasedSize, q.releasedAt = r.estimateSyncSize(request), r.clock.Now
+			roundCount, size := r.estimateSyncResponse(request)
+			q.releasedSize, q.releasedAt = size, r.clock.Now
+			if request.GetHeight() < next.syncedHeight {
+				next.repeatSyncUsage = max(next.repeatSyncUsage, r.clock.Now) + time.Duration(size)*time.Second/repeatSyncRate
+			}
+			// Half of the estimated rounds, at two heights each, is a safe lower bound.
+			next.syncedHeight = max(next.syncedHeight, min(request.GetHeight(), r.storedHeight)+uint64(roundCount))
 			next.syncUsage = max(next.syncUsage, r.clock.Now) + time.Duration(q.releasedSize)*time.Second/busySyncRate
 			r.output.SyncJobs = append(r.output.SyncJobs, SyncJob{next.key, request})
 		}
 	}
 }
 
-func (r *Replica) estimateSyncSize(request *wire.Message) int {
+func (r *Replica) estimateSyncResponse(request *wire.Message) (roundCount, size int) {
 	const bytesPerResult, bytesPerPrice, bytesPerHeader = 20, 4, 512
 	roundSize := bytesPerHeader + bytesPerResult*len(r.tip.Committee.Pairs)
 	if request.GetSyncRequest().GetWithTranscripts() {
 		roundSize += bytesPerPrice * len(r.tip.Committee.Pairs) * len(r.tip.Committee.Members)
 	}
-	roundCount := min((r.storedHeight+2-min(request.GetHeight(), r.storedHeight+2))/2, maxSyncRounds)
-	return min(bytesPerHeader+int(roundCount)*roundSize, syncResponseSize)
+	storedCount := (r.storedHeight + 2 - min(request.GetHeight(), r.storedHeight+2)) / 2
+	roundCount = min(int(min(storedCount, maxSyncRounds)), syncResponseSize/roundSize+1)
+	return roundCount, min(bytesPerHeader+roundCount*roundSize, syncResponseSize)
 }
