@@ -60,3 +60,34 @@ I expected five times, not two. Outliers stretch the first histogram, so the ban
 
 **Ed25519.** 120 commits: the standard library 9.1 ms, curve25519-voi 6.3 ms, with cached keys 5.8 ms. That is 3 ms of CPU
 and 0.7 ms of price age, from a library with no release and no commit since 2023. Not adopted.
+
+## Correction, and the long runs
+
+The baseline was later run with synchronized clocks too, on another set of 120 VMs of which one was down: p50 544 ms, maximum
+647 ms, 94 ms of CPU over 60 rounds, and no split. So much of the first table's gain at p99 came from two unlucky rounds on a
+slow VM. What aggregators gain for certain is a quarter of the CPU and the traffic, and about 20 ms at p50.
+
+Commit b973c11 ran 1,000 rounds at p50 547 and p99 640 ms, against 525 and 595 ms for the 40 rounds above. A second network of
+120 VMs ran beside it, and the clocks drifted apart again: the slowest rounds are nearly all after round 750.
+
+## 300 and 1,000 validators
+
+125 VMs of 8 cores, commit 4bbe950. 300 validators: p50 516 ms, maximum 600 ms. 1,000 validators at a 3 s period collapsed to 12 s
+and skipped half of the rounds; at 10 s they took 6.6 s. I had budgeted a core per validator and overlooked that a machine has one
+tunnel process, which ran at 83% of one core for its 8 validators. A quorum of commits took 0.6 s or more to arrive, the grace
+interval ended before the rest, and the failed view doubled the packets.
+
+Since then view 0's timeouts stretch with the time to a quorum. That was measured only on one machine, 120 validators on 3 cores
+with 6 s rounds, one run each: p50 16.3 s and 4 of 6 rounds before, 8.5 s and 6 of 6 after. Next to build: commits and reveals
+relayed through one member per region, which cuts 1,000 members' packets to a fifth; and ticks through aggregators.
+
+## Baseline against f1882da on one machine
+
+`oracle-lab run`, 120 x 400 on emulated `wan5`, 12 rounds of 2 s, an otherwise idle 32-core VM, alternately:
+
+| | p50 / p99, ms | CPU, ms | Sent, KB |
+|---|---|---|---|
+| b9ac69a | 543 / 595, 556 / 621, 531 / 588 | 90, 89, 77 | 341 |
+| f1882da | 541 / 585, 583 / 694, 538 / 583 | 66, 73, 64 | 250 |
+
+No gain in price age where packets are cheap. The second pair of runs waited for the host's CPUs.

@@ -28,3 +28,16 @@ few rounds to tell.
   the first round of a silent crash or pause waits for the grace interval.
 
 Not built: remembering failed leaders. Each of 39 would still cost a view once per 120 rounds, which is inside the p99.
+
+## Longer runs, commit 4bbe950
+
+| Case | Rounds x period | p50 / max | Missed | CPU, sent, RSS |
+|---|---|---|--:|---|
+| All behaviors | 80 x 3 s | 1,948 / 3,832 ms | 2 | 262 ms, 6.1 MB, 191 MB |
+| 1 Mbit/s links | 30 x 5 s | 1,892 / 2,843 ms | 0 | 236 ms, 0.47 MB, 56 MB |
+
+- The paced queue made floods worse than the allowance: between rounds the flooders drew all 32 MiB/s, and ticks queued behind
+  that. f1882da bounds what a peer can draw twice. It was not measured on the VMs.
+- On slow links both heights split in most rounds. Awaiting members without their tick probably added to that: slow members are
+  now always awaited, and their commits arrive just as the grace interval ends.
+- A run with 39 paused is void, because a 40th VM had failed. Its rounds that had a quorum took 0.9 to 1.4 s.

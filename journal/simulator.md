@@ -40,7 +40,11 @@ reasoning only. Real processes run a round in seconds and do not replay, so they
    round. Faulty members that behave in every second round can still do it in the others, if an honest member is slower than
    the grace interval. Waiting for every responsive member would close that, but one paused member would then delay prices.
 
-Each has a scripted test in `internal/replica` or `internal/consensus`, and its seeds are in `TestRegressionSeeds`.
+6. **The alternating case of item 5 came up** (seed 532163, 1 of 1,007,719 at 8992fc6). The slow honest member was no suspect,
+   but could not complete a quorum without suspects, so nobody waited for it. Fix: every expected member that is no suspect is
+   waited for. The gap that remains needs the slow member to be a suspect itself.
+
+Each of the first five has a scripted test in `internal/replica` or `internal/consensus`, and all seeds are in `TestRegressionSeeds`.
 No seed produced a fork or a price outside the honest range.
 
 ## Defects of the simulator
