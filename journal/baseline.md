@@ -16,7 +16,14 @@ Command: `oracle-lab host` on each VM and `oracle-lab check`, as in `docs/perfor
 `oracle devnet --validators 120 --pairs 400`, one 32-core AMD EPYC VM. A script compared every round's hash on all 120 validators
 and the gateway, ran `oracle audit` on every round, compared every price with `/truth`, and then killed validators.
 
-DEVNET_TABLE
+Commit 8992fc6, with other clusters running on the machine:
+
+| Period | Rounds checked | Agreement, audits | Largest error, `no_price` | Age at the gateway, p50 / max | CPU per round | Peak RSS | 39 killed | 40 killed |
+|---|--:|---|---|---|--:|--:|---|---|
+| 3 s | 100 | All | 4.9 bps, none | 236 / 585 ms | 54 ms | 49 MB | Publishes | Halts |
+| 30 s | 5 | All | 3.1 bps, none | 251 / 360 ms | 70 ms | 40 MB | Publishes | Halts |
+
+About 15 ms of a 30 s round is idle wake-ups.
 
 The first attempt, at 7c99cf3, shared the machine with other clusters at a load average of up to 775. It took 260 to 470 ms
 a round while the machine was free, and then skipped rounds, so the script stopped before its checks.
