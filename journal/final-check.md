@@ -29,6 +29,20 @@ Both ran on loopback, on 32 cores with a load average of 80 to 200 from other wo
 
 Neither had power loss, partitions, packet loss, disk faults or clock steps, and no value became old enough to be stale.
 
+## Run on 168 machines
+
+Commit `f1882da`, with the machines and faults listed in [Guarantees](../docs/guarantees.md#checked-run). No log held a panic.
+
+| Finding | Detail |
+|---|---|
+| `deadline` violated at 3 s | Rounds 138, 142, 144, 147 and 158 first arrived after 3,157, 3,636, 3,608, 3,289 and 3,089 ms. They are 5 of the 31 rounds with 22% Byzantine weight, an interval that also held deleted data directories, replaced machines, the vendor freeze and the rotation. The cause is not diagnosed, and this run includes no fix |
+| Recovery at 3 s | A current round came 1,859 ms after the pause of a quorum, 3,555 ms after the partition without a quorum, and 5,253 ms after power loss everywhere |
+| Rotation | The first round of the new committee counted 40 of 40 new members at 30 s, and 39 at 3 s. The row held |
+| Injection drifted | Each slow step delayed the later ones, by 14.5 s at the restart after power loss everywhere. The timeline uses recorded end times, so the intervals widened and fewer rounds were due |
+| The random mix was cut from 110 s to 47 s | It drew a one-way partition, two power losses and two pauses, and no loss, reordering, duplication or bandwidth cap. The timeline excuses its two regions from 560 s, although it began at 675 s |
+
+The largest price error was 15.5 bps. All 4,031 forged answers were rejected, and 38 logs show the full disks of 19 machines.
+
 ## Limits of the check
 
 - It sees only what clients see: not the secrecy of reports, and not an honest reveal that was left out of a priced round.
