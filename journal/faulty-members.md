@@ -41,3 +41,5 @@ Not built: remembering failed leaders. Each of 39 would still cost a view once p
 - On slow links both heights split in most rounds. Awaiting members without their tick probably added to that: slow members are
   now always awaited, and their commits arrive just as the grace interval ends.
 - A run with 39 paused is void, because a 40th VM had failed. Its rounds that had a quorum took 0.9 to 1.4 s.
+
+With a 1,500-byte MTU and 1% loss, f1882da ran 50 rounds at p50 607 ms and a maximum of 679 ms, with no split view.

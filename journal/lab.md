@@ -99,3 +99,38 @@ Earlier runs that failed, none on safety:
 
 Open: `flood` raises an honest member's peak RSS from 57 to 167 MB. On 1 Mbit/s links the slow members' reveals straddle
 the grace interval, so view 0 usually splits.
+
+## The suite on commit f1882da
+
+`oracle-lab suite`, two scenarios at a time beside a simulator sweep, one run each. `market-frozen-vendors` (33 minutes) was not repeated.
+
+| Scenario | Result | Published | Skipped | Misses | Violations | Age p50 / p99 ms | Recovery ms | CPU wait ms |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| byzantine-all-count | PASS | 30 | 0 | 0 | 0 | 1640 / 2446 | 0 | 674 |
+| byzantine-all-heaviest | PASS | 30 | 0 | 0 | 0 | 1429 / 1900 | 0 | 335 |
+| byzantine-each-count | PASS | 66 | 0 | 0 | 0 | 1086 / 3225 | 0 | 582 |
+| byzantine-each-heaviest | PASS | 66 | 0 | 0 | 0 | 947 / 1435 | 0 | 280 |
+| clock-skew | PASS | 6 | 0 | 0 | 0 | 673 / 1628 | 0 | 357 |
+| crashed | PASS | 20 | 0 | 0 | 0 | 581 / 692 | 0 | 142 |
+| disks | PASS | 26 | 0 | 0 | 0 | 578 / 792 | 3354 | 217 |
+| healthy | PASS | 30 | 0 | 0 | 0 | 552 / 918 | 0 | 173 |
+| kill-all | PASS | 27 | 0 | 0 | 0 | 561 / 818 | 2857 | 196 |
+| market-crash | PASS | 16 | 0 | 0 | 0 | 194 / 263 | 0 | 196 |
+| market-early-pulse | PASS | 4 | 0 | 0 | 0 | 32 / 36 | 0 | 10 |
+| market-frozen-pairs | PASS | 20 | 0 | 0 | 0 | 216 / 520 | 0 | 243 |
+| market-healthy | PASS | 20 | 0 | 0 | 0 | 198 / 323 | 0 | 204 |
+| market-vendor-faults | PASS | 16 | 0 | 0 | 0 | 203 / 257 | 0 | 213 |
+| partition-bridged | PASS | 13 | 2 | 0 | 0 | 678 / 1039 | 1325 | 341 |
+| partition-half | PASS | 13 | 2 | 0 | 0 | 560 / 853 | 1463 | 200 |
+| partition-hour | PASS | 10 | 118 | 0 | 0 | 549 / 620 | 2090 | 24 |
+| partition-three-way | PASS | 13 | 2 | 0 | 0 | 574 / 634 | 1660 | 179 |
+| partition-two-thirds | PASS | 13 | 2 | 0 | 0 | 581 / 639 | 1527 | 165 |
+| rotate-byzantine | PASS | 14 | 0 | 0 | 0 | 717 / 904 | 0 | 406 |
+| rotate-halt | PASS | 16 | 4 | 0 | 0 | 573 / 2072 | 3201 | 195 |
+| rotate-kill-all | PASS | 25 | 3 | 0 | 0 | 584 / 1440 | 24198 | 285 |
+| rotate-partition | PASS | 17 | 1 | 0 | 0 | 781 / 1910 | 2972 | 496 |
+| rotate-pause | PASS | 14 | 0 | 0 | 0 | 611 / 1154 | 0 | 224 |
+| rotate-whole | PASS | 22 | 0 | 0 | 0 | 568 / 1361 | 0 | 268 |
+| storm-pause | PASS | 5 | 0 | 0 | 0 | 813 / 1059 | 0 | 192 |
+| storm-pause-45 | PASS | 4 | 0 | 0 | 0 | 693 / 705 | 866 | 344 |
+| storm-slow-links | PASS | 10 | 0 | 0 | 0 | 1544 / 2023 | 0 | 334 |

@@ -80,3 +80,5 @@ with 2.9 million crashes, 531,780 of them with a disk fault. 472,984 seeds had B
 
 After aggregators and early proposals, commit 7aee237 ran 301,982 further seeds from 1,000,000 on without a failure, 140,928
 of them with members that relied on aggregators.
+
+Commit f1882da, `oracle-sim run --seeds 1000000 --workers 10`: **no failure**, with the same sizes as above; 468,588 seeds had aggregators.
