@@ -42,7 +42,7 @@ func (i *Instance) propose(state *viewState, timers deadlines) {
 		return
 	}
 	var block *wire.Block
-	switch notarization, ok := i.findParent(i.view, func(chain.Hash) bool { return true }); {
+	switch notarization, ok := i.findProposalParent(); {
 	case !ok:
 	case notarization == nil:
 		block = i.config.Host.BuildProposal(clock.HasReached(timers.proposeAt))
@@ -61,9 +61,14 @@ func (i *Instance) proposeEarly() {
 	if rank := i.findOwnRank(next); rank < 0 || rank >= leaderCount {
 		return
 	}
-	if notarization, ok := i.findParent(i.view, func(chain.Hash) bool { return true }); ok && notarization == nil {
+	if notarization, ok := i.findProposalParent(); ok && notarization == nil {
 		i.sendProposal(next, i.config.Host.BuildProposal(false))
 	}
+}
+
+// findProposalParent returns the notarization that a leader must repeat, as findParent does.
+func (i *Instance) findProposalParent() (notarization *wire.Certificate, ok bool) {
+	return i.findParent(i.view, func(chain.Hash) bool { return true })
 }
 
 // findOwnRank returns the index of this member's ticket among the candidates of view, or -1.

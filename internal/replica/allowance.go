@@ -8,8 +8,14 @@ import (
 
 // allowance limits the replies that one peer can draw, so that small requests cannot cause
 // unbounded work. It is the time up to which replies have been charged: a peer earns one second of
-// cost per second, and may run allowanceBurst ahead. A third of the members can draw at once.
+// cost per second, and may run a burst ahead. A third of the members can draw at once.
 type allowance time.Duration
+
+func (a *allowance) isExhausted(now, burst time.Duration) bool { return time.Duration(*a) > now+burst }
+
+func (a *allowance) charge(now, cost time.Duration) {
+	*a = allowance(max(time.Duration(*a), now) + cost)
+}
 
 const allowanceBurst = time.Second
 
@@ -23,11 +29,11 @@ const (
 
 // admitReply charges cost to a, or counts a drop and returns false.
 func (r *Replica) admitReply(a *allowance, cost time.Duration) bool {
-	if time.Duration(*a) > r.clock.Now+allowanceBurst {
+	if a.isExhausted(r.clock.Now, allowanceBurst) {
 		r.reportDrop(wire.DropRateLimited)
 		return false
 	}
-	*a = allowance(max(time.Duration(*a), r.clock.Now) + cost)
+	a.charge(r.clock.Now, cost)
 	return true
 }
 

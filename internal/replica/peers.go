@@ -31,10 +31,10 @@ type peer struct {
 	controlAllowance, entryAllowance allowance
 	// syncRequest waits in the sync queue, which syncUsage orders.
 	syncRequest *wire.Message
-	syncUsage   time.Duration
+	syncUsage   allowance
 	// syncedHeight is about where the rounds served on this connection end.
 	syncedHeight    uint64
-	repeatSyncUsage time.Duration
+	repeatSyncUsage allowance
 
 	recoveryResponse *wire.Message
 	isSyncRequested  bool

@@ -18,7 +18,7 @@ const (
 )
 
 // routing sends an undisputed view 0 through aggregators: votes go to a few members in each
-// neighborhood, and those forward the certificate. That halves a round's packets
+// neighborhood, and those forward the certificate. That saves a quarter of the CPU and traffic
 // (journal/aggregators.md). Any dispute or delay switches the height to all-to-all, so agreement
 // never depends on an aggregator. A member without neighbors is its own aggregator.
 type routing struct {

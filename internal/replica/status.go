@@ -9,7 +9,7 @@ import (
 
 const (
 	minRetransmitInterval = time.Second
-	maxRetransmitInterval = 4 * time.Second
+	maxRetransmitShift    = 2
 	// offenderRetransmitCount retransmissions show that the members other than offenders do not suffice.
 	offenderRetransmitCount = 3
 )
@@ -66,7 +66,7 @@ func (r *Replica) retransmit() {
 	if r.recovery.isDone && h.isSeal() && r.pacer.OwnTick() <= r.tip.Header.Round {
 		return
 	}
-	interval := min(minRetransmitInterval<<min(h.retransmitCount, 2), r.config.Genesis.Period()/2, maxRetransmitInterval)
+	interval := min(minRetransmitInterval<<min(h.retransmitCount, maxRetransmitShift), r.config.Genesis.Period()/2)
 	if !r.clock.HasReached(r.clock.Mark(&h.retransmittedAt) + max(interval, minRetransmitInterval, 6*r.roster.roundTrip)) {
 		return
 	}

@@ -31,7 +31,7 @@ type syncQueue struct {
 }
 
 func (r *Replica) queueSyncRequest(p *peer, request *wire.Message) {
-	if request.GetHeight() < p.syncedHeight && p.repeatSyncUsage > r.clock.Now+repeatSyncBurst/repeatSyncRate*time.Second {
+	if request.GetHeight() < p.syncedHeight && p.repeatSyncUsage.isExhausted(r.clock.Now, computeTransferTime(repeatSyncBurst, repeatSyncRate)) {
 		r.reportDrop(wire.DropRateLimited)
 		return
 	}
@@ -45,11 +45,11 @@ func (r *Replica) queueSyncRequest(p *peer, request *wire.Message) {
 
 // releaseSyncJobs admits the waiting peers, the one that has lately drawn least first.
 func (r *Replica) releaseSyncJobs() {
-	q, rate := &r.syncQueue, time.Duration(idleSyncRate)
+	q, rate := &r.syncQueue, idleSyncRate
 	if r.roster.self >= 0 && r.pacer.Pulse() > r.tip.Header.Round {
 		rate = busySyncRate
 	}
-	for len(q.waiting) > 0 && r.clock.HasReached(q.releasedAt+time.Duration(q.releasedSize)*time.Second/rate) {
+	for len(q.waiting) > 0 && r.clock.HasReached(q.releasedAt+computeTransferTime(q.releasedSize, rate)) {
 		next := slices.MinFunc(q.waiting, func(a, b *peer) int { return int(a.syncUsage - b.syncUsage) })
 		q.waiting = slices.DeleteFunc(q.waiting, func(p *peer) bool { return p == next })
 		request := next.syncRequest
@@ -57,14 +57,18 @@ func (r *Replica) releaseSyncJobs() {
 			roundCount, size := r.estimateSyncResponse(request)
 			q.releasedSize, q.releasedAt = size, r.clock.Now
 			if request.GetHeight() < next.syncedHeight {
-				next.repeatSyncUsage = max(next.repeatSyncUsage, r.clock.Now) + time.Duration(size)*time.Second/repeatSyncRate
+				next.repeatSyncUsage.charge(r.clock.Now, computeTransferTime(size, repeatSyncRate))
 			}
 			// Half of the estimated rounds, at two heights each, is a safe lower bound.
 			next.syncedHeight = max(next.syncedHeight, min(request.GetHeight(), r.storedHeight)+uint64(roundCount))
-			next.syncUsage = max(next.syncUsage, r.clock.Now) + time.Duration(q.releasedSize)*time.Second/busySyncRate
+			next.syncUsage.charge(r.clock.Now, computeTransferTime(size, busySyncRate))
 			r.output.SyncJobs = append(r.output.SyncJobs, SyncJob{next.key, request})
 		}
 	}
+}
+
+func computeTransferTime(size, bytesPerSecond int) time.Duration {
+	return time.Duration(size) * time.Second / time.Duration(bytesPerSecond)
 }
 
 func (r *Replica) estimateSyncResponse(request *wire.Message) (roundCount, size int) {
