@@ -18,14 +18,14 @@ import (
 
 // benchOptions are the flags of the bench command.
 type benchOptions struct {
-	memberCount, pairCount, runCount                     int
-	seed, roundCount                                     uint64
-	period, jitter, clockOffset, pauseDuration           time.Duration
-	topology                                             string
-	bandwidthMbit, slowMbit                              float64
-	byzantineCount, crashedCount, pausedCount, slowCount int
-	behaviors                                            []string
-	isTraced                                             bool
+	memberCount, pairCount, runCount                       int
+	seed, roundCount                                       uint64
+	period, jitter, clockOffset, pauseDuration, packetCost time.Duration
+	topology                                               string
+	bandwidthMbit, slowMbit                                float64
+	byzantineCount, crashedCount, pausedCount, slowCount   int
+	behaviors                                              []string
+	isTraced                                               bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -40,6 +40,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&o.period, "period", 30*time.Second, "time between rounds")
 	flags.StringVar(&o.topology, "topology", "wan5", "wan5 or lan")
 	flags.DurationVar(&o.jitter, "jitter", time.Millisecond, "largest random addition to a one-way delay")
+	flags.DurationVar(&o.packetCost, "packet-cost", 25*time.Microsecond, "CPU time of one packet, at each end")
 	flags.Float64Var(&o.bandwidthMbit, "bandwidth-mbit", 0, "cap on each node's traffic in each direction; 0 is unlimited")
 	flags.DurationVar(&o.clockOffset, "clock-offset", 0, "largest clock error, in both directions")
 	flags.IntVar(&o.byzantineCount, "byzantine", 0, "Byzantine members")
@@ -72,7 +73,7 @@ func (o *benchOptions) buildConfig(seed uint64) (sim.Config, error) {
 	config := sim.NewConfig(o.memberCount)
 	config.Seed, config.Rounds, config.Period, config.Liveness = seed, o.roundCount, o.period, sim.LivenessNone
 	config.Jitter, config.BandwidthMbit, config.MaxClockOffset = o.jitter, o.bandwidthMbit, o.clockOffset
-	config.Committees[0].PairCount = o.pairCount
+	config.Committees[0].PairCount, config.Costs.Packet = o.pairCount, o.packetCost
 	if o.topology == "lan" {
 		config.GetDelay = sim.NewUniformDelay(100 * time.Microsecond)
 	}

@@ -43,8 +43,19 @@ func newEntryMessage(height uint64, entry []byte) *wire.Message {
 // rewriteEntry rewrites the member's own commit or reveal, whether broadcast, resent or fetched.
 func (m *machine) rewriteEntry(r *round, to []chain.MemberKey, message *wire.Message) {
 	if decodeEntryMember(message.Height, message.GetEntry()) != r.self {
-		m.sendMessage(to, message)
+		if m.hasBehavior(Censor) {
+			m.config.CountFiring(Censor)
+		} else {
+			m.sendMessage(to, message)
+		}
 		return
+	}
+	// A relay would hand the same entry to its whole group, so a faulty member sends directly.
+	if len(m.plan.Behaviors) > 0 {
+		for member := range chain.Bitmap(message.RelayTo).All() {
+			to = append(slices.Clip(to), r.tip.Committee.Members[member].PublicKey)
+		}
+		message = newEntryMessage(message.Height, message.GetEntry())
 	}
 	behavior := m.drawBehavior(r, entryBehaviors)
 	if behavior == CopyCommit || behavior == LateCommit {

@@ -43,6 +43,7 @@ const (
 	// SlowLeader proposes just before the view's timeout.
 	SlowLeader Behavior = "slow_leader"
 	// Censor proposes blocks that omit honest entries, and votes for those of its colluders.
+	// It neither relays nor serves the entries of other members.
 	Censor Behavior = "censor"
 	// BadSignature sends commits, votes, tickets and certificates that do not verify.
 	BadSignature Behavior = "bad_signature"

@@ -109,7 +109,7 @@ func satisfiesInclusion(proposed chain.Bitmap, frozen *round.Block) bool {
 func (h *height) BuildProposal(isDue bool) *wire.Block {
 	union := h.announcedUnion.Union(h.frozen.Members)
 	if !isDue {
-		awaited := h.computeFreezeConditions().Awaited
+		awaited := h.findAwaited()
 		awaited.Clear(h.roster.self)
 		if !h.announcers.Contains(awaited) || !h.pool.Members.Contains(union) {
 			return nil

@@ -43,6 +43,7 @@ func (h *height) commit() {
 	r.readRandom(reveal.Salt[:])
 	h.ownCommit = &wire.OwnCommit{Commit: r.tip.SignCommit(r.config.Signer, number, reveal).Encode(), Reveal: reveal.Encode()}
 	r.logNow(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
+	h.relaying.start()
 	h.sendEntry(h.ownCommit.GetCommit())
 }
 
@@ -56,8 +57,24 @@ func (r *Replica) readRandom(destination []byte) {
 func (h *height) sendEntry(encoded []byte) {
 	if entry, _, err := h.pool.Add(encoded); err == nil && entry.Member == h.roster.self {
 		h.ownEntry, h.entrySentAt = encoded, h.replica.clock.Now
-		h.sendToMembers(h.wrapEntry(encoded))
+		h.relaying.sendOwnEntry()
 		h.reportEvent(EventEntry, "")
+	}
+}
+
+func (h *height) receiveEntry(sender int, encoded []byte, relayTo chain.Bitmap) {
+	entry, isFirst, err := h.pool.Add(encoded)
+	switch {
+	case err != nil:
+		h.ReportDrop(wire.DropInvalid)
+		return
+	case !isFirst:
+		h.ReportDrop(wire.DropDuplicate)
+	default:
+		h.fetcher.lastArrivalAt = h.replica.clock.Now
+	}
+	if len(relayTo) > 0 {
+		h.relaying.queueEntry(sender, entry, relayTo)
 	}
 }
 
@@ -69,10 +86,12 @@ func (h *height) collect() {
 		return
 	}
 	conditions := h.computeFreezeConditions()
+	dueAt := conditions.GraceFrom
+	conditions.GraceFrom = max(dueAt, h.relaying.graceFrom)
 	reason := h.collector.Check(conditions)
 	if reason == "" {
 		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
-		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, conditions.GraceFrom)+conditions.Grace/3) {
+		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
 			h.fetcher.overdue = conditions.Awaited
 		}
 		return
@@ -84,6 +103,9 @@ func (h *height) collect() {
 	missedCutoff.Remove(h.roster.committee, h.pool.Members)
 	if reason == round.FreezeCutoff {
 		missedCutoff.Add(h.roster.committee, conditions.Expected.Subtract(h.pool.Members), h.number)
+	}
+	if reason != round.FreezeComplete {
+		h.avoidRelays()
 	}
 	h.freeze(reason)
 }
@@ -97,28 +119,37 @@ func (h *height) computeFreezeConditions() round.FreezeConditions {
 	}
 	if !h.isSeal() {
 		return round.FreezeConditions{
-			Awaited:  h.roster.selectMembers(func(p *peer) bool { return p.isConnected }).Intersect(h.pool.Possible),
+			Awaited:  h.findAwaited(),
 			Expected: h.pool.Possible.Subtract(h.missedCutoff),
 			Grace:    grace, CutoffAt: max(pulseAt+period/2, startedAt+max(period/4, 2*grace)),
 		}
 	}
-	number := h.getRound()
-	selectTicked := func(round uint64) chain.Bitmap {
-		members := h.roster.selectMembers(func(p *peer) bool { return p.isConnected && !p.isPassive && p.tick >= round })
-		members.Set(h.roster.self)
-		return members
-	}
-	// A slow member's tick is late too, so the previous one is enough to be expected.
-	awaited, expected := selectTicked(number), selectTicked(number-1)
-	// If one lost tick excluded a member, packet loss would give most members different sets.
-	if parent := r.tip.Header; parent.CommitteeHash == parent.NextCommitteeHash {
-		awaited = awaited.Union(expected.Intersect(parent.Sealed))
-	}
 	return round.FreezeConditions{
-		Awaited: awaited, Expected: expected.Subtract(h.missedCutoff),
+		// A slow member's tick is late too, so the previous one is enough to be expected.
+		Awaited: h.findAwaited(), Expected: h.selectTicked(h.getRound() - 1).Subtract(h.missedCutoff),
 		// Under clock skew honest members sample up to one lead after the pulse.
 		Grace: grace, GraceFrom: pulseAt + r.pacer.Lead(), CutoffAt: max(pulseAt+period/2, startedAt+grace),
 	}
+}
+
+// findAwaited returns the members whose entries get the grace interval.
+func (h *height) findAwaited() chain.Bitmap {
+	if !h.isSeal() {
+		return h.roster.selectMembers(func(p *peer) bool { return p.isConnected }).Intersect(h.pool.Possible)
+	}
+	awaited := h.selectTicked(h.getRound())
+	// If one lost tick excluded a member, packet loss would give most members different sets.
+	if parent := h.replica.tip.Header; parent.CommitteeHash == parent.NextCommitteeHash {
+		awaited = awaited.Union(h.selectTicked(h.getRound() - 1).Intersect(parent.Sealed))
+	}
+	return awaited
+}
+
+// selectTicked returns this member, and the voting ones that have ticked round.
+func (h *height) selectTicked(round uint64) chain.Bitmap {
+	members := h.roster.selectMembers(func(p *peer) bool { return p.isConnected && !p.isPassive && p.tick >= round })
+	members.Set(h.roster.self)
+	return members
 }
 
 // freeze fixes this member's set for the height, permanently: it is logged before any vote that depends on it.

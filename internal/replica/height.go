@@ -22,6 +22,7 @@ type height struct {
 	agreement *consensus.Instance
 	fetcher   fetcher
 	routing   routing
+	relaying  relaying
 
 	// ownCommit is this member's only commit of the round, with its opening.
 	ownCommit *wire.OwnCommit
@@ -62,6 +63,7 @@ func newSealHeight(r *Replica) *height {
 func newPriceHeight(r *Replica, parent *height, seal *round.Block) *height {
 	h := newHeight(r, parent.number+1, seal.Hash, round.NewRevealPool(r.tip, seal.Seal), r.missedRevealCutoff)
 	h.seal = seal.Seal
+	h.relaying.start()
 	// The pool refuses a reveal whose exact commit is not sealed, and the report is then discarded.
 	h.sendEntry(parent.ownCommit.GetReveal())
 	return h
@@ -79,7 +81,7 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
 		clear(h.missedCutoff)
 	}
-	h.fetcher = newFetcher(h)
+	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, served: chain.NewBitmap(memberCount)}
 	h.agreement = consensus.New(consensus.Config{
 		NetworkID: r.tip.Header.NetworkID, ParentHash: parentHash, Height: number, Committee: committee, Self: r.roster.self,
 		Signer: r.config.Signer, Verifier: r.config.Verifier, Clock: &r.clock, Host: h, Offenders: r.roster.offenders,
@@ -113,8 +115,12 @@ func (h *height) advance() (*round.Block, *chain.Certificate) {
 	r := h.replica
 	if h.decision == nil {
 		canVote := h.roster.self >= 0 && !r.isPassive()
-		if canVote && h.frozen == nil {
+		isCollecting := canVote && h.frozen == nil
+		if isCollecting {
 			h.commit()
+		}
+		h.relaying.advance()
+		if isCollecting {
 			h.collect()
 		}
 		// Pulses, unlike local timers, tell a restarted member the same as the others.
@@ -149,14 +155,7 @@ func (h *height) receive(member int, message *wire.Message) {
 func (h *height) receiveUndecided(member int, message *wire.Message) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_Entry:
-		switch _, isFirst, err := h.pool.Add(body.Entry); {
-		case err != nil:
-			h.ReportDrop(wire.DropInvalid)
-		case !isFirst:
-			h.ReportDrop(wire.DropDuplicate)
-		default:
-			h.fetcher.lastArrivalAt = h.replica.clock.Now
-		}
+		h.receiveEntry(member, body.Entry, message.GetRelayTo())
 	case *wire.Message_Frozen:
 		h.receiveAnnouncement(member, body.Frozen)
 	case *wire.Message_Block:
@@ -174,8 +173,8 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 // answerConflictingVote sends the decision to a member whose late vote shows that it is not about to decide.
 func (h *height) answerConflictingVote(p *peer, vote *wire.Vote) {
 	isConflicting := vote != nil && (vote.GetView() > h.decision.GetView() || !bytes.Equal(vote.GetBlockHash(), h.decision.GetBlockHash()))
-	// In the other cases the decision went to every member when it formed.
-	if isConflicting && !h.isSeal() && !h.routing.isDirect && h.replica.admitReply(&p.controlAllowance, smallReplyCost) {
+	// Under direct routing the decision went to every member when it formed.
+	if isConflicting && !h.routing.isDirect && h.replica.admitReply(&p.controlAllowance, smallReplyCost) {
 		h.replica.send(p, h.agreement.DescribeState()...)
 	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
 	// first Output with ResetLog, or another restart would take it for intact.
 	IsLogLost bool
+	// MinRelayMembers, if not zero, replaces the committee size from which entries are relayed.
+	MinRelayMembers int
 }
 
 // Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of
@@ -116,6 +118,8 @@ const (
 	EventPulse EventKind = "pulse"
 	// EventEntry is this member's commit or reveal.
 	EventEntry EventKind = "entry"
+	// EventWithdrawal means that this member stopped relying on relays.
+	EventWithdrawal EventKind = "withdrawal"
 	// EventFreeze has the Detail "complete", "grace" or "cutoff".
 	EventFreeze       EventKind = "freeze"
 	EventNotarization EventKind = "notarization"

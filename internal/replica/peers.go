@@ -16,12 +16,14 @@ type peer struct {
 	isConnected bool
 	isInMesh    bool
 	connectedAt time.Duration
-	roundTrip   time.Duration
+	// baseRoundTrip is the lowest roundTrip of the connection.
+	roundTrip, baseRoundTrip time.Duration
 
 	height       uint64
 	tick         uint64
 	isPassive    bool
 	isAggregator bool
+	neighborhood uint32
 	clockOffset  time.Duration
 
 	// buffered holds messages for the next heights.
@@ -87,7 +89,7 @@ func (r *Replica) Connect(now Instant, key chain.MemberKey) {
 	r.setTime(now)
 	p := r.peers.getOrAdd(key)
 	p.isConnected, p.connectedAt, p.height, p.isSyncRequested = true, r.clock.Now, 0, false
-	p.syncedHeight = 0
+	p.syncedHeight, p.baseRoundTrip = 0, maxRoundTrip
 	member := r.roster.committee.FindMember(key)
 	// The peer may have restarted with a corrected clock, and repeats its tick at once.
 	if p.tick > r.pacer.OwnTick()+1 {
@@ -105,7 +107,9 @@ func (r *Replica) Connect(now Instant, key chain.MemberKey) {
 // Disconnect implements Machine.
 func (r *Replica) Disconnect(key chain.MemberKey) {
 	if p := r.peers.byKey[key]; p != nil {
-		if p.isConnected = false; !p.isInMesh {
+		p.isConnected = false
+		r.current.relaying.bypassPeer(p)
+		if !p.isInMesh {
 			r.peers.removeUnused()
 		}
 	}
@@ -114,6 +118,6 @@ func (r *Replica) Disconnect(key chain.MemberKey) {
 // SetRoundTrip implements Machine.
 func (r *Replica) SetRoundTrip(key chain.MemberKey, roundTrip time.Duration) {
 	if p := r.peers.byKey[key]; p != nil {
-		p.roundTrip = roundTrip
+		p.roundTrip, p.baseRoundTrip = roundTrip, min(p.baseRoundTrip, roundTrip)
 	}
 }

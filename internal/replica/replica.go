@@ -54,6 +54,9 @@ type Replica struct {
 	// isAggregator is the announced role. Below aggregateBelowHeight this member takes it regardless of its neighbors.
 	isAggregator         bool
 	aggregateBelowHeight uint64
+	// neighborhood is the announced one. Below directBelowHeight this member takes no part in relaying.
+	neighborhood      uint32
+	directBelowHeight uint64
 	// estimatedSampleAt is the last Output.SampleAt, on the replica's clock.
 	estimatedSampleAt time.Duration
 }

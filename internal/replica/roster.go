@@ -23,7 +23,8 @@ type roster struct {
 	self int
 	// peers is indexed by member. The own one is never connected.
 	peers []*peer
-	// recipients are the keys of the other members.
+	// others are the other members, and recipients their keys.
+	others     chain.Bitmap
 	recipients []chain.MemberKey
 	offenders  chain.Bitmap
 
@@ -40,10 +41,9 @@ func (r *Replica) newRoster(committee *chain.Committee) *roster {
 	for index, member := range committee.Members {
 		p := r.peers.getOrAdd(member.PublicKey)
 		roster.peers, ticks[index] = append(roster.peers, p), p.tick
-		if index != roster.self {
-			roster.recipients = append(roster.recipients, member.PublicKey)
-		}
 	}
+	roster.others = roster.selectMembers(func(*peer) bool { return true })
+	roster.recipients = roster.listKeys(roster.others)
 	// Starting after this member spreads requests over peers at equal distance.
 	for offset := range committee.Members {
 		if member := (roster.self + 1 + offset) % len(committee.Members); member != roster.self {
@@ -63,6 +63,17 @@ func (r *roster) selectMembers(isSelected func(*peer) bool) chain.Bitmap {
 		}
 	}
 	return members
+}
+
+// listKeys returns the keys of members, without this node's.
+func (r *roster) listKeys(members chain.Bitmap) []chain.MemberKey {
+	keys := make([]chain.MemberKey, 0, members.Count())
+	for member := range members.All() {
+		if member != r.self {
+			keys = append(keys, r.peers[member].key)
+		}
+	}
+	return keys
 }
 
 // findLiveMembers returns this member, and the connected ones that have kept up with the pulse.

@@ -7,15 +7,8 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-const (
-	// aggregatorCount aggregators serve each neighborhood, so a slow or faulty one costs nothing.
-	aggregatorCount = 3
-	// neighborRoundTrip bounds the delay that an aggregator adds. Aggregators serve twice that
-	// distance, because the two ends of a link measure it differently.
-	neighborRoundTrip = 8 * time.Millisecond
-	// selfServiceHeights is how long a member aggregates for itself after its aggregators failed it.
-	selfServiceHeights = 2 * 30
-)
+// selfServiceHeights is how long a member aggregates for itself after its aggregators failed it.
+const selfServiceHeights = 2 * 30
 
 // routing sends an undisputed view 0 through aggregators: votes go to a few members in each
 // neighborhood, and those forward the certificate. That saves a quarter of the CPU and traffic
@@ -25,34 +18,14 @@ type routing struct {
 	// isDirect means that every message goes to every member.
 	isDirect   bool
 	isDisputed bool
-	// routineRecipients receives the routine messages, and others is the rest of the committee.
-	routineRecipients, others []chain.MemberKey
-	// withheld are the messages that others lack.
-	withheld []*wire.Message
-	votedAt  time.Duration
+	// routineRecipients get the routine messages. withheld are those that the other members lack.
+	routineRecipients chain.Bitmap
+	withheld          []*wire.Message
+	votedAt           time.Duration
 }
 
 // isRoutine reports whether a vote or certificate belongs to a successful view 0.
 func isRoutine(kind, view uint32) bool { return view == 0 && kind != uint32(chain.Nullify) }
-
-// electAggregator takes the role unless enough preferred neighbors have it. Heavier members are
-// preferred, and then lower indexes, so the roles settle within two ticks of any change.
-func (r *Replica) electAggregator() {
-	roster := r.roster
-	r.isAggregator = true
-	if roster.self < 0 || r.current.number < r.aggregateBelowHeight {
-		return
-	}
-	ownWeight, count := roster.committee.Members[roster.self].Weight, 0
-	for member, p := range roster.peers {
-		weight := roster.committee.Members[member].Weight
-		isPreferred := weight > ownWeight || weight == ownWeight && member < roster.self
-		if isPreferred && p.isAggregator && p.isConnected && !p.isPassive && p.tick+1 >= r.pacer.OwnTick() && p.roundTrip <= neighborRoundTrip {
-			count++
-		}
-	}
-	r.isAggregator = count < aggregatorCount
-}
 
 // Broadcast implements consensus.Host.
 func (h *height) Broadcast(message *wire.Message) {
@@ -61,33 +34,26 @@ func (h *height) Broadcast(message *wire.Message) {
 	if message.GetProposal() != nil || !isRoutine(vote.GetKind(), vote.GetView()) || !isRoutine(certificate.GetKind(), certificate.GetView()) {
 		h.switchToDirect()
 	}
-	// A seal's finalization shares its packets with the reveal.
-	if routing.isDirect || h.isSeal() && certificate.GetKind() == uint32(chain.Finalize) {
+	if routing.isDirect {
 		h.sendToMembers(message)
 		return
 	}
 	if routing.withheld == nil {
-		h.chooseRecipients()
+		routing.routineRecipients = h.roster.selectMembers(func(p *peer) bool {
+			return p.isAggregator || r.isAggregator && p.baseRoundTrip <= 2*neighborRoundTrip
+		})
 	}
 	routing.withheld = append(routing.withheld, message)
 	if vote != nil {
 		routing.votedAt = r.clock.Now
 	}
+	switch {
+	// A seal's finalization shares its packets with the reveal.
+	case h.isSeal() && certificate.GetKind() == uint32(chain.Finalize):
+		r.sendToAll(h.roster.listKeys(routing.routineRecipients.Union(h.relaying.findDirectRecipients())), message)
 	// A notarization shares its packets with the finalize vote, but a decision would need its own.
-	if certificate == nil || h.isSeal() || r.isAggregator {
-		r.sendToAll(routing.routineRecipients, message)
-	}
-}
-
-func (h *height) chooseRecipients() {
-	for member, p := range h.roster.peers {
-		switch {
-		case member == h.roster.self:
-		case p.isAggregator || h.replica.isAggregator && p.roundTrip <= 2*neighborRoundTrip:
-			h.routing.routineRecipients = append(h.routing.routineRecipients, p.key)
-		default:
-			h.routing.others = append(h.routing.others, p.key)
-		}
+	case certificate == nil || h.isSeal() || r.isAggregator:
+		r.sendToAll(h.roster.listKeys(routing.routineRecipients), message)
 	}
 }
 
@@ -114,7 +80,7 @@ func (h *height) checkAggregatorTimeout() {
 
 func (h *height) switchToDirect() {
 	for _, message := range h.routing.withheld {
-		h.replica.sendToAll(h.routing.others, message)
+		h.replica.sendToAll(h.roster.listKeys(h.roster.others.Subtract(h.routing.routineRecipients)), message)
 	}
 	h.routing.isDirect, h.routing.withheld = true, nil
 }

@@ -15,7 +15,8 @@ const (
 )
 
 func (r *Replica) newStatus() *wire.Message {
-	status := &wire.Status{Tick: r.pacer.OwnTick(), IsPassive: r.isPassive(), WallTimeMs: r.wall.UnixMilli(), IsAggregator: r.isAggregator}
+	status := &wire.Status{Tick: r.pacer.OwnTick(), IsPassive: r.isPassive(), WallTimeMs: r.wall.UnixMilli(),
+		IsAggregator: r.isAggregator, Neighborhood: r.getRelayNeighborhood()}
 	return &wire.Message{Height: r.current.number, Body: &wire.Message_Status{Status: status}}
 }
 
@@ -29,7 +30,7 @@ func (r *Replica) isPassive() bool {
 func (r *Replica) announceStatus() {
 	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive()
 	if self := r.peers.byKey[r.key]; isChanged && self != nil && self.isInMesh {
-		r.electAggregator()
+		r.electRoles()
 		message := r.newStatus()
 		r.announced = message.GetStatus()
 		r.sendToAll(r.peers.findConnected(func(*peer) bool { return true }), message)
@@ -53,6 +54,9 @@ func (r *Replica) sendToAll(keys []chain.MemberKey, message *wire.Message) {
 
 func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
 	p.tick, p.isPassive, p.isAggregator = max(p.tick, min(status.GetTick(), chain.MaxRound)), status.GetIsPassive(), status.GetIsAggregator()
+	if p.neighborhood = status.GetNeighborhood(); p.neighborhood == 0 {
+		r.current.relaying.bypassPeer(p)
+	}
 	p.clockOffset = r.wall.Sub(time.UnixMilli(status.GetWallTimeMs()).Add(p.roundTrip / 2))
 	if member := r.roster.committee.FindMember(p.key); member >= 0 {
 		r.pacer.ReceiveTick(member, p.tick)

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxLead covers two one-way delays between continents: the ticks and their echoes.
-	maxLead       = 300 * time.Millisecond
+	// baseLead covers two one-way delays between continents: the ticks and their echoes.
+	baseLead = 300 * time.Millisecond
+	// leadPerMember keeps the ticks of a large committee from queueing in front of its commits.
+	leadPerMember = time.Millisecond
 	maxPulseCount = 16
 	// earlyPulseMargin is how long before their expected time the feed has usable quotes.
 	earlyPulseMargin = time.Second
@@ -53,7 +55,9 @@ func (p *Pacer) SetCommittee(committee *chain.Committee, self int, ticks []uint6
 }
 
 // Lead is how long before its sample time a round is ticked.
-func (p *Pacer) Lead() time.Duration { return min(maxLead, p.genesis.Period()/3) }
+func (p *Pacer) Lead() time.Duration {
+	return min(max(baseLead, leadPerMember*time.Duration(len(p.ticks))), p.genesis.Period()/3)
+}
 
 // OwnTick returns the highest round that this node has ticked.
 func (p *Pacer) OwnTick() uint64 { return p.ownTick }

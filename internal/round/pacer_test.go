@@ -53,7 +53,7 @@ func TestPulseOneRoundEarlySkipsNoRound(t *testing.T) {
 
 func TestSampleTimeIsClampedToTheLeadAfterThePulse(t *testing.T) {
 	for clockError, expectedWait := range map[time.Duration]time.Duration{
-		-200 * time.Millisecond: 200 * time.Millisecond, -15 * time.Second: maxLead, 500 * time.Millisecond: 0,
+		-200 * time.Millisecond: 200 * time.Millisecond, -15 * time.Second: baseLead, 500 * time.Millisecond: 0,
 	} {
 		pacer, wall := newTestPacer(), getWall(20).Add(clockError)
 		require.Zero(t, pacer.FindSampleTime(20, wall))

@@ -139,6 +139,7 @@ func (s *simulation) checkMessage(n *node, message *wire.Message) {
 	case *wire.Message_Status:
 		s.result.HasDelegation = s.result.HasDelegation || body.Status.Tick > 1 && !body.Status.IsPassive && !body.Status.IsAggregator && n.mesh[n.id]
 	case *wire.Message_Entry:
+		s.result.HasRelay = s.result.HasRelay || len(message.RelayTo) > 0
 		s.checkEntries(n, message.Height, body.Entry)
 	case *wire.Message_Proposal:
 		s.checkEntries(n, message.Height, body.Proposal.Block.Entries...)

@@ -21,6 +21,8 @@ type Config struct {
 	// Rounds is the least number of periods to run. The run continues until Liveness is decided.
 	Rounds   uint64
 	Liveness Liveness
+	// MinRelayMembers is that of replica.Config.
+	MinRelayMembers int
 
 	// GetDelay returns the one-way delay between two nodes. Jitter is the largest random addition.
 	GetDelay func(from, to int) time.Duration
@@ -76,6 +78,8 @@ const (
 // Costs are the times for which a node is busy. Inputs that arrive meanwhile form the next batch.
 type Costs struct {
 	Sync, Message, Sign, Verify, SignShare, VerifyClaim time.Duration
+	// Packet is charged at both ends for the messages that one step sends to one peer.
+	Packet time.Duration
 }
 
 // TypicalCosts approximates one server core with a solid-state disk.

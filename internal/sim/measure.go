@@ -51,6 +51,7 @@ func Measure(config Config) (*Measurement, error) {
 	}
 	for _, id := range healthy {
 		addSample("sent per round, kB", float64(result.Nodes[id].SentBytes)/1000/float64(config.Rounds))
+		addSample("sent per round, packets", float64(result.Nodes[id].SentPacketCount)/float64(config.Rounds))
 		addSample("modeled CPU per round, ms", float64(result.Nodes[id].CPUTime)/float64(time.Millisecond)/float64(config.Rounds))
 	}
 	return m, nil

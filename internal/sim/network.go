@@ -26,6 +26,9 @@ type link struct {
 	blockCount     int
 	// lastArrival keeps urgent (0) and bulk (1) messages each in order.
 	lastArrival [2]time.Duration
+	// The messages of step sentStep leave together, sendDelay after the step's other work.
+	sentStep  int
+	sendDelay time.Duration
 }
 
 // shaper serializes one direction of a node's traffic. Urgent messages overtake bulk ones.
@@ -131,6 +134,13 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 		return
 	}
 	from.sentBytes += byteCount
+	if end.sentStep != from.stepCount {
+		cost := s.config.Costs.Packet
+		from.sendTime, from.busyUntil, from.cpuTime = from.sendTime+cost, from.busyUntil+cost, from.cpuTime+cost
+		end.sentStep, end.sendDelay = from.stepCount, from.sendTime
+		from.sentPacketCount++
+	}
+	packet.SentAt = from.busyUntil - from.sendTime + end.sendDelay
 	if end.blockCount > 0 {
 		end.needsReconnect = true
 		return

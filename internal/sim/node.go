@@ -52,6 +52,8 @@ type node struct {
 	// machine is nil while the process is down.
 	machine           replica.Machine
 	inbox             []input
+	lastSender        *node
+	stepCount         int
 	wakeAt, busyUntil time.Duration
 	monotonicOrigin   time.Duration
 	wallOffset        time.Duration
@@ -74,8 +76,9 @@ type node struct {
 	// lostVotesHeight is the highest height at which the node may have lost votes.
 	lostVotesHeight uint64
 
-	sentBytes int
-	cpuTime   time.Duration
+	sentBytes, sentPacketCount int
+	// sendTime is the part of cpuTime that the current step has spent on sending.
+	cpuTime, sendTime time.Duration
 }
 
 func (n *node) readElapsed(now time.Duration) time.Duration {
@@ -127,7 +130,7 @@ func (s *simulation) startNode(n *node) {
 	_, _ = s.entropy.Read(randomSeed[:]) // ChaCha8.Read never fails.
 	config := replica.Config{Genesis: s.genesis, Signer: &n.keys, Verifier: &n.keys, Random: rand.NewChaCha8(randomSeed),
 		Sample:  func(pairs []string) []chain.Price { return s.samplePrices(n, pairs) },
-		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost}
+		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost, MinRelayMembers: s.config.MinRelayMembers}
 	var err error
 	if slices.Contains(s.config.Byzantine, n.id) {
 		n.machine, err = byzantine.New(byzantine.Config{Seed: s.config.Seed, GetTruePrices: s.getTruePrices,
@@ -186,6 +189,9 @@ func (s *simulation) runNode(n *node) {
 		switch in.kind {
 		case inputMessage:
 			s.traceReceipt(n, in.peer, in.message)
+			if in.peer != n.lastSender {
+				n.lastSender, n.keys.busyTime = in.peer, n.keys.busyTime+s.config.Costs.Packet
+			}
 			n.machine.Receive(now, in.peer.keys.key, in.message)
 		case inputConnect:
 			n.machine.Connect(now, in.peer.keys.key)
@@ -195,7 +201,8 @@ func (s *simulation) runNode(n *node) {
 			n.machine.SetRoundTrip(in.peer.keys.key, s.getDelay(n, in.peer)+s.getDelay(in.peer, n)+s.config.Jitter)
 		}
 	}
-	n.inbox = n.inbox[:0]
+	n.inbox, n.sendTime = n.inbox[:0], 0
+	n.stepCount++
 	output := n.machine.Advance(now)
 	n.cpuTime += n.keys.busyTime
 	n.busyUntil = s.now + n.keys.busyTime
@@ -295,7 +302,7 @@ func (s *simulation) sendMessage(n *node, recipients []chain.MemberKey, message 
 	}
 	s.traceMessage(n, recipients, message)
 	s.checkMessage(n, message)
-	packet := Packet{SentAt: n.busyUntil, From: n.id, Message: message}
+	packet := Packet{From: n.id, Message: message}
 	packet.Class, packet.View = Classify(message)
 	byteCount := proto.Size(message) + frameOverheadBytes
 	s.result.Digest = mixValues(s.result.Digest, uint64(s.now), uint64(n.index<<32|byteCount))

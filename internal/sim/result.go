@@ -57,6 +57,8 @@ type Result struct {
 	EventCount, CrashCount, DiskFaultCount, EvidenceCount int
 	// HasDelegation is true if an honest member relied on other members as aggregators.
 	HasDelegation bool
+	// HasRelay is true if an honest member sent its entry through a relay.
+	HasRelay bool
 	// Digest covers the time, sender and size of every message.
 	Digest uint64
 }
@@ -76,8 +78,8 @@ type RoundResult struct {
 // NodeResult is a node's state at the end, and its totals.
 type NodeResult struct {
 	// Status is zero if the node is down.
-	Status    replica.Status
-	SentBytes int
+	Status                     replica.Status
+	SentBytes, SentPacketCount int
 	// CPUTime is the sum of Config.Costs, without Sync.
 	CPUTime time.Duration
 }
@@ -111,7 +113,7 @@ func (s *simulation) recordEvents(n *node, output *replica.Output) {
 
 func (s *simulation) summarizeNodes() {
 	for _, n := range s.nodes[:s.idCount] {
-		summary := NodeResult{SentBytes: n.sentBytes, CPUTime: n.cpuTime}
+		summary := NodeResult{SentBytes: n.sentBytes, SentPacketCount: n.sentPacketCount, CPUTime: n.cpuTime}
 		if n.machine != nil && s.result.Violation == nil {
 			summary.Status = n.machine.Status()
 		}

@@ -75,6 +75,9 @@ func (r *SweepResult) addResult(config *Config, result *Result) {
 		r.Totals[fmt.Sprintf("seeds with %3d to %3d members", SizeClasses[index].MinMembers, SizeClasses[index].MaxMembers)]++
 	}
 	r.Totals["seeds"]++
+	if result.HasRelay {
+		r.Totals["seeds with relayed entries"]++
+	}
 	if result.HasDelegation {
 		r.Totals["seeds with aggregators"]++
 	}

@@ -62,7 +62,7 @@ func formatMessage(message *wire.Message) string {
 	var detail string
 	switch body := message.Body.(type) {
 	case *wire.Message_Status:
-		detail = fmt.Sprintf("tick %d, passive %t, aggregator %t", body.Status.GetTick(), body.Status.GetIsPassive(), body.Status.GetIsAggregator())
+		detail = fmt.Sprintf("tick %d, passive %t, aggregator %t, neighborhood %d", body.Status.GetTick(), body.Status.GetIsPassive(), body.Status.GetIsAggregator(), body.Status.GetNeighborhood())
 	case *wire.Message_Entry:
 		if commit, err := chain.DecodeCommit(body.Entry); err == nil {
 			detail = fmt.Sprintf("of member %d for round %d, %.8s", commit.Member, commit.Round, commit.Digest)

@@ -47,7 +47,9 @@ type Message struct {
 	//	*Message_RecoveryRequest
 	//	*Message_RecoveryResponse
 	//	*Message_StateRequest
-	Body          isMessage_Body `protobuf_oneof:"body"`
+	Body isMessage_Body `protobuf_oneof:"body"`
+	// With the sender's own entry: a bitmap of the members to which the receiver forwards it.
+	RelayTo       []byte `protobuf:"bytes,18,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +242,13 @@ func (x *Message) GetStateRequest() []byte {
 	return nil
 }
 
+func (x *Message) GetRelayTo() []byte {
+	if x != nil {
+		return x.RelayTo
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -358,7 +367,9 @@ type Status struct {
 	IsPassive  bool  `protobuf:"varint,2,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
 	WallTimeMs int64 `protobuf:"varint,3,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	// The sender asks for every view-0 vote, and forwards the certificates to its neighbors.
-	IsAggregator  bool `protobuf:"varint,4,opt,name=is_aggregator,json=isAggregator,proto3" json:"is_aggregator,omitempty"`
+	IsAggregator bool `protobuf:"varint,4,opt,name=is_aggregator,json=isAggregator,proto3" json:"is_aggregator,omitempty"`
+	// Equal among neighbors that relay entries to each other. With 0, the sender gets every entry from its author.
+	Neighborhood  uint32 `protobuf:"varint,5,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +430,13 @@ func (x *Status) GetIsAggregator() bool {
 		return x.IsAggregator
 	}
 	return false
+}
+
+func (x *Status) GetNeighborhood() uint32 {
+	if x != nil {
+		return x.Neighborhood
+	}
+	return 0
 }
 
 // Block describes a block by its members. The receiver rebuilds it and compares the hash.
@@ -1199,7 +1217,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v1\"\xc1\x06\n" +
+	"wire.proto\x12\x0eoracle.wire.v1\"\xdc\x06\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v1.StatusH\x00R\x06status\x12\x16\n" +
@@ -1218,15 +1236,17 @@ const file_wire_proto_rawDesc = "" +
 	"\tcommittee\x18\x0e \x01(\fH\x00R\tcommittee\x12+\n" +
 	"\x10recovery_request\x18\x0f \x01(\x06H\x00R\x0frecoveryRequest\x12O\n" +
 	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
-	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequestB\x06\n" +
-	"\x04body\"\x82\x01\n" +
+	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12\x19\n" +
+	"\brelay_to\x18\x12 \x01(\fR\arelayToB\x06\n" +
+	"\x04body\"\xa6\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
 	"is_passive\x18\x02 \x01(\bR\tisPassive\x12 \n" +
 	"\fwall_time_ms\x18\x03 \x01(\x03R\n" +
 	"wallTimeMs\x12#\n" +
-	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\"O\n" +
+	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\x12\"\n" +
+	"\fneighborhood\x18\x05 \x01(\rR\fneighborhood\"O\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/lab/history"
+	"github.com/pico-markets/oracle/internal/lab/scenario"
 	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/wire"
 )
@@ -31,12 +32,19 @@ type tracer struct {
 	lastCommit   chain.Hash
 	// finalizedHeight is the newest seal for which a finalize vote was traced.
 	finalizedHeight uint64
-	received        map[uint64]chain.Bitmap
-	events          []history.Event
+	// attackers are Byzantine at some time, and may send invalid entries in other members' names.
+	attackers map[chain.MemberKey]bool
+	received  map[uint64]chain.Bitmap
+	events    []history.Event
 }
 
 func (c *child) newMachine(config replica.Config, now replica.Instant) (_ replica.Machine, err error) {
-	t := &tracer{child: c, received: map[uint64]chain.Bitmap{}}
+	t := &tracer{child: c, received: map[uint64]chain.Bitmap{}, attackers: map[chain.MemberKey]bool{}}
+	for _, o := range c.plan.FilterOccurrences(scenario.Byzantine) {
+		for node, key := range c.Keys {
+			t.attackers[key] = t.attackers[key] || o.Selects(node)
+		}
+	}
 	sample := config.Sample
 	config.Sample = func(pairs []string) []chain.Price {
 		t.sampled = history.NewStamp(c.id, c.genesisTime)
@@ -72,7 +80,7 @@ func (t *tracer) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 
 func (t *tracer) Receive(now replica.Instant, peer chain.MemberKey, message *wire.Message) {
 	members, member := t.status.Committee.Members, getEntryMember(message)
-	if member >= 0 && member < len(members) && members[member].PublicKey == peer && message.Height-t.status.Height < trackedHeightCount {
+	if member >= 0 && member < len(members) && (members[member].PublicKey == peer || !t.attackers[peer]) && message.Height-t.status.Height < trackedHeightCount {
 		if t.received[message.Height] == nil {
 			t.received[message.Height] = chain.NewBitmap(len(members))
 		}

@@ -66,7 +66,12 @@ func (t *trigger) Advance(now replica.Instant) *replica.Output {
 		}
 	}
 	for index, envelope := range output.Messages {
-		if t.takeReached(getStep(envelope.Message, memberIndex), envelope.Message.Height) {
+		step := getStep(envelope.Message, memberIndex)
+		// An entry leaves in one envelope per relay.
+		if index+1 < len(output.Messages) && len(envelope.Message.RelayTo) > 0 {
+			continue
+		}
+		if t.takeReached(step, envelope.Message.Height) {
 			output.Messages, t.withheld = output.Messages[:index+1], slices.Clone(output.Messages[index+1:])
 			break
 		}

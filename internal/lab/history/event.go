@@ -115,7 +115,7 @@ type Step struct {
 	Height uint64 `json:"height"`
 	Kind   string `json:"kind"`
 	Detail string `json:"detail,omitempty"`
-	// Received, at a freeze, holds the members whose own entries had reached the validator.
+	// Received, at a freeze, holds the members whose entries had reached the validator, from them or from an honest node.
 	Received chain.Bitmap `json:"received,omitempty"`
 }
 
