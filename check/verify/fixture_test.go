@@ -75,6 +75,8 @@ func signCommit(name string, parent *proof.Header, commit proof.Commit) proof.Co
 type defects struct {
 	editReveal  func(round int64, reveal *proof.Reveal)
 	editResults func(round int64, results []proof.Result)
+	// withholder names a member that never reveals.
+	withholder string
 }
 
 // fixture is the record of a small correct run, with a partition, a vendor outage and a handover.
@@ -110,6 +112,9 @@ func buildFixture(defects defects) *fixture {
 		{Name: "outage", Effect: NoSources, Possible: outage, Certain: outage},
 		{Name: "crash", Effect: Down, Nodes: []string{"c"}, Possible: crash, Certain: crash},
 	}
+	for _, promise := range probedPromises {
+		f.timeline.Probes = append(f.timeline.Probes, Probe{Promise: promise, Node: "a"})
+	}
 	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
 	parent := f.Genesis.BuildHeader()
 	for round := int64(1); round <= roundCount; round++ {
@@ -133,7 +138,9 @@ func buildFixture(defects defects) *fixture {
 			}
 			commit := proof.Commit{MemberIndex: index, Round: round, Digest: reveal.ComputeDigest(parent, round, member.PublicKey)}
 			transcript.Seal.Commits = append(transcript.Seal.Commits, signCommit(member.Name, parent, commit))
-			transcript.Reveals = append(transcript.Reveals, reveal)
+			if member.Name != defects.withholder {
+				transcript.Reveals = append(transcript.Reveals, reveal)
+			}
 		}
 		header, results := transcript.Recompute(&f.Genesis, committee, parent)
 		if defects.editResults != nil {

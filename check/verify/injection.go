@@ -11,6 +11,7 @@ import (
 
 // checkInjection guards against a vacuous pass: the record must show the faults that the timeline claims.
 func (v *verifier) checkInjection(promise *Promise) {
+	v.checkProbes(promise)
 	for _, fault := range v.timeline.Faults {
 		if fault.Certain == (Interval{}) {
 			continue

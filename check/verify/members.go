@@ -31,15 +31,7 @@ func (v *verifier) checkRotation(promise *Promise) {
 		names := listNames(round.committee)
 		isApproved := slices.Equal(slices.Sorted(slices.Values(names)), expectedNames) && round.committee.PreviousHash == round.parent.CommitteeHash
 		promise.expect(isApproved && handoverCount == 1, "round %d has the unapproved committee %s", round.Round, round.CommitteeHash)
-		countedCount := 0
-		for index, name := range names {
-			if slices.Contains(v.timeline.Joining, name) && round.Counted.HasBit(index) {
-				countedCount++
-			}
-		}
-		// Timing may leave out single members, as in any round.
-		promise.expect(2*countedCount > len(v.timeline.Joining), "round %d counts only %d new members", round.Round, countedCount)
-		v.addFigure(fmt.Sprintf("new members counted in their first round, %d", round.Round), countedCount)
+		v.checkNewcomers(promise, round)
 	}
 	if len(v.timeline.Joining) > 0 {
 		promise.expect(handoverCount > 0, "the approved committee change did not activate")
@@ -54,6 +46,31 @@ func (v *verifier) checkRotation(promise *Promise) {
 	for _, name := range v.timeline.Departing {
 		promise.expect(states[name] == "retired", "the departed member %s ends in state %q", name, states[name])
 	}
+}
+
+// checkNewcomers requires that the first round of a committee counts each new member that no fault excuses.
+func (v *verifier) checkNewcomers(promise *Promise, round *publishedRound) {
+	countedCount := 0
+	for index, name := range listNames(round.committee) {
+		if !slices.Contains(v.timeline.Joining, name) {
+			continue
+		}
+		isCounted, excuse := round.Counted.HasBit(index), ""
+		if fault := v.findExcuse(name, v.getLifetime(round)); fault != nil {
+			excuse = fault.Name
+		} else if !v.isDue(round.Round) {
+			excuse = "the lack of a healthy quorum"
+		}
+		promise.expect(isCounted || excuse != "", "round %d does not count the new member %s (sealed: %t), and no fault excuses it",
+			round.Round, name, round.Sealed.HasBit(index))
+		if isCounted {
+			countedCount++
+		} else if excuse != "" {
+			v.addFigure("uncounted new member "+name, "excused by "+excuse)
+		}
+	}
+	promise.expect(2*countedCount > len(v.timeline.Joining), "round %d counts only %d new members", round.Round, countedCount)
+	v.addFigure(fmt.Sprintf("new members counted in their first round, %d", round.Round), countedCount)
 }
 
 // checkEvidence requires that each proof verifies, and accuses a member that was Byzantine or lost its disk.

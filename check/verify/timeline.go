@@ -40,6 +40,8 @@ type Fault struct {
 	Possible Interval `json:"possible_ms"`
 	// Certain, if set, covers instants at which it was in force on all Nodes. It forbids progress without a quorum.
 	Certain Interval `json:"certain_ms"`
+	// ClockOffsetMs is what a Clock fault adds to the clocks of its Nodes, if that is known.
+	ClockOffsetMs int64 `json:"clock_offset_ms,omitzero"`
 }
 
 // Timeline lists what was done to a network from outside.
@@ -51,11 +53,17 @@ type Timeline struct {
 	// Departing and Joining name the members of the one approved committee change, if any.
 	Departing []string `json:"departing"`
 	Joining   []string `json:"joining"`
+	Probes    []Probe  `json:"probes"`
 }
 
 func (t *Timeline) validate(nodes []record.Node) error {
 	if t.FormatVersion != 1 {
 		return fmt.Errorf("timeline format_version is %d, expected 1", t.FormatVersion)
+	}
+	for _, probe := range t.Probes {
+		if !slices.Contains(probedPromises, probe.Promise) {
+			return fmt.Errorf("a probe has promise %q, expected one of %v", probe.Promise, probedPromises)
+		}
 	}
 	for _, fault := range t.Faults {
 		if !slices.Contains(effects, fault.Effect) {
@@ -73,23 +81,33 @@ func (t *Timeline) validate(nodes []record.Node) error {
 	return nil
 }
 
-// isAffected reports whether a fault with one of the effects may have hit the node during interval.
+// findFault returns a fault with one of the effects that may have hit the node during interval, or nil.
 // An empty name matches every fault.
-func (v *verifier) isAffected(name string, interval Interval, effects ...Effect) bool {
-	for _, fault := range v.timeline.Faults {
+func (v *verifier) findFault(name string, interval Interval, effects ...Effect) *Fault {
+	for index := range v.timeline.Faults {
+		fault := &v.timeline.Faults[index]
 		possible := Interval{fault.Possible[0], fault.Possible[1] + v.timeline.SettleMs}
 		if fault.Effect == Wiped {
 			possible[1] += 2 * v.genesis.PeriodMs
 		}
 		if possible.overlaps(interval) && slices.Contains(effects, fault.Effect) && (name == "" || slices.Contains(fault.Nodes, name)) {
-			return true
+			return fault
 		}
 	}
-	return false
+	return nil
+}
+
+func (v *verifier) isAffected(name string, interval Interval, effects ...Effect) bool {
+	return v.findFault(name, interval, effects...) != nil
+}
+
+// findExcuse returns a fault that suspends the node's liveness during interval, or nil.
+func (v *verifier) findExcuse(name string, interval Interval) *Fault {
+	return v.findFault(name, interval, Down, Wiped, Degraded, Byzantine, Partition)
 }
 
 func (v *verifier) isHealthy(name string, interval Interval) bool {
-	return !v.isAffected(name, interval, Down, Wiped, Degraded, Byzantine, Partition)
+	return v.findExcuse(name, interval) == nil
 }
 
 // hasHealthyQuorum reports whether an honest quorum was certainly connected throughout interval.

@@ -68,7 +68,12 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"rotation", v.checkRotation},
 		{"evidence", v.checkEvidence},
 		{"consumers", v.checkConsumers},
-		{"injection", v.checkInjection},
+		{"sampling", v.checkSampling},
+		{ExitProbe, v.checkProbes},
+		{LockProbe, v.checkProbes},
+		{BundleProbe, v.checkProbes},
+		{LimitsProbe, v.checkProbes},
+		{InjectionProbe, v.checkInjection},
 	} {
 		promise := &Promise{Name: check.name}
 		check.run(promise)

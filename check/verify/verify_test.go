@@ -47,6 +47,26 @@ func editReports(round int64, price proof.Price) defects {
 	}}
 }
 
+// delaySample makes member b sample late in round 2, by its own clock.
+func delaySample(delayMs int64) defects {
+	return defects{editReveal: func(round int64, reveal *proof.Reveal) {
+		if round == 2 && reveal.MemberIndex == 1 {
+			reveal.SampledAtMs += delayMs
+		}
+	}}
+}
+
+func stepClock(f *fixture) {
+	addFault(f, Clock, Interval{getTime(1, 400), getTime(2, 500)}, "b")
+	f.timeline.Faults[len(f.timeline.Faults)-1].ClockOffsetMs = 15_000
+}
+
+func failProbe(promise string) func(*fixture) {
+	return func(f *fixture) {
+		f.timeline.Probes = append(f.timeline.Probes, Probe{Promise: promise, Node: "a", Error: "failed"})
+	}
+}
+
 func buildResult(price proof.Price) proof.Result {
 	return proof.Result{Price: price, Low: price, High: price, CountedWeight: 4}
 }
@@ -151,6 +171,13 @@ var doctoredRecords = []struct {
 	{promise: "consumers", name: "watch prints another price", doctor: func(f *fixture) { replaceText(f.find(record.Watch, 2), `"100.00001"`, `"101"`) }},
 	{promise: "consumers", name: "liquidator stalls", doctor: func(f *fixture) { f.remove(f.find(record.Liquidator, roundCount)) }},
 	{promise: "consumers", name: "liquidation without a price", doctor: func(f *fixture) { replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ") }},
+	{promise: "sampling", name: "late sample", defects: delaySample(maxSamplingSpreadMs + 1)},
+	{promise: "sampling", name: "member follows its stepped clock", doctor: stepClock},
+	{promise: ExitProbe, name: "failed probe", doctor: failProbe(ExitProbe)},
+	{promise: LockProbe, name: "failed probe", doctor: failProbe(LockProbe)},
+	{promise: BundleProbe, name: "failed probe", doctor: failProbe(BundleProbe)},
+	{promise: LimitsProbe, name: "failed probe", doctor: failProbe(LimitsProbe)},
+	{promise: "injection", name: "host fails to inject", doctor: failProbe(InjectionProbe)},
 	{promise: "injection", name: "crashed node answers", doctor: func(f *fixture) { addFault(f, Down, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
 	{promise: "injection", name: "clock is not stepped", doctor: func(f *fixture) { addFault(f, Clock, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
 	{promise: "injection", name: "Byzantine member behaves", doctor: func(f *fixture) { addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d") }},
@@ -179,6 +206,23 @@ func TestDoctoredRecordsAreRejected(t *testing.T) {
 			require.Contains(t, verifyFixture(t, f).ListViolated(), test.promise)
 		})
 	}
+}
+
+func TestSamplingTimesAreCorrectedForAClockStep(t *testing.T) {
+	f := buildFixture(delaySample(15_000))
+	stepClock(f)
+	require.NotContains(t, verifyFixture(t, f).ListViolated(), "sampling")
+}
+
+func TestUncountedNewcomerIsNamedWithItsExcuse(t *testing.T) {
+	const violation = "does not count the new member e (sealed: true), and no fault excuses it"
+	f := buildFixture(defects{withholder: "e"})
+	require.Contains(t, verifyFixture(t, f).String(), violation)
+
+	addFault(f, Degraded, Interval{getTime(approvalRound, 0), getTime(roundCount, 0)}, "e")
+	report := verifyFixture(t, f).String()
+	require.NotContains(t, report, violation)
+	require.Contains(t, report, "uncounted new member e: excused by added")
 }
 
 func TestInvalidTimelineNamesTheValue(t *testing.T) {
