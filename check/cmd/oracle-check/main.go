@@ -1,4 +1,4 @@
-// Command oracle-check records what the clients of a running network see, and checks the records
+// Command oracle-check deploys networks under faults, records what their clients see, and checks the records
 // against the promises of docs/guarantees.md.
 package main
 
@@ -31,7 +31,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "oracle-check", Short: "Check a running network's promises from outside", SilenceUsage: true}
-	root.AddCommand(newRecordCommand(), newVerifyCommand())
+	root.AddCommand(newGenerateCommand(), newHostCommand(), newRecordCommand(), newTimelineCommand(), newVerifyCommand())
 	return root
 }
 

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/check/deploy"
+	"github.com/pico-markets/oracle/check/verify"
+)
+
+func runCommand(ctx context.Context, arguments ...string) (string, error) {
+	var output strings.Builder
+	command := newRootCommand()
+	command.SetOut(&output)
+	command.SetArgs(arguments)
+	err := command.ExecuteContext(ctx)
+	return output.String(), err
+}
+
+// findFreePorts returns the first of count consecutive free ports below the ephemeral range.
+func findFreePorts(count int) int {
+	first := 10_000 + rand.IntN(5000)
+	for port := first; port < first+count; port++ {
+		if listener, err := net.Listen("tcp", fmt.Sprintf(":%d", port)); err == nil {
+			listener.Close()
+		} else {
+			first = port + 1
+		}
+	}
+	return first
+}
+
+func TestHostsFollowTheSchedule(t *testing.T) {
+	const hostCount = 11
+	directory := t.TempDir()
+	output, err := exec.Command("go", "build", "-o", directory, modulePath+"cmd/oracle", modulePath+"cmd/oracle-lab").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	deploymentDirectory := filepath.Join(directory, "deployment")
+	_, err = runCommand(t.Context(), append([]string{
+		"generate", "--programs", directory, "--standbys=1", "--gateways=1", "--pairs=21", "--periods=1s", "--genesis-delay=2s",
+		fmt.Sprintf("--first-port=%d", findFreePorts(4*hostCount)), deploymentDirectory,
+	}, slices.Repeat([]string{"127.0.0.1"}, hostCount)...)...)
+	require.NoError(t, err)
+
+	var deployment deploy.Deployment
+	deploymentFile := filepath.Join(deploymentDirectory, deploy.FileName)
+	require.NoError(t, readStrictJSON(deploymentFile, &deployment))
+	beginMs := time.Now().UnixMilli() - deployment.GenesisTimeMs + 4000
+	deployment.Faults = []deploy.Fault{
+		{Name: "rotation", Kind: deploy.Rotation, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0, 1, 2, 3, 4}},
+		{Name: "probe", Kind: deploy.Probe, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0}},
+	}
+	for index, kind := range map[int]deploy.Kind{3: deploy.Pause, 4: deploy.Byzantine, 6: deploy.Wipe, 7: deploy.Damage, 8: deploy.Crash, 10: deploy.Restart} {
+		deployment.Faults = append(deployment.Faults, deploy.Fault{Name: string(kind), Kind: kind, BeginMs: beginMs, EndMs: beginMs + 1000, Hosts: []int{index}})
+	}
+	writeJSON(t, deploymentFile, deployment)
+
+	ctx, stopHosts := context.WithCancel(t.Context())
+	var hosts errgroup.Group
+	defer func() { stopHosts(); _ = hosts.Wait() }()
+	for index := range hostCount {
+		hosts.Go(func() error {
+			_, err := runCommand(ctx, "host", deploymentDirectory, directory, directory, "--programs", directory, fmt.Sprintf("--index=%d", index))
+			return err
+		})
+	}
+	for _, host := range deployment.Hosts[:hostCount-1] {
+		expected := map[bool]string{false: "active", true: "retired"}[host.IsDeparting]
+		require.Eventually(t, func() bool {
+			var status struct{ State string }
+			return deploy.FetchJSON(ctx, host.GetURL(0)+"/v1/status", &status) == nil && status.State == expected
+		}, waitTimeout, 50*time.Millisecond, "%s is not %s", host.Name, expected)
+	}
+	logFiles, err := filepath.Glob(filepath.Join(directory, "*-faults.jsonl"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		entries, _ := readLogs(logFiles)
+		return len(slices.DeleteFunc(entries, func(entry deploy.LogEntry) bool { return entry.Begin[0] == 0 })) == 12
+	}, waitTimeout, 50*time.Millisecond, "not every host has begun its faults")
+	stopHosts()
+	require.NoError(t, hosts.Wait())
+
+	text, err := runCommand(t.Context(), append([]string{"timeline", deploymentDirectory, "1s"}, logFiles...)...)
+	require.NoError(t, err)
+	var timeline verify.Timeline
+	require.NoError(t, json.Unmarshal([]byte(text), &timeline))
+	require.Len(t, timeline.Faults, len(deployment.Faults))
+	require.Equal(t, [][]string{{"validator-2"}, {"standby-9"}}, [][]string{timeline.Departing, timeline.Joining})
+	for _, promise := range []string{verify.ExitProbe, verify.LockProbe, verify.BundleProbe, verify.LimitsProbe} {
+		require.Contains(t, timeline.Probes, verify.Probe{Promise: promise, Node: "validator-0"})
+	}
+}

@@ -1,0 +1,97 @@
+package deploy
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/check/verify"
+)
+
+const (
+	settleMs = 5000
+	// clockToleranceMs bounds the offset between the clocks of injectors and recorders.
+	clockToleranceMs = 100
+)
+
+// LogEntry is one line of an injector's log: the interval in which a fault began or ended, or a probe's result.
+type LogEntry struct {
+	Fault string          `json:"fault,omitzero"`
+	Begin verify.Interval `json:"begin_ms,omitzero"`
+	End   verify.Interval `json:"end_ms,omitzero"`
+
+	Network string        `json:"network,omitzero"`
+	Probe   *verify.Probe `json:"probe,omitzero"`
+}
+
+// BuildTimeline returns a network's timeline, and the names of the scheduled faults that nobody injected.
+func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline *verify.Timeline, omitted []string, err error) {
+	if !slices.Contains(d.Networks, network) {
+		return nil, nil, fmt.Errorf("network is %q, expected one of %v", network, d.Networks)
+	}
+	timeline = &verify.Timeline{FormatVersion: 1, SettleMs: settleMs}
+	begins, ends := map[string]verify.Interval{}, map[string]verify.Interval{}
+	for _, entry := range entries {
+		switch {
+		case entry.Probe != nil:
+			if entry.Network == network {
+				timeline.Probes = append(timeline.Probes, *entry.Probe)
+			}
+		case slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Name == entry.Fault }):
+			begins[entry.Fault], ends[entry.Fault] = mergeIntervals(begins[entry.Fault], entry.Begin), mergeIntervals(ends[entry.Fault], entry.End)
+		default:
+			return nil, nil, fmt.Errorf("a log names the unscheduled fault %q", entry.Fault)
+		}
+	}
+	for _, fault := range d.Faults {
+		begin, end := begins[fault.Name], ends[fault.Name]
+		if marketFaults[fault.Kind] != nil {
+			beginMs, endMs := d.GenesisTimeMs+fault.BeginMs, d.GenesisTimeMs+fault.EndMs
+			begin, end = verify.Interval{beginMs, beginMs}, verify.Interval{endMs, endMs}
+		}
+		switch {
+		case begin[0] == 0 && end[0] == 0:
+			omitted = append(omitted, fault.Name)
+		case begin[0] == 0 || end[0] == 0:
+			return nil, nil, fmt.Errorf("fault %q has begin_ms %v and end_ms %v, expected both", fault.Name, begin, end)
+		default:
+			d.addFault(timeline, fault, begin, end)
+		}
+	}
+	return timeline, omitted, nil
+}
+
+// mergeIntervals returns the least interval that covers a and b. A zero interval is empty.
+func mergeIntervals(a, b verify.Interval) verify.Interval {
+	if a[0] == 0 || b[0] == 0 {
+		return verify.Interval{max(a[0], b[0]), max(a[1], b[1])}
+	}
+	return verify.Interval{min(a[0], b[0]), max(a[1], b[1])}
+}
+
+func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end verify.Interval) {
+	result := verify.Fault{
+		Name: fault.Name, Effect: verify.Tolerated, ClockOffsetMs: fault.Kind.GetClockOffsetMs(),
+		Possible: verify.Interval{begin[0] - clockToleranceMs, end[1] + clockToleranceMs},
+	}
+	if effect, hasEffect := effects[fault.Kind]; hasEffect {
+		result.Effect = effect
+	}
+	// No round can show that an outsider's fault took effect.
+	if certain := (verify.Interval{begin[1] + clockToleranceMs, end[0] - clockToleranceMs}); certain[0] < certain[1] && fault.Kind != Outsider {
+		result.Certain = certain
+	}
+	for _, index := range fault.Hosts {
+		result.Nodes = append(result.Nodes, d.Hosts[index].Name)
+	}
+	timeline.Faults = append(timeline.Faults, result)
+	if fault.Kind != Rotation {
+		return
+	}
+	for _, host := range d.Hosts {
+		if host.IsDeparting {
+			timeline.Departing = append(timeline.Departing, host.Name)
+		} else if host.Role == Standby {
+			timeline.Joining = append(timeline.Joining, host.Name)
+		}
+	}
+}

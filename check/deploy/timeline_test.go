@@ -1,0 +1,48 @@
+package deploy
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/check/verify"
+)
+
+var smallDeployment = Deployment{
+	GenesisTimeMs: 1000, Networks: []string{"30s", "3s"}, Hosts: []Host{{Name: "a"}, {Name: "b"}},
+	Faults: []Fault{
+		{Name: "pause", Kind: Pause, Hosts: []int{0, 1}},
+		{Name: "partition", Kind: Partition, Hosts: []int{0}},
+		{Name: "outage", Kind: VendorOutage, BeginMs: 20_000, EndMs: 30_000},
+	},
+}
+
+func TestTimelineSpansTheRecordedTimesOfAllHosts(t *testing.T) {
+	probe := verify.Probe{Promise: verify.LockProbe, Node: "a"}
+	timeline, omitted, err := smallDeployment.BuildTimeline("3s", []LogEntry{
+		{Fault: "pause", Begin: verify.Interval{2000, 2100}},
+		{Fault: "pause", End: verify.Interval{8500, 9000}},
+		{Fault: "pause", Begin: verify.Interval{2500, 3000}, End: verify.Interval{8000, 8100}},
+		{Network: "3s", Probe: &probe},
+		{Network: "30s", Probe: &verify.Probe{Promise: verify.LockProbe, Node: "b"}},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []verify.Fault{
+		{Name: "pause", Effect: verify.Down, Nodes: []string{"a", "b"}, Possible: verify.Interval{1900, 9100}, Certain: verify.Interval{3100, 7900}},
+		{Name: "outage", Effect: verify.NoSources, Possible: verify.Interval{20_900, 31_100}, Certain: verify.Interval{21_100, 30_900}},
+	}, timeline.Faults)
+	require.Equal(t, []verify.Probe{probe}, timeline.Probes)
+	require.Equal(t, []string{"partition"}, omitted)
+}
+
+func TestInconsistentLogsAreRefused(t *testing.T) {
+	for expected, entry := range map[string]LogEntry{
+		`unscheduled fault "flood"`: {Fault: "flood"},
+		"end_ms [0 0]":              {Fault: "pause", Begin: verify.Interval{1, 2}},
+	} {
+		_, _, err := smallDeployment.BuildTimeline("3s", []LogEntry{entry})
+		require.ErrorContains(t, err, expected)
+	}
+	_, _, err := smallDeployment.BuildTimeline("5s", nil)
+	require.ErrorContains(t, err, `network is "5s"`)
+}
