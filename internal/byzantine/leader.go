@@ -11,11 +11,11 @@ import (
 // graceMargin is what the replica adds to its round trip to get the grace interval.
 const graceMargin = 50 * time.Millisecond
 
-// shouldSplitFrozenSets reports whether a leader behavior needs view 0 of height to fail. A member
-// whose commit is not sealed cannot split the reveals, so each round splits one of its heights.
+// shouldSplitFrozenSets reports whether a leader behavior needs view 0 of height to fail. Each
+// round splits its seal, its price block, or both.
 func (m *machine) shouldSplitFrozenSets(r *round, height uint64) bool {
 	behavior := m.drawBehavior(r, leaderBehaviors)
-	return behavior != "" && behavior != Equivocate && m.drawShared(r.tip.SealHeight())%2 == height%2
+	return behavior != "" && behavior != Equivocate && m.drawShared(r.tip.SealHeight())%3 != height%2
 }
 
 // splitFrozenSets sends the member's entry to half of the honest peers as their grace interval
