@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	damageCheckInterval = time.Second
+	repairRetryInterval = time.Second
 	// repairInterval keeps a long repair within the rate at which a peer admits sync requests.
 	repairInterval = 50 * time.Millisecond
 	repairTimeout  = 5 * time.Second
@@ -46,10 +46,15 @@ func (r *repairer) offerResponse(peer chain.MemberKey, response *wire.SyncRespon
 }
 
 func (r *repairer) run(ctx context.Context, network *p2p.Network) {
-	for interval := damageCheckInterval; ctxtime.Sleep(ctx, interval); {
-		interval = damageCheckInterval
+	for interval := repairRetryInterval; ctxtime.Sleep(ctx, interval); {
+		interval = repairRetryInterval
 		heights := r.store.DamagedHeights()
 		if len(heights) == 0 {
+			select {
+			case <-r.store.DamageFound():
+			case <-ctx.Done():
+			}
+			interval = repairInterval
 			continue
 		}
 		members := network.ListConnectedMembers()

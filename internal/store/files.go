@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/disk"
 )
 
@@ -19,13 +21,14 @@ const syncInterval = 5 * time.Second
 // fileWriter writes files of one frame each. They appear atomically, and are synced later.
 type fileWriter struct {
 	temporaryDirectory string
+	written            chan struct{}
 	mutex              sync.Mutex
 	// pendingPaths are the files and directories to sync.
 	pendingPaths map[string]bool
 }
 
 func newFileWriter(temporaryDirectory string) (*fileWriter, error) {
-	return &fileWriter{temporaryDirectory: temporaryDirectory, pendingPaths: map[string]bool{}},
+	return &fileWriter{temporaryDirectory: temporaryDirectory, written: make(chan struct{}, 1), pendingPaths: map[string]bool{}},
 		errors.Join(os.RemoveAll(temporaryDirectory), os.Mkdir(temporaryDirectory, disk.DirectoryMode))
 }
 
@@ -47,7 +50,18 @@ func (w *fileWriter) writeFile(path string, payload []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pendingPaths[path], w.pendingPaths[filepath.Dir(path)] = true, true
+	notify(w.written)
 	return nil
+}
+
+// syncAfterWrite waits for a write, and then for syncInterval, so that later writes share the directory's sync.
+func (w *fileWriter) syncAfterWrite(ctx context.Context) error {
+	select {
+	case <-w.written:
+		ctxtime.Sleep(ctx, syncInterval)
+	case <-ctx.Done():
+	}
+	return w.syncPending()
 }
 
 func (w *fileWriter) syncPending() (err error) {

@@ -46,8 +46,12 @@ func (d *damageSet) list() []uint64 {
 func (s *Store) reportDamage(index uint64, cause error) {
 	if s.damage.add(index) {
 		s.options.Logger.Warn("found damaged history", "height", 2*index, "error", cause)
+		notify(s.damageFound)
 	}
 }
+
+// DamageFound holds a signal, for one receiver, once DamagedHeights has a new round.
+func (s *Store) DamageFound() <-chan struct{} { return s.damageFound }
 
 // DamagedHeights returns, in increasing order, the first height of each run of damaged rounds that
 // reads or the scrub have found. Fetch rounds from such a height on, and pass them to Repair.

@@ -58,7 +58,8 @@ type Store struct {
 	committees committeeCache
 	evidence   evidenceSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
-	damage damageSet
+	damage      damageSet
+	damageFound chan struct{}
 	// damagedTranscripts holds the indexes of discarded transcripts.
 	damagedTranscripts damageSet
 
@@ -84,13 +85,13 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("transcript retention is %s, expected 0 (forever) or more", options.TranscriptRetention)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	s := &Store{directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName))}
+	s := &Store{directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: make(chan struct{}, 1)}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.lock.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
-	s.startPeriodicTask(ctx, "sync files", syncInterval, func(context.Context) error { return s.files.syncPending() })
+	s.startPeriodicTask(ctx, "sync files", 0, s.files.syncAfterWrite)
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
 	return s, nil
@@ -183,4 +184,12 @@ func (s *Store) startPeriodicTask(ctx context.Context, name string, interval tim
 			}
 		}
 	})
+}
+
+// notify signals a channel of capacity 1 without blocking.
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
 }
