@@ -75,7 +75,7 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 // run steps the machine until ctx ends or a write fails.
 func (d *driver) run(ctx context.Context) error {
 	var inputs []input
-	var timerAt time.Duration
+	var timerAt, followUpAt time.Duration
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -91,13 +91,21 @@ func (d *driver) run(ctx context.Context) error {
 		runtime.Gosched()
 		inputs = d.inbox.drain(inputs)
 		d.applyInputs(inputs)
-		output := d.machine.Advance(d.readClocks())
+		now := d.readClocks()
+		output := d.machine.Advance(now)
 		if err := d.performOutput(output); err != nil {
 			return err
 		}
-		// An early step is harmless, so a later WakeAt leaves the timer alone.
-		if timerAt == 0 || output.WakeAt < timerAt {
-			timerAt = output.WakeAt
+		if len(inputs) > 0 {
+			followUpAt = now.Monotonic + statusFollowUpDelay
+		}
+		wakeAt := output.WakeAt
+		if now.Monotonic < followUpAt {
+			wakeAt = min(wakeAt, followUpAt)
+		}
+		// An early step is harmless, so a later wakeAt leaves the timer alone.
+		if timerAt == 0 || wakeAt < timerAt {
+			timerAt = wakeAt
 			timer.Reset(timerAt - time.Since(d.origin))
 		}
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// statusInterval lets most steps skip the snapshot, which takes time linear in the committee.
 	statusInterval = 100 * time.Millisecond
+	// statusFollowUpDelay after the last input, one more step publishes the changes whose snapshot was skipped.
+	statusFollowUpDelay = time.Second
 	// recoveryTimeout is how long a restarted node waits for a quorum before it serves its newest round as stale.
 	recoveryTimeout  = 3 * time.Second
 	progressInterval = 5 * time.Second

@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// maxIdle bounds how long a step of the wall clock goes unnoticed.
+	// maxIdle is the longest time between steps while a round or a recovery is in progress.
 	maxIdle = time.Second
+	// idleStepsPerPeriod bounds how long a step of all wall clocks goes unnoticed between rounds. After a
+	// step of fewer clocks, the ticks of the others start the round.
+	idleStepsPerPeriod = 4
 	// stallThreshold is the lateness of a step from which the process counts as having been paused.
 	stallThreshold = 250 * time.Millisecond
 )
@@ -115,7 +118,7 @@ func (r *Replica) loadHistory() error {
 // Advance implements Machine.
 func (r *Replica) Advance(now Instant) *Output {
 	r.setTime(now)
-	r.clock.WakeAt = r.clock.Now + maxIdle
+	r.clock.WakeAt = r.clock.Now + max(maxIdle, r.config.Genesis.Period()/idleStepsPerPeriod)
 	r.refreshMeasurements()
 	r.advanceHeights()
 	r.advanceCatchUp()
@@ -124,16 +127,24 @@ func (r *Replica) Advance(now Instant) *Output {
 	r.announceStatus()
 	r.retransmit()
 	r.estimateSampleTime()
+	if !r.isBetweenRounds() {
+		r.clock.HasReached(r.clock.Now + maxIdle)
+	}
 	output := r.output
 	output.WakeAt, r.output = r.clock.WakeAt+r.clockOrigin, new(Output)
 	return output
+}
+
+func (r *Replica) isBetweenRounds() bool {
+	return r.recovery.isDone && r.current.isSeal() && r.pacer.OwnTick() <= r.tip.Header.Round
 }
 
 // setTime leaves a pause of this process out of the replica's clock. Otherwise every timeout would
 // fire on resuming, before the messages that arrived in the meantime are read.
 func (r *Replica) setTime(now Instant) {
 	if now.Monotonic-r.clockOrigin > max(r.clock.WakeAt, r.clock.Now)+stallThreshold {
-		r.clockOrigin = now.Monotonic - r.clock.Now
+		// A long wait between rounds is not part of the pause.
+		r.clockOrigin = now.Monotonic - max(r.clock.Now, r.clock.WakeAt-maxIdle)
 	}
 	r.clock.Now, r.wall = max(r.clock.Now, now.Monotonic-r.clockOrigin), now.Wall
 }

@@ -67,7 +67,7 @@ func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
 // the only recovery from lost messages, whatever the cause.
 func (r *Replica) retransmit() {
 	h := r.current
-	if r.recovery.isDone && h.isSeal() && r.pacer.OwnTick() <= r.tip.Header.Round {
+	if r.isBetweenRounds() {
 		return
 	}
 	interval := min(minRetransmitInterval<<min(h.retransmitCount, maxRetransmitShift), r.config.Genesis.Period()/2)
