@@ -14,11 +14,12 @@ const (
 	busySyncRate = 1 << 20
 )
 
-// A peer that catches up asks for ever later rounds. Asking again for earlier ones is limited to
-// repeatSyncBurst bytes, and then to repeatSyncRate bytes per second.
+// A peer that catches up asks for ever later rounds. For earlier ones, each peer gets one member's
+// share of repeatSyncRate bytes per second, so that a faulty third draws no more from a larger committee.
 const (
-	repeatSyncBurst = 8 << 20
-	repeatSyncRate  = 32 << 10
+	repeatSyncRate          = 512 << 10
+	minRepeatSyncShareCount = 16
+	repeatSyncBurst         = 256 * time.Second
 )
 
 // syncQueue paces sync requests instead of dropping them, which would cost the requester a timeout.
@@ -31,7 +32,7 @@ type syncQueue struct {
 }
 
 func (r *Replica) queueSyncRequest(p *peer, request *wire.Message) {
-	if request.GetHeight() < p.syncedHeight && p.repeatSyncUsage.isExhausted(r.clock.Now, computeTransferTime(repeatSyncBurst, repeatSyncRate)) {
+	if request.GetHeight() < p.syncedHeight && p.repeatSyncUsage.isExhausted(r.clock.Now, repeatSyncBurst) {
 		r.reportDrop(wire.DropRateLimited)
 		return
 	}
@@ -57,7 +58,7 @@ func (r *Replica) releaseSyncJobs() {
 			roundCount, size := r.estimateSyncResponse(request)
 			q.releasedSize, q.releasedAt = size, r.clock.Now
 			if request.GetHeight() < next.syncedHeight {
-				next.repeatSyncUsage.charge(r.clock.Now, computeTransferTime(size, repeatSyncRate))
+				next.repeatSyncUsage.charge(r.clock.Now, computeTransferTime(size, repeatSyncRate/max(len(r.roster.peers), minRepeatSyncShareCount)))
 			}
 			// Half of the estimated rounds, at two heights each, is a safe lower bound.
 			next.syncedHeight = max(next.syncedHeight, min(request.GetHeight(), r.storedHeight)+uint64(roundCount))
