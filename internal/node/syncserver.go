@@ -35,6 +35,13 @@ const maxSyncJobs = 2 * chain.MaxMembers
 // maxSyncPause keeps a job that was slow for another reason, such as a pause of the process, from stopping the service.
 const maxSyncPause = 100 * time.Millisecond
 
+// Responses shrink to minSyncResponseBytes as the send queues approach syncBacklogBytes, so peers
+// that read slowly hold little memory, and cannot stop the service for others.
+const (
+	syncBacklogBytes     = 4 << 20
+	minSyncResponseBytes = 128 << 10
+)
+
 func newSyncServer() *syncServer {
 	return &syncServer{
 		members:   syncQueue{idleFactor: 1, ready: make(chan struct{}, 1)},
@@ -88,8 +95,13 @@ func (q *syncQueue) serve(ctx context.Context, history replica.History, network 
 			}
 			continue
 		}
-		startedAt := time.Now()
-		response := replica.Envelope{To: []chain.MemberKey{job.Peer}, Message: replica.AnswerSync(history, job.Message)}
+		peerBytes, groupBytes := network.GetBacklog(job.Peer)
+		if peerBytes >= minSyncResponseBytes/2 {
+			// The peer has yet to read an earlier response.
+			continue
+		}
+		startedAt, targetSize := time.Now(), min(max(syncBacklogBytes-groupBytes, minSyncResponseBytes), replica.SyncResponseSize)
+		response := replica.Envelope{To: []chain.MemberKey{job.Peer}, Message: replica.AnswerSync(history, job.Message, targetSize)}
 		if err := sendEnvelopes(network, response); err != nil {
 			return err
 		}

@@ -31,9 +31,10 @@ type peerLimits struct {
 
 type limits struct {
 	// member applies to peers in the mesh, outsider to all others.
-	member, outsider       peerLimits
-	outsiderCount          int
-	allOutsidersQueueBytes int
+	member, outsider peerLimits
+	outsiderCount    int
+	// These bound the queued messages that have one recipient, which are those that a peer can draw.
+	allMembersQueueBytes, allOutsidersQueueBytes int
 	// largeReplyCount bounds the outsiders that are sending more than their messageBytes.
 	largeReplyCount int
 	// allOutsidersReadRate is shared, with a burst of one second.
@@ -49,7 +50,8 @@ var defaultLimits = limits{
 	member:                 peerLimits{messageBytes: 2 << 20, readRate: 512 << 10, readBurst: 4 << 20, frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
 	outsider:               peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256, queueBytes: 8 << 20, queueLength: 1024},
 	outsiderCount:          256,
-	allOutsidersQueueBytes: 24 << 20,
+	allMembersQueueBytes:   12 << 20,
+	allOutsidersQueueBytes: 12 << 20,
 	largeReplyCount:        4,
 	allOutsidersReadRate:   16 << 20,
 	handshakeCount:         256,

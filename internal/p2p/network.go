@@ -78,7 +78,7 @@ type Network struct {
 	addresses *addressBook
 	admission *admission
 	counters  counters
-	// untrimmedBytes were queued for outsiders since the last scan of trimOutsiderQueues.
+	// untrimmedBytes were queued since the last scan of trimQueues.
 	untrimmedBytes atomic.Int64
 	// meshSize is len(mesh), for readers that hold no lock.
 	meshSize atomic.Int64
@@ -188,7 +188,7 @@ func (n *Network) register(c *connection, peerHello *hello) error {
 	}
 	n.connections[c.peer] = c
 	n.updateMembership(c)
-	isClaimed := n.isArbiter(c.peer) && c.enqueue(frame{frameHello, n.newHello(c.generation).encode()})
+	isClaimed := n.isArbiter(c.peer) && c.enqueue(queuedFrame{frame: frame{frameHello, n.newHello(c.generation).encode()}})
 	n.mutex.Unlock()
 	if isClaimed {
 		c.flush()

@@ -11,9 +11,6 @@ import (
 // message. It bounds the bulk data that a later vote waits for.
 const batchBytes = 32 << 10
 
-// trimIntervalBytes is how far the queues of outsiders can exceed their shared budget.
-const trimIntervalBytes = 128 << 10
-
 // Send queues messages for their connected recipients and never blocks. Each peer's messages leave
 // in one write, the most distant peer's first, because its answer takes longest.
 func (n *Network) Send(messages ...Message) {
@@ -33,7 +30,7 @@ func (n *Network) Send(messages ...Message) {
 			if message.ExpectsLargeReply {
 				c.replyCredits.Add(1)
 			}
-			if c.enqueue(frame{kind, message.Payload}) {
+			if c.enqueue(queuedFrame{frame{kind, message.Payload}, len(message.To) > 1}) {
 				c.sendOrder = c.clock.getRoundTrip()
 				claimed = append(claimed, c)
 			}
@@ -44,57 +41,35 @@ func (n *Network) Send(messages ...Message) {
 	for _, c := range claimed {
 		c.flush()
 	}
-	n.trimOutsiderQueues()
-}
-
-// trimOutsiderQueues closes the outsiders with the oldest backlog until all their queues fit the shared budget.
-// It scans the connections once per trimIntervalBytes, however small the messages are.
-func (n *Network) trimOutsiderQueues() {
-	if n.untrimmedBytes.Load() < trimIntervalBytes {
-		return
-	}
-	n.untrimmedBytes.Store(0)
-	type backlog struct {
-		connection *connection
-		bytes      int
-		since      time.Duration
-	}
-	var backlogs []backlog
-	var totalBytes int
-	n.mutex.RLock()
-	for _, c := range n.connections {
-		if bytes, since := c.getBacklog(); bytes > 0 && !c.isMember.Load() {
-			backlogs, totalBytes = append(backlogs, backlog{c, bytes, since}), totalBytes+bytes
-		}
-	}
-	n.mutex.RUnlock()
-	slices.SortFunc(backlogs, func(a, b backlog) int { return cmp.Compare(a.since, b.since) })
-	for ; totalBytes > n.limits.allOutsidersQueueBytes; backlogs = backlogs[1:] {
-		backlogs[0].connection.close(failureQueueOverflow.wrap("the queues of outsiders hold %d bytes", totalBytes))
-		totalBytes -= backlogs[0].bytes
-	}
+	n.trimQueues()
 }
 
 // sendQueue holds a connection's unsent frames. Whoever sets isClaimed is the only writer until it
 // finds the queue empty: first the caller of Send, and a goroutine only if the socket is full.
 type sendQueue struct {
 	urgent, bulk frameList
-	bytes        int
-	isClaimed    bool
-	claimedAt    time.Duration
+	// ownBytes is the part of bytes that no other queue shares.
+	bytes, ownBytes int
+	isClaimed       bool
+	claimedAt       time.Duration
+}
+
+type queuedFrame struct {
+	frame
+	isShared bool
 }
 
 // frameList is a FIFO that reuses its array whenever it runs empty.
 type frameList struct {
-	frames []frame
+	frames []queuedFrame
 	head   int
 }
 
 func (l *frameList) getLength() int { return len(l.frames) - l.head }
 
-func (l *frameList) pop() frame {
+func (l *frameList) pop() queuedFrame {
 	f := l.frames[l.head]
-	l.frames[l.head] = frame{}
+	l.frames[l.head] = queuedFrame{}
 	if l.head++; 2*l.head >= len(l.frames) {
 		remaining := copy(l.frames, l.frames[l.head:])
 		clear(l.frames[remaining:])
@@ -104,25 +79,27 @@ func (l *frameList) pop() frame {
 }
 
 // pop returns the next frame: an urgent one, or the next part of the oldest bulk message.
-func (q *sendQueue) pop() (f frame, ok bool) {
+func (q *sendQueue) pop() (f queuedFrame, ok bool) {
 	switch {
 	case q.urgent.getLength() > 0:
 		f = q.urgent.pop()
 	case q.bulk.getLength() == 0:
-		return frame{}, false
+		return f, false
 	case len(q.bulk.frames[q.bulk.head].payload) > batchBytes:
-		payload := &q.bulk.frames[q.bulk.head].payload
-		f, *payload = frame{frameBulkPart, (*payload)[:batchBytes]}, (*payload)[batchBytes:]
+		oldest := &q.bulk.frames[q.bulk.head]
+		f, oldest.payload = queuedFrame{frame{frameBulkPart, oldest.payload[:batchBytes]}, oldest.isShared}, oldest.payload[batchBytes:]
 	default:
 		f = q.bulk.pop()
 	}
-	q.bytes -= len(f.payload)
+	if q.bytes -= len(f.payload); !f.isShared {
+		q.ownBytes -= len(f.payload)
+	}
 	return f, true
 }
 
 // enqueue adds f, or closes the connection if its queue is full. If it returns true, the caller
 // holds the write claim and must call flush.
-func (c *connection) enqueue(f frame) (isClaimed bool) {
+func (c *connection) enqueue(f queuedFrame) (isClaimed bool) {
 	limits := c.getLimits()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -138,7 +115,8 @@ func (c *connection) enqueue(f frame) (isClaimed bool) {
 		list = &q.bulk
 	}
 	list.frames, q.bytes = append(list.frames, f), q.bytes+len(f.payload)
-	if !c.isMember.Load() {
+	if !f.isShared {
+		q.ownBytes += len(f.payload)
 		c.network.untrimmedBytes.Add(int64(len(f.payload)))
 	}
 	isClaimed, q.isClaimed = !q.isClaimed, true
@@ -147,17 +125,10 @@ func (c *connection) enqueue(f frame) (isClaimed bool) {
 
 // send queues and flushes one frame.
 func (c *connection) send(f frame) {
-	if c.enqueue(f) {
+	if c.enqueue(queuedFrame{frame: f}) {
 		c.flush()
 	}
-	c.network.trimOutsiderQueues()
-}
-
-// getBacklog returns the queued bytes, and since when the socket has been behind.
-func (c *connection) getBacklog() (bytes int, since time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.queue.bytes, c.queue.claimedAt
+	c.network.trimQueues()
 }
 
 // writeBuffers are shared by all connections, because few write at once.
@@ -226,7 +197,7 @@ func (c *connection) encryptBatch(buffers *writeBuffers, now time.Duration) {
 		if !ok {
 			break
 		}
-		if plaintext = c.appendFrame(plaintext, f, now); f.kind == frameMessage || f.kind == frameBulkEnd {
+		if plaintext = c.appendFrame(plaintext, f.frame, now); f.kind == frameMessage || f.kind == frameBulkEnd {
 			messageCount++
 		}
 	}

@@ -95,7 +95,9 @@ func TestUnknownFrameKindClosesTheConnection(t *testing.T) {
 func TestPeerThatStopsReadingIsClosedAndDelaysNobody(t *testing.T) {
 	for reason, configure := range map[failure]configureFunc{
 		failureQueueOverflow: func(_ *Config, limits *limits) { limits.member.queueBytes = 3 << 20 },
-		failureWriteTimeout:  func(_ *Config, limits *limits) { limits.writeTimeout = 200 * time.Millisecond },
+		failureWriteTimeout: func(_ *Config, limits *limits) {
+			limits.writeTimeout, limits.allMembersQueueBytes = 200*time.Millisecond, limits.member.queueBytes
+		},
 	} {
 		t.Run(reason.Error(), func(t *testing.T) {
 			sender, blocked := startPair(t, configure)
@@ -128,6 +130,35 @@ func TestOutsidersShareOneQueueBudget(t *testing.T) {
 	}
 	server.waitForFailure(failureQueueOverflow)
 	assert.Equal(t, uint64(1), server.GetStats().Failures[failureQueueOverflow.Error()])
+	assert.True(t, server.isConnected(getKey(2)), "the newer backlog stays")
+}
+
+func TestMembersShareOneBudgetForMessagesWithOneRecipient(t *testing.T) {
+	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.allMembersQueueBytes = 8 << 20 })
+	server.SetMesh(getKeys(1, 2))
+	var members []*testNode
+	for id := 1; id <= 2; id++ {
+		member := startNode(t, id, withAddresses(server))
+		member.SetMesh(getKeys(0))
+		waitUntilConnected(t, server, member)
+		member.blockReads()
+		members = append(members, member)
+	}
+	const messageCount = 112
+	payload := make([]byte, 64<<10)
+	for range messageCount {
+		server.Send(Message{To: getKeys(1, 2), Payload: payload, IsBulk: true})
+		server.sendTo(members[0], payload)
+	}
+	peerBytes, groupBytes := server.GetBacklog(getKey(2))
+	require.Zero(t, peerBytes, "a broadcast is not counted")
+	require.Greater(t, groupBytes, 4<<20)
+	require.Zero(t, server.GetStats().Failures[failureQueueOverflow.Error()])
+	for range messageCount {
+		server.sendTo(members[1], payload)
+	}
+	server.waitForFailure(failureQueueOverflow)
+	assert.Equal(t, 1, server.getConnectCount(getKey(2)))
 	assert.True(t, server.isConnected(getKey(2)), "the newer backlog stays")
 }
 

@@ -7,26 +7,25 @@ import (
 
 const (
 	maxSyncRounds = 256
-	// A response stops growing at syncResponseSize, and leaves out a transcript above
-	// maxSyncTranscriptSize. With two committees it then stays within a frame of 4 MiB.
-	syncResponseSize      = 1 << 20
-	maxSyncTranscriptSize = 2 << 20
+	// SyncResponseSize is the usual and largest targetSize of AnswerSync. With a transcript and two
+	// committees, a response then stays within 6 MiB.
+	SyncResponseSize = 1 << 20
 )
 
-// AnswerSync returns the response to a SyncJob. It ends before a round that cannot be read.
-// It is safe for concurrent use if history is.
-func AnswerSync(history History, request *wire.Message) *wire.Message {
+// AnswerSync returns the response to a SyncJob. It stops growing at targetSize bytes or before a round
+// that cannot be read, and leaves out transcripts above twice targetSize. It is safe for concurrent use if history is.
+func AnswerSync(history History, request *wire.Message, targetSize int) *wire.Message {
 	response := &wire.SyncResponse{IsRepair: request.GetSyncRequest().GetIsRepair()}
 	latestHeight, size := history.LatestHeight(), 0
 	included := map[chain.Hash]bool{{}: true}
 	firstHeight := max(2, min(request.GetHeight(), latestHeight+1))
-	for height := firstHeight + firstHeight%2; height <= latestHeight && len(response.Rounds) < maxSyncRounds && size < syncResponseSize; height += 2 {
+	for height := firstHeight + firstHeight%2; height <= latestHeight && len(response.Rounds) < maxSyncRounds && size < targetSize; height += 2 {
 		round, err := history.RoundAtHeight(height)
 		if err != nil {
 			break
 		}
 		synced := &wire.SyncedRound{Round: round.Encode()}
-		if request.GetSyncRequest().GetWithTranscripts() && 4*len(round.Results)*round.Header.Counted.Count() < maxSyncTranscriptSize {
+		if request.GetSyncRequest().GetWithTranscripts() && 4*len(round.Results)*round.Header.Counted.Count() < 2*targetSize {
 			if transcript, err := history.Transcript(round.Header.Round); err == nil {
 				synced.Transcript = transcript.Encode()
 			}

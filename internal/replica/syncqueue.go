@@ -79,6 +79,6 @@ func (r *Replica) estimateSyncResponse(request *wire.Message) (roundCount, size 
 		roundSize += bytesPerPrice * len(r.tip.Committee.Pairs) * len(r.tip.Committee.Members)
 	}
 	storedCount := (r.storedHeight + 2 - min(request.GetHeight(), r.storedHeight+2)) / 2
-	roundCount = min(int(min(storedCount, maxSyncRounds)), syncResponseSize/roundSize+1)
-	return roundCount, min(bytesPerHeader+roundCount*roundSize, syncResponseSize)
+	roundCount = min(int(min(storedCount, maxSyncRounds)), SyncResponseSize/roundSize+1)
+	return roundCount, min(bytesPerHeader+roundCount*roundSize, SyncResponseSize)
 }

@@ -268,7 +268,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 		return
 	}
 	for _, job := range output.SyncJobs {
-		s.sendMessage(n, []chain.MemberKey{job.Peer}, replica.AnswerSync(&n.disk, job.Message))
+		s.sendMessage(n, []chain.MemberKey{job.Peer}, replica.AnswerSync(&n.disk, job.Message, replica.SyncResponseSize))
 	}
 	for _, evidence := range output.Evidence {
 		s.checkEvidence(n, evidence)
