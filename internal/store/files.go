@@ -15,8 +15,12 @@ import (
 	"github.com/pico-markets/oracle/internal/disk"
 )
 
-// syncInterval bounds how long a transcript or evidence stays in the page cache only.
-const syncInterval = 5 * time.Second
+const (
+	// syncInterval bounds how long a transcript or evidence stays in the page cache only.
+	syncInterval = 5 * time.Second
+	// syncOffset after a round's transcript is written, its clients have been served and the next round has not begun.
+	syncOffset = 150 * time.Millisecond
+)
 
 // fileWriter writes files of one frame each. They appear atomically, and are synced later.
 type fileWriter struct {
@@ -54,11 +58,11 @@ func (w *fileWriter) writeFile(path string, payload []byte) error {
 	return nil
 }
 
-// syncAfterWrite waits for a write, and then for syncInterval, so that later writes share the directory's sync.
-func (w *fileWriter) syncAfterWrite(ctx context.Context) error {
+// syncAfterWrite waits for a write, and then for the rounds that fit in syncInterval, which share the directory's sync.
+func (w *fileWriter) syncAfterWrite(ctx context.Context, period time.Duration) error {
 	select {
 	case <-w.written:
-		ctxtime.Sleep(ctx, syncInterval)
+		ctxtime.Sleep(ctx, (syncInterval-syncOffset).Truncate(period)+syncOffset)
 	case <-ctx.Done():
 	}
 	return w.syncPending()

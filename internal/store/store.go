@@ -91,7 +91,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
-	s.startPeriodicTask(ctx, "sync files", 0, s.files.syncAfterWrite)
+	s.startPeriodicTask(ctx, "sync files", 0, func(ctx context.Context) error { return s.files.syncAfterWrite(ctx, options.Genesis.Period()) })
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
 	return s, nil
