@@ -26,21 +26,23 @@ const (
 // admission bounds the resources of inbound handshakes and of peers outside the mesh. Outbound
 // handshakes bypass it, so even a node whose listener is overrun reaches every member.
 type admission struct {
-	handshakes, outsiders, largeReplies slotPool
-	sources                             limiterTable[netip.Addr]
-	keys                                limiterTable[chain.MemberKey]
-	outsiderReads                       *rate.Limiter
-	warnings                            [failureCount]*rate.Limiter
+	handshakes, outsiders          slotPool
+	memberReplies, outsiderReplies slotPool
+	sources                        limiterTable[netip.Addr]
+	keys                           limiterTable[chain.MemberKey]
+	outsiderReads                  *rate.Limiter
+	warnings                       [failureCount]*rate.Limiter
 }
 
 func newAdmission(limits limits) *admission {
 	a := &admission{
 		outsiderReads: rate.NewLimiter(rate.Limit(limits.allOutsidersReadRate), limits.allOutsidersReadRate),
 		// A stalled handshake or reply is the oldest one, whereas an established outsider is worth keeping.
-		handshakes:   slotPool{evictsOldest: true},
-		largeReplies: slotPool{evictsOldest: true},
-		sources:      limiterTable[netip.Addr]{rate: sourceHandshakeRate, burst: sourceHandshakeBurst},
-		keys:         limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
+		handshakes:      slotPool{evictsOldest: true},
+		memberReplies:   slotPool{evictsOldest: true},
+		outsiderReplies: slotPool{evictsOldest: true},
+		sources:         limiterTable[netip.Addr]{rate: sourceHandshakeRate, burst: sourceHandshakeBurst},
+		keys:            limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
 	}
 	for reason := range a.warnings {
 		a.warnings[reason] = rate.NewLimiter(rate.Every(warningInterval), 3)

@@ -83,6 +83,12 @@ func (c *connection) getLimits() *peerLimits {
 	return &c.network.limits.outsider
 }
 
+// getMessageLimit returns the size of the largest message that needs no request.
+func (c *connection) getMessageLimit() int {
+	limits := c.getLimits()
+	return max(limits.messageBytes, limits.messageBytesPerMember*int(c.network.meshSize.Load()))
+}
+
 // close ends the connection without blocking. The first cause is kept.
 func (c *connection) close(cause error) {
 	c.mutex.Lock()
@@ -110,34 +116,31 @@ func (c *connection) readMessages() error {
 	var buffer, bulk []byte
 	var throttle readThrottle
 	var reportedRoundTrip time.Duration
-	// An outsider that claims a later height is asked for rounds, so any of them can earn a reply credit.
-	largeReplies, holdsReplySlot := &c.network.admission.largeReplies, false
-	replySlot := &slot{c.slot.source, func() {
-		c.close(failureAdmission.wrap("more than %d outsiders are sending large replies", c.network.limits.largeReplyCount))
-	}}
-	defer largeReplies.release(replySlot)
+	slots := c.newReplySlots()
+	defer slots.release()
 	for {
 		c.reportRoundTrip(&reportedRoundTrip)
 		kind, size, err := c.readHeader()
 		if err != nil {
 			return err
 		}
-		limits := c.getLimits()
+		messageBytes := c.getMessageLimit()
 		target := &buffer
 		if kind == frameBulkPart || kind == frameBulkEnd && len(bulk) > 0 {
 			target = &bulk
 		}
 		totalSize := len(*target) + size
-		isLarge := totalSize > limits.messageBytes
+		isLarge := totalSize > messageBytes
 		if isLarge && (totalSize > MaxReplyBytes || c.replyCredits.Load() <= 0) {
-			return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, limits.messageBytes)
+			return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, messageBytes)
 		}
-		if isLarge && !holdsReplySlot && !c.isMember.Load() {
-			holdsReplySlot = true
-			largeReplies.acquire(replySlot, c.network.limits.largeReplyCount)
-		}
-		if *target, err = c.readPayload(*target, size); err != nil {
-			return err
+		for len(*target) < totalSize {
+			if isLarge {
+				slots.reserve(len(buffer) + len(bulk))
+			}
+			if *target, err = c.readPayload(*target, min(totalSize-len(*target), readChunkBytes)); err != nil {
+				return err
+			}
 		}
 		if kind != frameBulkPart {
 			if isLarge {
@@ -149,9 +152,8 @@ func (c *connection) readMessages() error {
 			if *target = (*target)[:0]; cap(*target) > retainedBufferBytes {
 				*target = nil
 			}
-			if holdsReplySlot && len(bulk) <= limits.messageBytes {
-				holdsReplySlot = false
-				largeReplies.release(replySlot)
+			if len(bulk) <= messageBytes {
+				slots.release()
 			}
 		}
 		if !c.throttleRead(&throttle, kind, size) {
@@ -196,15 +198,10 @@ func (c *connection) readHeader() (kind frameKind, size int, err error) {
 
 // readPayload appends the next size bytes to buffer.
 func (c *connection) readPayload(buffer []byte, size int) ([]byte, error) {
-	for size > 0 {
-		start, count := len(buffer), min(size, readChunkBytes)
-		buffer = slices.Grow(buffer, count)[:start+count]
-		if _, err := io.ReadFull(c.tls, buffer[start:]); err != nil {
-			return nil, err
-		}
-		size -= count
-	}
-	return buffer, nil
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := io.ReadFull(c.tls, buffer[start:])
+	return buffer, err
 }
 
 func (c *connection) appendFrame(buffer []byte, f frame, now time.Duration) []byte {

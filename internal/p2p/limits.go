@@ -21,7 +21,8 @@ const frameCostBytes = 8 << 10
 
 // peerLimits apply to one connection.
 type peerLimits struct {
-	messageBytes int
+	// An unsolicited message is a reveal of up to 64 KiB, or a proposal with a commit per member.
+	messageBytes, messageBytesPerMember int
 	// readRate and readBurst are in bytes.
 	readRate, frameRate   rate.Limit
 	readBurst, frameBurst int
@@ -37,6 +38,8 @@ type limits struct {
 	allMembersQueueBytes, allOutsidersQueueBytes int
 	// largeReplyCount bounds the outsiders that are sending more than their messageBytes.
 	largeReplyCount int
+	// allMembersReplyBytes bounds the unfinished messages of members that exceed their messageBytes.
+	allMembersReplyBytes int
 	// allOutsidersReadRate is shared, with a burst of one second.
 	allOutsidersReadRate int
 	// handshakeCount bounds unfinished inbound handshakes, in addition to one per peer in the mesh.
@@ -47,12 +50,13 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	member:                 peerLimits{messageBytes: 2 << 20, readRate: 512 << 10, readBurst: 4 << 20, frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
+	member:                 peerLimits{messageBytes: 128 << 10, messageBytesPerMember: 128, readRate: 512 << 10, readBurst: 4 << 20, frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
 	outsider:               peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256, queueBytes: 8 << 20, queueLength: 1024},
 	outsiderCount:          256,
 	allMembersQueueBytes:   12 << 20,
 	allOutsidersQueueBytes: 12 << 20,
 	largeReplyCount:        4,
+	allMembersReplyBytes:   16 << 20,
 	allOutsidersReadRate:   16 << 20,
 	handshakeCount:         256,
 	handshakeTimeout:       20 * time.Second,

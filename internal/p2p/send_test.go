@@ -21,6 +21,8 @@ func newPayload(size int) []byte {
 	return payload
 }
 
+func allowLargeMessages(_ *Config, limits *limits) { limits.member.messageBytes = 1 << 20 }
+
 func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 	for name, configure := range map[string][]configureFunc{"socket": nil, "wrapped": {withWriteHook(func() {})}} {
 		for _, isBulk := range []bool{false, true} {
@@ -86,6 +88,14 @@ func TestOversizedMessageClosesTheConnection(t *testing.T) {
 	}
 }
 
+func TestMessageLimitCoversAProposalWithEveryCommit(t *testing.T) {
+	c := &connection{network: &Network{limits: defaultLimits}}
+	c.isMember.Store(true)
+	c.network.meshSize.Store(chain.MaxMembers - 1)
+	const fieldOverheadBytes, otherFieldBytes = 2, 4 << 10
+	assert.Greater(t, c.getMessageLimit(), chain.MaxMembers*(len(new(chain.Commit).Encode())+fieldOverheadBytes)+otherFieldBytes)
+}
+
 func TestUnknownFrameKindClosesTheConnection(t *testing.T) {
 	sender, receiver := startPair(t)
 	sender.getConnection(receiver.self).send(frame{99, nil})
@@ -100,7 +110,7 @@ func TestPeerThatStopsReadingIsClosedAndDelaysNobody(t *testing.T) {
 		},
 	} {
 		t.Run(reason.Error(), func(t *testing.T) {
-			sender, blocked := startPair(t, configure)
+			sender, blocked := startPair(t, configure, allowLargeMessages)
 			healthy := startNode(t, 2, withAddresses(sender))
 			healthy.SetMesh(getKeys(0))
 			waitUntilConnected(t, sender, healthy)
@@ -120,7 +130,7 @@ func TestPeerThatStopsReadingIsClosedAndDelaysNobody(t *testing.T) {
 func TestOutsidersShareOneQueueBudget(t *testing.T) {
 	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.allOutsidersQueueBytes = 8 << 20 })
 	for id := 1; id <= 2; id++ {
-		outsider := startNode(t, id, withAddresses(server))
+		outsider := startNode(t, id, withAddresses(server), allowLargeMessages)
 		outsider.SetMesh(getKeys(0))
 		waitUntilConnected(t, server, outsider)
 		outsider.blockReads()
@@ -147,8 +157,10 @@ func TestMembersShareOneBudgetForMessagesWithOneRecipient(t *testing.T) {
 	const messageCount = 112
 	payload := make([]byte, 64<<10)
 	for range messageCount {
-		server.Send(Message{To: getKeys(1, 2), Payload: payload, IsBulk: true})
 		server.sendTo(members[0], payload)
+	}
+	for range messageCount {
+		server.Send(Message{To: getKeys(1, 2), Payload: payload, IsBulk: true})
 	}
 	peerBytes, groupBytes := server.GetBacklog(getKey(2))
 	require.Zero(t, peerBytes, "a broadcast is not counted")
@@ -210,6 +222,23 @@ func TestOutsidersShareTheSlotsForLargeReplies(t *testing.T) {
 	assert.Equal(t, uint64(1), server.GetStats().Failures[failureAdmission.Error()])
 }
 
+func TestMembersShareOneBudgetForUnfinishedReplies(t *testing.T) {
+	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.allMembersReplyBytes = 4 * memberSlotBytes })
+	server.SetMesh(getKeys(1, 2, 3))
+	for id := 1; id <= 3; id++ {
+		require.Zero(t, server.GetStats().Failures[failureAdmission.Error()])
+		member := startNode(t, id, withAddresses(server))
+		member.SetMesh(getKeys(0))
+		waitUntilConnected(t, server, member)
+		server.Send(Message{To: getKeys(id), ExpectsLargeReply: true})
+		member.getConnection(server.self).send(frame{frameBulkPart, make([]byte, 2*memberSlotBytes)})
+		member.sendTo(server, []byte("follows the part"))
+		server.waitForMessages(id)
+	}
+	waitUntil(t, "eviction of the oldest reply", func() bool { return server.getConnectCount(getKey(1)) > 1 })
+	assert.Equal(t, uint64(1), server.GetStats().Failures[failureAdmission.Error()])
+}
+
 func TestFrameRateIsLimitedWithoutLoss(t *testing.T) {
 	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.frameRate, limits.member.frameBurst = 100, 10 })
 	receiver.ExemptReply(sender.self)
@@ -227,7 +256,7 @@ func TestMemberRatesScaleWithThePeriod(t *testing.T) {
 }
 
 func TestExemptReplyBypassesTheReadRate(t *testing.T) {
-	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.readRate, limits.member.readBurst = 1, 64<<10 })
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.readRate, limits.member.readBurst = 1, 64<<10 }, allowLargeMessages)
 	receiver.ExemptReply(sender.self)
 	sender.Send(Message{To: getKeys(1), Payload: make([]byte, 1<<20), IsBulk: true})
 	receiver.waitForMessages(1)
