@@ -44,6 +44,12 @@ func (i *Instance) RestoreCertificate(certificate *wire.Certificate) {
 func (i *Instance) acceptCertificate(certificate *wire.Certificate) {
 	i.RestoreCertificate(certificate)
 	i.config.Host.LogCertificate(certificate)
+	if chain.VoteKind(certificate.GetKind()) != chain.Nullify {
+		i.nominateProposer(certificate)
+	}
+	if i.decision != nil {
+		i.unforwarded = nil
+	}
 	i.unforwarded = append(i.unforwarded, certificate)
 }
 

@@ -64,6 +64,8 @@ type Config struct {
 	// Offenders have sent an invalid or conflicting signature, and are ignored: the honest members
 	// are a quorum without them. Instances share the bitmap, so each offender is searched for once.
 	Offenders chain.Bitmap
+	// Nominee is that of the previous height, or -1.
+	Nominee int
 }
 
 // Conditions are the inputs that change between steps.
@@ -103,11 +105,14 @@ type Instance struct {
 	unforwarded []*wire.Certificate
 	// decision is final, but its block may still be missing.
 	decision *wire.Certificate
+	// nominations is the weight behind each nominee, and incumbent the winner or -1.
+	nominations        map[int]uint64
+	incumbent, nominee int
 }
 
 // New returns an instance in view 0.
 func New(config Config) *Instance {
-	return &Instance{config: config, views: map[uint32]*viewState{}}
+	return &Instance{config: config, views: map[uint32]*viewState{}, nominations: map[int]uint64{}, incumbent: -1, nominee: config.Nominee}
 }
 
 // View returns the view in progress.

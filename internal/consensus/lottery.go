@@ -62,14 +62,21 @@ func (l *lottery) rank(committee *chain.Committee) []*ticket {
 	return l.tickets
 }
 
-// findCandidates returns the best tickets that are not known to be invalid.
-func (i *Instance) findCandidates(state *viewState) []*ticket {
-	candidates := make([]*ticket, 0, candidateCount)
-	for _, t := range state.lottery.rank(i.config.Committee) {
+// findCandidates returns the incumbent, and then the best tickets that are not known to be invalid.
+func (i *Instance) findCandidates(view uint32) []*ticket {
+	l, incumbent, candidates := &i.getView(view).lottery, i.findIncumbent(view), make([]*ticket, 0, candidateCount)
+	if incumbent >= 0 {
+		// The incumbent needs no ticket.
+		candidates = append(candidates, &ticket{member: incumbent, isVerified: true})
+		if t := l.byMember[incumbent]; t != nil {
+			candidates[0].proposal = t.proposal
+		}
+	}
+	for _, t := range l.rank(i.config.Committee) {
 		if len(candidates) == candidateCount {
 			break
 		}
-		if !i.config.Offenders.Has(t.member) {
+		if t.member != incumbent && !i.config.Offenders.Has(t.member) {
 			candidates = append(candidates, t)
 		}
 	}

@@ -74,7 +74,7 @@ func (i *Instance) findProposalParent() (notarization *wire.Certificate, ok bool
 // findOwnRank returns the index of this member's ticket among the candidates of view, or -1.
 func (i *Instance) findOwnRank(view uint32) int {
 	i.drawTicket(view)
-	return slices.IndexFunc(i.findCandidates(i.getView(view)), func(t *ticket) bool { return t.member == i.config.Self })
+	return slices.IndexFunc(i.findCandidates(view), func(t *ticket) bool { return t.member == i.config.Self })
 }
 
 // sendProposal does nothing for a nil block.
@@ -90,10 +90,10 @@ func (i *Instance) sendProposal(view uint32, block *wire.Block) {
 
 // chooseProposal returns the acceptable proposal with the best ticket. Until timers.fallbackAt,
 // it waits for a better ticket whose proposal is missing or pending.
-func (i *Instance) chooseProposal(state *viewState, timers deadlines) (chain.Hash, bool) {
-	for _, t := range i.findCandidates(state) {
+func (i *Instance) chooseProposal(timers deadlines) (chain.Hash, bool) {
+	for _, t := range i.findCandidates(i.view) {
 		if !i.verifyTicket(t) {
-			return i.chooseProposal(state, timers)
+			return i.chooseProposal(timers)
 		}
 		verdict := Pending
 		if t.proposal != nil {

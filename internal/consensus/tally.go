@@ -116,6 +116,9 @@ func (i *Instance) addBallot(b *ballot) {
 	if i.config.Committee.IsQuorum(blockWeight) && !i.config.Committee.IsQuorum(blockWeight-weight) {
 		i.quorumVotes = append(i.quorumVotes, b.vote)
 	}
+	if carriesNomination(b.vote) {
+		i.countNomination(b)
+	}
 	i.getView(b.vote.View+1).lottery.addTicket(b.member, b.message.GetTicket())
 }
 

@@ -97,7 +97,7 @@ func (i *Instance) chooseBlock(state *viewState, timers deadlines) (chain.Hash, 
 		return chain.Hash(notarization.GetBlockHash()), i.config.Clock.HasReached(timers.openAt) && i.requireBlock(notarization)
 	}
 	i.propose(state, timers)
-	return i.chooseProposal(state, timers)
+	return i.chooseProposal(timers)
 }
 
 func (i *Instance) hasViewFailed(state *viewState, timers deadlines) bool {
@@ -124,6 +124,9 @@ func (i *Instance) castVote(vote chain.Vote) {
 	message := wire.NewVote(vote, i.config.Signer.SignShare(vote.Message(i.config.NetworkID, i.config.Height)))
 	if vote.Kind != chain.Finalize {
 		message.Ticket = i.drawTicket(vote.View + 1)
+	}
+	if carriesNomination(vote) {
+		message.Nominee = uint32(i.nominee + 1)
 	}
 	i.RestoreVote(message)
 	i.config.Host.LogVote(message)

@@ -43,8 +43,13 @@ func (h *height) commit() {
 	r.readRandom(reveal.Salt[:])
 	h.ownCommit = &wire.OwnCommit{Commit: r.tip.SignCommit(r.config.Signer, number, reveal).Encode(), Reveal: reveal.Encode()}
 	r.logNow(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
-	h.relaying.start()
+	h.startCollecting()
 	h.sendEntry(h.ownCommit.GetCommit())
+}
+
+func (h *height) startCollecting() {
+	h.dueAt = h.replica.clock.Now
+	h.relaying.start()
 }
 
 func (r *Replica) readRandom(destination []byte) {
@@ -71,7 +76,7 @@ func (h *height) receiveEntry(sender int, encoded []byte, relayTo chain.Bitmap) 
 	case !isFirst:
 		h.ReportDrop(wire.DropDuplicate)
 	default:
-		h.fetcher.lastArrivalAt = h.replica.clock.Now
+		h.fetcher.lastArrivalAt, h.retransmittedAt = h.replica.clock.Now, 0
 	}
 	if len(relayTo) > 0 {
 		h.relaying.queueEntry(sender, entry, relayTo)

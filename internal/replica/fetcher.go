@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -62,7 +63,8 @@ func (f *fetcher) requestEntries() {
 	if h.pool.Members.Contains(needed) {
 		return
 	}
-	clock, settleTime := &h.replica.clock, h.roster.roundTrip/8
+	clock, congestion := &h.replica.clock, f.measureCongestion()
+	settleTime := h.roster.roundTrip/8 + congestion/2
 	requests := map[int]chain.Bitmap{}
 	for member := range needed.Subtract(h.pool.Members).All() {
 		state := f.entryRetries[member]
@@ -75,7 +77,7 @@ func (f *fetcher) requestEntries() {
 			f.entryRetries[member] = state
 		}
 		// While entries keep arriving the link is the bottleneck, and duplicates would slow it further.
-		isLinkBusy := (state.attemptCount > 0 || !h.pool.HasQuorum()) && !clock.HasReached(f.lastArrivalAt+settleTime)
+		isLinkBusy := (state.attemptCount > 0 || congestion > 0 || !h.pool.HasQuorum()) && !clock.HasReached(f.lastArrivalAt+settleTime)
 		if !clock.HasReached(state.dueAt) || isLinkBusy {
 			continue
 		}
@@ -93,6 +95,16 @@ func (f *fetcher) requestEntries() {
 			delete(requests, holder)
 		}
 	}
+}
+
+// measureCongestion returns by how much a quorum of entries has exceeded two round trips.
+func (f *fetcher) measureCongestion() time.Duration {
+	h := f.height
+	if h.dueAt == 0 {
+		return 0
+	}
+	excess := cmp.Or(h.quorumAt, h.replica.clock.Now) - h.dueAt - 2*h.roster.roundTrip
+	return min(max(excess, 0), maxCongestionFactor*h.roster.roundTrip)
 }
 
 // requestBlock asks for the description of a block. isPending delays the first request, because a
@@ -143,7 +155,7 @@ func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []
 		state.askedCount++
 		roundTrip = max(roundTrip, min(roster.peers[chosen[index]].roundTrip, 2*roster.roundTrip))
 	}
-	state.dueAt = clock.Now + roundTrip + roster.roundTrip/4<<min(state.attemptCount, maxRetryShift)
+	state.dueAt = clock.Now + roundTrip + f.measureCongestion() + roster.roundTrip/4<<min(state.attemptCount, maxRetryShift)
 	state.attemptCount++
 	clock.HasReached(state.dueAt)
 	return chosen

@@ -32,6 +32,8 @@ type height struct {
 
 	// missedCutoff members are not waited for beyond the grace interval.
 	missedCutoff chain.Bitmap
+	// dueAt is when this member sampled, or saw the final seal.
+	dueAt time.Duration
 	// collectingFrom is when this member could first have frozen.
 	collectingFrom time.Duration
 	// quorumAt is when the entries reached quorum weight.
@@ -63,7 +65,7 @@ func newSealHeight(r *Replica) *height {
 func newPriceHeight(r *Replica, parent *height, seal *round.Block) *height {
 	h := newHeight(r, parent.number+1, seal.Hash, round.NewRevealPool(r.tip, seal.Seal), r.missedRevealCutoff)
 	h.seal = seal.Seal
-	h.relaying.start()
+	h.startCollecting()
 	// The pool refuses a reveal whose exact commit is not sealed, and the report is then discarded.
 	h.sendEntry(parent.ownCommit.GetReveal())
 	return h
@@ -84,7 +86,7 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, served: chain.NewBitmap(memberCount)}
 	h.agreement = consensus.New(consensus.Config{
 		NetworkID: r.tip.Header.NetworkID, ParentHash: parentHash, Height: number, Committee: committee, Self: r.roster.self,
-		Signer: r.config.Signer, Verifier: r.config.Verifier, Clock: &r.clock, Host: h, Offenders: r.roster.offenders,
+		Signer: r.config.Signer, Verifier: r.config.Verifier, Clock: &r.clock, Host: h, Offenders: r.roster.offenders, Nominee: r.roster.nominee,
 	})
 	return h
 }
@@ -133,6 +135,7 @@ func (h *height) advance() (*round.Block, *chain.Certificate) {
 		h.fetcher.requestEntries()
 		return nil, nil
 	}
+	h.roster.nominee = h.agreement.Nominee()
 	certificate, blockHash, _ := h.decision.Parse()
 	return h.pool.Block(blockHash), certificate
 }

@@ -30,9 +30,8 @@ type relaying struct {
 	// served members have had their one request at this height.
 	served  chain.Bitmap
 	batches []*batch
-	// isRelying is true from startedAt, when the entries became due, until this member withdraws.
+	// isRelying is true from when the entries are due until this member withdraws.
 	isRelying bool
-	startedAt time.Duration
 	// graceFrom is the earliest start of the grace interval.
 	graceFrom time.Duration
 }
@@ -66,7 +65,7 @@ func (l *relaying) findGroup(member int) (group []int, index int) {
 // start is called when the entries become due. The peers know only the status of the last tick.
 func (l *relaying) start() {
 	r := l.height.replica
-	l.isRelying, l.startedAt = r.announced.GetNeighborhood() != 0, r.clock.Now
+	l.isRelying = r.announced.GetNeighborhood() != 0
 	if l.isRelying && r.getRelayNeighborhood() == 0 {
 		l.withdraw()
 	}
@@ -168,7 +167,7 @@ func (l *relaying) advance() {
 	for member := range missing.All() {
 		nearest = min(nearest, h.roster.peers[member].roundTrip)
 	}
-	if l.graceFrom = l.startedAt + h.getGrace()/2 + nearest; h.replica.clock.HasReached(l.graceFrom) && missing.Count() > 0 {
+	if l.graceFrom = h.dueAt + h.getGrace()/2 + nearest; h.replica.clock.HasReached(l.graceFrom) && missing.Count() > 0 {
 		h.avoidRelays()
 		l.withdraw()
 	}

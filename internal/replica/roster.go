@@ -27,6 +27,8 @@ type roster struct {
 	others     chain.Bitmap
 	recipients []chain.MemberKey
 	offenders  chain.Bitmap
+	// nominee is the last leader whose proposal was notarized, or -1.
+	nominee int
 
 	measuredAt  time.Duration
 	roundTrip   time.Duration
@@ -36,7 +38,7 @@ type roster struct {
 }
 
 func (r *Replica) newRoster(committee *chain.Committee) *roster {
-	roster := &roster{committee: committee, self: committee.FindMember(r.key), offenders: chain.NewBitmap(len(committee.Members))}
+	roster := &roster{committee: committee, self: committee.FindMember(r.key), nominee: -1, offenders: chain.NewBitmap(len(committee.Members))}
 	ticks := make([]uint64, len(committee.Members))
 	for index, member := range committee.Members {
 		p := r.peers.getOrAdd(member.PublicKey)

@@ -572,7 +572,9 @@ type Vote struct {
 	// A chain.Share.
 	Share []byte `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
 	// The voter's lottery ticket for view + 1. Empty for finalize.
-	Ticket        []byte `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket []byte `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// With notarize in view 0: 1 + the index of the member that should lead view 1, or 0.
+	Nominee       uint32 `protobuf:"varint,6,opt,name=nominee,proto3" json:"nominee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *Vote) GetTicket() []byte {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *Vote) GetNominee() uint32 {
+	if x != nil {
+		return x.Nominee
+	}
+	return 0
 }
 
 type Certificate struct {
@@ -1254,14 +1263,15 @@ const file_wire_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12+\n" +
 	"\x05block\x18\x02 \x01(\v2\x15.oracle.wire.v1.BlockR\x05block\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"{\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x95\x01\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\rR\x04view\x12\x1d\n" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x14\n" +
 	"\x05share\x18\x04 \x01(\fR\x05share\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\fR\x06ticket\"\x8c\x01\n" +
+	"\x06ticket\x18\x05 \x01(\fR\x06ticket\x12\x18\n" +
+	"\anominee\x18\x06 \x01(\rR\anominee\"\x8c\x01\n" +
 	"\vCertificate\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\rR\x04view\x12\x1d\n" +

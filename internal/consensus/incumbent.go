@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"bytes"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wire"
+)
+
+// findIncumbent returns the member that leads view ahead of the lottery, or -1. That is the nominee
+// of more than W/3 in view 0, and only in view 1. A lottery at every height would give the faulty
+// members a third of all first views; an honest incumbent keeps the role (journal/incumbent.md).
+func (i *Instance) findIncumbent(view uint32) int {
+	if view != 1 || i.incumbent < 0 || i.config.Offenders.Has(i.incumbent) {
+		return -1
+	}
+	return i.incumbent
+}
+
+// countNomination is called once per member. Members that disagree on the result only lose a view.
+func (i *Instance) countNomination(b *ballot) {
+	members, nominee := i.config.Committee.Members, int(b.message.GetNominee())-1
+	if nominee < 0 || nominee >= len(members) {
+		return
+	}
+	i.nominations[nominee] += members[b.member].Weight
+	if weight := i.nominations[nominee]; i.config.Committee.ExceedsThird(weight) && weight > i.nominations[i.incumbent] {
+		i.incumbent = nominee
+	}
+}
+
+// Nominee returns the member to nominate at the next height, or -1.
+func (i *Instance) Nominee() int { return i.nominee }
+
+// nominateProposer nominates the best candidate that proposed the certified block.
+func (i *Instance) nominateProposer(certificate *wire.Certificate) {
+	for _, t := range i.findCandidates(certificate.GetView()) {
+		if t.isVerified && bytes.Equal(t.proposal.GetHash(), certificate.GetBlockHash()) {
+			i.nominee = t.member
+			return
+		}
+	}
+}
+
+func carriesNomination(vote chain.Vote) bool { return vote.View == 0 && vote.Kind == chain.Notarize }
