@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,10 +27,6 @@ import (
 	"github.com/pico-markets/oracle/internal/wal"
 )
 
-// heapBallastBytes is allocated and never touched. It spaces out collections of a small heap, and
-// unlike a higher GOGC costs a large one no more than this (journal/transport.md).
-const heapBallastBytes = 16 << 20
-
 // Run runs the validator of h. It returns nil once ctx has ended and everything is closed, and an
 // error if the node cannot start or a write that the protocol depends on fails.
 func Run(ctx context.Context, h *home.Home, options Options) (err error) {
@@ -39,7 +34,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	options.applyDefaults(h)
-	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	startGCTuning()
 	if err := throttleSysmon(); err != nil {
 		options.Logger.Debug("cannot set the timer slack of the runtime's monitor thread", "error", err)
 	}
