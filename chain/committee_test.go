@@ -132,7 +132,8 @@ func TestParseGenesisRejectsInvalidFiles(t *testing.T) {
 		{`"previous_hash":"0`, `"previous_hash":"1`, "expected zeros at genesis"},
 		{`"previous_hash":"0`, `"previous_hash":"x`, "invalid byte"},
 		{`"sequence":1`, `"sequence":2`, "addresses[0]"},
-		{`"addresses"`, `"committee":null,"addresses"`, "committee is missing"},
+		{`"addresses"`, `"committee":null,"addresses"`, `duplicate object member name "committee"`},
+		{strings.SplitN(text, `"committee":`, 2)[1], "null}", "committee is missing"},
 		{text, text + "{}", "unexpected data"},
 		{text, text[:len(text)-1], "unexpected EOF"},
 	} {

@@ -26,3 +26,12 @@ func TestOnlyWriteReplacesAFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "a temporary file remains")
 }
+
+func TestDuplicateKeyIsNamed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "value.json")
+	require.NoError(t, os.WriteFile(path, []byte(`[{"weight": 1}, {"weight": 1, "weight": 9}]`), 0o600))
+	var members []struct{ Weight int }
+	err := Read(path, &members)
+	require.ErrorContains(t, err, path)
+	require.ErrorContains(t, err, `duplicate object member name "weight" within "/1"`)
+}
