@@ -109,7 +109,10 @@ func (s *Subscription) followEndpoints() {
 		if s.ctx.Err() != nil {
 			return
 		}
-		_ = s.client.reportFailure(endpoints[index], err) // The subscription retries instead of returning it.
+		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.
+		if !errors.Is(err, errSilent) || s.client.genesis.RoundAt(s.client.now().Add(-maxOverdueDelay).UnixMilli()) > 0 {
+			_ = s.client.reportFailure(endpoints[index], err) // The subscription retries instead of returning it.
+		}
 		if failureCount++; s.parent != previous {
 			retryDelay, failureCount = minRetryDelay, 0
 		}

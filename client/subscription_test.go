@@ -54,6 +54,23 @@ func TestSubscriptionSurvivesStoppedAndSilentEndpoints(t *testing.T) {
 	requireRoundsFrom(t, network, subscription, next)
 }
 
+func TestSilenceBeforeGenesisIsNotReported(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	network.AdvanceClock(-time.Hour)
+	var connectionCount, errorCount atomic.Int64
+	url := startDishonestNode(t, network, "/v1/stream", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		connectionCount.Add(1)
+		honest.ServeHTTP(w, r)
+	})
+	subscription := newClient(t, network, client.Options{OnEndpointError: func(string, error) { errorCount.Add(1) }}, url).Subscribe(t.Context(), 0)
+	defer subscription.Close()
+	require.Eventually(t, func() bool { return connectionCount.Load() > 1 }, time.Minute, 10*time.Millisecond)
+	require.Zero(t, errorCount.Load())
+	network.AdvanceClock(2 * time.Hour)
+	require.Eventually(t, func() bool { return errorCount.Load() > 0 }, time.Minute, 10*time.Millisecond)
+}
+
 func TestSubscriptionResumesAfterCutsAtAnyByte(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(10)
