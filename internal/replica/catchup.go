@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ const (
 	maxSyncTimeoutShift = 4
 	// transcriptSyncHeights is how far behind a node still fetches reveals, which are 25 times the size of the rounds.
 	transcriptSyncHeights = 2 * 64
+	// forgerySyncDelay keeps a peer from causing a pairing with each false claim of a later height.
+	forgerySyncDelay = time.Minute
 )
 
 // catchUp fetches published rounds from one peer at a time.
@@ -93,7 +96,8 @@ func (r *Replica) chooseSyncSource(nextHeight uint64) *peer {
 	r.catchUp.highestClaim = 0
 	for _, p := range r.peers.list {
 		r.catchUp.highestClaim = max(r.catchUp.highestClaim, p.height)
-		if p.isConnected && (p.isInMesh || !isMeshEnough) && p.height > nextHeight && (best == nil || compareSyncSources(p, best) < 0) {
+		isEligible := p.isConnected && (p.isInMesh || !isMeshEnough) && r.clock.Now >= p.syncAllowedAt
+		if isEligible && p.height > nextHeight && (best == nil || compareSyncSources(p, best) < 0) {
 			best = p
 		}
 	}
@@ -137,6 +141,9 @@ func (r *Replica) receiveSyncResponse(p *peer, response *wire.SyncResponse) {
 	if err != nil {
 		// The claim is forgotten, so the peer is not asked again until it repeats it.
 		p.height = 0
+		if errors.Is(err, chain.ErrInvalidSignature) {
+			p.syncAllowedAt = r.clock.Now + forgerySyncDelay
+		}
 		r.reportDrop(wire.DropInvalid)
 		r.failSync(p)
 		return

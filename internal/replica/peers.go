@@ -41,6 +41,7 @@ type peer struct {
 	recoveryResponse *wire.Message
 	isSyncRequested  bool
 	syncRequestedAt  time.Duration
+	syncAllowedAt    time.Duration
 	syncHeight       uint64
 	syncFailureCount int
 }
