@@ -11,8 +11,8 @@ import (
 // The heap grows by about heapHeadroomBytes between collections. So a small heap is rarely
 // collected, and what a flood keeps alive is not doubled (journal/cpu.md).
 const (
-	heapHeadroomBytes = 20 << 20
-	minGCPercent      = 75
+	heapHeadroomBytes = 16 << 20
+	minGCPercent      = 50
 	// maxGCPercent also scales the runtime's minimum heap of 4 MiB.
 	maxGCPercent = 400
 )

@@ -56,7 +56,7 @@ var defaultLimits = limits{
 	allMembersQueueBytes:   12 << 20,
 	allOutsidersQueueBytes: 12 << 20,
 	largeReplyCount:        4,
-	allMembersReplyBytes:   16 << 20,
+	allMembersReplyBytes:   8 << 20,
 	allOutsidersReadRate:   16 << 20,
 	handshakeCount:         256,
 	handshakeTimeout:       20 * time.Second,
