@@ -27,6 +27,8 @@ const (
 type Host interface {
 	// FrozenHash returns the block of this member's frozen set, which is already logged.
 	FrozenHash() (chain.Hash, bool)
+	// FindUnreliable returns the members whose votes are not worth waiting for.
+	FindUnreliable() chain.Bitmap
 	// RequireBlock reports whether a certified block is held, and otherwise fetches it from holders.
 	RequireBlock(hash chain.Hash, holders chain.Bitmap) bool
 	// IsFastFinal reports whether a view-0 notarization decides the held block.

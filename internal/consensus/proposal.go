@@ -102,7 +102,11 @@ func (i *Instance) chooseProposal(timers deadlines) (chain.Hash, bool) {
 		if verdict == Accepted {
 			return chain.Hash(t.proposal.GetHash()), true
 		}
-		if verdict == Pending && !i.config.Clock.HasReached(timers.fallbackAt) {
+		fallbackAt := timers.fallbackAt
+		if t.proposal != nil || t.member == i.findIncumbent(i.view) {
+			fallbackAt = timers.lastFallbackAt
+		}
+		if verdict == Pending && !i.config.Clock.HasReached(fallbackAt) {
 			break
 		}
 	}

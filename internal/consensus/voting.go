@@ -23,7 +23,9 @@ type deadlines struct {
 	proposeAt time.Duration
 	// fallbackAt ends the wait for the best ticket's proposal.
 	fallbackAt time.Duration
-	nullifyAt  time.Duration
+	// lastFallbackAt replaces it for the incumbent, and for a proposal that only lacks entries.
+	lastFallbackAt time.Duration
+	nullifyAt      time.Duration
 	// stragglerWait is how long the remaining votes may take once a quorum has voted.
 	stragglerWait time.Duration
 }
@@ -40,7 +42,8 @@ func (i *Instance) computeDeadlines(state *viewState, conditions Conditions) dea
 	if i.view > 0 && i.canFinalize(i.getView(i.view-1)) {
 		openAt += max(2*conditions.RoundTrip, unit)
 	}
-	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2, nullifyAt: openAt + 4*unit, stragglerWait: 3 * unit / 4}
+	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2,
+		lastFallbackAt: openAt + 3*unit, nullifyAt: openAt + 5*unit, stragglerWait: 3 * unit / 4}
 }
 
 // canFinalize reports whether a finalization of the view is still to be expected.
@@ -102,15 +105,7 @@ func (i *Instance) chooseBlock(state *viewState, timers deadlines) (chain.Hash, 
 
 func (i *Instance) hasViewFailed(state *viewState, timers deadlines) bool {
 	committee, clock, votes := i.config.Committee, i.config.Clock, &state.tallies[chain.Notarize]
-	outstandingWeight := committee.TotalWeight() - votes.weight
-	for member := range i.config.Offenders.All() {
-		if votes.getBallot(member) == nil {
-			outstandingWeight -= committee.Members[member].Weight
-		}
-	}
-	// Without two blocks there is no split, even if too many members are offenders for now.
-	isSplit := len(votes.blockWeights) > 1 && !committee.IsQuorum(votes.leadingWeight+outstandingWeight)
-	if isSplit || !i.canFinalize(state) {
+	if i.isSplit(votes) || !i.canFinalize(state) {
 		return true
 	}
 	// Faulty members can keep a split undecidable by not voting.
@@ -118,6 +113,26 @@ func (i *Instance) hasViewFailed(state *viewState, timers deadlines) bool {
 		return true
 	}
 	return clock.HasReached(timers.nullifyAt)
+}
+
+// isSplit reports whether the votes that are still to be expected cannot bring any block to a quorum.
+func (i *Instance) isSplit(votes *tally) bool {
+	// Without two blocks there is no split, even if too many members are unreliable for now.
+	if len(votes.blockWeights) < 2 {
+		return false
+	}
+	committee, ignored := i.config.Committee, i.config.Offenders
+	// Later views wait for slow members, whose votes a quorum may need.
+	if i.view == 0 {
+		ignored = i.config.Host.FindUnreliable()
+	}
+	outstandingWeight := committee.TotalWeight() - votes.weight
+	for member := range ignored.All() {
+		if votes.getBallot(member) == nil {
+			outstandingWeight -= committee.Members[member].Weight
+		}
+	}
+	return !committee.IsQuorum(votes.leadingWeight + outstandingWeight)
 }
 
 func (i *Instance) castVote(vote chain.Vote) {

@@ -80,6 +80,10 @@ func (h *height) CheckProposal(proposer int, description *wire.Block) consensus.
 	}
 	if h.proposals[description] == nil {
 		h.proposals[description] = h.addCandidate(proposer, description)
+		// Nearer members may claim the entries falsely, while an honest proposer is certain to hold them.
+		if missing := chain.Bitmap(description.GetMembers()).Subtract(h.pool.Members); missing.Count() > 0 && h.measureCongestion() == 0 {
+			h.fetcher.sendEntryRequest(proposer, missing)
+		}
 	}
 	candidate := h.proposals[description]
 	block, isPending := h.resolveBlock(candidate.Hash)
@@ -108,18 +112,33 @@ func satisfiesInclusion(proposed chain.Bitmap, frozen *round.Block) bool {
 // the whole pool: voters are already fetching that union, and other leaders arrive at the same block.
 func (h *height) BuildProposal(isDue bool) *wire.Block {
 	union := h.announcedUnion.Union(h.frozen.Members)
-	if !isDue {
-		awaited := h.findAwaited()
-		awaited.Clear(h.roster.self)
-		if !h.announcers.Contains(awaited) || !h.pool.Members.Contains(union) {
-			return nil
-		}
+	if !h.isReadyToPropose(isDue) {
+		return nil
 	}
 	block, err := h.pool.Build(union.Intersect(h.pool.Members))
 	if err != nil {
 		panic("replica: a superset of the frozen set does not build a block: " + err.Error())
 	}
 	return h.DescribeBlock(block.Hash)
+}
+
+// isReadyToPropose reports whether the pool holds the frozen sets of all reliable members. Once the
+// proposal is due, only sets that were announced are awaited, for one more round trip.
+func (h *height) isReadyToPropose(isDue bool) bool {
+	clock, committee := &h.replica.clock, h.roster.committee
+	voters := h.roster.others.Subtract(h.FindUnreliable())
+	if !committee.IsQuorum(committee.SumWeights(voters) + committee.Members[h.roster.self].Weight) {
+		voters = h.roster.selectMembers(h.replica.isResponsive)
+	}
+	if !isDue && !h.announcers.Contains(voters) {
+		return false
+	}
+	for voter := range voters.Intersect(h.announcers).All() {
+		if !h.pool.Members.Contains(h.fetcher.holdings[voter]) {
+			return isDue && clock.HasReached(clock.Mark(&h.proposalDueAt)+h.roster.roundTrip)
+		}
+	}
+	return true
 }
 
 // DescribeBlock implements consensus.Host. Only the commits of known equivocators travel with it:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -12,18 +13,27 @@ import (
 const (
 	graceMargin = 50 * time.Millisecond
 	// maxCongestionFactor bounds the stretch of timeouts, since a slow quorum may only have been paused.
-	maxCongestionFactor = 4
+	maxCongestionFactor = 3
 )
 
 // getTimeoutUnit returns the round trip, stretched in view 0 if the entries were slow to reach a
 // quorum: the last third then takes at least half as long again, and a timeout would add the
 // traffic of a failed view to the congestion. Later views need the same unit on all members.
 func (h *height) getTimeoutUnit() time.Duration {
-	roundTrip := h.roster.roundTrip
-	if h.entrySentAt == 0 || h.agreement.View() > 0 {
-		return roundTrip
+	if h.quorumAt == 0 || h.agreement.View() > 0 {
+		return h.roster.roundTrip
 	}
-	return min(max(h.quorumAt-h.entrySentAt, roundTrip), maxCongestionFactor*roundTrip)
+	return h.roster.roundTrip + h.measureCongestion()
+}
+
+// measureCongestion returns by how much the time to a quorum of entries exceeds 3/2 round trips:
+// one for the spread of the members' starts, and a one-way delay.
+func (h *height) measureCongestion() time.Duration {
+	if h.dueAt == 0 {
+		return 0
+	}
+	excess := cmp.Or(h.quorumAt, h.replica.clock.Now) - h.dueAt - 3*h.roster.roundTrip/2
+	return min(max(excess, 0), maxCongestionFactor*h.roster.roundTrip)
 }
 
 // getGrace returns how long a responsive member's entry is awaited once there are enough.
@@ -98,6 +108,7 @@ func (h *height) collect() {
 		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
 		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
 			h.fetcher.overdue = conditions.Awaited
+			h.late = h.late.Union(conditions.Awaited.Subtract(h.pool.Members))
 		}
 		return
 	}
@@ -148,6 +159,11 @@ func (h *height) findAwaited() chain.Bitmap {
 		awaited = awaited.Union(h.selectTicked(h.getRound() - 1).Intersect(parent.Sealed))
 	}
 	return awaited
+}
+
+// FindUnreliable returns the members from which no timely vote or answer is expected at this height.
+func (h *height) FindUnreliable() chain.Bitmap {
+	return h.roster.selectMembers(func(p *peer) bool { return !h.replica.isResponsive(p) }).Union(h.late).Union(h.roster.offenders)
 }
 
 // selectTicked returns this member, and the voting ones that have ticked round.

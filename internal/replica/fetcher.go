@@ -2,13 +2,18 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-const maxRetryShift = 4
+const (
+	maxRetryShift = 4
+	// reliableAttemptCount attempts leave out the holders that are late or have misbehaved.
+	reliableAttemptCount = 3
+)
 
 // retry schedules the requests for one missing item.
 type retry struct {
@@ -27,8 +32,8 @@ type blockRequest struct {
 type fetcher struct {
 	height *height
 	// holdings is indexed by member: the entries that it claims to hold. claimed is their union.
-	holdings []chain.Bitmap
-	claimed  chain.Bitmap
+	holdings                 []chain.Bitmap
+	claimed, reliablyClaimed chain.Bitmap
 	// overdue entries are requested from any neighbor.
 	overdue       chain.Bitmap
 	lastArrivalAt time.Duration
@@ -39,7 +44,7 @@ type fetcher struct {
 
 func newFetcher(h *height) fetcher {
 	memberCount := len(h.roster.peers)
-	return fetcher{height: h, holdings: make([]chain.Bitmap, memberCount), claimed: chain.NewBitmap(memberCount),
+	return fetcher{height: h, holdings: make([]chain.Bitmap, memberCount), claimed: chain.NewBitmap(memberCount), reliablyClaimed: chain.NewBitmap(memberCount),
 		entryRetries: map[int]*retry{}, blockRetries: map[chain.Hash]*retry{}, blockRequests: map[blockRequest]bool{}}
 }
 
@@ -50,6 +55,16 @@ func (f *fetcher) noteHolder(member int, entries chain.Bitmap) {
 	f.holdings[member] = entries
 	if !f.claimed.Contains(entries) {
 		f.claimed = f.claimed.Union(entries.Intersect(f.height.pool.Possible))
+	}
+	// The backoff from unanswered guesses must not delay the request to the first reliable holder.
+	h := f.height
+	if isAbsent := h.pool.Possible.Has(member) && !h.pool.Members.Has(member); !isAbsent && !f.reliablyClaimed.Contains(entries) && !h.FindUnreliable().Has(member) {
+		for entry := range entries.Subtract(f.reliablyClaimed).All() {
+			if state := f.entryRetries[entry]; state != nil && state.attemptCount > 0 {
+				*state = retry{}
+			}
+		}
+		f.reliablyClaimed = f.reliablyClaimed.Union(entries)
 	}
 }
 
@@ -63,7 +78,7 @@ func (f *fetcher) requestEntries() {
 	if h.pool.Members.Contains(needed) {
 		return
 	}
-	clock, congestion := &h.replica.clock, f.measureCongestion()
+	clock, congestion := &h.replica.clock, f.height.measureCongestion()
 	settleTime := h.roster.roundTrip/8 + congestion/2
 	requests := map[int]chain.Bitmap{}
 	for member := range needed.Subtract(h.pool.Members).All() {
@@ -91,20 +106,15 @@ func (f *fetcher) requestEntries() {
 	}
 	for holder := 0; len(requests) > 0; holder++ {
 		if request := requests[holder]; request != nil {
-			h.replica.send(h.roster.peers[holder], &wire.Message{Height: h.number, Body: &wire.Message_EntryRequest{EntryRequest: request}})
+			f.sendEntryRequest(holder, request)
 			delete(requests, holder)
 		}
 	}
 }
 
-// measureCongestion returns by how much a quorum of entries has exceeded two round trips.
-func (f *fetcher) measureCongestion() time.Duration {
+func (f *fetcher) sendEntryRequest(holder int, members chain.Bitmap) {
 	h := f.height
-	if h.dueAt == 0 {
-		return 0
-	}
-	excess := cmp.Or(h.quorumAt, h.replica.clock.Now) - h.dueAt - 2*h.roster.roundTrip
-	return min(max(excess, 0), maxCongestionFactor*h.roster.roundTrip)
+	h.replica.send(h.roster.peers[holder], &wire.Message{Height: h.number, Body: &wire.Message_EntryRequest{EntryRequest: members}})
 }
 
 // requestBlock asks for the description of a block. isPending delays the first request, because a
@@ -148,6 +158,10 @@ func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []
 			holders = append(holders, member)
 		}
 	}
+	unreliable := f.height.FindUnreliable()
+	if reliable := slices.DeleteFunc(slices.Clone(holders), unreliable.Has); len(reliable) > 0 && state.attemptCount < reliableAttemptCount {
+		holders = reliable
+	}
 	chosen := make([]int, min(len(holders), 1+state.attemptCount, 3))
 	var roundTrip time.Duration
 	for index := range chosen {
@@ -155,7 +169,7 @@ func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []
 		state.askedCount++
 		roundTrip = max(roundTrip, min(roster.peers[chosen[index]].roundTrip, 2*roster.roundTrip))
 	}
-	state.dueAt = clock.Now + roundTrip + f.measureCongestion() + roster.roundTrip/4<<min(state.attemptCount, maxRetryShift)
+	state.dueAt = clock.Now + roundTrip + f.height.measureCongestion() + roster.roundTrip/4<<min(state.attemptCount, maxRetryShift)
 	state.attemptCount++
 	clock.HasReached(state.dueAt)
 	return chosen

@@ -32,6 +32,8 @@ type height struct {
 
 	// missedCutoff members are not waited for beyond the grace interval.
 	missedCutoff chain.Bitmap
+	// late members were awaited, and had no entry here a third of the way into the grace interval.
+	late chain.Bitmap
 	// dueAt is when this member sampled, or saw the final seal.
 	dueAt time.Duration
 	// collectingFrom is when this member could first have frozen.
@@ -41,6 +43,7 @@ type height struct {
 	frozen   *round.Block
 	// announcers have announced a frozen set, and announcedUnion is the union of those sets.
 	announcers, announcedUnion chain.Bitmap
+	proposalDueAt              time.Duration
 	// candidates are the described blocks by hash, in order of arrival.
 	candidates   map[chain.Hash][]*round.Candidate
 	proposals    map[*wire.Block]*round.Candidate
@@ -77,7 +80,7 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	h := &height{
 		replica: r, roster: r.roster, number: number, pool: pool, collector: round.Collector{Pool: pool, Clock: &r.clock},
 		missedCutoff: missedCutoff.Find(committee, number), announcers: chain.NewBitmap(memberCount), announcedUnion: chain.NewBitmap(memberCount),
-		candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
+		late: chain.NewBitmap(memberCount), candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
 	}
 	// So much weight cannot all be faulty: the network was slow, so they are waited for again.
 	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
