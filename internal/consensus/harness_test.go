@@ -36,7 +36,7 @@ func newHarness(memberCount int) *harness {
 	tip := chaintest.NewBuilder(memberCount, 1, 1000).Tip
 	h := &harness{clock: timer.Clock{Now: time.Second}, conditions: Conditions{CanVote: true, RoundTrip: roundTrip}, frozenHash: blockA}
 	h.Instance = New(Config{NetworkID: tip.Header.NetworkID, ParentHash: tip.Header.Hash(), Height: 1, Committee: tip.Committee,
-		Signer: chaintest.NewKey(0), Verifier: chain.StandardVerifier{}, Clock: &h.clock, Host: h, Offenders: chain.NewBitmap(memberCount)})
+		Signer: chaintest.NewKey(0), Verifier: chain.StandardVerifier{}, Clock: &h.clock, Nominee: -1, Host: h, Offenders: chain.NewBitmap(memberCount)})
 	return h
 }
 
@@ -122,3 +122,5 @@ func (h *harness) Broadcast(message *wire.Message) {
 		h.votes = append(h.votes, vote)
 	}
 }
+
+func (h *harness) FindUnreliable() chain.Bitmap { return h.instance.config.Offenders }
