@@ -44,7 +44,7 @@ func (i *Instance) RestoreCertificate(certificate *wire.Certificate) {
 func (i *Instance) acceptCertificate(certificate *wire.Certificate) {
 	i.RestoreCertificate(certificate)
 	i.config.Host.LogCertificate(certificate)
-	if chain.VoteKind(certificate.GetKind()) != chain.Nullify {
+	if certificate.GetView() > 0 && chain.VoteKind(certificate.GetKind()) != chain.Nullify {
 		i.nominateProposer(certificate)
 	}
 	if i.decision != nil {

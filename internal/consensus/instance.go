@@ -27,7 +27,7 @@ const (
 type Host interface {
 	// FrozenHash returns the block of this member's frozen set, which is already logged.
 	FrozenHash() (chain.Hash, bool)
-	// FindUnreliable returns the members whose votes are not worth waiting for.
+	// FindUnreliable returns the members whose votes and proposals are not worth waiting for, offenders included.
 	FindUnreliable() chain.Bitmap
 	// RequireBlock reports whether a certified block is held, and otherwise fetches it from holders.
 	RequireBlock(hash chain.Hash, holders chain.Bitmap) bool

@@ -16,6 +16,8 @@ const (
 	leaderCount = 3
 	// candidateCount tickets may propose, those beyond leaderCount only if no proposal has arrived.
 	candidateCount = 8
+	// maxSelectiveView is the last view that skips unreliable members. Members can disagree on who they are.
+	maxSelectiveView = 2
 )
 
 // ticket is a member's BLS signature on the parent hash and the view. BLS signatures are unique
@@ -72,11 +74,15 @@ func (i *Instance) findCandidates(view uint32) []*ticket {
 			candidates[0].proposal = t.proposal
 		}
 	}
+	ignored := i.config.Offenders
+	if view <= maxSelectiveView {
+		ignored = i.config.Host.FindUnreliable()
+	}
 	for _, t := range l.rank(i.config.Committee) {
 		if len(candidates) == candidateCount {
 			break
 		}
-		if t.member != incumbent && !i.config.Offenders.Has(t.member) {
+		if t.member != incumbent && !ignored.Has(t.member) {
 			candidates = append(candidates, t)
 		}
 	}

@@ -140,7 +140,7 @@ func (i *Instance) castVote(vote chain.Vote) {
 	if vote.Kind != chain.Finalize {
 		message.Ticket = i.drawTicket(vote.View + 1)
 	}
-	if carriesNomination(vote) {
+	if carriesNomination(vote) && !i.config.Host.FindUnreliable().Has(i.nominee) {
 		message.Nominee = uint32(i.nominee + 1)
 	}
 	i.RestoreVote(message)

@@ -108,7 +108,7 @@ func (h *height) collect() {
 		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
 		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
 			h.fetcher.overdue = conditions.Awaited
-			h.late = h.late.Union(conditions.Awaited.Subtract(h.pool.Members))
+			h.late = h.late.Union(conditions.Awaited.Intersect(h.roster.others).Subtract(h.pool.Members))
 		}
 		return
 	}
@@ -121,7 +121,7 @@ func (h *height) collect() {
 		missedCutoff.Add(h.roster.committee, conditions.Expected.Subtract(h.pool.Members), h.number)
 	}
 	if reason != round.FreezeComplete {
-		h.avoidRelays()
+		h.avoidRelays(lateEntryRounds)
 	}
 	h.freeze(reason)
 }
@@ -161,7 +161,7 @@ func (h *height) findAwaited() chain.Bitmap {
 	return awaited
 }
 
-// FindUnreliable returns the members from which no timely vote or answer is expected at this height.
+// FindUnreliable implements consensus.Host: the members that are unresponsive, late at this height, or offenders.
 func (h *height) FindUnreliable() chain.Bitmap {
 	return h.roster.selectMembers(func(p *peer) bool { return !h.replica.isResponsive(p) }).Union(h.late).Union(h.roster.offenders)
 }

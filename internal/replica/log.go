@@ -134,5 +134,8 @@ func (h *height) LogCertificate(certificate *wire.Certificate) {
 		h.reportEvent(EventNotarization, "")
 	case chain.Nullify:
 		h.reportEvent(EventNullification, "")
+		if h.late.Count() > 0 {
+			h.avoidRelays(failedViewRounds)
+		}
 	}
 }

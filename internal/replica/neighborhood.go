@@ -59,8 +59,10 @@ func (r *Replica) getRelayNeighborhood() uint32 {
 
 func (r *Replica) isRelaying(p *peer) bool { return p.neighborhood != 0 && r.isResponsive(p) }
 
+// isResponsive reports whether p has ticked the round before the one that is due. The pulse bounds
+// that round, because the own clock may be far ahead.
 func (r *Replica) isResponsive(p *peer) bool {
-	return p.isConnected && !p.isPassive && p.tick+1 >= r.pacer.OwnTick()
+	return p.isConnected && !p.isPassive && p.tick+1 >= min(r.pacer.OwnTick(), r.pacer.Pulse()+1)
 }
 
 // formGroups splits the other members of each neighborhood, and this member in its own, into groups

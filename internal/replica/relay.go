@@ -13,8 +13,11 @@ import (
 const (
 	// defaultMinRelayMembers is the committee size from which relays save more than half of the packets.
 	defaultMinRelayMembers = 64
-	// directHeights is how long a member stays out of relaying after a late entry.
-	directHeights = 2 * 8
+	// lateEntryRounds is how long a member stays out of relaying after a late entry.
+	lateEntryRounds = 8
+	// failedViewRounds applies after a failed view, so that faulty members cannot add the delay of
+	// a withdrawal to that of a leader in more than 1% of the rounds.
+	failedViewRounds = 120
 )
 
 // relaying spreads the entries of one height in two hops. A member sends its entry to its own
@@ -74,6 +77,7 @@ func (l *relaying) start() {
 // sendOwnEntry makes the own entry reach every member.
 func (l *relaying) sendOwnEntry() {
 	h := l.height
+	relays := chain.NewBitmap(len(h.roster.peers))
 	if l.groups = nil; l.isRelying {
 		_, ownGroup := l.findGroup(h.roster.self)
 		for index, group := range l.groups {
@@ -87,13 +91,14 @@ func (l *relaying) sendOwnEntry() {
 				recipients.Set(member)
 			}
 			recipients.Clear(relay)
+			relays.Set(relay)
 			l.routes = append(l.routes, route{relay, recipients})
 			message := h.wrapEntry(h.ownEntry)
 			message.RelayTo = bytes.Clone(recipients)
 			h.replica.send(h.roster.peers[relay], message)
 		}
 	}
-	h.replica.sendToAll(h.roster.listKeys(l.findDirectRecipients()), h.wrapEntry(h.ownEntry))
+	h.replica.sendToAll(h.roster.listKeys(l.findDirectRecipients().Subtract(relays)), h.wrapEntry(h.ownEntry))
 }
 
 // findDirectRecipients returns the other members that no route covers.
@@ -168,7 +173,7 @@ func (l *relaying) advance() {
 		nearest = min(nearest, h.roster.peers[member].roundTrip)
 	}
 	if l.graceFrom = h.dueAt + h.getGrace()/2 + nearest; h.replica.clock.HasReached(l.graceFrom) && missing.Count() > 0 {
-		h.avoidRelays()
+		h.avoidRelays(lateEntryRounds)
 		l.withdraw()
 	}
 }
@@ -187,5 +192,7 @@ func (l *relaying) withdraw() {
 	h.reportEvent(EventWithdrawal, "")
 }
 
-// avoidRelays keeps this member out of relaying for the next rounds.
-func (h *height) avoidRelays() { h.replica.directBelowHeight = h.number + directHeights }
+// avoidRelays keeps this member out of relaying for at least roundCount rounds.
+func (h *height) avoidRelays(roundCount uint64) {
+	h.replica.directBelowHeight = max(h.replica.directBelowHeight, h.number+2*roundCount)
+}
