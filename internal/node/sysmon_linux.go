@@ -4,7 +4,7 @@ package node
 #include <signal.h>
 #include <sys/prctl.h>
 
-#define SYSMON_TIMER_SLACK_NS 2000000UL
+#define SYSMON_TIMER_SLACK_NS 5000000UL
 
 static void raise_timer_slack(int signal_number) { prctl(PR_SET_TIMERSLACK, SYSMON_TIMER_SLACK_NS, 0UL, 0UL, 0UL); }
 
