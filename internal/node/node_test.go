@@ -137,6 +137,24 @@ func TestSyncJobIsAnswered(t *testing.T) {
 	assert.Equal(t, rounds[1].Encode(), synced[0].GetRound())
 }
 
+func TestSyncResponsesShrinkWithTheBacklog(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 2000, time.Now().UnixMilli())
+	history, err := store.Open(t.TempDir(), store.Options{Genesis: builder.Tip.Genesis})
+	require.NoError(t, err)
+	defer history.Close()
+	for range 10 {
+		round, _ := builder.Extend(chaintest.Options{})
+		require.NoError(t, history.Append(round))
+	}
+	countRounds := func(groupBacklogBytes int) int {
+		response := replica.AnswerSync(history, &wire.Message{Height: 2}, chooseSyncResponseSize(0, groupBacklogBytes))
+		return len(response.GetSyncResponse().GetRounds())
+	}
+	assert.Equal(t, 10, countRounds(0))
+	assert.Equal(t, 4, countRounds(2*syncBacklogBytes), "a round has 40 kB")
+	assert.Zero(t, chooseSyncResponseSize(minSyncResponseBytes, minSyncResponseBytes))
+}
+
 func TestSyncQueueKeepsOneJobPerPeer(t *testing.T) {
 	server := newSyncServer()
 	server.setMesh([]chain.MemberKey{peerKey})

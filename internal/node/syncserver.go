@@ -95,12 +95,11 @@ func (q *syncQueue) serve(ctx context.Context, history replica.History, network 
 			}
 			continue
 		}
-		peerBytes, groupBytes := network.GetBacklog(job.Peer)
-		if peerBytes >= minSyncResponseBytes/2 {
-			// The peer has yet to read an earlier response.
+		targetSize := chooseSyncResponseSize(network.GetBacklog(job.Peer))
+		if targetSize == 0 {
 			continue
 		}
-		startedAt, targetSize := time.Now(), min(max(syncBacklogBytes-groupBytes, minSyncResponseBytes), replica.SyncResponseSize)
+		startedAt := time.Now()
 		response := replica.Envelope{To: []chain.MemberKey{job.Peer}, Message: replica.AnswerSync(history, job.Message, targetSize)}
 		if err := sendEnvelopes(network, response); err != nil {
 			return err
@@ -108,4 +107,12 @@ func (q *syncQueue) serve(ctx context.Context, history replica.History, network 
 		time.Sleep(min(q.idleFactor*time.Since(startedAt), maxSyncPause))
 	}
 	return nil
+}
+
+// chooseSyncResponseSize returns 0, for no response, if the peer has yet to read an earlier one.
+func chooseSyncResponseSize(peerBacklogBytes, groupBacklogBytes int) int {
+	if peerBacklogBytes >= minSyncResponseBytes/2 {
+		return 0
+	}
+	return min(max(syncBacklogBytes-groupBacklogBytes, minSyncResponseBytes), replica.SyncResponseSize)
 }
