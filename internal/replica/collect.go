@@ -121,6 +121,8 @@ func (h *height) collect() {
 		missedCutoff.Add(h.roster.committee, conditions.Expected.Subtract(h.pool.Members), h.number)
 	}
 	if reason != round.FreezeComplete {
+		// The sets probably differ, and aggregators would only delay that finding.
+		h.switchToDirect()
 		h.avoidRelays(lateEntryRounds)
 	}
 	h.freeze(reason)

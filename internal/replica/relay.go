@@ -192,7 +192,10 @@ func (l *relaying) withdraw() {
 	h.reportEvent(EventWithdrawal, "")
 }
 
-// avoidRelays keeps this member out of relaying for at least roundCount rounds.
+// avoidRelays keeps this member out of relaying for at least roundCount rounds. Congestion does not
+// prolong that, because sending directly may be its cause.
 func (h *height) avoidRelays(roundCount uint64) {
-	h.replica.directBelowHeight = max(h.replica.directBelowHeight, h.number+2*roundCount)
+	if h.relaying.isRelying || h.measureCongestion() == 0 {
+		h.replica.directBelowHeight = max(h.replica.directBelowHeight, h.number+2*roundCount)
+	}
 }
