@@ -120,7 +120,7 @@ func (h *height) collect() {
 	if reason == round.FreezeCutoff {
 		missedCutoff.Add(h.roster.committee, conditions.Expected.Subtract(h.pool.Members), h.number)
 	}
-	if reason != round.FreezeComplete {
+	if reason != round.FreezeComplete && !h.replica.isLargeCommittee() {
 		// The sets probably differ, and aggregators would only delay that finding.
 		h.switchToDirect()
 		h.avoidRelays(lateEntryRounds)

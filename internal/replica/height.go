@@ -86,7 +86,7 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
 		clear(h.missedCutoff)
 	}
-	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, served: chain.NewBitmap(memberCount)}
+	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, withdrawn: chain.NewBitmap(memberCount), served: chain.NewBitmap(memberCount)}
 	h.agreement = consensus.New(consensus.Config{
 		NetworkID: r.tip.Header.NetworkID, ParentHash: parentHash, Height: number, Committee: committee, Self: r.roster.self,
 		Signer: r.config.Signer, Verifier: r.config.Verifier, Clock: &r.clock, Host: h, Offenders: r.roster.offenders, Nominee: r.roster.nominee,
@@ -162,6 +162,9 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_Entry:
 		h.receiveEntry(member, body.Entry, message.GetRelayTo())
+	case *wire.Message_Withdrawal:
+		h.relaying.withdrawn.Set(member)
+		h.relaying.bypassPeer(h.roster.peers[member])
 	case *wire.Message_Frozen:
 		h.receiveAnnouncement(member, body.Frozen)
 	case *wire.Message_Block:

@@ -60,8 +60,9 @@ type Config struct {
 	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
 	// first Output with ResetLog, or another restart would take it for intact.
 	IsLogLost bool
-	// MinRelayMembers, if not zero, replaces the committee size from which entries are relayed.
-	MinRelayMembers int
+	// RoutingMemberCount, if not zero, selects the routing of a committee of that size. It lets small
+	// simulations cover relays and implied ticks, which gain nothing there (journal/relays.md).
+	RoutingMemberCount int
 }
 
 // Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of

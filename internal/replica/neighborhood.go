@@ -17,7 +17,18 @@ const (
 	aggregatorCount = 3
 	// minGroupSize is the smallest group that gets its entries through a relay.
 	minGroupSize = 3
+	// minRelayMembers is the committee size from which relays save more than half of the entries' packets.
+	minRelayMembers = 64
+	// minLargeMembers is the committee size from which an all-to-all step can take longer than a round trip.
+	minLargeMembers = 400
 )
+
+func (r *Replica) getRoutingMemberCount() int {
+	return cmp.Or(r.config.RoutingMemberCount, len(r.roster.peers))
+}
+
+// isLargeCommittee reports whether all-to-all steps are reserved for failed views.
+func (r *Replica) isLargeCommittee() bool { return r.getRoutingMemberCount() >= minLargeMembers }
 
 // isNeighbor reports whether the link to p is short, and not degraded.
 func (r *roster) isNeighbor(p *peer) bool {
@@ -51,7 +62,7 @@ func (r *Replica) electRoles() {
 
 // getRelayNeighborhood returns the neighborhood in which this member takes part in relaying, or 0.
 func (r *Replica) getRelayNeighborhood() uint32 {
-	if len(r.roster.peers) < cmp.Or(r.config.MinRelayMembers, defaultMinRelayMembers) || r.current.number < r.directBelowHeight || r.isPassive() {
+	if r.getRoutingMemberCount() < minRelayMembers || r.current.number < r.directBelowHeight || r.isPassive() {
 		return 0
 	}
 	return r.neighborhood

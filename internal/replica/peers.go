@@ -24,7 +24,8 @@ type peer struct {
 	isPassive    bool
 	isAggregator bool
 	neighborhood uint32
-	clockOffset  time.Duration
+	// wallOrigin is the peer's wall time at the driver's monotonic time 0.
+	wallOrigin time.Time
 
 	// buffered holds messages for the next heights.
 	buffered     []*wire.Message

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// defaultMinRelayMembers is the committee size from which relays save more than half of the packets.
-	defaultMinRelayMembers = 64
 	// lateEntryRounds is how long a member stays out of relaying after a late entry.
 	lateEntryRounds = 8
 	// failedViewRounds applies after a failed view, so that faulty members cannot add the delay of
@@ -30,6 +28,8 @@ type relaying struct {
 	groups [][]int
 	// routes list the members that the own entry reaches only through a relay.
 	routes []route
+	// withdrawn members need the own entry directly.
+	withdrawn chain.Bitmap
 	// served members have had their one request at this height.
 	served  chain.Bitmap
 	batches []*batch
@@ -81,7 +81,7 @@ func (l *relaying) sendOwnEntry() {
 	if l.groups = nil; l.isRelying {
 		_, ownGroup := l.findGroup(h.roster.self)
 		for index, group := range l.groups {
-			if index == ownGroup || len(group) < minGroupSize {
+			if group = slices.DeleteFunc(slices.Clone(group), l.withdrawn.Has); index == ownGroup || len(group) < minGroupSize {
 				continue
 			}
 			// The members of one group choose the same relays, so their entries share a batch.
@@ -188,14 +188,14 @@ func (l *relaying) withdraw() {
 		}
 	}
 	l.isRelying, l.graceFrom = false, r.clock.Now+min(farthest-h.roster.roundTrip, 2*h.roster.roundTrip)
-	r.sendToAll(h.roster.listKeys(missing), r.newStatus())
+	r.sendToAll(h.roster.listKeys(missing), &wire.Message{Height: h.number, Body: &wire.Message_Withdrawal{Withdrawal: true}})
 	h.reportEvent(EventWithdrawal, "")
 }
 
-// avoidRelays keeps this member out of relaying for at least roundCount rounds. Congestion does not
-// prolong that, because sending directly may be its cause.
+// avoidRelays keeps this member out of relaying for at least roundCount rounds. In a large committee
+// the added packets would make more entries late, so its members withdraw one height at a time.
 func (h *height) avoidRelays(roundCount uint64) {
-	if h.relaying.isRelying || h.measureCongestion() == 0 {
-		h.replica.directBelowHeight = max(h.replica.directBelowHeight, h.number+2*roundCount)
+	if r := h.replica; !r.isLargeCommittee() {
+		r.directBelowHeight = max(r.directBelowHeight, h.number+2*roundCount)
 	}
 }

@@ -14,7 +14,7 @@ const relayMemberCount = 16
 // newRelayConfig has four regions of four members, so each region is one group.
 func newRelayConfig() sim.Config {
 	config := sim.NewConfig(relayMemberCount)
-	config.MinRelayMembers, config.Rounds = relayMemberCount, 14
+	config.RoutingMemberCount, config.Rounds = 120, 14
 	config.GetDelay = func(from, to int) time.Duration {
 		if from/4 == to/4 {
 			return time.Millisecond
@@ -57,7 +57,7 @@ func TestEntriesGoToTheOwnGroupAndOneRelayPerGroup(t *testing.T) {
 
 func TestSmallCommitteesSendDirectly(t *testing.T) {
 	config := newRelayConfig()
-	config.MinRelayMembers = 0
+	config.RoutingMemberCount = 0
 	require.False(t, runScenario(t, config).HasRelay)
 }
 

@@ -54,6 +54,10 @@ type Replica struct {
 	suspects, missedCommitCutoff, missedRevealCutoff, equivocators round.Watchlist
 	// announced is the last status that was broadcast.
 	announced *wire.Status
+	// announcedWallOrigin is that of the last status that went to every peer.
+	announcedWallOrigin time.Time
+	// impliedRound is the last round whose implied ticks were counted.
+	impliedRound uint64
 	// isAggregator is the announced role. Below aggregateBelowHeight this member takes it regardless of its neighbors.
 	isAggregator         bool
 	aggregateBelowHeight uint64
@@ -145,6 +149,10 @@ func (r *Replica) setTime(now Instant) {
 	if now.Monotonic-r.clockOrigin > max(r.clock.WakeAt, r.clock.Now)+stallThreshold {
 		// A long wait between rounds is not part of the pause.
 		r.clockOrigin = now.Monotonic - max(r.clock.Now, r.clock.WakeAt-maxIdle)
+		// The clock readings that arrived during the pause are old.
+		if r.isLargeCommittee() {
+			r.requestState()
+		}
 	}
 	r.clock.Now, r.wall = max(r.clock.Now, now.Monotonic-r.clockOrigin), now.Wall
 }
@@ -152,6 +160,7 @@ func (r *Replica) setTime(now Instant) {
 func (r *Replica) advanceHeights() {
 	for {
 		previousPulse := r.pacer.Pulse()
+		r.countImpliedTicks()
 		r.pacer.Advance(r.wall)
 		if pulse := r.pacer.Pulse(); pulse > previousPulse {
 			r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: r.current.number, Round: pulse})

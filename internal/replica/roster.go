@@ -100,7 +100,9 @@ func (r *Replica) refreshMeasurements() {
 	for member, p := range roster.peers {
 		if weight := roster.committee.Members[member].Weight; p.isConnected || member == roster.self {
 			roundTrips = append(roundTrips, chain.Weighted[time.Duration]{Value: p.roundTrip, Weight: weight})
-			offsets = append(offsets, chain.Weighted[time.Duration]{Value: p.clockOffset, Weight: weight})
+			if member == roster.self || !p.wallOrigin.IsZero() {
+				offsets = append(offsets, chain.Weighted[time.Duration]{Value: r.getClockOffset(p), Weight: weight})
+			}
 		}
 	}
 	if roundTrip, hasQuorum := chain.FindWeightedQuantile(roundTrips, roster.committee.IsQuorum); hasQuorum || roster.roundTrip == 0 {

@@ -57,13 +57,15 @@ func (h *height) Broadcast(message *wire.Message) {
 	}
 }
 
-// checkRouting switches to all-to-all once another member is known to hold another set.
+// checkRouting switches to all-to-all once another member is known to hold another set. A large
+// committee waits for a vote against the view.
 func (h *height) checkRouting() {
 	if h.routing.isDirect || h.frozen == nil {
 		return
 	}
 	_, isOwnDescribed := h.candidates[h.frozen.Hash]
-	if h.routing.isDisputed || len(h.candidates) > 1 || len(h.candidates) == 1 && !isOwnDescribed {
+	hasOtherSet := len(h.candidates) > 1 || len(h.candidates) == 1 && !isOwnDescribed
+	if h.routing.isDisputed || hasOtherSet && !h.replica.isLargeCommittee() {
 		h.switchToDirect()
 	}
 }

@@ -25,15 +25,22 @@ func (r *Replica) isPassive() bool {
 	return !r.recovery.isDone || r.current.number < r.log.startHeight || r.isSittingOut() || r.isBehind()
 }
 
-// announceStatus broadcasts each tick, and each change of the passive flag. Pending members tick
-// too, so that their first round pulses on time.
+// announceStatus broadcasts each tick, change of the passive flag and step of the wall clock.
+// Pending members tick too, so that their first round pulses on time.
 func (r *Replica) announceStatus() {
-	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive()
-	if self := r.peers.byKey[r.key]; isChanged && self != nil && self.isInMesh {
-		r.electRoles()
-		message := r.newStatus()
-		r.announced = message.GetStatus()
+	previous := r.announced
+	isChanged := previous.GetIsPassive() != r.isPassive() || r.getWallOrigin().Sub(r.announcedWallOrigin).Abs() > r.pacer.Lead()/2
+	if self := r.peers.byKey[r.key]; !isChanged && previous.GetTick() == r.pacer.OwnTick() || self == nil || !self.isInMesh {
+		return
+	}
+	r.electRoles()
+	message := r.newStatus()
+	r.announced = message.GetStatus()
+	if isChanged || previous.GetIsAggregator() != r.isAggregator || previous.GetNeighborhood() != r.neighborhood {
+		r.announcedWallOrigin = r.getWallOrigin()
 		r.sendToAll(r.peers.findConnected(func(*peer) bool { return true }), message)
+	} else {
+		r.sendToAll(r.findTickRecipients(), message)
 	}
 }
 
@@ -57,7 +64,7 @@ func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
 	if p.neighborhood = status.GetNeighborhood(); p.neighborhood == 0 {
 		r.current.relaying.bypassPeer(p)
 	}
-	p.clockOffset = r.wall.Sub(time.UnixMilli(status.GetWallTimeMs()).Add(p.roundTrip / 2))
+	p.wallOrigin = time.UnixMilli(status.GetWallTimeMs()).Add(p.roundTrip/2 - r.clock.Now - r.clockOrigin)
 	if member := r.roster.committee.FindMember(p.key); member >= 0 {
 		r.pacer.ReceiveTick(member, p.tick)
 	}

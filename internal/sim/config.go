@@ -21,8 +21,8 @@ type Config struct {
 	// Rounds is the least number of periods to run. The run continues until Liveness is decided.
 	Rounds   uint64
 	Liveness Liveness
-	// MinRelayMembers is that of replica.Config.
-	MinRelayMembers int
+	// RoutingMemberCount is that of replica.Config.
+	RoutingMemberCount int
 
 	// GetDelay returns the one-way delay between two nodes. Jitter is the largest random addition.
 	GetDelay func(from, to int) time.Duration

@@ -83,6 +83,8 @@ func formatMessage(message *wire.Message) string {
 		detail = fmt.Sprintf("request for block %.4x", body.BlockRequest)
 	case *wire.Message_Block:
 		detail = "response with block " + formatBlock(body.Block)
+	case *wire.Message_Withdrawal:
+		detail = "request for a direct entry"
 	case *wire.Message_StateRequest:
 		detail = "request for state"
 	case *wire.Message_CommitteeRequest:

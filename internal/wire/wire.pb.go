@@ -47,6 +47,7 @@ type Message struct {
 	//	*Message_RecoveryRequest
 	//	*Message_RecoveryResponse
 	//	*Message_StateRequest
+	//	*Message_Withdrawal
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// With the sender's own entry: a bitmap of the members to which the receiver forwards it.
 	RelayTo       []byte `protobuf:"bytes,18,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
@@ -242,6 +243,15 @@ func (x *Message) GetStateRequest() []byte {
 	return nil
 }
 
+func (x *Message) GetWithdrawal() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Withdrawal); ok {
+			return x.Withdrawal
+		}
+	}
+	return false
+}
+
 func (x *Message) GetRelayTo() []byte {
 	if x != nil {
 		return x.RelayTo
@@ -327,6 +337,11 @@ type Message_StateRequest struct {
 	StateRequest []byte `protobuf:"bytes,17,opt,name=state_request,json=stateRequest,proto3,oneof"`
 }
 
+type Message_Withdrawal struct {
+	// The sender no longer relies on a relay for the receiver's entry at this height.
+	Withdrawal bool `protobuf:"varint,19,opt,name=withdrawal,proto3,oneof"`
+}
+
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Entry) isMessage_Body() {}
@@ -358,6 +373,8 @@ func (*Message_RecoveryRequest) isMessage_Body() {}
 func (*Message_RecoveryResponse) isMessage_Body() {}
 
 func (*Message_StateRequest) isMessage_Body() {}
+
+func (*Message_Withdrawal) isMessage_Body() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,7 +1243,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v1\"\xdc\x06\n" +
+	"wire.proto\x12\x0eoracle.wire.v1\"\xfe\x06\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v1.StatusH\x00R\x06status\x12\x16\n" +
@@ -1245,7 +1262,10 @@ const file_wire_proto_rawDesc = "" +
 	"\tcommittee\x18\x0e \x01(\fH\x00R\tcommittee\x12+\n" +
 	"\x10recovery_request\x18\x0f \x01(\x06H\x00R\x0frecoveryRequest\x12O\n" +
 	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
-	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12\x19\n" +
+	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12 \n" +
+	"\n" +
+	"withdrawal\x18\x13 \x01(\bH\x00R\n" +
+	"withdrawal\x12\x19\n" +
 	"\brelay_to\x18\x12 \x01(\fR\arelayToB\x06\n" +
 	"\x04body\"\xa6\x01\n" +
 	"\x06Status\x12\x12\n" +
@@ -1390,6 +1410,7 @@ func file_wire_proto_init() {
 		(*Message_RecoveryRequest)(nil),
 		(*Message_RecoveryResponse)(nil),
 		(*Message_StateRequest)(nil),
+		(*Message_Withdrawal)(nil),
 	}
 	file_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*Record_Start)(nil),
