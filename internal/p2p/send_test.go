@@ -134,6 +134,8 @@ func TestOutsidersShareOneQueueBudget(t *testing.T) {
 		outsider.SetMesh(getKeys(0))
 		waitUntilConnected(t, server, outsider)
 		outsider.blockReads()
+		// Reading a large message would grow the kernel's receive buffer until it holds the backlog.
+		server.sendTo(outsider, []byte("blocks the reader"))
 		for range 7 {
 			server.sendTo(outsider, make([]byte, 1<<20))
 		}
