@@ -13,6 +13,9 @@ import (
 const (
 	heapHeadroomBytes = 16 << 20
 	minGCPercent      = 50
+	// Above largeHeapBytes the committee's size and not a flood fills the heap, and CPU matters more.
+	largeHeapBytes     = 80 << 20
+	largeHeapGCPercent = 100
 	// maxGCPercent also scales the runtime's minimum heap of 4 MiB.
 	maxGCPercent = 400
 )
@@ -33,5 +36,8 @@ func updateGCPercent() {
 }
 
 func computeGCPercent(liveBytes uint64) int {
+	if liveBytes > largeHeapBytes {
+		return largeHeapGCPercent
+	}
 	return int(min(max(100*heapHeadroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }

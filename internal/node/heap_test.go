@@ -26,3 +26,9 @@ func TestGCPercentFollowsTheLiveHeap(t *testing.T) {
 	runtime.KeepAlive(live)
 	require.Eventually(t, func() bool { return collectAndReadPercent() > 100 }, testTimeout, time.Millisecond)
 }
+
+func TestGCPercentByLiveHeap(t *testing.T) {
+	for liveMiB, expectedPercent := range map[uint64]int{0: 400, 8: 200, 16: 100, 60: 50, 200: 100} {
+		require.Equal(t, expectedPercent, computeGCPercent(liveMiB<<20), "%d MiB", liveMiB)
+	}
+}
