@@ -172,7 +172,12 @@ func (l *relaying) advance() {
 	for member := range missing.All() {
 		nearest = min(nearest, h.roster.peers[member].roundTrip)
 	}
-	if l.graceFrom = h.dueAt + h.getGrace()/2 + nearest; h.replica.clock.HasReached(l.graceFrom) && missing.Count() > 0 {
+	margin := h.getGrace() / 2
+	// Withdrawals of all members at once would be an all-to-all step.
+	if h.replica.isLargeCommittee() {
+		margin *= 2
+	}
+	if l.graceFrom = h.dueAt + margin + nearest; h.replica.clock.HasReached(l.graceFrom) && missing.Count() > 0 {
 		h.avoidRelays(lateEntryRounds)
 		l.withdraw()
 	}

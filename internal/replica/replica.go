@@ -56,8 +56,8 @@ type Replica struct {
 	announced *wire.Status
 	// announcedWallOrigin is that of the last status that went to every peer.
 	announcedWallOrigin time.Time
-	// impliedRound is the last round whose implied ticks were counted.
-	impliedRound uint64
+	// readingsDueAt, if not zero, is when the clock readings are renewed unless the own tick has pulsed.
+	readingsDueAt time.Duration
 	// isAggregator is the announced role. Below aggregateBelowHeight this member takes it regardless of its neighbors.
 	isAggregator         bool
 	aggregateBelowHeight uint64
@@ -129,6 +129,7 @@ func (r *Replica) Advance(now Instant) *Output {
 	r.releaseSyncJobs()
 	r.fetchPendingDocument()
 	r.announceStatus()
+	r.renewClockReadings()
 	r.retransmit()
 	r.estimateSampleTime()
 	if !r.isBetweenRounds() {
@@ -149,10 +150,6 @@ func (r *Replica) setTime(now Instant) {
 	if now.Monotonic-r.clockOrigin > max(r.clock.WakeAt, r.clock.Now)+stallThreshold {
 		// A long wait between rounds is not part of the pause.
 		r.clockOrigin = now.Monotonic - max(r.clock.Now, r.clock.WakeAt-maxIdle)
-		// The clock readings that arrived during the pause are old.
-		if r.isLargeCommittee() {
-			r.requestState()
-		}
 	}
 	r.clock.Now, r.wall = max(r.clock.Now, now.Monotonic-r.clockOrigin), now.Wall
 }

@@ -34,6 +34,9 @@ func (r *Replica) announceStatus() {
 		return
 	}
 	r.electRoles()
+	if r.isLargeCommittee() {
+		r.readingsDueAt = r.clock.Now + r.pacer.Lead()/2
+	}
 	message := r.newStatus()
 	r.announced = message.GetStatus()
 	if isChanged || previous.GetIsAggregator() != r.isAggregator || previous.GetNeighborhood() != r.neighborhood {

@@ -55,12 +55,20 @@ func (r *Replica) countImpliedTicks() {
 	}
 }
 
-// findTickRecipients returns the peers that need a status whose only news is the tick. They
-// include the unsealed members, which may have missed the round because their readings were delayed.
+// renewClockReadings asks for new ones if the pulse is late. A reading that a pause or the network
+// delayed implies its ticks too late.
+func (r *Replica) renewClockReadings() {
+	if r.readingsDueAt != 0 && r.pacer.Pulse() < r.pacer.OwnTick() && r.clock.HasReached(r.readingsDueAt) {
+		r.readingsDueAt = 0
+		r.requestState()
+	}
+}
+
+// findTickRecipients returns the peers that need a status whose only news is the tick.
 func (r *Replica) findTickRecipients() []chain.MemberKey {
-	round, roster, genesis, implied := r.pacer.OwnTick(), r.roster, r.config.Genesis, r.findImplied()
+	round, roster, genesis := r.pacer.OwnTick(), r.roster, r.config.Genesis
 	// An echo of the others' ticks can come long before the own clock implies it.
-	isImplied := round == r.tip.Header.Round+1 && implied.Has(roster.self) &&
+	isImplied := round == r.tip.Header.Round+1 && r.findImplied().Has(roster.self) &&
 		genesis.RoundAt(r.wall.Add(r.pacer.Lead()+roster.roundTrip/2).UnixMilli()) == round
 	// Drift between two readings stays within a round trip, which the grace interval covers.
 	rotation := uint64(min(max(roster.roundTrip*driftDivisor/genesis.Period(), 1), maxRotationRounds))
@@ -69,6 +77,6 @@ func (r *Replica) findTickRecipients() []chain.MemberKey {
 			return true
 		}
 		member := roster.committee.FindMember(p.key)
-		return !implied.Has(member) || (uint64(member+roster.self)+round)%rotation == 0
+		return member < 0 || (uint64(member+roster.self)+round)%rotation == 0
 	})
 }

@@ -134,7 +134,8 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 		return
 	}
 	from.sentBytes += byteCount
-	if end.sentStep != from.stepCount {
+	startsPacket := end.sentStep != from.stepCount
+	if startsPacket {
 		cost := s.config.Costs.Packet
 		from.sendTime, from.busyUntil, from.cpuTime = from.sendTime+cost, from.busyUntil+cost, from.cpuTime+cost
 		end.sentStep, end.sendDelay = from.stepCount, from.sendTime
@@ -173,16 +174,16 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 			return
 		}
 		if copyCount == 2 {
-			s.deliverAt(arrival, from, to, packet.Message, byteCount)
+			s.deliverAt(arrival, from, to, packet.Message, byteCount, startsPacket)
 		}
 		arrival += delay
 		s.lastDisturbance = max(s.lastDisturbance, arrival)
 	}
-	s.deliverAt(arrival, from, to, packet.Message, byteCount)
+	s.deliverAt(arrival, from, to, packet.Message, byteCount, startsPacket)
 }
 
-func (s *simulation) deliverAt(arrival time.Duration, from, to *node, message *wire.Message, byteCount int) {
-	delivery := event{at: arrival, message: message, from: int16(from.index), to: int16(to.index), connection: from.links[to.index].connection}
+func (s *simulation) deliverAt(arrival time.Duration, from, to *node, message *wire.Message, byteCount int, startsPacket bool) {
+	delivery := event{startsPacket: startsPacket, at: arrival, message: message, from: int16(from.index), to: int16(to.index), connection: from.links[to.index].connection}
 	if to.bandwidthMbit == 0 {
 		s.queue.insertEvent(delivery)
 		return
@@ -197,7 +198,7 @@ func (s *simulation) deliverAt(arrival time.Duration, from, to *node, message *w
 func (s *simulation) receiveMessage(delivery *event) {
 	to := s.nodes[delivery.to]
 	if end := &to.links[delivery.from]; end.isUp && end.connection == delivery.connection {
-		to.inbox = append(to.inbox, input{kind: inputMessage, peer: s.nodes[delivery.from], message: delivery.message})
+		to.inbox = append(to.inbox, input{kind: inputMessage, peer: s.nodes[delivery.from], message: delivery.message, startsPacket: delivery.startsPacket})
 		s.runNode(to)
 	}
 }

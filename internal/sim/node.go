@@ -33,9 +33,10 @@ const (
 )
 
 type input struct {
-	kind    inputKind
-	peer    *node
-	message *wire.Message
+	kind         inputKind
+	peer         *node
+	message      *wire.Message
+	startsPacket bool
 }
 
 // node is one process with its host. Twins have one id and two indexes.
@@ -52,7 +53,6 @@ type node struct {
 	// machine is nil while the process is down.
 	machine           replica.Machine
 	inbox             []input
-	lastSender        *node
 	stepCount         int
 	wakeAt, busyUntil time.Duration
 	monotonicOrigin   time.Duration
@@ -189,8 +189,8 @@ func (s *simulation) runNode(n *node) {
 		switch in.kind {
 		case inputMessage:
 			s.traceReceipt(n, in.peer, in.message)
-			if in.peer != n.lastSender {
-				n.lastSender, n.keys.busyTime = in.peer, n.keys.busyTime+s.config.Costs.Packet
+			if in.startsPacket {
+				n.keys.busyTime += s.config.Costs.Packet
 			}
 			n.machine.Receive(now, in.peer.keys.key, in.message)
 		case inputConnect:

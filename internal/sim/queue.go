@@ -15,7 +15,8 @@ type event struct {
 	message  *wire.Message
 	from, to int16
 	// connection is the link's connection number when the message was sent.
-	connection uint32
+	connection   uint32
+	startsPacket bool
 }
 
 // eventQueue orders events by time, and then by insertion.
