@@ -1,0 +1,106 @@
+# CPU between rounds, and memory under floods
+
+## Problem
+
+On single-core VMs a validator used 70 ms of CPU per round of 1 s, and 124 ms per round of 30 s. The target is 60 ms.
+Under `byzantine-all-count`, honest validators reached 140 MB of RSS. The target is 80 MB.
+
+All figures are from one shared 32-core AMD EPYC VM, Linux 7.3, Go 1.26.8, at a load average of 5 to 60. CPU variants ran
+**side by side**: one 120 x 400 devnet on loopback with a 30 s period, in which the validator's ID selects the binary. Each
+process was pinned to a core, had GOMAXPROCS=1 and served one stream. CPU is a group's median from
+`/proc/PID/task/*/schedstat`. "Idle" runs from 2 s after a sample time to 0.45 s before the next.
+
+## Idle time
+
+Idle time cost 25 ms of an 83 ms round, in 360 context switches. `strace` showed two timers a second and little else. One timer
+costs about 0.25 ms: it wakes a worker and the runtime's monitor thread (sysmon) several times each, with cold caches.
+The floor is the two polls per source that fall in the window, about 4 ms.
+
+| Each change on top of the previous one | Idle, ms | Whole round, ms, four rounds | Gain by itself |
+|---|---|---|---|
+| 217b9b7 | 25 | 79.0, 86.0, 82.0, 84.4 | |
+| The damage check (1 s) and the file sync (5 s) wait for a signal | 17 | 70.9, 78.9, 70.9, 76.8 | 8.5 |
+| The replica steps 4 times a period between rounds, not each second | 9.5 | 62.9, 68.3, 62.7, 69.2 | 8.6 |
+| 5 ms of timer slack for sysmon | 7.2 | 57.3, 63.8, 57.2, 63.4 | 5.4 |
+
+The fourth round includes the collection that the runtime forces every 2 minutes, 6 ms. With relayed entries on both sides,
+all changes together gave 55.0, 60.2, 65.5, 96.3, 49.7 and 50.7 ms against 75.5, 82.1, 83.1, 125.9, 73.0 and 71.9 ms.
+I did not find why the fourth of those rounds cost both groups so much; other jobs were running.
+
+**The idle step** only looked for a step of the wall clock. A member whose clock steps follows the others' ticks, so the price
+is paid only if two thirds of the clocks step forward together: the next round then starts within a quarter period, and not
+within 1 s. A `timerfd` with `TFD_TIMER_CANCEL_ON_SET` would remove that and three more wake-ups; it was not built. Two things
+had silently relied on the step. The status snapshot now gets one step 1 s after the last input. And a pause is measured from
+1 s before the missed step, or the feed would expect the next sample 7.6 s late.
+
+**The file sync** first waited 5 s after a write, which at a 1 s period is exactly when a later round is published.
+It now runs 150 ms after a whole number of periods.
+
+**Sysmon** sleeps 20 µs plus the default slack of 50 µs while the process is busy, and starts over after each system call
+from idle. It still took 8 ms a round after the timers were gone.
+
+| Option | Result |
+|---|---|
+| Slack for the whole process | Not built: it would delay the sample timer, and so price age |
+| Writing `/proc/TID/timerslack_ns` | Used for the first measurement. Needs CAP_SYS_NICE |
+| A C constructor raises the slack, and `init` restores it on the workers | Threads that the runtime's template thread starts kept it, so some timers would be late |
+| **A signal handler calls `prctl` on the sysmon thread** | Chosen. It relies on sysmon being the second thread, which a test checks |
+| 2 ms of slack | Gains 1.5 to 4.8 ms |
+| **5 ms** | Gains 0.4 to 3.0 ms more |
+
+The cost is that a goroutine in a blocking system call can keep the core for 10 ms, the length of a time slice. Price age did not
+suffer. `oracle-lab run`, `wan5`, 15 rounds of 2 s, alternately:
+
+| | p50 / p99, ms | CPU, ms | Peak RSS, MB |
+|---|---|---|---|
+| b9abceb | 533 / 597, 581 / 685, 529 / 624 | 60.6, 63.2, 63.9 | 53, 54, 53 |
+| All changes but the slack | 542 / 650, 530 / 616, 530 / 622 | 61.3, 62.3, 62.2 | 49, 49, 48 |
+| All changes | 534 / 579, 527 / 595, 527 / 563 | 53.9, 56.3, 55.7 | 48, 49, 48 |
+
+Wrong guesses: `GODEBUG=madvdontneed=0` and `GOGC=off` changed idle time by nothing measurable, so neither scavenging nor
+collection is the cost. `perf record -p` added 37 ms a round to the processes that it watched, because it works at each context switch.
+
+## What remains in a round
+
+From a system-wide profile of one round, in ms: Ed25519 checks of commits 10, receiving 10, sending 8, sources 4 (parsing 2.6), the scheduler 3,
+sysmon 3, the log and the store 3, the median 1. Nothing here was changed:
+
+- Batch verification of Ed25519 accepts other signatures than the standard library does, so it would change which seals are valid.
+- Reading a quote's three fields in one pass could save at most about 1 ms, and would need a second path beside GJSON's.
+- The stream's heartbeat is one wake-up a round, and proxies need it.
+
+## Floods
+
+`byzantine-all-count`, the 81 honest validators, one run per row. The machine was overloaded, so price ages are left out.
+
+| Each change on top of the previous one | Peak RSS p50 / max, MB | CPU p50 / max, ms | Sent p50 / max, MB |
+|---|---|---|---|
+| 217b9b7 | 92 / 140 | 315 / 539 | 2.5 / 21.9 |
+| Repeated history is shared among the members; responses shrink with the backlog; one budget for send queues | 74 / 108 | 286 / 488 | 2.5 / 6.9 |
+| Unsolicited messages up to 128 KiB, not 2 MiB; 16 MiB for all unfinished replies (with a heap profiler running) | 74 / 94 | 270 / 343 | 2.2 / 8.6 |
+| 20 MiB of heap headroom, at least 75%, in place of the ballast | 65 / 93 | 307 / 381 | 2.1 / 7.3 |
+| 16 MiB, at least 50%; 8 MiB for replies; forgers are not asked again; other commits changed the protocol and the attack too | 59 / 68 | 270 / 355 | 2.6 / 8.7 |
+
+The changes within a row were not measured apart, except that forged history was 6% of a victim's profile before the last row.
+
+- I expected send queues to be the whole story. But flooders also replay the history responses that they have drawn, and 39
+  throttled readers each held an unfinished megabyte.
+- A fixed number of slots for large replies, as outsiders have, was rejected for members. On a slow link each retry would evict the reply
+  that is nearly complete. Members are charged by size, and the oldest reply goes first.
+- Send queues count only messages with one recipient. A broadcast is stored once, and counting it per queue would close healthy
+  connections of a large committee.
+- The ballast was counted as live, so the heap grew to twice the live data plus 16 MiB. It helped only a small heap.
+- A floor of 50% for every heap slowed `BenchmarkCatchUp`, which runs 120 validators in one process, from about 2,600 to
+  about 2,200 rounds/s. A heap above 80 MiB therefore keeps 100%: 2,640, 2,490 and 2,890 against 2,830, 2,480 and 3,080 with the ballast.
+
+Alternately, with the same protocol and attack on both sides:
+
+| | Peak RSS max, MB | CPU p50, ms | CPU max, ms | Sent max, MB | Price age p50 / p99, ms |
+|---|---|---|---|---|---|
+| Before | 121, 116, 120 | 319, 319, 271 | 535, 549, 489 | 21.7, 21.8, 21.4 | 1,804 / 2,707, 1,783 / 3,496, 1,856 / 2,933 |
+| After | 71, 70, 67 | 270, 286, 248 | 353, 380, 329 | 9.7, 9.1, 9.2 | 1,762 / 2,857, 1,788 / 3,141, 1,816 / 3,169 |
+
+The bounds add up to about 50 MiB for 39 members: 12 in send queues, 8 in replies, 10 in unfinished small messages, 10 for later
+heights, and 10 in the inbox. A flood that fills all of them at once would take a validator to about 110 MB; none of the lab's behaviors does.
+A reconnect still resets the height from which history counts as repeated, because a wiped peer needs that. History is 70% of the
+bytes that the flood draws, and committee documents 17%.
