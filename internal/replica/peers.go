@@ -25,7 +25,9 @@ type peer struct {
 	isAggregator bool
 	neighborhood uint32
 	// wallOrigin is the peer's wall time at the driver's monotonic time 0.
-	wallOrigin time.Time
+	wallOrigin     time.Time
+	clockReadAt    time.Duration
+	clockStepCount uint32
 
 	// buffered holds messages for the next heights.
 	buffered     []*wire.Message
@@ -91,7 +93,7 @@ func (r *Replica) Connect(now Instant, key chain.MemberKey) {
 	r.setTime(now)
 	p := r.peers.getOrAdd(key)
 	p.isConnected, p.connectedAt, p.height, p.isSyncRequested = true, r.clock.Now, 0, false
-	p.syncedHeight, p.baseRoundTrip = 0, maxRoundTrip
+	p.syncedHeight, p.clockReadAt, p.baseRoundTrip = 0, 0, maxRoundTrip
 	member := r.roster.committee.FindMember(key)
 	// The peer may have restarted with a corrected clock, and repeats its tick at once.
 	if p.tick > r.pacer.OwnTick()+1 {

@@ -54,10 +54,7 @@ type Replica struct {
 	suspects, missedCommitCutoff, missedRevealCutoff, equivocators round.Watchlist
 	// announced is the last status that was broadcast.
 	announced *wire.Status
-	// announcedWallOrigin is that of the last status that went to every peer.
-	announcedWallOrigin time.Time
-	// readingsDueAt, if not zero, is when the clock readings are renewed unless the own tick has pulsed.
-	readingsDueAt time.Duration
+	clocks    clockState
 	// isAggregator is the announced role. Below aggregateBelowHeight this member takes it regardless of its neighbors.
 	isAggregator         bool
 	aggregateBelowHeight uint64
@@ -160,6 +157,7 @@ func (r *Replica) advanceHeights() {
 		r.countImpliedTicks()
 		r.pacer.Advance(r.wall)
 		if pulse := r.pacer.Pulse(); pulse > previousPulse {
+			r.cancelRenewal()
 			r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: r.current.number, Round: pulse})
 		}
 		r.advanceRecovery()

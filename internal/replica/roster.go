@@ -100,7 +100,7 @@ func (r *Replica) refreshMeasurements() {
 	for member, p := range roster.peers {
 		if weight := roster.committee.Members[member].Weight; p.isConnected || member == roster.self {
 			roundTrips = append(roundTrips, chain.Weighted[time.Duration]{Value: p.roundTrip, Weight: weight})
-			if member == roster.self || !p.wallOrigin.IsZero() {
+			if member == roster.self || p.clockReadAt != 0 {
 				offsets = append(offsets, chain.Weighted[time.Duration]{Value: r.getClockOffset(p), Weight: weight})
 			}
 		}

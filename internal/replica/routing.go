@@ -74,7 +74,10 @@ func (h *height) checkRouting() {
 func (h *height) checkAggregatorTimeout() {
 	r, routing := h.replica, &h.routing
 	if !routing.isDirect && routing.votedAt != 0 && r.clock.HasReached(routing.votedAt+h.getGrace()) {
-		r.aggregateBelowHeight = h.number + selfServiceHeights
+		// In a large committee the added votes would make more aggregators late.
+		if !r.isLargeCommittee() {
+			r.aggregateBelowHeight = h.number + selfServiceHeights
+		}
 		h.switchToDirect()
 		r.requestState()
 	}

@@ -16,7 +16,7 @@ const (
 
 func (r *Replica) newStatus() *wire.Message {
 	status := &wire.Status{Tick: r.pacer.OwnTick(), IsPassive: r.isPassive(), WallTimeMs: r.wall.UnixMilli(),
-		IsAggregator: r.isAggregator, Neighborhood: r.getRelayNeighborhood()}
+		IsAggregator: r.isAggregator, Neighborhood: r.getRelayNeighborhood(), ClockStepCount: r.clocks.stepCount}
 	return &wire.Message{Height: r.current.number, Body: &wire.Message_Status{Status: status}}
 }
 
@@ -25,25 +25,26 @@ func (r *Replica) isPassive() bool {
 	return !r.recovery.isDone || r.current.number < r.log.startHeight || r.isSittingOut() || r.isBehind()
 }
 
-// announceStatus broadcasts each tick, change of the passive flag and step of the wall clock.
-// Pending members tick too, so that their first round pulses on time.
+// announceStatus broadcasts each tick, change of role and step of the wall clock. Pending members
+// tick too, so that their first round pulses on time.
 func (r *Replica) announceStatus() {
-	previous := r.announced
-	isChanged := previous.GetIsPassive() != r.isPassive() || r.getWallOrigin().Sub(r.announcedWallOrigin).Abs() > r.pacer.Lead()/2
-	if self := r.peers.byKey[r.key]; !isChanged && previous.GetTick() == r.pacer.OwnTick() || self == nil || !self.isInMesh {
+	if self := r.peers.byKey[r.key]; self == nil || !self.isInMesh {
 		return
 	}
-	r.electRoles()
-	if r.isLargeCommittee() {
-		r.readingsDueAt = r.clock.Now + r.pacer.Lead()/2
+	previous := r.announced
+	isChanged, hasTicked := r.detectClockStep() || previous.GetIsPassive() != r.isPassive(), previous.GetTick() != r.pacer.OwnTick()
+	if isChanged || hasTicked && r.pacer.Pulse() < r.pacer.OwnTick() {
+		r.scheduleRenewal(r.pacer.Lead() / 2)
 	}
-	message := r.newStatus()
-	r.announced = message.GetStatus()
-	if isChanged || previous.GetIsAggregator() != r.isAggregator || previous.GetNeighborhood() != r.neighborhood {
-		r.announcedWallOrigin = r.getWallOrigin()
-		r.sendToAll(r.peers.findConnected(func(*peer) bool { return true }), message)
-	} else {
-		r.sendToAll(r.findTickRecipients(), message)
+	// A large committee changes roles between rounds, where the broadcasts delay no commit.
+	if isChanged || hasTicked || r.isLargeCommittee() && r.isBetweenRounds() && r.roster.measuredAt == r.clock.Now {
+		r.electRoles()
+	}
+	isChanged = isChanged || previous.GetIsAggregator() != r.isAggregator || previous.GetNeighborhood() != r.neighborhood
+	if isChanged || hasTicked {
+		message := r.newStatus()
+		r.announced = message.GetStatus()
+		r.sendToAll(r.findStatusRecipients(isChanged), message)
 	}
 }
 
@@ -67,7 +68,7 @@ func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
 	if p.neighborhood = status.GetNeighborhood(); p.neighborhood == 0 {
 		r.current.relaying.bypassPeer(p)
 	}
-	p.wallOrigin = time.UnixMilli(status.GetWallTimeMs()).Add(p.roundTrip/2 - r.clock.Now - r.clockOrigin)
+	r.recordClockReading(p, status)
 	if member := r.roster.committee.FindMember(p.key); member >= 0 {
 		r.pacer.ReceiveTick(member, p.tick)
 	}
@@ -78,6 +79,7 @@ func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
 func (r *Replica) retransmit() {
 	h := r.current
 	if r.isBetweenRounds() {
+		h.retransmittedAt = 0
 		return
 	}
 	interval := min(minRetransmitInterval<<min(h.retransmitCount, maxRetransmitShift), r.config.Genesis.Period()/2)

@@ -56,7 +56,7 @@ func TestLargeCommitteeKeepsRelayingDespiteAPausedRelay(t *testing.T) {
 	require.Equal(t, 6, counts[2*5])
 }
 
-func TestClockReadingsAreRenewedAfterAPause(t *testing.T) {
+func TestClockReadingsThatAPauseDelayedAreIgnored(t *testing.T) {
 	config, _ := newLargeConfig()
 	config.Faults = []sim.Fault{{At: 5 * config.Period / 2, Duration: 3 * config.Period, Nodes: []int{7}, Effect: sim.Pause{}}}
 	result := runScenario(t, config)

@@ -386,9 +386,11 @@ type Status struct {
 	// The sender asks for every view-0 vote, and forwards the certificates to its neighbors.
 	IsAggregator bool `protobuf:"varint,4,opt,name=is_aggregator,json=isAggregator,proto3" json:"is_aggregator,omitempty"`
 	// Equal among neighbors that relay entries to each other. With 0, the sender gets every entry from its author.
-	Neighborhood  uint32 `protobuf:"varint,5,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Neighborhood uint32 `protobuf:"varint,5,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
+	// Changes when the sender's wall clock steps, which tells a step from a delayed message.
+	ClockStepCount uint32 `protobuf:"varint,6,opt,name=clock_step_count,json=clockStepCount,proto3" json:"clock_step_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -452,6 +454,13 @@ func (x *Status) GetIsAggregator() bool {
 func (x *Status) GetNeighborhood() uint32 {
 	if x != nil {
 		return x.Neighborhood
+	}
+	return 0
+}
+
+func (x *Status) GetClockStepCount() uint32 {
+	if x != nil {
+		return x.ClockStepCount
 	}
 	return 0
 }
@@ -1267,7 +1276,7 @@ const file_wire_proto_rawDesc = "" +
 	"withdrawal\x18\x13 \x01(\bH\x00R\n" +
 	"withdrawal\x12\x19\n" +
 	"\brelay_to\x18\x12 \x01(\fR\arelayToB\x06\n" +
-	"\x04body\"\xa6\x01\n" +
+	"\x04body\"\xd0\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
@@ -1275,7 +1284,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fwall_time_ms\x18\x03 \x01(\x03R\n" +
 	"wallTimeMs\x12#\n" +
 	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\x12\"\n" +
-	"\fneighborhood\x18\x05 \x01(\rR\fneighborhood\"O\n" +
+	"\fneighborhood\x18\x05 \x01(\rR\fneighborhood\x12(\n" +
+	"\x10clock_step_count\x18\x06 \x01(\rR\x0eclockStepCount\"O\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
