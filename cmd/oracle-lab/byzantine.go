@@ -35,7 +35,7 @@ func newByzantineCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&homeDirectory, "home", "", "the validator's home directory")
-	flags.StringSliceVar(&attack.Behaviors, "behaviors", nil, "behaviors, as in scenario files")
+	flags.StringSliceVar(&attack.Behaviors, "behaviors", nil, "behaviors, as in scenario files, except report_frozen")
 	flags.Float64Var(&attack.SkewBps, "skew-bps", scenario.DefaultSkewBps, "shift of the behavior skew")
 	flags.StringVar(&attack.MarketFile, "market-config", "", "market file whose true prices skew shifts (default: the member's own sample)")
 	flags.StringSliceVar(&attack.Colluders, "colluders", nil, "public keys of the other Byzantine members")

@@ -206,7 +206,7 @@ func (d *driver) storeRounds(output *replica.Output) error {
 		return fmt.Errorf("a certified round contradicts checkpoint file %s; remove the data directory to start at the checkpoint: %w", d.options.CheckpointFile, err)
 	}
 	if err := d.store.Append(rounds...); err != nil {
-		return fmt.Errorf("store round %d: %w", rounds[0].Header.Round, err)
+		return err
 	}
 	publishedAt := d.options.Now()
 	// On one core, subscribers get the round before the log's reset occupies it.
