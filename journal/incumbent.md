@@ -1,0 +1,59 @@
+# The slow path: an incumbent leader, and whom to wait for
+
+## Problem
+
+With 39 Byzantine members the VMs gave p50 1,948 ms and a maximum of 3,832 ms, and the independent check found five rounds late at a
+3 s period. With 39 members on 1 Mbit/s links the maximum was 2,843 ms. The target is 2,000 ms.
+
+The simulator now charges for packets (100 µs at each end below). Faulty leaders now split both heights of a round, not one, which took
+the maximum for all behaviors from 2,278 to 3,097 ms. Timelines of single heights then showed:
+
+- Voters that lacked an entry fell back to another leader's proposal, and split view 1.
+- A fetch went to the nearest member that claimed the entry, usually a faulty one.
+- The backoff of the unanswered requests to neighbors carried over, and delayed the first useful request by up to 640 ms.
+- A member on a slow link asked for reveals that were still in transit, and received most of them three or four times. After three
+  rounds it was 19 s behind.
+
+## Each change by itself
+
+`oracle-sim bench --period 5s --packet-cost 100us --pairs 20 --runs 4 --rounds 20 --byzantine 39`; p50 / maximum in ms. Each row adds to
+the one above.
+
+| Change | All behaviors | `silent_leader,slow_leader,censor` |
+|---|---|---|
+| Before | 1,741 / 3,097 | 1,393 / 2,469 |
+| The incumbent leads view 1 | 1,716 / 2,882 | 1,256 / 2,322 |
+| Reliable holders and the proposer first; wait for a proposal that only lacks entries; leave view 0 without unreliable votes | 1,456 / 2,297 | 1,263 / 2,386 |
+| Reset the backoff at the first reliable holder | 1,433 / 2,269 | 1,183 / 1,805 |
+| Propose once the reliable members' sets are held; stretch timers only beyond 3R/2 | 1,383 / 2,148 | 1,177 / 1,823 |
+| Push late entries to the incumbent (`variants/push-late-entries.patch`, on cca4ab7; rejected) | 1,370 / 2,147 | 1,164 / 1,847 |
+| Without the push: views 1 and 2 skip unreliable leaders | 1,381 / 2,144 | 1,184 / 1,823 |
+
+I expected the incumbent to be the main gain, and the fetching was. The push gains nothing because the voters, not the leader, fetch
+last. The last row is for slow links, where two of four rounds on real processes took 300 ms longer, apparently waiting for a slow
+incumbent; the next run had none.
+
+The remaining maximum is the first round of an attack: members withdraw from relays, and have neither an incumbent nor a list of offenders.
+
+Members nominate the incumbent in their votes. Purely local memory was rejected on paper: after a restart two groups can wait for
+different leaders indefinitely. A public order with demotion lets 39 faulty members fail one view each.
+
+Safety is untouched. The model lets any member propose in any view after the first.
+
+## Real processes
+
+| Case | Before | After |
+|---|---|---|
+| 120 VMs, all behaviors: p50 / maximum | 1,948 / 3,832 ms (80 rounds) | 1,605 / 2,178 ms; 1,832 ms without the first attacked round (30 rounds, 9b3dfe1) |
+| One machine, 39 on 1 Mbit/s, 8 x 5 s | 1,657 / 2,093 ms | 1,080 / 1,525 ms |
+| Members counted in its slow rounds | 114, 81, 81, 82, 81, 82, 82 | 114, 81, 85, 81, 89, 81, 81 |
+| One machine, another 30% slow in each round, 5 x 10 s | 1,700 / 2,109 ms | 1,390 / 1,488 ms |
+| Members counted in its slow rounds | 114, 84, 107, 106 | 114, 102, 108, 107 |
+
+Members that stay on 1 Mbit/s are rarely counted, before and after: sending a reveal to 119 peers takes them 1.6 s. Relays would let them
+send 10 copies, but the others have withdrawn by then. The simulator counts 114, because it sends in index order.
+
+## Not solved
+
+No behavior here keeps some members on time while they claim entries that they never serve, or wins the incumbency and then proposes just
+before the fallback. By the timers, either can add up to 2R to a height, which would pass 2,000 ms.
