@@ -133,6 +133,7 @@ func TestParseGenesisRejectsInvalidFiles(t *testing.T) {
 		{`"previous_hash":"0`, `"previous_hash":"x`, "invalid byte"},
 		{`"sequence":1`, `"sequence":2`, "addresses[0]"},
 		{`"addresses"`, `"committee":null,"addresses"`, `duplicate object member name "committee"`},
+		{`"addresses"`, `"Committee":null,"addresses"`, `duplicate object member name "committee"`},
 		{strings.SplitN(text, `"committee":`, 2)[1], "null}", "committee is missing"},
 		{text, text + "{}", "unexpected data"},
 		{text, text[:len(text)-1], "unexpected EOF"},

@@ -28,6 +28,6 @@ func UnmarshalStrict(data []byte, value any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return errors.New("unexpected data after the JSON value")
 	}
-	// encoding/json silently keeps the last of several values of one key.
-	return jsontext.NewDecoder(bytes.NewReader(data), jsontext.AllowInvalidUTF8(true)).SkipValue()
+	// encoding/json silently keeps the last of several values of one key, and ignores the case of keys.
+	return jsontext.NewDecoder(bytes.NewReader(bytes.ToLower(data)), jsontext.AllowInvalidUTF8(true)).SkipValue()
 }

@@ -53,7 +53,14 @@ Safety is untouched. The model lets any member propose in any view after the fir
 Members that stay on 1 Mbit/s are rarely counted, before and after: sending a reveal to 119 peers takes them 1.6 s. Relays would let them
 send 10 copies, but the others have withdrawn by then. The simulator counts 114, because it sends in index order.
 
+## Review
+
+A second reader found that a faulty incumbent kept the role by copying the fallback leader's proposal just before the certificate formed,
+and that readmitted offenders could nominate twice. An incumbent whose proposal misses the fallback time now loses the role. The two
+columns above became 1,384 / 2,110 and 1,185 / 1,819 ms.
+
 ## Not solved
 
-No behavior here keeps some members on time while they claim entries that they never serve, or wins the incumbency and then proposes just
-before the fallback. By the timers, either can add up to 2R to a height, which would pass 2,000 ms.
+Before that fix I tried colluders of which only a third split the sets, while the rest stay on time and so count as reliable (6 runs of
+12 rounds). `slow_leader` gave 1,096 / 1,974 ms, `slow_leader,censor` 1,204 / 2,194 ms, and all behaviors 1,383 / 2,103 ms. So single
+rounds can pass 2,000 ms. No behavior here tries to unseat an honest incumbent.

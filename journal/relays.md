@@ -55,3 +55,10 @@ and took up to 2,399 ms. The cause was not traced; the slower fetching under con
 
 1,000 x 4,000 took 4,404, 2,443 and 1,597 ms at the median of its three rounds. The reveals took longer than the withdrawal timer, and
 986, 847 and 422 members withdrew. TCP windows that grow from round to round would explain the trend. Next: scale that timer with the bytes.
+
+## Review
+
+A second reader found that faulty authors could name one victim to every relay: with 13 of 40 faulty it got 728 entries a round instead of
+52, enough at 1 s rounds to throttle its honest links. A neighborhood of 3 also had to relay a third of the committee each. Relays now forward
+at most 3√n entries to one member, authors send directly to groups that would exceed that, and the read rates grow with √n. Peers on the
+first release still get every tick; without that they were never counted.

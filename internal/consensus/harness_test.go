@@ -123,4 +123,4 @@ func (h *harness) Broadcast(message *wire.Message) {
 	}
 }
 
-func (h *harness) FindUnreliable() chain.Bitmap { return h.config.Offenders }
+func (h *harness) FindUnreliableMembers() chain.Bitmap { return h.config.Offenders }

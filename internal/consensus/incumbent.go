@@ -17,12 +17,13 @@ func (i *Instance) findIncumbent(view uint32) int {
 	return i.incumbent
 }
 
-// countNomination is called once per member. Members that disagree on the result only lose a view.
+// countNomination counts each member once. Members that disagree on the result only lose a view.
 func (i *Instance) countNomination(b *ballot) {
 	members, nominee := i.config.Committee.Members, int(b.message.GetNominee())-1
-	if nominee < 0 || nominee >= len(members) {
+	if nominee < 0 || nominee >= len(members) || i.nominators.Has(b.member) {
 		return
 	}
+	i.nominators.Set(b.member)
 	i.nominations[nominee] += members[b.member].Weight
 	if weight := i.nominations[nominee]; i.config.Committee.ExceedsThird(weight) && weight > i.nominations[i.incumbent] {
 		i.incumbent = nominee
@@ -32,10 +33,13 @@ func (i *Instance) countNomination(b *ballot) {
 // Nominee returns the member to nominate at the next height, or -1.
 func (i *Instance) Nominee() int { return i.nominee }
 
-// nominateProposer nominates the best candidate that proposed the certified block.
+// nominateProposer nominates the best candidate that proposed the certified block, other than a late incumbent.
 func (i *Instance) nominateProposer(certificate *wire.Certificate) {
+	if i.isIncumbentLate && i.nominee == i.incumbent {
+		i.nominee = -1
+	}
 	for _, t := range i.findCandidates(certificate.GetView()) {
-		if t.isVerified && bytes.Equal(t.proposal.GetHash(), certificate.GetBlockHash()) {
+		if t.isVerified && (t.member != i.incumbent || !i.isIncumbentLate) && bytes.Equal(t.proposal.GetHash(), certificate.GetBlockHash()) {
 			i.nominee = t.member
 			return
 		}

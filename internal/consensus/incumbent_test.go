@@ -74,3 +74,30 @@ func TestIncumbentDoesNotLeadLaterViews(t *testing.T) {
 	h.advanceBy(3 * roundTrip / 2)
 	require.Equal(t, newNotarize(2, getProposedHash(4)), h.getLastVote())
 }
+
+func TestLateIncumbentIsNotNominatedAgain(t *testing.T) {
+	h := newHarness(7)
+	h.nominee = 6
+	h.failFirstView(6, 1, 2, 3)
+	h.advanceBy(0)
+	h.advanceBy(2 * roundTrip)
+	h.deliverProposals(6)
+	require.Equal(t, newNotarize(1, getProposedHash(6)), h.getLastVote())
+	h.deliverVotes(h.getLastVote(), 1, 2, 3, 4)
+	require.Equal(t, -1, h.Nominee())
+}
+
+func TestReadmittedOffendersNominateOnce(t *testing.T) {
+	h := newHarness(7)
+	for range 2 {
+		for _, member := range []int{5, 6} {
+			vote := h.signVote(member, newNotarize(0, blockA))
+			vote.Share, vote.Nominee = h.signVote(member, newNotarize(0, blockB)).Share, 7
+			h.ReceiveVote(member, vote)
+		}
+		h.deliverVotes(newNotarize(0, blockA), 1, 2)
+		require.True(t, h.config.Offenders.Has(5))
+		clear(h.config.Offenders)
+	}
+	require.Equal(t, -1, h.findIncumbent(1))
+}

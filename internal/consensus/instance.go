@@ -27,8 +27,8 @@ const (
 type Host interface {
 	// FrozenHash returns the block of this member's frozen set, which is already logged.
 	FrozenHash() (chain.Hash, bool)
-	// FindUnreliable returns the members whose votes and proposals are not worth waiting for, offenders included.
-	FindUnreliable() chain.Bitmap
+	// FindUnreliableMembers returns the members whose votes and proposals are not worth waiting for, offenders included.
+	FindUnreliableMembers() chain.Bitmap
 	// RequireBlock reports whether a certified block is held, and otherwise fetches it from holders.
 	RequireBlock(hash chain.Hash, holders chain.Bitmap) bool
 	// IsFastFinal reports whether a view-0 notarization decides the held block.
@@ -109,12 +109,16 @@ type Instance struct {
 	decision *wire.Certificate
 	// nominations is the weight behind each nominee, and incumbent the winner or -1.
 	nominations        map[int]uint64
+	nominators         chain.Bitmap
 	incumbent, nominee int
+	// isIncumbentLate means that its proposal had not arrived at the fallback time.
+	isIncumbentLate bool
 }
 
 // New returns an instance in view 0.
 func New(config Config) *Instance {
-	return &Instance{config: config, views: map[uint32]*viewState{}, nominations: map[int]uint64{}, incumbent: -1, nominee: config.Nominee}
+	return &Instance{config: config, views: map[uint32]*viewState{}, nominations: map[int]uint64{},
+		nominators: chain.NewBitmap(len(config.Committee.Members)), incumbent: -1, nominee: config.Nominee}
 }
 
 // View returns the view in progress.

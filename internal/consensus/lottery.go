@@ -76,7 +76,7 @@ func (i *Instance) findCandidates(view uint32) []*ticket {
 	}
 	ignored := i.config.Offenders
 	if view <= maxSelectiveView {
-		ignored = i.config.Host.FindUnreliable()
+		ignored = i.config.Host.FindUnreliableMembers()
 	}
 	for _, t := range l.rank(i.config.Committee) {
 		if len(candidates) == candidateCount {

@@ -31,7 +31,7 @@ func (i *Instance) ReceiveProposal(member int, proposal *wire.Proposal) {
 	}
 }
 
-// propose broadcasts a block if this member holds one of the best tickets.
+// propose broadcasts a block if this member is the incumbent or holds one of the best tickets.
 func (i *Instance) propose(state *viewState, timers deadlines) {
 	clock := i.config.Clock
 	if state.ownProposal != nil {
@@ -88,8 +88,8 @@ func (i *Instance) sendProposal(view uint32, block *wire.Block) {
 	}
 }
 
-// chooseProposal returns the acceptable proposal with the best ticket. Until timers.fallbackAt,
-// it waits for a better ticket whose proposal is missing or pending.
+// chooseProposal returns the acceptable proposal of the best candidate. Until its fallback time,
+// it waits for a better candidate whose proposal is missing or pending.
 func (i *Instance) chooseProposal(timers deadlines) (chain.Hash, bool) {
 	for _, t := range i.findCandidates(i.view) {
 		if !i.verifyTicket(t) {
@@ -104,6 +104,7 @@ func (i *Instance) chooseProposal(timers deadlines) (chain.Hash, bool) {
 		}
 		fallbackAt := timers.fallbackAt
 		if t.proposal != nil || t.member == i.findIncumbent(i.view) {
+			i.isIncumbentLate = i.isIncumbentLate || t.proposal == nil && i.config.Clock.HasReached(fallbackAt)
 			fallbackAt = timers.lastFallbackAt
 		}
 		if verdict == Pending && !i.config.Clock.HasReached(fallbackAt) {

@@ -124,7 +124,7 @@ func (i *Instance) isSplit(votes *tally) bool {
 	committee, ignored := i.config.Committee, i.config.Offenders
 	// Later views wait for slow members, whose votes a quorum may need.
 	if i.view == 0 {
-		ignored = i.config.Host.FindUnreliable()
+		ignored = i.config.Host.FindUnreliableMembers()
 	}
 	outstandingWeight := committee.TotalWeight() - votes.weight
 	for member := range ignored.All() {
@@ -140,7 +140,7 @@ func (i *Instance) castVote(vote chain.Vote) {
 	if vote.Kind != chain.Finalize {
 		message.Ticket = i.drawTicket(vote.View + 1)
 	}
-	if carriesNomination(vote) && !i.config.Host.FindUnreliable().Has(i.nominee) {
+	if carriesNomination(vote) && !i.config.Host.FindUnreliableMembers().Has(i.nominee) {
 		message.Nominee = uint32(i.nominee + 1)
 	}
 	i.RestoreVote(message)

@@ -24,8 +24,9 @@ type peerLimits struct {
 	// An unsolicited message is a reveal of up to 64 KiB, or a proposal with a commit per member.
 	messageBytes, messageBytesPerMember int
 	// readRate and readBurst are in bytes.
-	readRate, frameRate   rate.Limit
-	readBurst, frameBurst int
+	readRate, frameRate               rate.Limit
+	relayedReadRate, relayedFrameRate rate.Limit
+	readBurst, frameBurst             int
 	// queueBytes and queueLength bound the send queue.
 	queueBytes, queueLength int
 }
@@ -63,16 +64,21 @@ var defaultLimits = limits{
 	writeTimeout:           20 * time.Second,
 }
 
-// A member's rates grow by these amounts per round. An honest one sends about 12 frames and a reveal of up to 64 KiB.
+// A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
+// reveal of up to 64 KiB. The relayed amounts are multiplied by the square root of the mesh size.
 const (
-	framesPerRound = 24
-	bytesPerRound  = 128 << 10
+	relayedFramesPerRound = 6
+	relayedBytesPerRound  = 64 << 10
+	framesPerRound        = 24
+	bytesPerRound         = 128 << 10
 )
 
 func newLimits(period time.Duration) limits {
 	scaled := defaultLimits
 	scaled.member.frameRate += rate.Limit(framesPerRound / period.Seconds())
 	scaled.member.readRate += rate.Limit(bytesPerRound / period.Seconds())
+	scaled.member.relayedFrameRate = rate.Limit(relayedFramesPerRound / period.Seconds())
+	scaled.member.relayedReadRate = rate.Limit(relayedBytesPerRound / period.Seconds())
 	return scaled
 }
 

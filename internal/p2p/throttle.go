@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -31,7 +32,9 @@ func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) boo
 	if limits, meshSize := c.getLimits(), c.network.meshSize.Load(); limits != t.limits || meshSize != t.meshSize {
 		// The answer to a request for entries has one frame per member.
 		frameBurst := limits.frameBurst + int(meshSize/2)
-		*t = readThrottle{limits, meshSize, rate.NewLimiter(limits.readRate, limits.readBurst), rate.NewLimiter(limits.frameRate, frameBurst)}
+		groupSize := rate.Limit(math.Sqrt(float64(meshSize)))
+		*t = readThrottle{limits, meshSize, rate.NewLimiter(limits.readRate+groupSize*limits.relayedReadRate, limits.readBurst),
+			rate.NewLimiter(limits.frameRate+groupSize*limits.relayedFrameRate, frameBurst)}
 	}
 	// Only full parts are exempt, so that an exemption admits no flood of small frames.
 	if kind != frameBulkPart || size != batchBytes || c.unthrottledBytes.Add(-batchBytes) < 0 {

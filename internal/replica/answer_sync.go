@@ -13,7 +13,7 @@ const (
 )
 
 // AnswerSync returns the response to a SyncJob. It stops growing at targetSize bytes or before a round
-// that cannot be read, and leaves out transcripts above twice targetSize. It is safe for concurrent use if history is.
+// that cannot be read, and leaves out transcripts above twice SyncResponseSize. It is safe for concurrent use if history is.
 func AnswerSync(history History, request *wire.Message, targetSize int) *wire.Message {
 	response := &wire.SyncResponse{IsRepair: request.GetSyncRequest().GetIsRepair()}
 	latestHeight, size := history.LatestHeight(), 0
@@ -25,7 +25,7 @@ func AnswerSync(history History, request *wire.Message, targetSize int) *wire.Me
 			break
 		}
 		synced := &wire.SyncedRound{Round: round.Encode()}
-		if request.GetSyncRequest().GetWithTranscripts() && 4*len(round.Results)*round.Header.Counted.Count() < 2*targetSize {
+		if request.GetSyncRequest().GetWithTranscripts() && 4*len(round.Results)*round.Header.Counted.Count() < 2*SyncResponseSize {
 			if transcript, err := history.Transcript(round.Header.Round); err == nil {
 				synced.Transcript = transcript.Encode()
 			}

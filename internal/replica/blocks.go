@@ -126,7 +126,7 @@ func (h *height) BuildProposal(isDue bool) *wire.Block {
 // proposal is due, only sets that were announced are awaited, for one more round trip.
 func (h *height) isReadyToPropose(isDue bool) bool {
 	clock, committee := &h.replica.clock, h.roster.committee
-	voters := h.roster.others.Subtract(h.FindUnreliable())
+	voters := h.roster.otherMembers.Subtract(h.FindUnreliableMembers())
 	if !committee.IsQuorum(committee.SumWeights(voters) + committee.Members[h.roster.self].Weight) {
 		voters = h.roster.selectMembers(h.replica.isResponsive)
 	}

@@ -86,7 +86,10 @@ func (h *height) receiveEntry(sender int, encoded []byte, relayTo chain.Bitmap) 
 	case !isFirst:
 		h.ReportDrop(wire.DropDuplicate)
 	default:
-		h.fetcher.lastArrivalAt, h.retransmittedAt = h.replica.clock.Now, 0
+		// Arrivals postpone a retransmission, but not for as long as faulty members could space them.
+		if h.fetcher.lastArrivalAt = h.replica.clock.Now; h.fetcher.lastArrivalAt < h.dueAt+2*minRetransmitInterval {
+			h.retransmittedAt = 0
+		}
 	}
 	if len(relayTo) > 0 {
 		h.relaying.queueEntry(sender, entry, relayTo)
@@ -108,7 +111,7 @@ func (h *height) collect() {
 		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
 		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
 			h.fetcher.overdue = conditions.Awaited
-			h.late = h.late.Union(conditions.Awaited.Intersect(h.roster.others).Subtract(h.pool.Members))
+			h.lateMembers = h.lateMembers.Union(conditions.Awaited.Intersect(h.roster.otherMembers).Subtract(h.pool.Members))
 		}
 		return
 	}
@@ -137,21 +140,21 @@ func (h *height) computeFreezeConditions() round.FreezeConditions {
 	}
 	if !h.isSeal() {
 		return round.FreezeConditions{
-			Awaited:  h.findAwaited(),
+			Awaited:  h.findAwaitedMembers(),
 			Expected: h.pool.Possible.Subtract(h.missedCutoff),
 			Grace:    grace, CutoffAt: max(pulseAt+period/2, startedAt+max(period/4, 2*grace)),
 		}
 	}
 	return round.FreezeConditions{
 		// A slow member's tick is late too, so the previous one is enough to be expected.
-		Awaited: h.findAwaited(), Expected: h.selectTicked(h.getRound() - 1).Subtract(h.missedCutoff),
+		Awaited: h.findAwaitedMembers(), Expected: h.selectTicked(h.getRound() - 1).Subtract(h.missedCutoff),
 		// Under clock skew honest members sample up to one lead after the pulse.
 		Grace: grace, GraceFrom: pulseAt + r.pacer.Lead(), CutoffAt: max(pulseAt+period/2, startedAt+grace),
 	}
 }
 
-// findAwaited returns the members whose entries get the grace interval.
-func (h *height) findAwaited() chain.Bitmap {
+// findAwaitedMembers returns the members whose entries get the grace interval.
+func (h *height) findAwaitedMembers() chain.Bitmap {
 	if !h.isSeal() {
 		return h.roster.selectMembers(func(p *peer) bool { return p.isConnected }).Intersect(h.pool.Possible)
 	}
@@ -163,9 +166,9 @@ func (h *height) findAwaited() chain.Bitmap {
 	return awaited
 }
 
-// FindUnreliable implements consensus.Host: the members that are unresponsive, late at this height, or offenders.
-func (h *height) FindUnreliable() chain.Bitmap {
-	return h.roster.selectMembers(func(p *peer) bool { return !h.replica.isResponsive(p) }).Union(h.late).Union(h.roster.offenders)
+// FindUnreliableMembers implements consensus.Host: the members that are unresponsive, late at this height, or offenders.
+func (h *height) FindUnreliableMembers() chain.Bitmap {
+	return h.roster.selectMembers(func(p *peer) bool { return !h.replica.isResponsive(p) }).Union(h.lateMembers).Union(h.roster.offenders)
 }
 
 // selectTicked returns this member, and the voting ones that have ticked round.

@@ -55,9 +55,9 @@ func (f *fetcher) noteHolder(member int, entries chain.Bitmap) {
 	if !f.claimed.Contains(entries) {
 		f.claimed = f.claimed.Union(entries.Intersect(f.height.pool.Possible))
 	}
-	// The backoff from unanswered guesses must not delay the request to the first reliable holder.
+	// The backoff from unanswered requests to neighbors must not delay the request to the first reliable holder.
 	h := f.height
-	if isAbsent := h.pool.Possible.Has(member) && !h.pool.Members.Has(member); !isAbsent && !f.reliablyClaimed.Contains(entries) && !h.FindUnreliable().Has(member) {
+	if isAbsent := h.pool.Possible.Has(member) && !h.pool.Members.Has(member); !isAbsent && !f.reliablyClaimed.Contains(entries) && !h.FindUnreliableMembers().Has(member) {
 		for entry := range entries.Subtract(f.reliablyClaimed).All() {
 			if state := f.entryRetries[entry]; state != nil && state.attemptCount > 0 {
 				*state = retry{}
@@ -77,7 +77,7 @@ func (f *fetcher) requestEntries() {
 	if h.pool.Members.Contains(needed) {
 		return
 	}
-	clock, congestion := &h.replica.clock, f.height.measureCongestion()
+	clock, congestion := &h.replica.clock, h.measureCongestion()
 	settleTime := h.roster.roundTrip/8 + congestion/2
 	requests := map[int]chain.Bitmap{}
 	for member := range needed.Subtract(h.pool.Members).All() {
@@ -157,7 +157,7 @@ func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []
 			holders = append(holders, member)
 		}
 	}
-	unreliable := f.height.FindUnreliable()
+	unreliable := f.height.FindUnreliableMembers()
 	if reliable := slices.DeleteFunc(slices.Clone(holders), unreliable.Has); len(reliable) > 0 && state.attemptCount < reliableAttemptCount {
 		holders = reliable
 	}

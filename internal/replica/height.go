@@ -32,8 +32,8 @@ type height struct {
 
 	// missedCutoff members are not waited for beyond the grace interval.
 	missedCutoff chain.Bitmap
-	// late members were awaited, and had no entry here a third of the way into the grace interval.
-	late chain.Bitmap
+	// lateMembers were awaited, and had no entry here a third of the way into the grace interval.
+	lateMembers chain.Bitmap
 	// dueAt is when this member sampled, or saw the final seal.
 	dueAt time.Duration
 	// collectingFrom is when this member could first have frozen.
@@ -80,13 +80,14 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	h := &height{
 		replica: r, roster: r.roster, number: number, pool: pool, collector: round.Collector{Pool: pool, Clock: &r.clock},
 		missedCutoff: missedCutoff.Find(committee, number), announcers: chain.NewBitmap(memberCount), announcedUnion: chain.NewBitmap(memberCount),
-		late: chain.NewBitmap(memberCount), candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
+		lateMembers: chain.NewBitmap(memberCount), candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
 	}
 	// So much weight cannot all be faulty: the network was slow, so they are waited for again.
 	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
 		clear(h.missedCutoff)
 	}
-	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, withdrawn: chain.NewBitmap(memberCount), served: chain.NewBitmap(memberCount)}
+	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, forwardedCounts: map[int]int{},
+		withdrawnMembers: chain.NewBitmap(memberCount), servedMembers: chain.NewBitmap(memberCount)}
 	h.agreement = consensus.New(consensus.Config{
 		NetworkID: r.tip.Header.NetworkID, ParentHash: parentHash, Height: number, Committee: committee, Self: r.roster.self,
 		Signer: r.config.Signer, Verifier: r.config.Verifier, Clock: &r.clock, Host: h, Offenders: r.roster.offenders, Nominee: r.roster.nominee,
@@ -163,7 +164,7 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 	case *wire.Message_Entry:
 		h.receiveEntry(member, body.Entry, message.GetRelayTo())
 	case *wire.Message_Withdrawal:
-		h.relaying.withdrawn.Set(member)
+		h.relaying.withdrawnMembers.Set(member)
 		h.relaying.bypassPeer(h.roster.peers[member])
 	case *wire.Message_Frozen:
 		h.receiveAnnouncement(member, body.Frozen)

@@ -134,7 +134,7 @@ func (h *height) LogCertificate(certificate *wire.Certificate) {
 		h.reportEvent(EventNotarization, "")
 	case chain.Nullify:
 		h.reportEvent(EventNullification, "")
-		if h.late.Count() > 0 {
+		if h.lateMembers.Count() > 0 {
 			h.avoidRelays(failedViewRounds)
 		}
 	}

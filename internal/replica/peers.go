@@ -8,7 +8,7 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-// peer is what is known about another node. Everything but the connection state is its own claim.
+// peer is what is known about another node. Everything but the connection state derives from its own claims.
 type peer struct {
 	key chain.MemberKey
 	// address is key as an Envelope.To.

@@ -28,13 +28,14 @@ type relaying struct {
 	groups [][]int
 	// routes list the members that the own entry reaches only through a relay.
 	routes []route
-	// withdrawn members need the own entry directly.
-	withdrawn chain.Bitmap
-	// served members have had their one request at this height.
-	served  chain.Bitmap
-	batches []*batch
-	// isRelying is true from when the entries are due until this member withdraws.
-	isRelying bool
+	// withdrawnMembers need the own entry directly.
+	withdrawnMembers chain.Bitmap
+	// servedMembers have had their one request at this height.
+	servedMembers   chain.Bitmap
+	forwardedCounts map[int]int
+	batches         []*batch
+	// usesRelays is true from when the entries are due until this member withdraws.
+	usesRelays bool
 	// graceFrom is the earliest start of the grace interval.
 	graceFrom time.Duration
 }
@@ -68,8 +69,8 @@ func (l *relaying) findGroup(member int) (group []int, index int) {
 // start is called when the entries become due. The peers know only the status of the last tick.
 func (l *relaying) start() {
 	r := l.height.replica
-	l.isRelying = r.announced.GetNeighborhood() != 0
-	if l.isRelying && r.getRelayNeighborhood() == 0 {
+	l.usesRelays = r.announced.GetNeighborhood() != 0
+	if l.usesRelays && r.getRelayNeighborhood() == 0 {
 		l.withdraw()
 	}
 }
@@ -78,10 +79,10 @@ func (l *relaying) start() {
 func (l *relaying) sendOwnEntry() {
 	h := l.height
 	relays := chain.NewBitmap(len(h.roster.peers))
-	if l.groups = nil; l.isRelying {
+	if l.groups = nil; l.usesRelays {
 		_, ownGroup := l.findGroup(h.roster.self)
 		for index, group := range l.groups {
-			if group = slices.DeleteFunc(slices.Clone(group), l.withdrawn.Has); index == ownGroup || len(group) < minGroupSize {
+			if group = slices.DeleteFunc(slices.Clone(group), l.withdrawnMembers.Has); index == ownGroup || !l.canRelay(ownGroup, index, len(group)) {
 				continue
 			}
 			// The members of one group choose the same relays, so their entries share a batch.
@@ -101,9 +102,27 @@ func (l *relaying) sendOwnEntry() {
 	h.replica.sendToAll(h.roster.listKeys(l.findDirectRecipients().Subtract(relays)), h.wrapEntry(h.ownEntry))
 }
 
+// canRelay reports whether a group of size members can spread its share of the authors within the forwarding limit.
+func (l *relaying) canRelay(sourceGroup, targetGroup, size int) bool {
+	if size < minGroupSize {
+		return false
+	}
+	authorCount := 0
+	for index := sourceGroup % size; index < len(l.groups); index += size {
+		if index != targetGroup {
+			authorCount += len(l.groups[index])
+		}
+	}
+	return authorCount <= l.getForwardingLimit()
+}
+
+// getForwardingLimit returns how many entries a relay forwards to one member. Faulty authors could
+// otherwise use up the read rate that their victim grants to each honest relay.
+func (l *relaying) getForwardingLimit() int { return 3 * l.height.roster.getGroupSize() }
+
 // findDirectRecipients returns the other members that no route covers.
 func (l *relaying) findDirectRecipients() chain.Bitmap {
-	members := l.height.roster.others
+	members := l.height.roster.otherMembers
 	for _, route := range l.routes {
 		members = members.Subtract(route.recipients)
 	}
@@ -128,11 +147,18 @@ func (l *relaying) bypassPeer(p *peer) {
 // queueEntry accepts sender's request to forward a verified entry.
 func (l *relaying) queueEntry(sender int, entry *round.Entry, recipients chain.Bitmap) {
 	h := l.height
-	if entry.Member != sender || l.served.Has(sender) || !recipients.Fits(len(h.roster.peers)) || recipients.Count() >= 2*h.roster.getGroupSize() {
+	if h.replica.getRoutingMemberCount() < minRelayMembers || entry.Member != sender ||
+		l.servedMembers.Has(sender) || !recipients.Fits(len(h.roster.peers)) || recipients.Count() >= 2*h.roster.getGroupSize() {
 		h.ReportDrop(wire.DropUnsolicited)
 		return
 	}
-	l.served.Set(sender)
+	l.servedMembers.Set(sender)
+	recipients = bytes.Clone(recipients)
+	for member := range recipients.All() {
+		if l.forwardedCounts[member]++; l.forwardedCounts[member] > l.getForwardingLimit() {
+			recipients.Clear(member)
+		}
+	}
 	sourceGroup, _ := l.findGroup(sender)
 	index := slices.IndexFunc(l.batches, func(b *batch) bool {
 		return slices.Equal(b.sourceGroup, sourceGroup) && bytes.Equal(b.recipients, recipients)
@@ -165,10 +191,10 @@ func (l *relaying) forwardBatches() {
 func (l *relaying) advance() {
 	h := l.height
 	l.forwardBatches()
-	if !l.isRelying || h.frozen != nil {
+	if !l.usesRelays || h.frozen != nil {
 		return
 	}
-	nearest, missing := h.roster.roundTrip, h.findAwaited().Subtract(h.pool.Members)
+	nearest, missing := h.roster.roundTrip, h.findAwaitedMembers().Subtract(h.pool.Members)
 	for member := range missing.All() {
 		nearest = min(nearest, h.roster.peers[member].roundTrip)
 	}
@@ -192,7 +218,7 @@ func (l *relaying) withdraw() {
 			farthest = max(farthest, p.roundTrip)
 		}
 	}
-	l.isRelying, l.graceFrom = false, r.clock.Now+min(farthest-h.roster.roundTrip, 2*h.roster.roundTrip)
+	l.usesRelays, l.graceFrom = false, r.clock.Now+min(farthest-h.roster.roundTrip, 2*h.roster.roundTrip)
 	r.sendToAll(h.roster.listKeys(missing), &wire.Message{Height: h.number, Body: &wire.Message_Withdrawal{Withdrawal: true}})
 	h.reportEvent(EventWithdrawal, "")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/sim"
 )
 
@@ -109,4 +110,26 @@ func TestMembersAvoidRelaysAfterALateEntryAndReturn(t *testing.T) {
 	require.Less(t, result.FindRound(4).StoredAt[0]-4*period, 700*time.Millisecond)
 	require.Equal(t, relayMemberCount-1, counts[2*6])
 	require.Equal(t, 6, counts[2*14])
+}
+
+func TestFaultyAuthorsCannotFloodAMemberThroughRelays(t *testing.T) {
+	const victim, relay = 0, 1
+	config := newRelayConfig()
+	config.Rounds, config.GetDelay = 3, sim.NewUniformDelay(linkDelay)
+	config.Observe = func(_ time.Duration, _ int, output *replica.Output) {
+		for _, envelope := range output.Messages {
+			if envelope.Message.GetEntry() != nil {
+				envelope.Message.RelayTo = []byte{1 << victim, 0}
+			}
+		}
+	}
+	forwardedCount := 0
+	config.Intercept = func(p sim.Packet) time.Duration {
+		if isEntry(p) && p.Message.Height == 3 && p.From == relay && p.To == victim && getAuthor(p) != relay {
+			forwardedCount++
+		}
+		return 0
+	}
+	runScenario(t, config)
+	require.Equal(t, 3*4, forwardedCount, "15 authors ask, and the group size is 4")
 }

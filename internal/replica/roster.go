@@ -23,10 +23,10 @@ type roster struct {
 	self int
 	// peers is indexed by member. The own one is never connected.
 	peers []*peer
-	// others are the other members, and recipients their keys.
-	others     chain.Bitmap
-	recipients []chain.MemberKey
-	offenders  chain.Bitmap
+	// recipients are the keys of otherMembers.
+	otherMembers chain.Bitmap
+	recipients   []chain.MemberKey
+	offenders    chain.Bitmap
 	// nominee is the last leader whose proposal was notarized, or -1.
 	nominee int
 
@@ -44,8 +44,8 @@ func (r *Replica) newRoster(committee *chain.Committee) *roster {
 		p := r.peers.getOrAdd(member.PublicKey)
 		roster.peers, ticks[index] = append(roster.peers, p), p.tick
 	}
-	roster.others = roster.selectMembers(func(*peer) bool { return true })
-	roster.recipients = roster.listKeys(roster.others)
+	roster.otherMembers = roster.selectMembers(func(*peer) bool { return true })
+	roster.recipients = roster.listKeys(roster.otherMembers)
 	// Starting after this member spreads requests over peers at equal distance.
 	for offset := range committee.Members {
 		if member := (roster.self + 1 + offset) % len(committee.Members); member != roster.self {

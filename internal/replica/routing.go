@@ -12,7 +12,7 @@ const selfServiceHeights = 2 * 30
 
 // routing sends an undisputed view 0 through aggregators: votes go to a few members in each
 // neighborhood, and those forward the certificate. That saves a quarter of the CPU and traffic
-// (journal/aggregators.md). Any dispute or delay switches the height to all-to-all, so agreement
+// (journal/aggregators.md). A dispute or a timeout switches the height to all-to-all, so agreement
 // never depends on an aggregator. A member without neighbors is its own aggregator.
 type routing struct {
 	// isDirect means that every message goes to every member.
@@ -85,7 +85,7 @@ func (h *height) checkAggregatorTimeout() {
 
 func (h *height) switchToDirect() {
 	for _, message := range h.routing.withheld {
-		h.replica.sendToAll(h.roster.listKeys(h.roster.others.Subtract(h.routing.routineRecipients)), message)
+		h.replica.sendToAll(h.roster.listKeys(h.roster.otherMembers.Subtract(h.routing.routineRecipients)), message)
 	}
 	h.routing.isDirect, h.routing.withheld = true, nil
 }

@@ -60,8 +60,8 @@ func (r *Replica) releaseSyncJobs() {
 			if request.GetHeight() < next.syncedHeight {
 				next.repeatSyncUsage.charge(r.clock.Now, computeTransferTime(size, repeatSyncRate/max(len(r.roster.peers), minRepeatSyncShareCount)))
 			}
-			// Half of the estimated rounds, at two heights each, is a safe lower bound.
-			next.syncedHeight = max(next.syncedHeight, min(request.GetHeight(), r.storedHeight)+uint64(roundCount))
+			// A response has at least one round and an eighth of the estimated ones, at two heights each.
+			next.syncedHeight = max(next.syncedHeight, min(request.GetHeight(), r.storedHeight)+uint64(roundCount+3)/4)
 			next.syncUsage.charge(r.clock.Now, computeTransferTime(size, busySyncRate))
 			r.output.SyncJobs = append(r.output.SyncJobs, SyncJob{next.key, request})
 		}

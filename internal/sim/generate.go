@@ -62,7 +62,7 @@ func (g *generator) drawNeighborhood() {
 	for _, id := range neighbors {
 		isNeighbor[id] = true
 	}
-	g.config.Jitter, g.config.RoutingMemberCount = min(g.config.Jitter, time.Millisecond), drawOne(g, 0, 120, 120, 1000, 1000)
+	g.config.Jitter, g.config.RoutingMemberCount = min(g.config.Jitter, time.Millisecond), drawOne(g, 0, 120, 1000)
 	g.config.GetDelay = func(from, to int) time.Duration {
 		if isNeighbor[from] && isNeighbor[to] {
 			return 1 + getDelay(from, to)%(4*time.Millisecond)

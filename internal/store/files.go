@@ -65,6 +65,10 @@ func (w *fileWriter) syncAfterWrite(ctx context.Context, period time.Duration) e
 		ctxtime.Sleep(ctx, (syncInterval-syncOffset).Truncate(period)+syncOffset)
 	case <-ctx.Done():
 	}
+	// Close syncs the rest, and returns the error.
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	return w.syncPending()
 }
 

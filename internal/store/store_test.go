@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -230,4 +231,13 @@ func FuzzDecodeRecord(f *testing.F) {
 			require.ErrorIs(t, err, ErrDamaged)
 		}
 	})
+}
+
+func TestCloseReportsAFailedSync(t *testing.T) {
+	s, err := Open(t.TempDir(), Options{Genesis: chaintest.NewBuilder(4, 1, 1000).Tip.Genesis})
+	require.NoError(t, err)
+	s.files.mutex.Lock()
+	s.files.pendingPaths[filepath.Join(s.directory, lockName, "file")] = true
+	s.files.mutex.Unlock()
+	require.ErrorContains(t, s.Close(), "not a directory")
 }

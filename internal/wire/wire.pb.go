@@ -385,7 +385,7 @@ type Status struct {
 	WallTimeMs int64 `protobuf:"varint,3,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	// The sender asks for every view-0 vote, and forwards the certificates to its neighbors.
 	IsAggregator bool `protobuf:"varint,4,opt,name=is_aggregator,json=isAggregator,proto3" json:"is_aggregator,omitempty"`
-	// Equal among neighbors that relay entries to each other. With 0, the sender gets every entry from its author.
+	// Equal among neighbors that relay entries to each other. With 0, authors send their entries to the sender directly.
 	Neighborhood uint32 `protobuf:"varint,5,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
 	// Changes when the sender's wall clock steps, which tells a step from a delayed message.
 	ClockStepCount uint32 `protobuf:"varint,6,opt,name=clock_step_count,json=clockStepCount,proto3" json:"clock_step_count,omitempty"`
