@@ -39,14 +39,31 @@ func (i *Instance) computeDeadlines(state *viewState, conditions Conditions) dea
 	}
 	unit += conditions.RoundTrip * time.Duration(min(i.view, 32)/4) / 2
 	openAt := i.config.Clock.Mark(&state.startedAt)
-	if i.view > 0 && i.canFinalize(i.getView(i.view-1)) {
+	if i.view > 0 && i.expectsFinalization(i.getView(i.view-1)) {
 		openAt += max(2*conditions.RoundTrip, unit)
 	}
 	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2,
 		lastFallbackAt: openAt + 3*unit, nullifyAt: openAt + 5*unit, stragglerWait: 3 * unit / 4}
 }
 
-// canFinalize reports whether a finalization of the view is still to be expected.
+// expectsFinalization reports whether the view can be finalized, after a nullify vote without the unreliable members.
+func (i *Instance) expectsFinalization(state *viewState) bool {
+	votes := &state.tallies[chain.Nullify]
+	return i.canFinalize(state) && (votes.weight == 0 || i.config.Committee.IsQuorum(i.sumOutstandingWeight(votes, i.config.Host.FindUnreliableMembers())))
+}
+
+// sumOutstandingWeight returns the weight of the members that have not voted and are not ignored.
+func (i *Instance) sumOutstandingWeight(votes *tally, ignored chain.Bitmap) uint64 {
+	weight := i.config.Committee.TotalWeight() - votes.weight
+	for member := range ignored.All() {
+		if votes.getBallot(member) == nil {
+			weight -= i.config.Committee.Members[member].Weight
+		}
+	}
+	return weight
+}
+
+// canFinalize reports whether a finalization of the view is still possible.
 func (i *Instance) canFinalize(state *viewState) bool {
 	return state.certificates[chain.Nullify] == nil && !i.config.Committee.ReachesThird(state.tallies[chain.Nullify].weight)
 }
@@ -126,13 +143,7 @@ func (i *Instance) isSplit(votes *tally) bool {
 	if i.view == 0 {
 		ignored = i.config.Host.FindUnreliableMembers()
 	}
-	outstandingWeight := committee.TotalWeight() - votes.weight
-	for member := range ignored.All() {
-		if votes.getBallot(member) == nil {
-			outstandingWeight -= committee.Members[member].Weight
-		}
-	}
-	return !committee.IsQuorum(votes.leadingWeight + outstandingWeight)
+	return !committee.IsQuorum(votes.leadingWeight + i.sumOutstandingWeight(votes, ignored))
 }
 
 func (i *Instance) castVote(vote chain.Vote) {

@@ -65,9 +65,9 @@ var defaultLimits = limits{
 }
 
 // A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
-// reveal of up to 64 KiB. The relayed amounts are multiplied by the square root of the mesh size.
+// reveal of up to 64 KiB. The relayed amounts, times the square root of the mesh size, are lower bounds.
 const (
-	relayedFramesPerRound = 6
+	relayedFramesPerRound = 8
 	relayedBytesPerRound  = 64 << 10
 	framesPerRound        = 24
 	bytesPerRound         = 128 << 10

@@ -33,8 +33,8 @@ func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) boo
 		// The answer to a request for entries has one frame per member.
 		frameBurst := limits.frameBurst + int(meshSize/2)
 		groupSize := rate.Limit(math.Sqrt(float64(meshSize)))
-		*t = readThrottle{limits, meshSize, rate.NewLimiter(limits.readRate+groupSize*limits.relayedReadRate, limits.readBurst),
-			rate.NewLimiter(limits.frameRate+groupSize*limits.relayedFrameRate, frameBurst)}
+		*t = readThrottle{limits, meshSize, rate.NewLimiter(max(limits.readRate, groupSize*limits.relayedReadRate), limits.readBurst),
+			rate.NewLimiter(max(limits.frameRate, groupSize*limits.relayedFrameRate), frameBurst)}
 	}
 	// Only full parts are exempt, so that an exemption admits no flood of small frames.
 	if kind != frameBulkPart || size != batchBytes || c.unthrottledBytes.Add(-batchBytes) < 0 {

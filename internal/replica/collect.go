@@ -166,9 +166,14 @@ func (h *height) findAwaitedMembers() chain.Bitmap {
 	return awaited
 }
 
-// FindUnreliableMembers implements consensus.Host: the members that are unresponsive, late at this height, or offenders.
+// FindUnreliableMembers implements consensus.Host: the members that are unresponsive, late at this
+// height or offenders, and those whose reveal the previous round lacks.
 func (h *height) FindUnreliableMembers() chain.Bitmap {
-	return h.roster.selectMembers(func(p *peer) bool { return !h.replica.isResponsive(p) }).Union(h.lateMembers).Union(h.roster.offenders)
+	members := h.roster.selectMembers(func(p *peer) bool { return !h.replica.isResponsive(p) }).Union(h.lateMembers).Union(h.roster.offenders)
+	if parent := h.replica.tip.Header; parent.Round > 0 && parent.CommitteeHash == parent.NextCommitteeHash {
+		return members.Union(parent.Sealed.Subtract(parent.Counted).Intersect(h.roster.otherMembers))
+	}
+	return members
 }
 
 // selectTicked returns this member, and the voting ones that have ticked round.
