@@ -29,7 +29,7 @@ Both ran on loopback, on 32 cores with a load average of 80 to 200 from other wo
 
 Neither had power loss, partitions, packet loss, disk faults or clock steps, and no value became old enough to be stale.
 
-## Run on 168 machines
+## First run on 168 machines
 
 Commit `f1882da`, with the machines and faults listed in [Guarantees](../docs/guarantees.md#checked-run). No log held a panic.
 
@@ -42,6 +42,25 @@ Commit `f1882da`, with the machines and faults listed in [Guarantees](../docs/gu
 | The random mix was cut from 110 s to 47 s | It drew a one-way partition, two power losses and two pauses, and no loss, reordering, duplication or bandwidth cap. The timeline excuses its two regions from 560 s, although it began at 675 s |
 
 The largest price error was 15.5 bps. All 4,031 forged answers were rejected, and 38 logs show the full disks of 19 machines.
+
+## The deployment
+
+The scripts of the first run were never committed, so it could not be repeated. `generate`, `host` and `timeline` replace them.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Who injects process faults | One controller; or each host, from a shared schedule | Each host. The controller drifted by 14.5 s. Only what a machine cannot do to itself stays external |
+| The random mix | Independent draws; or shuffled cycles | Three concurrent cycles, of link, region and process faults, for 150 s. Independent draws had left out loss, reordering and duplication |
+| Weights | Zipf 0.8; or 0.9 | 0.9. Two regions then hold 31.6% instead of just over a third, so rounds stay due while their 66 machines have no power |
+| New members | More than half must count; or each | Each one that no fault excuses, with epochs of 2 rounds. The old rule passed 39 of 40 without a name |
+| Promises that need the machine | Leave them to unit tests; or probe on each host | Probes, for the directory lock, bundles, API limits and unrequested exits. Corrupted files count as a wipe, so `durability` shows their repair |
+
+Both rehearsals ran commit `217b9b7` for the schedule's 935 s.
+
+| Rehearsal | Result |
+|---|---|
+| 15 validators on loopback, with the process and market faults | Every row held at both periods. A first attempt was stopped because `oracle-lab byzantine` refused `report_frozen`, which only scenarios have. The `exit` probe reported it |
+| 10 validators, 3 standbys, 2 gateways and 3 clients on 18 machines, with part of the random mix | `last-value` failed for 3 nodes at each period, and all else held. Region 0 held 37% at this size, so its partition halted the chain and cut region 1 off from its only recorder. At 120 validators it holds 29%, so the row was left as it is. A region's power loss also killed a recorder, which was restarted: clients must be outside the regions' failure domains |
 
 ## Limits of the check
 
