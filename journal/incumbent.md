@@ -64,3 +64,12 @@ columns above became 1,384 / 2,110 and 1,185 / 1,819 ms.
 Before that fix I tried colluders of which only a third split the sets, while the rest stay on time and so count as reliable (6 runs of
 12 rounds). `slow_leader` gave 1,096 / 1,974 ms, `slow_leader,censor` 1,204 / 2,194 ms, and all behaviors 1,383 / 2,103 ms. So single
 rounds can pass 2,000 ms. No behavior here tries to unseat an honest incumbent.
+
+## Long runs, commit 161619b
+
+[Performance](../docs/performance.md) has the figures. With all behaviors, 17 of 302 rounds passed 2,000 ms at some validator, and none missed
+its deadline. The worst rounds of the leader and slow-link runs had a notarization that was not finalized, and then waited 2R before the next
+view. Since 61ac543 that view starts at once if the reliable members cannot finalize, and a member whose reveal the last round lacks is
+unreliable. The simulator's benchmark has no such round, and the change was not measured on the VMs.
+
+The 1,000 rounds with 39 crashed and the run with 4,000 pairs were repeated too, but I released the VMs before all records were copied.
