@@ -73,3 +73,4 @@ view. Since 61ac543 that view starts at once if the reliable members cannot fina
 unreliable. The simulator's benchmark has no such round, and the change was not measured on the VMs.
 
 The 1,000 rounds with 39 crashed and the run with 4,000 pairs were repeated too, but I released the VMs before all records were copied.
+On the 39 hosts that were, 4,000 pairs took 610 ms at p50, against 560 ms on other VMs without relays: a relay sends its 2 MB in one burst.

@@ -85,7 +85,7 @@ Commit f1882da, `oracle-sim run --seeds 1000000 --workers 10`: **no failure**, w
 
 ## Sweep of 61ac543
 
-2 of 1,000,080 seeds fail, both with `inclusion`: 446085 and 893788. In each, an honest member is sealed but decides the seal about 100 ms
+2 of 1,000,080 seeds fail, both with `inclusion`: 446085 and 893788. In each, an honest member is sealed but decides the seal 100 to 160 ms
 after the others, on a network whose grace interval is 110 ms, and its reveal misses the price block. In 893788 it had to fetch a
 selectively sent commit and asked a faulty holder for the block first. In 446085 it is connected to the other replica of a twin. Both
 rounds are priced. Not fixed. To try: ask several reliable signers at once for a finalized seal.
