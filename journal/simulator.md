@@ -88,4 +88,5 @@ Commit f1882da, `oracle-sim run --seeds 1000000 --workers 10`: **no failure**, w
 2 of 1,000,080 seeds fail, both with `inclusion`: 446085 and 893788. In each, an honest member is sealed but decides the seal 100 to 160 ms
 after the others, on a network whose grace interval is 110 ms, and its reveal misses the price block. In 893788 it had to fetch a
 selectively sent commit and asked a faulty holder for the block first. In 446085 it is connected to the other replica of a twin. Both
-rounds are priced. Not fixed. To try: ask several reliable signers at once for a finalized seal.
+rounds are priced. `variants/request-seal-at-once.patch` asks three signers at once, and passes both seeds and 20,000 others.
+It is not applied yet: three seals are 39 kB, or 0.3 s on a 1 Mbit/s link, and that cost has not been measured.
