@@ -134,3 +134,40 @@ the grace interval, so view 0 usually splits.
 | storm-pause | PASS | 5 | 0 | 0 | 0 | 813 / 1059 | 0 | 192 |
 | storm-pause-45 | PASS | 4 | 0 | 0 | 0 | 693 / 705 | 866 | 344 |
 | storm-slow-links | PASS | 10 | 0 | 0 | 0 | 1544 / 2023 | 0 | 334 |
+
+## Suite on 61ac543
+
+All 29 scenarios pass, two at a time. In an unfinished run of 161619b, `disks` missed 1 deadline and `rotate-partition` 2, from round 4
+on. Three networks, a seed sweep and other jobs shared the machine then, at a load average near 100, and `disks` had not had its first fault.
+
+| Scenario | Result | Published | Skipped | Misses | Violations | Age p50 / p99 ms | Recovery ms | CPU wait ms |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| byzantine-all-count | PASS | 30 | 0 | 0 | 0 | 1645 / 2504 | 0 | 460 |
+| byzantine-all-heaviest | PASS | 30 | 0 | 0 | 0 | 1441 / 1944 | 0 | 262 |
+| byzantine-each-count | PASS | 66 | 0 | 0 | 0 | 999 / 1768 | 0 | 240 |
+| byzantine-each-heaviest | PASS | 66 | 0 | 0 | 0 | 902 / 1626 | 0 | 189 |
+| crashed | PASS | 20 | 0 | 0 | 0 | 594 / 828 | 0 | 53 |
+| disks | PASS | 26 | 0 | 0 | 0 | 565 / 771 | 2753 | 105 |
+| healthy | PASS | 30 | 0 | 0 | 0 | 537 / 679 | 0 | 66 |
+| kill-all | PASS | 27 | 0 | 0 | 0 | 550 / 632 | 3347 | 90 |
+| market-crash | PASS | 16 | 0 | 0 | 0 | 244 / 317 | 0 | 179 |
+| market-frozen-pairs | PASS | 20 | 0 | 0 | 0 | 232 / 406 | 0 | 161 |
+| market-healthy | PASS | 20 | 0 | 0 | 0 | 199 / 334 | 0 | 137 |
+| market-vendor-faults | PASS | 16 | 0 | 0 | 0 | 216 / 313 | 0 | 151 |
+| partition-bridged | PASS | 13 | 2 | 0 | 0 | 622 / 1124 | 1233 | 164 |
+| partition-half | PASS | 13 | 2 | 0 | 0 | 548 / 619 | 1415 | 78 |
+| partition-hour | PASS | 10 | 118 | 0 | 0 | 562 / 629 | 2132 | 26 |
+| partition-three-way | PASS | 13 | 2 | 0 | 0 | 551 / 586 | 1451 | 77 |
+| partition-two-thirds | PASS | 13 | 2 | 0 | 0 | 552 / 663 | 1455 | 83 |
+| rotate-byzantine | PASS | 14 | 0 | 0 | 0 | 660 / 1135 | 0 | 244 |
+| rotate-halt | PASS | 16 | 4 | 0 | 0 | 568 / 1944 | 3008 | 115 |
+| rotate-kill-all | PASS | 26 | 2 | 0 | 0 | 538 / 634 | 19746 | 93 |
+| rotate-partition | PASS | 17 | 1 | 0 | 0 | 621 / 1047 | 2903 | 150 |
+| rotate-pause | PASS | 14 | 0 | 0 | 0 | 544 / 1311 | 0 | 96 |
+| rotate-whole | PASS | 22 | 0 | 0 | 0 | 547 / 757 | 0 | 129 |
+| clock-skew | PASS | 6 | 0 | 0 | 0 | 1054 / 1351 | 0 | 485 |
+| market-early-pulse | PASS | 4 | 0 | 0 | 0 | 50 / 72 | 0 | 6 |
+| storm-pause-45 | PASS | 4 | 0 | 0 | 0 | 578 / 607 | 875 | 388 |
+| storm-pause | PASS | 5 | 0 | 0 | 0 | 991 / 1308 | 0 | 219 |
+| storm-slow-links | PASS | 10 | 0 | 0 | 0 | 1376 / 1471 | 0 | 313 |
+| market-frozen-vendors | PASS | 128 | 0 | 0 | 0 | 199 / 654 | 0 | 160 |
