@@ -31,7 +31,7 @@ Neither had power loss, partitions, packet loss, disk faults or clock steps, and
 
 ## First run on 168 machines
 
-Commit `f1882da`, with the machines and faults listed in [Guarantees](../docs/guarantees.md#checked-run). No log held a panic.
+Commit `f1882da`, for 736 s on the same layout as the second run, with 22% Byzantine weight and without corrupted files. No log held a panic.
 
 | Finding | Detail |
 |---|---|
@@ -61,6 +61,22 @@ Both rehearsals ran commit `217b9b7` for the schedule's 935 s.
 |---|---|
 | 15 validators on loopback, with the process and market faults | Every row held at both periods. A first attempt was stopped because `oracle-lab byzantine` refused `report_frozen`, which only scenarios have. The `exit` probe reported it |
 | 10 validators, 3 standbys, 2 gateways and 3 clients on 18 machines, with part of the random mix | `last-value` failed for 3 nodes at each period, and all else held. Region 0 held 37% at this size, so its partition halted the chain and cut region 1 off from its only recorder. At 120 validators it holds 29%, so the row was left as it is. A region's power loss also killed a recorder, which was restarted: clients must be outside the regions' failure domains |
+
+## Second run on 168 machines
+
+Commit `2ef7d04`, run once, with the machines and faults listed in [Guarantees](../docs/guarantees.md#checked-run). The machines had idled for
+6 minutes of a fixed budget, so the generated schedule was edited before the launch: 30 s less at the start, 30 s less of the partition
+without a quorum, and 28 s less of the mix. No log held a panic, and all 19 behaviors fired.
+
+| Finding | Detail |
+|---|---|
+| The first run's failures did not recur | All 51 rounds of 3 s with 25% Byzantine weight were due and on time, and both handovers counted 40 of 40 new members |
+| `deadline` violated at the launch, at 3 s | Round 1 was skipped, and round 2 took 4,585 ms. The validators started between +4.9 s and +6.4 s from the genesis time, two to a core, and a standby flooded from +5 s. The cause is not diagnosed. The timeline excuses no launch, and was not changed afterwards |
+| `deadline` and `sampling` violated in round 253, at 3 s | It took 3,337 ms, and `standby-144` sampled 1,551 ms after `validator-57`. A region without power and crashed members left about 69% of the weight, under 2% loss. The cause is not diagnosed, and this run includes no fix |
+| Recovery at 3 s | A current round came 1,737 ms after the pause of a quorum, 3,440 ms after the partition without a quorum, and 4,222 ms after power loss everywhere |
+| Slow tail at 30 s | Stream events of healthy nodes in due rounds had a p50 of 1,232 ms and a p99 of 16,027 ms. That is within the deadline, and not diagnosed |
+
+The largest price error was 13.3 bps. All 16,399 forged answers were rejected, and 72 logs show an exit on the full disks of 36 machines.
 
 ## Limits of the check
 
