@@ -71,7 +71,7 @@ without a quorum, and 28 s less of the mix. No log held a panic, and all 19 beha
 | Finding | Detail |
 |---|---|
 | The first run's failures did not recur | All 51 rounds of 3 s with 25% Byzantine weight were due and on time, and both handovers counted 40 of 40 new members |
-| `deadline` violated at the launch, at 3 s | Round 1 was skipped, and round 2 took 4,585 ms. The validators started between +4.9 s and +6.4 s from the genesis time, two to a core, and a standby flooded from +5 s. The cause is not diagnosed. The timeline excuses no launch, and was not changed afterwards |
+| `deadline` violated at the launch, at 3 s | Round 1 was skipped, and round 2 took 4,585 ms. The validators started between +4.9 s and +6.4 s from the genesis time, two to a core, and a standby flooded from +5 s. That is an error of the run: a `--genesis-delay` of 22 s was too short to copy the deployment. The timeline excuses no launch, and was not changed afterwards |
 | `deadline` and `sampling` violated in round 253, at 3 s | It took 3,337 ms, and `standby-144` sampled 1,551 ms after `validator-57`. A region without power and crashed members left about 69% of the weight, under 2% loss. The cause is not diagnosed, and this run includes no fix |
 | Recovery at 3 s | A current round came 1,737 ms after the pause of a quorum, 3,440 ms after the partition without a quorum, and 4,222 ms after power loss everywhere |
 | Slow tail at 30 s | Stream events of healthy nodes in due rounds had a p50 of 1,232 ms and a p99 of 16,027 ms. That is within the deadline, and not diagnosed |
