@@ -35,11 +35,14 @@ const (
 // Listener is one of a node's ports.
 type Listener int
 
-// The listeners of a node.
+// The listeners of a node, and of the node of another network that a probe starts next to it.
 const (
 	PeerListener Listener = iota
 	APIListener
 	MetricsListener
+	ForeignPeerListener
+	ForeignAPIListener
+	ForeignMetricsListener
 	listenerCount
 )
 
@@ -61,6 +64,11 @@ func (h Host) GetMarketAddress() string { return fmt.Sprintf("127.0.0.1:%d", h.F
 // GetAddress returns the address of a listener of the host's node in a network.
 func (h Host) GetAddress(networkIndex int, listener Listener) string {
 	return net.JoinHostPort(h.Address, h.getPort(networkIndex, listener))
+}
+
+// GetLoopbackAddress returns the address of a listener that only the host itself uses.
+func (h Host) GetLoopbackAddress(networkIndex int, listener Listener) string {
+	return "127.0.0.1:" + h.getPort(networkIndex, listener)
 }
 
 // GetURL returns the API URL of the host's node in a network.

@@ -19,6 +19,10 @@ const (
 	FullDisk    Kind = "full_disk"    // A file takes all free space.
 	Rotation    Kind = "rotation"     // Members approve that the standbys replace the departing ones.
 	Probe       Kind = "probe"        // The host tests promises that need access to the machine.
+
+	SlowSubscriber Kind = "slow_subscriber" // A subscriber stops reading.
+	Overload       Kind = "overload"        // A client exceeds the connection and rate limits.
+	TrustProbe     Kind = "trust_probe"     // A node of another network dials, and a client is offered a round of retired keys.
 )
 
 // Kinds that the market file injects.

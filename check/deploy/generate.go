@@ -132,7 +132,7 @@ func (g *networkGenerator) createHome(ctx context.Context, hostIndex int) error 
 	home := filepath.Join(g.directory, host.Name)
 	arguments := []string{
 		"init", "--home", home, "--api-listen", ":" + host.getPort(g.networkIndex, APIListener),
-		"--metrics-listen", "127.0.0.1:" + host.getPort(g.networkIndex, MetricsListener),
+		"--metrics-listen", host.GetLoopbackAddress(g.networkIndex, MetricsListener),
 	}
 	if host.Role == Gateway {
 		// Two upstreams are in the gateway's region, and two in others.

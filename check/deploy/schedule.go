@@ -23,6 +23,7 @@ func buildSchedule(hosts []Host, seed uint64) []Fault {
 	s.addByzantineInterval()
 	s.addRecoveryFaults()
 	s.addRandomMix()
+	s.addFinalFaults()
 	slices.SortStableFunc(s.faults, func(a, b Fault) int { return cmp.Compare(a.BeginMs, b.BeginMs) })
 	return s.faults
 }
@@ -82,6 +83,16 @@ func (s *scheduler) addRandomMix() {
 	s.addRandomSequence([]Kind{PacketLoss, Reordering, Duplication}, 4, s.selectAll)
 	s.addRandomSequence([]Kind{PowerLoss, Partition, OneWayPartition, SlowLink}, 12, selectRegion)
 	s.addRandomSequence([]Kind{Pause, Crash}, 6, func() []int { return s.limitWeight(s.selectNewCommittee(), 0.1) })
+}
+
+// addFinalFaults ends with the step of a quorum's clocks, which outlasts the load: a step back would halt the chain.
+func (s *scheduler) addFinalFaults() {
+	probed := s.limitWeight(s.selectPermanentMembers(), 0.4)
+	s.add(TrustProbe, 907, 925, probed)
+	s.add(SlowSubscriber, 926, 956, probed)
+	s.add(Overload, 959, 974, probed)
+	// The step passes a sample time of the 30 s period, and lies between two rounds of the 3 s period.
+	s.add(ClockAhead, 976, 1200, s.limitWeight(s.selectNewCommittee(), 0.7))
 }
 
 // addRandomSequence cycles through kinds in a random order, so that each of them occurs.

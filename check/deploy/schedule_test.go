@@ -61,6 +61,21 @@ func TestRandomMixHasEveryKindUnderAUniqueName(t *testing.T) {
 	}
 }
 
+func TestLastFaultStepsTheClocksOfAQuorum(t *testing.T) {
+	deployment := buildFullDeployment(t, 1)
+	step := deployment.Faults[len(deployment.Faults)-1]
+	var steppedWeight, otherWeight int64
+	for index, host := range deployment.Hosts {
+		if slices.Contains(step.Hosts, index) {
+			steppedWeight += host.Weight
+		} else if !host.IsDeparting {
+			otherWeight += host.Weight
+		}
+	}
+	require.Equal(t, ClockAhead, step.Kind)
+	require.Greater(t, steppedWeight, 2*otherWeight)
+}
+
 func TestTooFewValidatorsAreRefused(t *testing.T) {
 	_, err := buildDeployment(Options{Addresses: make([]string, 10), StandbyCount: 1, GatewayCount: 1, RecorderCount: 1})
 	require.ErrorContains(t, err, "got 8 validators")

@@ -13,14 +13,15 @@ const (
 	clockToleranceMs = 100
 )
 
-// LogEntry is one line of an injector's log: the interval in which a fault began or ended, or a probe's result.
+// LogEntry is one line of an injector's log: the interval in which a fault began or ended, a probe's result or a node's output.
 type LogEntry struct {
 	Fault string          `json:"fault,omitzero"`
 	Begin verify.Interval `json:"begin_ms,omitzero"`
 	End   verify.Interval `json:"end_ms,omitzero"`
 
-	Network string        `json:"network,omitzero"`
-	Probe   *verify.Probe `json:"probe,omitzero"`
+	Network string         `json:"network,omitzero"`
+	Probe   *verify.Probe  `json:"probe,omitzero"`
+	Output  *verify.Output `json:"output,omitzero"`
 }
 
 // BuildTimeline returns a network's timeline, and the names of the scheduled faults that nobody injected.
@@ -35,6 +36,10 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 		case entry.Probe != nil:
 			if entry.Network == network {
 				timeline.Probes = append(timeline.Probes, *entry.Probe)
+			}
+		case entry.Output != nil:
+			if entry.Network == network {
+				timeline.Outputs = append(timeline.Outputs, *entry.Output)
 			}
 		case slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Name == entry.Fault }):
 			begins[entry.Fault], ends[entry.Fault] = mergeIntervals(begins[entry.Fault], entry.Begin), mergeIntervals(ends[entry.Fault], entry.End)

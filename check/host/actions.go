@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -29,20 +28,25 @@ func (r *runner) getActions(ctx context.Context, fault deploy.Fault) (begin, end
 	if fault.Kind == deploy.FullDisk && r.IsDedicated {
 		return r.fillDisk, r.freeDisk
 	}
-	doNothing := func(*node) error { return nil }
+	runOnce := func(action func(context.Context, *node) error) [2]nodeAction {
+		return [2]nodeAction{func(current *node) error { return action(ctx, current) }, func(*node) error { return nil }}
+	}
 	crash, terminate := stopWith(syscall.SIGKILL), stopWith(syscall.SIGTERM)
 	startByzantine := func(current *node) error { return r.startByzantine(current, fault.Hosts) }
 	byzantineActions := [2]nodeAction{chainActions(terminate, startByzantine), chainActions(terminate, r.startNode)}
 	actions, isInjected := map[deploy.Kind][2]nodeAction{
-		deploy.Pause:     {signalWith(syscall.SIGSTOP), signalWith(syscall.SIGCONT)},
-		deploy.Crash:     {crash, r.startNode},
-		deploy.Restart:   {terminate, r.startNode},
-		deploy.Wipe:      {chainActions(crash, wipeData), r.startNode},
-		deploy.Damage:    {chainActions(crash, damageData), r.startNode},
-		deploy.Byzantine: byzantineActions,
-		deploy.Outsider:  byzantineActions,
-		deploy.Rotation:  {func(current *node) error { return r.approveRotation(ctx, current) }, doNothing},
-		deploy.Probe:     {func(current *node) error { return r.runProbes(ctx, current) }, doNothing},
+		deploy.Pause:          {signalWith(syscall.SIGSTOP), signalWith(syscall.SIGCONT)},
+		deploy.Crash:          {crash, r.startNode},
+		deploy.Restart:        {terminate, r.startNode},
+		deploy.Wipe:           {chainActions(crash, wipeData), r.startNode},
+		deploy.Damage:         {chainActions(crash, damageData), r.startNode},
+		deploy.Byzantine:      byzantineActions,
+		deploy.Outsider:       byzantineActions,
+		deploy.Rotation:       runOnce(r.approveRotation),
+		deploy.Probe:          runOnce(r.runProbes),
+		deploy.SlowSubscriber: runOnce(r.runSubscriberProbe),
+		deploy.Overload:       runOnce(r.runOverloadProbes),
+		deploy.TrustProbe:     runOnce(r.runTrustProbes),
 	}[fault.Kind]
 	if !isInjected {
 		return nil, nil
@@ -83,8 +87,7 @@ func (r *runner) startByzantine(current *node, colluderIndexes []int) error {
 	command := []string{r.getProgram("oracle-lab"), "byzantine", "--home", current.home, "--behaviors", allBehaviors, "--market-config", r.getMarketFile()}
 	for _, index := range colluderIndexes {
 		var member proof.Member
-		content, err := os.ReadFile(r.getMemberFile(current, r.deployment.Hosts[index]))
-		if err := errors.Join(err, json.Unmarshal(content, &member)); err != nil {
+		if err := readJSON(r.getMemberFile(current, r.deployment.Hosts[index]), &member); err != nil {
 			return err
 		}
 		if index != r.Index {
@@ -107,7 +110,7 @@ func (r *runner) approveRotation(ctx context.Context, current *node) error {
 		}
 	}
 	return retry(ctx, func() error {
-		if header, err := fetchLatestHeader(ctx, current); err != nil || r.isRotationScheduled(current, header) {
+		if header, err := fetchLatestHeader(ctx, current); err != nil || isRotationScheduled(current, header) {
 			return err
 		}
 		if err := errors.Join(os.RemoveAll(proposalFile), r.runOracle(ctx, propose...)); err != nil {
@@ -118,11 +121,8 @@ func (r *runner) approveRotation(ctx context.Context, current *node) error {
 }
 
 // isRotationScheduled reports whether the other members' approvals have sufficed, as a replaced host may find.
-func (r *runner) isRotationScheduled(current *node, header *proof.Header) bool {
-	var genesis proof.Genesis
-	content, err := os.ReadFile(r.getGenesisFile(current))
-	return errors.Join(err, json.Unmarshal(content, &genesis)) == nil &&
-		(header.PendingCommitteeHash != proof.Hash{} || header.NextCommitteeHash != genesis.Committee.ComputeHash())
+func isRotationScheduled(current *node, header *proof.Header) bool {
+	return header.PendingCommitteeHash != proof.Hash{} || header.NextCommitteeHash != current.genesis.Committee.ComputeHash()
 }
 
 func fetchLatestHeader(ctx context.Context, current *node) (*proof.Header, error) {

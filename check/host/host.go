@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/check/deploy"
+	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/verify"
 )
 
@@ -35,7 +36,9 @@ type Options struct {
 // node is the host's validator or gateway in one network.
 type node struct {
 	process
-	network, home, url string
+	network, home, url, metricsURL string
+	networkIndex                   int
+	genesis                        proof.Genesis
 }
 
 type runner struct {
@@ -72,14 +75,17 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	market := &process{logPath: r.getOutputPath("market.log"), reportExit: r.addError}
 	market.start(r.getProgram("oracle"), "market", "--config", r.getMarketFile(), "--listen", r.host.GetMarketAddress())
 	r.addError(r.applyToNodes(r.startNode))
-	var faults sync.WaitGroup
+	var tasks sync.WaitGroup
+	for _, current := range r.nodes {
+		tasks.Go(func() { r.collectOutput(ctx, current) })
+	}
 	for _, fault := range deployment.Faults {
 		if slices.Contains(fault.Hosts, r.Index) && r.getTime(fault.EndMs).After(r.startTime) {
-			faults.Go(func() { r.runFault(ctx, fault) })
+			tasks.Go(func() { r.runFault(ctx, fault) })
 		}
 	}
 	<-ctx.Done()
-	faults.Wait()
+	tasks.Wait()
 	r.addError(r.applyToNodes(stopWith(syscall.SIGTERM)))
 	market.stop(syscall.SIGKILL)
 	return r.err
@@ -88,13 +94,14 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 // installNodes copies the files that an operator backs up into each home.
 func (r *runner) installNodes() error {
 	for index, network := range r.deployment.Networks {
-		current := &node{network: network, home: filepath.Join(r.DataDirectory, r.host.Name+"-"+network), url: r.host.GetURL(index)}
+		current := &node{network: network, networkIndex: index, home: filepath.Join(r.DataDirectory, r.host.Name+"-"+network)}
+		current.url, current.metricsURL = r.host.GetURL(index), "http://"+r.host.GetLoopbackAddress(index, deploy.MetricsListener)+"/metrics"
 		current.logPath = r.getOutputPath(network + ".log")
 		current.isExitExcused = r.isDiskFull.Load
 		current.reportExit = func(err error) { r.logProbe(current, verify.ExitProbe, err) }
 		r.nodes = append(r.nodes, current)
 		sources, err := filepath.Glob(filepath.Join(r.DeploymentDirectory, network, r.host.Name, "*.*"))
-		err = errors.Join(err, os.MkdirAll(current.home, 0o700))
+		err = errors.Join(err, os.MkdirAll(current.home, 0o700), readJSON(r.getGenesisFile(current), &current.genesis))
 		for _, source := range append(sources, r.getGenesisFile(current)) {
 			err = errors.Join(err, copyFile(source, filepath.Join(current.home, filepath.Base(source))))
 		}
@@ -116,6 +123,14 @@ func extractData(home string) error {
 	}
 	defer archive.Close()
 	return os.CopyFS(filepath.Join(home, "data"), archive)
+}
+
+func readJSON(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(content, value)
 }
 
 func copyFile(source, destination string) error {

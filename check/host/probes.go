@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,9 +14,6 @@ import (
 	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/verify"
 )
-
-// maxSubscriberCount is a validator's limit in docs/api.md.
-const maxSubscriberCount = 64
 
 var sampleTimePattern = regexp.MustCompile(`("sampled_at_ms":\s*)\d+`)
 
@@ -30,6 +26,35 @@ func (r *runner) runProbes(ctx context.Context, current *node) error {
 	r.logProbe(current, verify.BundleProbe, r.probeBundle(ctx, current, header.Round))
 	r.logProbe(current, verify.LimitsProbe, probeLimits(ctx, current.url))
 	return nil
+}
+
+func (r *runner) runSubscriberProbe(ctx context.Context, current *node) error {
+	header, err := fetchLatestHeader(ctx, current)
+	if err == nil {
+		r.logProbe(current, verify.SlowSubscriberProbe, probeSlowSubscriber(ctx, current.url, current.genesis.Committee.Pairs, header.Round, stallDuration))
+	}
+	return err
+}
+
+func (r *runner) runOverloadProbes(ctx context.Context, current *node) error {
+	r.logProbe(current, verify.ConnectionLimitProbe, probeConnectionLimit(ctx, current.url, maxConnectionCount))
+	r.logProbe(current, verify.RateLimitProbe, probeRateLimit(ctx, current.url, maxRequestsPerSecond))
+	return nil
+}
+
+func (r *runner) runTrustProbes(ctx context.Context, current *node) error {
+	r.logProbe(current, verify.ForeignNetworkProbe, r.probeForeignNode(ctx, current))
+	err := retry(ctx, func() error {
+		header, err := fetchLatestHeader(ctx, current)
+		if err == nil && header.CommitteeHash == current.genesis.Committee.ComputeHash() {
+			return fmt.Errorf("the genesis committee is still active in round %d", header.Round)
+		}
+		return err
+	})
+	if err == nil {
+		r.logProbe(current, verify.RetiredKeysProbe, r.probeRetiredKeys(ctx, current))
+	}
+	return err
 }
 
 func (r *runner) probeLock(ctx context.Context, current *node) error {
@@ -62,37 +87,4 @@ func (r *runner) probeBundle(ctx context.Context, current *node, round int64) er
 		return fmt.Errorf("audit accepted round %d with altered sampled_at_ms", round)
 	}
 	return ctx.Err()
-}
-
-func probeLimits(ctx context.Context, url string) error {
-	// Each response stays open until this cancellation, so that the streams add up.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	getStatusCode := func(path string) (int, error) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+path, nil)
-		if err != nil {
-			return 0, err
-		}
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return 0, err
-		}
-		context.AfterFunc(ctx, func() { response.Body.Close() })
-		return response.StatusCode, nil
-	}
-	for path, expected := range map[string]int{
-		"/v1/rounds?limit=1001": http.StatusBadRequest,
-		"/v1/rounds/latest?pairs=BTC-USD" + strings.Repeat(",BTC-USD", 512): http.StatusBadRequest,
-		"/v1/prices/" + strings.Repeat("A", 32<<10):                         http.StatusRequestHeaderFieldsTooLarge,
-	} {
-		if statusCode, err := getStatusCode(path); statusCode != expected {
-			return errors.Join(fmt.Errorf("%.40s has status %d, expected %d", path, statusCode, expected), errors.Unwrap(err))
-		}
-	}
-	for range maxSubscriberCount + 1 {
-		if statusCode, err := getStatusCode("/v1/stream?pairs=BTC-USD"); err != nil || statusCode == http.StatusServiceUnavailable {
-			return err
-		}
-	}
-	return fmt.Errorf("none of %d subscribers was refused", maxSubscriberCount+1)
 }

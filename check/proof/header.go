@@ -8,8 +8,8 @@ import (
 	blst "github.com/supranational/blst/bindings/go"
 )
 
-// SignatureTag is the BLS domain separation tag of votes.
-const SignatureTag = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+// signatureTag is the BLS domain separation tag of votes.
+const signatureTag = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 
 var voteKindCodes = map[string]byte{"notarize": 1, "nullify": 2, "finalize": 3}
 
@@ -72,7 +72,7 @@ func (v Vote) verifySignature(networkID Hash, height int64, committee *Committee
 		}
 	}
 	signature := new(blst.P1Affine).Uncompress(v.Signature)
-	if signature == nil || !signature.FastAggregateVerify(true, keys, v.BuildMessage(networkID, height), []byte(SignatureTag)) {
+	if signature == nil || !signature.FastAggregateVerify(true, keys, v.BuildMessage(networkID, height), []byte(signatureTag)) {
 		return errors.New("invalid vote signature")
 	}
 	return nil

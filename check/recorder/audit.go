@@ -16,7 +16,26 @@ const (
 	historyAttempts   = 5
 	// quoteAgeMs bounds how long before its report a healthy member fetched a quote.
 	quoteAgeMs = 1000
+	// gatewayLag bounds how long after a validator a healthy gateway has a round.
+	gatewayLag = 2 * time.Second
 )
+
+func (r *recorder) startNextAudit(ctx context.Context) {
+	round := r.nextAuditRound
+	r.nextAuditRound += int64(r.Count)
+	r.tasks.Go(func() { r.auditRound(ctx, round) })
+}
+
+// auditEarlyRounds covers the rounds that a quorum with stepped clocks has published before their sample times.
+func (r *recorder) auditEarlyRounds(ctx context.Context) {
+	sleep(ctx, gatewayLag)
+	var latest proof.Header
+	answer := r.getFromGateways(ctx, record.Event{Kind: record.Latest, Path: "/v1/rounds/latest"})
+	_ = json.Unmarshal([]byte(answer.Body), &latest) // Package verify reports each round that lacks an audit.
+	for r.nextAuditRound <= latest.Round {
+		r.startNextAudit(ctx)
+	}
+}
 
 // auditRound records the round's transcript from a gateway and from one more node, its committee, and the true prices.
 func (r *recorder) auditRound(ctx context.Context, round int64) {

@@ -35,6 +35,7 @@ type recorder struct {
 	writer             *record.Writer
 	client             *http.Client
 	ownNodes, gateways []record.Node
+	nextAuditRound     int64
 	tasks              sync.WaitGroup
 }
 
@@ -45,6 +46,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 		return err
 	}
 	r := &recorder{Options: options, writer: writer, client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 16}}}
+	r.nextAuditRound = int64(r.Index + 1)
 	defer r.client.CloseIdleConnections()
 	for _, node := range options.Nodes {
 		if node.Recorder == options.Index {
@@ -57,10 +59,13 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	// Audits outlive the load, so that its last rounds get their transcripts.
 	auditContext, stopAudits := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopAudits()
-	r.startLoad(ctx, auditContext)
-	<-ctx.Done()
+	r.startLoad(ctx)
+	for sleep(ctx, time.Until(time.UnixMilli(r.Genesis.SampleTimeMs(r.nextAuditRound)))) {
+		r.startNextAudit(auditContext)
+	}
 	writer.Append(&record.Event{Kind: record.End, ReceivedMs: time.Now().UnixMilli()})
 	defer time.AfterFunc(bulkTimeout, stopAudits).Stop()
+	r.auditEarlyRounds(auditContext)
 	for _, node := range r.ownNodes {
 		r.tasks.Go(func() { r.readFinalState(context.WithoutCancel(ctx), node) })
 	}
@@ -68,7 +73,7 @@ func Run(ctx context.Context, options Options, output io.Writer) error {
 	return writer.Close()
 }
 
-func (r *recorder) startLoad(ctx, auditContext context.Context) {
+func (r *recorder) startLoad(ctx context.Context) {
 	for _, node := range r.ownNodes {
 		r.tasks.Go(func() { r.subscribe(ctx, []record.Node{node}, 0) })
 		r.tasks.Go(func() { r.probeNode(ctx, node) })
@@ -80,11 +85,6 @@ func (r *recorder) startLoad(ctx, auditContext context.Context) {
 		r.tasks.Go(func() { r.runConsumer(ctx, kind, command) })
 	}
 	r.tasks.Go(func() { r.generateReads(ctx) })
-	r.tasks.Go(func() {
-		for round := int64(r.Index + 1); sleep(ctx, time.Until(time.UnixMilli(r.Genesis.SampleTimeMs(round)))); round += int64(r.Count) {
-			r.tasks.Go(func() { r.auditRound(auditContext, round) })
-		}
-	})
 }
 
 // fetch requests event.Path from node and fills in the event, except for its body.

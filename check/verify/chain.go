@@ -30,6 +30,7 @@ func (v *verifier) checkAgreement(promise *Promise) {
 		}
 	}
 	slices.SortFunc(v.chain, func(a, b *publishedRound) int { return cmp.Compare(a.Round, b.Round) })
+	v.quorumStep = v.findQuorumStep()
 	for _, event := range v.events[record.Numbered] {
 		if event.StatusCode == http.StatusGone && !v.isFromByzantine(event) {
 			var body struct {

@@ -57,7 +57,7 @@ func (v *verifier) verifyLiquidatorLine(event *record.Event, lastRound int64) (i
 	if fieldCount == 0 || round == nil || number <= lastRound {
 		return lastRound, fmt.Errorf("%q names no published round after %d", event.Body, lastRound)
 	}
-	isStale := event.ReceivedMs-round.TimestampMs > 2*v.genesis.PeriodMs+v.genesis.MaxClockSkewMs+clockMarginMs
+	isStale := event.ReceivedMs-round.TimestampMs > v.getStalenessLimitMs()+clockMarginMs
 	hasPrice := slices.ContainsFunc(round.Prices, func(result pairResult) bool { return result.Price != 0 })
 	if liquidatedCount > 0 && (isStale || !hasPrice) {
 		return number, fmt.Errorf("%q uses a stale or unpriced round", event.Body)

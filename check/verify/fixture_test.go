@@ -16,10 +16,11 @@ import (
 
 const (
 	genesisMs = 1_800_000_000_000
-	periodMs  = 1000
+	periodMs  = 2000
 	// truePrice is the code of 100.
-	truePrice  = proof.Price(1 + 20*90_000_000)
-	roundCount = 14
+	truePrice   = proof.Price(1 + 20*90_000_000)
+	roundCount  = 14
+	clockStepMs = 1200
 	// Members a to d approve in approvalRound that e replaces d.
 	approvalRound = 10
 )
@@ -39,7 +40,11 @@ func encode(value any) string {
 
 func deriveKeys(name string) (ed25519.PrivateKey, *blst.SecretKey) {
 	seed := sha256.Sum256([]byte(name))
-	return ed25519.NewKeyFromSeed(seed[:]), blst.KeyGen(seed[:])
+	return ed25519.NewKeyFromSeed(seed[:]), proof.DeriveBLSKey(seed)
+}
+
+func deriveSalt(name string, round int64) proof.Hash {
+	return sha256.Sum256(fmt.Append(nil, name, round))
 }
 
 func buildCommittee(previousHash proof.Hash, names ...string) *proof.Committee {
@@ -54,15 +59,11 @@ func buildCommittee(previousHash proof.Hash, names ...string) *proof.Committee {
 }
 
 func certify(committee *proof.Committee, header *proof.Header, signerCount int) string {
-	certificate := proof.Certificate{Vote: proof.Vote{Kind: "finalize", BlockHash: header.ComputeHash()}, Signers: proof.NewBitmap(len(committee.Members))}
-	var aggregate blst.P1Aggregate
-	for index, member := range committee.Members[:signerCount] {
-		_, key := deriveKeys(member.Name)
-		aggregate.Add(new(blst.P1Affine).Sign(key, certificate.BuildMessage(header.NetworkID, header.Height), []byte(proof.SignatureTag)), false)
-		certificate.Signers.SetBit(index)
+	var seeds []proof.Hash
+	for _, member := range committee.Members[:signerCount] {
+		seeds = append(seeds, sha256.Sum256([]byte(member.Name)))
 	}
-	certificate.Signature = aggregate.ToAffine().Compress()
-	return encode(certificate)
+	return encode(proof.Certify(committee, header, seeds))
 }
 
 func signCommit(name string, parent *proof.Header, commit proof.Commit) proof.Commit {
@@ -79,7 +80,7 @@ type defects struct {
 	withholder string
 }
 
-// fixture is the record of a small correct run, with a partition, a vendor outage and a handover.
+// fixture is the record of a small correct run, with a partition, a vendor outage, a handover and a step of all clocks.
 type fixture struct {
 	record.Record
 	timeline Timeline
@@ -106,14 +107,19 @@ func buildFixture(defects defects) *fixture {
 	f := &fixture{bodies: map[int64]*roundBody{}, timeline: Timeline{FormatVersion: 1, Departing: []string{"d"}, Joining: []string{"e"}}}
 	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
 	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
-	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(12, 0), getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
+	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(13, 0), getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
+	step := Interval{getTime(roundCount-1, 300), getTime(roundCount+2, 0)}
 	f.timeline.Faults = []Fault{
 		{Name: "partition", Effect: Partition, Nodes: []string{"a", "b"}, Possible: partition, Certain: partition},
 		{Name: "outage", Effect: NoSources, Possible: outage, Certain: outage},
 		{Name: "crash", Effect: Down, Nodes: []string{"c"}, Possible: crash, Certain: crash},
+		{Name: "step", Effect: Clock, Nodes: []string{"a", "b", "c", "d", "e"}, Possible: step, Certain: step, ClockOffsetMs: clockStepMs},
 	}
 	for _, promise := range probedPromises {
 		f.timeline.Probes = append(f.timeline.Probes, Probe{Promise: promise, Node: "a"})
+	}
+	for _, source := range []string{LogSource, MetricsSource} {
+		f.timeline.Outputs = append(f.timeline.Outputs, Output{Node: "b", Source: source, Tokens: []string{"started", "0.012345678"}})
 	}
 	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
 	parent := f.Genesis.BuildHeader()
@@ -126,7 +132,7 @@ func buildFixture(defects defects) *fixture {
 		}
 		transcript := &proof.Transcript{Seal: proof.Seal{Height: parent.Height + 1, ParentHash: parent.ComputeHash(), Round: round}}
 		for index, member := range committee.Members {
-			reveal := proof.Reveal{MemberIndex: index, SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
+			reveal := proof.Reveal{MemberIndex: index, Salt: deriveSalt(member.Name, round), SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
 			switch round {
 			case approvalRound:
 				reveal.Approvals = []proof.Hash{nextCommittee.ComputeHash()}
@@ -155,7 +161,7 @@ func buildFixture(defects defects) *fixture {
 	f.add(stale)
 	endMs := getTime(roundCount, 900)
 	f.add(record.Event{Kind: record.End, ReceivedMs: endMs})
-	f.add(record.Event{Kind: record.Status, Path: "0", Node: "d", SentMs: endMs, ReceivedMs: endMs, Body: `{"state": "retired"}`})
+	f.add(record.Event{Kind: record.Status, Path: "0", Node: "d", SentMs: endMs, ReceivedMs: endMs, Body: fmt.Sprintf(`{"state": "retired", "time_ms": %d}`, endMs+clockStepMs)})
 	f.add(record.Event{Kind: record.Evidence, Path: "0", Node: "a", SentMs: endMs, ReceivedMs: endMs, Body: `{"evidence": []}`})
 	return f
 }

@@ -13,7 +13,11 @@ const clockMarginMs = 500
 // isDue reports whether an honest quorum was connected from the round's sample time until it was
 // published or its deadline passed.
 func (v *verifier) isDue(number int64) bool {
-	interval := Interval{v.genesis.SampleTimeMs(number), v.genesis.SampleTimeMs(number + 1)}
+	sampleMs := v.getSampleTimeMs(number)
+	if sampleMs == v.getSampleTimeMs(number+1) {
+		return false // A quorum's clocks stepped past the whole round.
+	}
+	interval := Interval{sampleMs, sampleMs + v.genesis.PeriodMs}
 	if round := v.rounds[number]; round != nil {
 		interval[1] = max(interval[0], min(interval[1], round.firstReceivedMs))
 	}
@@ -22,14 +26,14 @@ func (v *verifier) isDue(number int64) bool {
 
 // checkDeadlines requires that a client receives each due round r by the sample time of round r+1.
 func (v *verifier) checkDeadlines(promise *Promise) {
-	for number := int64(1); number <= v.getRoundAt(v.endMs); number++ {
+	for number := int64(1); number <= v.countScheduledRounds(v.endMs); number++ {
 		if !v.isDue(number) {
 			continue
 		}
 		if round := v.rounds[number]; round == nil {
 			promise.expect(false, "round %d was due and was not published", number)
 		} else {
-			delayMs := round.firstReceivedMs - v.genesis.SampleTimeMs(number)
+			delayMs := round.firstReceivedMs - v.getSampleTimeMs(number)
 			promise.expect(delayMs <= v.genesis.PeriodMs, "round %d was first received %d ms after its sample time", number, delayMs)
 		}
 	}
@@ -90,21 +94,31 @@ func (v *verifier) checkLastValue(promise *Promise) {
 	}
 }
 
-// checkStaleness requires the stale flag on an old latest value, and forbids it on a fresh one at a healthy node.
+func (v *verifier) getStalenessLimitMs() int64 {
+	return 2*v.genesis.PeriodMs + v.genesis.MaxClockSkewMs
+}
+
+// listLatestAnswers returns the latest values from honest nodes with correct clocks.
+func (v *verifier) listLatestAnswers() []answer {
+	return slices.DeleteFunc(slices.Clone(v.answers), func(item answer) bool {
+		return item.Kind != record.Latest || v.isAffected(item.Node, getInterval(item.Event), Clock, Byzantine)
+	})
+}
+
+// checkStaleness requires the stale flag on an old latest value.
 func (v *verifier) checkStaleness(promise *Promise) {
-	limitMs := 2*v.genesis.PeriodMs + v.genesis.MaxClockSkewMs
-	oldCount := 0
-	for _, answer := range v.answers {
-		interval := getInterval(answer.Event)
-		if answer.Kind != record.Latest || v.isAffected(answer.Node, interval, Clock, Byzantine) {
-			continue
-		}
-		if ageMs := answer.SentMs - answer.body.TimestampMs; ageMs > limitMs+clockMarginMs {
-			oldCount++
+	for _, answer := range v.listLatestAnswers() {
+		if ageMs := answer.SentMs - answer.body.TimestampMs; ageMs > v.getStalenessLimitMs()+clockMarginMs {
 			promise.expect(answer.IsStale, "%s: a value of age %d ms is not marked stale", describe{answer.Event}, ageMs)
-		} else if answer.ReceivedMs-answer.body.TimestampMs < limitMs-clockMarginMs && v.isHealthy(answer.Node, interval) {
+		}
+	}
+}
+
+// checkFreshness forbids the stale flag on a fresh latest value at a healthy node.
+func (v *verifier) checkFreshness(promise *Promise) {
+	for _, answer := range v.listLatestAnswers() {
+		if ageMs := answer.ReceivedMs - answer.body.TimestampMs; ageMs < v.getStalenessLimitMs()-clockMarginMs && v.isHealthy(answer.Node, getInterval(answer.Event)) {
 			promise.expect(!answer.IsStale, "%s: a value of age %d ms is marked stale", describe{answer.Event}, ageMs)
 		}
 	}
-	v.addFigure("answers with a value past the staleness limit", oldCount)
 }

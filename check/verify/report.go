@@ -79,7 +79,7 @@ func formatDistribution(values []float64) string {
 func (v *verifier) measure() {
 	var ages, latencies []float64
 	for _, answer := range v.answers {
-		sampleMs := v.genesis.SampleTimeMs(answer.body.Round)
+		sampleMs := v.getSampleTimeMs(answer.body.Round)
 		isLive := answer.Kind == record.Stream && answer.SentMs < sampleMs
 		if isLive && v.isDue(answer.body.Round) && v.isHealthy(answer.Node, Interval{sampleMs, answer.ReceivedMs}) {
 			ages = append(ages, float64(answer.ReceivedMs-min(sampleMs, answer.body.TimestampMs)))
@@ -96,7 +96,7 @@ func (v *verifier) measure() {
 			errorCount++
 		}
 	}
-	v.addFigure("rounds published, of those scheduled", fmt.Sprintf("%d of %d", len(v.chain), v.getRoundAt(v.endMs)))
+	v.addFigure("rounds published, of those scheduled", fmt.Sprintf("%d of %d", len(v.chain), v.countScheduledRounds(v.endMs)))
 	v.addFigure("ms from the sample to the stream event of a healthy node, in due rounds", formatDistribution(ages))
 	v.addFigure("ms per read of the latest value at healthy nodes", formatDistribution(latencies))
 	v.addFigure("failed reads of the latest value at healthy nodes, and across partitions", errorCount)
@@ -107,7 +107,7 @@ func (v *verifier) measure() {
 
 func (v *verifier) summarizeFault(fault *Fault) string {
 	scheduledCount, dueCount, publishedCount, leastShare := 0, 0, 0, 1.0
-	for number := max(1, v.getRoundAt(fault.Possible[0]-1)+1); number <= v.getRoundAt(min(fault.Possible[1], v.endMs)); number++ {
+	for number := max(1, v.getRoundAt(fault.Possible[0]-1)+1); number <= v.countScheduledRounds(min(fault.Possible[1], v.endMs)); number++ {
 		scheduledCount++
 		if v.isDue(number) {
 			dueCount++

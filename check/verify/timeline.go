@@ -54,6 +54,7 @@ type Timeline struct {
 	Departing []string `json:"departing"`
 	Joining   []string `json:"joining"`
 	Probes    []Probe  `json:"probes"`
+	Outputs   []Output `json:"outputs"`
 }
 
 func (t *Timeline) validate(nodes []record.Node) error {
@@ -115,9 +116,13 @@ func (v *verifier) hasHealthyQuorum(committee *proof.Committee, interval Interva
 	return committee.IsQuorum(committee.SumWeight(func(index int) bool { return v.isHealthy(committee.Members[index].Name, interval) }))
 }
 
+func (f *Fault) sumWeight(committee *proof.Committee) int64 {
+	return committee.SumWeight(func(index int) bool { return slices.Contains(f.Nodes, committee.Members[index].Name) })
+}
+
 // preventsQuorum reports whether the fault alone leaves no connected quorum.
 func (f *Fault) preventsQuorum(committee *proof.Committee) bool {
-	weight := committee.SumWeight(func(index int) bool { return slices.Contains(f.Nodes, committee.Members[index].Name) })
+	weight := f.sumWeight(committee)
 	if committee.IsQuorum(committee.TotalWeight() - weight) {
 		return false
 	}

@@ -32,9 +32,10 @@ type verifier struct {
 	report        Report
 
 	// The first checks fill these in for the later ones.
-	answers []answer
-	chain   []*publishedRound
-	rounds  map[int64]*publishedRound
+	answers    []answer
+	chain      []*publishedRound
+	rounds     map[int64]*publishedRound
+	quorumStep *Fault
 }
 
 // Run checks the records of all recorders of one network.
@@ -64,15 +65,23 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"halt", v.checkHalt},
 		{"last-value", v.checkLastValue},
 		{"staleness", v.checkStaleness},
+		{"freshness", v.checkFreshness},
 		{"accuracy", v.checkAccuracy},
 		{"rotation", v.checkRotation},
 		{"evidence", v.checkEvidence},
 		{"consumers", v.checkConsumers},
 		{"sampling", v.checkSampling},
+		{"clock-step", v.checkClockStep},
+		{"secrecy", v.checkSecrecy},
 		{ExitProbe, v.checkProbes},
 		{LockProbe, v.checkProbes},
 		{BundleProbe, v.checkProbes},
 		{LimitsProbe, v.checkProbes},
+		{ConnectionLimitProbe, v.checkProbes},
+		{RateLimitProbe, v.checkProbes},
+		{SlowSubscriberProbe, v.checkProbes},
+		{ForeignNetworkProbe, v.checkProbes},
+		{RetiredKeysProbe, v.checkProbes},
 		{InjectionProbe, v.checkInjection},
 	} {
 		promise := &Promise{Name: check.name}
@@ -135,6 +144,6 @@ func (v *verifier) getRoundAt(timeMs int64) int64 {
 
 // getLifetime returns the interval from the round's sample time until a client first received it.
 func (v *verifier) getLifetime(round *publishedRound) Interval {
-	sampleMs := v.genesis.SampleTimeMs(round.Round)
+	sampleMs := v.getSampleTimeMs(round.Round)
 	return Interval{min(sampleMs, round.firstReceivedMs), max(sampleMs, round.firstReceivedMs)}
 }

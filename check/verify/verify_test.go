@@ -2,8 +2,10 @@ package verify
 
 import (
 	"bytes"
+	"encoding/base64"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -61,6 +63,14 @@ func stepClock(f *fixture) {
 	f.timeline.Faults[len(f.timeline.Faults)-1].ClockOffsetMs = 15_000
 }
 
+var leakedSalt = deriveSalt("b", 2)
+
+func addToken(node, source, token string) func(*fixture) {
+	return func(f *fixture) {
+		f.timeline.Outputs = append(f.timeline.Outputs, Output{Node: node, Source: source, Tokens: []string{token}})
+	}
+}
+
 func failProbe(promise string) func(*fixture) {
 	return func(f *fixture) {
 		f.timeline.Probes = append(f.timeline.Probes, Probe{Promise: promise, Node: "a", Error: "failed"})
@@ -95,6 +105,10 @@ func delayRound(f *fixture, round int64) {
 	}
 }
 
+func removeRound(f *fixture, round int) {
+	f.Events = slices.DeleteFunc(f.Events, func(event *record.Event) bool { return event.Path == strconv.Itoa(round) })
+}
+
 func refuse(event *record.Event, statusCode int, body string) {
 	event.StatusCode, event.Body, event.Certificate = statusCode, body, ""
 }
@@ -122,9 +136,7 @@ var doctoredRecords = []struct {
 	{promise: "order", name: "stream omits a round", doctor: func(f *fixture) { f.find(record.Stream, 3).Round = 1 }},
 	{promise: "order", name: "stream repeats a round", doctor: func(f *fixture) { f.find(record.Stream, 3).Round = 3 }},
 	{promise: "order", name: "another round than requested", doctor: func(f *fixture) { f.find(record.Numbered, 3).Round = 2 }},
-	{promise: "order", name: "break in the chain", doctor: func(f *fixture) {
-		f.Events = slices.DeleteFunc(f.Events, func(event *record.Event) bool { return event.Path == "2" })
-	}},
+	{promise: "order", name: "break in the chain", doctor: func(f *fixture) { removeRound(f, 2) }},
 	{promise: "eligibility", name: "reveal that opens no commit", doctor: func(f *fixture) { replaceText(f.find(record.Reveals, 2), `"100.00003"`, `"100.00004"`) }},
 	{promise: "eligibility", name: "reveal of a non-member", doctor: func(f *fixture) {
 		replaceText(f.find(record.Reveals, 2), `"member_index":3,"salt"`, `"member_index":4,"salt"`)
@@ -158,7 +170,7 @@ var doctoredRecords = []struct {
 	{promise: "last-value", name: "refusal during a partition", doctor: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
 	{promise: "last-value", name: "silence during a partition", doctor: func(f *fixture) { refuse(f.find(record.Latest, -3), 0, "") }},
 	{promise: "staleness", name: "old value not marked", doctor: func(f *fixture) { f.find(record.Latest, -3).IsStale = false }},
-	{promise: "staleness", name: "fresh value marked", doctor: func(f *fixture) { f.find(record.Latest, 2).IsStale = true }},
+	{promise: "freshness", name: "fresh value marked", doctor: func(f *fixture) { f.find(record.Latest, 2).IsStale = true }},
 	{promise: "accuracy", name: "price 60 bps off", doctor: func(f *fixture) { replaceText(f.find(record.Truth, 2), "100", "100.6") }},
 	{promise: "rotation", name: "unapproved change", doctor: func(f *fixture) { f.timeline.Departing = []string{"c"} }},
 	{promise: "rotation", name: "member never retires", doctor: func(f *fixture) { replaceText(f.find(record.Status, 0), "retired", "active") }},
@@ -173,6 +185,24 @@ var doctoredRecords = []struct {
 	{promise: "consumers", name: "liquidation without a price", doctor: func(f *fixture) { replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ") }},
 	{promise: "sampling", name: "late sample", defects: delaySample(maxSamplingSpreadMs + 1)},
 	{promise: "sampling", name: "member follows its stepped clock", doctor: stepClock},
+	{promise: "clock-step", name: "step is noticed only at the next round", defects: defects{editReveal: func(round int64, reveal *proof.Reveal) {
+		if round == roundCount {
+			reveal.SampledAtMs += clockStepMs
+		}
+	}}},
+	{promise: "clock-step", name: "no round after the step", doctor: func(f *fixture) { removeRound(f, roundCount) }},
+	{promise: "deadline", name: "late by the quorum's stepped clocks", doctor: func(f *fixture) {
+		step := &f.timeline.Faults[len(f.timeline.Faults)-1]
+		step.Possible[0], step.Certain[0], step.ClockOffsetMs = getTime(8, 0), getTime(8, 0), periodMs
+	}},
+	{promise: "secrecy", name: "salt in the log of a peer", doctor: addToken("a", LogSource, leakedSalt.String())},
+	{promise: "secrecy", name: "salt in base64", doctor: addToken("b", LogSource, base64.StdEncoding.EncodeToString(leakedSalt[:]))},
+	{promise: "secrecy", name: "price in a metric", doctor: addToken("b", MetricsSource, "1.0000001e+02")},
+	{promise: ConnectionLimitProbe, name: "failed probe", doctor: failProbe(ConnectionLimitProbe)},
+	{promise: RateLimitProbe, name: "failed probe", doctor: failProbe(RateLimitProbe)},
+	{promise: SlowSubscriberProbe, name: "failed probe", doctor: failProbe(SlowSubscriberProbe)},
+	{promise: ForeignNetworkProbe, name: "failed probe", doctor: failProbe(ForeignNetworkProbe)},
+	{promise: RetiredKeysProbe, name: "failed probe", doctor: failProbe(RetiredKeysProbe)},
 	{promise: ExitProbe, name: "failed probe", doctor: failProbe(ExitProbe)},
 	{promise: LockProbe, name: "failed probe", doctor: failProbe(LockProbe)},
 	{promise: BundleProbe, name: "failed probe", doctor: failProbe(BundleProbe)},

@@ -50,7 +50,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	deploymentDirectory := filepath.Join(directory, "deployment")
 	_, err = runCommand(t.Context(), append([]string{
 		"generate", "--programs", directory, "--standbys=1", "--gateways=1", "--pairs=21", "--periods=1s", "--genesis-delay=2s",
-		fmt.Sprintf("--first-port=%d", findFreePorts(4*hostCount)), deploymentDirectory,
+		fmt.Sprintf("--first-port=%d", findFreePorts(7*hostCount)), deploymentDirectory,
 	}, slices.Repeat([]string{"127.0.0.1"}, hostCount)...)...)
 	require.NoError(t, err)
 
@@ -61,6 +61,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	deployment.Faults = []deploy.Fault{
 		{Name: "rotation", Kind: deploy.Rotation, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0, 1, 2, 3, 4}},
 		{Name: "probe", Kind: deploy.Probe, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0}},
+		{Name: "trust", Kind: deploy.TrustProbe, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0}},
 	}
 	for index, kind := range map[int]deploy.Kind{3: deploy.Pause, 4: deploy.Byzantine, 6: deploy.Wipe, 7: deploy.Damage, 8: deploy.Crash, 10: deploy.Restart} {
 		deployment.Faults = append(deployment.Faults, deploy.Fault{Name: string(kind), Kind: kind, BeginMs: beginMs, EndMs: beginMs + 1000, Hosts: []int{index}})
@@ -87,7 +88,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		entries, _ := readLogs(logFiles)
-		return len(slices.DeleteFunc(entries, func(entry deploy.LogEntry) bool { return entry.Begin[0] == 0 })) == 12
+		return len(slices.DeleteFunc(entries, func(entry deploy.LogEntry) bool { return entry.Begin[0] == 0 })) == 13
 	}, waitTimeout, 50*time.Millisecond, "not every host has begun its faults")
 	stopHosts()
 	require.NoError(t, hosts.Wait())
@@ -98,7 +99,10 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(text), &timeline))
 	require.Len(t, timeline.Faults, len(deployment.Faults))
 	require.Equal(t, [][]string{{"validator-2"}, {"standby-9"}}, [][]string{timeline.Departing, timeline.Joining})
-	for _, promise := range []string{verify.ExitProbe, verify.LockProbe, verify.BundleProbe, verify.LimitsProbe} {
+	for _, promise := range []string{verify.ExitProbe, verify.LockProbe, verify.BundleProbe, verify.LimitsProbe, verify.ForeignNetworkProbe, verify.RetiredKeysProbe} {
 		require.Contains(t, timeline.Probes, verify.Probe{Promise: promise, Node: "validator-0"})
+	}
+	for _, source := range []string{verify.LogSource, verify.MetricsSource} {
+		require.True(t, slices.ContainsFunc(timeline.Outputs, func(output verify.Output) bool { return output.Source == source }), "no output of source %s", source)
 	}
 }

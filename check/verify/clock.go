@@ -1,0 +1,58 @@
+package verify
+
+import "slices"
+
+// findQuorumStep returns the first fault that steps the clocks of a quorum forward, or nil.
+// The network then follows those clocks.
+func (v *verifier) findQuorumStep() *Fault {
+	index := slices.IndexFunc(v.timeline.Faults, func(fault Fault) bool {
+		committee := v.getCommittee(v.getRoundAt(fault.Certain[0]))
+		return fault.ClockOffsetMs > 0 && fault.Certain != Interval{} && committee.IsQuorum(fault.sumWeight(committee))
+	})
+	if index < 0 {
+		return nil
+	}
+	return &v.timeline.Faults[index]
+}
+
+// getSampleTimeMs returns the time, on a correct clock, at which the round must begin.
+// The rounds that a quorum's step passes all get the time by which it must be noticed.
+func (v *verifier) getSampleTimeMs(number int64) int64 {
+	scheduledMs, step := v.genesis.SampleTimeMs(number), v.quorumStep
+	if step == nil || scheduledMs-step.ClockOffsetMs > step.Certain[1] {
+		return scheduledMs
+	}
+	return min(scheduledMs, max(scheduledMs-step.ClockOffsetMs, step.Certain[0]+v.genesis.PeriodMs/4))
+}
+
+// countScheduledRounds returns the number of rounds that must have begun by timeMs.
+func (v *verifier) countScheduledRounds(timeMs int64) int64 {
+	count := v.getRoundAt(timeMs)
+	for v.getSampleTimeMs(count+1) <= timeMs {
+		count++
+	}
+	return count
+}
+
+// checkClockStep requires a sample within a quarter period of a quorum's step past a sample time.
+func (v *verifier) checkClockStep(promise *Promise) {
+	step := v.quorumStep
+	if step == nil {
+		return
+	}
+	number := v.getRoundAt(step.Possible[0]) + 1
+	limitMs := v.getSampleTimeMs(number) + maxSamplingSpreadMs
+	// A round that begins by limitMs without the step shows nothing.
+	if limitMs >= min(v.endMs, v.genesis.SampleTimeMs(number)) {
+		return
+	}
+	round := v.findNextRound(number)
+	if round == nil {
+		promise.expect(false, "no round from %d on was published after %s", number, step.Name)
+		return
+	}
+	sampledMs := round.TimestampMs - step.ClockOffsetMs
+	promise.expect(Interval{step.Possible[0], limitMs}.contains(Interval{sampledMs, sampledMs}),
+		"round %d was sampled %d ms after %s", round.Round, sampledMs-step.Certain[0], step.Name)
+	v.addFigure("ms from the step of a quorum's clocks to the next sample", sampledMs-step.Certain[0])
+}
