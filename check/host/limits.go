@@ -1,10 +1,12 @@
 package host
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -51,51 +53,57 @@ func probeLimits(ctx context.Context, url string) error {
 }
 
 // probeConnectionLimit requires a refusal by connection limit+1, and service again once the connections are closed.
-func probeConnectionLimit(ctx context.Context, url string, limit int) error {
-	if err := exhaustConnections(ctx, url, limit); err != nil {
-		return err
+func probeConnectionLimit(ctx context.Context, address string, limit int) error {
+	servedCount, err := requestHealth(ctx, address, limit+1, 1)
+	if err == nil {
+		return fmt.Errorf("none of %d connections was refused", limit+1)
 	}
-	transport := &http.Transport{DisableKeepAlives: true}
-	return retry(ctx, func() error { return requestHealth(ctx, transport, url) })
-}
-
-func exhaustConnections(ctx context.Context, url string, limit int) error {
-	for count := range limit + 1 {
-		// Each transport keeps one idle connection.
-		transport := &http.Transport{}
-		defer transport.CloseIdleConnections()
-		// Other clients hold less than half of the connections.
-		if err := requestHealth(ctx, transport, url); errors.Is(err, errOverloaded) && count >= limit/2 {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("connection %d: %w", count+1, err)
-		}
+	// Other clients hold less than half of the connections.
+	if !errors.Is(err, errOverloaded) || servedCount < limit/2 {
+		return fmt.Errorf("connection %d: %w", servedCount+1, err)
 	}
-	return fmt.Errorf("none of %d connections was refused", limit+1)
+	return retry(ctx, func() error { _, err := requestHealth(ctx, address, limit/2, 1); return err })
 }
 
 // probeRateLimit sends the requests of 3 s. All must succeed, and those beyond a burst of 1 s must be delayed.
-func probeRateLimit(ctx context.Context, url string, requestsPerSecond int) error {
-	startTime, requestCount := time.Now(), 3*requestsPerSecond
-	for index := range requestCount {
-		if err := requestHealth(ctx, http.DefaultTransport, url); err != nil {
-			return fmt.Errorf("request %d: %w", index+1, err)
-		}
+func probeRateLimit(ctx context.Context, address string, requestsPerSecond int) error {
+	startTime := time.Now()
+	servedCount, err := requestHealth(ctx, address, 1, 3*requestsPerSecond)
+	if err != nil {
+		return fmt.Errorf("request %d: %w", servedCount+1, err)
 	}
 	if elapsed := time.Since(startTime); elapsed < 2*time.Second {
-		return fmt.Errorf("%d requests took %s, expected at least 2s", requestCount, elapsed)
+		return fmt.Errorf("%d requests took %s, expected at least 2s", servedCount, elapsed)
 	}
 	return nil
 }
 
 var errOverloaded = errors.New("/healthz has status 503")
 
-func requestHealth(ctx context.Context, transport http.RoundTripper, url string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
-	if err != nil {
-		return err
+// requestHealth keeps every connection open until it returns. It cannot use http.Transport,
+// which discards a refusal that arrives before the request is sent.
+func requestHealth(ctx context.Context, address string, connectionCount, requestsPerConnection int) (servedCount int, err error) {
+	for range connectionCount {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return servedCount, err
+		}
+		defer connection.Close()
+		defer context.AfterFunc(ctx, func() { connection.Close() })()
+		reader := bufio.NewReader(connection)
+		for range requestsPerConnection {
+			_, writeErr := io.WriteString(connection, "GET /healthz HTTP/1.1\r\nHost: "+address+"\r\n\r\n")
+			if err := errors.Join(readHealth(reader), writeErr); err != nil {
+				return servedCount, err
+			}
+			servedCount++
+		}
 	}
-	response, err := transport.RoundTrip(request)
+	return servedCount, nil
+}
+
+func readHealth(reader *bufio.Reader) error {
+	response, err := http.ReadResponse(reader, nil)
 	if err != nil {
 		return err
 	}

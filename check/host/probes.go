@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/verify"
 )
@@ -37,8 +38,9 @@ func (r *runner) runSubscriberProbe(ctx context.Context, current *node) error {
 }
 
 func (r *runner) runOverloadProbes(ctx context.Context, current *node) error {
-	r.logProbe(current, verify.ConnectionLimitProbe, probeConnectionLimit(ctx, current.url, maxConnectionCount))
-	r.logProbe(current, verify.RateLimitProbe, probeRateLimit(ctx, current.url, maxRequestsPerSecond))
+	address := r.host.GetAddress(current.networkIndex, deploy.APIListener)
+	r.logProbe(current, verify.ConnectionLimitProbe, probeConnectionLimit(ctx, address, maxConnectionCount))
+	r.logProbe(current, verify.RateLimitProbe, probeRateLimit(ctx, address, maxRequestsPerSecond))
 	return nil
 }
 

@@ -16,8 +16,8 @@ func TestProbesFailIfNothingIsRefused(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
 	defer server.Close()
 	require.ErrorContains(t, probeLimits(t.Context(), server.URL), "has status 200")
-	require.ErrorContains(t, probeConnectionLimit(t.Context(), server.URL, 4), "none of 5 connections was refused")
-	require.ErrorContains(t, probeRateLimit(t.Context(), server.URL, 1), "3 requests took")
+	require.ErrorContains(t, probeConnectionLimit(t.Context(), server.Listener.Addr().String(), 4), "none of 5 connections was refused")
+	require.ErrorContains(t, probeRateLimit(t.Context(), server.Listener.Addr().String(), 1), "3 requests took")
 
 	directory := t.TempDir()
 	require.NoError(t, os.Symlink("/bin/true", filepath.Join(directory, "oracle")))
@@ -32,8 +32,8 @@ func TestProbesFailIfNothingIsRefused(t *testing.T) {
 func TestLimitProbesFailIfEverythingIsRefused(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
 	defer server.Close()
-	require.ErrorIs(t, probeConnectionLimit(t.Context(), server.URL, 4), errOverloaded)
-	require.ErrorIs(t, probeRateLimit(t.Context(), server.URL, 1), errOverloaded)
+	require.ErrorIs(t, probeConnectionLimit(t.Context(), server.Listener.Addr().String(), 4), errOverloaded)
+	require.ErrorIs(t, probeRateLimit(t.Context(), server.Listener.Addr().String(), 1), errOverloaded)
 }
 
 func TestRefusalRequiresNoConnectionAndBothNetworkIDs(t *testing.T) {
