@@ -114,7 +114,7 @@ func (c *connection) getCloseCause() error {
 // readMessages delivers messages until the connection fails or is closed.
 func (c *connection) readMessages() error {
 	var buffer, bulk []byte
-	var throttle readThrottle
+	throttle := c.network.getThrottle(c.peer)
 	var reportedRoundTrip time.Duration
 	slots := c.newReplySlots()
 	defer slots.release()
@@ -156,7 +156,7 @@ func (c *connection) readMessages() error {
 				slots.release()
 			}
 		}
-		if !c.throttleRead(&throttle, kind, size) {
+		if !c.throttleRead(throttle, kind, size) {
 			return net.ErrClosed
 		}
 	}

@@ -31,11 +31,13 @@ type dialer struct {
 	cancel context.CancelFunc
 	// addressChanged ends the delay before the next attempt.
 	addressChanged chan struct{}
+	// throttle outlives the peer's connections, so a reconnect earns no new burst. Their readers never overlap.
+	throttle readThrottle
 }
 
 func (n *Network) startDialer(peer chain.MemberKey) *dialer {
 	ctx, cancel := context.WithCancel(n.ctx)
-	d := &dialer{cancel, make(chan struct{}, 1)}
+	d := &dialer{cancel: cancel, addressChanged: make(chan struct{}, 1)}
 	n.goroutines.Go(func() { n.maintainConnection(ctx, peer, d.addressChanged) })
 	return d
 }

@@ -252,6 +252,25 @@ func TestFrameRateIsLimitedWithoutLoss(t *testing.T) {
 	assert.Greater(t, time.Since(startedAt), 350*time.Millisecond)
 }
 
+func TestReconnectEarnsNoNewBurst(t *testing.T) {
+	const frameBurst = 20
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.frameRate, limits.member.frameBurst = 0.001, frameBurst })
+	sendBurst := func() {
+		for range frameBurst {
+			sender.sendTo(receiver, nil)
+		}
+	}
+	sendBurst()
+	receiver.waitForMessages(frameBurst)
+	sender.getConnection(receiver.self).close(errSuperseded)
+	waitUntil(t, "reconnect", func() bool { return sender.getConnectCount(receiver.self) > 1 })
+	waitUntil(t, "a message on the new connection", func() bool {
+		sendBurst()
+		return len(receiver.getReceived()) > frameBurst
+	})
+	assert.Never(t, func() bool { return len(receiver.getReceived()) >= 2*frameBurst }, 200*time.Millisecond, 10*time.Millisecond)
+}
+
 func TestMemberRatesScaleWithThePeriod(t *testing.T) {
 	assert.InDelta(t, 48.8, float64(newLimits(30*time.Second).member.frameRate), 0.01)
 	assert.InDelta(t, 288, float64(newLimits(100*time.Millisecond).member.frameRate), 0.01)

@@ -19,6 +19,14 @@ type readThrottle struct {
 	bytes, frames *rate.Limiter
 }
 
+// getThrottle returns the token buckets of a peer in the mesh, or new ones for an outsider.
+func (n *Network) getThrottle(peer chain.MemberKey) *readThrottle {
+	if d := n.getDialer(peer); d != nil {
+		return &d.throttle
+	}
+	return new(readThrottle)
+}
+
 // ExemptReply exempts the next MaxReplyBytes of large bulk messages of peer from the read rates.
 func (n *Network) ExemptReply(peer chain.MemberKey) {
 	if c := n.getConnection(peer); c != nil {
