@@ -150,6 +150,9 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.network.SetMesh(output.Mesh)
 		d.syncer.setMesh(output.Mesh)
 	}
+	if output.Banned != nil {
+		d.network.SetBanned(output.Banned)
+	}
 	d.exemptReplies(output)
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
 		return err

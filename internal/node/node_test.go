@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
@@ -97,14 +98,31 @@ func TestMalformedMessagesAreDroppedAndCounted(t *testing.T) {
 	f := newFixture(t)
 	f.start()
 	manyEntries := &wire.Message{Body: &wire.Message_Proposal{Proposal: &wire.Proposal{Block: &wire.Block{Entries: make([][]byte, 2*maxFieldCount)}}}}
-	for _, payload := range [][]byte{{0xff}, mustMarshal(t, manyEntries)} {
+	unknownBody := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), nil)
+	for _, payload := range [][]byte{{0xff}, mustMarshal(t, manyEntries), unknownBody} {
 		f.peer.Send(p2p.Message{To: []chain.MemberKey{nodeKey}, Payload: payload})
 	}
 	f.sendToNode(&wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: &wire.SyncResponse{IsRepair: true}}})
 	f.sendToNode(&wire.Message{Height: 7})
-	f.waitUntil("the valid message alone", f.machine.check(func() bool { return len(f.machine.received) == 1 && f.machine.received[0].GetHeight() == 7 }))
-	f.waitForMetric(`oracle_dropped_messages_total{reason="malformed"} 2`)
+	expected := []*wire.Message{{}, {}, {Height: 7}}
+	f.waitUntil("an empty message per undecodable one, and the valid one", f.machine.check(func() bool {
+		return slices.EqualFunc(expected, f.machine.received, func(a, b *wire.Message) bool { return proto.Equal(a, b) })
+	}))
+	f.waitForMetric(`oracle_dropped_messages_total{reason="malformed"} 1`)
 	f.waitForMetric(`oracle_dropped_messages_total{reason="unsolicited"} 1`)
+}
+
+func TestBannedPeerStaysDisconnectedUntilTheBanIsLifted(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.machine.emit(&replica.Output{Banned: []chain.MemberKey{peerKey}})
+	receiveFrom(t, f.peer.disconnected)
+	f.waitForMetric(`oracle_p2p_connection_failures_total{reason="banned"} 1`)
+	isConnected := func() bool { return f.peer.GetStats().ConnectedMembers == 1 }
+	require.Never(t, f.machine.check(func() bool { return len(f.machine.connected) > 1 }), 500*time.Millisecond, 10*time.Millisecond)
+	require.False(t, isConnected())
+	f.machine.emit(&replica.Output{Banned: []chain.MemberKey{}})
+	f.waitUntil("reconnect", isConnected)
 }
 
 func TestLatestRoundWaitsForRecovery(t *testing.T) {

@@ -83,6 +83,9 @@ type Output struct {
 	Evidence []*chain.Evidence
 	// Mesh, if not nil, replaces the set of keys to stay connected to: the current, pending and departing members.
 	Mesh []chain.MemberKey
+	// Banned, if not nil, replaces the set of faulty members to disconnect and refuse. It only saves
+	// resources, so a driver may ignore it.
+	Banned []chain.MemberKey
 	// Events are for metrics and traces.
 	Events []Event
 	// WakeAt is the monotonic time of the next timer.

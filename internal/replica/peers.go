@@ -53,6 +53,8 @@ type peer struct {
 type peerTable struct {
 	byKey map[chain.MemberKey]*peer
 	list  []*peer
+	// bans are in order of expiry.
+	bans []ban
 }
 
 func (t *peerTable) getOrAdd(key chain.MemberKey) *peer {
@@ -113,6 +115,7 @@ func (r *Replica) Disconnect(key chain.MemberKey) {
 	if p := r.peers.byKey[key]; p != nil {
 		p.isConnected = false
 		r.current.relaying.bypassPeer(p)
+		r.liftBansWithoutQuorum()
 		if !p.isInMesh {
 			r.peers.removeUnused()
 		}

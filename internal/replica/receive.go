@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
@@ -17,6 +19,7 @@ const (
 // Receive implements Machine.
 func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Message) {
 	r.setTime(now)
+	r.expireBans()
 	p := r.peers.byKey[key]
 	if p == nil || key == r.key {
 		r.reportDrop(wire.DropNonMember)
@@ -25,6 +28,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	switch body := message.GetBody().(type) {
 	case nil:
 		r.reportDrop(wire.DropMalformed)
+		r.banMember(p)
 	case *wire.Message_SyncRequest:
 		r.queueSyncRequest(p, message)
 	case *wire.Message_SyncResponse:
@@ -61,10 +65,15 @@ func (r *Replica) route(p *peer, message *wire.Message) {
 		r.reportDrop(wire.DropOld)
 		return
 	}
-	if member := h.roster.committee.FindMember(p.key); member >= 0 {
-		h.receive(member, message)
-	} else {
+	member := h.roster.committee.FindMember(p.key)
+	if member < 0 {
 		r.reportDrop(wire.DropNonMember)
+		return
+	}
+	eventCount := len(r.output.Events)
+	h.receive(member, message)
+	if slices.ContainsFunc(r.output.Events[eventCount:], func(event Event) bool { return event.Detail == wire.DropMalformed }) {
+		r.banMember(p)
 	}
 }
 
