@@ -184,9 +184,10 @@ func (d *driver) exemptReplies(output *replica.Output) {
 	}
 }
 
+// expectsLargeReply leaves out blocks, which are no larger than an unsolicited proposal.
 func expectsLargeReply(message *wire.Message) bool {
 	switch message.GetBody().(type) {
-	case *wire.Message_SyncRequest, *wire.Message_CommitteeRequest, *wire.Message_BlockRequest:
+	case *wire.Message_SyncRequest, *wire.Message_CommitteeRequest:
 		return true
 	}
 	return false

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -63,7 +64,9 @@ func getSource(conn net.Conn) netip.Addr {
 // slot is one connection's share of a slotPool.
 type slot struct {
 	source netip.Addr
-	// evict closes the connection without blocking.
+	// requestedAt orders the slots of a source. Equal ones are in order of acquisition.
+	requestedAt time.Duration
+	// evict frees the slot's resources without blocking.
 	evict func()
 }
 
@@ -76,14 +79,15 @@ type slotPool struct {
 	count    int
 }
 
-// acquire adds s. Above limit it evicts a slot of the source that holds the most, which can be s.
+// acquire adds s, possibly again. Above limit it evicts a slot of the source that holds the most, which can be s.
 func (p *slotPool) acquire(s *slot, limit int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.bySource == nil {
 		p.bySource = map[netip.Addr][]*slot{}
 	}
-	p.bySource[s.source] = append(p.bySource[s.source], s)
+	held := p.bySource[s.source]
+	p.bySource[s.source] = slices.Insert(held, sort.Search(len(held), func(index int) bool { return held[index].requestedAt > s.requestedAt }), s)
 	if p.count++; p.count <= limit {
 		return
 	}
@@ -110,12 +114,10 @@ func (p *slotPool) release(s *slot) {
 
 func (p *slotPool) remove(s *slot) {
 	slots := p.bySource[s.source]
-	index := slices.Index(slots, s)
-	if index < 0 {
-		return
-	}
-	p.count--
-	if p.bySource[s.source] = slices.Delete(slots, index, index+1); len(slots) == 1 {
+	remaining := slices.DeleteFunc(slots, func(held *slot) bool { return held == s })
+	if p.count -= len(slots) - len(remaining); len(remaining) > 0 {
+		p.bySource[s.source] = remaining
+	} else {
 		delete(p.bySource, s.source)
 	}
 }

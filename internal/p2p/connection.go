@@ -54,8 +54,8 @@ type connection struct {
 	clock    roundTripClock
 	slot     slot
 	isMember atomic.Bool
-	// replyCredits counts the large messages that the peer was asked for.
-	replyCredits atomic.Int64
+	// replyCredits counts the large messages that the peer was asked for, last at replyRequestedAt.
+	replyCredits, replyRequestedAt atomic.Int64
 	// unthrottledBytes are exempt from the read rates; see ExemptReply.
 	unthrottledBytes atomic.Int64
 	// closed is closed by close, finished after the last call of the handler.
@@ -72,7 +72,7 @@ type connection struct {
 func (n *Network) newConnection(conn net.Conn, peer chain.MemberKey, source netip.Addr) *connection {
 	c := &connection{network: n, peer: peer, closed: make(chan struct{}), finished: make(chan struct{})}
 	c.socket.initialize(conn)
-	c.slot = slot{source, func() { c.close(failureAdmission.wrap("all %d slots for outsiders are taken", n.limits.outsiderCount)) }}
+	c.slot = slot{source: source, evict: func() { c.close(failureAdmission.wrap("all %d slots for outsiders are taken", n.limits.outsiderCount)) }}
 	return c
 }
 
@@ -111,55 +111,75 @@ func (c *connection) getCloseCause() error {
 	return c.closeCause
 }
 
+// readBuffers hold a reader's unfinished messages. A bulk message moves to reply when it exceeds the size limit.
+type readBuffers struct {
+	urgent, bulk []byte
+	reply        *largeReply
+}
+
 // readMessages delivers messages until the connection fails or is closed.
 func (c *connection) readMessages() error {
-	var buffer, bulk []byte
-	throttle := c.network.getThrottle(c.peer)
+	var buffers readBuffers
 	var reportedRoundTrip time.Duration
-	slots := c.newReplySlots()
-	defer slots.release()
+	defer func() { buffers.reply.release() }()
+	throttle := c.network.getThrottle(c.peer)
 	for {
 		c.reportRoundTrip(&reportedRoundTrip)
 		kind, size, err := c.readHeader()
 		if err != nil {
 			return err
 		}
-		messageBytes := c.getMessageLimit()
-		target := &buffer
-		if kind == frameBulkPart || kind == frameBulkEnd && len(bulk) > 0 {
-			target = &bulk
-		}
-		totalSize := len(*target) + size
-		isLarge := totalSize > messageBytes
-		if isLarge && (totalSize > MaxReplyBytes || c.replyCredits.Load() <= 0) {
-			return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, messageBytes)
-		}
-		for len(*target) < totalSize {
-			if isLarge {
-				slots.reserve(len(buffer) + len(bulk))
-			}
-			if *target, err = c.readPayload(*target, min(totalSize-len(*target), readChunkBytes)); err != nil {
-				return err
-			}
-		}
-		if kind != frameBulkPart {
-			if isLarge {
-				c.replyCredits.Add(-1)
-			}
-			if err := c.deliver(kind, *target); err != nil {
-				return err
-			}
-			if *target = (*target)[:0]; cap(*target) > retainedBufferBytes {
-				*target = nil
-			}
-			if len(bulk) <= messageBytes {
-				slots.release()
-			}
+		if err := c.readFrame(&buffers, kind, size); err != nil {
+			return err
 		}
 		if !c.throttleRead(throttle, kind, size) {
 			return net.ErrClosed
 		}
 	}
+}
+
+// readFrame reads a payload of size bytes, and delivers the message that it completes.
+func (c *connection) readFrame(buffers *readBuffers, kind frameKind, size int) (err error) {
+	target, isBulk := &buffers.urgent, kind == frameBulkPart || kind == frameBulkEnd
+	if kind == frameBulkPart || isBulk && len(buffers.bulk) > 0 {
+		target = &buffers.bulk
+	}
+	totalSize, limit := len(*target)+size, c.getMessageLimit()
+	if isBulk && (buffers.reply != nil || totalSize > limit && c.replyCredits.Load() > 0) {
+		return c.readReplyFrame(buffers, kind, size)
+	}
+	if totalSize > limit {
+		return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, limit)
+	}
+	for len(*target) < totalSize {
+		if *target, err = c.readPayload(*target, min(totalSize-len(*target), readChunkBytes)); err != nil {
+			return err
+		}
+	}
+	if kind == frameBulkPart {
+		return nil
+	}
+	payload := *target
+	if *target = payload[:0]; cap(payload) > retainedBufferBytes {
+		*target = nil
+	}
+	return c.deliver(kind, payload)
+}
+
+func (c *connection) readReplyFrame(buffers *readBuffers, kind frameKind, size int) error {
+	if buffers.reply == nil {
+		c.replyCredits.Add(-1)
+		buffers.reply, buffers.bulk = c.newLargeReply(buffers.bulk), nil
+	}
+	reply := buffers.reply
+	if reply.size+size > MaxReplyBytes {
+		return failureOversized.wrap("reply has at least %d bytes, the limit is %d", reply.size+size, MaxReplyBytes)
+	}
+	if err := reply.readPart(size); err != nil || kind == frameBulkPart {
+		return err
+	}
+	buffers.reply = nil
+	return reply.finish()
 }
 
 func (c *connection) deliver(kind frameKind, payload []byte) error {

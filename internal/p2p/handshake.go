@@ -106,7 +106,7 @@ func (n *Network) establish(conn net.Conn, dialedPeer *chain.MemberKey) (err err
 		}
 		return n.authenticate(ctx, conn, peer, true)
 	}
-	handshakeSlot := &slot{getSource(conn), cancel}
+	handshakeSlot := &slot{source: getSource(conn), evict: cancel}
 	n.mutex.RLock()
 	slotLimit := n.limits.handshakeCount + len(n.mesh)
 	n.mutex.RUnlock()

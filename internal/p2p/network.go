@@ -63,7 +63,8 @@ type Message struct {
 	Payload []byte
 	// IsBulk lets other messages overtake this one.
 	IsBulk bool
-	// ExpectsLargeReply entitles each recipient to send one message of up to MaxReplyBytes.
+	// ExpectsLargeReply entitles each recipient to send one message of up to MaxReplyBytes. It must be
+	// bulk, and is discarded if the replies to later requests need its memory.
 	ExpectsLargeReply bool
 }
 

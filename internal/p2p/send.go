@@ -28,6 +28,7 @@ func (n *Network) Send(messages ...Message) {
 				continue
 			}
 			if message.ExpectsLargeReply {
+				c.replyRequestedAt.Store(int64(getMonotonicTime()))
 				c.replyCredits.Add(1)
 			}
 			if c.enqueue(queuedFrame{frame{kind, message.Payload}, len(message.To) > 1}) {

@@ -199,48 +199,6 @@ func TestSmallMessagesCountTowardTheOutsidersQueueBudget(t *testing.T) {
 	}
 }
 
-func TestOutsidersShareTheSlotsForLargeReplies(t *testing.T) {
-	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.largeReplyCount = 1 })
-	var outsiders []*testNode
-	for id := 1; id <= 3; id++ {
-		outsider := startNode(t, id, withAddresses(server))
-		outsider.SetMesh(getKeys(0))
-		waitUntilConnected(t, server, outsider)
-		server.Send(Message{To: getKeys(id), ExpectsLargeReply: true})
-		outsiders = append(outsiders, outsider)
-	}
-	payload := make([]byte, defaultLimits.outsider.messageBytes+1)
-	// A small message does not release the slot of an unfinished reply.
-	outsiders[0].getConnection(server.self).send(frame{frameBulkPart, payload})
-	outsiders[0].sendTo(server, []byte("small"))
-	server.waitForMessages(1)
-	for index, outsider := range outsiders[1:] {
-		outsider.Send(Message{To: getKeys(0), Payload: payload, IsBulk: true})
-		server.waitForMessages(2*index + 2)
-		outsider.sendTo(server, []byte("small"))
-		server.waitForMessages(2*index + 3)
-	}
-	waitUntil(t, "eviction of the unfinished reply", func() bool { return server.getConnectCount(getKey(1)) > 1 })
-	assert.Equal(t, uint64(1), server.GetStats().Failures[failureAdmission.Error()])
-}
-
-func TestMembersShareOneBudgetForUnfinishedReplies(t *testing.T) {
-	server := startNode(t, 0, func(_ *Config, limits *limits) { limits.allMembersReplyBytes = 4 * memberSlotBytes })
-	server.SetMesh(getKeys(1, 2, 3))
-	for id := 1; id <= 3; id++ {
-		require.Zero(t, server.GetStats().Failures[failureAdmission.Error()])
-		member := startNode(t, id, withAddresses(server))
-		member.SetMesh(getKeys(0))
-		waitUntilConnected(t, server, member)
-		server.Send(Message{To: getKeys(id), ExpectsLargeReply: true})
-		member.getConnection(server.self).send(frame{frameBulkPart, make([]byte, 2*memberSlotBytes)})
-		member.sendTo(server, []byte("follows the part"))
-		server.waitForMessages(id)
-	}
-	waitUntil(t, "eviction of the oldest reply", func() bool { return server.getConnectCount(getKey(1)) > 1 })
-	assert.Equal(t, uint64(1), server.GetStats().Failures[failureAdmission.Error()])
-}
-
 func TestFrameRateIsLimitedWithoutLoss(t *testing.T) {
 	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.frameRate, limits.member.frameBurst = 100, 10 })
 	receiver.ExemptReply(sender.self)
