@@ -71,14 +71,27 @@ func TestSyncRepliesArePacedBySizeAndYieldToARoundInProgress(t *testing.T) {
 	}
 }
 
-// A member asks for one round of 288 kB every 20 ms, for 4 s between rounds.
 func TestRepeatedSyncRequestsDrawABoundedSize(t *testing.T) {
+	require.InDelta(t, 8<<20, measureRepeatedSyncSize(t), 1<<20)
+}
+
+func TestReconnectsResetTheLimitOnRepeatedSyncRequestsOnce(t *testing.T) {
+	var reconnects []sim.Fault
+	for at := 2*period - 4*time.Second; at < 2*period-time.Second; at += 500 * time.Millisecond {
+		reconnects = append(reconnects, sim.Fault{At: at, Nodes: []int{faultyMember}, Effect: sim.Disconnect{}})
+	}
+	require.InDelta(t, 288_000, measureRepeatedSyncSize(t, reconnects...)-measureRepeatedSyncSize(t), 10_000)
+}
+
+// measureRepeatedSyncSize has a member ask for one round of 288 kB every 20 ms, for 4 s between rounds.
+func measureRepeatedSyncSize(t *testing.T, faults ...sim.Fault) int {
 	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
 	config := newInjectionConfig(faultyMember, -5*time.Second, func() []*wire.Message { return request })
 	config.Committees[0].PairCount = 8000
 	for fault := config.Faults[0]; fault.At < 2*period-time.Second; config.Faults = append(config.Faults, fault) {
 		fault.At += 20 * time.Millisecond
 	}
+	config.Faults = append(config.Faults, faults...)
 	totalSize := 0
 	config.Intercept = func(p sim.Packet) time.Duration {
 		if p.From == 0 && p.To == faultyMember && p.Class == sim.ClassSync {
@@ -87,7 +100,7 @@ func TestRepeatedSyncRequestsDrawABoundedSize(t *testing.T) {
 		return 0
 	}
 	runScenario(t, config)
-	require.InDelta(t, 8<<20, totalSize, 1<<20)
+	return totalSize
 }
 
 func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {

@@ -37,9 +37,12 @@ type peer struct {
 	// syncRequest waits in the sync queue, which syncUsage orders.
 	syncRequest *wire.Message
 	syncUsage   allowance
-	// syncedHeight is about where the rounds served on this connection end.
+	// syncedHeight is about where the rounds served to the peer end.
 	syncedHeight    uint64
 	repeatSyncUsage allowance
+	// A reconnect from nextSyncResetAt on sets canResetSync.
+	canResetSync    bool
+	nextSyncResetAt time.Duration
 
 	recoveryResponse *wire.Message
 	isSyncRequested  bool
@@ -95,7 +98,8 @@ func (r *Replica) Connect(now Instant, key chain.MemberKey) {
 	r.setTime(now)
 	p := r.peers.getOrAdd(key)
 	p.isConnected, p.connectedAt, p.height, p.isSyncRequested = true, r.clock.Now, 0, false
-	p.syncedHeight, p.clockReadAt, p.baseRoundTrip = 0, 0, maxRoundTrip
+	p.clockReadAt, p.baseRoundTrip = 0, maxRoundTrip
+	p.canResetSync = p.syncedHeight > 0 && r.clock.Now >= p.nextSyncResetAt
 	member := r.roster.committee.FindMember(key)
 	// The peer may have restarted with a corrected clock, and repeats its tick at once.
 	if p.tick > r.pacer.OwnTick()+1 {

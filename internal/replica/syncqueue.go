@@ -20,6 +20,8 @@ const (
 	repeatSyncRate          = 512 << 10
 	minRepeatSyncShareCount = 16
 	repeatSyncBurst         = 256 * time.Second
+	// A peer that reconnects may have lost its disk, so it can start over, once per syncResetInterval.
+	syncResetInterval = time.Hour
 )
 
 // syncQueue paces sync requests instead of dropping them, which would cost the requester a timeout.
@@ -33,8 +35,11 @@ type syncQueue struct {
 
 func (r *Replica) queueSyncRequest(p *peer, request *wire.Message) {
 	if request.GetHeight() < p.syncedHeight && p.repeatSyncUsage.isExhausted(r.clock.Now, repeatSyncBurst) {
-		r.reportDrop(wire.DropRateLimited)
-		return
+		if !p.canResetSync {
+			r.reportDrop(wire.DropRateLimited)
+			return
+		}
+		p.syncedHeight, p.canResetSync, p.nextSyncResetAt = 0, false, r.clock.Now+syncResetInterval
 	}
 	if p.syncRequest == nil {
 		r.syncQueue.waiting = append(r.syncQueue.waiting, p)
