@@ -150,8 +150,8 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.network.SetMesh(output.Mesh)
 		d.syncer.setMesh(output.Mesh)
 	}
-	if output.Banned != nil {
-		d.network.SetBanned(output.Banned)
+	for _, peer := range output.Malformed {
+		d.network.PauseReads(peer)
 	}
 	d.exemptReplies(output)
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {

@@ -112,17 +112,17 @@ func TestMalformedMessagesAreDroppedAndCounted(t *testing.T) {
 	f.waitForMetric(`oracle_dropped_messages_total{reason="unsolicited"} 1`)
 }
 
-func TestBannedPeerStaysDisconnectedUntilTheBanIsLifted(t *testing.T) {
+func TestReadsOfAMalformedSenderPauseWithoutLoss(t *testing.T) {
 	f := newFixture(t)
 	f.start()
-	f.machine.emit(&replica.Output{Banned: []chain.MemberKey{peerKey}})
-	receiveFrom(t, f.peer.disconnected)
-	f.waitForMetric(`oracle_p2p_connection_failures_total{reason="banned"} 1`)
-	isConnected := func() bool { return f.peer.GetStats().ConnectedMembers == 1 }
-	require.Never(t, f.machine.check(func() bool { return len(f.machine.connected) > 1 }), 500*time.Millisecond, 10*time.Millisecond)
-	require.False(t, isConnected())
-	f.machine.emit(&replica.Output{Banned: []chain.MemberKey{}})
-	f.waitUntil("reconnect", isConnected)
+	startedAt := time.Now()
+	f.machine.emit(&replica.Output{Malformed: []chain.MemberKey{peerKey}, Messages: newEnvelopes(1)})
+	receiveFrom(t, f.peer.received)
+	// The pause starts after the read in progress.
+	f.sendToNode(&wire.Message{Height: 1})
+	f.sendToNode(&wire.Message{Height: 2})
+	f.waitUntil("both messages", f.machine.check(func() bool { return len(f.machine.received) == 2 }))
+	assert.GreaterOrEqual(t, time.Since(startedAt), min(f.home.Genesis.Period()/2, 2*time.Second))
 }
 
 func TestLatestRoundWaitsForRecovery(t *testing.T) {

@@ -43,7 +43,7 @@ func (n *Network) startDialer(peer chain.MemberKey) *dialer {
 }
 
 func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, addressChanged <-chan struct{}) {
-	for delay := minRedialDelay; n.waitUntilUnbanned(ctx, peer); {
+	for delay := minRedialDelay; ; {
 		startedAt, maxDelay := time.Now(), maxRedialDelay
 		if c := n.getConnection(peer); c != nil {
 			select {

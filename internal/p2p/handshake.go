@@ -115,10 +115,6 @@ func (n *Network) establish(conn net.Conn, dialedPeer *chain.MemberKey) (err err
 	if peer, err = n.readPreamble(conn, handshakeSlot); err != nil {
 		return err
 	}
-	// A refusal would be redialed twice a second. A stalled handshake costs only an evictable slot.
-	if !n.waitUntilUnbanned(ctx, peer) {
-		return errBanned
-	}
 	err = n.authenticate(ctx, conn, peer, false)
 	if err == nil && n.getDialer(peer) != nil {
 		n.admission.keys.takeToken(peer)

@@ -93,11 +93,10 @@ const (
 	failureOversized
 	failureQueueOverflow
 	failureWriteTimeout
-	failureBanned
 	failureCount
 )
 
-var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout", "banned"}
+var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout"}
 
 var errSuperseded = errors.New("a newer connection to the peer exists")
 

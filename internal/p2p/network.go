@@ -93,8 +93,6 @@ type Network struct {
 	mesh        map[chain.MemberKey]*dialer
 	connections map[chain.MemberKey]*connection
 	generation  uint64
-	// bans holds a channel per banned peer, which is closed when the ban is lifted.
-	bans map[chain.MemberKey]chan struct{}
 }
 
 // Start accepts connections on config.Listener until Close. It dials after SetMesh.
@@ -174,10 +172,6 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 // replaces a half-open one, whichever side dialed.
 func (n *Network) register(c *connection, peerHello *hello) error {
 	n.mutex.Lock()
-	if n.bans[c.peer] != nil {
-		n.mutex.Unlock()
-		return errBanned
-	}
 	previous := n.connections[c.peer]
 	c.session, c.generation, c.address = peerHello.session, peerHello.generation, peerHello.address
 	if n.isArbiter(c.peer) {

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -12,11 +13,16 @@ import (
 // minThrottleDelay lets tokens accumulate, so that a flood costs few wake-ups.
 const minThrottleDelay = 50 * time.Millisecond
 
+// maxReadPause is about the duration of a round under faults.
+const maxReadPause = 2 * time.Second
+
 // readThrottle holds one reader's token buckets, and the inputs that they were built from.
 type readThrottle struct {
 	limits        *peerLimits
 	meshSize      int64
 	bytes, frames *rate.Limiter
+	// pausedUntil is a monotonic time; see PauseReads.
+	pausedUntil atomic.Int64
 }
 
 // getThrottle returns the token buckets of a peer in the mesh, or new ones for an outsider.
@@ -25,6 +31,11 @@ func (n *Network) getThrottle(peer chain.MemberKey) *readThrottle {
 		return &d.throttle
 	}
 	return new(readThrottle)
+}
+
+// PauseReads stops reading from a peer in the mesh for half a period, or maxReadPause if that is less.
+func (n *Network) PauseReads(peer chain.MemberKey) {
+	n.getThrottle(peer).pausedUntil.Store(int64(getMonotonicTime() + min(n.config.Period/2, maxReadPause)))
 }
 
 // ExemptReply exempts the next MaxReplyBytes of large bulk messages of peer from the read rates.
@@ -41,13 +52,14 @@ func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) boo
 		// The answer to a request for entries has one frame per member.
 		frameBurst := limits.frameBurst + int(meshSize/2)
 		groupSize := rate.Limit(math.Sqrt(float64(meshSize)))
-		*t = readThrottle{limits, meshSize, rate.NewLimiter(max(limits.readRate, groupSize*limits.relayedReadRate), limits.readBurst),
-			rate.NewLimiter(max(limits.frameRate, groupSize*limits.relayedFrameRate), frameBurst)}
+		t.limits, t.meshSize = limits, meshSize
+		t.bytes = rate.NewLimiter(max(limits.readRate, groupSize*limits.relayedReadRate), limits.readBurst)
+		t.frames = rate.NewLimiter(max(limits.frameRate, groupSize*limits.relayedFrameRate), frameBurst)
 	}
 	// Only full parts are exempt, so that an exemption admits no flood of small frames.
 	if kind != frameBulkPart || size != batchBytes || c.unthrottledBytes.Add(-batchBytes) < 0 {
 		now := time.Now()
-		delay := max(reserveTokens(t.bytes, now, size), reserveTokens(t.frames, now, 1))
+		delay := max(reserveTokens(t.bytes, now, size), reserveTokens(t.frames, now, 1), time.Duration(t.pausedUntil.Load())-now.Sub(processStart))
 		if !c.isMember.Load() {
 			delay = max(delay, reserveTokens(c.network.admission.outsiderReads, now, size+frameCostBytes))
 		}

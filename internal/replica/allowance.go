@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
@@ -34,6 +35,28 @@ func (r *Replica) admitReply(a *allowance, cost time.Duration) bool {
 		return false
 	}
 	a.charge(r.clock.Now, cost)
+	return true
+}
+
+// A peer needs one or two documents per committee change, and its retries rotate through the holders.
+const (
+	documentInterval = time.Minute
+	documentBurst    = 2 * documentInterval
+)
+
+// admitDocumentRequest charges only for a document that this node holds.
+func (r *Replica) admitDocumentRequest(p *peer, hash []byte) bool {
+	if len(hash) != len(chain.Hash{}) || r.documents.byHash[chain.Hash(hash)] == nil {
+		return true
+	}
+	if p.documentUsage.isExhausted(r.clock.Now, documentBurst) {
+		// A refused request costs as much as an answered one, so a flood draws few other replies.
+		if r.admitReply(&p.controlAllowance, documentReplyCost) {
+			r.reportDrop(wire.DropRateLimited)
+		}
+		return false
+	}
+	p.documentUsage.charge(r.clock.Now, documentInterval)
 	return true
 }
 

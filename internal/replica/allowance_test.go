@@ -83,6 +83,36 @@ func TestReconnectsResetTheLimitOnRepeatedSyncRequestsOnce(t *testing.T) {
 	require.InDelta(t, 288_000, measureRepeatedSyncSize(t, reconnects...)-measureRepeatedSyncSize(t), 10_000)
 }
 
+func TestOffenderDrawsRoundsAgainOnlyAfterAReconnect(t *testing.T) {
+	offense := sim.Fault{At: 2*period - 6*time.Second, Nodes: []int{faultyMember}, Effect: sim.Inject{GetMessages: newForgedCertificate}}
+	reconnect := sim.Fault{At: 2*period - 4*time.Second, Nodes: []int{faultyMember}, Effect: sim.Disconnect{}}
+	require.InDelta(t, 288_000, measureRepeatedSyncSize(t, offense), 10_000)
+	require.InDelta(t, 2*288_000, measureRepeatedSyncSize(t, offense, reconnect), 10_000)
+}
+
+func TestRepeatedDocumentRequestsDrawThreeCopies(t *testing.T) {
+	var hash chain.Hash
+	config := newInjectionConfig(faultyMember, -20*time.Second, func() []*wire.Message {
+		return []*wire.Message{{Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}}}
+	})
+	for fault := config.Faults[0]; fault.At < 2*period; config.Faults = append(config.Faults, fault) {
+		fault.At += time.Second
+	}
+	copyCount := 0
+	config.Observe = func(_ time.Duration, node int, output *replica.Output) {
+		for _, published := range output.Rounds {
+			hash = published.Round.Header.CommitteeHash
+		}
+		for _, envelope := range output.Messages {
+			if node == 0 && envelope.Message.GetCommittee() != nil {
+				copyCount++
+			}
+		}
+	}
+	runScenario(t, config)
+	require.Equal(t, 3, copyCount)
+}
+
 // measureRepeatedSyncSize has a member ask for one round of 288 kB every 20 ms, for 4 s between rounds.
 func measureRepeatedSyncSize(t *testing.T, faults ...sim.Fault) int {
 	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
@@ -103,10 +133,13 @@ func measureRepeatedSyncSize(t *testing.T, faults ...sim.Fault) int {
 	return totalSize
 }
 
+func newForgedCertificate() []*wire.Message {
+	return []*wire.Message{{Height: 3, Body: &wire.Message_Certificate{Certificate: &wire.Certificate{
+		Kind: uint32(chain.Finalize), BlockHash: bytes.Repeat([]byte{1}, 32), Signature: make([]byte, 48), Signers: []byte{0b1111}}}}}
+}
+
 func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {
-	forged := &wire.Message{Height: 3, Body: &wire.Message_Certificate{Certificate: &wire.Certificate{
-		Kind: uint32(chain.Finalize), BlockHash: bytes.Repeat([]byte{1}, 32), Signature: make([]byte, 48), Signers: []byte{0b1111}}}}
-	config := newInjectionConfig(faultyMember, -time.Second, func() []*wire.Message { return []*wire.Message{forged} })
+	config := newInjectionConfig(faultyMember, -time.Second, newForgedCertificate)
 	config.Faults = append(config.Faults, sim.Fault{At: 7 * period / 2, Nodes: []int{2}, Effect: sim.Crash{}})
 	result := runScenario(t, config)
 	require.Positive(t, result.Events["drop "+wire.DropOffender])

@@ -83,9 +83,8 @@ type Output struct {
 	Evidence []*chain.Evidence
 	// Mesh, if not nil, replaces the set of keys to stay connected to: the current, pending and departing members.
 	Mesh []chain.MemberKey
-	// Banned, if not nil, replaces the set of faulty members to disconnect and refuse. It only saves
-	// resources, so a driver may ignore it.
-	Banned []chain.MemberKey
+	// Malformed lists the peers that sent a malformed message during a round. The driver may read from them later.
+	Malformed []chain.MemberKey
 	// Events are for metrics and traces.
 	Events []Event
 	// WakeAt is the monotonic time of the next timer.

@@ -33,7 +33,7 @@ type peer struct {
 	buffered     []*wire.Message
 	bufferedSize int
 	// Separate allowances keep large replies from blocking small ones.
-	controlAllowance, entryAllowance allowance
+	controlAllowance, entryAllowance, documentUsage allowance
 	// syncRequest waits in the sync queue, which syncUsage orders.
 	syncRequest *wire.Message
 	syncUsage   allowance
@@ -56,8 +56,6 @@ type peer struct {
 type peerTable struct {
 	byKey map[chain.MemberKey]*peer
 	list  []*peer
-	// bans are in order of expiry.
-	bans []ban
 }
 
 func (t *peerTable) getOrAdd(key chain.MemberKey) *peer {
@@ -119,7 +117,6 @@ func (r *Replica) Disconnect(key chain.MemberKey) {
 	if p := r.peers.byKey[key]; p != nil {
 		p.isConnected = false
 		r.current.relaying.bypassPeer(p)
-		r.liftBansWithoutQuorum()
 		if !p.isInMesh {
 			r.peers.removeUnused()
 		}

@@ -19,7 +19,6 @@ const (
 // Receive implements Machine.
 func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Message) {
 	r.setTime(now)
-	r.expireBans()
 	p := r.peers.byKey[key]
 	if p == nil || key == r.key {
 		r.reportDrop(wire.DropNonMember)
@@ -28,13 +27,15 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	switch body := message.GetBody().(type) {
 	case nil:
 		r.reportDrop(wire.DropMalformed)
-		r.banMember(p)
+		r.reportMalformedSender(p)
 	case *wire.Message_SyncRequest:
 		r.queueSyncRequest(p, message)
 	case *wire.Message_SyncResponse:
 		r.receiveSyncResponse(p, body.SyncResponse)
 	case *wire.Message_CommitteeRequest:
-		r.answerDocumentRequest(p, body.CommitteeRequest)
+		if r.admitDocumentRequest(p, body.CommitteeRequest) {
+			r.answerDocumentRequest(p, body.CommitteeRequest)
+		}
 	case *wire.Message_Committee:
 		r.receiveDocument(body.Committee)
 	case *wire.Message_RecoveryRequest:
@@ -73,7 +74,15 @@ func (r *Replica) route(p *peer, message *wire.Message) {
 	eventCount := len(r.output.Events)
 	h.receive(member, message)
 	if slices.ContainsFunc(r.output.Events[eventCount:], func(event Event) bool { return event.Detail == wire.DropMalformed }) {
-		r.banMember(p)
+		r.reportMalformedSender(p)
+	}
+}
+
+// reportMalformedSender never names an honest peer, which forwards only what it has verified.
+// Between rounds a flood delays nothing, and reading it clears the backlog.
+func (r *Replica) reportMalformedSender(p *peer) {
+	if !r.isBetweenRounds() {
+		r.output.Malformed = append(r.output.Malformed, p.key)
 	}
 }
 

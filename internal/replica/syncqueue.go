@@ -16,6 +16,7 @@ const (
 
 // A peer that catches up asks for ever later rounds. For earlier ones, each peer gets one member's
 // share of repeatSyncRate bytes per second, so that a faulty third draws no more from a larger committee.
+// An offender gets none.
 const (
 	repeatSyncRate          = 512 << 10
 	minRepeatSyncShareCount = 16
@@ -34,7 +35,8 @@ type syncQueue struct {
 }
 
 func (r *Replica) queueSyncRequest(p *peer, request *wire.Message) {
-	if request.GetHeight() < p.syncedHeight && p.repeatSyncUsage.isExhausted(r.clock.Now, repeatSyncBurst) {
+	isOffender := r.roster.offenders.Has(r.roster.committee.FindMember(p.key))
+	if request.GetHeight() < p.syncedHeight && (isOffender || p.repeatSyncUsage.isExhausted(r.clock.Now, repeatSyncBurst)) {
 		if !p.canResetSync {
 			r.reportDrop(wire.DropRateLimited)
 			return
