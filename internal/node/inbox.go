@@ -12,7 +12,7 @@ import (
 // delays only its sender.
 const (
 	maxBatchMessages = 32
-	maxBatchBytes    = 256 << 10
+	maxBatchBytes    = 64 << 10
 )
 
 type inputKind uint8

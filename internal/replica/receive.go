@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 const (
 	maxBufferedHeights = 2
 	maxBufferedCount   = 32
+	minBufferedSize    = 64 << 10
 	maxBufferedSize    = 256 << 10
 )
 
@@ -101,12 +103,26 @@ func (r *Replica) buffer(p *peer, message *wire.Message) {
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
-	size := proto.Size(message)
-	if message.GetHeight() > r.current.number+maxBufferedHeights || len(p.buffered) == maxBufferedCount || p.bufferedSize+size > maxBufferedSize {
+	size := estimateDecodedSize(message)
+	if message.GetHeight() > r.current.number+maxBufferedHeights || len(p.buffered) == maxBufferedCount || p.bufferedSize+size > r.getBufferedSizeLimit() {
 		r.reportDrop(wire.DropFuture)
 		return
 	}
 	p.buffered, p.bufferedSize = append(p.buffered, message), p.bufferedSize+size
+}
+
+// getBufferedSizeLimit covers maxBufferedCount reveals and a proposal with every commit.
+func (r *Replica) getBufferedSizeLimit() int {
+	const bytesPerCommit = 160
+	committee := r.roster.committee
+	return min(max(maxBufferedCount*bytesPerPrice*len(committee.Pairs)+bytesPerCommit*len(committee.Members), minBufferedSize), maxBufferedSize)
+}
+
+// estimateDecodedSize counts the slice headers of entries, which take only two bytes on the wire if empty.
+func estimateDecodedSize(message *wire.Message) int {
+	const sliceHeaderSize = 24
+	block := cmp.Or(message.GetBlock(), message.GetFrozen(), message.GetProposal().GetBlock())
+	return proto.Size(message) + sliceHeaderSize*len(block.GetEntries())
 }
 
 func (r *Replica) replayBuffered(p *peer) {

@@ -44,6 +44,7 @@ func TestBadMessagesAreDroppedAndCounted(t *testing.T) {
 		"empty proposal":    {faultyMember, &wire.Message{Height: 3, Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: 1}}}, wire.DropMalformed},
 		"oversized entry":   {faultyMember, &wire.Message{Height: 3, Body: &wire.Message_Entry{Entry: make([]byte, 1<<20)}}, wire.DropInvalid},
 		"oversized, early":  {faultyMember, &wire.Message{Height: 4, Body: &wire.Message_Entry{Entry: make([]byte, 1<<20)}}, wire.DropFuture},
+		"empty entries":     {faultyMember, &wire.Message{Height: 4, Body: &wire.Message_Block{Block: &wire.Block{Entries: make([][]byte, 4000)}}}, wire.DropFuture},
 		"unsigned commit":   {faultyMember, &wire.Message{Height: 3, Body: &wire.Message_Entry{Entry: (&chain.Commit{Round: 2}).Encode()}}, wire.DropInvalid},
 		"distant view":      {faultyMember, &wire.Message{Height: 3, Body: &wire.Message_Vote{Vote: &wire.Vote{Kind: uint32(chain.Nullify), View: 1000, Share: share}}}, wire.DropFuture},
 		"distant height":    {faultyMember, &wire.Message{Height: 1<<64 - 1, Body: nullify}, wire.DropFuture},

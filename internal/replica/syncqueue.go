@@ -25,6 +25,8 @@ const (
 	syncResetInterval = time.Hour
 )
 
+const bytesPerPrice = 4
+
 // syncQueue paces sync requests instead of dropping them, which would cost the requester a timeout.
 type syncQueue struct {
 	// waiting peers each have one request.
@@ -80,7 +82,7 @@ func computeTransferTime(size, bytesPerSecond int) time.Duration {
 }
 
 func (r *Replica) estimateSyncResponse(request *wire.Message) (roundCount, size int) {
-	const bytesPerResult, bytesPerPrice, bytesPerHeader = 20, 4, 512
+	const bytesPerResult, bytesPerHeader = 20, 512
 	roundSize := bytesPerHeader + bytesPerResult*len(r.tip.Committee.Pairs)
 	if request.GetSyncRequest().GetWithTranscripts() {
 		roundSize += bytesPerPrice * len(r.tip.Committee.Pairs) * len(r.tip.Committee.Members)
