@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/byzantine"
+	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/sim"
 	"github.com/pico-markets/oracle/internal/wire"
 )
