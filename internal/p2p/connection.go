@@ -60,8 +60,9 @@ type connection struct {
 	unthrottledBytes atomic.Int64
 	// closed is closed by close, finished after the last call of the handler.
 	closed, finished chan struct{}
-	// header belongs to the reader, sendOrder to the holder of the write claim.
+	// header and flood belong to the reader, sendOrder to the holder of the write claim.
 	header    [headerBytes]byte
+	flood     floodInterval
 	sendOrder time.Duration
 
 	mutex      sync.Mutex
@@ -132,8 +133,8 @@ func (c *connection) readMessages() error {
 		if err := c.readFrame(&buffers, kind, size); err != nil {
 			return err
 		}
-		if !c.throttleRead(throttle, kind, size) {
-			return net.ErrClosed
+		if err := c.throttleRead(throttle, kind, size); err != nil {
+			return err
 		}
 	}
 }

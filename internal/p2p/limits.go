@@ -48,6 +48,9 @@ type limits struct {
 	handshakeTimeout time.Duration
 	// writeTimeout is the time in which a peer must accept batchBytes. It exceeds the pauses that the protocol tolerates.
 	writeTimeout time.Duration
+	// floodTimeout is how long a member can stay at its frame rate. Closing its connection then discards
+	// a backlog that would delay its messages for minutes after the flood.
+	floodTimeout time.Duration
 }
 
 var defaultLimits = limits{
@@ -62,6 +65,7 @@ var defaultLimits = limits{
 	handshakeCount:         256,
 	handshakeTimeout:       20 * time.Second,
 	writeTimeout:           20 * time.Second,
+	floodTimeout:           3 * time.Second,
 }
 
 // A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
@@ -93,10 +97,11 @@ const (
 	failureOversized
 	failureQueueOverflow
 	failureWriteTimeout
+	failureFlood
 	failureCount
 )
 
-var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout"}
+var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout", "flood"}
 
 var errSuperseded = errors.New("a newer connection to the peer exists")
 

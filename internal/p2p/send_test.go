@@ -229,6 +229,27 @@ func TestReconnectEarnsNoNewBurst(t *testing.T) {
 	assert.Never(t, func() bool { return len(receiver.getReceived()) >= 2*frameBurst }, 200*time.Millisecond, 10*time.Millisecond)
 }
 
+func TestLastingFloodClosesTheConnectionWithItsBacklog(t *testing.T) {
+	const floodCount = 2000
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.floodTimeout = 200 * time.Millisecond })
+	for range floodCount {
+		sender.sendTo(receiver, nil)
+	}
+	receiver.waitForFailure(failureFlood)
+	waitUntil(t, "a message on a new connection", func() bool {
+		sender.sendTo(receiver, []byte("vote"))
+		return slices.ContainsFunc(receiver.getReceived(), func(payload []byte) bool { return len(payload) > 0 })
+	})
+	assert.Less(t, len(receiver.getReceived()), floodCount)
+}
+
+func TestFloodIntervalRestartsAfterAGap(t *testing.T) {
+	var flood floodInterval
+	assert.Zero(t, flood.addDelay(10*time.Second, 2*time.Second))
+	assert.Equal(t, 2*time.Second, flood.addDelay(12*time.Second, time.Millisecond))
+	assert.Zero(t, flood.addDelay(12*time.Second+2*floodGap, time.Millisecond))
+}
+
 func TestMemberRatesScaleWithThePeriod(t *testing.T) {
 	assert.InDelta(t, 48.8, float64(newLimits(30*time.Second).member.frameRate), 0.01)
 	assert.InDelta(t, 288, float64(newLimits(100*time.Millisecond).member.frameRate), 0.01)

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"math"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +47,8 @@ func (n *Network) ExemptReply(peer chain.MemberKey) {
 }
 
 // throttleRead delays the next read while the peer exceeds a rate, which pushes back on the sender
-// through TCP. It returns false once the connection is closed.
-func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) bool {
+// through TCP. An error ends the connection.
+func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) error {
 	if limits, meshSize := c.getLimits(), c.network.meshSize.Load(); limits != t.limits || meshSize != t.meshSize {
 		// The answer to a request for entries has one frame per member.
 		frameBurst := limits.frameBurst + int(meshSize/2)
@@ -57,24 +58,46 @@ func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) boo
 		t.frames = rate.NewLimiter(max(limits.frameRate, groupSize*limits.relayedFrameRate), frameBurst)
 	}
 	// Only full parts are exempt, so that an exemption admits no flood of small frames.
-	if kind != frameBulkPart || size != batchBytes || c.unthrottledBytes.Add(-batchBytes) < 0 {
-		now := time.Now()
-		delay := max(reserveTokens(t.bytes, now, size), reserveTokens(t.frames, now, 1), time.Duration(t.pausedUntil.Load())-now.Sub(processStart))
-		if !c.isMember.Load() {
-			delay = max(delay, reserveTokens(c.network.admission.outsiderReads, now, size+frameCostBytes))
-		}
-		if delay > 0 {
-			select {
-			case <-time.After(max(delay, minThrottleDelay)):
-			case <-c.closed:
-			}
+	if kind == frameBulkPart && size == batchBytes && c.unthrottledBytes.Add(-batchBytes) >= 0 {
+		return c.sleepUnlessClosed(0)
+	}
+	now := time.Now()
+	monotonic := now.Sub(processStart)
+	delay := max(reserveTokens(t.frames, now, 1), time.Duration(t.pausedUntil.Load())-monotonic)
+	if !c.isMember.Load() {
+		delay = max(delay, reserveTokens(c.network.admission.outsiderReads, now, size+frameCostBytes))
+	} else if timeout := c.network.limits.floodTimeout; delay > 0 && c.flood.addDelay(monotonic, delay) > timeout {
+		return failureFlood.wrap("the peer has exceeded its frame rate for %s", timeout)
+	}
+	return c.sleepUnlessClosed(max(delay, reserveTokens(t.bytes, now, size)))
+}
+
+// floodInterval is a run of delayed reads with gaps below floodGap.
+type floodInterval struct{ startedAt, endsAt time.Duration }
+
+const floodGap = time.Second
+
+// addDelay returns how long the interval has lasted at now.
+func (f *floodInterval) addDelay(now, delay time.Duration) time.Duration {
+	if now > f.endsAt {
+		f.startedAt = now
+	}
+	f.endsAt = now + delay + floodGap
+	return now - f.startedAt
+}
+
+func (c *connection) sleepUnlessClosed(delay time.Duration) error {
+	if delay > 0 {
+		select {
+		case <-time.After(max(delay, minThrottleDelay)):
+		case <-c.closed:
 		}
 	}
 	select {
 	case <-c.closed:
-		return false
+		return net.ErrClosed
 	default:
-		return true
+		return nil
 	}
 }
 
