@@ -150,9 +150,6 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.network.SetMesh(output.Mesh)
 		d.syncer.setMesh(output.Mesh)
 	}
-	for _, peer := range output.Malformed {
-		d.network.PauseReads(peer)
-	}
 	d.exemptReplies(output)
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
 		return err

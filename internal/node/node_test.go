@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
@@ -98,31 +97,14 @@ func TestMalformedMessagesAreDroppedAndCounted(t *testing.T) {
 	f := newFixture(t)
 	f.start()
 	manyEntries := &wire.Message{Body: &wire.Message_Proposal{Proposal: &wire.Proposal{Block: &wire.Block{Entries: make([][]byte, 2*maxFieldCount)}}}}
-	unknownBody := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), nil)
-	for _, payload := range [][]byte{{0xff}, mustMarshal(t, manyEntries), unknownBody} {
+	for _, payload := range [][]byte{{0xff}, mustMarshal(t, manyEntries)} {
 		f.peer.Send(p2p.Message{To: []chain.MemberKey{nodeKey}, Payload: payload})
 	}
 	f.sendToNode(&wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: &wire.SyncResponse{IsRepair: true}}})
 	f.sendToNode(&wire.Message{Height: 7})
-	expected := []*wire.Message{{}, {}, {Height: 7}}
-	f.waitUntil("an empty message per undecodable one, and the valid one", f.machine.check(func() bool {
-		return slices.EqualFunc(expected, f.machine.received, func(a, b *wire.Message) bool { return proto.Equal(a, b) })
-	}))
-	f.waitForMetric(`oracle_dropped_messages_total{reason="malformed"} 1`)
+	f.waitUntil("the valid message alone", f.machine.check(func() bool { return len(f.machine.received) == 1 && f.machine.received[0].GetHeight() == 7 }))
+	f.waitForMetric(`oracle_dropped_messages_total{reason="malformed"} 2`)
 	f.waitForMetric(`oracle_dropped_messages_total{reason="unsolicited"} 1`)
-}
-
-func TestReadsOfAMalformedSenderPauseWithoutLoss(t *testing.T) {
-	f := newFixture(t)
-	f.start()
-	startedAt := time.Now()
-	f.machine.emit(&replica.Output{Malformed: []chain.MemberKey{peerKey}, Messages: newEnvelopes(1)})
-	receiveFrom(t, f.peer.received)
-	// The pause starts after the read in progress.
-	f.sendToNode(&wire.Message{Height: 1})
-	f.sendToNode(&wire.Message{Height: 2})
-	f.waitUntil("both messages", f.machine.check(func() bool { return len(f.machine.received) == 2 }))
-	assert.GreaterOrEqual(t, time.Since(startedAt), min(f.home.Genesis.Period()/2, 2*time.Second))
 }
 
 func TestLatestRoundWaitsForRecovery(t *testing.T) {

@@ -40,10 +40,6 @@ func (r *receiver) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	switch message, err := decodeMessage(payload); {
 	case err != nil:
-		// The machine counts a message without a body as malformed, and reports its sender.
-		r.inbox.put(input{kind: inputMessage, peer: peer, message: new(wire.Message)}, len(payload))
-	case message.GetBody() == nil && proto.Size(message) < len(payload):
-		// An unknown body may come from an honest peer with a later release.
 		r.metrics.countDrop(wire.DropMalformed)
 	case !message.GetSyncResponse().GetIsRepair():
 		r.inbox.put(input{kind: inputMessage, peer: peer, message: message}, len(payload))

@@ -3,7 +3,6 @@ package p2p
 import (
 	"math"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,16 +13,11 @@ import (
 // minThrottleDelay lets tokens accumulate, so that a flood costs few wake-ups.
 const minThrottleDelay = 50 * time.Millisecond
 
-// maxReadPause is about the duration of a round under faults.
-const maxReadPause = 2 * time.Second
-
 // readThrottle holds one reader's token buckets, and the inputs that they were built from.
 type readThrottle struct {
 	limits        *peerLimits
 	meshSize      int64
 	bytes, frames *rate.Limiter
-	// pausedUntil is a monotonic time; see PauseReads.
-	pausedUntil atomic.Int64
 }
 
 // getThrottle returns the token buckets of a peer in the mesh, or new ones for an outsider.
@@ -32,11 +26,6 @@ func (n *Network) getThrottle(peer chain.MemberKey) *readThrottle {
 		return &d.throttle
 	}
 	return new(readThrottle)
-}
-
-// PauseReads stops reading from a peer in the mesh for half a period, or maxReadPause if that is less.
-func (n *Network) PauseReads(peer chain.MemberKey) {
-	n.getThrottle(peer).pausedUntil.Store(int64(getMonotonicTime() + min(n.config.Period/2, maxReadPause)))
 }
 
 // ExemptReply exempts the next MaxReplyBytes of large bulk messages of peer from the read rates.
@@ -62,11 +51,10 @@ func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) err
 		return c.sleepUnlessClosed(0)
 	}
 	now := time.Now()
-	monotonic := now.Sub(processStart)
-	delay := max(reserveTokens(t.frames, now, 1), time.Duration(t.pausedUntil.Load())-monotonic)
+	delay := reserveTokens(t.frames, now, 1)
 	if !c.isMember.Load() {
 		delay = max(delay, reserveTokens(c.network.admission.outsiderReads, now, size+frameCostBytes))
-	} else if timeout := c.network.limits.floodTimeout; delay > 0 && c.flood.addDelay(monotonic, delay) > timeout {
+	} else if timeout := c.network.limits.floodTimeout; delay > 0 && c.flood.addDelay(getMonotonicTime(), delay) > timeout {
 		return failureFlood.wrap("the peer has exceeded its frame rate for %s", timeout)
 	}
 	return c.sleepUnlessClosed(max(delay, reserveTokens(t.bytes, now, size)))

@@ -83,8 +83,6 @@ type Output struct {
 	Evidence []*chain.Evidence
 	// Mesh, if not nil, replaces the set of keys to stay connected to: the current, pending and departing members.
 	Mesh []chain.MemberKey
-	// Malformed lists the peers that sent a malformed message during a round. The driver may read from them later.
-	Malformed []chain.MemberKey
 	// Events are for metrics and traces.
 	Events []Event
 	// WakeAt is the monotonic time of the next timer.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,7 +28,6 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	switch body := message.GetBody().(type) {
 	case nil:
 		r.reportDrop(wire.DropMalformed)
-		r.reportMalformedSender(p)
 	case *wire.Message_SyncRequest:
 		r.queueSyncRequest(p, message)
 	case *wire.Message_SyncResponse:
@@ -68,23 +66,10 @@ func (r *Replica) route(p *peer, message *wire.Message) {
 		r.reportDrop(wire.DropOld)
 		return
 	}
-	member := h.roster.committee.FindMember(p.key)
-	if member < 0 {
+	if member := h.roster.committee.FindMember(p.key); member >= 0 {
+		h.receive(member, message)
+	} else {
 		r.reportDrop(wire.DropNonMember)
-		return
-	}
-	eventCount := len(r.output.Events)
-	h.receive(member, message)
-	if slices.ContainsFunc(r.output.Events[eventCount:], func(event Event) bool { return event.Detail == wire.DropMalformed }) {
-		r.reportMalformedSender(p)
-	}
-}
-
-// reportMalformedSender never names an honest peer, which forwards only what it has verified.
-// Between rounds a flood delays nothing, and reading it clears the backlog.
-func (r *Replica) reportMalformedSender(p *peer) {
-	if !r.isBetweenRounds() {
-		r.output.Malformed = append(r.output.Malformed, p.key)
 	}
 }
 

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/byzantine"
-	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/sim"
 	"github.com/pico-markets/oracle/internal/wire"
 )
@@ -67,35 +65,6 @@ func TestBadMessagesAreDroppedAndCounted(t *testing.T) {
 			require.Equal(t, countDrops()+honestMemberCount, countDrops(test.message))
 		})
 	}
-}
-
-// findMalformedSenders returns the peers that honest nodes list in Output.Malformed.
-func findMalformedSenders(t *testing.T, config sim.Config) map[chain.MemberKey]bool {
-	senders := map[chain.MemberKey]bool{}
-	config.Observe = func(_ time.Duration, node int, output *replica.Output) {
-		for _, key := range output.Malformed {
-			if !slices.Contains(config.Byzantine, node) {
-				senders[key] = true
-			}
-		}
-	}
-	runScenario(t, config)
-	return senders
-}
-
-func TestMalformedSenderIsReportedOnlyDuringARound(t *testing.T) {
-	for _, message := range []*wire.Message{{Height: 3}, {Height: 3, Body: &wire.Message_Vote{Vote: &wire.Vote{}}}} {
-		for offset, expectedCount := range map[time.Duration]int{-5 * time.Second: 0, 0: 1} {
-			config := newInjectionConfig(faultyMember, offset, func() []*wire.Message { return []*wire.Message{message} })
-			require.Len(t, findMalformedSenders(t, config), expectedCount)
-		}
-	}
-}
-
-func TestNoBehaviorMakesAnHonestMemberSendAMalformedMessage(t *testing.T) {
-	config := sim.NewConfig(10)
-	setByzantine(&config, []int{0, 1, 2}, byzantine.Behaviors...)
-	require.Len(t, findMalformedSenders(t, config), len(config.Byzantine))
 }
 
 func TestReplayOfEveryEarlierMessageChangesNoRound(t *testing.T) {
