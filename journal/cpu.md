@@ -104,3 +104,5 @@ The bounds add up to about 50 MiB for 39 members: 12 in send queues, 8 in replie
 heights, and 10 in the inbox. A flood that fills all of them at once would take a validator to about 110 MB; none of the lab's behaviors does.
 A reconnect still resets the height from which history counts as repeated, because a wiped peer needs that. History is 70% of the
 bytes that the flood draws, and committee documents 17%.
+
+[flood.md](flood.md) continues from here.
