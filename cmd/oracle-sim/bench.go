@@ -22,7 +22,7 @@ type benchOptions struct {
 	seed, roundCount                                       uint64
 	period, jitter, clockOffset, pauseDuration, packetCost time.Duration
 	topology                                               string
-	bandwidthMbit, slowMbit                                float64
+	bandwidthMbit, slowMbit, lossProbability               float64
 	byzantineCount, crashedCount, pausedCount, slowCount   int
 	behaviors                                              []string
 	isTraced                                               bool
@@ -42,6 +42,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&o.jitter, "jitter", time.Millisecond, "largest random addition to a one-way delay")
 	flags.DurationVar(&o.packetCost, "packet-cost", 25*time.Microsecond, "CPU time of one packet, at each end")
 	flags.Float64Var(&o.bandwidthMbit, "bandwidth-mbit", 0, "cap on each node's traffic in each direction; 0 is unlimited")
+	flags.Float64Var(&o.lossProbability, "loss", 0, "probability that a packet is lost and waits for a TCP timeout")
 	flags.DurationVar(&o.clockOffset, "clock-offset", 0, "largest clock error, in both directions")
 	flags.IntVar(&o.byzantineCount, "byzantine", 0, "Byzantine members")
 	flags.StringSliceVar(&o.behaviors, "behaviors", nil, "behaviors of the Byzantine members (default: all)")
@@ -63,6 +64,8 @@ func (o *benchOptions) validate() error {
 		return fmt.Errorf("--topology is %q, expected wan5 or lan", o.topology)
 	case o.period < 100*time.Millisecond || o.pairCount < 1:
 		return fmt.Errorf("--period is %v and --pairs is %d, expected at least 100ms and 1", o.period, o.pairCount)
+	case !(o.lossProbability >= 0 && o.lossProbability <= 0.5):
+		return fmt.Errorf("--loss is %v, expected 0 to 0.5", o.lossProbability)
 	case slices.Min(faultyCounts) < 0 || o.byzantineCount+o.crashedCount+o.pausedCount+o.slowCount > o.memberCount:
 		return fmt.Errorf("--byzantine, --crashed, --paused and --slow are %v, expected counts that add up to at most --members %d", faultyCounts, o.memberCount)
 	}
@@ -73,7 +76,7 @@ func (o *benchOptions) buildConfig(seed uint64) (sim.Config, error) {
 	config := sim.NewConfig(o.memberCount)
 	config.Seed, config.Rounds, config.Period, config.Liveness = seed, o.roundCount, o.period, sim.LivenessNone
 	config.Jitter, config.BandwidthMbit, config.MaxClockOffset = o.jitter, o.bandwidthMbit, o.clockOffset
-	config.Committees[0].PairCount, config.Costs.Packet = o.pairCount, o.packetCost
+	config.Committees[0].PairCount, config.Costs.Packet, config.LossProbability = o.pairCount, o.packetCost, o.lossProbability
 	if o.topology == "lan" {
 		config.GetDelay = sim.NewUniformDelay(100 * time.Microsecond)
 	}

@@ -18,11 +18,15 @@ func (m *machine) shouldSplitFrozenSets(r *round, height uint64) bool {
 	return behavior != "" && behavior != Equivocate && m.drawShared(r.tip.SealHeight())%3 != height%2
 }
 
-// splitFrozenSets sends the member's entry to half of the honest peers as their grace interval
-// ends. The other half freezes without it, having no time left to fetch it.
+// splitFrozenSets sends the member's entry to half of the honest peers, or to one, as their grace
+// interval ends. The others freeze without it, having no time left to fetch it.
 func (m *machine) splitFrozenSets(to []chain.MemberKey, entry *wire.Message) {
 	recipients, _ := m.splitPeers(to, entry.Height)
 	recipients = selectPeers(recipients, func(peer chain.MemberKey) bool { return !m.isColluder(peer) })
+	// With a single recipient, no member can fetch the entry from a neighbor.
+	if len(recipients) > 0 && m.drawShared(entry.Height, 1)%3 == 0 {
+		recipients = []chain.MemberKey{recipients[m.random.IntN(len(recipients))]}
+	}
 	// The peers' timers are not known exactly, so each colluder aims at another moment.
 	percent := 85 + time.Duration(m.drawShared(entry.Height, getKeyPrefix(m.key))%30)
 	m.sendLater(recipients, entry, (m.Status().RoundTrip+graceMargin)*percent/100)

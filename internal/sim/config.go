@@ -29,7 +29,9 @@ type Config struct {
 	Jitter   time.Duration
 	// BandwidthMbit caps each node's traffic in each direction; 0 is unlimited.
 	BandwidthMbit float64
-	Costs         Costs
+	// LossProbability is the chance that one transmission of a packet is lost. TCP repeats it after a timeout.
+	LossProbability float64
+	Costs           Costs
 	// MaxClockOffset and MaxDriftPPM bound each node's constant clock error, in both directions.
 	MaxClockOffset time.Duration
 	MaxDriftPPM    int64

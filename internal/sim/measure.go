@@ -39,6 +39,13 @@ func Measure(config Config) (*Measurement, error) {
 		addSample("views of the seal", float64(published.SealView+1))
 		addSample("views of the price block", float64(published.Round.Certificate.View+1))
 		addSample("counted members", float64(header.Counted.Count()))
+		if config.MaxClockOffset == 0 {
+			for _, reveal := range published.Transcript.Reveals {
+				if slices.Contains(healthy, reveal.Member) {
+					addSample("sampling delay, ms", float64(reveal.SampledAtMs-genesisTime.Add(config.GetSampleTime(round)).UnixMilli()))
+				}
+			}
+		}
 		// Under clock skew the members may sample before the schedule.
 		sampledAt := min(config.GetSampleTime(round), published.SampledAt)
 		for _, id := range healthy {

@@ -12,6 +12,8 @@ const (
 	idleTimeout = 5 * time.Second
 	// frameOverheadBytes approximates the length prefix and the TLS record of one message.
 	frameOverheadBytes = 26
+	// minRetransmissionMargin is what Linux adds to the round trip for TCP's first timeout.
+	minRetransmissionMargin = 200 * time.Millisecond
 )
 
 // link is one node's end of its connection to one peer, and the direction away from that node.
@@ -149,6 +151,11 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 	isBulk := packet.Message.IsBulk()
 	arrival := from.egress.reserveBandwidth(packet.SentAt, byteCount, from.bandwidthMbit, isBulk) +
 		s.getDelay(from, to) + s.drawDuration(s.config.Jitter)
+	if startsPacket && s.config.LossProbability > 0 {
+		if delay := s.drawRetransmissionDelay(from, to); delay > 0 {
+			end.lastArrival = [2]time.Duration{max(end.lastArrival[0], arrival+delay), max(end.lastArrival[1], arrival+delay)}
+		}
+	}
 	lastArrival := &end.lastArrival[0]
 	if isBulk {
 		lastArrival = &end.lastArrival[1]
@@ -180,6 +187,14 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 		s.lastDisturbance = max(s.lastDisturbance, arrival)
 	}
 	s.deliverAt(arrival, from, to, packet.Message, byteCount, startsPacket)
+}
+
+// drawRetransmissionDelay returns how long losses of one packet block its connection.
+func (s *simulation) drawRetransmissionDelay(from, to *node) (delay time.Duration) {
+	for timeout := 2*s.getDelay(from, to) + minRetransmissionMargin; s.random.Float64() < s.config.LossProbability; timeout *= 2 {
+		delay += timeout
+	}
+	return delay
 }
 
 func (s *simulation) deliverAt(arrival time.Duration, from, to *node, message *wire.Message, byteCount int, startsPacket bool) {
