@@ -32,8 +32,17 @@ func (h *height) measureCongestion() time.Duration {
 	if h.dueAt == 0 {
 		return 0
 	}
-	excess := cmp.Or(h.quorumAt, h.replica.clock.Now) - h.dueAt - 3*h.roster.roundTrip/2
+	excess := cmp.Or(h.quorumAt, h.replica.clock.Now) - h.findLatestStart() - 3*h.roster.roundTrip/2
 	return min(max(excess, 0), maxCongestionFactor*h.roster.roundTrip)
+}
+
+// findLatestStart returns when the other members' entries are due. A member with a fast clock
+// samples up to one lead before them.
+func (h *height) findLatestStart() time.Duration {
+	if h.isSeal() {
+		return max(h.dueAt, h.findPulseTime()+h.replica.pacer.Lead())
+	}
+	return h.dueAt
 }
 
 // getGrace returns how long a responsive member's entry is awaited once there are enough.
@@ -86,6 +95,9 @@ func (h *height) receiveEntry(sender int, encoded []byte, relayTo chain.Bitmap) 
 	case !isFirst:
 		h.ReportDrop(wire.DropDuplicate)
 	default:
+		if entry.Commit != nil {
+			h.replica.pacer.ReceiveCommit(entry.Member, entry.Commit.Round)
+		}
 		// Arrivals postpone a retransmission, but not for as long as faulty members could space them.
 		if h.fetcher.lastArrivalAt = h.replica.clock.Now; h.fetcher.lastArrivalAt < h.dueAt+2*minRetransmitInterval {
 			h.retransmittedAt = 0
@@ -98,6 +110,11 @@ func (h *height) receiveEntry(sender int, encoded []byte, relayTo chain.Bitmap) 
 
 // collect freezes the pool when the collector says so. Commits wait for a quorum in any case.
 func (h *height) collect() {
+	// An overdue entry was probably lost or sent selectively, and a neighbor may hold it. With a bare
+	// quorum, one such entry keeps the grace interval from starting.
+	if h.dueAt != 0 && h.fetcher.overdue == nil && h.replica.clock.HasReached(h.findLatestStart()+h.getGrace()) {
+		h.fetcher.overdue = h.findAwaitedMembers()
+	}
 	if h.pool.HasQuorum() {
 		h.replica.clock.Mark(&h.quorumAt)
 	} else if h.isSeal() {
@@ -108,7 +125,6 @@ func (h *height) collect() {
 	conditions.GraceFrom = max(dueAt, h.relaying.graceFrom)
 	reason := h.collector.Check(conditions)
 	if reason == "" {
-		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
 		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
 			h.fetcher.overdue = conditions.Awaited
 			h.lateMembers = h.lateMembers.Union(conditions.Awaited.Intersect(h.roster.otherMembers).Subtract(h.pool.Members))
