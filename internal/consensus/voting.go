@@ -42,8 +42,13 @@ func (i *Instance) computeDeadlines(state *viewState, conditions Conditions) dea
 	if i.view > 0 && i.expectsFinalization(i.getView(i.view-1)) {
 		openAt += max(2*conditions.RoundTrip, unit)
 	}
+	stragglerWait := 3 * unit / 4
+	// Honest votes are further apart by the proposal's delay, and faulty ones can all come first.
+	if i.view > 0 {
+		stragglerWait *= 2
+	}
 	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2,
-		lastFallbackAt: openAt + 3*unit, nullifyAt: openAt + 5*unit, stragglerWait: 3 * unit / 4}
+		lastFallbackAt: openAt + 3*unit, nullifyAt: openAt + 5*unit, stragglerWait: stragglerWait}
 }
 
 // expectsFinalization reports whether the view can be finalized, after a nullify vote without the unreliable members.

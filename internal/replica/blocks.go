@@ -80,6 +80,7 @@ func (h *height) CheckProposal(proposer int, description *wire.Block) consensus.
 	}
 	if h.proposals[description] == nil {
 		h.proposals[description] = h.addCandidate(proposer, description)
+		h.pool.Resolve(h.proposals[description])
 		// Nearer members may claim the entries falsely, while an honest proposer is certain to hold them.
 		if missing := chain.Bitmap(description.GetMembers()).Subtract(h.pool.Members); missing.Count() > 0 && h.measureCongestion() == 0 {
 			h.fetcher.sendEntryRequest(proposer, missing)

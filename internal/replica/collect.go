@@ -208,6 +208,7 @@ func (h *height) freeze(reason string) {
 	h.frozen, h.fetcher.overdue, h.retransmittedAt = block, nil, 0
 	h.replica.logNow(&wire.Record{Height: h.number, Body: &wire.Record_Frozen{Frozen: block.Describe(withAllEntries)}})
 	h.Broadcast(h.newAnnouncement())
+	h.pushLateEntries()
 	h.reportEvent(EventFreeze, reason)
 }
 

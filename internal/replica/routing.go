@@ -34,6 +34,10 @@ func (h *height) Broadcast(message *wire.Message) {
 	if message.GetProposal() != nil || !isRoutine(vote.GetKind(), vote.GetView()) || !isRoutine(certificate.GetKind(), certificate.GetView()) {
 		h.switchToDirect()
 	}
+	if message.GetProposal() != nil {
+		h.sendProposal(message)
+		return
+	}
 	if routing.isDirect {
 		h.sendToMembers(message)
 		return
