@@ -14,6 +14,10 @@ const graceMargin = 50 * time.Millisecond
 // shouldSplitFrozenSets reports whether a leader behavior needs view 0 of height to fail. Each
 // round splits its seal, its price block, or both.
 func (m *machine) shouldSplitFrozenSets(r *round, height uint64) bool {
+	// Late members are skipped as leaders, so every second colluder stays on time.
+	if slices.Index(m.plan.Colluders, m.key)%2 == 1 {
+		return false
+	}
 	behavior := m.drawBehavior(r, leaderBehaviors)
 	return behavior != "" && behavior != Equivocate && m.drawShared(r.tip.SealHeight())%3 != height%2
 }

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
@@ -32,6 +34,23 @@ func (i *Instance) countNomination(b *ballot) {
 
 // Nominee returns the member to nominate at the next height, or -1.
 func (i *Instance) Nominee() int { return i.nominee }
+
+// ChooseNominee returns the member to nominate at this height. Without a reliable earlier leader, that is
+// the winner of a public lottery, so that members know where to push late entries.
+func (i *Instance) ChooseNominee() int {
+	unreliable := i.config.Host.FindUnreliableMembers()
+	if i.nominee >= 0 && !unreliable.Has(i.nominee) {
+		return i.nominee
+	}
+	winner, bestScore := i.config.Self, math.Inf(1)
+	for index, member := range i.config.Committee.Members {
+		score := computeScore(binary.BigEndian.AppendUint32(i.config.ParentHash[:], uint32(index)), member.Weight)
+		if score < bestScore && !unreliable.Has(index) {
+			winner, bestScore = index, score
+		}
+	}
+	return winner
+}
 
 // nominateProposer nominates the best candidate that proposed the certified block, other than a late incumbent.
 func (i *Instance) nominateProposer(certificate *wire.Certificate) {

@@ -49,14 +49,19 @@ func (l *lottery) addTicket(member int, signature []byte) *ticket {
 	return l.byMember[member]
 }
 
-// rank returns the tickets, best first. The score is an exponential variate with the weight as
-// its rate, so a member wins in proportion to its weight. It never enters a block.
+// computeScore returns an exponential variate with weight as its rate, so a member has the lowest
+// in proportion to its weight. It never enters a block.
+func computeScore(seed []byte, weight uint64) float64 {
+	digest := sha256.Sum256(seed)
+	uniform := float64(binary.BigEndian.Uint64(digest[:])>>11+1) / (1 << 53)
+	return -math.Log(uniform) / float64(weight)
+}
+
+// rank returns the tickets, best first.
 func (l *lottery) rank(committee *chain.Committee) []*ticket {
 	if l.scoredCount < len(l.tickets) {
 		for _, t := range l.tickets[l.scoredCount:] {
-			digest := sha256.Sum256(t.signature)
-			uniform := float64(binary.BigEndian.Uint64(digest[:])>>11+1) / (1 << 53)
-			t.score = -math.Log(uniform) / float64(committee.Members[t.member].Weight)
+			t.score = computeScore(t.signature, committee.Members[t.member].Weight)
 		}
 		slices.SortFunc(l.tickets, func(a, b *ticket) int { return cmp.Or(cmp.Compare(a.score, b.score), a.member-b.member) })
 		l.scoredCount = len(l.tickets)

@@ -156,8 +156,8 @@ func (i *Instance) castVote(vote chain.Vote) {
 	if vote.Kind != chain.Finalize {
 		message.Ticket = i.drawTicket(vote.View + 1)
 	}
-	if carriesNomination(vote) && !i.config.Host.FindUnreliableMembers().Has(i.nominee) {
-		message.Nominee = uint32(i.nominee + 1)
+	if carriesNomination(vote) {
+		message.Nominee = uint32(i.ChooseNominee() + 1)
 	}
 	i.RestoreVote(message)
 	i.config.Host.LogVote(message)

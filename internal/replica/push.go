@@ -26,7 +26,10 @@ func (h *height) selectEntries(members chain.Bitmap) (entries [][]byte) {
 // pushLateEntries sends the nominee the late entries of the frozen set that no reliable member has
 // announced. They may have reached no other, and a fetch would take a round trip (journal/incumbent.md).
 func (h *height) pushLateEntries() {
-	if nominee := h.roster.nominee; nominee >= 0 && nominee != h.roster.self && h.routing.isDirect {
+	if !h.routing.isDirect {
+		return
+	}
+	if nominee := h.agreement.ChooseNominee(); nominee != h.roster.self {
 		for _, entry := range h.selectEntries(h.frozen.Members.Intersect(h.lateMembers).Subtract(h.fetcher.reliablyClaimed)) {
 			h.replica.send(h.roster.peers[nominee], h.wrapEntry(entry))
 		}
@@ -36,7 +39,7 @@ func (h *height) pushLateEntries() {
 // sendProposal attaches to the nominee's proposal the entries that each reliable voter and its neighbors lack.
 func (h *height) sendProposal(message *wire.Message) {
 	proposal, others := message.GetProposal(), h.roster.otherMembers
-	if h.roster.nominee == h.roster.self && !h.replica.isLargeCommittee() {
+	if h.agreement.ChooseNominee() == h.roster.self && !h.replica.isLargeCommittee() {
 		block, voters := proposal.GetBlock(), h.announcers.Subtract(h.FindUnreliableMembers())
 		for _, voter := range slices.Backward(h.roster.byDistance) {
 			if voters.Has(voter) {
