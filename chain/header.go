@@ -97,3 +97,6 @@ func (h *Header) decode(d *decoder) {
 	h.Sealed, h.Counted, h.Suspected = d.bytes(), d.bytes(), d.bytes()
 	d.fixed(h.ResultsRoot[:])
 }
+
+// IsHandover reports whether another committee signs the next round.
+func (h *Header) IsHandover() bool { return h.NextCommitteeHash != h.CommitteeHash }

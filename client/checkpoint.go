@@ -133,7 +133,7 @@ func (t *trustStore) acceptHeader(header *chain.Header) error {
 	}
 	if header.Round > current.Header.Round && header.CommitteeHash == current.Header.NextCommitteeHash {
 		current = &Checkpoint{checkpointFormatVersion, *header, current.Terms}
-		if header.NextCommitteeHash != header.CommitteeHash {
+		if header.IsHandover() {
 			current.Terms = append(slices.Clip(current.Terms), Term{header.Round + 1, header.NextCommitteeHash})
 		}
 		t.current.Store(current)

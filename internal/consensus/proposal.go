@@ -104,7 +104,7 @@ func (i *Instance) chooseProposal(timers deadlines) (chain.Hash, bool) {
 		}
 		fallbackAt := timers.fallbackAt
 		if t.proposal != nil || t.member == i.findIncumbent(i.view) {
-			i.isIncumbentLate = i.isIncumbentLate || t.proposal == nil && i.config.Clock.HasReached(fallbackAt)
+			i.isIncumbentLate = i.isIncumbentLate || verdict == Pending && t.member == i.findIncumbent(i.view) && i.config.Clock.HasReached(fallbackAt)
 			fallbackAt = timers.lastFallbackAt
 		}
 		if verdict == Pending && !i.config.Clock.HasReached(fallbackAt) {

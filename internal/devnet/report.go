@@ -133,7 +133,7 @@ func describeRound(snapshot *client.Snapshot) string {
 	line := fmt.Sprintf("round %d verified: %s %s, %d/%d pairs priced, %d/%d members counted, age %s", header.Round,
 		snapshot.Committee.Pairs[shownIndex], shownPrice, pricedCount, len(snapshot.Results), header.Counted.Count(), len(snapshot.Committee.Members),
 		time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Millisecond))
-	if header.NextCommitteeHash != header.CommitteeHash {
+	if header.IsHandover() {
 		line += fmt.Sprintf(", handover to committee %.12s", header.NextCommitteeHash)
 	}
 	return line

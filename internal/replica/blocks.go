@@ -112,11 +112,10 @@ func satisfiesInclusion(proposed chain.Bitmap, frozen *round.Block) bool {
 // BuildProposal implements consensus.Host. It proposes the union of the announced sets rather than
 // the whole pool: voters are already fetching that union, and other leaders arrive at the same block.
 func (h *height) BuildProposal(isDue bool) *wire.Block {
-	union := h.announcedUnion.Union(h.frozen.Members)
 	if !h.isReadyToPropose(isDue) {
 		return nil
 	}
-	block, err := h.pool.Build(union.Intersect(h.pool.Members))
+	block, err := h.pool.Build(h.announcedUnion.Union(h.frozen.Members).Intersect(h.pool.Members))
 	if err != nil {
 		panic("replica: a superset of the frozen set does not build a block: " + err.Error())
 	}

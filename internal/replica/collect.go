@@ -95,16 +95,30 @@ func (h *height) receiveEntry(sender int, encoded []byte, relayTo chain.Bitmap) 
 	case !isFirst:
 		h.ReportDrop(wire.DropDuplicate)
 	default:
-		if entry.Commit != nil {
-			h.replica.pacer.ReceiveCommit(entry.Member, entry.Commit.Round)
-		}
+		h.countCommit(entry.Commit)
 		// Arrivals postpone a retransmission, but not for as long as faulty members could space them.
 		if h.fetcher.lastArrivalAt = h.replica.clock.Now; h.fetcher.lastArrivalAt < h.dueAt+2*minRetransmitInterval {
 			h.retransmittedAt = 0
 		}
 	}
+	// A whole region can be overdue because it started last.
+	if sender == entry.Member && h.replica.clock.Now < h.lateAt {
+		h.lateMembers.Clear(sender)
+	}
 	if len(relayTo) > 0 {
 		h.relaying.queueEntry(sender, entry, relayTo)
+	}
+}
+
+// countCommit takes commits of more than W/3 as the pulse, since an honest member commits only after it.
+// Commits for a later round than the due one follow an outage, and are one round behind the pulse.
+func (h *height) countCommit(commit *chain.Commit) {
+	if commit == nil || commit.Round != h.getDueRound() {
+		return
+	}
+	committee := h.roster.committee
+	if h.dueCommitWeight += committee.Members[commit.Member].Weight; committee.ExceedsThird(h.dueCommitWeight) {
+		h.replica.pacer.ProvePulse(commit.Round)
 	}
 }
 
@@ -126,8 +140,9 @@ func (h *height) collect() {
 	reason := h.collector.Check(conditions)
 	if reason == "" {
 		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
-			h.fetcher.overdue = conditions.Awaited
-			h.lateMembers = h.lateMembers.Union(conditions.Awaited.Intersect(h.roster.otherMembers).Subtract(h.pool.Members))
+			missing := conditions.Awaited.Intersect(h.roster.otherMembers).Subtract(h.pool.Members)
+			h.fetcher.overdue, h.lateAt = conditions.Awaited, max(enoughAt, dueAt)+2*conditions.Grace/3
+			h.overdueMembers, h.lateMembers = h.overdueMembers.Union(missing), h.lateMembers.Union(missing)
 		}
 		return
 	}
@@ -176,7 +191,7 @@ func (h *height) findAwaitedMembers() chain.Bitmap {
 	}
 	awaited := h.selectTicked(h.getRound())
 	// If one lost tick excluded a member, packet loss would give most members different sets.
-	if parent := h.replica.tip.Header; parent.CommitteeHash == parent.NextCommitteeHash {
+	if parent := h.replica.tip.Header; !parent.IsHandover() {
 		awaited = awaited.Union(h.selectTicked(h.getRound() - 1).Intersect(parent.Sealed))
 	}
 	return awaited
@@ -186,7 +201,7 @@ func (h *height) findAwaitedMembers() chain.Bitmap {
 // height or offenders, and those whose reveal the previous round lacks.
 func (h *height) FindUnreliableMembers() chain.Bitmap {
 	members := h.roster.selectMembers(func(p *peer) bool { return !h.replica.isResponsive(p) }).Union(h.lateMembers).Union(h.roster.offenders)
-	if parent := h.replica.tip.Header; parent.Round > 0 && parent.CommitteeHash == parent.NextCommitteeHash {
+	if parent := h.replica.tip.Header; parent.Round > 0 && !parent.IsHandover() {
 		return members.Union(parent.Sealed.Subtract(parent.Counted).Intersect(h.roster.otherMembers))
 	}
 	return members

@@ -87,7 +87,7 @@ func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 		d.missing, d.retry = hash, retry{attemptCount: documentFanout - 1}
 	}
 	if r.clock.HasReached(d.retry.dueAt) {
-		for _, member := range r.current.fetcher.chooseHolders(&d.retry, func(int) bool { return true }) {
+		for _, member := range r.current.fetcher.chooseHolders(&d.retry, r.current.FindUnreliableMembers(), func(int) bool { return true }) {
 			r.send(r.roster.peers[member], &wire.Message{Height: r.current.number, Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}})
 		}
 	}

@@ -79,7 +79,7 @@ func (f *fetcher) requestEntries() {
 	}
 	clock, congestion := &h.replica.clock, h.measureCongestion()
 	settleTime := h.roster.roundTrip/8 + congestion/2
-	requests := map[int]chain.Bitmap{}
+	requests, unreliable := map[int]chain.Bitmap{}, h.FindUnreliableMembers()
 	for member := range needed.Subtract(h.pool.Members).All() {
 		state := f.entryRetries[member]
 		if state == nil {
@@ -96,7 +96,7 @@ func (f *fetcher) requestEntries() {
 			continue
 		}
 		isClaimed := f.claimed.Has(member)
-		for _, holder := range f.chooseHolders(state, func(holder int) bool { return !isClaimed || f.holdings[holder].Has(member) }) {
+		for _, holder := range f.chooseHolders(state, unreliable, func(holder int) bool { return !isClaimed || f.holdings[holder].Has(member) }) {
 			if requests[holder] == nil {
 				requests[holder] = chain.NewBitmap(len(h.roster.peers))
 			}
@@ -134,7 +134,7 @@ func (f *fetcher) requestBlock(hash chain.Hash, holders chain.Bitmap, isPending 
 	}
 	// A signer of a certificate may be disconnected, while any member that decided holds the block.
 	isHolder := func(member int) bool { return holders.Has(member) || h.roster.peers[member].height > h.number }
-	for _, holder := range f.chooseHolders(state, isHolder) {
+	for _, holder := range f.chooseHolders(state, h.FindUnreliableMembers(), isHolder) {
 		f.blockRequests[blockRequest{holder, hash}] = true
 		h.replica.send(h.roster.peers[holder], &wire.Message{Height: h.number, Body: &wire.Message_BlockRequest{BlockRequest: hash[:]}})
 	}
@@ -149,7 +149,7 @@ func (f *fetcher) takeBlockRequest(member int, hash chain.Hash) bool {
 
 // chooseHolders returns the next connected holders in order of distance, and schedules the retry.
 // Retries ask several at once, because a faulty holder does not answer.
-func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []int {
+func (f *fetcher) chooseHolders(state *retry, unreliable chain.Bitmap, isHolder func(member int) bool) []int {
 	roster, clock := f.height.roster, &f.height.replica.clock
 	var holders []int
 	for _, member := range roster.byDistance {
@@ -157,7 +157,6 @@ func (f *fetcher) chooseHolders(state *retry, isHolder func(member int) bool) []
 			holders = append(holders, member)
 		}
 	}
-	unreliable := f.height.FindUnreliableMembers()
 	if reliable := slices.DeleteFunc(slices.Clone(holders), unreliable.Has); len(reliable) > 0 && state.attemptCount < reliableAttemptCount {
 		holders = reliable
 	}

@@ -32,12 +32,16 @@ type height struct {
 
 	// missedCutoff members are not waited for beyond the grace interval.
 	missedCutoff chain.Bitmap
-	// lateMembers were awaited, and had no entry here a third of the way into the grace interval.
-	lateMembers chain.Bitmap
+	// overdueMembers were awaited, and had no entry here a third of the way into the grace interval.
+	// lateMembers are those of them that had not sent it themselves by lateAt.
+	overdueMembers, lateMembers chain.Bitmap
+	lateAt                      time.Duration
 	// dueAt is when this member sampled, or saw the final seal.
 	dueAt time.Duration
 	// collectingFrom is when this member could first have frozen.
 	collectingFrom time.Duration
+	// dueCommitWeight has committed for the due round.
+	dueCommitWeight uint64
 	// quorumAt is when the entries reached quorum weight.
 	quorumAt time.Duration
 	frozen   *round.Block
@@ -80,7 +84,8 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	h := &height{
 		replica: r, roster: r.roster, number: number, pool: pool, collector: round.Collector{Pool: pool, Clock: &r.clock},
 		missedCutoff: missedCutoff.Find(committee, number), announcers: chain.NewBitmap(memberCount), announcedUnion: chain.NewBitmap(memberCount),
-		lateMembers: chain.NewBitmap(memberCount), candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
+		overdueMembers: chain.NewBitmap(memberCount), lateMembers: chain.NewBitmap(memberCount),
+		candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
 	}
 	// So much weight cannot all be faulty: the network was slow, so they are waited for again.
 	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
@@ -150,6 +155,9 @@ func (h *height) receive(member int, message *wire.Message) {
 		h.answerEntryRequest(member, body.EntryRequest)
 	case *wire.Message_BlockRequest:
 		h.answerBlockRequest(h.roster.peers[member], body.BlockRequest)
+	case *wire.Message_Withdrawal:
+		h.relaying.withdrawnMembers.Set(member)
+		h.relaying.bypassPeer(h.roster.peers[member])
 	default:
 		if h.decision == nil {
 			h.receiveUndecided(member, message)
@@ -163,9 +171,6 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_Entry:
 		h.receiveEntry(member, body.Entry, message.GetRelayTo())
-	case *wire.Message_Withdrawal:
-		h.relaying.withdrawnMembers.Set(member)
-		h.relaying.bypassPeer(h.roster.peers[member])
 	case *wire.Message_Frozen:
 		h.receiveAnnouncement(member, body.Frozen)
 	case *wire.Message_Block:

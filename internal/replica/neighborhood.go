@@ -56,7 +56,7 @@ func (r *Replica) electRoles() {
 		}
 	}
 	r.isAggregator, r.neighborhood = count < aggregatorCount || r.current.number < r.aggregateBelowHeight, uint32(center+1)
-	// A member joins only with a tick, which every peer gets.
+	// Storing 0 keeps a member that has withdrawn from joining before the next announcement.
 	r.neighborhood = r.getRelayNeighborhood()
 }
 

@@ -30,7 +30,7 @@ func (h *height) pushLateEntries() {
 		return
 	}
 	if nominee := h.agreement.ChooseNominee(); nominee != h.roster.self {
-		for _, entry := range h.selectEntries(h.frozen.Members.Intersect(h.lateMembers).Subtract(h.fetcher.reliablyClaimed)) {
+		for _, entry := range h.selectEntries(h.frozen.Members.Intersect(h.overdueMembers).Subtract(h.fetcher.reliablyClaimed)) {
 			h.replica.send(h.roster.peers[nominee], h.wrapEntry(entry))
 		}
 	}

@@ -22,7 +22,7 @@ func (r *Replica) findImpliedMembers() chain.Bitmap {
 		return nil
 	case parent.Round == 0:
 		return r.current.pool.Possible
-	case parent.CommitteeHash == parent.NextCommitteeHash:
+	case !parent.IsHandover():
 		return parent.Sealed
 	default:
 		return nil

@@ -36,11 +36,11 @@ type Pacer struct {
 	self      int
 	// ticks holds each member's highest tick.
 	ticks []uint64
-	// commits holds the round of each member's commit since the last published round.
-	commits []uint64
-	// These weights avoid a sort for each tick or commit that crosses no threshold.
-	aboveOwnWeight, abovePulseWeight, committedAbovePulseWeight uint64
-	ownTick                                                     uint64
+	// aboveOwnWeight and abovePulseWeight avoid a sort for each tick that crosses no threshold.
+	aboveOwnWeight, abovePulseWeight uint64
+	ownTick                          uint64
+	// provenRound is known to have pulsed at an honest member.
+	provenRound uint64
 	// pulses ends with the newest pulse, and holds those of unpublished rounds.
 	pulses []pulse
 }
@@ -52,7 +52,7 @@ func NewPacer(genesis *chain.Genesis, clock *timer.Clock) *Pacer {
 
 // SetCommittee recounts at a handover. ticks holds each member's highest tick; self is -1 for an observer.
 func (p *Pacer) SetCommittee(committee *chain.Committee, self int, ticks []uint64) {
-	p.committee, p.self, p.ticks, p.commits = committee, self, ticks, make([]uint64, len(ticks))
+	p.committee, p.self, p.ticks = committee, self, ticks
 	p.recount()
 }
 
@@ -79,13 +79,8 @@ func (p *Pacer) ReceiveTick(member int, round uint64) {
 	p.ticks[member] = max(previous, round)
 }
 
-// ReceiveCommit records the round of a member's first commit. An honest member commits only after
-// the pulse, so commits of more than W/3 prove it to a member whose ticks are lost or withheld.
-func (p *Pacer) ReceiveCommit(member int, round uint64) {
-	if p.commits[member] = round; round > p.Pulse() {
-		p.committedAbovePulseWeight += p.committee.Members[member].Weight
-	}
-}
+// ProvePulse makes round pulse without its ticks, which may be lost or withheld.
+func (p *Pacer) ProvePulse(round uint64) { p.provenRound = max(p.provenRound, round) }
 
 // ForgetTick drops a member's tick. Otherwise the far-future ticks of clocks that were once wrong
 // would add up over the years, and at more than W/3 take the chain to that future.
@@ -96,20 +91,17 @@ func (p *Pacer) ForgetTick(member int) {
 
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time) {
-	tick := min(p.genesis.RoundAt(wall.Add(p.Lead()).UnixMilli()), chain.MaxRound)
+	tick := min(max(p.genesis.RoundAt(wall.Add(p.Lead()).UnixMilli()), p.provenRound), chain.MaxRound)
 	if p.committee.ExceedsThird(p.aboveOwnWeight) {
-		tick = max(tick, p.findHighestRound(p.ticks, p.committee.ExceedsThird))
+		tick = max(tick, p.findHighestTick(p.committee.ExceedsThird))
 	}
-	pulseRound := p.Pulse()
-	if p.committee.ExceedsThird(p.committedAbovePulseWeight) {
-		pulseRound = p.findHighestRound(p.commits, p.committee.ExceedsThird)
-	}
-	if tick = max(tick, pulseRound); tick > p.ownTick {
+	if tick > p.ownTick {
 		p.ownTick = tick
 		p.recount()
 	}
+	pulseRound := p.provenRound
 	if p.committee.IsQuorum(p.abovePulseWeight) {
-		pulseRound = max(pulseRound, p.findHighestRound(p.ticks, p.committee.IsQuorum))
+		pulseRound = max(pulseRound, p.findHighestTick(p.committee.IsQuorum))
 	}
 	if pulseRound > p.Pulse() {
 		if len(p.pulses) == maxPulseCount {
@@ -131,10 +123,8 @@ func (p *Pacer) FindPulseTime(round uint64) time.Duration {
 	return 0
 }
 
-// ForgetPulses drops the commits, and the pulse times of rounds up to publishedRound.
+// ForgetPulses drops the pulse times of rounds up to publishedRound.
 func (p *Pacer) ForgetPulses(publishedRound uint64) {
-	clear(p.commits)
-	p.committedAbovePulseWeight = 0
 	for len(p.pulses) > 1 && p.pulses[0].round <= publishedRound {
 		p.pulses = p.pulses[1:]
 	}
@@ -166,28 +156,25 @@ func (p *Pacer) toMonotonic(round uint64, wall time.Time) time.Duration {
 	return p.clock.Now + min(max(time.UnixMilli(p.genesis.SampleTimeMs(round)).Sub(wall), -limit), limit)
 }
 
-// findHighestRound returns the highest round such that the members at or above it satisfy isReached.
-func (p *Pacer) findHighestRound(roundsByMember []uint64, isReached func(weight uint64) bool) uint64 {
-	negatedRounds := make([]chain.Weighted[int64], len(roundsByMember))
-	for member, round := range roundsByMember {
-		negatedRounds[member] = chain.Weighted[int64]{Value: -int64(round), Weight: p.committee.Members[member].Weight}
+// findHighestTick returns the highest round such that the members at or above it satisfy isReached.
+func (p *Pacer) findHighestTick(isReached func(weight uint64) bool) uint64 {
+	negatedTicks := make([]chain.Weighted[int64], len(p.ticks))
+	for member, tick := range p.ticks {
+		negatedTicks[member] = chain.Weighted[int64]{Value: -int64(tick), Weight: p.committee.Members[member].Weight}
 	}
-	negatedRound, _ := chain.FindWeightedQuantile(negatedRounds, isReached)
-	return uint64(-negatedRound)
+	negatedTick, _ := chain.FindWeightedQuantile(negatedTicks, isReached)
+	return uint64(-negatedTick)
 }
 
 func (p *Pacer) recount() {
 	if p.self >= 0 {
 		p.ticks[p.self] = p.ownTick
 	}
-	p.aboveOwnWeight, p.abovePulseWeight, p.committedAbovePulseWeight = 0, 0, 0
+	p.aboveOwnWeight, p.abovePulseWeight = 0, 0
 	pulseRound := p.Pulse()
 	for member, tick := range p.ticks {
 		if tick > p.ownTick {
 			p.aboveOwnWeight += p.committee.Members[member].Weight
-		}
-		if p.commits[member] > pulseRound {
-			p.committedAbovePulseWeight += p.committee.Members[member].Weight
 		}
 		if tick > pulseRound {
 			p.abovePulseWeight += p.committee.Members[member].Weight

@@ -82,7 +82,7 @@ func (r *Result) listCounts() map[string]int {
 		header := &published.Round.Header
 		counts["rounds skipped"] += int(header.Round - header.PreviousRound - 1)
 		counts["rounds decided after view 0"] += int(min(1, published.SealView+published.Round.Certificate.View))
-		if header.NextCommitteeHash != header.CommitteeHash {
+		if header.IsHandover() {
 			counts["rounds with a handover"]++
 		}
 		if slices.Contains(published.Round.Results, chain.Result{}) {

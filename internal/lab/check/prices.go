@@ -38,7 +38,7 @@ func (c *checker) measurePrices() error {
 		if r.audit == nil {
 			continue
 		}
-		if r.audit.Header.NextCommitteeHash != r.audit.Header.CommitteeHash {
+		if r.audit.Header.IsHandover() {
 			c.report.Handovers++
 		}
 		row, truths := &c.report.Rounds[r.number-1], c.listTruePrices(r)

@@ -172,7 +172,7 @@ func (c *checker) indexByHeight() map[uint64]*round {
 func (c *checker) getCommitteeAt(at time.Duration) *scenario.Committee {
 	committee := c.plan.Committees[0]
 	for _, r := range c.published {
-		if r.audit.Header.NextCommitteeHash != r.audit.Header.CommitteeHash && r.firstServed <= at {
+		if r.audit.Header.IsHandover() && r.firstServed <= at {
 			if next := c.committees[r.audit.Header.NextCommitteeHash]; next != nil {
 				committee = next
 			}

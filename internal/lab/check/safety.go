@@ -81,7 +81,7 @@ func (c *checker) checkLink(previous, r *round) {
 		return
 	}
 	epochRounds := uint64(c.plan.Network.EpochRounds)
-	switch isHandover := header.NextCommitteeHash != header.CommitteeHash; {
+	switch isHandover := header.IsHandover(); {
 	case header.PreviousRound != parent.Round || header.Height != parent.Height+2 || previous != nil && header.PreviousHash != parent.Hash():
 		c.addViolation(order, r.number, "the header at height %d names previous round %d, and does not extend round %d at height %d", header.Height, header.PreviousRound, parent.Round, parent.Height)
 	case header.TimestampMs <= parent.TimestampMs:
