@@ -47,9 +47,12 @@ func (r *Replica) electRoles() {
 	if r.isAggregator, r.neighborhood = true, 0; roster.self < 0 {
 		return
 	}
+	// If every short link is degraded, so is the own one, and the votes of all members would saturate it.
+	isOwnLinkDegraded := !slices.ContainsFunc(roster.peers, func(p *peer) bool { return p.isConnected && roster.isNeighbor(p) })
 	center, count := roster.self, 0
 	for member, p := range roster.peers {
-		if p.isAggregator && r.isResponsive(p) && roster.isPreferred(member, roster.self) && roster.isNeighbor(p) {
+		isNear := roster.isNeighbor(p) || isOwnLinkDegraded && p.baseRoundTrip <= neighborRoundTrip
+		if p.isAggregator && r.isResponsive(p) && roster.isPreferred(member, roster.self) && isNear {
 			if count++; roster.isPreferred(member, center) {
 				center = member
 			}

@@ -199,11 +199,12 @@ func (l *relaying) advance() {
 		nearest = min(nearest, h.roster.peers[member].roundTrip)
 	}
 	margin := h.getGrace() / 2
-	// Withdrawals of all members at once would be an all-to-all step.
+	l.graceFrom = h.dueAt + margin + nearest
+	// Withdrawals of all members at once would be an all-to-all step. While entries keep arriving, bandwidth is the limit.
 	if h.replica.isLargeCommittee() {
-		margin *= 2
+		l.graceFrom = margin + max(l.graceFrom, min(h.fetcher.lastArrivalAt, h.dueAt+maxCongestionFactor*h.roster.roundTrip))
 	}
-	if l.graceFrom = h.dueAt + margin + nearest; h.replica.clock.HasReached(l.graceFrom) && missing.Count() > 0 {
+	if h.replica.clock.HasReached(l.graceFrom) && missing.Count() > 0 {
 		h.avoidRelays(lateEntryRounds)
 		l.withdraw()
 	}

@@ -79,7 +79,7 @@ func (h *height) checkAggregatorTimeout() {
 	r, routing := h.replica, &h.routing
 	if !routing.isDirect && routing.votedAt != 0 && r.clock.HasReached(routing.votedAt+h.getGrace()) {
 		// In a large committee the added votes would make more aggregators late.
-		if !r.isLargeCommittee() {
+		if !r.isLargeCommittee() && !r.isAggregator {
 			r.aggregateBelowHeight = h.number + selfServiceHeights
 		}
 		h.switchToDirect()
