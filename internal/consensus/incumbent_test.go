@@ -101,3 +101,26 @@ func TestReadmittedOffendersNominateOnce(t *testing.T) {
 	}
 	require.Equal(t, -1, h.findIncumbent(1))
 }
+
+func TestPublicLotteryNominatesAReliableMember(t *testing.T) {
+	h := newHarness(7)
+	h.nominee = 3
+	require.Equal(t, 3, h.ChooseNominee())
+	h.config.Offenders.Set(3)
+	winners := map[int]bool{}
+	for parent := range byte(100) {
+		h.config.ParentHash = chain.Hash{parent}
+		winners[h.ChooseNominee()] = true
+	}
+	require.Len(t, winners, 6)
+	require.NotContains(t, winners, 3)
+}
+
+func TestEarlyFaultyVotesDoNotEndALeadersViewWithinARoundTrip(t *testing.T) {
+	h := newHarness(7)
+	h.failFirstView(4, 1, 2, 3)
+	h.deliverVotes(newNotarize(1, blockB), 5, 6)
+	h.deliverProposals(4)
+	h.deliverVotes(h.getLastVote(), 1, 2)
+	require.Equal(t, 3*roundTrip/2, h.measureTimeout())
+}

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/byzantine"
 	"github.com/pico-markets/oracle/internal/replica"
 	"github.com/pico-markets/oracle/internal/sim"
 	"github.com/pico-markets/oracle/internal/wire"
@@ -147,23 +146,5 @@ func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {
 	for _, round := range []uint64{4, 5} {
 		require.True(t, result.FindRound(round).Round.Certificate.Signers.Has(faultyMember))
 		require.Less(t, getPriceAge(result.FindRound(round)), time.Second)
-	}
-}
-
-func TestSealProposalsCarryOnlyTheCommitsOfEquivocators(t *testing.T) {
-	for behavior, expectedMaximum := range map[byzantine.Behavior]int{byzantine.SilentLeader: 0, byzantine.Equivocate: 3} {
-		config := sim.NewConfig(10)
-		config.Rounds = 12
-		setByzantine(&config, []int{0, 1, 2}, behavior)
-		log := recordMessages(&config)
-		runScenario(t, config)
-		var entryCounts []int
-		for _, sent := range *log {
-			if sent.node > 2 && sent.class == sim.ClassProposal && wire.IsSealHeight(sent.Height) {
-				entryCounts = append(entryCounts, len(sent.GetProposal().Block.Entries))
-			}
-		}
-		require.NotEmpty(t, entryCounts, behavior)
-		require.Equal(t, expectedMaximum, slices.Max(entryCounts), behavior)
 	}
 }

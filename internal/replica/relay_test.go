@@ -133,3 +133,12 @@ func TestFaultyAuthorsCannotFloodAMemberThroughRelays(t *testing.T) {
 	runScenario(t, config)
 	require.Equal(t, 3*4, forwardedCount, "15 authors ask, and the group size is 4")
 }
+
+func TestWithdrawalIsAnsweredAfterTheDecision(t *testing.T) {
+	const victim, height = 12, 8
+	config := newRelayConfig()
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.Message.Height == height && p.To == victim && isEntry(p) && getAuthor(p) != p.From
+	})
+	require.Less(t, getPriceAge(runScenario(t, config).FindRound(height/2)), 600*time.Millisecond)
+}

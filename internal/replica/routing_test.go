@@ -116,3 +116,11 @@ func TestDisputeSwitchesOneHeightToAllToAll(t *testing.T) {
 	require.Len(t, recipients[5], 3)
 	require.Len(t, recipients[7], neighborCount-1)
 }
+
+func TestMemberOnADegradedLinkDoesNotAggregate(t *testing.T) {
+	config := newNeighborhoodConfig()
+	config.Faults = []sim.Fault{{At: 7 * period / 2, Nodes: []int{9}, Effect: sim.SlowLinks{Delay: 10 * time.Millisecond}}}
+	log := recordMessages(&config)
+	requireUndelayedRounds(t, runScenario(t, config), 100*time.Millisecond)
+	require.Equal(t, []int{0, 1, 2}, log.listAggregators(7))
+}

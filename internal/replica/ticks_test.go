@@ -65,3 +65,11 @@ func TestClockReadingsThatAPauseDelayedAreIgnored(t *testing.T) {
 		require.True(t, result.FindRound(round).Round.Header.Counted.Has(7), "round %d", round)
 	}
 }
+
+func TestLargeCommitteeKeepsRelayingWhileEntriesArrive(t *testing.T) {
+	config, _ := newLargeConfig()
+	config.Committees[0].PairCount, config.BandwidthMbit = 400, 0.8
+	result := runScenario(t, config)
+	requireJointSampling(t, result)
+	require.Zero(t, result.Events["withdrawal"])
+}
