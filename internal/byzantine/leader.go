@@ -36,6 +36,23 @@ func (m *machine) splitFrozenSets(to []chain.MemberKey, entry *wire.Message) {
 	m.sendLater(recipients, entry, (m.Status().RoundTrip+graceMargin)*percent/100)
 }
 
+// rewriteAnnouncement makes a censor claim every entry. It serves none, so leaders wait for them.
+func (m *machine) rewriteAnnouncement(r *round, to []chain.MemberKey, message *wire.Message) {
+	if !m.hasBehavior(Censor) {
+		m.sendMessage(to, message)
+		return
+	}
+	members := chain.NewBitmap(len(r.tip.Committee.Members))
+	for member := range r.tip.Committee.Members {
+		members.Set(member)
+	}
+	if !wire.IsSealHeight(message.Height) && r.seal != nil {
+		members = r.seal.SealedMembers(len(r.tip.Committee.Members))
+	}
+	frozen := &wire.Block{Hash: message.GetFrozen().GetHash(), Members: members}
+	m.sendFaulty(Censor, to, &wire.Message{Height: message.Height, Body: &wire.Message_Frozen{Frozen: frozen}})
+}
+
 func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.Message) {
 	proposal := message.GetProposal()
 	switch behavior := m.drawBehavior(r, leaderBehaviors); behavior {

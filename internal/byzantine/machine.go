@@ -132,6 +132,8 @@ func (m *machine) rewriteEnvelope(envelope replica.Envelope) {
 		m.rewriteEntry(r, to, message)
 	case isMember && message.GetVote() != nil:
 		m.rewriteVote(r, to, message)
+	case isMember && message.GetFrozen() != nil:
+		m.rewriteAnnouncement(r, to, message)
 	case isMember && message.GetProposal() != nil:
 		m.rewriteProposal(r, to, message)
 	default:
