@@ -27,12 +27,13 @@ func (m *machine) shouldSplitFrozenSets(r *round, height uint64) bool {
 func (m *machine) splitFrozenSets(to []chain.MemberKey, entry *wire.Message) {
 	recipients, _ := m.splitPeers(to, entry.Height)
 	recipients = selectPeers(recipients, func(peer chain.MemberKey) bool { return !m.isColluder(peer) })
-	// With a single recipient, no member can fetch the entry from a neighbor.
-	if len(recipients) > 0 && m.drawShared(entry.Height, 1)%3 == 0 {
-		recipients = []chain.MemberKey{recipients[m.random.IntN(len(recipients))]}
-	}
 	// The peers' timers are not known exactly, so each colluder aims at another moment.
 	percent := 85 + time.Duration(m.drawShared(entry.Height, getKeyPrefix(m.key))%30)
+	// With a single recipient, few members can fetch the entry from a neighbor, however early it is sent.
+	if len(recipients) > 0 && m.drawShared(entry.Height, 1)%3 == 0 {
+		recipients = []chain.MemberKey{recipients[m.random.IntN(len(recipients))]}
+		percent *= time.Duration(m.random.IntN(2))
+	}
 	m.sendLater(recipients, entry, (m.Status().RoundTrip+graceMargin)*percent/100)
 }
 

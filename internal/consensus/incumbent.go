@@ -32,6 +32,11 @@ func (i *Instance) countNomination(b *ballot) {
 	}
 }
 
+// IsNominatedByQuorum reports whether a quorum has nominated this member.
+func (i *Instance) IsNominatedByQuorum() bool {
+	return i.config.Committee.IsQuorum(i.nominations[i.config.Self])
+}
+
 // Nominee returns the member to nominate at the next height, or -1.
 func (i *Instance) Nominee() int { return i.nominee }
 

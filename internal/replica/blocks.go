@@ -123,7 +123,8 @@ func (h *height) BuildProposal(isDue bool) *wire.Block {
 }
 
 // isReadyToPropose reports whether the pool holds the frozen sets of all reliable members. Once the
-// proposal is due, only sets that were announced are awaited, for one more round trip.
+// proposal is due, only sets that were announced are awaited, for one more round trip, unless
+// their entries would have been pushed.
 func (h *height) isReadyToPropose(isDue bool) bool {
 	clock, committee := &h.replica.clock, h.roster.committee
 	voters := h.roster.otherMembers.Subtract(h.FindUnreliableMembers())
@@ -135,7 +136,7 @@ func (h *height) isReadyToPropose(isDue bool) bool {
 	}
 	for voter := range voters.Intersect(h.announcers).All() {
 		if !h.pool.Members.Contains(h.fetcher.holdings[voter]) {
-			return isDue && clock.HasReached(clock.Mark(&h.proposalDueAt)+h.roster.roundTrip)
+			return isDue && (h.pushing.isComplete() || clock.HasReached(clock.Mark(&h.proposalDueAt)+h.roster.roundTrip))
 		}
 	}
 	return true

@@ -140,9 +140,9 @@ func (h *height) collect() {
 	reason := h.collector.Check(conditions)
 	if reason == "" {
 		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
-			missing := conditions.Awaited.Intersect(h.roster.otherMembers).Subtract(h.pool.Members)
 			h.fetcher.overdue, h.lateAt = conditions.Awaited, max(enoughAt, dueAt)+2*conditions.Grace/3
-			h.overdueMembers, h.lateMembers = h.overdueMembers.Union(missing), h.lateMembers.Union(missing)
+			h.lateMembers = h.lateMembers.Union(conditions.Awaited.Intersect(h.roster.otherMembers).Subtract(h.pool.Members))
+			h.pushing.requestEntries()
 		}
 		return
 	}
@@ -223,7 +223,7 @@ func (h *height) freeze(reason string) {
 	h.frozen, h.fetcher.overdue, h.retransmittedAt = block, nil, 0
 	h.replica.logNow(&wire.Record{Height: h.number, Body: &wire.Record_Frozen{Frozen: block.Describe(withAllEntries)}})
 	h.Broadcast(h.newAnnouncement())
-	h.pushLateEntries()
+	h.pushing.answerNominee()
 	h.reportEvent(EventFreeze, reason)
 }
 

@@ -113,7 +113,11 @@ func (f *fetcher) requestEntries() {
 
 func (f *fetcher) sendEntryRequest(holder int, members chain.Bitmap) {
 	h := f.height
-	h.replica.send(h.roster.peers[holder], &wire.Message{Height: h.number, Body: &wire.Message_EntryRequest{EntryRequest: members}})
+	h.replica.send(h.roster.peers[holder], h.newEntryRequest(members))
+}
+
+func (h *height) newEntryRequest(members chain.Bitmap) *wire.Message {
+	return &wire.Message{Height: h.number, Body: &wire.Message_EntryRequest{EntryRequest: members}}
 }
 
 // requestBlock asks for the description of a block. isPending delays the first request, because a
@@ -182,11 +186,17 @@ func (h *height) answerEntryRequest(requester int, requested chain.Bitmap) {
 		h.ReportDrop(wire.DropMalformed)
 		return
 	}
+	unanswered := slices.Clone(requested)
+	if earlier := h.pushing.unanswered[requester]; earlier != nil {
+		unanswered = unanswered.Union(earlier)
+	}
+	h.pushing.unanswered[requester] = unanswered
 	p, entryCost := h.roster.peers[requester], time.Second/time.Duration(h.roster.getEntryBatchSize())
 	for member := range requested.Intersect(h.pool.Members).All() {
 		if !h.replica.admitReply(&p.entryAllowance, entryCost) {
 			return
 		}
+		unanswered.Clear(member)
 		h.replica.send(p, h.wrapEntry(h.pool.Entry(member).Encoded))
 	}
 }

@@ -23,6 +23,7 @@ type height struct {
 	fetcher   fetcher
 	routing   routing
 	relaying  relaying
+	pushing   pushing
 
 	// ownCommit is this member's only commit of the round, with its opening.
 	ownCommit *wire.OwnCommit
@@ -32,10 +33,10 @@ type height struct {
 
 	// missedCutoff members are not waited for beyond the grace interval.
 	missedCutoff chain.Bitmap
-	// overdueMembers were awaited, and had no entry here a third of the way into the grace interval.
-	// lateMembers are those of them that had not sent it themselves by lateAt.
-	overdueMembers, lateMembers chain.Bitmap
-	lateAt                      time.Duration
+	// lateMembers were awaited, had no entry here a third of the way into the grace interval, and had
+	// not sent it themselves by lateAt.
+	lateMembers chain.Bitmap
+	lateAt      time.Duration
 	// dueAt is when this member sampled, or saw the final seal.
 	dueAt time.Duration
 	// collectingFrom is when this member could first have frozen.
@@ -84,8 +85,7 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	h := &height{
 		replica: r, roster: r.roster, number: number, pool: pool, collector: round.Collector{Pool: pool, Clock: &r.clock},
 		missedCutoff: missedCutoff.Find(committee, number), announcers: chain.NewBitmap(memberCount), announcedUnion: chain.NewBitmap(memberCount),
-		overdueMembers: chain.NewBitmap(memberCount), lateMembers: chain.NewBitmap(memberCount),
-		candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
+		lateMembers: chain.NewBitmap(memberCount), candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
 	}
 	// So much weight cannot all be faulty: the network was slow, so they are waited for again.
 	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
@@ -93,6 +93,7 @@ func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Poo
 	}
 	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, forwardedCounts: map[int]int{},
 		withdrawnMembers: chain.NewBitmap(memberCount), servedMembers: chain.NewBitmap(memberCount)}
+	h.pushing = pushing{height: h, unanswered: map[int]chain.Bitmap{}}
 	h.agreement = consensus.New(consensus.Config{
 		NetworkID: r.tip.Header.NetworkID, ParentHash: parentHash, Height: number, Committee: committee, Self: r.roster.self,
 		Signer: r.config.Signer, Verifier: r.config.Verifier, Clock: &r.clock, Host: h, Offenders: r.roster.offenders, Nominee: r.roster.nominee,

@@ -7,44 +7,57 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-// maxPushedBytes per recipient keeps a proposal within the message limit.
-const maxPushedBytes = 72 << 10
+// Limits of the entries that the nominee exchanges in each direction at one height, with one member and with all.
+const (
+	maxPushedBytes      = 96 << 10
+	maxTotalPushedBytes = 8 << 20
+)
 
-// selectEntries returns the entries of members, as far as they fit maxPushedBytes.
-func (h *height) selectEntries(members chain.Bitmap) (entries [][]byte) {
-	size := 0
-	for member := range members.All() {
-		entry := h.pool.Entry(member).Encoded
-		if size += len(entry); size > maxPushedBytes {
-			break
-		}
-		entries = append(entries, entry)
-	}
-	return entries
+// pushing moves the entries that few members hold to the nominee with their announcements, and on to
+// the voters with its proposal. Fetching them would take two round trips, and would depend on claims
+// that may be false (journal/incumbent.md).
+type pushing struct {
+	height *height
+	// requested are the entries for which this member has asked every other, or nil.
+	requested chain.Bitmap
+	// unanswered holds, by member, the entries that it has requested and not been sent.
+	unanswered map[int]chain.Bitmap
 }
 
-// pushLateEntries sends the nominee the late entries of the frozen set that no reliable member has
-// announced. They may have reached no other, and a fetch would take a round trip (journal/incumbent.md).
-func (h *height) pushLateEntries() {
-	if !h.routing.isDirect {
-		return
+// requestEntries asks every member for the missing entries, once, if this member is its own nominee.
+func (p *pushing) requestEntries() {
+	h := p.height
+	if p.requested == nil && !h.replica.isLargeCommittee() && h.agreement.ChooseNominee() == h.roster.self {
+		p.requested = h.pool.Possible.Subtract(h.pool.Members)
+		h.sendToMembers(h.newEntryRequest(p.requested))
 	}
-	if nominee := h.agreement.ChooseNominee(); nominee != h.roster.self {
-		for _, entry := range h.selectEntries(h.frozen.Members.Intersect(h.overdueMembers).Subtract(h.fetcher.reliablyClaimed)) {
+}
+
+// answerNominee sends the entries of the frozen set that arrived after the nominee had asked for them.
+func (p *pushing) answerNominee() {
+	h := p.height
+	if nominee := h.agreement.ChooseNominee(); p.unanswered[nominee] != nil {
+		for _, entry := range p.selectEntries(p.unanswered[nominee].Intersect(h.frozen.Members)) {
 			h.replica.send(h.roster.peers[nominee], h.wrapEntry(entry))
 		}
 	}
 }
 
-// sendProposal attaches to the nominee's proposal the entries that each reliable voter and its neighbors lack.
-func (h *height) sendProposal(message *wire.Message) {
+// isComplete reports whether honest members send all that this member lacks with their announcements.
+func (p *pushing) isComplete() bool {
+	h := p.height
+	return p.requested != nil && h.agreement.IsNominatedByQuorum() && p.requested.Count()*len(h.ownEntry) <= p.getSizeLimit()
+}
+
+// sendProposal attaches to the nominee's proposal the entries that each reliable voter lacks.
+func (p *pushing) sendProposal(message *wire.Message) {
+	h := p.height
 	proposal, others := message.GetProposal(), h.roster.otherMembers
-	if h.agreement.ChooseNominee() == h.roster.self && !h.replica.isLargeCommittee() {
+	if !h.replica.isLargeCommittee() && h.agreement.ChooseNominee() == h.roster.self {
 		block, voters := proposal.GetBlock(), h.announcers.Subtract(h.FindUnreliableMembers())
 		for _, voter := range slices.Backward(h.roster.byDistance) {
 			if voters.Has(voter) {
-				missing := chain.Bitmap(block.GetMembers()).Subtract(h.fetcher.holdings[voter]).Subtract(h.findNearbyEntries(voter, voters))
-				entries := append(h.selectEntries(missing), block.GetEntries()...)
+				entries := append(p.selectEntries(chain.Bitmap(block.GetMembers()).Subtract(h.fetcher.holdings[voter])), block.GetEntries()...)
 				extended := &wire.Proposal{View: proposal.GetView(), Ticket: proposal.GetTicket(), Block: &wire.Block{Hash: block.GetHash(), Members: block.GetMembers(), Entries: entries}}
 				h.replica.send(h.roster.peers[voter], &wire.Message{Height: h.number, Body: &wire.Message_Proposal{Proposal: extended}})
 			}
@@ -54,16 +67,19 @@ func (h *height) sendProposal(message *wire.Message) {
 	h.replica.sendToAll(h.roster.listKeys(others), message)
 }
 
-// findNearbyEntries returns the entries that voter can probably fetch from a neighbor: those that
-// two voters at its distance from this member have announced.
-func (h *height) findNearbyEntries(voter int, voters chain.Bitmap) chain.Bitmap {
-	peers := h.roster.peers
-	heldOnce, heldTwice := chain.NewBitmap(len(peers)), chain.NewBitmap(len(peers))
-	for other := range voters.All() {
-		if (peers[other].baseRoundTrip - peers[voter].baseRoundTrip).Abs() <= neighborRoundTrip {
-			heldTwice = heldTwice.Union(heldOnce.Intersect(h.fetcher.holdings[other]))
-			heldOnce = heldOnce.Union(h.fetcher.holdings[other])
+func (p *pushing) getSizeLimit() int {
+	return min(maxPushedBytes, maxTotalPushedBytes/len(p.height.roster.peers))
+}
+
+// selectEntries returns the entries of members, as far as they fit the limit.
+func (p *pushing) selectEntries(members chain.Bitmap) (entries [][]byte) {
+	size := 0
+	for member := range members.All() {
+		entry := p.height.pool.Entry(member).Encoded
+		if size += len(entry); size > p.getSizeLimit() {
+			break
 		}
+		entries = append(entries, entry)
 	}
-	return heldTwice
+	return entries
 }

@@ -35,7 +35,7 @@ func (h *height) Broadcast(message *wire.Message) {
 		h.switchToDirect()
 	}
 	if message.GetProposal() != nil {
-		h.sendProposal(message)
+		h.pushing.sendProposal(message)
 		return
 	}
 	if routing.isDirect {
