@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,22 +12,29 @@ import (
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-func TestLateEntryOfOneHolderReachesTheVotersWithoutARequest(t *testing.T) {
-	const author, holder = 6, 5
-	config := newLANConfig(7)
-	config.Byzantine, config.Faults = []int{author}, []sim.Fault{{At: period / 2, Nodes: []int{0}, Effect: sim.Crash{}}}
-	config.Intercept = func(p sim.Packet) time.Duration {
-		switch {
-		case p.From == author && p.To == holder && p.Class == sim.ClassCommit:
-			return 90 * time.Millisecond
-		case p.SentAt > period/2 && (p.Class == sim.ClassFetch || p.From == author && p.Class != sim.ClassStatus):
-			return sim.Drop
+func TestEntryOfOneHolderCostsNoRoundTrip(t *testing.T) {
+	const author, holder, delay = 6, 5, 100 * time.Millisecond
+	// The grace interval ends 350 ms after the sample time.
+	for _, entryDelay := range []time.Duration{0, 230 * time.Millisecond} {
+		config := sim.NewConfig(7)
+		config.GetDelay, config.Byzantine = sim.NewUniformDelay(delay), []int{0, author}
+		config.Intercept = func(p sim.Packet) time.Duration {
+			switch {
+			case p.From == author && p.To == holder && p.Class == sim.ClassCommit && getAuthor(p) == author:
+				return entryDelay
+			case p.SentAt > period/2 && slices.Contains(config.Byzantine, p.From) && p.Class != sim.ClassStatus:
+				return sim.Drop
+			}
+			return 0
 		}
-		return 0
-	}
-	for _, published := range runScenario(t, config).Rounds {
-		require.True(t, published.Round.Header.Sealed.Has(author))
-		require.EqualValues(t, 1, published.SealView)
+		log := recordMessages(&config)
+		for _, published := range runScenario(t, config).Rounds {
+			header := published.Round.Header
+			require.True(t, header.Sealed.Has(author))
+			require.EqualValues(t, 1, published.SealView)
+			// The announcement, the proposal and two votes each take one delay.
+			require.Less(t, log.findMessages(1, header.Height, sim.ClassReveal)[0].at-published.SampledAt, 350*time.Millisecond+4*delay+delay/2)
+		}
 	}
 }
 
