@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
@@ -58,15 +59,22 @@ func (i *Instance) ChooseNominee() int {
 }
 
 // nominateProposer nominates the best candidate that proposed the certified block, other than a late incumbent.
+// The winner of the public lottery gives way to the best ticket, or faulty members would fail a view when it is their turn.
 func (i *Instance) nominateProposer(certificate *wire.Certificate) {
-	if i.isIncumbentLate && i.nominee == i.incumbent {
+	ownNominee := int(i.getView(0).ownVotes[chain.Notarize].GetNominee()) - 1
+	isTemporary := i.incumbent >= 0 && i.incumbent == ownNominee && ownNominee != i.config.Nominee
+	candidates := slices.DeleteFunc(i.findCandidates(certificate.GetView()), func(t *ticket) bool {
+		return t.member == i.incumbent && (i.isIncumbentLate || isTemporary)
+	})
+	switch index := slices.IndexFunc(candidates, func(t *ticket) bool {
+		return t.isVerified && bytes.Equal(t.proposal.GetHash(), certificate.GetBlockHash())
+	}); {
+	case index >= 0:
+		i.nominee = candidates[index].member
+	case isTemporary && len(candidates) > 0 && i.verifyTicket(candidates[0], certificate.GetView()):
+		i.nominee = candidates[0].member
+	case i.isIncumbentLate && i.nominee == i.incumbent:
 		i.nominee = -1
-	}
-	for _, t := range i.findCandidates(certificate.GetView()) {
-		if t.isVerified && (t.member != i.incumbent || !i.isIncumbentLate) && bytes.Equal(t.proposal.GetHash(), certificate.GetBlockHash()) {
-			i.nominee = t.member
-			return
-		}
 	}
 }
 

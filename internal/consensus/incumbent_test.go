@@ -77,7 +77,7 @@ func TestIncumbentDoesNotLeadLaterViews(t *testing.T) {
 
 func TestLateIncumbentIsNotNominatedAgain(t *testing.T) {
 	h := newHarness(7)
-	h.nominee = 6
+	h.config.Nominee, h.nominee = 6, 6
 	h.failFirstView(6, 1, 2, 3)
 	h.advanceBy(0)
 	h.advanceBy(2 * roundTrip)
@@ -123,4 +123,17 @@ func TestEarlyFaultyVotesDoNotEndALeadersViewWithinARoundTrip(t *testing.T) {
 	h.deliverProposals(4)
 	h.deliverVotes(h.getLastVote(), 1, 2)
 	require.Equal(t, 3*roundTrip/2, h.measureTimeout())
+}
+
+func TestWinnerOfThePublicLotteryLeadsOnlyOnce(t *testing.T) {
+	h := newHarness(7)
+	for h.ChooseNominee() == h.config.Self {
+		h.config.ParentHash[0]++
+	}
+	winner := h.ChooseNominee()
+	h.failFirstView(winner, 1, 2, 3)
+	h.deliverProposals(1, 2, 3, 4, 5, 6)
+	require.Equal(t, newNotarize(1, getProposedHash(winner)), h.getLastVote())
+	h.deliverVotes(h.getLastVote(), 1, 2, 3, 4)
+	require.NotContains(t, []int{-1, winner}, h.Nominee())
 }

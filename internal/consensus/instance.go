@@ -111,7 +111,7 @@ type Instance struct {
 	nominations        map[int]uint64
 	nominators         chain.Bitmap
 	incumbent, nominee int
-	// isIncumbentLate means that its proposal had not arrived at the fallback time.
+	// isIncumbentLate means that its proposal was not acceptable at the fallback time.
 	isIncumbentLate bool
 }
 

@@ -94,10 +94,10 @@ func (i *Instance) findCandidates(view uint32) []*ticket {
 	return candidates
 }
 
-// verifyTicket checks a ticket of the view in progress once, and marks its member if it is forged.
-func (i *Instance) verifyTicket(t *ticket) bool {
+// verifyTicket checks a ticket of view once, and marks its member if it is forged.
+func (i *Instance) verifyTicket(t *ticket, view uint32) bool {
 	if !t.isVerified {
-		message := chain.TicketMessage(i.config.NetworkID, i.config.ParentHash, i.view)
+		message := chain.TicketMessage(i.config.NetworkID, i.config.ParentHash, view)
 		if t.isVerified = i.config.Verifier.VerifyClaims(chain.NewMemberClaim(i.config.Committee, t.member, message, chain.BLSSignature(t.signature))); !t.isVerified {
 			i.markOffender(t.member)
 		}

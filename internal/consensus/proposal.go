@@ -92,7 +92,7 @@ func (i *Instance) sendProposal(view uint32, block *wire.Block) {
 // it waits for a better candidate whose proposal is missing or pending.
 func (i *Instance) chooseProposal(timers deadlines) (chain.Hash, bool) {
 	for _, t := range i.findCandidates(i.view) {
-		if !i.verifyTicket(t) {
+		if !i.verifyTicket(t, i.view) {
 			return i.chooseProposal(timers)
 		}
 		verdict := Pending

@@ -40,7 +40,7 @@ func (r *Replica) admitReply(a *allowance, cost time.Duration) bool {
 
 // A peer needs one or two documents per committee change, and its retries rotate through the holders.
 const (
-	documentInterval = time.Minute
+	documentInterval = 10 * time.Second
 	documentBurst    = 2 * documentInterval
 )
 

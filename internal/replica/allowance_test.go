@@ -90,7 +90,7 @@ func TestOffenderDrawsRoundsAgainOnlyAfterAReconnect(t *testing.T) {
 	require.InDelta(t, 2*288_000, measureRepeatedSyncSize(t, offense, reconnect), 10_000)
 }
 
-func TestRepeatedDocumentRequestsDrawThreeCopies(t *testing.T) {
+func TestRepeatedDocumentRequestsDrawFewCopies(t *testing.T) {
 	var hash chain.Hash
 	config := newInjectionConfig(faultyMember, -20*time.Second, func() []*wire.Message {
 		return []*wire.Message{{Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}}}
@@ -110,7 +110,7 @@ func TestRepeatedDocumentRequestsDrawThreeCopies(t *testing.T) {
 		}
 	}
 	runScenario(t, config)
-	require.Equal(t, 3, copyCount)
+	require.Equal(t, 3+2, copyCount, "the burst, and one per 10 s")
 }
 
 // measureRepeatedSyncSize has a member ask for one round of 288 kB every 20 ms, for 4 s between rounds.

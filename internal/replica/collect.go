@@ -124,11 +124,7 @@ func (h *height) countCommit(commit *chain.Commit) {
 
 // collect freezes the pool when the collector says so. Commits wait for a quorum in any case.
 func (h *height) collect() {
-	// An overdue entry was probably lost or sent selectively, and a neighbor may hold it. With a bare
-	// quorum, one such entry keeps the grace interval from starting.
-	if h.dueAt != 0 && h.fetcher.overdue == nil && h.replica.clock.HasReached(h.findLatestStart()+h.getGrace()) {
-		h.fetcher.overdue = h.findAwaitedMembers()
-	}
+	h.repairBareQuorum()
 	if h.pool.HasQuorum() {
 		h.replica.clock.Mark(&h.quorumAt)
 	} else if h.isSeal() {
@@ -139,6 +135,7 @@ func (h *height) collect() {
 	conditions.GraceFrom = max(dueAt, h.relaying.graceFrom)
 	reason := h.collector.Check(conditions)
 	if reason == "" {
+		// An entry that is this late was probably lost or sent selectively, and a neighbor may hold it.
 		if enoughAt := h.collector.EnoughAt; enoughAt != 0 && h.replica.clock.HasReached(max(enoughAt, dueAt)+conditions.Grace/3) {
 			h.fetcher.overdue, h.lateAt = conditions.Awaited, max(enoughAt, dueAt)+2*conditions.Grace/3
 			h.lateMembers = h.lateMembers.Union(conditions.Awaited.Intersect(h.roster.otherMembers).Subtract(h.pool.Members))
@@ -160,6 +157,17 @@ func (h *height) collect() {
 		h.avoidRelays(lateEntryRounds)
 	}
 	h.freeze(reason)
+}
+
+// repairBareQuorum asks the neighbors for the few lost entries that keep the grace interval from
+// starting. If many are missing, they are still in transit.
+func (h *height) repairBareQuorum() {
+	if h.dueAt == 0 || h.collector.EnoughAt != 0 || !h.replica.clock.HasReached(h.findLatestStart()+h.getGrace()) {
+		return
+	}
+	if awaited := h.findAwaitedMembers(); awaited.Subtract(h.pool.Members).Count() <= max(1, awaited.Count()/4) {
+		h.fetcher.overdue = awaited
+	}
 }
 
 func (h *height) computeFreezeConditions() round.FreezeConditions {

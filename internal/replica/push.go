@@ -18,18 +18,24 @@ const (
 // that may be false (journal/incumbent.md).
 type pushing struct {
 	height *height
-	// requested are the entries for which this member has asked every other, or nil.
-	requested chain.Bitmap
+	// hasRequested means that this member has asked every other for all that it lacks.
+	hasRequested bool
 	// unanswered holds, by member, the entries that it has requested and not been sent.
 	unanswered map[int]chain.Bitmap
 }
 
-// requestEntries asks every member for the missing entries, once, if this member is its own nominee.
+// isEnabled reports whether this member is its own nominee, and its link has room for many copies.
+func (p *pushing) isEnabled() bool {
+	h := p.height
+	return !h.replica.isLargeCommittee() && (h.isSeal() || h.measureCongestion() == 0) && h.agreement.ChooseNominee() == h.roster.self
+}
+
+// requestEntries asks every member for the missing entries, once.
 func (p *pushing) requestEntries() {
 	h := p.height
-	if p.requested == nil && !h.replica.isLargeCommittee() && h.agreement.ChooseNominee() == h.roster.self {
-		p.requested = h.pool.Possible.Subtract(h.pool.Members)
-		h.sendToMembers(h.newEntryRequest(p.requested))
+	if missing := h.pool.Possible.Subtract(h.pool.Members); !p.hasRequested && missing.Count()*len(h.ownEntry) <= p.getSizeLimit() && p.isEnabled() {
+		p.hasRequested = true
+		h.sendToMembers(h.newEntryRequest(missing))
 	}
 }
 
@@ -45,15 +51,14 @@ func (p *pushing) answerNominee() {
 
 // isComplete reports whether honest members send all that this member lacks with their announcements.
 func (p *pushing) isComplete() bool {
-	h := p.height
-	return p.requested != nil && h.agreement.IsNominatedByQuorum() && p.requested.Count()*len(h.ownEntry) <= p.getSizeLimit()
+	return p.hasRequested && p.height.agreement.IsNominatedByQuorum()
 }
 
 // sendProposal attaches to the nominee's proposal the entries that each reliable voter lacks.
 func (p *pushing) sendProposal(message *wire.Message) {
 	h := p.height
 	proposal, others := message.GetProposal(), h.roster.otherMembers
-	if !h.replica.isLargeCommittee() && h.agreement.ChooseNominee() == h.roster.self {
+	if p.isEnabled() {
 		block, voters := proposal.GetBlock(), h.announcers.Subtract(h.FindUnreliableMembers())
 		for _, voter := range slices.Backward(h.roster.byDistance) {
 			if voters.Has(voter) {

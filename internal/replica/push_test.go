@@ -32,8 +32,8 @@ func TestEntryOfOneHolderCostsNoRoundTrip(t *testing.T) {
 			header := published.Round.Header
 			require.True(t, header.Sealed.Has(author))
 			require.EqualValues(t, 1, published.SealView)
-			// The announcement, the proposal and two votes each take one delay.
-			require.Less(t, log.findMessages(1, header.Height, sim.ClassReveal)[0].at-published.SampledAt, 350*time.Millisecond+4*delay+delay/2)
+			// View 0 takes up to three delays, and the votes of view 1 take two.
+			require.Less(t, log.findMessages(1, header.Height, sim.ClassReveal)[0].at-published.SampledAt, 350*time.Millisecond+5*delay+delay/2)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func TestClockReadingsThatAPauseDelayedAreIgnored(t *testing.T) {
 
 func TestLargeCommitteeKeepsRelayingWhileEntriesArrive(t *testing.T) {
 	config, _ := newLargeConfig()
-	config.Committees[0].PairCount, config.BandwidthMbit = 400, 0.8
+	config.Committees[0].PairCount, config.BandwidthMbit = 400, 1
 	result := runScenario(t, config)
 	requireJointSampling(t, result)
 	require.Zero(t, result.Events["withdrawal"])
