@@ -40,7 +40,7 @@ type peer struct {
 	// syncedHeight is about where the rounds served to the peer end.
 	syncedHeight    uint64
 	repeatSyncUsage allowance
-	// A reconnect from nextSyncResetAt on sets canResetSync.
+	// A reconnect sets canResetSync, which takes effect from nextSyncResetAt on.
 	canResetSync    bool
 	nextSyncResetAt time.Duration
 
@@ -97,7 +97,7 @@ func (r *Replica) Connect(now Instant, key chain.MemberKey) {
 	p := r.peers.getOrAdd(key)
 	p.isConnected, p.connectedAt, p.height, p.isSyncRequested = true, r.clock.Now, 0, false
 	p.clockReadAt, p.baseRoundTrip = 0, maxRoundTrip
-	p.canResetSync = p.syncedHeight > 0 && r.clock.Now >= p.nextSyncResetAt
+	p.canResetSync = p.syncedHeight > 0
 	member := r.roster.committee.FindMember(key)
 	// The peer may have restarted with a corrected clock, and repeats its tick at once.
 	if p.tick > r.pacer.OwnTick()+1 {

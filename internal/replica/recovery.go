@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
@@ -13,8 +14,9 @@ const maxAdoptedVotes = 16
 // recovery is the handshake of every start: a member cannot tell an old disk from a current one,
 // so it votes only after a quorum has told it the height in progress and its own votes there.
 type recovery struct {
-	nonce  uint64
-	isDone bool
+	nonce       uint64
+	isDone      bool
+	requestedAt time.Duration
 }
 
 func (r *Replica) startRecovery() {
@@ -29,6 +31,16 @@ func (r *Replica) requestRecovery(p *peer) {
 	isAnswered := answer != nil && !answer.GetRecoveryResponse().GetHasLostVotes() && answer.GetHeight() <= r.current.number
 	if !r.recovery.isDone && p.isConnected && !isAnswered {
 		r.send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_RecoveryRequest{RecoveryRequest: r.recovery.nonce}})
+	}
+}
+
+// repeatRecoveryRequests has its own timer, because that of a height restarts with each round that is synced.
+func (r *Replica) repeatRecoveryRequests() {
+	for !r.recovery.isDone && r.clock.HasReached(r.clock.Mark(&r.recovery.requestedAt)+r.getMinRetransmitInterval()) {
+		r.recovery.requestedAt = r.clock.Now
+		for _, p := range r.roster.peers {
+			r.requestRecovery(p)
+		}
 	}
 }
 

@@ -215,3 +215,15 @@ func TestRecoveryAfterAnHourOfFailedViewsAndARestart(t *testing.T) {
 		require.Greater(t, highestView, uint32(100), lostClass)
 	}
 }
+
+func TestRecoveryRequestIsRepeatedWhileHeightsAdvance(t *testing.T) {
+	config := newLANConfig(4)
+	config.Period, config.Rounds = time.Second, 10
+	config.Faults = []sim.Fault{{At: 2500 * time.Millisecond, Duration: time.Second, Nodes: []int{3}, Effect: sim.Crash{}}}
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.Class == sim.ClassRecovery && p.SentAt > 2*time.Second && p.SentAt < 5*time.Second
+	})
+	result := runScenario(t, config)
+	require.False(t, result.FindRound(4).Round.Header.Counted.Has(3))
+	require.True(t, result.FindRound(7).Round.Header.Counted.Has(3))
+}

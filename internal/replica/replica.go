@@ -128,6 +128,7 @@ func (r *Replica) Advance(now Instant) *Output {
 	r.announceStatus()
 	r.renewClockReadings()
 	r.retransmit()
+	r.repeatRecoveryRequests()
 	r.estimateSampleTime()
 	if !r.isBetweenRounds() {
 		r.clock.HasReached(r.clock.Now + maxIdle)

@@ -83,7 +83,7 @@ func (r *Replica) retransmit() {
 		return
 	}
 	interval := min(minRetransmitInterval<<min(h.retransmitCount, maxRetransmitShift), r.config.Genesis.Period()/2)
-	if !r.clock.HasReached(r.clock.Mark(&h.retransmittedAt) + max(interval, minRetransmitInterval, 6*r.roster.roundTrip)) {
+	if !r.clock.HasReached(r.clock.Mark(&h.retransmittedAt) + max(interval, r.getMinRetransmitInterval())) {
 		return
 	}
 	h.retransmittedAt = 0
@@ -92,10 +92,11 @@ func (r *Replica) retransmit() {
 		clear(r.roster.offenders)
 	}
 	r.requestState()
-	for _, p := range r.roster.peers {
-		r.requestRecovery(p)
-	}
 	r.retransmit()
+}
+
+func (r *Replica) getMinRetransmitInterval() time.Duration {
+	return max(minRetransmitInterval, 6*r.roster.roundTrip)
 }
 
 func (r *Replica) requestState() {

@@ -39,7 +39,7 @@ type syncQueue struct {
 func (r *Replica) queueSyncRequest(p *peer, request *wire.Message) {
 	isOffender := r.roster.offenders.Has(r.roster.committee.FindMember(p.key))
 	if request.GetHeight() < p.syncedHeight && (isOffender || p.repeatSyncUsage.isExhausted(r.clock.Now, repeatSyncBurst)) {
-		if !p.canResetSync {
+		if !p.canResetSync || r.clock.Now < p.nextSyncResetAt {
 			r.reportDrop(wire.DropRateLimited)
 			return
 		}

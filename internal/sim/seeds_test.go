@@ -52,6 +52,7 @@ func TestRegressionSeeds(t *testing.T) {
 		"backoff differs between members":                      {81273, 108809, 120655, 155179},
 		"false heights lengthen the sync timeout":              {84246, 84481},
 		"an honest suspect disables the wait for slow members": {2056641, 532163},
+		"a fast clock is taken for congestion":                 {446085, 893788},
 		"defect of the simulator":                              {318, 1317, 8278, 16717, 22019, 25525, 28797, 30156, 34309, 49048, 49878, 51006, 51357, 53662, 148490},
 	} {
 		for _, seed := range seeds {

@@ -29,9 +29,9 @@ func runCommand(ctx context.Context, arguments ...string) (string, error) {
 	return output.String(), err
 }
 
-// findFreePorts returns the first of count consecutive free ports below the ephemeral range.
+// findFreePorts returns the first of count consecutive free ports below those that the other tests reserve.
 func findFreePorts(count int) int {
-	first := 10_000 + rand.IntN(5000)
+	first := 2000 + rand.IntN(7000)
 	for port := first; port < first+count; port++ {
 		if listener, err := net.Listen("tcp", fmt.Sprintf(":%d", port)); err == nil {
 			listener.Close()
