@@ -76,3 +76,9 @@ and unfinished small messages (10); those limits were left alone, because large 
 In a healthy run of 40 rounds, validators 0 to 9 used 24 ms a round more than validators 50 to 59: reading 7.5, the scheduler
 and epoll 7, writing 3.7, and BLS 1.7. The cost is one wake-up per vote packet. Polling less often would add its interval to
 three steps of the critical path, so nothing was changed.
+
+## Review
+
+With 4 members and replies lost for 1 s, an honest member's retries used up every holder's three documents, and it waited 60 s. The limit is now
+one in 10 s. A reader that pauses for 12 s at a 1 s period, with 24 frames a round, takes an honest backlog for a flood. That was kept: the
+reconnect is faster than reading stale messages.

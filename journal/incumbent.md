@@ -74,3 +74,46 @@ unreliable. The simulator's benchmark has no such round, and the change was not 
 
 The 1,000 rounds with 39 crashed and the run with 4,000 pairs were repeated too, but I released the VMs before all records were copied.
 On the 39 hosts that were, 4,000 pairs took 610 ms at p50, against 560 ms on other VMs without relays: a relay sends its 2 MB in one burst.
+
+## Stronger behaviors, and pushing through the nominee
+
+The leader behaviors were too weak. An entry that half of the members hold is a neighbor's 2 ms away, and colluders that are all late are
+never leaders. Each new behavior below defeated the design before it. Cells are p99 / maximum in ms, of
+`oracle-sim bench --period 5s --packet-cost 150us --jitter 10ms --pairs 20 --runs 6 --rounds 20 --byzantine 39`. Each row adds to the one above.
+One round in 20 is the first of an attack, so these p99s overstate a long run's.
+
+| Change | All behaviors | `silent_leader,slow_leader,censor` |
+|---|---|---|
+| b405e89 | 2,078 / 2,161 | 1,889 / 1,956 |
+| *Behavior:* the late entry goes to one member | 2,427 / 2,464 | 2,253 / 2,524 |
+| Wait 3R/2 for the last votes after view 0 | 2,435 / 2,579 | 2,336 / 2,570 |
+| Push late entries to the nominee, and rare ones with its proposal | 1,976 / 2,448 | 1,846 / 2,225 |
+| Instead of rare ones, those that the voter's region lacks | 1,978 / 2,448 | 1,726 / 2,225 |
+| *Behavior:* every second colluder stays on time | 1,969 / 2,739 | 1,893 / 2,306 |
+| A public lottery gives the first nominee | 1,881 / 1,949 | 1,951 / 2,528 |
+| A member is late from two thirds of the grace interval on | 1,987 / 2,060 | 1,737 / 1,821 |
+| Instead: from one third, unless it sends the entry itself by two thirds | 1,877 / 1,953 | 1,736 / 1,825 |
+| *Behavior:* censors announce entries that they do not serve | 2,143 / 2,418 | 2,384 / 3,267 |
+| The nominee asks for what it lacks, and sends all that a voter lacks. *Behavior:* the single copy can also be early | 1,885 / 2,398 | 1,792 / 1,909 |
+| The public lottery's winner leads only once | 1,987 / 2,395 | 1,766 / 1,797 |
+
+- The push that was rejected above gains 400 ms once it runs in both directions and the entry is rare.
+- Every rule that saved bytes by trusting announcements fell to false ones. The kept design trusts none, and costs the nominee up to 5 MB each way at a height.
+- The longer wait for votes costs time here. It is kept for the VMs' worst round, where early faulty votes started that timer and honest members nullified a good view.
+- A whole honest region was marked late when it decided the seal last. Members then nominated differently, and the reliable ones were no quorum.
+- A review found that faulty members could start an attack when the public lottery picks one of them, and keep the role. Hence the last row, which costs a second draw.
+- The nominee's request to everyone took 4,000 pairs at 20 Mbit/s from a maximum of 2,267 to 3,007 ms. A congested nominee now makes none, which gives 2,276 ms.
+
+**Members on slow links** saw every neighbor's round trip degrade, became aggregators, and spent their link on votes. They now rely on
+their neighbors, and a timeout does not extend an aggregator's self-service. On 120 VMs with 39 on 1 Mbit/s (10 rounds, one run each), the median round counted
+103 members instead of 82, at p50 1,297 instead of 1,221 ms.
+
+### Still over 2,000 ms
+
+`variants/selectively-slow-incumbent.patch` makes a faulty leader send its proposal 2.5R late to a tenth of the members, while the colluders do not
+vote. The others keep nominating it. With `--behaviors slow_leader --runs 12 --rounds 10` that gives p99 2,358 ms and a maximum of 2,398 ms. It needs
+a colluder to win the lottery before an honest member does, or after an honest incumbent fails. I found no remedy, on paper:
+
+- A veto by the victims would also let faulty members unseat every honest incumbent.
+- Victims could follow the votes of more than W/3. The leader can still be 3R/2 late for everyone, which comes to about 2,200 ms.
+- That timer cannot be much shorter, because a member that withholds its announcement makes an honest leader almost as late.

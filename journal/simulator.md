@@ -90,3 +90,15 @@ after the others, on a network whose grace interval is 110 ms, and its reveal mi
 selectively sent commit and asked a faulty holder for the block first. In 446085 it is connected to the other replica of a twin. Both
 rounds are priced. `variants/request-seal-at-once.patch` asks three signers at once, and passes both seeds and 20,000 others.
 It is not applied yet: three seals are 39 kB, or 0.3 s on a 1 Mbit/s link, and that cost has not been measured.
+
+That diagnosis was wrong. Both members had a fast clock and sampled 300 ms before the others. They took the wait for congestion, and
+delayed their requests for entries by 100 ms. Congestion at a seal now counts from pulse + lead, which passes both seeds without the patch.
+
+## Sweep of 963e0d9
+
+No failure in seeds 0 to 1,000,079, with the stronger leader behaviors of [incumbent](incumbent.md).
+
+The sweep missed a defect that `TestHostsFollowTheSchedule` hit about once in 30 runs. A member restarted after flooding, so its recovery
+requests were rate-limited. Their retry shared the timer of the height, which each synced round restarted, and at a 1 s period it never
+fired: the member followed the chain as `syncing` indefinitely. In the simulator a lost message causes a reconnect, which repeats the request.
+Recovery now has its own timer.

@@ -1,0 +1,25 @@
+# Packet loss with a bare quorum
+
+## Problem
+
+In the second independent check, a round with 31% of the weight down and 2% loss took 3,337 ms, and its samples were 1,551 ms apart.
+With a bare quorum each member needs the tick and the entry of nearly every other. Among 6,480 links some packet is lost twice in
+almost every step, and TCP then takes over a second. Repair from neighbors only began once a member had enough entries.
+
+## Options
+
+`oracle-sim bench --period 5s --packet-cost 150us --jitter 10ms --pairs 20 --runs 6 --rounds 20 --crashed 39 --loss 0.02` reproduced it.
+
+| Change, each on top of the one above | p50 / p99 / maximum, ms | Latest sample, ms |
+|---|---|--:|
+| Before | 2,030 / 2,895 / 3,519 | 2,318 |
+| Commits of more than W/3 are a pulse | 1,214 / 1,528 / 1,638 | 253 |
+| Ask neighbors before there are enough entries | 1,179 / 1,387 / 1,455 | 252 |
+
+With all members up and 1% loss, neither changes anything. On 120 VMs with 39 crashed and 2% loss, 25 rounds took 1,167 ms at p50 and 1,580 ms at most.
+
+- The first version took the pulse from commits for any round. After an outage a commit is for the round before the pulse, so members committed
+  for different rounds, and the first round had no price. The test of an hour-long partition caught it. Only the round after the parent counts now.
+- The first early repair also fired on a slow link: 400 pairs at 5 Mbit/s went from 0.98 to 1.24 s. It now needs three quarters of the entries.
+- A lower `TCP_RTO_MIN_US` and linear timeouts were not built. They would retransmit reveals that only wait in a slow link's queue.
+- Fetching votes from neighbors was not built. It needs a new message and a pairing per vote, and would save up to one timeout in each of three steps.
