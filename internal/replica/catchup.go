@@ -206,9 +206,19 @@ func (r *Replica) applySyncResponse(response *wire.SyncResponse, requestedHeight
 			}
 		}
 		r.checkOwnSignature(synced)
+		r.forwardCertificate(synced)
 		r.publish(Published{synced, r.verifyTranscript(synced, transcripts[index])})
 	}
 	return nil
+}
+
+// forwardCertificate shares the decision of a height in which this member stops voting. Only faulty
+// members may have it, and the others may be no quorum without this one.
+func (r *Replica) forwardCertificate(synced *chain.Round) {
+	h, height := r.current, synced.Header.Height
+	if height <= h.number+1 && h.roster.self >= 0 && !r.isPassive() && !r.isHonestPeerAbove(height) && !r.isLargeCommittee() {
+		h.sendToMembers(&wire.Message{Height: height, Body: &wire.Message_Certificate{Certificate: wire.NewCertificate(&synced.Certificate, synced.Header.Hash())}})
+	}
 }
 
 // verifyTranscript returns the transcript of the tip's successor, or nil if it is absent or false.
