@@ -252,3 +252,29 @@ func TestLotteryDrawsLeadersIndependentlyAndByWeight(t *testing.T) {
 	}
 	require.InDelta(t, 0.3*0.3, repeatCount/viewCount, 0.015)
 }
+
+type countingVerifier struct {
+	chain.StandardVerifier
+	checkCount int
+}
+
+func (v *countingVerifier) VerifyClaims(claims ...chain.Claim) bool {
+	v.checkCount++
+	return v.StandardVerifier.VerifyClaims(claims...)
+}
+
+func TestInvalidSharesThatEachCompleteAQuorumCostOneCheckEach(t *testing.T) {
+	h, verifier := newHarness(120), new(countingVerifier)
+	h.config.Verifier = verifier
+	h.deliverVotes(newNotarize(0, blockA), listMembers(1, 80)...)
+	for member := 81; member < 120; member++ {
+		vote := h.signVote(member, newNotarize(0, blockA))
+		vote.Share = h.signVote(member, newNotarize(0, blockB)).Share
+		h.ReceiveVote(member, vote)
+		h.advanceBy(0)
+	}
+	h.deliverVotes(newNotarize(0, blockA), 80)
+	require.EqualValues(t, 1, h.View())
+	require.Equal(t, 39, h.config.Offenders.Count())
+	require.Less(t, verifier.checkCount, 39+16, "one bisection is enough")
+}

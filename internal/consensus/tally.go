@@ -1,15 +1,20 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
-// ballot is one member's first vote of one kind in one view. Its share is not verified.
+// ballot is one member's first vote of one kind in one view.
 type ballot struct {
 	member  int
 	vote    chain.Vote
 	message *wire.Vote
+	// isCleared means that its share was part of a valid sum. Such ballots are never discarded, so
+	// their total stays valid even if single shares only cancel each other.
+	isCleared bool
 }
 
 func (b *ballot) share() chain.Share { return chain.Share(b.message.GetShare()) }
@@ -41,7 +46,7 @@ func (i *Instance) ReceiveVote(member int, message *wire.Vote) {
 	case vote.View > i.view+viewWindow:
 		i.config.Host.ReportDrop(wire.DropFuture)
 	default:
-		i.addBallot(&ballot{member, vote, message})
+		i.addBallot(&ballot{member: member, vote: vote, message: message})
 	}
 }
 
@@ -57,7 +62,7 @@ func (i *Instance) RestoreVote(message *wire.Vote) bool {
 		return knownVote != vote
 	}
 	state.ownVotes[vote.Kind] = message
-	i.addBallot(&ballot{i.config.Self, vote, message})
+	i.addBallot(&ballot{member: i.config.Self, vote: vote, message: message})
 	return true
 }
 
@@ -73,7 +78,7 @@ func (i *Instance) AdoptVote(message *wire.Vote) bool {
 			return false
 		}
 	}
-	if _, isValid := i.aggregate([]*ballot{{i.config.Self, vote, message}}); !isValid {
+	if _, isValid := i.aggregate([]*ballot{{member: i.config.Self, vote: vote, message: message}}); !isValid {
 		return false
 	}
 	// The share does not cover the ticket, so the peer's copy of it is not trusted.
@@ -155,7 +160,7 @@ func (i *Instance) certifyQuorums() {
 			if certificate, isValid := i.aggregate(ballots); isValid {
 				i.acceptCertificate(wire.NewCertificate(certificate, vote.BlockHash))
 			} else {
-				i.discardInvalid(t, ballots)
+				i.discardInvalid(t, slices.DeleteFunc(ballots, func(b *ballot) bool { return b.isCleared }))
 			}
 		}
 	}
@@ -174,13 +179,22 @@ func (i *Instance) discardInvalid(t *tally, ballots []*ballot) {
 		return
 	}
 	lower, upper := ballots[:len(ballots)/2], ballots[len(ballots)/2:]
-	if _, isValid := i.aggregate(lower); !isValid {
+	if !i.clearBallots(lower) {
 		i.discardInvalid(t, lower)
-		if _, isValid := i.aggregate(upper); isValid {
+		if i.clearBallots(upper) {
 			return
 		}
 	}
 	i.discardInvalid(t, upper)
+}
+
+// clearBallots reports whether the sum of ballots is valid, and records that.
+func (i *Instance) clearBallots(ballots []*ballot) bool {
+	_, isValid := i.aggregate(ballots)
+	for _, b := range ballots {
+		b.isCleared = isValid
+	}
+	return isValid
 }
 
 // aggregate sums ballots for one vote, and verifies the sum.
