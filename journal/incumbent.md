@@ -117,3 +117,12 @@ a colluder to win the lottery before an honest member does, or after an honest i
 - A veto by the victims would also let faulty members unseat every honest incumbent.
 - Victims could follow the votes of more than W/3. The leader can still be 3R/2 late for everyone, which comes to about 2,200 ms.
 - That timer cannot be much shorter, because a member that withholds its announcement makes an honest leader almost as late.
+
+## Two stalls that the lab found
+
+**A member that syncs goes silent.** In `byzantine-each-count` the three `flood` rounds took 2.1 to 3.0 s. The flooders were offenders by then, so only they
+could notarize view 0. Two honest members fetched the round from them and stopped voting, and the other 79 waited for the retransmission timer.
+Such a member now forwards the certificate. With `bad_signature` and then `flood` on one machine (14 rounds, side by side), p50 fell from 2,101 to 1,119 ms.
+
+**Repeated bisection.** Each invalid share that completed a quorum caused a search of all 81 again: 313 pairing checks for 39 such shares. Sums that were
+valid are now skipped, which leaves fewer than 55. The first `bad_signature` round on one machine went from 2,032 to 1,903 ms (one run each).
