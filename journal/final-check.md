@@ -72,15 +72,52 @@ without a quorum, and 28 s less of the mix. No log held a panic, and all 19 beha
 |---|---|
 | The first run's failures did not recur | All 51 rounds of 3 s with 25% Byzantine weight were due and on time, and both handovers counted 40 of 40 new members |
 | `deadline` violated at the launch, at 3 s | Round 1 was skipped, and round 2 took 4,585 ms. The validators started between +4.9 s and +6.4 s from the genesis time, two to a core, and a standby flooded from +5 s. That is an error of the run: a `--genesis-delay` of 22 s was too short to copy the deployment. The timeline excuses no launch, and was not changed afterwards |
-| `deadline` and `sampling` violated in round 253, at 3 s | It took 3,337 ms, and `standby-144` sampled 1,551 ms after `validator-57`. A region without power and crashed members left about 69% of the weight, under 2% loss. The cause is not diagnosed, and this run includes no fix |
+| `deadline` and `sampling` violated in round 253, at 3 s | It took 3,337 ms, and `standby-144` sampled 1,551 ms after `validator-57`. A region without power and crashed members left 68.8% of the weight, and it was their first round under 2% loss. 14 of 79 members sampled over 100 ms late, which fits lost ticks that waited for TCP retransmissions. The price block then needed view 1 |
 | Recovery at 3 s | A current round came 1,737 ms after the pause of a quorum, 3,440 ms after the partition without a quorum, and 4,222 ms after power loss everywhere |
-| Slow tail at 30 s | Stream events of healthy nodes in due rounds had a p50 of 1,232 ms and a p99 of 16,027 ms. That is within the deadline, and not diagnosed |
+| Slow tail at 30 s | Stream events of healthy nodes in due rounds had a p50 of 1,232 ms and a p99 of 16,027 ms. All of that tail is round 1, and another effect of the late launch: hosts that start after the genesis time get no log of votes, so the members sat out half a period |
+| Round 9 took 6,605 ms at 30 s | A partition had cut off 28.9%, and an earlier slow disk had left 5.8% sealed but uncounted, which makes suspects. The rest were no quorum, which is the documented wait until the cutoff. The round came just after the heal |
 
 The largest price error was 13.3 bps. All 16,399 forged answers were rejected, and 72 logs show an exit on the full disks of 36 machines.
 
+## The promises that two runs had not shown
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Where the new faults go | Among the old ones; or after them | After them, so that the seed draws the same hosts and the same mix, and the conditions of round 253 recur |
+| Blocking a stream | Replay the history; or block a live round | A live round, because only that can delay other subscribers. Merkle paths for 400 pairs, an 8 KiB receive buffer and 536-byte segments make one round exceed both socket buffers |
+| Retired keys | Expect any error; or add a control | A control: without a checkpoint the client must accept the same forged round. Otherwise a malformed forgery would pass |
+| Secrecy | Search on each host; or log distinct tokens and search afterwards | Afterwards, where all reveals are. A counter can equal a price by chance, so 2 matches among a report's 400 prices are allowed |
+| A quorum's clock step | Excuse the later rounds; or move their deadlines | Move them. The step comes last and outlasts the load, because a step back would halt the chain |
+| Stale marking | One row; or one each for old and fresh values | Two. The second run's single row held at 30 s without one old value |
+| Another protocol version | | Not possible from outside: `oracle genesis verify` refuses such a file, and the handshake's bytes are not documented |
+
+Two loopback rehearsals with 15 validators ran the process and market faults for the full length. A build overlay of `time.Now` stood in for the
+last clock step, and three validators logged at the level `debug`. The first had two errors of its own. The node's 503 can precede the request,
+and `http.Transport` discards it, so the connection probe now uses plain sockets. And the launching shell exited during a pause, so the
+stopped processes got SIGHUP. In the second, every row held.
+
+## Third run on 168 machines
+
+Commit `8d530ff`, run once, with the unedited schedule. The hosts started 52 s before the genesis time. All 32 rows held at both periods,
+and no log held a panic. [Guarantees](../docs/guarantees.md#checked-run) has the figures.
+
+| Finding | Detail |
+|---|---|
+| Round 253's conditions recurred | The same 68.8% ran under 2% loss. Rounds 273 and 274 took 960 and 881 ms, with samples 95 and 77 ms apart. In the two other intervals with about 30% down under loss, the slowest rounds took 2,039 and 2,209 ms. That is about ten rounds in all, too few for a rate |
+| Round 10 took 8,359 ms at 30 s | The same faults as in round 9 of the second run, and it again came just after the heal |
+| Round 14 took 11,246 ms at 30 s | The first round with 25% Byzantine and 6% wiped weight. Only 68.9% were sealed, and they sampled within 41 ms of each other. It is within the deadline, and not diagnosed |
+| Single subscribers lagged by up to 13 s at 3 s | Streams of `gateway-163` during the one-way partition, and of two standbys at the end of a region's partition. The figure excuses a node that is cut off, but not a client, so it probably measures the partition |
+| Recovery at 3 s | A current round came 2,392 ms after the pause of a quorum, 4,075 ms after the partition without a quorum, and 4,442 ms after power loss everywhere. Each is 0.2 to 0.7 s slower than in the second run |
+| The quorum's clock step | The next sample came after 646 ms at 30 s, and 475 ms at 3 s. The nodes were serving reads, so this does not test an idle node's bound |
+| Unscheduled faults | For minutes after two heals, the virtual network reported missing links of up to 2 members with 1.8% of the weight, and briefly of a replaced machine. The timeline does not excuse them |
+| Injection drifted | Each replacement took about 100 s instead of 40. The second began 54 s late, so it missed the second wipe, and overlapped the Byzantine members for only 16 s. Other external faults began up to 4.4 s late |
+
+All 16,692 forged answers were rejected, and 72 logs show an exit on a full disk.
+
 ## Limits of the check
 
-- It sees only what clients see: not the secrecy of reports, and not an honest reveal that was left out of a priced round.
+- It sees only what clients and operators see: not the traffic between validators, and not an honest reveal that was left out of a priced round.
+- `secrecy` knows only the counted reveals, and finds salts in hex or base64 and prices in decimal. It would miss a leak of one or two pairs.
 - The honest range comes from the counted reveals, which is at least as narrow as that of all honest reveals.
 - It cannot see the liquidator's accounts. The bound of 50 bps on the price error stands in for wrongful liquidations.
 - The deadline is met when the first client has the round. Other nodes must only hold it at the end; their delay is a printed figure.
