@@ -126,3 +126,11 @@ Such a member now forwards the certificate. With `bad_signature` and then `flood
 
 **Repeated bisection.** Each invalid share that completed a quorum caused a search of all 81 again: 313 pairing checks for 39 such shares. Sums that were
 valid are now skipped, which leaves fewer than 55. The first `bad_signature` round on one machine went from 2,032 to 1,903 ms (one run each).
+
+## Long runs, commit 963e0d9
+
+With all behaviors, 3 of 302 rounds passed 2,000 ms instead of 17, against stronger behaviors. The two fixes above came later, and are not in that figure.
+
+Round 252 of the 1,000 healthy ones missed its 1 s deadline. One validator stalled while it sent its reveal: 63 members froze with it and 57 without.
+The two earlier runs of 1,000 rounds had no miss, and I did not repeat this one. Extending the grace interval while an announced entry is being fetched
+might have saved the view, but false announcements would then add a round trip to every height.

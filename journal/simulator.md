@@ -94,9 +94,9 @@ It is not applied yet: three seals are 39 kB, or 0.3 s on a 1 Mbit/s link, and t
 That diagnosis was wrong. Both members had a fast clock and sampled 300 ms before the others. They took the wait for congestion, and
 delayed their requests for entries by 100 ms. Congestion at a seal now counts from pulse + lead, which passes both seeds without the patch.
 
-## Sweep of 963e0d9
+## Sweeps of 963e0d9 and c1089da
 
-No failure in seeds 0 to 1,000,079, with the stronger leader behaviors of [incumbent](incumbent.md).
+Neither has a failure in seeds 0 to 1,000,079, with the stronger leader behaviors of [incumbent](incumbent.md).
 
 The sweep missed a defect that `TestHostsFollowTheSchedule` hit about once in 30 runs. A member restarted after flooding, so its recovery
 requests were rate-limited. Their retry shared the timer of the height, which each synced round restarted, and at a 1 s period it never
