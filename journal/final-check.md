@@ -105,7 +105,7 @@ and no log held a panic. [Guarantees](../docs/guarantees.md#checked-run) has the
 |---|---|
 | Round 253's conditions recurred | The same 68.8% ran under 2% loss. Rounds 273 and 274 took 960 and 881 ms, with samples 95 and 77 ms apart. In the two other intervals with about 30% down under loss, the slowest rounds took 2,039 and 2,209 ms. That is about ten rounds in all, too few for a rate |
 | Round 10 took 8,359 ms at 30 s | The same faults as in round 9 of the second run, and it again came just after the heal |
-| Round 14 took 11,246 ms at 30 s | The first round with 25% Byzantine and 6% wiped weight. Only 68.9% were sealed, and they sampled within 41 ms of each other. It is within the deadline, and not diagnosed |
+| Round 14 took 11,246 ms at 30 s | The first round with 25% Byzantine and 6% wiped weight. Only 68.9% were sealed, and they sampled within 41 ms of each other. The Byzantine members were still recovering, and `validator-31` logged a connection to a quorum only 7 s into the round. The missing links below are the likely cause, but that is not shown |
 | Single subscribers lagged by up to 13 s at 3 s | Streams of `gateway-163` during the one-way partition, and of two standbys at the end of a region's partition. The figure excuses a node that is cut off, but not a client, so it probably measures the partition |
 | Recovery at 3 s | A current round came 2,392 ms after the pause of a quorum, 4,075 ms after the partition without a quorum, and 4,442 ms after power loss everywhere. Each is 0.2 to 0.7 s slower than in the second run |
 | The quorum's clock step | The next sample came after 646 ms at 30 s, and 475 ms at 3 s. The nodes were serving reads, so this does not test an idle node's bound |

@@ -171,3 +171,39 @@ on. Three networks, a seed sweep and other jobs shared the machine then, at a lo
 | storm-pause | PASS | 5 | 0 | 0 | 0 | 991 / 1308 | 0 | 219 |
 | storm-slow-links | PASS | 10 | 0 | 0 | 0 | 1376 / 1471 | 0 | 313 |
 | market-frozen-vendors | PASS | 128 | 0 | 0 | 0 | 199 / 654 | 0 | 160 |
+
+## Suite on c1089da
+
+All 29 scenarios pass, two at a time. A run of 9eb6594 was stopped after 9 passes, to fix a [stall](incumbent.md#two-stalls-that-the-lab-found) that it showed.
+
+| Scenario | Result | Published | Skipped | Misses | Violations | Age p50 / p99 ms | Recovery ms | CPU wait ms |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| byzantine-all-count | PASS | 30 | 0 | 0 | 0 | 1590 / 2476 | 0 | 479 |
+| byzantine-all-heaviest | PASS | 30 | 0 | 0 | 0 | 1486 / 2069 | 0 | 357 |
+| byzantine-each-count | PASS | 66 | 0 | 0 | 0 | 979 / 1809 | 0 | 223 |
+| byzantine-each-heaviest | PASS | 66 | 0 | 0 | 0 | 929 / 2283 | 0 | 236 |
+| clock-skew | PASS | 6 | 0 | 0 | 0 | 586 / 1183 | 0 | 157 |
+| crashed | PASS | 20 | 0 | 0 | 0 | 628 / 959 | 0 | 106 |
+| disks | PASS | 26 | 0 | 0 | 0 | 591 / 814 | 2998 | 127 |
+| healthy | PASS | 30 | 0 | 0 | 0 | 604 / 672 | 0 | 140 |
+| kill-all | PASS | 27 | 0 | 0 | 0 | 656 / 747 | 3650 | 255 |
+| market-crash | PASS | 16 | 0 | 0 | 0 | 235 / 417 | 0 | 189 |
+| market-early-pulse | PASS | 4 | 0 | 0 | 0 | 45 / 50 | 0 | 7 |
+| market-frozen-pairs | PASS | 20 | 0 | 0 | 0 | 245 / 1804 | 0 | 200 |
+| market-frozen-vendors | PASS | 128 | 0 | 0 | 0 | 202 / 1630 | 0 | 155 |
+| market-healthy | PASS | 20 | 0 | 0 | 0 | 179 / 506 | 0 | 121 |
+| market-vendor-faults | PASS | 16 | 0 | 0 | 0 | 189 / 646 | 0 | 145 |
+| partition-bridged | PASS | 13 | 2 | 0 | 0 | 740 / 1146 | 2594 | 485 |
+| partition-half | PASS | 13 | 2 | 0 | 0 | 564 / 946 | 1808 | 175 |
+| partition-hour | PASS | 10 | 118 | 0 | 0 | 601 / 1055 | 3100 | 66 |
+| partition-three-way | PASS | 13 | 2 | 0 | 0 | 565 / 1932 | 1549 | 155 |
+| partition-two-thirds | PASS | 13 | 2 | 0 | 0 | 604 / 679 | 1518 | 192 |
+| rotate-byzantine | PASS | 14 | 0 | 0 | 0 | 605 / 990 | 0 | 118 |
+| rotate-halt | PASS | 16 | 4 | 0 | 0 | 570 / 627 | 3132 | 125 |
+| rotate-kill-all | PASS | 25 | 3 | 0 | 0 | 571 / 724 | 22305 | 141 |
+| rotate-partition | PASS | 17 | 1 | 0 | 0 | 648 / 1018 | 3320 | 200 |
+| rotate-pause | PASS | 14 | 0 | 0 | 0 | 556 / 1257 | 0 | 153 |
+| rotate-whole | PASS | 22 | 0 | 0 | 0 | 569 / 818 | 0 | 171 |
+| storm-pause | PASS | 5 | 0 | 0 | 0 | 956 / 1226 | 0 | 79 |
+| storm-pause-45 | PASS | 4 | 0 | 0 | 0 | 583 / 605 | 875 | 163 |
+| storm-slow-links | PASS | 10 | 0 | 0 | 0 | 1278 / 1879 | 0 | 104 |

@@ -62,3 +62,15 @@ A second reader found that faulty authors could name one victim to every relay: 
 52, enough at 1 s rounds to throttle its honest links. A neighborhood of 3 also had to relay a third of the committee each. Relays now forward
 at most 3√n entries to one member, authors send directly to groups that would exceed that, and the read rates grow with √n. Peers on the
 first release still get every tick; without that they were never counted.
+
+## 300 rounds with 1,000 validators, commit c1089da
+
+Members of a large committee now withdraw only once entries stop arriving, and authors answer a withdrawal after their decision. The missing answer
+explains why the two validators of the second run waited. 1,000 x 4,000 went from p50 2,444 to 1,891 ms, with 131 withdrawals instead of 2,255 (other VMs, both changes).
+
+1,000 x 400 ran at a 2 s period, to afford 300 rounds: p50 818 ms and p99 4,651 ms. The first 24 rounds had medians of about 1,150 ms, for an unknown reason.
+In round 261 the four validators of one machine stalled. The seal's view 0 split, the price block waited 1.8 s, and the round took 4.9 s.
+The next rounds each took about 2.3 s, so the delay lasted until round 271. Reveals took 1 s in rounds with no withdrawal, probably behind ticks, which are
+implied only for the round after the newest published one.
+
+No remedy was built. Candidates: imply ticks while one round behind, and send the votes of later views through aggregators.
