@@ -49,13 +49,23 @@ func (i *Instance) ChooseNominee() int {
 		return i.nominee
 	}
 	winner, bestScore := i.config.Self, math.Inf(1)
-	for index, member := range i.config.Committee.Members {
-		score := computeScore(binary.BigEndian.AppendUint32(i.config.ParentHash[:], uint32(index)), member.Weight)
-		if score < bestScore && !unreliable.Has(index) {
-			winner, bestScore = index, score
+	for member, score := range i.getPublicScores() {
+		if score < bestScore && !unreliable.Has(member) {
+			winner, bestScore = member, score
 		}
 	}
 	return winner
+}
+
+// getPublicScores hashes once per height, because the nominee is chosen in every step while an entry is overdue.
+func (i *Instance) getPublicScores() []float64 {
+	if i.publicScores == nil {
+		i.publicScores = make([]float64, len(i.config.Committee.Members))
+		for index, member := range i.config.Committee.Members {
+			i.publicScores[index] = computeScore(binary.BigEndian.AppendUint32(i.config.ParentHash[:], uint32(index)), member.Weight)
+		}
+	}
+	return i.publicScores
 }
 
 // nominateProposer nominates the best candidate that proposed the certified block, other than a late incumbent.
@@ -66,9 +76,10 @@ func (i *Instance) nominateProposer(certificate *wire.Certificate) {
 	candidates := slices.DeleteFunc(i.findCandidates(certificate.GetView()), func(t *ticket) bool {
 		return t.member == i.incumbent && (i.isIncumbentLate || isTemporary)
 	})
-	switch index := slices.IndexFunc(candidates, func(t *ticket) bool {
+	index := slices.IndexFunc(candidates, func(t *ticket) bool {
 		return t.isVerified && bytes.Equal(t.proposal.GetHash(), certificate.GetBlockHash())
-	}); {
+	})
+	switch {
 	case index >= 0:
 		i.nominee = candidates[index].member
 	case isTemporary && len(candidates) > 0 && i.verifyTicket(candidates[0], certificate.GetView()):

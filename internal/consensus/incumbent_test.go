@@ -102,14 +102,21 @@ func TestReadmittedOffendersNominateOnce(t *testing.T) {
 	require.Equal(t, -1, h.findIncumbent(1))
 }
 
+// setParent replaces the instance with a new one that follows parentHash.
+func (h *harness) setParent(parentHash chain.Hash) {
+	config := h.config
+	config.ParentHash = parentHash
+	h.Instance = New(config)
+}
+
 func TestPublicLotteryNominatesAReliableMember(t *testing.T) {
 	h := newHarness(7)
-	h.nominee = 3
+	h.config.Nominee, h.nominee = 3, 3
 	require.Equal(t, 3, h.ChooseNominee())
 	h.config.Offenders.Set(3)
 	winners := map[int]bool{}
 	for parent := range byte(100) {
-		h.config.ParentHash = chain.Hash{parent}
+		h.setParent(chain.Hash{parent})
 		winners[h.ChooseNominee()] = true
 	}
 	require.Len(t, winners, 6)
@@ -127,8 +134,8 @@ func TestEarlyFaultyVotesDoNotEndALeadersViewWithinARoundTrip(t *testing.T) {
 
 func TestWinnerOfThePublicLotteryLeadsOnlyOnce(t *testing.T) {
 	h := newHarness(7)
-	for h.ChooseNominee() == h.config.Self {
-		h.config.ParentHash[0]++
+	for parent := byte(0); h.ChooseNominee() == h.config.Self; parent++ {
+		h.setParent(chain.Hash{parent})
 	}
 	winner := h.ChooseNominee()
 	h.failFirstView(winner, 1, 2, 3)

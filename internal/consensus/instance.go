@@ -113,6 +113,8 @@ type Instance struct {
 	incumbent, nominee int
 	// isIncumbentLate means that its proposal was not acceptable at the fallback time.
 	isIncumbentLate bool
+	// publicScores is indexed by member, and nil until the public lottery is needed.
+	publicScores []float64
 }
 
 // New returns an instance in view 0.

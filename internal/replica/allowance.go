@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/wire"
 )
 
@@ -44,11 +43,8 @@ const (
 	documentBurst    = 2 * documentInterval
 )
 
-// admitDocumentRequest charges only for a document that this node holds.
-func (r *Replica) admitDocumentRequest(p *peer, hash []byte) bool {
-	if len(hash) != len(chain.Hash{}) || r.documents.byHash[chain.Hash(hash)] == nil {
-		return true
-	}
+// admitDocumentReply is admitReply with the additional limit on documents.
+func (r *Replica) admitDocumentReply(p *peer) bool {
 	if p.documentUsage.isExhausted(r.clock.Now, documentBurst) {
 		// A refused request costs as much as an answered one, so a flood draws few other replies.
 		if r.admitReply(&p.controlAllowance, documentReplyCost) {
@@ -57,7 +53,7 @@ func (r *Replica) admitDocumentRequest(p *peer, hash []byte) bool {
 		return false
 	}
 	p.documentUsage.charge(r.clock.Now, documentInterval)
-	return true
+	return r.admitReply(&p.controlAllowance, documentReplyCost)
 }
 
 // getEntryBatchSize returns how many entries one request can draw, and one peer per second. It

@@ -25,7 +25,7 @@ func AnswerSync(history History, request *wire.Message, targetSize int) *wire.Me
 			break
 		}
 		synced := &wire.SyncedRound{Round: round.Encode()}
-		if request.GetSyncRequest().GetWithTranscripts() && 4*len(round.Results)*round.Header.Counted.Count() < 2*SyncResponseSize {
+		if request.GetSyncRequest().GetWithTranscripts() && bytesPerPrice*len(round.Results)*round.Header.Counted.Count() < 2*SyncResponseSize {
 			if transcript, err := history.Transcript(round.Header.Round); err == nil {
 				synced.Transcript = transcript.Encode()
 			}

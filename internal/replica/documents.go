@@ -97,7 +97,7 @@ func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 func (r *Replica) answerDocumentRequest(p *peer, hash []byte) {
 	if len(hash) != len(chain.Hash{}) {
 		r.reportDrop(wire.DropMalformed)
-	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.admitReply(&p.controlAllowance, documentReplyCost) {
+	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.admitDocumentReply(p) {
 		r.send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}})
 	}
 }

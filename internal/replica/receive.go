@@ -33,9 +33,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case *wire.Message_SyncResponse:
 		r.receiveSyncResponse(p, body.SyncResponse)
 	case *wire.Message_CommitteeRequest:
-		if r.admitDocumentRequest(p, body.CommitteeRequest) {
-			r.answerDocumentRequest(p, body.CommitteeRequest)
-		}
+		r.answerDocumentRequest(p, body.CommitteeRequest)
 	case *wire.Message_Committee:
 		r.receiveDocument(body.Committee)
 	case *wire.Message_RecoveryRequest:
