@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pico-markets/oracle/internal/lab/child"
-	"github.com/pico-markets/oracle/internal/lab/scenario"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 )
 
 func newByzantineCommand() *cobra.Command {

@@ -14,13 +14,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/plot"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/lab/check"
-	"github.com/pico-markets/oracle/internal/lab/child"
-	"github.com/pico-markets/oracle/internal/lab/harness"
-	"github.com/pico-markets/oracle/internal/lab/history"
-	"github.com/pico-markets/oracle/internal/lab/plot"
-	"github.com/pico-markets/oracle/internal/lab/scenario"
 )
 
 const (

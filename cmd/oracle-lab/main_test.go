@@ -17,11 +17,11 @@ import (
 
 	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/lab/check"
-	"github.com/pico-markets/oracle/internal/lab/harness"
-	"github.com/pico-markets/oracle/internal/lab/history"
 )
 
 // mainVariable makes the test binary act as oracle-lab, also as its own children.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pico-markets/oracle/internal/lab/harness"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
 )
 
 const suiteHeader = `| Scenario | Result | Published | Skipped | Misses | Violations | Age p50 / p99 ms | Recovery ms | CPU wait ms |

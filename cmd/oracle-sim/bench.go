@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pico-markets/oracle/internal/byzantine"
-	"github.com/pico-markets/oracle/internal/sim"
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
 )
 
 // benchOptions are the flags of the bench command.

@@ -71,7 +71,7 @@ func (m mutation) findViolation(ctx context.Context) (string, error) {
 	if err := errors.Join(err, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
 		return "", err
 	}
-	output, err := exec.CommandContext(ctx, "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-run", "^TestFixedSeeds$", "./internal/sim").CombinedOutput()
+	output, err := exec.CommandContext(ctx, "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-run", "^TestFixedSeeds$", "./internal/faulttest/sim").CombinedOutput()
 	if err == nil {
 		return "", errors.New("no seed violates an invariant")
 	}

@@ -1,6 +1,6 @@
 package main
 
-import "github.com/pico-markets/oracle/internal/sim"
+import "github.com/pico-markets/oracle/internal/faulttest/sim"
 
 // mutation is a deliberate defect: the one occurrence of original in file becomes replacement.
 type mutation struct {
@@ -19,7 +19,7 @@ var mutations = []mutation{
 		caughtBy:    []sim.Invariant{sim.InvariantDurability, sim.InvariantSecrecy, sim.InvariantAgreement},
 	},
 	{
-		name: "reveal-before-the-seal-is-final", file: "internal/replica/log.go",
+		name: "reveal-before-the-seal-is-final", file: "internal/protocol/replica/log.go",
 		original: `h.reportEvent(EventNotarization, "")`,
 		replacement: `if reveal := h.ownCommit.GetReveal(); reveal != nil {
 			h.Broadcast(&wire.Message{Height: h.number + 1, Body: &wire.Message_Entry{Entry: reveal}})
@@ -27,13 +27,13 @@ var mutations = []mutation{
 		caughtBy: []sim.Invariant{sim.InvariantSecrecy},
 	},
 	{
-		name: "no-sync-before-a-vote", file: "internal/replica/log.go",
+		name: "no-sync-before-a-vote", file: "internal/protocol/replica/log.go",
 		original:    "h.replica.logNow(&wire.Record{Height: h.number, Body: &wire.Record_Vote{Vote: vote}})",
 		replacement: "h.replica.log.deferred = append(h.replica.log.deferred, &wire.Record{Height: h.number, Body: &wire.Record_Vote{Vote: vote}})",
 		caughtBy:    []sim.Invariant{sim.InvariantDurability},
 	},
 	{
-		name: "no-inclusion-rule", file: "internal/replica/blocks.go",
+		name: "no-inclusion-rule", file: "internal/protocol/replica/blocks.go",
 		original:    "return proposed.Contains(frozen.Members)",
 		replacement: "return true",
 		caughtBy:    []sim.Invariant{sim.InvariantInclusion, sim.InvariantAgreement},
@@ -51,20 +51,20 @@ var mutations = []mutation{
 		caughtBy:    []sim.Invariant{sim.InvariantEligibility},
 	},
 	{
-		name: "refreezing-after-a-restart", file: "internal/replica/log.go",
+		name: "refreezing-after-a-restart", file: "internal/protocol/replica/log.go",
 		original:    "return record.GetFrozen() != nil",
 		replacement: "return false",
 		caughtBy:    []sim.Invariant{sim.InvariantEquivocation, sim.InvariantAgreement},
 	},
 	{
-		name: "fast-finality-for-seals", file: "internal/replica/blocks.go",
+		name: "fast-finality-for-seals", file: "internal/protocol/replica/blocks.go",
 		original:    "return !h.isSeal() && h.pool.Block(hash)",
 		replacement: "return h.isSeal() || h.pool.Block(hash)",
 		caughtBy:    []sim.Invariant{sim.InvariantSecrecy, sim.InvariantAgreement},
 	},
 	// Only a fork shows this one, so it measures how deep the seeds explore.
 	{
-		name: "new-proposal-after-a-notarization", file: "internal/consensus/certificate.go",
+		name: "new-proposal-after-a-notarization", file: "internal/protocol/consensus/certificate.go",
 		original:    "for ; view > 0; view-- {",
 		replacement: "for ; false; view-- {",
 		caughtBy:    []sim.Invariant{sim.InvariantAgreement},

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/sim"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
 )
 
 const (

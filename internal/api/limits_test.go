@@ -15,7 +15,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 func startLimitedNode(t *testing.T, options api.Options, change func(*api.Limits)) *apitest.Node {

@@ -15,7 +15,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 func TestRoundsEqualTheStoredOnes(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/wire"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 // One peer's share of a batch. Beyond it the peer's reader waits for the next batch, so a flood

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/wire"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 // maxFieldCount bounds the memory of a decoded message: an empty list element takes two bytes on

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 // syncServer answers requests for stored rounds off the protocol loop. Members and outsiders have

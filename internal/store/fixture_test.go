@@ -12,7 +12,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/replica"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 var _ replica.History = (*Store)(nil)

@@ -1,0 +1,175 @@
+package byzantine
+
+import (
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// round is what the wrapper has learned about one seal height and the price height after it,
+// mostly from the log records of the wrapped replica.
+type round struct {
+	tip chain.Tip
+	// self is the member's index, or -1.
+	self int
+	// heights is indexed by height%2.
+	heights [2]heightState
+	// seal is nil until it is final.
+	seal *chain.Seal
+	// report is the wrapped replica's own.
+	report *chain.Reveal
+
+	// forgedCommit and forgedReport are the member's second report.
+	forgedCommit *chain.Commit
+	forgedReport *chain.Reveal
+	// victim is the index of the member whose entries are copied, or -1.
+	victim int
+	// hasRevealed is true once a forged or copied report has been revealed.
+	hasRevealed bool
+}
+
+type heightState struct {
+	// entries holds the encoded entries by member index.
+	entries map[int][]byte
+	frozen  chain.Bitmap
+	blocks  map[chain.Hash]*wire.Block
+	// finalHash is the block that a logged finalization names.
+	finalHash chain.Hash
+	votes     map[chain.Vote]*wire.Message
+}
+
+func (m *machine) startRound(parent *chain.Header) {
+	committee := m.committees[parent.NextCommitteeHash]
+	if committee == nil {
+		// The store holds the document, and the replica has loaded it.
+		committee = m.Status().Committee
+	}
+	r := &round{tip: chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee}, self: committee.FindMember(m.key), victim: -1}
+	for index := range r.heights {
+		r.heights[index] = heightState{entries: map[int][]byte{}, blocks: map[chain.Hash]*wire.Block{}, votes: map[chain.Vote]*wire.Message{}}
+	}
+	m.committees[committee.Hash()] = committee
+	m.current, m.previous = r, m.current
+}
+
+func (m *machine) findRound(height uint64) *round {
+	for _, r := range []*round{m.current, m.previous} {
+		if r != nil && (height == r.tip.SealHeight() || height == r.tip.SealHeight()+1) {
+			return r
+		}
+	}
+	return nil
+}
+
+func (m *machine) trackOutput(output *replica.Output) {
+	for _, committee := range output.Committees {
+		m.committees[committee.Hash()] = committee
+	}
+	if count := len(output.Rounds); count > 0 {
+		m.lastPublished = output.Rounds[count-1].Round
+		m.startRound(&m.lastPublished.Header)
+	}
+	m.trackRecords(output.Records)
+}
+
+func (m *machine) trackRecords(records []*wire.Record) {
+	for _, record := range records {
+		r := m.findRound(record.Height)
+		if r == nil {
+			continue
+		}
+		state := &r.heights[record.Height%2]
+		switch body := record.Body.(type) {
+		case *wire.Record_OwnCommit:
+			r.report, _ = chain.DecodeReveal(body.OwnCommit.Reveal) // An adopted commit has no report.
+		case *wire.Record_Frozen:
+			state.frozen, state.entries = body.Frozen.Members, indexEntries(record.Height, body.Frozen.Entries)
+			state.blocks[toHash(body.Frozen.Hash)] = body.Frozen
+		case *wire.Record_Block:
+			state.blocks[toHash(body.Block.Hash)] = body.Block
+		case *wire.Record_Certificate:
+			if body.Certificate.Kind == uint32(chain.Finalize) {
+				state.finalHash = toHash(body.Certificate.BlockHash)
+			}
+		}
+		if seals := &r.heights[1]; r.seal == nil && !seals.finalHash.IsZero() && seals.blocks[seals.finalHash] != nil {
+			block := seals.blocks[seals.finalHash]
+			r.seal = r.buildSeal(r.listEntries(r.tip.SealHeight(), block.Members, block.Entries))
+		}
+	}
+}
+
+func toHash(data []byte) (hash chain.Hash) {
+	copy(hash[:], data)
+	return hash
+}
+
+// decodeEntryMember returns the member index of an encoded commit or reveal, or -1.
+func decodeEntryMember(height uint64, entry []byte) int {
+	if wire.IsSealHeight(height) {
+		if commit, err := chain.DecodeCommit(entry); err == nil {
+			return commit.Member
+		}
+	} else if reveal, err := chain.DecodeReveal(entry); err == nil {
+		return reveal.Member
+	}
+	return -1
+}
+
+func indexEntries(height uint64, entries [][]byte) map[int][]byte {
+	byMember := make(map[int][]byte, len(entries))
+	for _, entry := range entries {
+		byMember[decodeEntryMember(height, entry)] = entry
+	}
+	return byMember
+}
+
+// listEntries returns the entries of members, from preferred if it has them and else from the frozen set.
+func (r *round) listEntries(height uint64, members chain.Bitmap, preferred [][]byte) (entries [][]byte) {
+	byMember := indexEntries(height, preferred)
+	for member := range members.All() {
+		if entry := byMember[member]; entry != nil {
+			entries = append(entries, entry)
+		} else if entry := r.heights[height%2].entries[member]; entry != nil {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// buildSeal returns nil unless entries, which the replica has verified, are a quorum.
+func (r *round) buildSeal(entries [][]byte) *chain.Seal {
+	var commits []chain.Commit
+	for _, entry := range entries {
+		commit, _ := chain.DecodeCommit(entry)
+		commits = append(commits, *commit)
+	}
+	seal, _ := r.tip.BuildSeal(commits)
+	return seal
+}
+
+// buildBlock returns the block of the entries that listEntries selects, or nil if there is no valid one.
+func (r *round) buildBlock(height uint64, members chain.Bitmap, preferred [][]byte) *wire.Block {
+	entries := r.listEntries(height, members, preferred)
+	var hash chain.Hash
+	if wire.IsSealHeight(height) {
+		seal := r.buildSeal(entries)
+		if seal == nil {
+			return nil
+		}
+		hash = seal.Hash()
+	} else {
+		if r.seal == nil {
+			return nil
+		}
+		var reveals []*chain.Reveal
+		for _, entry := range entries {
+			reveal, _ := chain.DecodeReveal(entry)
+			reveals = append(reveals, reveal)
+		}
+		hash = r.tip.BuildRound(r.seal, reveals).Header.Hash()
+	}
+	return &wire.Block{Hash: hash[:], Members: slices.Clone(members), Entries: entries}
+}

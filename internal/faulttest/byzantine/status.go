@@ -1,0 +1,89 @@
+package byzantine
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+func (m *machine) drawClockError(height uint64) time.Duration {
+	return []time.Duration{-time.Hour, time.Hour}[m.drawShared(height, 1)%2]
+}
+
+// drawFalseHeight returns a height just ahead of, far ahead of, or behind the true one.
+func (m *machine) drawFalseHeight(height uint64) uint64 {
+	return []uint64{height + 2, height + 2, height + 1_000_000, 1}[m.random.IntN(4)]
+}
+
+func (m *machine) rewriteStatus(to []chain.MemberKey, message *wire.Message) {
+	height := message.Height
+	if m.hasBehavior(LieClock) {
+		message = proto.CloneOf(message)
+		status := message.GetStatus()
+		// One round early is the false tick that could skip a round. A tick of 0 withholds the member's weight.
+		status.Tick = []uint64{status.Tick + 1, status.Tick + 1, status.Tick + 3, 0}[m.drawShared(status.Tick)%4]
+		status.WallTimeMs += m.drawClockError(height).Milliseconds()
+		m.config.CountFiring(LieClock)
+	}
+	if m.hasBehavior(LieSync) {
+		message = &wire.Message{Height: m.drawFalseHeight(height), Body: message.Body}
+		m.config.CountFiring(LieSync)
+	}
+	if m.hasBehavior(SelectiveSend) {
+		message = proto.CloneOf(message)
+		message.GetStatus().IsAggregator = true
+		// Peers rely only on an aggregator whose ticks are recent, so three of four reach them all.
+		if message.GetStatus().Tick%4 != 3 {
+			m.outbox = append(m.outbox, replica.Envelope{To: to, Message: message})
+			return
+		}
+	}
+	m.sendMessage(to, message)
+}
+
+// rewriteRecoveryResponse claims an intact log at a false height, and hides the requester's votes.
+func (m *machine) rewriteRecoveryResponse(to []chain.MemberKey, message *wire.Message) {
+	if !m.hasBehavior(LieSync) {
+		m.sendMessage(to, message)
+		return
+	}
+	response := &wire.RecoveryResponse{Nonce: message.GetRecoveryResponse().Nonce}
+	m.sendFaulty(LieSync, to, &wire.Message{Height: m.drawFalseHeight(message.Height), Body: &wire.Message_RecoveryResponse{RecoveryResponse: response}})
+}
+
+// serveForgedRound answers with a round that correctly extends the requester's chain and has
+// consistent results, so that only its certificate or its results root gives it away.
+func (m *machine) serveForgedRound(job replica.SyncJob) {
+	parent := m.current.tip.Header
+	if height := (job.Message.Height - 1) &^ 1; height == 0 {
+		parent = m.node.Genesis.Header()
+	} else if stored, err := m.node.History.RoundAtHeight(height); err == nil {
+		parent = &stored.Header
+	}
+	committee := m.committees[parent.NextCommitteeHash]
+	if committee == nil {
+		committee = m.current.tip.Committee
+	}
+	everyone := chain.NewBitmap(len(committee.Members))
+	for member := range committee.Members {
+		everyone.Set(member)
+	}
+	tip := chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee}
+	forged := tip.BuildRound(&chain.Seal{Height: tip.SealHeight(), ParentHash: parent.Hash(), Round: parent.Round + 1}, nil)
+	forged.Results = slices.Repeat([]chain.Result{{Price: chain.MaxPrice, Low: chain.MaxPrice, High: chain.MaxPrice, CountedWeight: committee.TotalWeight()}}, len(committee.Pairs))
+	forged.Header.ResultsRoot = chain.NewResultTree(committee.Pairs, forged.Results).Root()
+	vote := chain.Vote{Kind: chain.Finalize, BlockHash: forged.Header.Hash()}
+	forged.Certificate = chain.Certificate{Kind: vote.Kind, Signers: everyone,
+		Signature: chain.BLSSignature(m.signCompressed(vote.Message(parent.NetworkID, forged.Header.Height)))}
+	if genuine, err := m.node.History.RoundAtHeight(forged.Header.Height); err == nil && m.random.IntN(2) == 0 {
+		forged.Header, forged.Certificate = genuine.Header, genuine.Certificate
+	}
+	response := &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: forged.Encode()}}, IsRepair: job.Message.GetSyncRequest().GetIsRepair()}
+	m.sendFaulty(LieSync, []chain.MemberKey{job.Peer},
+		&wire.Message{Height: forged.Header.Height + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}})
+}

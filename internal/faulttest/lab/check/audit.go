@@ -1,0 +1,147 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+)
+
+// AuditInput is what a client fetched about one round.
+type AuditInput struct {
+	Node  int
+	Round *chain.Round
+	// Transcript is nil if no node served it.
+	Transcript *chain.Transcript
+	// Committee is the harness's own copy of the round's committee, and Members lists its node IDs.
+	Committee *chain.Committee
+	Members   []int
+}
+
+type auditor struct {
+	AuditInput
+	audit *history.Audit
+}
+
+// AuditRound recomputes a round from its reveals, with its own arithmetic for quorums and medians.
+func AuditRound(plan *scenario.Plan, input AuditInput) *history.Audit {
+	header := &input.Round.Header
+	a := &auditor{input, &history.Audit{Node: input.Node, Header: *header}}
+	for _, result := range input.Round.Results {
+		a.audit.Prices = append(a.audit.Prices, result.Price)
+	}
+	var signerWeight uint64
+	for index, member := range input.Committee.Members {
+		if input.Round.Certificate.Signers.Has(index) {
+			signerWeight += member.Weight
+		}
+	}
+	if !isQuorum(signerWeight, input.Committee.TotalWeight()) {
+		a.addViolation(durability, "the certificate has weight %d of %d", signerWeight, input.Committee.TotalWeight())
+	} else if err := input.Round.Verify(header.NetworkID, input.Committee); err != nil {
+		a.addViolation(durability, "%v", err)
+	}
+	if input.Transcript == nil || !a.checkEligibility() {
+		return a.audit
+	}
+	isHonest := slices.Repeat([]bool{true}, len(input.Members))
+	for _, o := range plan.FilterOccurrences(scenario.Byzantine) {
+		for index, node := range input.Members {
+			isHonest[index] = isHonest[index] && (!o.IsActive(plan.GetSampleTime(int(header.Round))) || !o.Selects(node))
+		}
+	}
+	for pair := range input.Round.Results {
+		if !a.checkValidity(pair, isHonest) {
+			break
+		}
+	}
+	return a.audit
+}
+
+func isQuorum(weight, total uint64) bool { return 3*weight > 2*total }
+
+func (a *auditor) addViolation(invariant, format string, arguments ...any) bool {
+	a.audit.Violations = append(a.audit.Violations, history.Violation{Invariant: invariant, Round: a.Round.Header.Round, Detail: fmt.Sprintf(format, arguments...)})
+	return false
+}
+
+func (a *auditor) checkEligibility() bool {
+	header, seal := &a.Round.Header, a.Transcript.Seal
+	a.audit.Commits = make([]history.Digest, len(a.Members))
+	if seal == nil || seal.Hash() != header.SealHash || seal.Round != header.Round {
+		return a.addViolation(eligibility, "the served seal is not the one that the header certifies")
+	}
+	commits := map[int]chain.Commit{}
+	for _, commit := range seal.Commits {
+		if err := commit.Verify(chain.StandardVerifier{}, header.NetworkID, a.Committee, seal.Height); err != nil {
+			return a.addViolation(eligibility, "the seal holds an invalid commit: %v", err)
+		}
+		commits[commit.Member], a.audit.Commits[commit.Member] = commit, history.NewDigest(commit.Digest)
+	}
+	for _, reveal := range a.Transcript.Reveals {
+		commit, isSealed := commits[reveal.Member]
+		delete(commits, reveal.Member)
+		switch {
+		case !isSealed || commit.Round != header.Round || !header.Counted.Has(reveal.Member):
+			return a.addViolation(eligibility, "a reveal of member %d counts without a sealed commit of its own for the round", reveal.Member)
+		case len(reveal.Prices) != len(a.Round.Results) || reveal.Digest(header.NetworkID, a.Committee, seal.Height, header.Round) != commit.Digest:
+			return a.addViolation(eligibility, "the counted reveal of member %d does not open its commit", reveal.Member)
+		}
+	}
+	if len(a.Transcript.Reveals) != header.Counted.Count() {
+		return a.addViolation(eligibility, "the header counts %d members, and %d have a reveal", header.Counted.Count(), len(a.Transcript.Reveals))
+	}
+	return true
+}
+
+type quote struct {
+	price  chain.Price
+	weight uint64
+}
+
+func (a *auditor) checkValidity(pair int, isHonest []bool) bool {
+	var quotes []quote
+	honestLow, honestHigh := chain.MaxPrice, chain.NoPrice
+	for _, reveal := range a.Transcript.Reveals {
+		if price := reveal.Prices[pair]; price != chain.NoPrice {
+			quotes = append(quotes, quote{price, a.Committee.Members[reveal.Member].Weight})
+			if isHonest[reveal.Member] {
+				honestLow, honestHigh = min(honestLow, price), max(honestHigh, price)
+			}
+		}
+	}
+	actual, expected := a.Round.Results[pair], computeResult(quotes, a.Committee.TotalWeight())
+	if actual.IsPriced() && (actual.Price < honestLow || actual.Price > honestHigh) {
+		return a.addViolation(validity, "pair %d has price %s, outside the honest reveals from %s to %s", pair, actual.Price, honestLow, honestHigh)
+	}
+	if actual != expected {
+		return a.addViolation(validity, "pair %d has result %v, the counted reveals give %v", pair, actual, expected)
+	}
+	return true
+}
+
+// computeResult follows the definitions literally, and shares no code with package chain.
+func computeResult(quotes []quote, totalWeight uint64) chain.Result {
+	var countedWeight uint64
+	for _, q := range quotes {
+		countedWeight += q.weight
+	}
+	if !isQuorum(countedWeight, totalWeight) {
+		return chain.Result{}
+	}
+	findFirst := func(factor, threshold uint64) chain.Price {
+		index, cumulative := 0, quotes[0].weight
+		for ; factor*cumulative < threshold; cumulative += quotes[index].weight {
+			index++
+		}
+		return quotes[index].price
+	}
+	slices.SortFunc(quotes, func(a, b quote) int { return cmp.Compare(a.price, b.price) })
+	result := chain.Result{Price: findFirst(2, countedWeight), Low: findFirst(3, totalWeight), CountedWeight: countedWeight}
+	slices.Reverse(quotes)
+	result.High = findFirst(3, totalWeight)
+	return result
+}

@@ -1,0 +1,249 @@
+package check
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+)
+
+const (
+	// twoThirdsPartition leaves no quorum from 3.9 s to 6.9 s.
+	twoThirdsPartition = "[[fault]]\nround = 4\noffset = \"-100ms\"\nduration = \"3s\"\nkind = \"partition\"\nsides = [{ ids = [0, 1, 2, 3] }]\n"
+	byzantineMember    = "[[fault]]\nround = 1\nkind = \"byzantine\"\nbehaviors = [\"equivocate\"]\nselect = { ids = [5] }\n"
+)
+
+// skipRounds jumps from round 3 to round next.
+func (f *fixture) skipRounds(next uint64) {
+	f.publishRounds(3, chaintest.Options{}).publishRounds(next, chaintest.Options{Round: next}).publishRest()
+}
+
+func (f *fixture) publishOneRound(options chaintest.Options) *fixture {
+	return f.publishRounds(1, options).publishRest()
+}
+
+func (f *fixture) addEvidence(member int, failure string) {
+	f.Evidence = append(f.Evidence, &history.Evidence{CommitteeHash: f.Runs[0].CommitteeHashes[0], Height: 9, Member: member, Error: failure})
+}
+
+func omitEntry(height uint64, options chaintest.Options, witnessCount int) func(*fixture) {
+	return func(f *fixture) {
+		for _, step := range f.publishOneRound(options).findSteps(height, "freeze")[:witnessCount] {
+			step.Received.Set(5)
+		}
+	}
+}
+
+func delayFinalizeVotes(count int) func(*fixture) {
+	return func(f *fixture) {
+		for _, step := range f.publishRest().findSteps(5, history.StepFinalize)[:count] {
+			step.At = getTime(3, 301)
+		}
+	}
+}
+
+func forgeRound(f *fixture) {
+	f.publishRest()
+	f.Receipts = append(f.Receipts, &history.Receipt{Stamp: history.Stamp{Node: 5, At: time.Minute}, Error: "bad"})
+}
+
+func delayRound(f *fixture) {
+	for _, receipt := range f.publishRest().findReceipts(5) {
+		receipt.At = getTime(6, 1)
+	}
+}
+
+func regressAfterRestart(losesDisk bool) func(*fixture) {
+	return func(f *fixture) {
+		f.publishRest().addRestart(0, getTime(5, 600), losesDisk)
+		f.addRead(getTime(5, 900), 4)
+	}
+}
+
+func abstainOnPair(_, pair int) chain.Price { return chain.Price(pair) }
+
+// Each doctored history must break exactly the named invariant, and its legitimate neighbor none.
+func TestDoctoredHistories(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected, scenario string
+		doctor             func(*fixture)
+	}{
+		"healthy":               {"", "", func(f *fixture) { f.publishRest().addRead(getTime(3, 600), 3) }},
+		"two hashes":            {agreement, "", func(f *fixture) { f.publishRest().findReceipts(3)[4].Hash = "00" }},
+		"read of other price":   {agreement, "", func(f *fixture) { f.publishRest().addRead(getTime(3, 600), 3).Price++ }},
+		"honest node forges":    {agreement, "", forgeRound},
+		"Byzantine node forges": {"", byzantineMember, forgeRound},
+		"failed audit":          {validity, "", func(f *fixture) { f.publishRest().Audits[2].Violations = []history.Violation{{Invariant: validity}} }},
+
+		"commit that the member never made": {eligibility, "", func(f *fixture) { f.publishRest().Reports[7].Commit = "00" }},
+		"unplanned committee": {eligibility, "", func(f *fixture) {
+			f.publishOneRound(chaintest.Options{Approve: f.builder.NewCommittee(0, memberCount, chaintest.NewPairs(pairCount))})
+		}},
+
+		"reveal at two thirds of the votes": {secrecy, "", delayFinalizeVotes(2)},
+		"reveal at a quorum of the votes":   {"", "", delayFinalizeVotes(1)},
+
+		"omitted commit":          {inclusion, "", omitEntry(1, chaintest.Options{Absent: newBitmap(5)}, 2)},
+		"omitted reveal":          {inclusion, "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 2)},
+		"reveal that reached few": {"", "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 1)},
+		"suppressed price":        {inclusion, "", func(f *fixture) { f.publishOneRound(chaintest.Options{Price: abstainOnPair}) }},
+
+		"lost round":                      {durability, "", func(f *fixture) { f.Audits = f.publishRest().Audits[:roundCount-1] }},
+		"regression after a restart":      {durability, "", regressAfterRestart(false)},
+		"regression after a loss of disk": {"", "", regressAfterRestart(true)},
+
+		"regression": {order, "", func(f *fixture) { f.publishRest().addRead(getTime(5, 900), 4) }},
+		"repeat": {order, "", func(f *fixture) {
+			last := f.publishRest().findReceipts(roundCount)[0]
+			f.Receipts = append(f.Receipts, last)
+		}},
+		"unexplained gap": {order, "", func(f *fixture) {
+			receipt := *f.publishRest().findReceipts(2)[0]
+			receipt.Subscriber, f.Receipts = 1, append(f.Receipts, &receipt)
+		}},
+		"broken chain": {order, "", func(f *fixture) {
+			parent := *f.publishRounds(2, chaintest.Options{}).builder.Tip.Header
+			parent.TimestampMs++
+			f.builder.Tip.Header = &parent
+			f.publishRest()
+		}},
+		"failed start from genesis": {order, "", func(f *fixture) { f.publishRest().Reads = []*history.Read{{IsFromGenesis: true, Error: "bad"}} }},
+
+		"late round":                 {deadline, "", delayRound},
+		"late round on a slow clock": {"", "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"-500ms\"\nmax = \"-500ms\"\nselect = { ids = [2] }", delayRound},
+		"skipped round":              {deadline, "", func(f *fixture) { f.skipRounds(5) }},
+		"node that stops serving": {deadline, "", func(f *fixture) {
+			f.publishRest()
+			f.Receipts = slices.DeleteFunc(f.Receipts, func(receipt *history.Receipt) bool { return receipt.Node == 1 })
+		}},
+		"skipped in a partition":      {"", twoThirdsPartition, func(f *fixture) { f.skipRounds(8) }},
+		"skipped long after the heal": {deadline, twoThirdsPartition, func(f *fixture) { f.skipRounds(11) }},
+
+		"published in a partition":  {partition, twoThirdsPartition, func(f *fixture) { f.publishRest() }},
+		"published across a bridge": {"", twoThirdsPartition + "bridge = { ids = [5] }", func(f *fixture) { f.publishRest() }},
+		"unreadable in a partition": {partition, twoThirdsPartition, func(f *fixture) {
+			f.skipRounds(8)
+			f.addRead(getTime(5, 0), 3).Error = "status 503"
+		}},
+
+		"evidence against an honest member":   {evidenceProof, byzantineMember, func(f *fixture) { f.publishRest().addEvidence(4, "") }},
+		"evidence that does not verify":       {evidenceProof, byzantineMember, func(f *fixture) { f.publishRest().addEvidence(5, "bad") }},
+		"evidence against a Byzantine member": {"", byzantineMember, func(f *fixture) { f.publishRest().addEvidence(5, "") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.scenario)
+			test.doctor(f)
+			report := f.check(t)
+			require.Equal(t, test.expected == "", report.Passed, "%v %v", report.Violations, report.Failures)
+			for _, violation := range report.Violations {
+				require.Equal(t, test.expected, violation.Invariant, violation.Detail)
+			}
+		})
+	}
+}
+
+func TestDoctoredRounds(t *testing.T) {
+	certifyResult := func(change func(*chain.Result)) func(*fixture, *AuditInput) {
+		return func(f *fixture, input *AuditInput) {
+			change(&input.Round.Results[1])
+			input.Round.Header.ResultsRoot = chain.NewResultTree(input.Committee.Pairs, input.Round.Results).Root()
+			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, 5)
+		}
+	}
+	for expected, doctor := range map[string]func(*fixture, *AuditInput){
+		"validity: outside the honest":   certifyResult(func(result *chain.Result) { result.Price += 3 }),
+		"validity: the counted reveals":  certifyResult(func(result *chain.Result) { result.Price++ }),
+		"validity: has result {no_price": certifyResult(func(result *chain.Result) { *result = chain.Result{} }),
+		"validity: give {no_price": func(f *fixture, input *AuditInput) {
+			*input = f.buildRound(chaintest.Options{Withheld: newBitmap(0, 5)})
+			price := input.Transcript.Reveals[1].Prices[1]
+			certifyResult(func(result *chain.Result) {
+				*result = chain.Result{Price: price, Low: price, High: price, CountedWeight: 4}
+			})(f, input)
+		},
+		"eligibility: does not open":           func(_ *fixture, input *AuditInput) { input.Transcript.Reveals[2].Prices[0]++ },
+		"eligibility: without a sealed commit": func(_ *fixture, input *AuditInput) { input.Transcript.Reveals[2].Member = memberCount },
+		"eligibility: 5 have a reveal":         func(_ *fixture, input *AuditInput) { input.Transcript.Reveals = input.Transcript.Reveals[1:] },
+		"eligibility: the served seal":         func(_ *fixture, input *AuditInput) { input.Transcript.Seal.Commits[0].Round++ },
+		"durability: has weight 4 of 6": func(f *fixture, input *AuditInput) {
+			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, 4)
+		},
+	} {
+		f := newFixture(t, byzantineMember)
+		input := f.buildRound(chaintest.Options{})
+		require.Empty(t, AuditRound(f.plan, input).Violations)
+		doctor(f, &input)
+		violations := AuditRound(f.plan, input).Violations
+		require.Len(t, violations, 1, expected)
+		invariant, detail, _ := strings.Cut(expected, ": ")
+		require.Equal(t, invariant, violations[0].Invariant)
+		require.Contains(t, violations[0].Detail, detail)
+	}
+}
+
+func TestMeasurements(t *testing.T) {
+	f := newFixture(t, twoThirdsPartition)
+	f.publishRounds(1, chaintest.Options{Absent: newBitmap(5)}).skipRounds(8)
+	f.findReceipts(2)[3].At += 200 * time.Millisecond
+	f.Reports[6].At += 40 * time.Millisecond
+	for round := range uint64(roundCount) {
+		f.Usages = append(f.Usages, &history.Usage{Stamp: history.Stamp{At: getTime(round, 700)}, CPUMicros: 900_000 + 30_000*int64(round), SentBytes: 500 * int64(round), PeakRSSBytes: 7e6})
+	}
+	report := f.check(t)
+	require.True(t, report.Passed)
+	require.Equal(t, []int{8, 4, 6}, []int{report.RoundsPublished, report.RoundsSkipped, report.RoundsDue})
+	require.Equal(t, Distribution{502, 502, 702, 702, 36}, report.PriceAgeMs)
+	require.Equal(t, []float64{1600, 0.8333, 40, 30, 500, 7}, []float64{report.RecoveryMs, report.CountedHonestWeightFraction.Min,
+		report.SamplingSpreadMs.Max, report.CPUMsPerRound.P50, report.SentBytesPerRound.P50, report.PeakRSSMB.Max})
+	require.Less(t, report.PriceErrorBps.Max, 0.01)
+}
+
+func TestWrongPricesAreMeasured(t *testing.T) {
+	f := newFixture(t, "[load]\naccounts = 1000\n[[fault]]\nround = 2\nkind = \"vendor_freeze\"\nvendors = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]\n")
+	f.publishRounds(1, chaintest.Options{Price: abstainOnPair}).publishRest()
+	report := f.check(t)
+	require.Greater(t, report.PriceErrorBps.Max, 9999.0)
+	require.Positive(t, report.WrongfulLiquidations)
+	require.Equal(t, []float64{1.0 / 36, 1.0 / 36}, []float64{report.NoPriceFraction, report.AvoidableNoPriceFraction})
+	require.Equal(t, 10*pairCount, report.FrozenPricesPublished)
+}
+
+func TestFailuresBesidesViolations(t *testing.T) {
+	f := newFixture(t, byzantineMember+"[expect]\n\"price_age_ms.p99\" = 501\nviolations = 0\n[expect_min]\nhandovers = 1\n").publishRest()
+	f.Effects, f.Audits[0].Commits = nil, nil
+	f.Processes = []*history.Process{{Stamp: history.Stamp{Node: 5, At: time.Second}, State: history.Exited, Detail: "exit status 2"}}
+	report := f.check(t)
+	require.Empty(t, report.Violations)
+	require.False(t, report.Passed)
+	require.Equal(t, []string{"no node served the reveals of 1 rounds, so validity and eligibility are unchecked for them", "fault[0] (byzantine) never took effect",
+		"node 5 exited at 1s: exit status 2", "price_age_ms.p99 is 502, expected at most 501", "handovers is 0, expected at least 1"}, report.Failures)
+	require.ErrorContains(t, ValidateExpectations(newFixture(t, "[expect]\n\"price_age_ms.p98\" = 1").plan), `expect."price_age_ms.p98"`)
+}
+
+func FuzzCheck(f *testing.F) {
+	base := newFixture(f, twoThirdsPartition).publishRounds(2, chaintest.Options{})
+	for _, event := range []history.Event{{Audit: base.Audits[0]}, {Step: base.Steps[0]}, {Receipt: base.Receipts[0]}, {Report: base.Reports[0]}, {Read: base.addRead(0, 1)},
+		{Evidence: &history.Evidence{}}, {Usage: &history.Usage{}}, {Process: &history.Process{State: history.Killed}}} {
+		line, err := json.Marshal(event)
+		require.NoError(f, err)
+		f.Add(line)
+	}
+	f.Fuzz(func(_ *testing.T, lines []byte) {
+		h := base.History
+		if h.Decode(bytes.NewReader(lines)) != nil {
+			return
+		}
+		if report, err := Check(&h); err == nil {
+			report.WriteSummary(io.Discard)
+		}
+	})
+}

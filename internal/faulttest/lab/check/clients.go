@@ -1,0 +1,127 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+)
+
+// restartAllowance is how long after reconnecting a restarted node may still refuse to serve its
+// newest round, because it waits for answers from a quorum.
+const restartAllowance = 10 * time.Second
+
+// client is a node's observer and prober, or one client of the load.
+type client struct{ node, number int }
+
+// checkStreams requires each stream to deliver every published round once and in order.
+func (c *checker) checkStreams() {
+	lastRounds := map[client]uint64{}
+	for _, receipt := range c.Receipts {
+		if receipt.Error != "" {
+			continue
+		}
+		key := client{receipt.Node, receipt.Subscriber}
+		if last := lastRounds[key]; receipt.Round != last+receipt.SkippedCount+1 {
+			c.addViolation(order, receipt.Round, "the stream of node %d, subscriber %d, delivered the round after round %d, and its header names round %d",
+				receipt.Node, receipt.Subscriber, last, receipt.Round-receipt.SkippedCount-1)
+		}
+		lastRounds[key] = receipt.Round
+	}
+}
+
+// answer is a round that a node had served by a given time.
+type answer struct {
+	at    time.Duration
+	round uint64
+}
+
+// checkReads requires the newest round never to regress, and to stay readable without a quorum.
+func (c *checker) checkReads() {
+	answers, reads := map[client][]answer{}, map[client][]*history.Read{}
+	for _, receipt := range c.Receipts {
+		if key := (client{node: receipt.Node}); receipt.Subscriber == 0 && receipt.Error == "" {
+			answers[key] = append(answers[key], answer{receipt.At, receipt.Round})
+		}
+	}
+	var latencies []float64
+	for _, read := range c.Reads {
+		if read.IsFromGenesis {
+			if read.Error != "" {
+				c.addViolation(order, 0, "a client that starts from the genesis file cannot verify the newest round: %s", read.Error)
+			}
+			continue
+		}
+		key := client{read.Node, read.Reader}
+		reads[key] = append(reads[key], read)
+		if read.Error == "" {
+			answers[key] = append(answers[key], answer{read.At + read.Latency, read.Round})
+		}
+		if read.Reader > 0 {
+			c.report.Reads++
+			if read.Error == "" {
+				latencies = append(latencies, toMs(read.Latency))
+			}
+		}
+	}
+	c.report.ReadErrors, c.report.ReadLatencyMs = c.report.Reads-len(latencies), summarize(latencies)
+	for key := range reads {
+		c.checkNodeReads(key.node, reads[key], answers[key])
+	}
+}
+
+func (c *checker) checkNodeReads(node int, reads []*history.Read, answers []answer) {
+	slices.SortFunc(reads, func(a, b *history.Read) int { return cmp.Compare(a.At, b.At) })
+	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(a.at, b.at) })
+	own := &timeline{faults: slices.DeleteFunc(slices.Clone(c.timeline.faults), func(fault nodeFault) bool { return fault.node != node })}
+	var newest answer
+	for _, read := range reads {
+		for ; len(answers) > 0 && answers[0].at < read.At; answers = answers[1:] {
+			if answers[0].round >= newest.round {
+				newest = answers[0]
+			}
+		}
+		span := interval{newest.at, read.At + read.Latency}
+		switch {
+		case newest.round == 0 || own.hasCondition(node, lostDisk|byzantine, span):
+		case read.Error == "" && read.Round < newest.round && own.hasCondition(node, down, span):
+			c.addViolation(durability, newest.round, "node %d served the round, and after a restart returned round %d as its newest", node, read.Round)
+		case read.Error == "" && read.Round < newest.round:
+			c.addViolation(order, newest.round, "node %d served the round, and at %s returned round %d as its newest", node, read.At, read.Round)
+		case read.Error == "" || node == history.UnknownNode || own.hasCondition(node, reconnecting, interval{read.At - restartAllowance, span.end}):
+		case c.timeline.findQuorum(c.getCommitteeAt(read.At), down, read.At) == nil:
+			c.addViolation(partition, newest.round, "without a quorum, node %d did not serve its last round at %s: %s", node, read.At, read.Error)
+		}
+	}
+}
+
+// checkDeadlines requires every due round to be served by its deadline.
+func (c *checker) checkDeadlines() {
+	for _, r := range c.listPlannedRounds() {
+		if !r.isDue {
+			continue
+		}
+		c.report.RoundsDue++
+		switch {
+		case !r.isPublished():
+			c.addViolation(deadline, r.number, "the round was not published, although an honest quorum was connected")
+		case r.firstServed > r.deadline+c.clockTolerance:
+			c.addViolation(deadline, r.number, "the round was first served %s after its deadline", min(r.firstServed, c.end)-r.deadline)
+		default:
+			continue
+		}
+		c.report.DeadlineMisses++
+	}
+}
+
+// checkPartitions forbids a round that was both sampled and served while no quorum could form.
+func (c *checker) checkPartitions() {
+	for _, r := range c.rounds[1:] {
+		window := interval{min(r.sampled, r.firstServed) - c.clockTolerance, r.firstServed + c.clockTolerance}
+		if r.firstServed != scenario.Forever && c.timeline.restrict(window).isQuorumImpossible(r.committee, window) {
+			c.addViolation(partition, r.number, "the round was sampled at %s and served at %s, while no side held a quorum", r.sampled, r.firstServed)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+)
+
+// maxRoundsAhead bounds how far skewed clocks can take the chain beyond the plan's last round.
+const maxRoundsAhead = 1_000_000
+
+// round gathers what is known about one round number.
+type round struct {
+	number    uint64
+	scheduled time.Duration
+	committee *scenario.Committee
+	// audit is nil unless the round was fetched after the run.
+	audit *history.Audit
+	// receipts holds the first verified receipt of each node's observer.
+	receipts map[int]*history.Receipt
+	// firstServed is when any client first had the round, or Forever.
+	firstServed time.Duration
+	// reports are those of the members that were never Byzantine in the round.
+	reports map[int]*history.Report
+	// sampled is the median instant of those reports, or the scheduled time.
+	sampled  time.Duration
+	deadline time.Duration
+	// isConnected means that an honest quorum was connected until the round was served or due.
+	// isDue also requires the honest clocks to differ by at most one period.
+	isConnected, isDue bool
+	// isHealthy marks, by node, the members and gateways that were free of faults and connected to that quorum.
+	isHealthy []bool
+	// conditions hold, by node, the faults from the previous round's sample time until this round was served.
+	conditions []condition
+}
+
+func (r *round) isPublished() bool { return r.audit != nil || r.firstServed != scenario.Forever }
+
+func (c *checker) getRound(number uint64) *round {
+	for next := len(c.rounds); next <= int(number); next++ {
+		c.rounds = append(c.rounds, &round{number: uint64(next), scheduled: c.plan.GetSampleTime(next), firstServed: scenario.Forever})
+	}
+	return c.rounds[number]
+}
+
+// listPlannedRounds returns rounds 1 to the plan's last, which the measurements cover.
+func (c *checker) listPlannedRounds() []*round { return c.rounds[1 : c.plan.Rounds+1] }
+
+func (c *checker) indexRounds() {
+	c.getRound(uint64(c.plan.Rounds))
+	for _, audit := range c.Audits {
+		if r := c.getRound(audit.Header.Round); r.audit == nil || r.audit.Commits == nil {
+			r.audit = audit
+		}
+	}
+	for _, receipt := range c.Receipts {
+		if receipt.Error != "" {
+			continue
+		}
+		r := c.getRound(receipt.Round)
+		r.firstServed = min(r.firstServed, receipt.At)
+		if r.receipts == nil {
+			r.receipts = map[int]*history.Receipt{}
+		}
+		if receipt.Subscriber == 0 && r.receipts[receipt.Node] == nil {
+			r.receipts[receipt.Node] = receipt
+		}
+	}
+	for _, read := range c.Reads {
+		if read.Error == "" {
+			r := c.getRound(read.Round)
+			r.firstServed = min(r.firstServed, read.At+read.Latency)
+		}
+	}
+	reports := map[uint64][]*history.Report{}
+	for _, report := range c.Reports {
+		reports[report.Round] = append(reports[report.Round], report)
+	}
+	committee, skews := c.plan.Committees[0], c.plan.FilterOccurrences(scenario.ClockSkew)
+	for _, r := range c.rounds[1:] {
+		r.committee = committee
+		if r.audit != nil {
+			c.published = append(c.published, r)
+			if next := c.committees[r.audit.Header.NextCommitteeHash]; next != nil {
+				committee = next
+			}
+		}
+		c.classifyRound(r, skews, reports[r.number])
+	}
+}
+
+func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports []*history.Report) {
+	slowest, fastest := c.findClockRange(r, skews)
+	r.deadline = r.scheduled + c.period - slowest
+	start := min(r.scheduled, r.scheduled-fastest, r.firstServed-1)
+	r.conditions = c.timeline.collectConditions(interval{start - c.period, min(r.firstServed, c.end)})
+	r.reports, r.sampled = map[int]*history.Report{}, r.scheduled
+	var instants []time.Duration
+	for _, report := range reports {
+		if r.conditions[report.Node]&byzantine == 0 {
+			r.reports[report.Node], instants = report, append(instants, report.At)
+		}
+	}
+	if slices.Sort(instants); len(instants) > 0 {
+		r.sampled = instants[(len(instants)-1)/2]
+	}
+
+	window := interval{start, max(start+1, min(r.firstServed, r.deadline))}
+	faults := c.timeline.restrict(interval{start, max(window.end, r.deadline)})
+	r.isConnected, r.isHealthy = true, make([]bool, c.plan.NodeCount())
+	for node := range r.isHealthy {
+		r.isHealthy[node] = r.committee.Weights[node] > 0 || c.plan.IsGateway(node)
+	}
+	for _, at := range faults.listChanges(window) {
+		group := faults.findQuorum(r.committee, unavailable, at)
+		// Until its handover is served, the previous committee holds the round back.
+		inOffice := c.getCommitteeAt(at)
+		r.isConnected = r.isConnected && group != nil && (inOffice == r.committee || faults.findQuorum(inOffice, unavailable, at) != nil)
+		for node := range r.isHealthy {
+			r.isHealthy[node] = r.isHealthy[node] && group != nil && group[node]
+		}
+	}
+	for node, conditions := range faults.collectConditions(window) {
+		r.isHealthy[node] = r.isHealthy[node] && conditions == 0
+	}
+	r.isDue = r.isConnected && fastest-slowest <= c.period && r.deadline <= c.end
+}
+
+// findClockRange returns the least and greatest clock offset of an honest member around r. A step
+// affects rounds as far away as it is large, so the window includes every step that can matter.
+func (c *checker) findClockRange(r *round, skews []*scenario.Occurrence) (slowest, fastest time.Duration) {
+	var largest time.Duration
+	for _, o := range skews {
+		largest = max(largest, o.Min.Abs(), o.Max.Abs())
+	}
+	if largest == 0 {
+		return 0, 0
+	}
+	window := interval{r.scheduled - largest - c.period, r.scheduled + largest + c.period}
+	skews = slices.DeleteFunc(slices.Clone(skews), func(o *scenario.Occurrence) bool { return !window.overlaps(interval{o.Start, o.End}) })
+	times := []time.Duration{window.start}
+	for _, o := range skews {
+		times = append(times, max(o.Start, window.start), min(o.End, window.end))
+	}
+	conditions := c.timeline.collectConditions(interval{r.scheduled, r.scheduled + 1})
+	var offsets []time.Duration
+	for _, node := range r.committee.Members {
+		for _, at := range times {
+			if conditions[node]&byzantine == 0 {
+				offsets = append(offsets, scenario.SumClockOffsets(skews, node, at))
+			}
+		}
+	}
+	if len(offsets) == 0 {
+		return 0, 0
+	}
+	return slices.Min(offsets), slices.Max(offsets)
+}
+
+// indexByHeight maps the seal height and the price height of each audited round to it.
+func (c *checker) indexByHeight() map[uint64]*round {
+	rounds := map[uint64]*round{}
+	for _, r := range c.published {
+		rounds[r.audit.Header.Height-1], rounds[r.audit.Header.Height] = r, r
+	}
+	return rounds
+}
+
+// getCommitteeAt returns the committee that follows the newest round served by time at.
+func (c *checker) getCommitteeAt(at time.Duration) *scenario.Committee {
+	committee := c.plan.Committees[0]
+	for _, r := range c.published {
+		if r.audit.Header.IsHandover() && r.firstServed <= at {
+			if next := c.committees[r.audit.Header.NextCommitteeHash]; next != nil {
+				committee = next
+			}
+		}
+	}
+	return committee
+}

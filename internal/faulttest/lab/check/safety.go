@@ -1,0 +1,231 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+func (c *checker) isEverByzantine(node int, until time.Duration) bool {
+	return c.timeline.hasCondition(node, byzantine, interval{-scenario.Forever, until})
+}
+
+// checkAgreement compares every answer about a round with every other one.
+func (c *checker) checkAgreement() {
+	hashes := map[uint64]history.Digest{}
+	compareHash := func(node int, number uint64, hash history.Digest) {
+		if hashes[number] = cmp.Or(hashes[number], hash); hashes[number] != hash {
+			c.addViolation(agreement, number, "node %d served hash %s, another answer has %s", node, hash, hashes[number])
+		}
+	}
+	for _, audit := range c.Audits {
+		compareHash(audit.Node, audit.Header.Round, history.NewDigest(audit.Header.Hash()))
+		for _, violation := range audit.Violations {
+			c.addViolation(violation.Invariant, violation.Round, "%s", violation.Detail)
+		}
+	}
+	for _, receipt := range c.Receipts {
+		if receipt.Error == "" {
+			compareHash(receipt.Node, receipt.Round, receipt.Hash)
+		} else if receipt.Subscriber == 0 && !c.isEverByzantine(receipt.Node, receipt.At+1) {
+			c.addViolation(agreement, receipt.Round, "honest node %d served a round that does not verify: %s", receipt.Node, receipt.Error)
+		}
+	}
+	for _, read := range c.Reads {
+		if read.Error != "" {
+			continue
+		}
+		if read.Hash != "" {
+			compareHash(read.Node, read.Round, read.Hash)
+		}
+		if audit := c.rounds[read.Round].audit; audit != nil && audit.Prices[read.Pair] != read.Price {
+			c.addViolation(agreement, read.Round, "a read of pair %d returned %s, the round has %s", read.Pair, read.Price, audit.Prices[read.Pair])
+		}
+	}
+}
+
+// checkChain checks that the served rounds survived the run, and form one chain under the planned committees.
+func (c *checker) checkChain() {
+	var previous *round
+	for _, r := range c.rounds[1:] {
+		if r.audit == nil && r.firstServed < c.end && c.isComplete {
+			c.addViolation(durability, r.number, "the round was served at %s, and no node has it after the run", r.firstServed)
+		}
+		if r.audit != nil {
+			c.checkLink(previous, r)
+		}
+		if r.isPublished() {
+			previous = r
+		}
+	}
+	if count := len(slices.DeleteFunc(slices.Clone(c.published), func(r *round) bool { return r.audit.Commits != nil })); count > 0 {
+		c.addFailure("no node served the reveals of %d rounds, so validity and eligibility are unchecked for them", count)
+	}
+}
+
+func (c *checker) checkLink(previous, r *round) {
+	header, parent := &r.audit.Header, &chain.Header{NextCommitteeHash: c.Runs[0].CommitteeHashes[0]}
+	if previous != nil {
+		if previous.audit == nil {
+			return
+		}
+		parent = &previous.audit.Header
+	}
+	if header.PreviousRound != parent.Round && !c.isComplete {
+		return
+	}
+	epochRounds := uint64(c.plan.Network.EpochRounds)
+	switch isHandover := header.IsHandover(); {
+	case header.PreviousRound != parent.Round || header.Height != parent.Height+2 || previous != nil && header.PreviousHash != parent.Hash():
+		c.addViolation(order, r.number, "the header at height %d names previous round %d, and does not extend round %d at height %d", header.Height, header.PreviousRound, parent.Round, parent.Height)
+	case header.TimestampMs <= parent.TimestampMs:
+		c.addViolation(order, r.number, "timestamp_ms %d does not exceed the previous one, %d", header.TimestampMs, parent.TimestampMs)
+	case header.CommitteeHash != parent.NextCommitteeHash || c.committees[header.NextCommitteeHash] == nil:
+		c.addViolation(eligibility, r.number, "committee %s or its successor %s was not approved for the round", header.CommitteeHash, header.NextCommitteeHash)
+	case isHandover && header.Round/epochRounds == parent.Round/epochRounds:
+		c.addViolation(eligibility, r.number, "the committee changes inside an epoch")
+	}
+}
+
+// checkReports ties each sealed commit of an honest member to a report that the member sampled.
+// The audit has shown that the counted reveals open those commits.
+func (c *checker) checkReports() {
+	type key struct {
+		node   int
+		height uint64
+		commit history.Digest
+	}
+	isLogged := map[key]bool{}
+	for _, report := range c.Reports {
+		isLogged[key{report.Node, report.Height, report.Commit}] = true
+	}
+	for _, r := range c.published {
+		for index, commit := range r.audit.Commits {
+			node := r.committee.Members[index]
+			if commit != "" && c.isRecorded[node] && r.conditions[node]&byzantine == 0 && !isLogged[key{node, r.audit.Header.Height - 1, commit}] {
+				c.addViolation(eligibility, r.number, "the seal holds commit %s, which honest node %d never made", commit, node)
+			}
+		}
+	}
+}
+
+// checkSecrecy requires finalize votes of quorum weight on a seal before an honest report leaves its node.
+func (c *checker) checkSecrecy() {
+	votes, releases := map[uint64][]*history.Step{}, map[uint64][]*history.Step{}
+	for _, step := range c.Steps {
+		switch step.Kind {
+		case history.StepFinalize:
+			votes[step.Height] = append(votes[step.Height], step)
+		case history.StepRelease:
+			releases[step.Height] = append(releases[step.Height], step)
+		}
+	}
+	rounds := c.indexByHeight()
+	for height, steps := range releases {
+		r := rounds[height]
+		if r == nil {
+			// The height was in progress at the end of the run.
+			if r = c.rounds[len(c.rounds)-1]; c.getCommitteeAt(c.end) != r.committee || !c.isComplete {
+				continue
+			}
+		}
+		steps = slices.DeleteFunc(steps, func(step *history.Step) bool { return r.conditions[step.Node]&byzantine != 0 })
+		if len(steps) == 0 {
+			continue
+		}
+		first := slices.MinFunc(steps, func(a, b *history.Step) int { return cmp.Compare(a.At, b.At) })
+		hasVoted := map[int]bool{}
+		for _, vote := range votes[height] {
+			hasVoted[vote.Node] = hasVoted[vote.Node] || vote.At <= first.At+c.clockTolerance
+		}
+		weight := sumWeights(r.committee, func(node int) bool {
+			return hasVoted[node] || !c.isRecorded[node] || r.conditions[node]&byzantine != 0
+		})
+		if !isQuorum(weight, r.committee.TotalWeight) {
+			c.addViolation(secrecy, r.number, "the report of node %d for height %d left it at %s, when at most weight %d of %d had voted to finalize the seal",
+				first.Node, height, first.At, weight, r.committee.TotalWeight)
+		}
+	}
+}
+
+func sumWeights(committee *scenario.Committee, isIncluded func(node int) bool) (weight uint64) {
+	for _, node := range committee.Members {
+		if isIncluded(node) {
+			weight += committee.Weights[node]
+		}
+	}
+	return weight
+}
+
+// checkInclusion requires an honest entry in the block if it reached a third of the weight, all
+// honest, before those members froze their sets. It also requires a price for every pair that a
+// quorum of healthy members reported.
+func (c *checker) checkInclusion() {
+	freezes := map[uint64]map[int]chain.Bitmap{}
+	for _, step := range c.Steps {
+		if step.Kind != string(replica.EventFreeze) {
+			continue
+		}
+		if freezes[step.Height] == nil {
+			freezes[step.Height] = map[int]chain.Bitmap{}
+		}
+		if _, isRepeat := freezes[step.Height][step.Node]; !isRepeat {
+			freezes[step.Height][step.Node] = step.Received
+		}
+	}
+	for height, r := range c.indexByHeight() {
+		isReliable := func(node int) bool { return r.conditions[node]&(byzantine|lostDisk) == 0 }
+		for index, node := range r.committee.Members {
+			isIncluded := r.audit.Header.Counted.Has(index)
+			if wire.IsSealHeight(height) {
+				isIncluded = r.audit.Commits == nil || r.audit.Commits[index] != ""
+			}
+			if isIncluded || !isReliable(node) {
+				continue
+			}
+			weight := sumWeights(r.committee, func(witness int) bool { return isReliable(witness) && freezes[height][witness].Has(index) })
+			if 3*weight >= r.committee.TotalWeight {
+				c.addViolation(inclusion, r.number, "height %d omits the entry of node %d, which reached honest weight %d of %d before the freeze", height, node, weight, r.committee.TotalWeight)
+			}
+		}
+	}
+	for _, r := range c.published {
+		for pair, price := range r.audit.Prices {
+			if price == chain.NoPrice && r.isDue && isQuorum(sumWeights(r.committee, func(node int) bool {
+				return r.isHealthy[node] && r.reports[node] != nil && !chain.Bitmap(r.reports[node].Abstentions).Has(pair)
+			}), r.committee.TotalWeight) {
+				c.addViolation(inclusion, r.number, "pair %d has no price, although a healthy honest quorum reported one", pair)
+			}
+		}
+	}
+}
+
+// checkEvidence requires proofs that verify, and none against an honest member with an intact disk.
+func (c *checker) checkEvidence() {
+	rounds, accused := c.indexByHeight(), map[int]bool{}
+	for _, e := range c.Evidence {
+		number, until := uint64(0), scenario.Forever
+		if r := rounds[e.Height]; r != nil {
+			number, until = r.number, min(until, r.firstServed+c.period)
+		}
+		committee := c.committees[e.CommitteeHash]
+		if e.Error != "" || committee == nil || e.Member < 0 || e.Member >= len(committee.Members) {
+			if !c.isEverByzantine(e.Node, scenario.Forever) {
+				c.addViolation(evidenceProof, number, "node %d serves evidence against member %d that does not verify: %s", e.Node, e.Member, e.Error)
+			}
+			continue
+		}
+		node := committee.Members[e.Member]
+		accused[node] = true
+		if c.isRecorded[node] && !c.timeline.hasCondition(node, byzantine|lostDisk, interval{-scenario.Forever, until}) {
+			c.addViolation(evidenceProof, number, "node %d serves evidence against node %d, which is honest and has an intact disk", e.Node, node)
+		}
+	}
+	c.report.AccusedMembers = len(accused)
+}

@@ -1,0 +1,234 @@
+// Package harness runs a scenario, or one host's share of it, on real processes and writes its history.
+package harness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/record"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+const (
+	// drainDelay lets a round that meets the last deadline reach the clients of every host.
+	drainDelay = 300 * time.Millisecond
+	// restartTimeout bounds the wait for nodes that are restarted only to be audited.
+	restartTimeout = 20 * time.Second
+)
+
+// Options describe one host's part in a run.
+type Options struct {
+	Plan *scenario.Plan
+	// Executable is the oracle-lab binary that the children run.
+	Executable string
+	// DataDirectory gets the homes, logs and traces. OutputDirectory gets manifest.json and the history.
+	DataDirectory, OutputDirectory string
+	// Hosts is empty for a run on this machine alone. Otherwise node i runs on Hosts[i % len(Hosts)],
+	// listens on the ports from FirstPort + 3i on, and GenesisTime is set.
+	Hosts       []string
+	HostIndex   int
+	FirstPort   int
+	GenesisTime time.Time
+	// ProfiledNodes write a CPU profile to OutputDirectory when they stop.
+	ProfiledNodes []int
+	Progress      io.Writer
+}
+
+type harness struct {
+	Options
+	network    *devnet.Network
+	committees []*chain.Committee
+	market     *market.Market
+	supervisor *devnet.Supervisor
+	writer     *history.Writer
+	recorder   *record.Recorder
+	// localIDs lists this host's nodes. nodes is indexed by ID, with nil for those of other hosts.
+	localIDs []int
+	nodes    []*node
+	// manifestMutex guards the PIDs in the manifest, and its file.
+	manifestMutex sync.Mutex
+}
+
+// Run executes the plan and writes the history. No child outlives it.
+func Run(ctx context.Context, options Options) error {
+	h := &harness{Options: options, nodes: make([]*node, options.Plan.NodeCount())}
+	for id := range h.nodes {
+		if h.getHost(id) == h.HostIndex {
+			h.localIDs, h.nodes[id] = append(h.localIDs, id), &node{harness: h, id: id}
+		}
+	}
+	if err := h.prepareDirectories(); err != nil {
+		return err
+	}
+	marketListener, err := net.Listen("tcp", devnet.LoopbackHost+":0")
+	if err != nil {
+		return err
+	}
+	defer marketListener.Close()
+	releasePorts, err := h.generateNetwork("http://" + marketListener.Addr().String())
+	if err != nil {
+		return err
+	}
+	defer releasePorts()
+	traceDirectory := filepath.Join(h.DataDirectory, child.TraceDirectoryName)
+	if h.writer, err = history.OpenWriter(filepath.Join(traceDirectory, "0-harness.jsonl")); err != nil {
+		return err
+	}
+	if h.supervisor, err = devnet.NewSupervisor(); err != nil {
+		return errors.Join(err, h.writer.Close())
+	}
+	err = h.execute(ctx, marketListener)
+	for _, id := range h.localIDs {
+		h.nodes[id].expectExit()
+	}
+	h.supervisor.Stop()
+	if err = errors.Join(err, h.writer.Close()); err != nil {
+		return err
+	}
+	traces, _ := filepath.Glob(filepath.Join(traceDirectory, "*.jsonl"))
+	name := history.FileName
+	if len(h.Hosts) > 0 {
+		name = history.CompressedFileName
+	}
+	return errors.Join(history.Concatenate(filepath.Join(h.OutputDirectory, name), traces), os.RemoveAll(traceDirectory))
+}
+
+func (h *harness) getHost(id int) int { return id % max(1, len(h.Hosts)) }
+
+func (h *harness) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return ctxtime.Sleep(ctx, at-time.Since(h.GenesisTime))
+}
+
+func (h *harness) execute(ctx context.Context, marketListener net.Listener) error {
+	run := &history.Run{FormatVersion: history.FormatVersion, Scenario: h.Plan.Text, GenesisTimeMs: h.GenesisTime.UnixMilli(),
+		HostIndex: h.HostIndex, HostCount: max(1, len(h.Hosts)), Nodes: h.localIDs}
+	for _, committee := range h.committees {
+		run.CommitteeHashes = append(run.CommitteeHashes, committee.Hash())
+	}
+	h.writer.Write(history.Event{Run: run})
+	h.recorder = record.NewRecorder(record.Config{Plan: h.Plan, Genesis: h.network.Genesis, Committees: h.committees, APIURLs: h.listAPIURLs(), Writer: h.writer})
+	marketCtx, stopMarket := context.WithCancel(ctx)
+	defer stopMarket()
+	// A market that fails shows as abstentions of every local validator.
+	go h.market.Serve(marketCtx, marketListener) //nolint:errcheck // See above.
+	if err := h.runSchedule(ctx); err != nil {
+		return err
+	}
+	for index, status := range h.market.FaultStatuses() {
+		h.countEffect(h.Plan.ListMarketOccurrences()[index], status.ResponseCount)
+	}
+	return errors.Join(h.auditRun(ctx), ctx.Err())
+}
+
+// runSchedule starts the nodes, and runs the clients and the faults until the end of the plan.
+func (h *harness) runSchedule(parent context.Context) error {
+	ctx, cancel := context.WithDeadline(parent, h.GenesisTime.Add(h.Plan.GetEnd()+drainDelay))
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	// The disks must be copied before the nodes start if a rollback reaches back that far.
+	if err := h.scheduleBackups(ctx, group); err != nil {
+		return err
+	}
+	for _, id := range h.localIDs {
+		if err := h.nodes[id].reconcile(); err != nil {
+			return err
+		}
+	}
+	if err := h.writeManifest(); err != nil {
+		return err
+	}
+	fmt.Fprintf(h.Progress, "started %d nodes; round 1 is in %s, and the run ends in %s\n", len(h.localIDs),
+		time.Until(h.GenesisTime.Add(h.Plan.GetSampleTime(1))).Round(time.Second), time.Until(h.GenesisTime.Add(h.Plan.GetEnd())).Round(time.Second))
+	for _, id := range h.localIDs {
+		for _, runClient := range []func(context.Context, int){h.recorder.Observe, h.recorder.Probe, h.recordCPUWait} {
+			group.Go(func() error {
+				runClient(ctx, id)
+				return nil
+			})
+		}
+	}
+	// The load runs beside the first gateway, or else beside the first validator.
+	if h.nodes[h.Plan.ValidatorCount()%h.Plan.NodeCount()] != nil {
+		group.Go(func() error { return h.recorder.RunLoad(ctx) })
+	}
+	h.scheduleFaults(ctx, group)
+	<-ctx.Done()
+	return errors.Join(group.Wait(), parent.Err())
+}
+
+func (h *harness) writeManifest() error {
+	h.manifestMutex.Lock()
+	defer h.manifestMutex.Unlock()
+	if len(h.Hosts) > 0 {
+		return h.network.Manifest.Write(h.DataDirectory)
+	}
+	return h.network.Manifest.Write(h.OutputDirectory)
+}
+
+func (h *harness) countEffect(o *scenario.Occurrence, count uint64) {
+	h.writer.Write(history.Event{Effect: &history.Effect{Fault: o.FaultIndex, Count: count}})
+}
+
+// auditRun fetches every served round again. Nodes that are down come back only if no other has a round.
+func (h *harness) auditRun(ctx context.Context) error {
+	rounds := h.selectOwnRounds(h.recorder.ListServedRounds())
+	nodes := h.listTruthfulNodes()
+	h.recorder.CollectEvidence(ctx, nodes)
+	if len(rounds) > 0 && len(nodes) > 0 {
+		if err := h.recorder.ReadFromGenesis(ctx, nodes); err != nil {
+			return err
+		}
+		rounds = h.recorder.AuditRounds(ctx, h.selectOwnRounds(h.recorder.ListServedRounds()), nodes)
+	}
+	for deadline := time.Now().Add(restartTimeout); len(rounds) > 0 && time.Now().Before(deadline); {
+		for _, id := range h.localIDs {
+			if err := h.nodes[id].clearFaults(); err != nil {
+				return err
+			}
+		}
+		if !ctxtime.Sleep(ctx, 2*time.Second) {
+			break
+		}
+		rounds = h.recorder.AuditRounds(ctx, rounds, h.listTruthfulNodes())
+	}
+	return nil
+}
+
+// listTruthfulNodes returns the running local nodes that serve no forgeries now.
+func (h *harness) listTruthfulNodes() []int {
+	at := time.Since(h.GenesisTime)
+	return slices.DeleteFunc(slices.Clone(h.localIDs), func(id int) bool {
+		return !h.nodes[id].isRunning() || slices.ContainsFunc(h.Plan.Occurrences, func(o *scenario.Occurrence) bool {
+			return o.End > at && o.Selects(id) && slices.Contains(o.Behaviors, scenario.LieAPI)
+		})
+	})
+}
+
+// selectOwnRounds divides the audits among the hosts of the members that no fault touches. If there
+// is no such host, every host audits every round.
+func (h *harness) selectOwnRounds(rounds []uint64) []uint64 {
+	faults := h.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Partition, scenario.Link, scenario.Byzantine, scenario.Rotate)
+	var hosts []int
+	for _, id := range h.Plan.Committees[0].Members {
+		if !slices.Contains(hosts, h.getHost(id)) && !slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool { return o.Kind == scenario.Partition || o.Selects(id) }) {
+			hosts = append(hosts, h.getHost(id))
+		}
+	}
+	return slices.DeleteFunc(rounds, func(round uint64) bool { return len(hosts) > 0 && hosts[int(round)%len(hosts)] != h.HostIndex })
+}

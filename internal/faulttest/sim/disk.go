@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// disk is a node's durable state. It implements replica.History.
+type disk struct {
+	committees []*chain.Committee
+	// rounds[i] has height 2i + 2.
+	rounds    []replica.Published
+	log       []*wire.Record
+	isLogLost bool
+}
+
+func (d *disk) LatestHeight() uint64 { return 2 * uint64(len(d.rounds)) }
+
+func (d *disk) RoundAtHeight(height uint64) (*chain.Round, error) {
+	if height == 0 || height%2 == 1 || height > d.LatestHeight() {
+		return nil, fmt.Errorf("no round is stored at height %d", height)
+	}
+	return d.rounds[height/2-1].Round, nil
+}
+
+func (d *disk) Transcript(round uint64) (*chain.Transcript, error) {
+	for _, published := range d.rounds {
+		if published.Round.Header.Round == round && published.Transcript != nil {
+			return published.Transcript, nil
+		}
+	}
+	return nil, fmt.Errorf("no transcript is stored for round %d", round)
+}
+
+func (d *disk) Committee(hash chain.Hash) (*chain.Committee, error) {
+	for _, committee := range d.committees {
+		if committee.Hash() == hash {
+			return committee, nil
+		}
+	}
+	return nil, fmt.Errorf("committee %s is not stored", hash)
+}
+
+func (d *disk) getLatestRound() uint64 {
+	if len(d.rounds) == 0 {
+		return 0
+	}
+	return d.rounds[len(d.rounds)-1].Round.Header.Round
+}
+
+func (d *disk) takeSnapshot() disk {
+	return disk{slices.Clone(d.committees), slices.Clone(d.rounds), slices.Clone(d.log), d.isLogLost}
+}
+
+// dropUnsyncedWrites removes the newest transcript, the only write that is not synced.
+func (d *disk) dropUnsyncedWrites() {
+	if len(d.rounds) > 0 {
+		d.rounds[len(d.rounds)-1].Transcript = nil
+	}
+}
+
+// hasRecord reports whether the log holds a record of height that satisfies isMatch.
+func (d *disk) hasRecord(height uint64, isMatch func(record *wire.Record) bool) bool {
+	for _, record := range slices.Backward(d.log) {
+		if record.Height == height && isMatch(record) {
+			return true
+		}
+	}
+	return false
+}

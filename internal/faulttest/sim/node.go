@@ -1,0 +1,313 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const (
+	// basePrice is 100.
+	basePrice = chain.MinPrice + 20*90_000_000
+	// priceNoise is the width of the honest quotes around the true price, in price codes.
+	priceNoise = 1000
+	// restartDelay is the time after which a supervisor restarts a node that stopped on a failed write.
+	restartDelay = 2 * time.Second
+	noWake       = time.Duration(1<<63 - 1)
+)
+
+type inputKind uint8
+
+const (
+	inputMessage inputKind = iota
+	inputConnect
+	inputDisconnect
+	inputRoundTrip
+)
+
+type input struct {
+	kind         inputKind
+	peer         *node
+	message      *wire.Message
+	startsPacket bool
+}
+
+// node is one process with its host. Twins have one id and two indexes.
+type node struct {
+	id, index int
+	name      string
+	twin      *node
+	// isByzantine is also true for twins.
+	isByzantine bool
+	keys        fakeKeys
+	disk        disk
+	approvals   []*chain.Committee
+
+	// machine is nil while the process is down.
+	machine           replica.Machine
+	inbox             []input
+	stepCount         int
+	wakeAt, busyUntil time.Duration
+	monotonicOrigin   time.Duration
+	wallOffset        time.Duration
+	driftPPM          int64
+
+	// links is indexed by the peer's index. routes and mesh are indexed by its id.
+	links           []link
+	routes          []*node
+	mesh            []bool
+	extraDelay      time.Duration
+	bandwidthMbit   float64
+	egress, ingress shaper
+
+	downCount, pauseCount, diskFullCount int
+	// abstentionCounts is indexed by pair.
+	abstentionCounts map[int]int
+	// sample is the result of the latest Config.Sample call.
+	sample  []chain.Price
+	trigger *trigger
+	// lostVotesHeight is the highest height at which the node may have lost votes.
+	lostVotesHeight uint64
+
+	sentBytes, sentPacketCount int
+	// sendTime is the part of cpuTime that the current step has spent on sending.
+	cpuTime, sendTime time.Duration
+}
+
+func (n *node) readElapsed(now time.Duration) time.Duration {
+	return now + now/1e6*time.Duration(n.driftPPM)
+}
+
+func (n *node) readClocks(now time.Duration) replica.Instant {
+	elapsed := n.readElapsed(now)
+	return replica.Instant{Monotonic: n.monotonicOrigin + elapsed, Wall: genesisTime.Add(elapsed + n.wallOffset)}
+}
+
+// findTime returns a simulation time at which readElapsed has just reached elapsed.
+func (n *node) findTime(elapsed time.Duration) time.Duration {
+	now := elapsed - elapsed/time.Duration(1e6+n.driftPPM)*time.Duration(n.driftPPM)
+	for n.readElapsed(now) < elapsed {
+		now += time.Microsecond
+	}
+	return now
+}
+
+func (s *simulation) getTruePrices(pairs []string) []chain.Price {
+	prices := make([]chain.Price, len(pairs))
+	for pair := range prices {
+		prices[pair] = basePrice + chain.Price(pair*100_003) + chain.Price(s.now/s.config.Period%1000*10*priceNoise)
+	}
+	return prices
+}
+
+func (s *simulation) samplePrices(n *node, pairs []string) []chain.Price {
+	prices := s.getTruePrices(pairs)
+	for pair := range prices {
+		prices[pair] += chain.Price(s.random.IntN(priceNoise))
+		if n.abstentionCounts[pair] > 0 {
+			prices[pair] = chain.NoPrice
+		}
+	}
+	n.sample = slices.Clone(prices)
+	return prices
+}
+
+func (s *simulation) startNode(n *node) {
+	if n.downCount > 0 || n.machine != nil {
+		return
+	}
+	s.tracef(n, "starts at height %d with %d log records, log lost: %t", n.disk.LatestHeight()+1, len(n.disk.log), n.disk.isLogLost)
+	// The monotonic clock restarts with the host.
+	n.monotonicOrigin = time.Second + s.drawDuration(time.Hour) - n.readElapsed(s.now)
+	var randomSeed [32]byte
+	_, _ = s.entropy.Read(randomSeed[:]) // ChaCha8.Read never fails.
+	config := replica.Config{Genesis: s.genesis, Signer: &n.keys, Verifier: &n.keys, Random: rand.NewChaCha8(randomSeed),
+		Sample:  func(pairs []string) []chain.Price { return s.samplePrices(n, pairs) },
+		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost, RoutingMemberCount: s.config.RoutingMemberCount}
+	var err error
+	if slices.Contains(s.config.Byzantine, n.id) {
+		n.machine, err = byzantine.New(byzantine.Config{Seed: s.config.Seed, GetTruePrices: s.getTruePrices,
+			GetPlan:     func(replica.Instant) byzantine.Plan { return s.config.Plan },
+			CountFiring: func(behavior byzantine.Behavior) { s.result.Firings[behavior]++ }}, config, n.readClocks(s.now))
+	} else {
+		n.machine, err = replica.New(config, n.readClocks(s.now))
+	}
+	if err != nil {
+		s.failf(InvariantDurability, "node %s cannot start: %v", n.name, err)
+	}
+	n.machine.SetApprovals(n.approvals)
+	n.wakeAt, n.busyUntil = noWake, 0
+	s.wakeNode(n, s.now)
+}
+
+// stopNode cuts the power. Peers notice after idleTimeout if isSilent, and otherwise at once.
+func (s *simulation) stopNode(n *node, isSilent bool) {
+	if n.machine == nil {
+		return
+	}
+	s.tracef(n, "stops")
+	n.machine, n.inbox, n.trigger = nil, nil, nil
+	n.disk.dropUnsyncedWrites()
+	clear(n.mesh)
+	for _, peer := range s.nodes {
+		n.links[peer.index].isUp = false
+		delay := max(n.busyUntil-s.now, 0) + s.getDelay(n, peer) + s.config.Jitter
+		if isSilent {
+			delay += idleTimeout
+		}
+		s.closeLinkLater(peer, n, delay, func() bool { return false })
+	}
+}
+
+// wakeNode sets the node's timer unless an earlier one is pending. That one causes a spurious Advance.
+func (s *simulation) wakeNode(n *node, at time.Duration) {
+	if at = max(at, n.busyUntil, s.now); at < n.wakeAt {
+		n.wakeAt = at
+		s.queue.insertEvent(event{at: at, to: int16(n.index)})
+	}
+}
+
+// runNode passes the pending inputs to the machine as one batch, and performs the output.
+func (s *simulation) runNode(n *node) {
+	if n.machine == nil || n.pauseCount > 0 {
+		return
+	}
+	if s.now < n.busyUntil {
+		s.wakeNode(n, n.busyUntil)
+		return
+	}
+	now := n.readClocks(s.now)
+	n.keys.busyTime = time.Duration(len(n.inbox)) * s.config.Costs.Message
+	for _, in := range n.inbox {
+		switch in.kind {
+		case inputMessage:
+			s.traceReceipt(n, in.peer, in.message)
+			if in.startsPacket {
+				n.keys.busyTime += s.config.Costs.Packet
+			}
+			n.machine.Receive(now, in.peer.keys.key, in.message)
+		case inputConnect:
+			n.machine.Connect(now, in.peer.keys.key)
+		case inputDisconnect:
+			n.machine.Disconnect(in.peer.keys.key)
+		case inputRoundTrip:
+			n.machine.SetRoundTrip(in.peer.keys.key, s.getDelay(n, in.peer)+s.getDelay(in.peer, n)+s.config.Jitter)
+		}
+	}
+	n.inbox, n.sendTime = n.inbox[:0], 0
+	n.stepCount++
+	output := n.machine.Advance(now)
+	n.cpuTime += n.keys.busyTime
+	n.busyUntil = s.now + n.keys.busyTime
+	if s.config.Observe != nil {
+		s.config.Observe(s.now, n.id, output)
+	}
+	s.recordEvents(n, output)
+
+	switch {
+	case n.diskFullCount > 0 && (len(output.Committees)+len(output.Rounds)+len(output.Records) > 0 || output.ResetLog):
+		s.stopNode(n, false)
+		s.schedule(s.now+restartDelay, func() { s.startNode(n) })
+		s.lastDisturbance = max(s.lastDisturbance, s.now+restartDelay)
+	case n.trigger != nil && n.trigger.matchesOutput(output):
+		fired := n.trigger
+		n.trigger = nil
+		s.performOutput(n, output, fired.step)
+		fired.fire()
+	default:
+		s.performOutput(n, output, StepNone)
+	}
+}
+
+// performOutput follows the steps of replica.Output. Of the step interruptedStep it performs a
+// random part, and nothing after it.
+func (s *simulation) performOutput(n *node, output *replica.Output, interruptedStep Step) {
+	countPerformed := func(step Step, count int) int {
+		switch {
+		case interruptedStep == StepNone || step < interruptedStep:
+			return count
+		case step == interruptedStep:
+			return s.random.IntN(count + 1)
+		default:
+			return 0
+		}
+	}
+	if committees := output.Committees[:countPerformed(StepCommittees, len(output.Committees))]; len(committees) > 0 {
+		n.busyUntil += s.config.Costs.Sync
+		n.disk.committees = append(n.disk.committees, committees...)
+	}
+	if rounds := output.Rounds[:countPerformed(StepRounds, len(output.Rounds))]; len(rounds) > 0 {
+		n.busyUntil += s.config.Costs.Sync
+		for _, published := range rounds {
+			s.checkPublication(n, published)
+			n.disk.rounds = append(n.disk.rounds, published)
+		}
+	}
+	records := output.Records[:countPerformed(StepRecords, len(output.Records))]
+	if output.ResetLog {
+		if records = nil; countPerformed(StepRecords, 1) == 1 {
+			records, n.disk.log, n.disk.isLogLost = output.Records, nil, false
+		}
+	}
+	if len(records) > 0 {
+		n.busyUntil += s.config.Costs.Sync
+		n.disk.log = append(n.disk.log, records...)
+		s.checkRecords(n, records)
+	}
+	for _, envelope := range output.Messages {
+		s.sendMessage(n, envelope.To[:countPerformed(StepMessages, len(envelope.To))], envelope.Message)
+	}
+	if interruptedStep != StepNone {
+		return
+	}
+	for _, job := range output.SyncJobs {
+		s.sendMessage(n, []chain.MemberKey{job.Peer}, replica.AnswerSync(&n.disk, job.Message, replica.SyncResponseSize))
+	}
+	for _, evidence := range output.Evidence {
+		s.checkEvidence(n, evidence)
+	}
+	if output.Mesh != nil {
+		clear(n.mesh)
+		for _, key := range output.Mesh {
+			n.mesh[getKeyNode(key)] = true
+		}
+		s.maintainConnections(n)
+	}
+	// The microsecond turns a machine that always asks for the present into an exceeded event limit.
+	s.wakeNode(n, max(n.findTime(min(output.WakeAt, noWake/2)-n.monotonicOrigin), s.now+time.Microsecond))
+	if s.config.StopsRetired && len(output.Rounds) > 0 && s.canRetire(n) {
+		n.downCount++
+		s.stopNode(n, false)
+	}
+}
+
+// canRetire reports whether n is retired, and no later document lists it again.
+func (s *simulation) canRetire(n *node) bool {
+	status := n.machine.Status()
+	current := slices.IndexFunc(s.committees, func(c *chain.Committee) bool { return c.Hash() == status.Committee.Hash() })
+	return status.State == replica.StateRetired &&
+		!slices.ContainsFunc(s.config.Committees[current:], func(c Committee) bool { return c.Weights[n.id] > 0 })
+}
+
+func (s *simulation) sendMessage(n *node, recipients []chain.MemberKey, message *wire.Message) {
+	if len(recipients) == 0 {
+		return
+	}
+	s.traceMessage(n, recipients, message)
+	s.checkMessage(n, message)
+	packet := Packet{From: n.id, Message: message}
+	packet.Class, packet.View = Classify(message)
+	byteCount := proto.Size(message) + frameOverheadBytes
+	s.result.Digest = mixValues(s.result.Digest, uint64(s.now), uint64(n.index<<32|byteCount))
+	for _, key := range recipients {
+		packet.To = getKeyNode(key)
+		s.sendPacket(n, n.routes[packet.To], packet, byteCount)
+	}
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Packet is one message on its way to one node.
+type Packet struct {
+	SentAt   time.Duration
+	From, To int
+	Class    Class
+	// View is 0 unless the message is a proposal, a vote or a certificate.
+	View    uint32
+	Message *wire.Message
+}
+
+// Class groups messages by their role in the protocol.
+type Class uint8
+
+// The classes. The zero value matches no message.
+const (
+	ClassStatus Class = iota + 1
+	ClassCommit
+	ClassReveal
+	ClassFrozen
+	ClassProposal
+	ClassNotarize
+	ClassNullify
+	ClassFinalize
+	ClassNotarization
+	ClassNullification
+	ClassFinalization
+	// ClassFetch is a request for state, entries, a block or a committee, or a block or a committee.
+	ClassFetch
+	ClassSync
+	ClassRecovery
+	ClassMalformed
+)
+
+var classNames = []string{"none", "status", "commit", "reveal", "frozen", "proposal", "notarize", "nullify", "finalize",
+	"notarization", "nullification", "finalization", "fetch", "sync", "recovery", "malformed"}
+
+func (c Class) String() string { return classNames[c] }
+
+// Classify returns the class of message, and its view or 0.
+func Classify(message *wire.Message) (Class, uint32) {
+	switch body := message.GetBody().(type) {
+	case *wire.Message_Status:
+		return ClassStatus, 0
+	case *wire.Message_Entry:
+		if wire.IsSealHeight(message.Height) {
+			return ClassCommit, 0
+		}
+		return ClassReveal, 0
+	case *wire.Message_Frozen:
+		return ClassFrozen, 0
+	case *wire.Message_Proposal:
+		return ClassProposal, body.Proposal.GetView()
+	case *wire.Message_Vote:
+		return classifyKind(ClassNotarize, body.Vote.GetKind()), body.Vote.GetView()
+	case *wire.Message_Certificate:
+		return classifyKind(ClassNotarization, body.Certificate.GetKind()), body.Certificate.GetView()
+	case *wire.Message_SyncRequest, *wire.Message_SyncResponse:
+		return ClassSync, 0
+	case *wire.Message_RecoveryRequest, *wire.Message_RecoveryResponse:
+		return ClassRecovery, 0
+	case nil:
+		return ClassMalformed, 0
+	default:
+		return ClassFetch, 0
+	}
+}
+
+// classifyKind relies on the classes from first on being in the order of the vote kinds.
+func classifyKind(first Class, kind uint32) Class {
+	if kind < uint32(chain.Notarize) || kind > uint32(chain.Finalize) {
+		return ClassMalformed
+	}
+	return first + Class(kind-uint32(chain.Notarize))
+}

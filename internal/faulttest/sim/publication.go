@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+)
+
+// checkPublication checks a round that a node is about to store and serve.
+func (s *simulation) checkPublication(n *node, published replica.Published) {
+	round, header := published.Round, &published.Round.Header
+	if header.Height != n.disk.LatestHeight()+2 {
+		s.failf(InvariantOrder, "node %s stores height %d after height %d", n.name, header.Height, n.disk.LatestHeight())
+	}
+	state := s.heights[header.Height]
+	s.checkCertificate(n, state, round)
+	if state.header == nil {
+		s.checkHeader(state, header)
+		if published.Transcript == nil {
+			s.failf(InvariantDurability, "node %s is the first to publish round %d, and has no transcript", n.name, header.Round)
+		}
+		s.checkEligibility(state, header, published.Transcript)
+		s.checkResults(state, round, published.Transcript.Reveals)
+		s.checkHandover(state, header, published.Transcript.Reveals)
+		state.header, state.finalHash = header, header.Hash()
+		s.openRound(header)
+		s.result.Rounds = append(s.result.Rounds, RoundResult{Round: round, Transcript: published.Transcript,
+			SampledAt: s.findSampleTime(published.Transcript.Reveals), SealView: s.heights[header.Height-1].finalView, StoredAt: map[int]time.Duration{}})
+	}
+	first := &s.result.Rounds[header.Height/2-1]
+	if header.Hash() != state.finalHash || !slices.Equal(round.Results, first.Round.Results) {
+		s.failf(InvariantAgreement, "node %s publishes %.8s at height %d, another node published %.8s", n.name, header.Hash(), header.Height, state.finalHash)
+	}
+	if _, isStored := first.StoredAt[n.id]; !isStored && !n.isByzantine {
+		first.StoredAt[n.id] = n.busyUntil
+	}
+	s.tracef(n, "publishes round %d at height %d: sealed %x, counted %x", header.Round, header.Height, []byte(header.Sealed), []byte(header.Counted))
+}
+
+// findSampleTime returns the median time at which the honest ones among reveals were sampled.
+func (s *simulation) findSampleTime(reveals []*chain.Reveal) time.Duration {
+	var times []time.Duration
+	for _, reveal := range reveals {
+		if committed, isHonest := s.reports[reveal.Salt]; isHonest {
+			times = append(times, committed.sampledAt)
+		}
+	}
+	if slices.Sort(times); len(times) == 0 {
+		return s.now
+	}
+	return times[len(times)/2]
+}
+
+func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.Round) {
+	header, certificate := &round.Header, &round.Certificate
+	var weight uint64
+	for signer := range certificate.Signers.All() {
+		weight += state.weights[state.getMemberNode(signer)]
+	}
+	vote := chain.Vote{Kind: certificate.Kind, View: certificate.View, BlockHash: header.Hash()}
+	claim := chain.Claim{Committee: state.committee, Signers: certificate.Signers, Signature: certificate.Signature,
+		Message: vote.Message(header.NetworkID, header.Height)}
+	isFinal := vote.Kind == chain.Finalize || vote.Kind == chain.Notarize && vote.View == 0 && slices.Equal(header.Sealed, header.Counted)
+	if !isFinal || !state.isQuorum(weight) || !(&fakeKeys{}).VerifyClaims(claim) {
+		s.failf(InvariantDurability, "node %s publishes round %d without a final certificate: %s by weight %d of %d",
+			n.name, header.Round, formatVote(vote), weight, state.totalWeight)
+	}
+}
+
+func (s *simulation) checkHeader(state *heightState, header *chain.Header) {
+	parent := s.heights[header.Height-2].header
+	switch sealHash := s.heights[header.Height-1].finalHash; {
+	case header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round <= parent.Round || header.TimestampMs <= parent.TimestampMs:
+		s.failf(InvariantOrder, "round %d with timestamp %d does not follow round %d with timestamp %d", header.Round, header.TimestampMs, parent.Round, parent.TimestampMs)
+	case header.SealHash != sealHash:
+		s.failf(InvariantAgreement, "round %d has seal %.8s, the final seal is %.8s", header.Round, header.SealHash, sealHash)
+	case !state.finalHash.IsZero() && state.finalHash != header.Hash():
+		s.failf(InvariantAgreement, "round %d is published as %.8s, and %.8s can be certified as final", header.Round, header.Hash(), state.finalHash)
+	case header.CommitteeHash != state.committee.Hash():
+		s.failf(InvariantEligibility, "round %d has committee %.8s, its parent names %.8s", header.Round, header.CommitteeHash, state.committee.Hash())
+	}
+}
+
+func (s *simulation) checkEligibility(state *heightState, header *chain.Header, transcript *chain.Transcript) {
+	if err := transcript.Verify(header, state.committee); err != nil {
+		s.failf(InvariantEligibility, "transcript of round %d: %v", header.Round, err)
+	}
+	for _, commit := range transcript.Seal.Commits {
+		if err := commit.Verify(&fakeKeys{}, header.NetworkID, state.committee, header.Height-1); err != nil {
+			s.failf(InvariantEligibility, "seal of round %d: %v", header.Round, err)
+		}
+	}
+	for _, reveal := range transcript.Reveals {
+		id := state.getMemberNode(reveal.Member)
+		committed, isHonestSalt := s.reports[reveal.Salt]
+		switch {
+		case isHonestSalt && committed.node != id:
+			s.failf(InvariantEligibility, "round %d counts for node %d a copy of the reveal of node %d", header.Round, id, committed.node)
+		case !s.nodes[id].isByzantine && !slices.Equal(reveal.Prices, committed.prices):
+			s.failf(InvariantEligibility, "round %d counts for node %d a report that it did not commit to", header.Round, id)
+		}
+	}
+	for member := range state.committee.Members {
+		if id := state.getMemberNode(member); state.revealed[id] && !header.Sealed.Has(member) {
+			s.failf(InvariantSecrecy, "node %d revealed in round %d without a sealed commit", id, header.Round)
+		}
+	}
+}
+
+// checkResults recomputes each result straight from its definition, without sorting.
+func (s *simulation) checkResults(state *heightState, round *chain.Round, reveals []*chain.Reveal) {
+	weights := make([]uint64, len(reveals))
+	for index, reveal := range reveals {
+		weights[index] = state.weights[state.getMemberNode(reveal.Member)]
+	}
+	for pair, result := range round.Results {
+		sumWeights := func(low, high chain.Price) (weight uint64) {
+			for index, reveal := range reveals {
+				if price := reveal.Prices[pair]; low <= price && price <= high {
+					weight += weights[index]
+				}
+			}
+			return weight
+		}
+		expected := chain.Result{Price: chain.MaxPrice, Low: chain.MaxPrice, CountedWeight: sumWeights(chain.MinPrice, chain.MaxPrice)}
+		honestLow, honestHigh := chain.MaxPrice, chain.MinPrice
+		for _, reveal := range reveals {
+			price := reveal.Prices[pair]
+			if price == chain.NoPrice {
+				continue
+			}
+			weightBelow := sumWeights(chain.MinPrice, price)
+			if 2*weightBelow >= expected.CountedWeight {
+				expected.Price = min(expected.Price, price)
+			}
+			if 3*weightBelow >= state.totalWeight {
+				expected.Low = min(expected.Low, price)
+			}
+			if 3*sumWeights(price, chain.MaxPrice) >= state.totalWeight {
+				expected.High = max(expected.High, price)
+			}
+			if !s.nodes[state.getMemberNode(reveal.Member)].isByzantine {
+				honestLow, honestHigh = min(honestLow, price), max(honestHigh, price)
+			}
+		}
+		if !state.isQuorum(expected.CountedWeight) {
+			expected = chain.Result{}
+		}
+		if result.IsPriced() && (min(result.Low, result.Price) < honestLow || max(result.High, result.Price) > honestHigh) {
+			s.failf(InvariantValidity, "round %d, pair %d: %+v is outside the honest range %s to %s", round.Header.Round, pair, result, honestLow, honestHigh)
+		}
+		if result != expected {
+			s.failf(InvariantValidity, "round %d, pair %d: result is %+v, expected %+v", round.Header.Round, pair, result, expected)
+		}
+	}
+}
+
+// checkHandover checks the header's committee fields against the approvals and the epoch boundaries.
+func (s *simulation) checkHandover(state *heightState, header *chain.Header, reveals []*chain.Reveal) {
+	parent := s.heights[header.Height-2].header
+	next, pending, activationRound := parent.NextCommitteeHash, parent.PendingCommitteeHash, parent.ActivationRound
+	if pending.IsZero() {
+		for _, document := range s.committees {
+			var weight uint64
+			for _, reveal := range reveals {
+				if slices.Contains(reveal.Approvals, document.Hash()) {
+					weight += state.weights[state.getMemberNode(reveal.Member)]
+				}
+			}
+			if state.isQuorum(weight) && document.PreviousHash == next && (pending.IsZero() || document.Hash().String() < pending.String()) {
+				pending, activationRound = document.Hash(), header.Round+3
+				for (activationRound-1)%s.config.EpochRounds != 0 {
+					activationRound++
+				}
+			}
+		}
+	} else if header.Round >= activationRound-1 {
+		next, pending, activationRound = pending, chain.Hash{}, 0
+	}
+	if header.NextCommitteeHash != next || header.PendingCommitteeHash != pending || header.ActivationRound != activationRound {
+		s.failf(InvariantEligibility, "round %d has next committee %.8s and pending committee %.8s from round %d, expected %.8s and %.8s from round %d",
+			header.Round, header.NextCommitteeHash, header.PendingCommitteeHash, header.ActivationRound, next, pending, activationRound)
+	}
+}

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+)
+
+// Invariant names a checked property.
+type Invariant string
+
+// The invariants. docs/simulation.md states how each is checked.
+const (
+	InvariantAgreement    Invariant = "agreement"
+	InvariantValidity     Invariant = "validity"
+	InvariantEligibility  Invariant = "eligibility"
+	InvariantSecrecy      Invariant = "secrecy"
+	InvariantInclusion    Invariant = "inclusion"
+	InvariantDurability   Invariant = "durability"
+	InvariantOrder        Invariant = "order"
+	InvariantEquivocation Invariant = "equivocation"
+	InvariantDeadline     Invariant = "deadline"
+	InvariantProgress     Invariant = "progress"
+	InvariantRobustness   Invariant = "robustness"
+)
+
+// Violation is the first broken invariant of a run.
+type Violation struct {
+	Invariant Invariant
+	At        time.Duration
+	Detail    string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s violated at %v: %s", v.Invariant, v.At, v.Detail)
+}
+
+// Result describes a finished run.
+type Result struct {
+	// Violation is nil if every invariant held.
+	Violation  *Violation
+	Genesis    *chain.Genesis
+	Committees []*chain.Committee
+	Rounds     []RoundResult
+	// Nodes is indexed by node id.
+	Nodes []NodeResult
+	// StableAt is the time at which the last temporary fault ended.
+	StableAt time.Duration
+	// Events counts the honest nodes' events by kind, or by "kind detail" if they have a detail.
+	Events  map[string]int
+	Firings map[byzantine.Behavior]int
+
+	EventCount, CrashCount, DiskFaultCount, EvidenceCount int
+	// HasDelegation is true if an honest member relied on other members as aggregators.
+	HasDelegation bool
+	// HasRelay is true if an honest member sent its entry through a relay.
+	HasRelay bool
+	// Digest covers the time, sender and size of every message.
+	Digest uint64
+}
+
+// RoundResult is a round as its first publisher stored it.
+type RoundResult struct {
+	Round      *chain.Round
+	Transcript *chain.Transcript
+	// SampledAt is the median time at which the counted honest members sampled.
+	SampledAt time.Duration
+	// StoredAt is the time at which each honest node first served it.
+	StoredAt map[int]time.Duration
+	// SealView is the view that finalized the seal.
+	SealView uint32
+}
+
+// NodeResult is a node's state at the end, and its totals.
+type NodeResult struct {
+	// Status is zero if the node is down.
+	Status                     replica.Status
+	SentBytes, SentPacketCount int
+	// CPUTime is the sum of Config.Costs, without Sync.
+	CPUTime time.Duration
+}
+
+func newResult() *Result {
+	return &Result{Events: map[string]int{}, Firings: map[byzantine.Behavior]int{}}
+}
+
+// FindRound returns the published round with the given number, or nil.
+func (r *Result) FindRound(round uint64) *RoundResult {
+	index := slices.IndexFunc(r.Rounds, func(published RoundResult) bool { return published.Round.Header.Round == round })
+	if index < 0 {
+		return nil
+	}
+	return &r.Rounds[index]
+}
+
+func (s *simulation) recordEvents(n *node, output *replica.Output) {
+	for _, event := range output.Events {
+		if s.config.Trace != nil {
+			s.tracef(n, "%s %s, height %d, round %d", event.Kind, event.Detail, event.Height, event.Round)
+		}
+		if name := string(event.Kind); !n.isByzantine {
+			if event.Detail != "" {
+				name += " " + event.Detail
+			}
+			s.result.Events[name]++
+		}
+	}
+}
+
+func (s *simulation) summarizeNodes() {
+	for _, n := range s.nodes[:s.idCount] {
+		summary := NodeResult{SentBytes: n.sentBytes, SentPacketCount: n.sentPacketCount, CPUTime: n.cpuTime}
+		if n.machine != nil && s.result.Violation == nil {
+			summary.Status = n.machine.Status()
+		}
+		s.result.Nodes = append(s.result.Nodes, summary)
+	}
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+)
+
+func runSweep(t *testing.T, sweep Sweep) map[string]int {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	sweep.WorkerCount, sweep.MaxFailures = runtime.GOMAXPROCS(0), 5
+	result, err := sweep.Run(t.Context())
+	require.NoError(t, err)
+	for _, failure := range result.Failures {
+		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
+	}
+	if t.Failed() {
+		t.Fatalf("replay with: go run ./cmd/oracle-sim trace %d --members %d", result.Failures[0].Seed, sweep.MemberCount)
+	}
+	return result.Totals
+}
+
+// TestFixedSeeds is also the test that `oracle-sim mutate` runs against each mutation.
+func TestFixedSeeds(t *testing.T) {
+	totals := runSweep(t, Sweep{SeedCount: 2000})
+	exercised := []string{"seeds with twins", "seeds with aggregators", "crashes with a disk fault", "evidence", "rounds skipped", "rounds with a handover",
+		"rounds with a no_price", "rounds decided after view 0", "event freeze grace", "event freeze cutoff"}
+	for _, behavior := range byzantine.Behaviors {
+		exercised = append(exercised, "behavior "+string(behavior))
+	}
+	for _, name := range exercised {
+		require.Greater(t, totals[name], 20, name)
+	}
+}
+
+func TestFixedSeedsWithLargerCommittees(t *testing.T) {
+	runSweep(t, Sweep{SeedCount: 8, MemberCount: 31})
+}
+
+// TestRegressionSeeds keeps the seeds that once failed. A change of the protocol or of Generate
+// moves their executions, so each protocol defect also has a scripted test in package replica.
+func TestRegressionSeeds(t *testing.T) {
+	for cause, seeds := range map[string][]uint64{
+		"approved document missing after a restart": {56, 88, 155, 255, 428, 438, 504, 578, 723, 829, 856, 943, 1006, 1023, 1081, 1219,
+			1227, 1240, 1291, 1300, 1330, 1353, 1406, 1520, 1552, 1639, 1696, 1815, 1823, 1846, 1865, 1882, 1964, 1996},
+		"backoff differs between members":                      {81273, 108809, 120655, 155179},
+		"false heights lengthen the sync timeout":              {84246, 84481},
+		"an honest suspect disables the wait for slow members": {2056641, 532163},
+		"a fast clock is taken for congestion":                 {446085, 893788},
+		"defect of the simulator":                              {318, 1317, 8278, 16717, 22019, 25525, 28797, 30156, 34309, 49048, 49878, 51006, 51357, 53662, 148490},
+	} {
+		for _, seed := range seeds {
+			result, err := Run(Generate(seed, 0))
+			require.NoError(t, err)
+			require.Nil(t, result.Violation, "seed %d, %s", seed, cause)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := range uint64(30) {
+		var traces [2]bytes.Buffer
+		untraced, err := Run(Generate(seed, 5))
+		require.NoError(t, err)
+		for index := range traces {
+			config := Generate(seed, 5)
+			config.Trace = &traces[index]
+			traced, err := Run(config)
+			require.NoError(t, err)
+			require.Equal(t, untraced.Digest, traced.Digest, "seed %d", seed)
+		}
+		require.True(t, bytes.Equal(traces[0].Bytes(), traces[1].Bytes()), "seed %d gives two different traces", seed)
+		digests[untraced.Digest] = true
+	}
+	require.Len(t, digests, 30)
+}
+
+func BenchmarkSeeds(b *testing.B) {
+	for _, memberCount := range []int{4, 7, 13, 40} {
+		b.Run(fmt.Sprintf("members=%d", memberCount), func(b *testing.B) {
+			for seed := uint64(0); b.Loop(); seed++ {
+				_, err := Run(Generate(seed, memberCount))
+				require.NoError(b, err)
+			}
+		})
+	}
+}

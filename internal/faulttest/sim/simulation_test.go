@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+)
+
+func TestFakeAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
+	committees, err := buildCommittees(NewConfig(4).Committees)
+	require.NoError(t, err)
+	verifier, message := &fakeKeys{}, []byte("message")
+	var shares []chain.Share
+	for id := range 3 {
+		shares = append(shares, (&fakeKeys{key: newMemberKey(id)}).SignShare(message))
+	}
+	signature, ok := verifier.Aggregate(shares...)
+	require.True(t, ok)
+	for signers := range byte(16) {
+		claim := chain.Claim{Committee: committees[0], Signers: chain.Bitmap{signers}, Message: message, Signature: signature}
+		require.Equal(t, signers == 0b0111, verifier.VerifyClaims(claim))
+		claim.Message = []byte("other")
+		require.False(t, verifier.VerifyClaims(claim))
+	}
+	require.False(t, verifier.Verify(newMemberKey(1), message, (&fakeKeys{key: newMemberKey(0)}).Sign(message)))
+}
+
+func TestCheckerReportsRunsBeyondTheFaultAssumption(t *testing.T) {
+	crash := []Fault{{At: time.Second, Nodes: []int{0, 1}, Effect: Crash{}}}
+	for expected, modify := range map[Invariant]func(*Config){
+		InvariantDeadline: func(c *Config) { c.Faults = crash },
+		InvariantProgress: func(c *Config) { c.Faults, c.Liveness = crash, LivenessProgress },
+		InvariantValidity: func(c *Config) {
+			c.Byzantine, c.Plan = []int{0, 1}, byzantine.Plan{Behaviors: []byzantine.Behavior{byzantine.Skew}, SkewBps: -100}
+		},
+	} {
+		config := NewConfig(4)
+		modify(&config)
+		result, err := Run(config)
+		require.NoError(t, err)
+		require.NotNil(t, result.Violation, expected)
+		require.Equal(t, expected, result.Violation.Invariant, result.Violation.Detail)
+	}
+}
+
+func TestMeasuredPriceAgeFollowsDelayAndBandwidth(t *testing.T) {
+	measureAge := func(bandwidthMbit float64) float64 {
+		config := NewConfig(4)
+		config.GetDelay, config.Costs, config.BandwidthMbit = NewUniformDelay(50*time.Millisecond), Costs{}, bandwidthMbit
+		config.Committees[0].PairCount = 400
+		measurement, err := Measure(config)
+		require.NoError(t, err)
+		return slices.Max(measurement.Samples["price age, ms"])
+	}
+	require.InDelta(t, 5*50, measureAge(0), 1, "the healthy path is five one-way delays")
+	// Three reveals of 1.6 kB take 40 ms at 1 Mbit/s.
+	require.Greater(t, measureAge(1), 5*50+40.0)
+}
+
+func TestInvalidCommitteeIsAnError(t *testing.T) {
+	_, err := Run(NewConfig(3))
+	require.ErrorContains(t, err, "committee has 3 members")
+}

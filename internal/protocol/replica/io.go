@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"io"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Machine is the interface between a Replica and its driver, the node or the simulator.
+// Inputs only record what happened; Advance acts on them. It is not safe for concurrent use.
+type Machine interface {
+	// Connect reports a new connection to peer, also one that replaces another.
+	Connect(now Instant, peer chain.MemberKey)
+	Disconnect(peer chain.MemberKey)
+	// SetRoundTrip reports the measured round-trip time to a connected peer.
+	SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration)
+	// Receive handles any message of an authenticated, connected peer. It retains message and never modifies it.
+	Receive(now Instant, peer chain.MemberKey, message *wire.Message)
+	// SetApprovals replaces the documents that the operator approves. The driver has verified
+	// their keys. Stale and expired ones are left out of reports.
+	SetApprovals(documents []*chain.Committee)
+	// Advance must follow every batch of inputs, and be called again by Output.WakeAt.
+	Advance(now Instant) *Output
+	Status() Status
+}
+
+// Instant is one reading of both clocks.
+type Instant struct {
+	// Monotonic counts from an arbitrary origin in the past, and drives all timers.
+	Monotonic time.Duration
+	// Wall decides only when to tick and sample.
+	Wall time.Time
+}
+
+// History is read access to the durable round store.
+type History interface {
+	// LatestHeight returns the height of the newest round, or 0.
+	LatestHeight() uint64
+	RoundAtHeight(height uint64) (*chain.Round, error)
+	Transcript(round uint64) (*chain.Transcript, error)
+	// Committee returns a stored document. The genesis committee need not be stored.
+	Committee(hash chain.Hash) (*chain.Committee, error)
+}
+
+// Config holds a replica's dependencies and its state on disk.
+type Config struct {
+	Genesis  *chain.Genesis
+	Signer   chain.Signer
+	Verifier chain.Verifier
+	// Sample returns one price or chain.NoPrice per pair, from memory.
+	Sample func(pairs []string) []chain.Price
+	// Random supplies salts and nonces, and never fails.
+	Random io.Reader
+	// History is read only by New.
+	History History
+	// Log holds the records since the last reset. It is empty for a newly created log.
+	Log []*wire.Record
+	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
+	// first Output with ResetLog, or another restart would take it for intact.
+	IsLogLost bool
+	// RoutingMemberCount, if not zero, selects the routing of a committee of that size. It lets small
+	// simulations cover relays and implied ticks, which gain nothing there (journal/relays.md).
+	RoutingMemberCount int
+}
+
+// Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of
+// the writes fails.
+type Output struct {
+	// Committees are stored durably (step 1).
+	Committees []*chain.Committee
+	// Rounds are stored durably and then served (step 2). Transcripts need no sync.
+	Rounds []Published
+	// Records are appended to the log and synced (step 3). With ResetLog they replace it atomically.
+	Records  []*wire.Record
+	ResetLog bool
+	// Messages are sent (step 4). The receiver of a message that is lost must be reconnected.
+	Messages []Envelope
+	// SyncJobs are answered with AnswerSync after step 2, off the protocol loop.
+	SyncJobs []SyncJob
+	// Evidence is verified, and new since the replica started.
+	Evidence []*chain.Evidence
+	// Mesh, if not nil, replaces the set of keys to stay connected to: the current, pending and departing members.
+	Mesh []chain.MemberKey
+	// Events are for metrics and traces.
+	Events []Event
+	// WakeAt is the monotonic time of the next timer.
+	WakeAt time.Duration
+	// SampleAt, if not zero, is a new estimate of the monotonic time of the next Sample call.
+	SampleAt time.Duration
+}
+
+// Published is a certified round. Transcript is nil if the round was synced without it.
+type Published struct {
+	Round      *chain.Round
+	Transcript *chain.Transcript
+}
+
+// Envelope addresses a message. To may be shared between envelopes, and may list disconnected peers.
+type Envelope struct {
+	To      []chain.MemberKey
+	Message *wire.Message
+}
+
+// SyncJob is a peer's admitted request for stored rounds.
+type SyncJob struct {
+	Peer chain.MemberKey
+	// Message has a SyncRequest body.
+	Message *wire.Message
+}
+
+// EventKind names a protocol step or a dropped message.
+type EventKind string
+
+// The event kinds. Steps occur at both the seal height and the price height, unless stated.
+const (
+	// EventPulse is a quorum of ticks for Round.
+	EventPulse EventKind = "pulse"
+	// EventEntry is this member's commit or reveal.
+	EventEntry EventKind = "entry"
+	// EventWithdrawal means that this member stopped relying on relays.
+	EventWithdrawal EventKind = "withdrawal"
+	// EventFreeze has the Detail "complete", "grace" or "cutoff".
+	EventFreeze       EventKind = "freeze"
+	EventNotarization EventKind = "notarization"
+	// EventNullification means that a view failed.
+	EventNullification EventKind = "nullification"
+	EventDecision      EventKind = "decision"
+	// EventDrop has one of a few fixed reasons as Detail.
+	EventDrop EventKind = "drop"
+)
+
+// Event is one observation. Round is the best estimate until the seal is final.
+type Event struct {
+	Kind   EventKind
+	Height uint64
+	Round  uint64
+	Detail string
+}
+
+// State is a node's role, as the status API reports it.
+type State string
+
+// The states.
+const (
+	// StateSyncing has not yet heard from a quorum since it started, or is catching up.
+	StateSyncing State = "syncing"
+	// StateActive is a member, or a departing member that the new committee may still need.
+	StateActive State = "active"
+	// StateObserver follows the chain and has never been a member.
+	StateObserver State = "observer"
+	// StateRetired is a former member that holds a round certified without it.
+	StateRetired State = "retired"
+)
+
+// Status is a snapshot of a replica.
+type Status struct {
+	State State
+	// IsRecovered is true once a quorum has answered since the start, and the replica has reached their heights.
+	IsRecovered bool
+	// IsFetching is true while rounds that a peer claims to have are being fetched.
+	IsFetching bool
+	Height     uint64
+	View       uint32
+	// Committee signs the height in progress. MemberIndex is -1 outside it.
+	Committee   *chain.Committee
+	MemberIndex int
+	// ConnectedWeight includes this member, and leaves out those that have missed two pulses.
+	ConnectedWeight uint64
+	// ClockOffset is the local wall clock minus the weighted median of the members' clocks.
+	ClockOffset time.Duration
+	// RoundTrip is the time within which a quorum answers. Timeouts scale with it.
+	RoundTrip time.Duration
+}

@@ -1,0 +1,229 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+)
+
+// listCrashes returns a crash at each step of each output of the round whose seal has sealHeight.
+func listCrashes(sealHeight uint64) (crashes []sim.Crash) {
+	for _, trigger := range []sim.Trigger{
+		{After: sim.ClassCommit, Height: sealHeight}, {After: sim.ClassFrozen, Height: sealHeight}, {After: sim.ClassFinalize, Height: sealHeight},
+		{After: sim.ClassReveal, Height: sealHeight + 1}, {After: sim.ClassNotarize, Height: sealHeight + 1}, {AfterPublication: true, Height: sealHeight + 1},
+	} {
+		for step := sim.StepNone; step <= sim.StepMessages; step++ {
+			for _, trigger.IsShared = range []bool{false, true} {
+				crashes = append(crashes, sim.Crash{Trigger: trigger, Step: step})
+			}
+		}
+	}
+	return crashes
+}
+
+// With node 3 down, every restarted member must resend the votes in its log.
+func TestPowerLossOfEveryNodeAtEachStep(t *testing.T) {
+	for index, crash := range listCrashes(3) {
+		t.Run(fmt.Sprintf("%+v", crash), func(t *testing.T) {
+			config := newLANConfig(4)
+			config.Seed = uint64(index)
+			config.Faults = []sim.Fault{{Nodes: []int{3}, At: period / 2, Effect: sim.Crash{}},
+				{At: 3 * period / 2, Duration: time.Second, Nodes: []int{0, 1, 2}, Effect: crash}}
+			result := runScenario(t, config)
+			require.Greater(t, result.CrashCount, 1)
+			require.True(t, result.FindRound(2).Round.Results[0].IsPriced())
+			require.Less(t, getPriceAge(result.FindRound(2)), period)
+			require.Zero(t, result.EvidenceCount)
+		})
+	}
+}
+
+func TestRestartedMemberRevealsTheReportThatItCommittedTo(t *testing.T) {
+	config := newLANConfig(4)
+	config.Faults = []sim.Fault{{At: period / 2, Nodes: []int{3}, Effect: sim.Crash{}},
+		{At: period / 2, Duration: time.Second, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassCommit}}}}
+	log := recordMessages(&config)
+	result := runScenario(t, config)
+	commits := log.findMessages(0, 1, sim.ClassCommit)
+	require.GreaterOrEqual(t, commits[len(commits)-1].at, period+time.Second)
+	require.True(t, proto.Equal(commits[0].Message, commits[len(commits)-1].Message))
+	require.True(t, result.Rounds[0].Round.Header.Counted.Has(0))
+}
+
+// Node 0 votes for the full set of reveals, which can be final at once. After its restart it cannot
+// get node 1's reveal again. If it froze the smaller set, it could notarize a second block.
+func TestRestartKeepsTheFrozenSet(t *testing.T) {
+	config := newLANConfig(4)
+	const restartAt, healAt = period + 500*time.Millisecond, period + 10*time.Second
+	config.Faults = []sim.Fault{{At: period / 2, Duration: 500 * time.Millisecond, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassFrozen, Height: 2}}}}
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		if p.Message.Height != 2 || p.SentAt > healAt {
+			return false
+		}
+		if reveal, err := chain.DecodeReveal(p.Message.GetEntry()); err == nil {
+			return reveal.Member == 1 && (p.To == 2 || p.SentAt > restartAt)
+		}
+		return p.Class >= sim.ClassProposal && p.Class <= sim.ClassFinalization
+	})
+	log := recordMessages(&config)
+	runScenario(t, config)
+	announcements := log.findMessages(0, 2, sim.ClassFrozen)
+	require.Greater(t, announcements[len(announcements)-1].at, restartAt)
+	for _, announcement := range announcements {
+		require.True(t, proto.Equal(announcements[0].Message, announcement.Message))
+	}
+	require.True(t, chain.Bitmap(announcements[0].GetFrozen().Members).Has(1))
+	require.False(t, chain.Bitmap(log.findMessages(2, 2, sim.ClassFrozen)[0].GetFrozen().Members).Has(1))
+}
+
+// Twins make the members build different blocks. Each member restarts after it has voted to
+// finalize one, and must keep that block rather than its own.
+func TestRestartBetweenNotarizationAndFinalizationWithTwins(t *testing.T) {
+	otherBlockCount := 0
+	for seed := range uint64(40) {
+		config := newLANConfig(4)
+		config.Seed, config.Twins = seed, []int{3}
+		config.Faults = []sim.Fault{
+			{At: period / 2, Duration: time.Second, Nodes: []int{0, 1, 2}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassFinalize}, Step: sim.StepMessages}},
+			{At: period + 500*time.Millisecond, Effect: sim.SwapTwins{}},
+		}
+		log := recordMessages(&config)
+		sealHash := runScenario(t, config).Rounds[0].Round.Header.SealHash
+		for node := range 3 {
+			if frozen := log.findMessages(node, 1, sim.ClassFrozen); len(frozen) > 0 && chain.Hash(frozen[0].GetFrozen().Hash) != sealHash {
+				otherBlockCount++
+			}
+		}
+	}
+	require.Greater(t, otherBlockCount, 10)
+}
+
+func TestMemberThatLostItsLogSitsOutExactlyTwoHeights(t *testing.T) {
+	for _, disk := range []sim.DiskFault{sim.DiskWiped, sim.DiskLogLost} {
+		config := newLANConfig(4)
+		config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: time.Second, Nodes: []int{0}, Effect: sim.Crash{Disk: disk}}}
+		log := recordMessages(&config)
+		result := runScenario(t, config)
+		require.Equal(t, 1, result.DiskFaultCount)
+		for height, isVoting := range map[uint64]bool{2: true, 3: false, 4: false, 5: true} {
+			require.Equal(t, isVoting, len(log.findMessages(0, height, sim.ClassNotarize)) > 0, "height %d", height)
+		}
+	}
+}
+
+func TestMemberWithARolledBackDiskAdoptsItsOwnVotes(t *testing.T) {
+	config := newLANConfig(4)
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.SentAt < period+5*time.Second && (p.Class == sim.ClassFinalize || p.Class == sim.ClassFinalization)
+	})
+	config.Faults = []sim.Fault{{At: period / 2, Duration: time.Second, Nodes: []int{0},
+		Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassFinalize}, Disk: sim.DiskRolledBack}}}
+	result := runScenario(t, config)
+	require.Equal(t, 1, result.DiskFaultCount)
+	require.Zero(t, result.EvidenceCount)
+	require.True(t, result.Rounds[0].Round.Header.Sealed.Has(0))
+	require.False(t, result.Rounds[0].Round.Header.Counted.Has(0), "the salt was lost")
+}
+
+func TestFullDiskStopsTheNodeBeforeItSends(t *testing.T) {
+	config := newLANConfig(4)
+	config.Faults = []sim.Fault{{At: period / 2, Duration: period, Nodes: []int{0}, Effect: sim.DiskFull{}}}
+	result := runScenario(t, config)
+	require.False(t, result.FindRound(1).Round.Header.Sealed.Has(0))
+	require.True(t, result.FindRound(2).Round.Header.Counted.Has(0))
+}
+
+func TestCatchUpFinishesDespiteFalseHeightsAndForgedRounds(t *testing.T) {
+	config := sim.NewConfig(13)
+	setByzantine(&config, sim.ListNodes(0, 3), byzantine.LieSync)
+	const restartAt = 10*period + period/2
+	config.Faults = []sim.Fault{{At: period / 2, Duration: restartAt - period/2, Nodes: []int{5}, Effect: sim.Crash{Disk: sim.DiskWiped}}}
+	result := runScenario(t, config)
+	require.Positive(t, result.Events["drop invalid"])
+	require.Less(t, result.FindRound(10).StoredAt[5], restartAt+period/4)
+}
+
+// Between rounds only liars claim a newer round, and they never answer.
+func TestFalseHeightsInIdleTimeDoNotDelayAnObserver(t *testing.T) {
+	config := newLANConfig(11)
+	config.Committees[0] = sim.NewCommittee(11, sim.ListNodes(0, 10))
+	config.Rounds = 8
+	setByzantine(&config, sim.ListNodes(0, 3), byzantine.LieSync)
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool { return p.From < 3 && p.Class == sim.ClassSync })
+	for _, published := range runScenario(t, config).Rounds {
+		require.Contains(t, published.StoredAt, 10)
+		require.Less(t, getPriceAge(&published), 3*time.Second)
+	}
+}
+
+func TestRecoveryWithinTwoPeriodsAfterAnHourOfPartition(t *testing.T) {
+	partitions := map[string][]sim.Fault{
+		"halves":             {{Nodes: sim.ListNodes(0, 6), Effect: sim.Partition{}}},
+		"exactly two thirds": {{Nodes: sim.ListNodes(0, 8), Effect: sim.Partition{}}},
+		"three ways":         {{Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{}}, {Nodes: sim.ListNodes(4, 8), Effect: sim.Partition{}}},
+		"one way":            {{Nodes: sim.ListNodes(0, 6), Effect: sim.Partition{IsOneWay: true}}},
+		"Byzantine bridge":   {{Nodes: sim.ListNodes(0, 5), Effect: sim.Partition{Others: sim.ListNodes(5, 10)}}},
+	}
+	for name, faults := range partitions {
+		// The offsets cut the network before the tick, and within the seal's and the price block's agreement.
+		for _, offset := range []time.Duration{-time.Second, 150 * time.Millisecond, 380 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, offset), func(t *testing.T) {
+				t.Parallel()
+				config := sim.NewConfig(12)
+				for _, fault := range faults {
+					fault.At, fault.Duration = 2*period+offset, time.Hour+period/3
+					config.Faults = append(config.Faults, fault)
+				}
+				if name == "Byzantine bridge" {
+					setByzantine(&config, []int{10, 11}, byzantine.Equivocate)
+				}
+				healedAt := config.Faults[0].At + config.Faults[0].Duration
+				result := runScenario(t, config)
+				for _, published := range result.Rounds {
+					require.True(t, published.Round.Header.Round <= 3 || published.SampledAt >= healedAt-period, "round %d was sampled without a quorum", published.Round.Header.Round)
+				}
+				requireRecovery(t, result, healedAt)
+			})
+		}
+	}
+}
+
+// For an hour every view times out, which fills the logs and drives the backoff to its cap. One
+// member restarts just before the end, and the other three are needed for a quorum.
+func TestRecoveryAfterAnHourOfFailedViewsAndARestart(t *testing.T) {
+	for _, lostClass := range []sim.Class{sim.ClassNotarize, sim.ClassFinalize} {
+		config := sim.NewConfig(4)
+		const healedAt = time.Hour
+		config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool { return p.SentAt < healedAt && p.Class == lostClass })
+		config.Faults = []sim.Fault{{At: period / 2, Nodes: []int{3}, Effect: sim.Crash{}},
+			{At: healedAt - 2*time.Second, Duration: 2 * time.Second, Nodes: []int{0}, Effect: sim.Crash{}}}
+		var highestView uint32
+		config.Observe = func(_ time.Duration, _ int, output *replica.Output) {
+			for _, record := range output.Records {
+				highestView = max(highestView, record.GetVote().GetView())
+			}
+		}
+		requireRecovery(t, runScenario(t, config), healedAt)
+		require.Greater(t, highestView, uint32(100), lostClass)
+	}
+}
+
+func TestRecoveryRequestIsRepeatedWhileHeightsAdvance(t *testing.T) {
+	config := newLANConfig(4)
+	config.Period, config.Rounds = time.Second, 10
+	config.Faults = []sim.Fault{{At: 2500 * time.Millisecond, Duration: time.Second, Nodes: []int{3}, Effect: sim.Crash{}}}
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.Class == sim.ClassRecovery && p.SentAt > 2*time.Second && p.SentAt < 5*time.Second
+	})
+	result := runScenario(t, config)
+	require.False(t, result.FindRound(4).Round.Header.Counted.Has(3))
+	require.True(t, result.FindRound(7).Round.Header.Counted.Has(3))
+}
