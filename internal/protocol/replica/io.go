@@ -60,6 +60,8 @@ type Config struct {
 	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
 	// first Output with ResetLog, or another restart would take it for intact.
 	IsLogLost bool
+	// IsVoteLossOverridden is the operator's decision to vote although earlier votes may be lost. It can fork the chain.
+	IsVoteLossOverridden bool
 	// RoutingMemberCount, if not zero, selects the routing of a committee of that size. It lets small
 	// simulations cover relays and implied ticks, which gain nothing there (journal/relays.md).
 	RoutingMemberCount int
@@ -81,6 +83,8 @@ type Output struct {
 	SyncJobs []SyncJob
 	// Evidence is verified, and new since the replica started.
 	Evidence []*chain.Evidence
+	// Forks are stored durably and reported. Both rounds of each have a valid certificate.
+	Forks []Fork
 	// Mesh, if not nil, replaces the set of keys to stay connected to: the current, pending and departing members.
 	Mesh []chain.MemberKey
 	// Events are for metrics and traces.
@@ -95,6 +99,11 @@ type Output struct {
 type Published struct {
 	Round      *chain.Round
 	Transcript *chain.Transcript
+}
+
+// Fork holds a stored round and a peer's round that contradicts it.
+type Fork struct {
+	Own, Other *chain.Round
 }
 
 // Envelope addresses a message. To may be shared between envelopes, and may list disconnected peers.
@@ -161,6 +170,8 @@ type Status struct {
 	IsRecovered bool
 	// IsFetching is true while rounds that a peer claims to have are being fetched.
 	IsFetching bool
+	// WaitReason says why this member does not vote at the height in progress. It is empty if it does.
+	WaitReason string
 	Height     uint64
 	View       uint32
 	// Committee signs the height in progress. MemberIndex is -1 outside it.
