@@ -26,21 +26,29 @@ function convertTransportError(cause: unknown): UnavailableError {
   return new UnavailableError(`request failed: ${String(detail)}`, { cause });
 }
 
-async function* readChunks(response: Response): AsyncGenerator<string> {
+async function* readChunks(response: Response, signal: AbortSignal): AsyncGenerator<string> {
   if (response.body === null) return;
   const reader = response.body.getReader();
   const decoder = new TextDecoder();
+  // Node.js links a signal to its fetch by a weak reference, so a garbage collection can detach it from the body.
+  const cancelRead = () => void reader.cancel().catch(() => undefined);
+  signal.addEventListener("abort", cancelRead, { once: true });
   try {
+    signal.throwIfAborted();
     for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read())
       yield decoder.decode(chunk.value, { stream: true });
+    signal.throwIfAborted();
   } catch (cause) {
     throw convertTransportError(cause);
+  } finally {
+    signal.removeEventListener("abort", cancelRead);
+    cancelRead();
   }
 }
 
-async function readBody(response: Response): Promise<string> {
+async function readBody(response: Response, signal: AbortSignal): Promise<string> {
   let body = "";
-  for await (const chunk of readChunks(response)) {
+  for await (const chunk of readChunks(response, signal)) {
     body += chunk;
     if (body.length > MAX_JSON_LENGTH) throw new UnverifiableError(`response exceeds ${MAX_JSON_LENGTH} characters`);
   }
@@ -103,7 +111,8 @@ export class Endpoint {
     const scope = new RequestScope(signal);
     scope.startTimeout(this.requestTimeoutMs);
     try {
-      return parseDocument(schema, await readBody(await this.#sendRequest(path, query, scope.signal)), `response to /v1/${path}`);
+      const body = await readBody(await this.#sendRequest(path, query, scope.signal), scope.signal);
+      return parseDocument(schema, body, `response to /v1/${path}`);
     } finally {
       scope.close();
     }
@@ -119,7 +128,7 @@ export class Endpoint {
         throw new UnverifiableError(`invalid event stream: ${quoteText(cause.message)}`, { cause });
       },
     });
-    for await (const chunk of readChunks(await this.#sendRequest("stream", query, signal))) {
+    for await (const chunk of readChunks(await this.#sendRequest("stream", query, signal), signal)) {
       parser.feed(chunk);
       yield* events.splice(0);
     }
@@ -135,7 +144,7 @@ export class Endpoint {
     const response = await fetch(url, { signal, redirect: "error", cache: "no-store" }).catch((cause: unknown) => {
       throw convertTransportError(cause);
     });
-    if (!response.ok) throw convertApiError(response.status, await readBody(response));
+    if (!response.ok) throw convertApiError(response.status, await readBody(response, signal));
     return response;
   }
 }
