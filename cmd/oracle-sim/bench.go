@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"time"
@@ -14,118 +13,125 @@ import (
 
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/faulttest/topology"
+	"github.com/pico-markets/oracle/internal/faulttest/workload"
 )
 
-// benchOptions are the flags of the bench command.
-type benchOptions struct {
-	memberCount, pairCount, runCount                       int
-	seed, roundCount                                       uint64
-	period, jitter, clockOffset, pauseDuration, packetCost time.Duration
-	topology                                               string
-	bandwidthMbit, slowMbit, lossProbability               float64
-	byzantineCount, crashedCount, pausedCount, slowCount   int
-	behaviors                                              []string
-	isTraced                                               bool
+// workloadOptions are the flags that describe a workload.
+type workloadOptions struct {
+	workload.Workload
+	memberCount int
+	topology    string
+	behaviors   []string
 }
 
-func newBenchCommand() *cobra.Command {
-	var o benchOptions
-	command := &cobra.Command{Use: "bench", Short: "Measure price age, views and traffic in simulated time", Args: cobra.NoArgs}
-	flags := command.Flags()
-	flags.IntVar(&o.memberCount, "members", 120, "members, of equal weight")
-	flags.IntVar(&o.pairCount, "pairs", 400, "pairs")
-	flags.Uint64Var(&o.roundCount, "rounds", 10, "rounds per run")
-	flags.IntVar(&o.runCount, "runs", 4, "runs, in parallel, each with its own seed and faulty members")
-	flags.Uint64Var(&o.seed, "seed", 0, "seed of the first run")
-	flags.DurationVar(&o.period, "period", 30*time.Second, "time between rounds")
-	flags.StringVar(&o.topology, "topology", "wan5", "wan5 or lan")
-	flags.DurationVar(&o.jitter, "jitter", time.Millisecond, "largest random addition to a one-way delay")
-	flags.DurationVar(&o.packetCost, "packet-cost", 25*time.Microsecond, "CPU time of one packet, at each end")
-	flags.Float64Var(&o.bandwidthMbit, "bandwidth-mbit", 0, "cap on each node's traffic in each direction; 0 is unlimited")
-	flags.Float64Var(&o.lossProbability, "loss", 0, "probability that a packet is lost and waits for a TCP timeout")
-	flags.DurationVar(&o.clockOffset, "clock-offset", 0, "largest clock error, in both directions")
-	flags.IntVar(&o.byzantineCount, "byzantine", 0, "Byzantine members")
+func (o *workloadOptions) addFlags(command *cobra.Command) {
+	flags, base := command.Flags(), &o.Base
+	*base = sim.Config{Committees: make([]sim.Committee, 1), EpochRounds: 4, Costs: sim.TypicalCosts, Liveness: sim.LivenessNone}
+	flags.IntVar(&o.memberCount, "members", 120, "members")
+	flags.BoolVar(&o.IsUneven, "uneven", false, "give the k-th heaviest member a weight proportional to 1/sqrt(k)")
+	flags.IntVar(&base.Committees[0].PairCount, "pairs", 400, "pairs")
+	flags.Uint64Var(&base.Rounds, "rounds", 10, "rounds per run")
+	flags.DurationVar(&base.Period, "period", 30*time.Second, "time between rounds")
+	flags.StringVar(&o.topology, "topology", "wan5", "wan5, cities30 or lan")
+	flags.DurationVar(&base.Jitter, "jitter", time.Millisecond, "largest random addition to a one-way delay")
+	flags.DurationVar(&base.Costs.Packet, "packet-cost", 25*time.Microsecond, "CPU time of one packet, at each end")
+	flags.Float64Var(&base.BandwidthMbit, "bandwidth-mbit", 0, "cap on each node's traffic in each direction; 0 is unlimited")
+	flags.Float64Var(&base.LossProbability, "loss", 0, "probability that a packet is lost and waits for a TCP timeout")
+	flags.DurationVar(&base.MaxClockOffset, "clock-offset", 0, "largest clock error, in both directions")
+	flags.IntVar(&o.ByzantineCount, "byzantine", 0, "Byzantine members, as far as they stay below a third of the weight")
 	flags.StringSliceVar(&o.behaviors, "behaviors", nil, "behaviors of the Byzantine members (default: all)")
-	flags.IntVar(&o.crashedCount, "crashed", 0, "members that are down for the whole run")
-	flags.IntVar(&o.pausedCount, "paused", 0, "members that pause 2 s before each sample time")
-	flags.DurationVar(&o.pauseDuration, "pause", 12*time.Second, "length of each pause")
-	flags.IntVar(&o.slowCount, "slow", 0, "members on slow links")
-	flags.Float64Var(&o.slowMbit, "slow-mbit", 1, "bandwidth of the slow links")
-	flags.BoolVar(&o.isTraced, "trace", false, "print every step of the first run")
-	command.RunE = func(command *cobra.Command, _ []string) error { return o.runBenchmark(command.OutOrStdout()) }
-	return command
+	flags.IntVar(&o.AbsentCount, "absent", 0, "members that are always down, within the same budget")
+	flags.IntVar(&o.CrashedCount, "crashed", 0, "members that are down")
+	flags.IntVar(&o.PausedCount, "paused", 0, "members that pause 2 s before each sample time")
+	flags.IntVar(&o.SlowCount, "slow", 0, "members on slow links")
+	flags.BoolVar(&o.IsRotating, "rotate", false, "draw the crashed, paused and slow members anew in each round, within the budget; their faults start before or during the round")
+	flags.DurationVar(&o.FaultDuration, "pause", 12*time.Second, "length of each pause, and of each fault under --rotate, which ends after 60% of a period at most")
+	flags.Float64Var(&o.SlowLinks.BandwidthMbit, "slow-mbit", 1, "bandwidth of the slow links; 0 leaves it unchanged")
+	flags.DurationVar(&o.SlowLinks.Delay, "slow-delay", 0, "additional one-way delay of the slow links")
+	flags.Float64Var(&o.MassPauseShare, "mass-pause", 0, "share of the weight, such as 0.45, that pauses at once")
+	flags.Uint64Var(&o.MassPauseInterval, "mass-pause-every", 3, "rounds from one mass pause to the next")
 }
 
-func (o *benchOptions) validate() error {
-	switch faultyCounts := []int{o.byzantineCount, o.crashedCount, o.pausedCount, o.slowCount}; {
-	case o.runCount < 1 || o.roundCount < 1:
-		return fmt.Errorf("--runs is %d and --rounds is %d, expected at least 1 each", o.runCount, o.roundCount)
-	case o.topology != "wan5" && o.topology != "lan":
-		return fmt.Errorf("--topology is %q, expected wan5 or lan", o.topology)
-	case o.period < 100*time.Millisecond || o.pairCount < 1:
-		return fmt.Errorf("--period is %v and --pairs is %d, expected at least 100ms and 1", o.period, o.pairCount)
-	case !(o.lossProbability >= 0 && o.lossProbability <= 0.5):
-		return fmt.Errorf("--loss is %v, expected 0 to 0.5", o.lossProbability)
-	case slices.Min(faultyCounts) < 0 || o.byzantineCount+o.crashedCount+o.pausedCount+o.slowCount > o.memberCount:
-		return fmt.Errorf("--byzantine, --crashed, --paused and --slow are %v, expected counts that add up to at most --members %d", faultyCounts, o.memberCount)
+func (o *workloadOptions) validate() error {
+	base, faultyCounts := &o.Base, []int{o.ByzantineCount, o.AbsentCount, o.CrashedCount, o.PausedCount, o.SlowCount}
+	switch {
+	case base.Rounds < 1 || o.MassPauseInterval < 1:
+		return fmt.Errorf("--rounds is %d and --mass-pause-every is %d, expected at least 1 each", base.Rounds, o.MassPauseInterval)
+	case base.Period < 100*time.Millisecond || base.Committees[0].PairCount < 1:
+		return fmt.Errorf("--period is %v and --pairs is %d, expected at least 100ms and 1", base.Period, base.Committees[0].PairCount)
+	case !(base.LossProbability >= 0 && base.LossProbability <= 0.5 && o.MassPauseShare >= 0 && o.MassPauseShare <= 1):
+		return fmt.Errorf("--loss is %v and --mass-pause is %v, expected 0 to 0.5 and 0 to 1", base.LossProbability, o.MassPauseShare)
+	case o.FaultDuration <= 0 || min(o.SlowLinks.Delay, base.MaxClockOffset, base.Jitter) < 0:
+		return fmt.Errorf("--pause is %v, --slow-delay %v, --clock-offset %v and --jitter %v, expected a positive pause and no negative value", o.FaultDuration, o.SlowLinks.Delay, base.MaxClockOffset, base.Jitter)
+	case slices.Min(faultyCounts) < 0 || o.ByzantineCount+o.AbsentCount+o.CrashedCount+o.PausedCount+o.SlowCount > o.memberCount:
+		return fmt.Errorf("--byzantine, --absent, --crashed, --paused and --slow are %v, expected counts that add up to at most --members %d", faultyCounts, o.memberCount)
 	}
 	return checkMemberCount(o.memberCount)
 }
 
-func (o *benchOptions) buildConfig(seed uint64) (sim.Config, error) {
-	config := sim.NewConfig(o.memberCount)
-	config.Seed, config.Rounds, config.Period, config.Liveness = seed, o.roundCount, o.period, sim.LivenessNone
-	config.Jitter, config.BandwidthMbit, config.MaxClockOffset = o.jitter, o.bandwidthMbit, o.clockOffset
-	config.Committees[0].PairCount, config.Costs.Packet, config.LossProbability = o.pairCount, o.packetCost, o.lossProbability
-	if o.topology == "lan" {
-		config.GetDelay = sim.NewUniformDelay(100 * time.Microsecond)
-	}
-	config.Plan = byzantine.Plan{SkewBps: 500, FloodRate: 50}
-	for _, name := range o.behaviors {
-		behavior, err := byzantine.ParseBehavior(name)
-		if err != nil {
-			return config, fmt.Errorf("--behaviors: %w", err)
-		}
-		config.Plan.Behaviors = append(config.Plan.Behaviors, behavior)
-	}
-	if len(o.behaviors) == 0 {
-		config.Plan.Behaviors = byzantine.Behaviors
-	}
-	remaining := rand.New(rand.NewPCG(seed, 0)).Perm(o.memberCount)
-	takeNodes := func(count int) (nodes []int) {
-		nodes, remaining = remaining[:count], remaining[count:]
-		return nodes
-	}
-	config.Byzantine = takeNodes(o.byzantineCount)
-	config.Faults = []sim.Fault{
-		{At: o.period / 2, Nodes: takeNodes(o.crashedCount), Effect: sim.Crash{}},
-		{Nodes: takeNodes(o.slowCount), Effect: sim.SlowLinks{BandwidthMbit: o.slowMbit}},
-	}
-	paused := takeNodes(o.pausedCount)
-	for round := range o.roundCount {
-		config.Faults = append(config.Faults, sim.Fault{At: config.GetSampleTime(round+1) - 2*time.Second, Duration: o.pauseDuration, Nodes: paused, Effect: sim.Pause{}})
-	}
-	return config, nil
-}
-
-func (o *benchOptions) runBenchmark(out io.Writer) error {
+// completeWorkload validates the flags, and fills in the fields of the workload that derive from them.
+func (o *workloadOptions) completeWorkload() error {
 	if err := o.validate(); err != nil {
 		return err
 	}
-	measurements := make([]*sim.Measurement, o.runCount)
+	layout, err := topology.Find(o.topology)
+	if err != nil {
+		return fmt.Errorf("--topology: %w", err)
+	}
+	o.Base.GetDelay = func(from, to int) time.Duration { return max(layout.GetDelay(from, to), 100*time.Microsecond) }
+	o.Base.Committees[0].Weights = slices.Repeat([]uint64{1}, o.memberCount)
+	o.Base.Plan = byzantine.Plan{SkewBps: 500, FloodRate: 50}
+	for _, name := range o.behaviors {
+		behavior, err := byzantine.ParseBehavior(name)
+		if err != nil {
+			return fmt.Errorf("--behaviors: %w", err)
+		}
+		o.Base.Plan.Behaviors = append(o.Base.Plan.Behaviors, behavior)
+	}
+	if len(o.behaviors) == 0 {
+		o.Base.Plan.Behaviors = byzantine.Behaviors
+	}
+	return nil
+}
+
+// benchOptions are the flags of the bench command.
+type benchOptions struct {
+	workloadOptions
+	runCount int
+	seed     uint64
+	isTraced bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var o benchOptions
+	command := &cobra.Command{Use: "bench", Short: "Measure price age, inclusion and traffic in simulated time", Args: cobra.NoArgs}
+	o.addFlags(command)
+	command.Flags().IntVar(&o.runCount, "runs", 4, "runs, in parallel, each with its own seed and faulty members")
+	command.Flags().Uint64Var(&o.seed, "seed", 0, "seed of the first run")
+	command.Flags().BoolVar(&o.isTraced, "trace", false, "print every step of the first run")
+	command.RunE = func(command *cobra.Command, _ []string) error { return o.runBenchmark(command.OutOrStdout()) }
+	return command
+}
+
+func (o *benchOptions) runBenchmark(out io.Writer) error {
+	if o.runCount < 1 {
+		return fmt.Errorf("--runs is %d, expected at least 1", o.runCount)
+	}
+	if err := o.completeWorkload(); err != nil {
+		return err
+	}
+	measurements := make([]*workload.Measurement, o.runCount)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for run := range o.runCount {
-		group.Go(func() error {
-			config, err := o.buildConfig(o.seed + uint64(run))
-			if err != nil {
-				return err
-			}
+		group.Go(func() (err error) {
+			scenario := o.Draw(o.seed + uint64(run))
 			if o.isTraced && run == 0 {
-				config.Trace = out
+				scenario.Config.Trace = out
 			}
-			if measurements[run], err = sim.Measure(config); err != nil {
-				return fmt.Errorf("seed %d: %w", config.Seed, err)
+			if measurements[run], err = scenario.Measure(); err != nil {
+				return fmt.Errorf("seed %d: %w", scenario.Config.Seed, err)
 			}
 			return nil
 		})
@@ -141,13 +147,14 @@ func (o *benchOptions) runBenchmark(out io.Writer) error {
 	return nil
 }
 
-func printMeasurement(out io.Writer, m *sim.Measurement) {
+func printMeasurement(out io.Writer, m *workload.Measurement) {
 	for _, name := range slices.Sorted(maps.Keys(m.Counts)) {
 		fmt.Fprintf(out, "%10d %s\n", m.Counts[name], name)
 	}
-	fmt.Fprintf(out, "%-28s %10s %10s %10s %10s\n", "", "min", "p50", "p99", "max")
+	fmt.Fprintf(out, "%-30s %10s %10s %10s %10s\n", "", "min", "p50", "p99", "max")
 	for _, name := range slices.Sorted(maps.Keys(m.Samples)) {
 		samples := slices.Sorted(slices.Values(m.Samples[name]))
-		fmt.Fprintf(out, "%-28s %10.1f %10.1f %10.1f %10.1f\n", name, samples[0], samples[len(samples)/2], samples[len(samples)*99/100], samples[len(samples)-1])
+		fmt.Fprintf(out, "%-30s %10.1f %10.1f %10.1f %10.1f\n", name, samples[0], samples[len(samples)/2], samples[len(samples)*99/100], samples[len(samples)-1])
 	}
+	fmt.Fprintf(out, "slowest round: %s\n", m.SlowestRound)
 }

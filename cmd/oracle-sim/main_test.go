@@ -34,9 +34,9 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 		"run --members 3":              "--members is 3",
 		"run --workers 0":              "--workers is 0",
 		"trace first":                  `SEED is "first"`,
-		"bench --topology ring":        `--topology is "ring"`,
+		"bench --topology ring":        `unknown topology "ring"`,
 		"bench --behaviors unknown":    `behavior is "unknown"`,
-		"bench --crashed 121":          "[0 121 0 0]",
+		"bench --crashed 121":          "[0 0 121 0 0]",
 		"mutate unknown-mutation-name": "unknown-mutation-name",
 	} {
 		_, err := runCommand(t, commandLine)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/faulttest/topology"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
@@ -35,6 +36,8 @@ type Config struct {
 	// MaxClockOffset and MaxDriftPPM bound each node's constant clock error, in both directions.
 	MaxClockOffset time.Duration
 	MaxDriftPPM    int64
+	// ClockOffsets, if not nil, replaces the random offsets. It is indexed by node.
+	ClockOffsets []time.Duration
 
 	// Byzantine nodes follow Plan for the whole run. The simulator fills in Plan.Colluders.
 	Byzantine []int
@@ -88,16 +91,6 @@ type Costs struct {
 var TypicalCosts = Costs{Sync: time.Millisecond, Message: 10 * time.Microsecond, Sign: 25 * time.Microsecond,
 	Verify: 55 * time.Microsecond, SignShare: 200 * time.Microsecond, VerifyClaim: 1200 * time.Microsecond}
 
-// wan5RoundTripsMs has the regions us-east, us-west, eu, ap-northeast and ap-southeast.
-var wan5RoundTripsMs = [5][5]time.Duration{
-	{2, 65, 85, 150, 215}, {65, 2, 145, 100, 170}, {85, 145, 2, 225, 160}, {150, 100, 225, 2, 70}, {215, 170, 160, 70, 2},
-}
-
-// GetWAN5Delay returns the one-way delay when node i is in region i mod 5 of five regions.
-func GetWAN5Delay(from, to int) time.Duration {
-	return wan5RoundTripsMs[from%5][to%5] * time.Millisecond / 2
-}
-
 // NewUniformDelay returns a Config.GetDelay with one delay for all links.
 func NewUniformDelay(delay time.Duration) func(from, to int) time.Duration {
 	return func(int, int) time.Duration { return delay }
@@ -106,7 +99,7 @@ func NewUniformDelay(delay time.Duration) func(from, to int) time.Duration {
 // NewConfig returns a healthy network over five regions, with members of weight 1 and 30 s rounds.
 func NewConfig(memberCount int) Config {
 	return Config{Committees: []Committee{NewCommittee(memberCount, ListNodes(0, memberCount))}, Period: 30 * time.Second,
-		EpochRounds: 4, Rounds: 4, GetDelay: GetWAN5Delay, Costs: TypicalCosts}
+		EpochRounds: 4, Rounds: 4, GetDelay: topology.WAN5.GetDelay, Costs: TypicalCosts}
 }
 
 // NewCommittee returns a committee of two pairs in which members, out of nodeCount nodes, have weight 1.

@@ -246,8 +246,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	if rounds := output.Rounds[:countPerformed(StepRounds, len(output.Rounds))]; len(rounds) > 0 {
 		n.busyUntil += s.config.Costs.Sync
 		for _, published := range rounds {
-			s.checkPublication(n, published)
-			n.disk.rounds = append(n.disk.rounds, published)
+			n.disk.rounds = append(n.disk.rounds, s.checkPublication(n, published))
 		}
 	}
 	records := output.Records[:countPerformed(StepRecords, len(output.Records))]

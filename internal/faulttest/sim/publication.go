@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -8,8 +9,9 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
-// checkPublication checks a round that a node is about to store and serve.
-func (s *simulation) checkPublication(n *node, published replica.Published) {
+// checkPublication checks a round that a node is about to store and serve. It returns an equal
+// value that shares memory with the first publisher's, which keeps long runs small.
+func (s *simulation) checkPublication(n *node, published replica.Published) replica.Published {
 	round, header := published.Round, &published.Round.Header
 	if header.Height != n.disk.LatestHeight()+2 {
 		s.failf(InvariantOrder, "node %s stores height %d after height %d", n.name, header.Height, n.disk.LatestHeight())
@@ -26,7 +28,7 @@ func (s *simulation) checkPublication(n *node, published replica.Published) {
 		s.checkHandover(state, header, published.Transcript.Reveals)
 		state.header, state.finalHash = header, header.Hash()
 		s.openRound(header)
-		s.result.Rounds = append(s.result.Rounds, RoundResult{Round: round, Transcript: published.Transcript,
+		s.result.Rounds = append(s.result.Rounds, RoundResult{Round: round, Transcript: published.Transcript, encodedTranscript: published.Transcript.Encode(),
 			SampledAt: s.findSampleTime(published.Transcript.Reveals), SealView: s.heights[header.Height-1].finalView, StoredAt: map[int]time.Duration{}})
 	}
 	first := &s.result.Rounds[header.Height/2-1]
@@ -37,6 +39,14 @@ func (s *simulation) checkPublication(n *node, published replica.Published) {
 		first.StoredAt[n.id] = n.busyUntil
 	}
 	s.tracef(n, "publishes round %d at height %d: sealed %x, counted %x", header.Round, header.Height, []byte(header.Sealed), []byte(header.Counted))
+	if published.Transcript != nil {
+		if !bytes.Equal(published.Transcript.Encode(), first.encodedTranscript) {
+			s.failf(InvariantAgreement, "node %s stores other commits or reveals for round %d than its first publisher", n.name, header.Round)
+		}
+		published.Transcript = first.Transcript
+	}
+	published.Round = &chain.Round{Header: first.Round.Header, Certificate: round.Certificate, Results: first.Round.Results}
+	return published
 }
 
 // findSampleTime returns the median time at which the honest ones among reveals were sampled.

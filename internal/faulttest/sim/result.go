@@ -73,6 +73,8 @@ type RoundResult struct {
 	StoredAt map[int]time.Duration
 	// SealView is the view that finalized the seal.
 	SealView uint32
+
+	encodedTranscript []byte
 }
 
 // NodeResult is a node's state at the end, and its totals.
@@ -119,4 +121,31 @@ func (s *simulation) summarizeNodes() {
 		}
 		s.result.Nodes = append(s.result.Nodes, summary)
 	}
+}
+
+// HasNoPrice reports whether a pair of the round has no price.
+func (r *RoundResult) HasNoPrice() bool { return slices.Contains(r.Round.Results, chain.Result{}) }
+
+// listCounts returns what the run exercised, by name.
+func (r *Result) listCounts() map[string]int {
+	counts := map[string]int{"simulator events": r.EventCount, "crashes": r.CrashCount,
+		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds)}
+	for _, published := range r.Rounds {
+		header := &published.Round.Header
+		counts["rounds skipped"] += int(header.Round - header.PreviousRound - 1)
+		counts["rounds decided after view 0"] += int(min(1, published.SealView+published.Round.Certificate.View))
+		if header.IsHandover() {
+			counts["rounds with a handover"]++
+		}
+		if published.HasNoPrice() {
+			counts["rounds with a no_price"]++
+		}
+	}
+	for behavior, count := range r.Firings {
+		counts["behavior "+string(behavior)] = count
+	}
+	for name, count := range r.Events {
+		counts["event "+name] = count
+	}
+	return counts
 }

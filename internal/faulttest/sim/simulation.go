@@ -89,6 +89,9 @@ func (s *simulation) createNodes() {
 			driftPPM:    s.random.Int64N(2*s.config.MaxDriftPPM+1) - s.config.MaxDriftPPM,
 			links:       make([]link, len(ids)), mesh: make([]bool, s.idCount),
 			bandwidthMbit: s.config.BandwidthMbit, abstentionCounts: map[int]int{}}
+		if s.config.ClockOffsets != nil {
+			n.wallOffset = s.config.ClockOffsets[id]
+		}
 		if index != id {
 			n.name, n.twin, s.nodes[id].twin = n.name+"'", s.nodes[id], n
 		}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -46,20 +45,6 @@ func TestCheckerReportsRunsBeyondTheFaultAssumption(t *testing.T) {
 		require.NotNil(t, result.Violation, expected)
 		require.Equal(t, expected, result.Violation.Invariant, result.Violation.Detail)
 	}
-}
-
-func TestMeasuredPriceAgeFollowsDelayAndBandwidth(t *testing.T) {
-	measureAge := func(bandwidthMbit float64) float64 {
-		config := NewConfig(4)
-		config.GetDelay, config.Costs, config.BandwidthMbit = NewUniformDelay(50*time.Millisecond), Costs{}, bandwidthMbit
-		config.Committees[0].PairCount = 400
-		measurement, err := Measure(config)
-		require.NoError(t, err)
-		return slices.Max(measurement.Samples["price age, ms"])
-	}
-	require.InDelta(t, 5*50, measureAge(0), 1, "the healthy path is five one-way delays")
-	// Three reveals of 1.6 kB take 40 ms at 1 Mbit/s.
-	require.Greater(t, measureAge(1), 5*50+40.0)
 }
 
 func TestInvalidCommitteeIsAnError(t *testing.T) {
