@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 )
 
-// Price is a positive decimal of 8 significant digits from 1e-18 to 1e18. Codes order like the
-// values that they encode, and each value has one code.
+// Price is the wire code of a positive decimal of 8 significant digits from 1e-18 to 1e18. Codes
+// order like the values that they encode, and each value has one code. A code is not the number:
+// Value returns that.
 type Price uint32
 
 const (
@@ -105,6 +105,10 @@ func (p Price) Float64() float64 {
 		return math.NaN()
 	}
 	mantissa, exponent := p.Decimal()
+	return convertToFloat(uint64(mantissa), exponent)
+}
+
+func convertToFloat(mantissa uint64, exponent int) float64 {
 	if exponent < 0 {
 		return float64(mantissa) / math.Pow10(-exponent)
 	}
@@ -116,20 +120,7 @@ func (p Price) String() string {
 	if p == NoPrice {
 		return "no_price"
 	}
-	mantissa, exponent := p.Decimal()
-	for exponent < 0 && mantissa%10 == 0 {
-		mantissa /= 10
-		exponent++
-	}
-	digits := strconv.FormatUint(uint64(mantissa), 10)
-	switch pointIndex := len(digits) + exponent; {
-	case exponent >= 0:
-		return digits + strings.Repeat("0", exponent)
-	case pointIndex > 0:
-		return digits[:pointIndex] + "." + digits[pointIndex:]
-	default:
-		return "0." + strings.Repeat("0", -pointIndex) + digits
-	}
+	return p.Value().String()
 }
 
 // MarshalJSON writes a decimal string, or null for NoPrice.
