@@ -3,7 +3,10 @@
 // No quote value enters a log or an error.
 package stream
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // Quote is the top of one order book, with 0 < Bid <= Ask.
 type Quote struct {
@@ -18,13 +21,19 @@ type Quote struct {
 	ReceivedAt time.Time
 }
 
-// Handler receives a stream's events. Calls for one symbol are ordered, but calls from different
-// connections are concurrent. A call delays the connection's next message.
-type Handler interface {
+// QuoteHandler receives the events of symbols. Calls for one symbol are ordered, but calls from
+// different connections are concurrent. A call delays the connection's next message.
+type QuoteHandler interface {
 	HandleQuote(quote Quote)
 	// HandleWithdrawal reports that symbol has no quote until its next HandleQuote.
 	HandleWithdrawal(symbol string, reason Reason)
-	// HandleHeartbeat reports that every connection was delivering messages at an instant.
+}
+
+// Handler receives a Client's events.
+type Handler interface {
+	QuoteHandler
+	// HandleHeartbeat reports that every open connection has answered a ping sent at or after an
+	// instant, so all that the vendor sent before that instant has been delivered.
 	HandleHeartbeat(at time.Time)
 }
 
@@ -33,7 +42,7 @@ type Reason string
 
 // The values of Reason.
 const (
-	// ReasonMalformed is a message that does not follow the protocol.
+	// ReasonMalformed is a message that does not follow the protocol. It ends the connection, because it may hide an update.
 	ReasonMalformed Reason = "malformed"
 	// ReasonTooLarge is a message above Config.MaxMessageBytes, or an order book with too many levels.
 	ReasonTooLarge Reason = "too_large"
@@ -52,4 +61,22 @@ const (
 // DropReasons are the keys of Status.DropCounts.
 var DropReasons = []Reason{
 	ReasonMalformed, ReasonTooLarge, ReasonFlood, ReasonOutOfOrder, ReasonInvalidQuote, ReasonRejected, ReasonDisconnected,
+}
+
+// failure ends a connection. Its message never contains the URL or the vendor's bytes.
+type failure struct {
+	reason  Reason
+	message string
+	// retryAfter is the delay that the vendor has asked for.
+	retryAfter time.Duration
+}
+
+func (f *failure) Error() string { return f.message }
+
+// toFailure classifies any other error as the vendor closing the connection.
+func toFailure(err error) *failure {
+	if known, ok := errors.AsType[*failure](err); ok {
+		return known
+	}
+	return &failure{reason: ReasonDisconnected, message: "connection closed"}
 }

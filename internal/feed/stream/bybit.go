@@ -1,0 +1,68 @@
+package stream
+
+import (
+	"strings"
+	"time"
+)
+
+const bybitTopicPrefix = "orderbook.1."
+
+// Bybit allows 10 topics per request, 21,000 characters of topics per connection, and 500
+// connections per 5 minutes. One unlisted symbol fails its whole request.
+var bybitProtocol = protocol{
+	Vendor:               Vendor{URL: "wss://stream.bybit.com/v5/public/spot", SymbolFormat: "{BASE}{QUOTE}", HasTimestamps: true},
+	hasSnapshots:         true,
+	ping:                 `{"op":"ping"}`,
+	symbolsPerConnection: 500,
+	symbolsPerRequest:    10,
+	dialInterval:         time.Second,
+	requestBurst:         50,
+	requestInterval:      50 * time.Millisecond,
+	newRequest: func(symbols []string) any {
+		return object{"op": "subscribe", "args": mapSymbols(symbols, func(symbol string) string { return bybitTopicPrefix + symbol })}
+	},
+	decode: decodeBybit,
+}
+
+func decodeBybit(d *Decoder, text []byte) error {
+	var message struct {
+		Operation   string `json:"op"`
+		IsSuccess   bool   `json:"success"`
+		Text        string `json:"ret_msg"`
+		Topic       string `json:"topic"`
+		Type        string `json:"type"`
+		TimestampMs int64  `json:"ts"`
+		Data        struct {
+			Symbol   string  `json:"s"`
+			Bids     []level `json:"b"`
+			Asks     []level `json:"a"`
+			UpdateID uint64  `json:"u"`
+		} `json:"data"`
+	}
+	if err := unmarshalMessage(text, &message); err != nil {
+		return err
+	}
+	switch data := &message.Data; {
+	// The spot endpoint echoes the operation, and the others answer with pong.
+	case message.Operation == "ping" || message.Operation == "pong":
+		d.events.handlePong()
+	case message.Operation == "subscribe" && !message.IsSuccess:
+		return d.rejectSymbols(strings.ReplaceAll(message.Text, bybitTopicPrefix, " "))
+	case strings.HasPrefix(message.Topic, bybitTopicPrefix):
+		// Level 1 is documented as snapshots only, and a delta must not be read as one.
+		if message.Type != "snapshot" {
+			return errMalformed
+		}
+		if state := d.acceptUpdate(data.Symbol, data.UpdateID, toTime(message.TimestampMs)); state != nil {
+			d.deliverQuote(state, getFirstLevel(data.Bids), getFirstLevel(data.Asks))
+		}
+	}
+	return nil
+}
+
+func getFirstLevel(levels []level) level {
+	if len(levels) == 0 {
+		return level{}
+	}
+	return levels[0]
+}

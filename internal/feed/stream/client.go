@@ -1,0 +1,203 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	defaultMaxMessageBytes = 8 << 20
+	defaultMaxMessageRate  = 50_000
+	dialBurst              = 2
+)
+
+// Config describes one streaming source. Only Protocol is required.
+type Config struct {
+	Protocol string
+	// URL defaults to that of the protocol's Vendor.
+	URL string
+	// Transport replaces the network, for simulations.
+	Transport http.RoundTripper
+	// MaxMessageBytes defaults to 8 MiB, which holds Coinbase's largest order book.
+	MaxMessageBytes int64
+	// MaxMessageRate is per second and connection, and defaults to 50,000. Each 512 bytes count as a further message.
+	MaxMessageRate int
+	Logger         *slog.Logger
+}
+
+// Status describes a client's connections.
+type Status struct {
+	// IsConnected is true if every symbol has an open connection.
+	IsConnected bool
+	// Error is why a connection is down, and RetryAt is its next attempt.
+	Error                      string
+	RetryAt                    time.Time
+	MessageCount, ConnectCount uint64
+	DropCounts                 map[Reason]uint64
+}
+
+// Client keeps a set of symbols subscribed at one vendor. It is safe for concurrent use, and its
+// methods may be called from a Handler or under a lock that the Handler takes.
+type Client struct {
+	config      Config
+	protocol    *protocol
+	handler     Handler
+	httpClient  *http.Client
+	dialLimiter *rate.Limiter
+
+	messageCount, connectCount atomic.Uint64
+	dropCounts                 map[Reason]*atomic.Uint64
+	symbolsChanged             signal
+
+	// mutex is never held during a Handler call. It also guards the fields of shard and connection that say so.
+	mutex       sync.Mutex
+	symbols     []string
+	shards      []*shard
+	connections map[*connection]bool
+}
+
+// signal wakes one goroutine. Notifications that it has not yet received merge into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// New validates config. Nothing is dialed before Run.
+func New(config Config, handler Handler) (*Client, error) {
+	selected, err := findProtocol(config.Protocol)
+	if err != nil {
+		return nil, err
+	}
+	config.URL = cmp.Or(config.URL, selected.URL)
+	config.MaxMessageBytes = cmp.Or(config.MaxMessageBytes, defaultMaxMessageBytes)
+	config.MaxMessageRate = cmp.Or(config.MaxMessageRate, defaultMaxMessageRate)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	switch address, err := url.Parse(config.URL); {
+	case err != nil || address.Scheme != "ws" && address.Scheme != "wss" || address.Hostname() == "":
+		return nil, errors.New("url is not a ws:// or wss:// URL")
+	case config.MaxMessageBytes < 0 || config.MaxMessageRate < 0:
+		return nil, fmt.Errorf("message limits are %d bytes and %d per second, expected positive numbers", config.MaxMessageBytes, config.MaxMessageRate)
+	}
+	c := &Client{
+		config: config, protocol: selected, handler: handler, httpClient: newHTTPClient(config.Transport),
+		dialLimiter:    rate.NewLimiter(rate.Every(selected.dialInterval), dialBurst),
+		dropCounts:     map[Reason]*atomic.Uint64{},
+		symbolsChanged: newSignal(), connections: map[*connection]bool{},
+	}
+	for _, reason := range DropReasons {
+		c.dropCounts[reason] = new(atomic.Uint64)
+	}
+	return c, nil
+}
+
+// SetSymbols replaces the subscribed symbols without interrupting those that stay. The handler may
+// receive events of a removed symbol until its connection has been replaced.
+func (c *Client) SetSymbols(symbols []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.symbols = slices.Clone(symbols)
+	c.symbolsChanged.notify()
+}
+
+// Run connects and reconnects until ctx ends. It may be called once.
+func (c *Client) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.symbolsChanged:
+			for _, added := range c.assignSymbols() {
+				running.Go(func() { added.run(ctx) })
+			}
+		}
+	}
+}
+
+// assignSymbols never moves a symbol to another shard, and returns the shards that it has added.
+func (c *Client) assignSymbols() []*shard {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isUnassigned := make(map[string]bool, len(c.symbols))
+	for _, symbol := range c.symbols {
+		isUnassigned[symbol] = true
+	}
+	kept := make([][]string, len(c.shards))
+	for index, existing := range c.shards {
+		for _, symbol := range existing.symbols {
+			if isUnassigned[symbol] {
+				kept[index] = append(kept[index], symbol)
+				delete(isUnassigned, symbol)
+			}
+		}
+	}
+	unassigned := slices.Sorted(maps.Keys(isUnassigned))
+	for index := 0; index < len(kept) || len(unassigned) > 0; index++ {
+		var symbols []string
+		if index < len(kept) {
+			symbols = kept[index]
+		} else {
+			c.shards = append(c.shards, newShard(c))
+		}
+		addedCount := min(len(unassigned), c.protocol.symbolsPerConnection-len(symbols))
+		symbols, unassigned = append(symbols, unassigned[:addedCount]...), unassigned[addedCount:]
+		if target := c.shards[index]; !slices.Equal(symbols, target.symbols) {
+			target.symbols = symbols
+			target.symbolsChanged.notify()
+		}
+	}
+	return c.shards[len(kept):]
+}
+
+// Status returns the counters and the state of the connections.
+func (c *Client) Status() Status {
+	status := Status{MessageCount: c.messageCount.Load(), ConnectCount: c.connectCount.Load(), DropCounts: map[Reason]uint64{}}
+	for reason, count := range c.dropCounts {
+		status.DropCounts[reason] = count.Load()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isOpen := map[*shard]bool{}
+	for open := range c.connections {
+		isOpen[open.shard] = true
+	}
+	status.IsConnected = len(isOpen) > 0
+	for _, existing := range c.shards {
+		if len(existing.symbols) > 0 && !isOpen[existing] {
+			status.IsConnected, status.Error, status.RetryAt = false, existing.lastError, existing.retryAt
+		}
+	}
+	return status
+}
+
+// confirmConnection records the answer to a ping that was sent at an instant.
+func (c *Client) confirmConnection(confirmed *connection, at time.Time) {
+	c.mutex.Lock()
+	confirmed.confirmedAt = at
+	for open := range c.connections {
+		if open.confirmedAt.Before(at) {
+			at = open.confirmedAt
+		}
+	}
+	c.mutex.Unlock()
+	c.handler.HandleHeartbeat(at)
+}

@@ -1,0 +1,62 @@
+package stream
+
+import "time"
+
+// Kraken bans an address above 150 connections per 10 minutes, and asks for 5 s between attempts
+// after maintenance.
+var krakenProtocol = protocol{
+	Vendor:               Vendor{URL: "wss://ws.kraken.com/v2", SymbolFormat: "{BASE}/{QUOTE}", HasTimestamps: true},
+	hasSnapshots:         true,
+	ping:                 `{"method":"ping"}`,
+	symbolsPerConnection: 1000,
+	symbolsPerRequest:    100,
+	dialInterval:         5 * time.Second,
+	requestBurst:         10,
+	requestInterval:      time.Second,
+	newRequest: func(symbols []string) any {
+		// The default trigger is a trade, which would leave the bid and ask of a thin market behind.
+		return object{"method": "subscribe", "params": object{"channel": "ticker", "symbol": symbols, "event_trigger": "bbo"}}
+	},
+	decode: decodeKraken,
+}
+
+var errKrakenOffline = &failure{reason: ReasonDisconnected, message: "the vendor's trading engine is not online", retryAfter: 5 * time.Second}
+
+func decodeKraken(d *Decoder, text []byte) error {
+	var message struct {
+		Method  string `json:"method"`
+		Error   string `json:"error"`
+		Symbol  string `json:"symbol"`
+		Channel string `json:"channel"`
+		Data    []struct {
+			System    string    `json:"system"`
+			Symbol    string    `json:"symbol"`
+			Bid       decimal   `json:"bid"`
+			BidSize   decimal   `json:"bid_qty"`
+			Ask       decimal   `json:"ask"`
+			AskSize   decimal   `json:"ask_qty"`
+			Timestamp time.Time `json:"timestamp"`
+		} `json:"data"`
+	}
+	if err := unmarshalMessage(text, &message); err != nil {
+		return err
+	}
+	switch {
+	case message.Method == "pong":
+		d.events.handlePong()
+	case message.Error != "":
+		return d.rejectSymbols(message.Symbol + " " + message.Error)
+	case message.Channel == "status":
+		// In every other state no orders are matched, so the book is not a price.
+		if len(message.Data) > 0 && message.Data[0].System != "online" {
+			return errKrakenOffline
+		}
+	case message.Channel == "ticker":
+		for _, data := range message.Data {
+			if state := d.acceptUpdate(data.Symbol, 0, data.Timestamp); state != nil {
+				d.deliverQuote(state, level{data.Bid, data.BidSize}, level{data.Ask, data.AskSize})
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package stream
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// Vendor holds the defaults of a protocol.
+type Vendor struct {
+	URL string
+	// SymbolFormat spells a market with {BASE} and {QUOTE}.
+	SymbolFormat  string
+	HasTimestamps bool
+}
+
+// protocol is one exchange's API. Its limits leave a margin below the documented ones.
+type protocol struct {
+	Vendor
+	// hasSnapshots is true if a subscription is answered with the current quote.
+	hasSnapshots bool
+	// ping is the vendor's text message, or empty for a WebSocket ping frame.
+	ping string
+
+	symbolsPerConnection, symbolsPerRequest int
+	dialInterval                            time.Duration
+	// A connection sends requestBurst subscription requests at once, and then one per requestInterval.
+	requestBurst    int
+	requestInterval time.Duration
+
+	// newRequest returns the JSON value that subscribes to symbols.
+	newRequest func(symbols []string) any
+	decode     func(d *Decoder, message []byte) error
+}
+
+var protocols = map[string]*protocol{
+	"binance": &binanceProtocol, "bybit": &bybitProtocol, "coinbase": &coinbaseProtocol, "kraken": &krakenProtocol, "okx": &okxProtocol,
+}
+
+// Protocols returns the names of the supported protocols, sorted.
+func Protocols() []string { return slices.Sorted(maps.Keys(protocols)) }
+
+// Describe returns the defaults of a protocol, or false if it is unknown.
+func Describe(protocolName string) (Vendor, bool) {
+	if known, ok := protocols[protocolName]; ok {
+		return known.Vendor, true
+	}
+	return Vendor{}, false
+}
+
+func findProtocol(name string) (*protocol, error) {
+	if known, ok := protocols[name]; ok {
+		return known, nil
+	}
+	return nil, fmt.Errorf("stream is %.50q, expected one of %v", name, Protocols())
+}
+
+type object = map[string]any
+
+func mapSymbols[T any](symbols []string, convert func(symbol string) T) []T {
+	converted := make([]T, len(symbols))
+	for index, symbol := range symbols {
+		converted[index] = convert(symbol)
+	}
+	return converted
+}
+
+var errMalformed = &failure{reason: ReasonMalformed, message: "received a message that does not follow the protocol"}
+
+// unmarshalMessage discards the decoder's error, which may quote a price.
+func unmarshalMessage(message []byte, value any) error {
+	if json.Unmarshal(message, value) != nil {
+		return errMalformed
+	}
+	return nil
+}
+
+// decimal is a JSON number or a string that holds one. Any other value is NaN, which invalidates
+// one quote instead of the whole message.
+type decimal float64
+
+func (d *decimal) UnmarshalJSON(text []byte) error {
+	*d = parseDecimal(strings.Trim(string(text), `"`))
+	return nil
+}
+
+func parseDecimal(text string) decimal {
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsInf(value, 0) {
+		value = math.NaN()
+	}
+	return decimal(value)
+}
+
+// level is a price and the size offered at it.
+type level [2]decimal
+
+// toTime converts Unix milliseconds, of which 0 means none.
+func toTime(unixMs int64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMs)
+}
