@@ -115,6 +115,7 @@ func newHostCommand() *cobra.Command {
 	flags.IntVar(&options.HostIndex, "host-index", 0, "position of this host in --hosts, from 0")
 	flags.Int64Var(&genesisSeconds, "genesis-time", 0, "Unix seconds, equal on all hosts; round 1 is one period later")
 	flags.IntVar(&options.FirstPort, "first-port", defaultFirstPort, "node i listens on three ports from this one + 3i on")
+	flags.BoolVar(&options.EmulatesTopology, "emulate-topology", false, "apply the scenario's topology and loss_percent, for hosts on one local network")
 	flags.StringVar(&options.DataDirectory, "data", "", "directory for the nodes' homes and logs; those of an earlier run are replaced")
 	flags.StringVar(&options.OutputDirectory, "out", "", "directory for "+history.CompressedFileName)
 	addProfileFlag(command, &options)

@@ -1,4 +1,4 @@
-// Package check checks a recorded history against the nine invariants, and measures the run. It
+// Package check checks a recorded history against the twelve invariants, and measures the run. It
 // reads only the history, and derives the fault schedule and the true prices from the scenario in it.
 package check
 
@@ -15,7 +15,7 @@ import (
 	"github.com/pico-markets/oracle/internal/market"
 )
 
-// The values of Violation.Invariant: the nine invariants, and the promise about evidence.
+// The values of Violation.Invariant: the twelve invariants, and the promise about evidence.
 const (
 	agreement     = "agreement"
 	validity      = "validity"
@@ -26,7 +26,17 @@ const (
 	order         = "order"
 	deadline      = "deadline"
 	partition     = "partition"
+	freshness     = "freshness"
+	recovery      = "recovery"
+	boundedWork   = "bounded_work"
 	evidenceProof = "evidence"
+)
+
+var (
+	// generalInvariants have cases in every complete history, so a run without one fails.
+	generalInvariants = []string{agreement, validity, eligibility, secrecy, inclusion, durability, order, deadline, freshness, boundedWork}
+	// faultInvariants have cases only under certain faults. A scenario can require them in [expect_min].
+	faultInvariants = []string{partition, recovery, evidenceProof}
 )
 
 // hostClockTolerance bounds the clock differences between the hosts of one run.
@@ -69,6 +79,9 @@ func Check(h *history.History) (*Report, error) {
 	c.checkReads()
 	c.checkDeadlines()
 	c.checkPartitions()
+	c.checkFreshness()
+	c.checkRecovery()
+	c.checkMemory()
 	c.checkEvidence()
 	c.measureRounds()
 	c.measureRecovery()
@@ -78,6 +91,7 @@ func Check(h *history.History) (*Report, error) {
 		return nil, err
 	}
 	c.checkFaults()
+	c.checkCaseCounts()
 	slices.SortStableFunc(c.report.Violations, func(a, b history.Violation) int { return cmp.Compare(a.Round, b.Round) })
 	if err := c.report.checkExpectations(c.plan.Scenario); err != nil {
 		return nil, err
@@ -108,7 +122,7 @@ func newChecker(h *history.History) (*checker, error) {
 		c.clockTolerance = hostClockTolerance
 	}
 	if !c.isComplete {
-		c.addWarning("the histories of %d of %d hosts are missing", run.HostCount-len(h.Runs), run.HostCount)
+		c.addFailure("the histories of %d of %d hosts are missing, so no invariant is shown for their nodes", run.HostCount-len(h.Runs), run.HostCount)
 	}
 	c.timeline = newTimeline(plan, h.Processes)
 	c.market, err = market.New(plan.NewMarketConfig(c.genesisTime))
@@ -150,7 +164,7 @@ func (c *checker) validateHistory() (err error) {
 	}
 	for _, e := range c.Usages {
 		require("a usage of node", e.Node, 0, nodeCount)
-		require("a round trip count of", len(e.RoundTripsMs), 0, len(scenario.Regions)+1)
+		require("a round trip count of", len(e.RoundTripsMs), 0, len(c.plan.ListRegions())+1)
 	}
 	for _, e := range c.Receipts {
 		require("a receipt from node", e.Node, -min(1, e.Subscriber), nodeCount)
@@ -172,6 +186,13 @@ func (c *checker) validateHistory() (err error) {
 		require("evidence from node", e.Node, 0, nodeCount)
 	}
 	return err
+}
+
+// expect counts one case of invariant, and records a violation unless it holds.
+func (c *checker) expect(holds bool, invariant string, round uint64, format string, arguments ...any) {
+	if c.report.Cases[invariant]++; !holds {
+		c.addViolation(invariant, round, format, arguments...)
+	}
 }
 
 func (c *checker) addViolation(invariant string, round uint64, format string, arguments ...any) {
@@ -211,6 +232,19 @@ func (c *checker) checkFaults() {
 	for _, p := range c.Processes {
 		if p.State == history.Exited {
 			c.addFailure("node %d exited at %s: %s", p.Node, p.At, p.Detail)
+		}
+	}
+}
+
+// checkCaseCounts keeps a check that had nothing to judge from passing.
+func (c *checker) checkCaseCounts() {
+	for _, invariant := range slices.Concat(generalInvariants, faultInvariants) {
+		if c.report.Cases[invariant] > 0 {
+			continue
+		}
+		c.report.NotShown = append(c.report.NotShown, invariant)
+		if slices.Contains(generalInvariants, invariant) {
+			c.addFailure("%s is not shown: the history has no case of it", invariant)
 		}
 	}
 }

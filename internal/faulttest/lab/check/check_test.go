@@ -20,6 +20,7 @@ const (
 	// twoThirdsPartition leaves no quorum from 3.9 s to 6.9 s.
 	twoThirdsPartition = "[[fault]]\nround = 4\noffset = \"-100ms\"\nduration = \"3s\"\nkind = \"partition\"\nsides = [{ ids = [0, 1, 2, 3] }]\n"
 	byzantineMember    = "[[fault]]\nround = 1\nkind = \"byzantine\"\nbehaviors = [\"equivocate\"]\nselect = { ids = [5] }\n"
+	fastClock          = "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"1200ms\"\nmax = \"1200ms\"\nselect = { ids = [2] }"
 )
 
 // skipRounds jumps from round 3 to round next.
@@ -62,6 +63,25 @@ func delayRound(f *fixture) {
 	}
 }
 
+// delayReceipts makes nodes serve round 5 just after its deadline.
+func delayReceipts(nodes ...int) func(*fixture) {
+	return func(f *fixture) {
+		for _, receipt := range f.publishRest().findReceipts(5) {
+			if slices.Contains(nodes, receipt.Node) {
+				receipt.At = getTime(6, 1)
+			}
+		}
+	}
+}
+
+// restartMember restarts node 5 after round 2, and leaves it out of the rounds up to lastAbsentRound.
+func restartMember(lastAbsentRound uint64) func(*fixture) {
+	return func(f *fixture) {
+		f.publishRounds(2, chaintest.Options{}).publishRounds(lastAbsentRound, chaintest.Options{Absent: newBitmap(5)}).publishRest()
+		f.addRestart(5, getTime(2, 600), false)
+	}
+}
+
 func regressAfterRestart(losesDisk bool) func(*fixture) {
 	return func(f *fixture) {
 		f.publishRest().addRestart(0, getTime(5, 600), losesDisk)
@@ -71,11 +91,11 @@ func regressAfterRestart(losesDisk bool) func(*fixture) {
 
 func abstainOnPair(_, pair int) chain.Price { return chain.Price(pair) }
 
-// Each doctored history must break exactly the named invariant, and its legitimate neighbor none.
-func TestDoctoredHistories(t *testing.T) {
+// Each mutated history must break exactly the named invariant, and its legitimate neighbor none.
+func TestMutatedHistories(t *testing.T) {
 	for name, test := range map[string]struct {
 		expected, scenario string
-		doctor             func(*fixture)
+		mutate             func(*fixture)
 	}{
 		"healthy":               {"", "", func(f *fixture) { f.publishRest().addRead(getTime(3, 600), 3) }},
 		"two hashes":            {agreement, "", func(f *fixture) { f.publishRest().findReceipts(3)[4].Hash = "00" }},
@@ -91,6 +111,21 @@ func TestDoctoredHistories(t *testing.T) {
 
 		"reveal at two thirds of the votes": {secrecy, "", delayFinalizeVotes(2)},
 		"reveal at a quorum of the votes":   {"", "", delayFinalizeVotes(1)},
+
+		"votes in two views": {secrecy, "", func(f *fixture) {
+			for _, step := range f.publishRest().findSteps(5, history.StepFinalize)[:3] {
+				step.Detail = "1"
+			}
+		}},
+
+		"timestamp after every sample": {freshness, "", func(f *fixture) {
+			for _, report := range f.publishRest().Reports[:memberCount] {
+				report.At -= 100 * time.Millisecond
+			}
+		}},
+		"member that never counts again": {recovery, "", restartMember(roundCount)},
+		"member that counts again":       {"", "", restartMember(7)},
+		"memory growth":                  {boundedWork, "", func(f *fixture) { f.publishRest().Usages[0].PeakRSSBytes = 1e9 }},
 
 		"omitted commit":          {inclusion, "", omitEntry(1, chaintest.Options{Absent: newBitmap(5)}, 2)},
 		"omitted reveal":          {inclusion, "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 2)},
@@ -125,8 +160,16 @@ func TestDoctoredHistories(t *testing.T) {
 			f.publishRest()
 			f.Receipts = slices.DeleteFunc(f.Receipts, func(receipt *history.Receipt) bool { return receipt.Node == 1 })
 		}},
-		"skipped in a partition":      {"", twoThirdsPartition, func(f *fixture) { f.skipRounds(8) }},
-		"skipped long after the heal": {deadline, twoThirdsPartition, func(f *fixture) { f.skipRounds(11) }},
+		"only the Byzantine node is on time": {deadline, byzantineMember, delayReceipts(0, 1, 2, 3, 4)},
+		"one healthy node is late":           {deadline, "", delayReceipts(0)},
+		"only the Byzantine node is late":    {"", byzantineMember, delayReceipts(5)},
+		"node that is killed before the deadline": {"", "", func(f *fixture) {
+			delayReceipts(0)(f)
+			f.addRestart(0, getTime(5, 600), false)
+		}},
+		"nothing published beside one fast clock": {deadline, fastClock, func(*fixture) {}},
+		"skipped in a partition":                  {"", twoThirdsPartition, func(f *fixture) { f.skipRounds(8) }},
+		"skipped long after the heal":             {deadline, twoThirdsPartition, func(f *fixture) { f.skipRounds(11) }},
 
 		"published in a partition":  {partition, twoThirdsPartition, func(f *fixture) { f.publishRest() }},
 		"published across a bridge": {"", twoThirdsPartition + "bridge = { ids = [5] }", func(f *fixture) { f.publishRest() }},
@@ -141,9 +184,10 @@ func TestDoctoredHistories(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, test.scenario)
-			test.doctor(f)
+			test.mutate(f)
 			report := f.check(t)
 			require.Equal(t, test.expected == "", report.Passed, "%v %v", report.Violations, report.Failures)
+			require.Equal(t, test.expected == "", len(report.Violations) == 0, "%v", report.Failures)
 			for _, violation := range report.Violations {
 				require.Equal(t, test.expected, violation.Invariant, violation.Detail)
 			}
@@ -151,7 +195,45 @@ func TestDoctoredHistories(t *testing.T) {
 	}
 }
 
-func TestDoctoredRounds(t *testing.T) {
+func TestIncompleteHistoriesDoNotPass(t *testing.T) {
+	deleteSteps := func(kind string) func(*fixture) {
+		return func(f *fixture) {
+			f.Steps = slices.DeleteFunc(f.Steps, func(step *history.Step) bool { return step.Kind == kind })
+		}
+	}
+	for expected, mutate := range map[string]func(*fixture){
+		"secrecy is not shown":      deleteSteps(history.StepRelease),
+		"inclusion is not shown":    deleteSteps("freeze"),
+		"bounded_work is not shown": func(f *fixture) { f.Usages = nil },
+		"deadline is not shown": func(f *fixture) {
+			for node := range 2 {
+				f.Processes = append(f.Processes, &history.Process{Stamp: history.Stamp{Node: node}, State: history.Started})
+			}
+		},
+		"1 of 2 hosts are missing": func(f *fixture) { f.Audits, f.Runs[0].HostCount = f.Audits[:roundCount-1], 2 },
+		"1 reads failed although no fault explains it, the first at 3.6s from node 0": func(f *fixture) {
+			f.addRead(getTime(3, 600), 3).Error = "invalid signature"
+		},
+		"1 reads failed although no fault explains it, the first at 4s from node -1": func(f *fixture) {
+			f.Reads = []*history.Read{
+				{Stamp: history.Stamp{Node: history.UnknownNode, At: getTime(3, 600)}, Reader: 1, Round: 3, Price: f.Audits[2].Prices[0]},
+				{Stamp: history.Stamp{Node: history.UnknownNode, At: getTime(4, 0)}, Reader: 1, Error: "timeout"},
+			}
+		},
+	} {
+		f := newFixture(t, "").publishRest()
+		mutate(f)
+		report := f.check(t)
+		require.False(t, report.Passed, expected)
+		require.Empty(t, report.Violations, expected)
+		require.Contains(t, strings.Join(report.Failures, "\n"), expected)
+	}
+	report := newFixture(t, "").publishRest().check(t)
+	require.True(t, report.Passed)
+	require.Equal(t, faultInvariants, report.NotShown)
+}
+
+func TestMutatedRounds(t *testing.T) {
 	certifyResult := func(change func(*chain.Result)) func(*fixture, *AuditInput) {
 		return func(f *fixture, input *AuditInput) {
 			change(&input.Round.Results[1])
@@ -159,7 +241,7 @@ func TestDoctoredRounds(t *testing.T) {
 			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, 5)
 		}
 	}
-	for expected, doctor := range map[string]func(*fixture, *AuditInput){
+	for expected, mutate := range map[string]func(*fixture, *AuditInput){
 		"validity: outside the honest":   certifyResult(func(result *chain.Result) { result.Price += 3 }),
 		"validity: the counted reveals":  certifyResult(func(result *chain.Result) { result.Price++ }),
 		"validity: has result {no_price": certifyResult(func(result *chain.Result) { *result = chain.Result{} }),
@@ -181,7 +263,7 @@ func TestDoctoredRounds(t *testing.T) {
 		f := newFixture(t, byzantineMember)
 		input := f.buildRound(chaintest.Options{})
 		require.Empty(t, AuditRound(f.plan, input).Violations)
-		doctor(f, &input)
+		mutate(f, &input)
 		violations := AuditRound(f.plan, input).Violations
 		require.Len(t, violations, 1, expected)
 		invariant, detail, _ := strings.Cut(expected, ": ")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
-	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 )
 
 // restartAllowance is how long after reconnecting a restarted node may still refuse to serve its
@@ -24,10 +23,9 @@ func (c *checker) checkStreams() {
 			continue
 		}
 		key := client{receipt.Node, receipt.Subscriber}
-		if last := lastRounds[key]; receipt.Round != last+receipt.SkippedCount+1 {
-			c.addViolation(order, receipt.Round, "the stream of node %d, subscriber %d, delivered the round after round %d, and its header names round %d",
-				receipt.Node, receipt.Subscriber, last, receipt.Round-receipt.SkippedCount-1)
-		}
+		last := lastRounds[key]
+		c.expect(receipt.Round == last+receipt.SkippedCount+1, order, receipt.Round, "the stream of node %d, subscriber %d, delivered the round after round %d, and its header names round %d",
+			receipt.Node, receipt.Subscriber, last, receipt.Round-receipt.SkippedCount-1)
 		lastRounds[key] = receipt.Round
 	}
 }
@@ -67,12 +65,30 @@ func (c *checker) checkReads() {
 		}
 	}
 	c.report.ReadErrors, c.report.ReadLatencyMs = c.report.Reads-len(latencies), summarize(latencies)
+	var unexpected []*history.Read
 	for key := range reads {
-		c.checkNodeReads(key.node, reads[key], answers[key])
+		unexpected = append(unexpected, c.checkNodeReads(key.node, reads[key], answers[key])...)
+	}
+	if len(unexpected) > 0 {
+		first := slices.MinFunc(unexpected, func(a, b *history.Read) int { return cmp.Compare(a.At, b.At) })
+		c.addFailure("%d reads failed although no fault explains it, the first at %s from node %d: %s", len(unexpected), first.At, first.Node, first.Error)
 	}
 }
 
-func (c *checker) checkNodeReads(node int, reads []*history.Read, answers []answer) {
+// isReadExcused reports whether each node that read could have used was faulty, or had just restarted.
+func (c *checker) isReadExcused(read *history.Read) bool {
+	nodes := []int{read.Node}
+	if read.Node == history.UnknownNode {
+		nodes = c.plan.ListEndpoints(max(0, read.Reader-1))
+	}
+	span := interval{read.At, read.At + read.Latency + 1}
+	return !slices.ContainsFunc(nodes, func(node int) bool {
+		return !c.timeline.hasCondition(node, down|lostDisk|byzantine, span) && !c.timeline.hasRestarted(node, interval{span.start - restartAllowance, span.end})
+	})
+}
+
+// checkNodeReads returns the failed reads that break no invariant and have no excuse.
+func (c *checker) checkNodeReads(node int, reads []*history.Read, answers []answer) (unexpected []*history.Read) {
 	slices.SortFunc(reads, func(a, b *history.Read) int { return cmp.Compare(a.At, b.At) })
 	slices.SortFunc(answers, func(a, b answer) int { return cmp.Compare(a.at, b.at) })
 	own := &timeline{faults: slices.DeleteFunc(slices.Clone(c.timeline.faults), func(fault nodeFault) bool { return fault.node != node })}
@@ -90,38 +106,14 @@ func (c *checker) checkNodeReads(node int, reads []*history.Read, answers []answ
 			c.addViolation(durability, newest.round, "node %d served the round, and after a restart returned round %d as its newest", node, read.Round)
 		case read.Error == "" && read.Round < newest.round:
 			c.addViolation(order, newest.round, "node %d served the round, and at %s returned round %d as its newest", node, read.At, read.Round)
-		case read.Error == "" || node == history.UnknownNode || own.hasCondition(node, reconnecting, interval{read.At - restartAllowance, span.end}):
-		case c.timeline.findQuorum(c.getCommitteeAt(read.At), down, read.At) == nil:
-			c.addViolation(partition, newest.round, "without a quorum, node %d did not serve its last round at %s: %s", node, read.At, read.Error)
+		case read.Error != "" && c.isReadExcused(read):
+		case read.Error == "" && node == history.UnknownNode:
+		case c.timeline.restrict(interval{read.At, read.At + 1}).findQuorum(c.getCommitteeAt(read.At), down, read.At) == nil:
+			// The SDK may refuse a node's last round, if another node has served it a newer one.
+			c.expect(read.Error == "" || node == history.UnknownNode, partition, newest.round, "without a quorum, node %d did not serve its last round at %s: %s", node, read.At, read.Error)
+		case read.Error != "":
+			unexpected = append(unexpected, read)
 		}
 	}
-}
-
-// checkDeadlines requires every due round to be served by its deadline.
-func (c *checker) checkDeadlines() {
-	for _, r := range c.listPlannedRounds() {
-		if !r.isDue {
-			continue
-		}
-		c.report.RoundsDue++
-		switch {
-		case !r.isPublished():
-			c.addViolation(deadline, r.number, "the round was not published, although an honest quorum was connected")
-		case r.firstServed > r.deadline+c.clockTolerance:
-			c.addViolation(deadline, r.number, "the round was first served %s after its deadline", min(r.firstServed, c.end)-r.deadline)
-		default:
-			continue
-		}
-		c.report.DeadlineMisses++
-	}
-}
-
-// checkPartitions forbids a round that was both sampled and served while no quorum could form.
-func (c *checker) checkPartitions() {
-	for _, r := range c.rounds[1:] {
-		window := interval{min(r.sampled, r.firstServed) - c.clockTolerance, r.firstServed + c.clockTolerance}
-		if r.firstServed != scenario.Forever && c.timeline.restrict(window).isQuorumImpossible(r.committee, window) {
-			c.addViolation(partition, r.number, "the round was sampled at %s and served at %s, while no side held a quorum", r.sampled, r.firstServed)
-		}
-	}
+	return unexpected
 }

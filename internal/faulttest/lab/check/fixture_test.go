@@ -37,6 +37,7 @@ func newFixture(t testing.TB, scenarioSuffix string) *fixture {
 	require.NoError(t, err)
 	f.Runs = []*history.Run{{FormatVersion: history.FormatVersion, Scenario: plan.Text, GenesisTimeMs: genesisTimeMs, HostCount: 1,
 		CommitteeHashes: []chain.Hash{f.builder.Tip.Committee.Hash()}, Nodes: plan.Committees[0].Members}}
+	f.Usages = []*history.Usage{{Stamp: history.Stamp{Node: 1}, PeakRSSBytes: 1e6}}
 	for index := range plan.Faults {
 		f.Effects = append(f.Effects, &history.Effect{Fault: index, Count: 1})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
@@ -15,7 +16,8 @@ const warmUpRounds = 2
 
 func (c *checker) measureRounds() {
 	var ages, fractions, spreads []float64
-	var countedByRegion, healthyByRegion [len(scenario.Regions)]uint64
+	regions := c.plan.ListRegions()
+	countedByRegion, healthyByRegion := make([]uint64, len(regions)), make([]uint64, len(regions))
 	lastPublished := slices.IndexFunc(c.rounds, func(r *round) bool { return !slices.ContainsFunc(c.rounds[r.number:], (*round).isPublished) })
 	for _, r := range c.listPlannedRounds() {
 		row := RoundRow{Round: r.number, Published: r.isPublished(), Due: r.isDue}
@@ -52,12 +54,15 @@ func (c *checker) measureRounds() {
 				spreads = append(spreads, toMs(slices.Max(instants)-slices.Min(instants)))
 			}
 		}
+		if r.audit != nil && slices.Contains(r.audit.Prices, chain.NoPrice) {
+			c.report.NoPriceRounds++
+		}
 		c.report.Rounds = append(c.report.Rounds, row)
 	}
 	c.report.PriceAgeMs, c.report.CountedHonestWeightFraction, c.report.SamplingSpreadMs = summarize(ages), summarize(fractions), summarize(spreads)
 	for region, healthy := range healthyByRegion {
 		if healthy > 0 {
-			c.report.CountedWeightByRegion[scenario.Regions[region]] = float64(countedByRegion[region]) / float64(healthy)
+			c.report.CountedWeightByRegion[regions[region]] = float64(countedByRegion[region]) / float64(healthy)
 		}
 	}
 }
@@ -73,12 +78,9 @@ func (c *checker) measureAges(r *round) (ages []float64) {
 			served, verification = receipt.At, receipt.Verification
 		}
 		wait := interval{r.firstServed, served + 1}
-		isCutOff := slices.ContainsFunc(faults.partitions, func(o *scenario.Occurrence) bool { return wait.contains(o.Start) })
-		if !isHealthy || !c.isRecorded[node] || isCutOff || faults.hasCondition(node, anyCondition, wait) {
+		isPartitioned := slices.ContainsFunc(faults.partitions, func(o *scenario.Occurrence) bool { return wait.contains(o.Start) })
+		if !isHealthy || !c.isRecorded[node] || isPartitioned || faults.hasCondition(node, anyCondition, wait) {
 			continue
-		}
-		if r.receipts[node] == nil && c.end-r.firstServed > c.period+reconnectAllowance {
-			c.addViolation(deadline, r.number, "healthy node %d never served the round", node)
 		}
 		ages = append(ages, toMs(served+verification-origin))
 	}
@@ -166,7 +168,7 @@ func (c *checker) measureUsage() {
 		}
 		for region, roundTrip := range lastRoundTrips {
 			if own := c.plan.GetRegion(node); roundTrip > 0 {
-				name := scenario.Regions[min(own, region)] + "/" + scenario.Regions[max(own, region)]
+				name := c.plan.ListRegions()[min(own, region)] + "/" + c.plan.ListRegions()[max(own, region)]
 				roundTrips[name] = append(roundTrips[name], roundTrip)
 			}
 		}

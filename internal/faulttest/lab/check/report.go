@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -19,7 +20,8 @@ import (
 const (
 	reportFormatVersion = 1
 	// summaryLineLimit bounds each list in the summary.
-	summaryLineLimit = 10
+	summaryLineLimit  = 10
+	slowestRoundCount = 3
 )
 
 // Distribution summarizes a sample by nearest rank. All fields are 0 for an empty one.
@@ -38,10 +40,14 @@ type Report struct {
 	Violations    []history.Violation `json:"violations"`
 	Failures      []string            `json:"failures"`
 	Warnings      []string            `json:"warnings"`
+	Cases         map[string]int      `json:"cases"`
+	NotShown      []string            `json:"not_shown"`
 
 	RoundsPublished          int          `json:"rounds_published"`
 	RoundsSkipped            int          `json:"rounds_skipped"`
 	RoundsDue                int          `json:"rounds_due"`
+	DueFraction              float64      `json:"due_fraction"`
+	NoPriceRounds            int          `json:"no_price_rounds"`
 	DeadlineMisses           int          `json:"deadline_misses"`
 	Handovers                int          `json:"handovers"`
 	NoPriceFraction          float64      `json:"no_price_fraction"`
@@ -96,8 +102,11 @@ type RoundRow struct {
 
 func newReport(plan *scenario.Plan) *Report {
 	report := &Report{FormatVersion: reportFormatVersion, Violations: []history.Violation{}, Failures: []string{}, Warnings: []string{},
-		CountedWeightByRegion: map[string]float64{}, PhaseMs: map[string]Distribution{}, FreezeCounts: map[string]int{},
+		Cases: map[string]int{}, NotShown: []string{}, CountedWeightByRegion: map[string]float64{}, PhaseMs: map[string]Distribution{}, FreezeCounts: map[string]int{},
 		RoundTripMs: map[string]float64{}, BehaviorFirings: map[string]uint64{}, Faults: make([]FaultRow, len(plan.Faults))}
+	for _, invariant := range slices.Concat(generalInvariants, faultInvariants) {
+		report.Cases[invariant] = 0
+	}
 	period, end := float64(plan.Network.Period.Duration), plan.GetEnd()
 	for _, o := range plan.Occurrences {
 		row, spanEnd := &report.Faults[o.FaultIndex], min(o.End, end)
@@ -150,7 +159,7 @@ func (r *Report) checkExpectations(s *scenario.Scenario) error {
 				return fmt.Errorf("%s.%q is not a numeric field of report.json", section.name, path)
 			}
 			if count := gjson.GetBytes(data, parent+".count"); count.Exists() && count.Int() == 0 {
-				r.Warnings = append(r.Warnings, fmt.Sprintf("%s has no samples, so its bound checks nothing", path))
+				r.Failures = append(r.Failures, fmt.Sprintf("%s has no samples, so its bound checks nothing", path))
 			}
 			if section.sign*field.Float() > section.sign*bound {
 				r.Failures = append(r.Failures, fmt.Sprintf("%s is %v, expected %s %v", path, field.Float(), section.relation, bound))
@@ -160,6 +169,15 @@ func (r *Report) checkExpectations(s *scenario.Scenario) error {
 	return nil
 }
 
+func (r *Report) formatSlowestRounds() string {
+	rows := slices.SortedStableFunc(slices.Values(r.Rounds), func(a, b RoundRow) int { return cmp.Compare(b.PriceAgeMs.Max, a.PriceAgeMs.Max) })
+	var parts []string
+	for _, row := range rows[:min(len(rows), slowestRoundCount)] {
+		parts = append(parts, fmt.Sprintf("%d (first node %.0f ms, last %.0f ms)", row.Round, row.PriceAgeMs.Min, row.PriceAgeMs.Max))
+	}
+	return strings.Join(parts, ", ")
+}
+
 // WriteSummary prints the main figures and the reasons for a failure.
 func (r *Report) WriteSummary(output io.Writer) {
 	printRow := func(name, format string, arguments ...any) {
@@ -167,6 +185,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	printRow("rounds", "%d published, %d skipped, %d due, %d deadline misses, %d handovers", r.RoundsPublished, r.RoundsSkipped, r.RoundsDue, r.DeadlineMisses, r.Handovers)
 	printRow("price age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms; recovery %.0f ms", r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.PriceAgeMs.Max, r.RecoveryMs)
+	printRow("slowest rounds", "%s", r.formatSlowestRounds())
 	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max, 100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
 	printRow("honest members", "counted weight p50 %.1f%%, min %.1f%%; sampling spread max %.0f ms", 100*r.CountedHonestWeightFraction.P50, 100*r.CountedHonestWeightFraction.Min, r.SamplingSpreadMs.Max)
 	printRow("per validator", "per round p50 %.1f ms CPU, %.0f ms waiting for a core, %.0f kB sent; peak RSS max %.0f MB",
@@ -189,6 +208,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		if len(lines) > summaryLineLimit {
 			printRow(name, "%d more in report.json", len(lines)-summaryLineLimit)
 		}
+	}
+	if len(r.NotShown) > 0 {
+		printRow("not shown", "%s", strings.Join(r.NotShown, ", "))
 	}
 	printList("warning", r.Warnings)
 	printList("VIOLATION", violations)

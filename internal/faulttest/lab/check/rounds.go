@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,8 +29,10 @@ type round struct {
 	// sampled is the median instant of those reports, or the scheduled time.
 	sampled  time.Duration
 	deadline time.Duration
+	// start is the earliest time at which an honest member can sample.
+	start time.Duration
 	// isConnected means that an honest quorum was connected until the round was served or due.
-	// isDue also requires the honest clocks to differ by at most one period.
+	// isDue also requires the clocks of such a quorum to differ by at most one period.
 	isConnected, isDue bool
 	// isHealthy marks, by node, the members and gateways that were free of faults and connected to that quorum.
 	isHealthy []bool
@@ -92,10 +96,15 @@ func (c *checker) indexRounds() {
 }
 
 func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports []*history.Report) {
-	slowest, fastest := c.findClockRange(r, skews)
+	clocks := c.findClockRanges(r, skews)
+	var slowest, fastest time.Duration
+	if ranges := slices.Collect(maps.Values(clocks)); len(ranges) > 0 {
+		slowest = slices.MinFunc(ranges, func(a, b interval) int { return cmp.Compare(a.start, b.start) }).start
+		fastest = slices.MaxFunc(ranges, func(a, b interval) int { return cmp.Compare(a.end, b.end) }).end
+	}
 	r.deadline = r.scheduled + c.period - slowest
-	start := min(r.scheduled, r.scheduled-fastest, r.firstServed-1)
-	r.conditions = c.timeline.collectConditions(interval{start - c.period, min(r.firstServed, c.end)})
+	r.start = min(r.scheduled, r.scheduled-fastest, r.firstServed-1)
+	r.conditions = c.timeline.collectConditions(interval{r.start - c.period, min(r.firstServed, c.end)})
 	r.reports, r.sampled = map[int]*history.Report{}, r.scheduled
 	var instants []time.Duration
 	for _, report := range reports {
@@ -107,36 +116,45 @@ func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports 
 		r.sampled = instants[(len(instants)-1)/2]
 	}
 
-	window := interval{start, max(start+1, min(r.firstServed, r.deadline))}
-	faults := c.timeline.restrict(interval{start, max(window.end, r.deadline)})
-	r.isConnected, r.isHealthy = true, make([]bool, c.plan.NodeCount())
-	for node := range r.isHealthy {
-		r.isHealthy[node] = r.committee.Weights[node] > 0 || c.plan.IsGateway(node)
+	r.isHealthy, r.isConnected = c.findHealthyNodes(r, min(r.firstServed, r.deadline))
+	// The members whose clocks are more than a period from the others' count as faulty.
+	areClocksClose := fastest-slowest <= c.period || slices.ContainsFunc(r.committee.Members, func(pivot int) bool {
+		window := interval{clocks[pivot].start, clocks[pivot].start + c.period}
+		return isQuorum(sumWeights(r.committee, func(node int) bool { return r.isHealthy[node] && window.covers(clocks[node]) }), r.committee.TotalWeight)
+	})
+	r.isDue = r.isConnected && areClocksClose && r.deadline <= c.end
+}
+
+// findHealthyNodes marks the members and gateways that were free of faults and connected to an honest
+// quorum from the start of r until end. isConnected reports whether there was such a quorum throughout.
+func (c *checker) findHealthyNodes(r *round, end time.Duration) (isHealthy []bool, isConnected bool) {
+	window := interval{r.start, max(r.start+1, end)}
+	faults := c.timeline.restrict(window)
+	isHealthy, isConnected = make([]bool, c.plan.NodeCount()), true
+	for node, conditions := range faults.collectConditions(window) {
+		isHealthy[node] = conditions == 0 && (r.committee.Weights[node] > 0 || c.plan.IsGateway(node))
 	}
 	for _, at := range faults.listChanges(window) {
 		group := faults.findQuorum(r.committee, unavailable, at)
 		// Until its handover is served, the previous committee holds the round back.
-		inOffice := c.getCommitteeAt(at)
-		r.isConnected = r.isConnected && group != nil && (inOffice == r.committee || faults.findQuorum(inOffice, unavailable, at) != nil)
-		for node := range r.isHealthy {
-			r.isHealthy[node] = r.isHealthy[node] && group != nil && group[node]
+		activeCommittee := c.getCommitteeAt(min(at, r.firstServed-1))
+		isConnected = isConnected && group != nil && (activeCommittee == r.committee || faults.findQuorum(activeCommittee, unavailable, at) != nil)
+		for node := range isHealthy {
+			isHealthy[node] = isHealthy[node] && group != nil && group[node]
 		}
 	}
-	for node, conditions := range faults.collectConditions(window) {
-		r.isHealthy[node] = r.isHealthy[node] && conditions == 0
-	}
-	r.isDue = r.isConnected && fastest-slowest <= c.period && r.deadline <= c.end
+	return isHealthy, isConnected
 }
 
-// findClockRange returns the least and greatest clock offset of an honest member around r. A step
+// findClockRanges returns the least and greatest clock offset of each honest member around r. A step
 // affects rounds as far away as it is large, so the window includes every step that can matter.
-func (c *checker) findClockRange(r *round, skews []*scenario.Occurrence) (slowest, fastest time.Duration) {
+func (c *checker) findClockRanges(r *round, skews []*scenario.Occurrence) map[int]interval {
 	var largest time.Duration
 	for _, o := range skews {
 		largest = max(largest, o.Min.Abs(), o.Max.Abs())
 	}
 	if largest == 0 {
-		return 0, 0
+		return nil
 	}
 	window := interval{r.scheduled - largest - c.period, r.scheduled + largest + c.period}
 	skews = slices.DeleteFunc(slices.Clone(skews), func(o *scenario.Occurrence) bool { return !window.overlaps(interval{o.Start, o.End}) })
@@ -145,18 +163,17 @@ func (c *checker) findClockRange(r *round, skews []*scenario.Occurrence) (slowes
 		times = append(times, max(o.Start, window.start), min(o.End, window.end))
 	}
 	conditions := c.timeline.collectConditions(interval{r.scheduled, r.scheduled + 1})
-	var offsets []time.Duration
+	ranges := map[int]interval{}
 	for _, node := range r.committee.Members {
+		var offsets []time.Duration
 		for _, at := range times {
-			if conditions[node]&byzantine == 0 {
-				offsets = append(offsets, scenario.SumClockOffsets(skews, node, at))
-			}
+			offsets = append(offsets, scenario.SumClockOffsets(skews, node, at))
+		}
+		if conditions[node]&byzantine == 0 {
+			ranges[node] = interval{slices.Min(offsets), slices.Max(offsets)}
 		}
 	}
-	if len(offsets) == 0 {
-		return 0, 0
-	}
-	return slices.Min(offsets), slices.Max(offsets)
+	return ranges
 }
 
 // indexByHeight maps the seal height and the price height of each audited round to it.

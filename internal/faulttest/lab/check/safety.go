@@ -12,6 +12,9 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
+// freshnessTolerance covers the time between a node's reading of its clock and the trace of its sample.
+const freshnessTolerance = 50 * time.Millisecond
+
 func (c *checker) isEverByzantine(node int, until time.Duration) bool {
 	return c.timeline.hasCondition(node, byzantine, interval{-scenario.Forever, until})
 }
@@ -20,12 +23,17 @@ func (c *checker) isEverByzantine(node int, until time.Duration) bool {
 func (c *checker) checkAgreement() {
 	hashes := map[uint64]history.Digest{}
 	compareHash := func(node int, number uint64, hash history.Digest) {
-		if hashes[number] = cmp.Or(hashes[number], hash); hashes[number] != hash {
-			c.addViolation(agreement, number, "node %d served hash %s, another answer has %s", node, hash, hashes[number])
+		if earlier, isKnown := hashes[number]; isKnown {
+			c.expect(hash == earlier, agreement, number, "node %d served hash %s, another answer has %s", node, hash, earlier)
+		} else {
+			hashes[number] = hash
 		}
 	}
 	for _, audit := range c.Audits {
 		compareHash(audit.Node, audit.Header.Round, history.NewDigest(audit.Header.Hash()))
+		if audit.Commits != nil {
+			c.report.Cases[validity]++
+		}
 		for _, violation := range audit.Violations {
 			c.addViolation(violation.Invariant, violation.Round, "%s", violation.Detail)
 		}
@@ -54,8 +62,8 @@ func (c *checker) checkAgreement() {
 func (c *checker) checkChain() {
 	var previous *round
 	for _, r := range c.rounds[1:] {
-		if r.audit == nil && r.firstServed < c.end && c.isComplete {
-			c.addViolation(durability, r.number, "the round was served at %s, and no node has it after the run", r.firstServed)
+		if r.firstServed < c.end && c.isComplete {
+			c.expect(r.audit != nil, durability, r.number, "the round was served at %s, and no node has it after the run", r.firstServed)
 		}
 		if r.audit != nil {
 			c.checkLink(previous, r)
@@ -108,14 +116,14 @@ func (c *checker) checkReports() {
 	for _, r := range c.published {
 		for index, commit := range r.audit.Commits {
 			node := r.committee.Members[index]
-			if commit != "" && c.isRecorded[node] && r.conditions[node]&byzantine == 0 && !isLogged[key{node, r.audit.Header.Height - 1, commit}] {
-				c.addViolation(eligibility, r.number, "the seal holds commit %s, which honest node %d never made", commit, node)
+			if commit != "" && c.isRecorded[node] && r.conditions[node]&byzantine == 0 {
+				c.expect(isLogged[key{node, r.audit.Header.Height - 1, commit}], eligibility, r.number, "the seal holds commit %s, which honest node %d never made", commit, node)
 			}
 		}
 	}
 }
 
-// checkSecrecy requires finalize votes of quorum weight on a seal before an honest report leaves its node.
+// checkSecrecy requires finalize votes of quorum weight, in one view of a seal, before an honest report leaves its node.
 func (c *checker) checkSecrecy() {
 	votes, releases := map[uint64][]*history.Step{}, map[uint64][]*history.Step{}
 	for _, step := range c.Steps {
@@ -140,17 +148,45 @@ func (c *checker) checkSecrecy() {
 			continue
 		}
 		first := slices.MinFunc(steps, func(a, b *history.Step) int { return cmp.Compare(a.At, b.At) })
-		hasVoted := map[int]bool{}
+		// Without any vote, the Byzantine and the unrecorded members may still be a quorum.
+		votersByView := map[string]map[int]bool{"": {}}
 		for _, vote := range votes[height] {
-			hasVoted[vote.Node] = hasVoted[vote.Node] || vote.At <= first.At+c.clockTolerance
+			if votersByView[vote.Detail] == nil {
+				votersByView[vote.Detail] = map[int]bool{}
+			}
+			if vote.At <= first.At+c.clockTolerance {
+				votersByView[vote.Detail][vote.Node] = true
+			}
 		}
-		weight := sumWeights(r.committee, func(node int) bool {
-			return hasVoted[node] || !c.isRecorded[node] || r.conditions[node]&byzantine != 0
-		})
-		if !isQuorum(weight, r.committee.TotalWeight) {
-			c.addViolation(secrecy, r.number, "the report of node %d for height %d left it at %s, when at most weight %d of %d had voted to finalize the seal",
-				first.Node, height, first.At, weight, r.committee.TotalWeight)
+		var weight uint64
+		for _, hasVoted := range votersByView {
+			weight = max(weight, sumWeights(r.committee, func(node int) bool {
+				return hasVoted[node] || !c.isRecorded[node] || r.conditions[node]&byzantine != 0
+			}))
 		}
+		c.expect(isQuorum(weight, r.committee.TotalWeight), secrecy, r.number, "the report of node %d for height %d left it at %s, when at most weight %d of %d had voted to finalize the seal",
+			first.Node, height, first.At, weight, r.committee.TotalWeight)
+	}
+}
+
+// checkFreshness forbids a priced round whose timestamp is later than every honest sample that counted in it.
+func (c *checker) checkFreshness() {
+	skews := c.plan.FilterOccurrences(scenario.ClockSkew)
+	var parentMs int64
+	for _, r := range c.published {
+		header, newest := &r.audit.Header, -scenario.Forever
+		for index, node := range r.committee.Members {
+			if report := r.reports[node]; report != nil && header.Counted.Has(index) {
+				newest = max(newest, report.At+max(0, scenario.SumClockOffsets(skews, node, report.At), scenario.SumClockOffsets(skews, node, report.At-freshnessTolerance)))
+			}
+		}
+		// Timestamps must increase, also after the clocks have stepped back.
+		isRaised := len(skews) > 0 && header.TimestampMs == parentMs+1
+		if isPriced := slices.Max(r.audit.Prices) != chain.NoPrice; isPriced && !isRaised && newest > -scenario.Forever && c.isComplete {
+			lead := time.UnixMilli(header.TimestampMs).Sub(c.genesisTime) - newest
+			c.expect(lead <= freshnessTolerance, freshness, r.number, "timestamp_ms is %s later than the newest counted honest sample", lead)
+		}
+		parentMs = header.TimestampMs
 	}
 }
 
@@ -186,12 +222,17 @@ func (c *checker) checkInclusion() {
 			if wire.IsSealHeight(height) {
 				isIncluded = r.audit.Commits == nil || r.audit.Commits[index] != ""
 			}
-			if isIncluded || !isReliable(node) {
+			if !isReliable(node) {
 				continue
 			}
-			weight := sumWeights(r.committee, func(witness int) bool { return isReliable(witness) && freezes[height][witness].Has(index) })
+			var weight uint64
+			for witness, received := range freezes[height] {
+				if received.Has(index) && isReliable(witness) {
+					weight += r.committee.Weights[witness]
+				}
+			}
 			if 3*weight >= r.committee.TotalWeight {
-				c.addViolation(inclusion, r.number, "height %d omits the entry of node %d, which reached honest weight %d of %d before the freeze", height, node, weight, r.committee.TotalWeight)
+				c.expect(isIncluded, inclusion, r.number, "height %d omits the entry of node %d, which reached honest weight %d of %d before the freeze", height, node, weight, r.committee.TotalWeight)
 			}
 		}
 	}
@@ -223,9 +264,8 @@ func (c *checker) checkEvidence() {
 		}
 		node := committee.Members[e.Member]
 		accused[node] = true
-		if c.isRecorded[node] && !c.timeline.hasCondition(node, byzantine|lostDisk, interval{-scenario.Forever, until}) {
-			c.addViolation(evidenceProof, number, "node %d serves evidence against node %d, which is honest and has an intact disk", e.Node, node)
-		}
+		isFaulty := !c.isRecorded[node] || c.timeline.hasCondition(node, byzantine|lostDisk, interval{-scenario.Forever, until})
+		c.expect(isFaulty, evidenceProof, number, "node %d serves evidence against node %d, which is honest and has an intact disk", e.Node, node)
 	}
 	c.report.AccusedMembers = len(accused)
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// reconnectAllowance is how long after a heal, a resume or a restart a node does not yet count as connected.
 	reconnectAllowance = 3 * time.Second
+	// catchUpAllowance extends that of a restart for each round that the node lacks.
+	catchUpAllowance = 20 * time.Millisecond
 	// messageDelayCount is the number of one-way delays in a round with one failed view.
 	messageDelayCount = 8
 )
@@ -54,6 +56,8 @@ type timeline struct {
 	partitions []*scenario.Occurrence
 	// healDelay extends every partition.
 	healDelay time.Duration
+	// restarts holds the events in which a process began to listen after a kill.
+	restarts []*history.Process
 }
 
 func newTimeline(plan *scenario.Plan, processes []*history.Process) *timeline {
@@ -77,6 +81,8 @@ func newTimeline(plan *scenario.Plan, processes []*history.Process) *timeline {
 	}
 	// open lists each node's faults whose end is not yet known.
 	open := map[int][]int{}
+	// stoppedAt is the time up to which a node has the rounds.
+	stoppedAt, isListening := map[int]time.Duration{}, map[int]bool{}
 	for _, p := range slices.SortedStableFunc(slices.Values(processes), func(a, b *history.Process) int { return cmp.Compare(a.At, b.At) }) {
 		if _, isKnown := open[p.Node]; !isKnown && p.State == history.Started {
 			open[p.Node] = []int{len(t.faults)}
@@ -87,11 +93,23 @@ func newTimeline(plan *scenario.Plan, processes []*history.Process) *timeline {
 		case history.Started:
 			ends[down] = p.At
 		case history.Resumed:
-			ends[down] = p.At
-			fallthrough
+			// A short pause leaves the connections open, and the node has only its backlog to process.
+			ends[down], ends[reconnecting] = p.At, p.At+min(reconnectAllowance, (p.At-stoppedAt[p.Node])/3)
+			if !isListening[p.Node] {
+				delete(ends, reconnecting)
+			}
 		case history.Listening:
-			ends[reconnecting], ends[lostDisk] = p.At+reconnectAllowance, p.At+reconnectAllowance+2*period
+			if _, hasStopped := stoppedAt[p.Node]; hasStopped {
+				t.restarts = append(t.restarts, p)
+			}
+			isListening[p.Node] = true
+			connected := p.At + reconnectAllowance + max(0, p.At-stoppedAt[p.Node])/period*catchUpAllowance
+			ends[reconnecting], ends[lostDisk] = connected, connected+2*period
 		default:
+			isListening[p.Node] = isListening[p.Node] && p.State == history.Paused
+			if stoppedAt[p.Node] = p.At; p.LosesDisk {
+				stoppedAt[p.Node] = 0
+			}
 			for _, state := range []condition{down, reconnecting, lostDisk} {
 				if state != lostDisk || p.LosesDisk {
 					open[p.Node] = append(open[p.Node], len(t.faults))
@@ -144,6 +162,13 @@ func (t *timeline) collectConditions(window interval) []condition {
 func (t *timeline) hasCondition(node int, mask condition, window interval) bool {
 	return slices.ContainsFunc(t.faults, func(fault nodeFault) bool {
 		return fault.node == node && fault.condition&mask != 0 && fault.overlaps(window)
+	})
+}
+
+// hasRestarted reports whether node was starting again, or reconnecting after that, at some time in window.
+func (t *timeline) hasRestarted(node int, window interval) bool {
+	return t.hasCondition(node, reconnecting, interval{window.end - 1, window.end}) || slices.ContainsFunc(t.restarts, func(p *history.Process) bool {
+		return p.Node == node && window.overlaps(interval{p.At, p.At + reconnectAllowance})
 	})
 }
 

@@ -71,6 +71,7 @@ func Run(ctx context.Context, homeDirectory string, id int) (err error) {
 	if id < 0 || id >= c.plan.NodeCount() {
 		return fmt.Errorf("node ID is %d, expected 0 to %d", id, c.plan.NodeCount()-1)
 	}
+	c.counters.roundTripsMs = make([]float64, len(c.plan.ListRegions()))
 	for peer, key := range c.Keys {
 		c.nodeIDs[key] = peer
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,8 +31,8 @@ type tracer struct {
 	secret       []byte
 	secretHeight uint64
 	lastCommit   chain.Hash
-	// finalizedHeight is the newest seal for which a finalize vote was traced.
-	finalizedHeight uint64
+	// lastFinalize is the seal height and the view of the newest traced finalize vote.
+	lastFinalize [2]uint64
 	// attackers are Byzantine at some time, and may send invalid entries in other members' names.
 	attackers map[chain.MemberKey]bool
 	received  map[uint64]chain.Bitmap
@@ -151,9 +152,9 @@ func (t *tracer) traceRecords(records []*wire.Record) {
 
 func (t *tracer) traceMessage(message *wire.Message) {
 	isFinalize := chain.VoteKind(message.GetVote().GetKind()) == chain.Finalize
-	if isFinalize && wire.IsSealHeight(message.Height) && message.Height != t.finalizedHeight {
-		t.finalizedHeight = message.Height
-		t.addStep(message.Height, history.StepFinalize)
+	if position := [2]uint64{message.Height, uint64(message.GetVote().GetView())}; isFinalize && wire.IsSealHeight(message.Height) && position != t.lastFinalize {
+		t.lastFinalize = position
+		t.addStep(message.Height, history.StepFinalize).Detail = strconv.FormatUint(position[1], 10)
 	}
 	if t.secret == nil {
 		return

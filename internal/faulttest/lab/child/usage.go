@@ -35,7 +35,7 @@ type counters struct {
 	mutex sync.Mutex
 	// effects keeps the key of a flushed count, which marks its first effect as written.
 	effects          map[effectKey]uint64
-	roundTripsMs     [len(scenario.Regions)]float64
+	roundTripsMs     []float64
 	hasNewRoundTrips bool
 }
 
@@ -103,7 +103,7 @@ func (c *child) readUsage() *history.Usage {
 	c.counters.mutex.Lock()
 	defer c.counters.mutex.Unlock()
 	if c.counters.hasNewRoundTrips {
-		usage.RoundTripsMs, c.counters.hasNewRoundTrips = slices.Clone(c.counters.roundTripsMs[:]), false
+		usage.RoundTripsMs, c.counters.hasNewRoundTrips = slices.Clone(c.counters.roundTripsMs), false
 	}
 	return usage
 }

@@ -181,7 +181,7 @@ func (h *harness) listAPIURLs() (urls []string) {
 }
 
 func (h *harness) writeChildConfig() error {
-	config := child.Config{Scenario: h.Plan.Text, HasRealNetwork: len(h.Hosts) > 0, APIURLs: h.listAPIURLs()}
+	config := child.Config{Scenario: h.Plan.Text, HasRealNetwork: len(h.Hosts) > 0 && !h.EmulatesTopology, APIURLs: h.listAPIURLs()}
 	for _, member := range h.network.Members[:h.Plan.ValidatorCount()] {
 		config.Keys = append(config.Keys, member.PublicKey)
 	}

@@ -30,6 +30,7 @@ const (
 	drainDelay = 300 * time.Millisecond
 	// restartTimeout bounds the wait for nodes that are restarted only to be audited.
 	restartTimeout = 20 * time.Second
+	auditorCount   = 3
 )
 
 // Options describe one host's part in a run.
@@ -45,6 +46,8 @@ type Options struct {
 	HostIndex   int
 	FirstPort   int
 	GenesisTime time.Time
+	// EmulatesTopology applies the delays and the packet loss of the scenario between Hosts too.
+	EmulatesTopology bool
 	// ProfiledNodes write a CPU profile to OutputDirectory when they stop.
 	ProfiledNodes []int
 	Progress      io.Writer
@@ -220,15 +223,23 @@ func (h *harness) listTruthfulNodes() []int {
 	})
 }
 
-// selectOwnRounds divides the audits among the hosts of the members that no fault touches. If there
-// is no such host, every host audits every round.
+// selectOwnRounds divides the audits among the hosts of the members that end the run honest, connected
+// and with all their data. If there is no such host, every host audits every round.
 func (h *harness) selectOwnRounds(rounds []uint64) []uint64 {
-	faults := h.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Partition, scenario.Link, scenario.Byzantine, scenario.Rotate)
+	faults := h.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Partition, scenario.Byzantine, scenario.Rotate)
 	var hosts []int
 	for _, id := range h.Plan.Committees[0].Members {
-		if !slices.Contains(hosts, h.getHost(id)) && !slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool { return o.Kind == scenario.Partition || o.Selects(id) }) {
+		isUnfit := slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool {
+			isLasting := o.End > h.Plan.GetSampleTime(h.Plan.Rounds)-restartTimeout || o.LosesDisk() || o.Kind == scenario.Byzantine || o.Kind == scenario.Rotate
+			return isLasting && (o.Kind == scenario.Partition || o.Selects(id))
+		})
+		if !isUnfit && !slices.Contains(hosts, h.getHost(id)) {
 			hosts = append(hosts, h.getHost(id))
 		}
 	}
-	return slices.DeleteFunc(rounds, func(round uint64) bool { return len(hosts) > 0 && hosts[int(round)%len(hosts)] != h.HostIndex })
+	// A node that has caught up on a round may lack its reveals, so each round has several auditors.
+	index := slices.Index(hosts, h.HostIndex)
+	return slices.DeleteFunc(rounds, func(round uint64) bool {
+		return len(hosts) > 0 && (index < 0 || (int(round)+index)%len(hosts) >= auditorCount)
+	})
 }

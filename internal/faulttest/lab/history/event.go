@@ -105,7 +105,7 @@ type Report struct {
 const (
 	// StepRelease is the first message, of any type, that holds the salt of the report for the seal at Height.
 	StepRelease = "release"
-	// StepFinalize is a member's finalize vote on a seal.
+	// StepFinalize is a member's finalize vote on a seal. Its detail is the view.
 	StepFinalize = "finalize"
 )
 

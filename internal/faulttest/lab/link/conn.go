@@ -169,7 +169,7 @@ func (c *conn) startSegment(size int) {
 	}
 	c.unsentSize += size
 	c.lastDeparture = c.emulator.uplink.reserve(now, size, rateMbit)
-	arrival := c.emulator.computeArrival(c.emulator.Node, c.peer, c.lastDeparture)
+	arrival := c.emulator.computeArrival(c.emulator.Node, c.peer, c.lastDeparture) + c.emulator.drawLossDelay(c.peer, size)
 	if !c.isTimingOut && arrival-c.lastDeparture > retransmissionTimeout {
 		c.isTimingOut = true
 		time.AfterFunc(retransmissionTimeout, func() { _ = c.Close() })

@@ -1,4 +1,4 @@
-// Package link emulates delay, jitter, bandwidth caps and partitions on connections, below TLS.
+// Package link emulates delay, jitter, packet loss, bandwidth caps and partitions on connections, below TLS.
 //
 // The sender stamps each segment with its arrival time and writes it at once; the receiver holds it
 // until then. So emulation needs no goroutine or queue of its own, and the segments of a paused or
@@ -13,6 +13,13 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/faulttest/topology"
+)
+
+const (
+	packetPayloadSize = 1448
+	// minRetransmissionTimeout is what Linux adds to the round trip before it repeats an unacknowledged packet.
+	minRetransmissionTimeout = 200 * time.Millisecond
 )
 
 // Config describes one node's end of all its links.
@@ -20,7 +27,7 @@ type Config struct {
 	Plan        *scenario.Plan
 	Node        int
 	GenesisTime time.Time
-	// HasRealNetwork leaves out the delays of the plan's topology.
+	// HasRealNetwork leaves out the delays of the plan's topology, and its packet loss.
 	HasRealNetwork bool
 	// CountEffect is called, concurrently, each time that an occurrence delays or blocks traffic.
 	CountEffect func(occurrence *scenario.Occurrence)
@@ -40,7 +47,7 @@ func NewEmulator(config Config) *Emulator {
 
 // IsNeeded reports whether the plan affects any link. It is equal on all nodes.
 func (e *Emulator) IsNeeded() bool {
-	hasTopology := e.Plan.Network.Topology != scenario.TopologyLAN && !e.HasRealNetwork
+	hasTopology := (e.Plan.Network.Topology != topology.LAN.Name || e.Plan.Network.LossPercent > 0) && !e.HasRealNetwork
 	return hasTopology || e.Plan.Network.BandwidthMbit > 0 || len(e.partitions)+len(e.degradations) > 0
 }
 
@@ -67,17 +74,37 @@ func (e *Emulator) computeArrival(from, to int, departure time.Duration) time.Du
 			departure = o.End
 		}
 	}
-	arrival := departure
-	if !e.HasRealNetwork {
-		arrival += e.Plan.GetRoundTrip(from, to) / 2
-	}
+	var addedDelay time.Duration
 	for _, o := range e.degradations {
 		if o.IsActive(departure) && (o.Selects(from) || o.Selects(to)) {
 			e.CountEffect(o)
-			arrival += o.Delay.Duration + rand.N(o.Jitter.Duration+1)
+			addedDelay += o.Delay.Duration + rand.N(o.Jitter.Duration+1)
 		}
 	}
-	return arrival
+	// A real network's delay passes while the receiver waits, so a degraded link counts it from the topology.
+	if e.HasRealNetwork && addedDelay == 0 {
+		return departure
+	}
+	return departure + e.Plan.GetRoundTrip(from, to)/2 + addedDelay
+}
+
+// drawLossDelay returns how much later packet loss completes a segment of byteCount bytes. A later
+// packet reveals a loss within a round trip. Only a timeout reveals that of the last one.
+func (e *Emulator) drawLossDelay(peer, byteCount int) (delay time.Duration) {
+	if e.HasRealNetwork || e.Plan.Network.LossPercent == 0 {
+		return 0
+	}
+	roundTrip := e.Plan.GetRoundTrip(e.Node, peer)
+	for remaining := byteCount; remaining > 0; remaining -= packetPayloadSize {
+		var packetDelay time.Duration
+		for attempt := 0; 100*rand.Float64() < e.Plan.Network.LossPercent; attempt++ {
+			if packetDelay += roundTrip; attempt > 0 || remaining <= packetPayloadSize {
+				packetDelay += minRetransmissionTimeout
+			}
+		}
+		delay = max(delay, packetDelay)
+	}
+	return delay
 }
 
 // getRateMbit returns this node's lowest bandwidth cap at time at, or 0 if it has none.

@@ -168,3 +168,19 @@ func TestRelayDelaysBothDirections(t *testing.T) {
 	require.Equal(t, "ping", string(echo))
 	require.GreaterOrEqual(t, time.Since(start), 65*time.Millisecond)
 }
+
+func TestLossDelaysSegmentsByRetransmissions(t *testing.T) {
+	plan, err := scenario.Parse([]byte("rounds = 1\n[network]\ntopology = \"wan5\"\nloss_percent = 10"))
+	require.NoError(t, err)
+	emulator := NewEmulator(Config{Plan: plan})
+	const roundTrip, drawCount = 65 * time.Millisecond, 20_000
+	single, double := map[time.Duration]int{}, map[time.Duration]int{}
+	for range drawCount {
+		single[emulator.drawLossDelay(1, packetPayloadSize)]++
+		double[emulator.drawLossDelay(1, packetPayloadSize+1)]++
+	}
+	// The tolerance is 10 standard deviations.
+	require.InDelta(t, 0.09*drawCount, single[roundTrip+minRetransmissionTimeout], 400)
+	require.Zero(t, single[roundTrip])
+	require.InDelta(t, 0.081*drawCount, double[roundTrip], 400)
+}

@@ -15,23 +15,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 )
 
-const (
-	// fallbackValidatorCount validators follow the gateways in each client's endpoints.
-	fallbackValidatorCount = 4
-	maxReadsInFlight       = 4096
-)
-
-// listEndpoints returns the nodes that the load's client number index uses, in order of preference.
-func (r *Recorder) listEndpoints(index int) (nodes []int) {
-	validatorCount, gatewayCount := r.Plan.ValidatorCount(), r.Plan.Network.Gateways
-	for offset := range gatewayCount {
-		nodes = append(nodes, validatorCount+(index+offset)%gatewayCount)
-	}
-	for offset := range fallbackValidatorCount {
-		nodes = append(nodes, (index+offset*validatorCount/fallbackValidatorCount)%validatorCount)
-	}
-	return nodes
-}
+const maxReadsInFlight = 4096
 
 func (r *Recorder) newClient(nodes []int) (*client.Client, error) {
 	options := client.Options{Genesis: r.Genesis}
@@ -45,7 +29,7 @@ func (r *Recorder) newClient(nodes []int) (*client.Client, error) {
 func (r *Recorder) RunLoad(ctx context.Context) (err error) {
 	clients := make([]*client.Client, max(1, r.Plan.Network.Gateways))
 	for index := range clients {
-		if clients[index], err = r.newClient(r.listEndpoints(index)); err != nil {
+		if clients[index], err = r.newClient(r.Plan.ListEndpoints(index)); err != nil {
 			return err
 		}
 		defer clients[index].Close()
@@ -55,7 +39,7 @@ func (r *Recorder) RunLoad(ctx context.Context) (err error) {
 		group.Go(func() { r.subscribe(ctx, clients[index%len(clients)], index+1) })
 	}
 	for index := range r.Plan.Load.SlowSubscribers {
-		group.Go(func() { r.holdStream(ctx, r.listEndpoints(index)[0]) })
+		group.Go(func() { r.holdStream(ctx, r.Plan.ListEndpoints(index)[0]) })
 	}
 	if r.Plan.Load.ReadsPerSecond > 0 {
 		r.issueReads(ctx, clients, &group)

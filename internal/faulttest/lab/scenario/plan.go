@@ -183,7 +183,7 @@ func (p *Plan) resolveSelectors(o *Occurrence) (err error) {
 		}
 	}
 	for _, earlier := range p.Occurrences[:o.Index] {
-		if earlier.IsActive(o.Start) {
+		if earlier.IsActive(o.Start) && earlier.Kind != ClockSkew {
 			for _, node := range earlier.Nodes {
 				c.faulty[node] = true
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/topology"
 	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
@@ -31,6 +32,8 @@ type Scenario struct {
 	// tables, so each key is a dotted path and each value a float64.
 	Expect    map[string]any `toml:"expect"`
 	ExpectMin map[string]any `toml:"expect_min"`
+
+	topology *topology.Topology
 }
 
 // Network describes the cluster.
@@ -45,6 +48,7 @@ type Network struct {
 	Weights       any     `toml:"weights"`
 	Topology      string  `toml:"topology"`
 	BandwidthMbit float64 `toml:"bandwidth_mbit"`
+	LossPercent   float64 `toml:"loss_percent"`
 }
 
 // Market describes the simulated vendors.
@@ -69,7 +73,7 @@ type Load struct {
 func Parse(text []byte) (*Plan, error) {
 	s := Scenario{
 		Network: Network{Validators: 120, Gateways: 1, Pairs: 400, Period: tomlfile.Duration{Duration: 30 * time.Second},
-			EpochRounds: 120, Weights: "equal", Topology: TopologyLAN},
+			EpochRounds: 120, Weights: "equal", Topology: topology.LAN.Name},
 		Market: Market{Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05},
 		Load:   Load{Subscribers: 1, PairZipf: 1.1},
 	}
@@ -105,6 +109,9 @@ func (s *Scenario) validate() (err error) {
 	if s.ExpectMin, err = flattenBounds("expect_min", "", s.ExpectMin); err != nil {
 		return err
 	}
+	if s.topology, err = topology.Find(n.Topology); err != nil {
+		return fmt.Errorf("network.topology: %w", err)
+	}
 	if period := n.Period.Duration; period%time.Millisecond != 0 || period.Milliseconds() < chain.MinPeriodMs || period > time.Hour {
 		return fmt.Errorf("network.period is %s, expected whole milliseconds from %dms to 1h", period, chain.MinPeriodMs)
 	}
@@ -115,7 +122,7 @@ func (s *Scenario) validate() (err error) {
 		tomlfile.CheckRange("network.gateways", n.Gateways, 0, maxGateways),
 		tomlfile.CheckRange("network.pairs", n.Pairs, 1, chain.MaxPairs),
 		tomlfile.CheckRange("network.epoch_rounds", n.EpochRounds, 1, maxRounds),
-		checkChoice("network.topology", n.Topology, TopologyLAN, TopologyWAN5),
+		tomlfile.CheckRange("network.loss_percent", n.LossPercent, 0, 50),
 		tomlfile.CheckRange("network.bandwidth_mbit", n.BandwidthMbit, 0, 1e6),
 		tomlfile.CheckRange("load.subscribers", l.Subscribers, 0, 100_000),
 		tomlfile.CheckRange("load.slow_subscribers", l.SlowSubscribers, 0, 100_000),

@@ -28,7 +28,7 @@ type selection struct {
 	plan      *Plan
 	committee *Committee
 	random    *rand.Rand
-	// faulty nodes are selected by another active fault.
+	// faulty nodes are selected by another active fault. A skewed clock is within the assumptions, and no fault here.
 	faulty map[int]bool
 	// taken nodes are on an earlier side of the same partition.
 	taken map[int]bool
@@ -89,10 +89,10 @@ func (c selection) listNodes(s Selector) (nodes []int, err error) {
 		nodes = append(nodes, selected...)
 	}
 	if s.Region != "" {
-		err = checkChoice("region", s.Region, Regions[:]...)
+		err = checkChoice("region", s.Region, c.plan.ListRegions()...)
 	}
 	for id := range validatorCount {
-		if s.All || s.Region == Regions[c.plan.GetRegion(id)] {
+		if s.All || s.Region == c.plan.ListRegions()[c.plan.GetRegion(id)] {
 			nodes = append(nodes, id)
 		}
 	}

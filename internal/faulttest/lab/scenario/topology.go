@@ -2,22 +2,8 @@ package scenario
 
 import "time"
 
-// The topologies.
-const (
-	TopologyLAN  = "lan"
-	TopologyWAN5 = "wan5"
-)
-
-// Regions names the regions of wan5, by index.
-var Regions = [...]string{"us-east", "us-west", "eu", "ap-northeast", "ap-southeast"}
-
-var wan5RoundTripMs = [len(Regions)][len(Regions)]time.Duration{
-	{2, 65, 85, 150, 215},
-	{65, 2, 145, 100, 170},
-	{85, 145, 2, 225, 160},
-	{150, 100, 225, 2, 70},
-	{215, 170, 160, 70, 2},
-}
+// fallbackValidatorCount validators follow the gateways in the endpoints of each client of the load.
+const fallbackValidatorCount = 4
 
 // ValidatorCount returns the number of validators, standbys included. Gateways take the next node IDs.
 func (s *Scenario) ValidatorCount() int { return s.Network.Validators + s.Network.StandbyValidators }
@@ -36,13 +22,25 @@ func (s *Scenario) GetRoleIndex(node int) int {
 	return node
 }
 
+// ListRegions returns the names of the topology's regions, by index.
+func (s *Scenario) ListRegions() []string { return s.topology.Regions }
+
 // GetRegion returns the index of node's region.
-func (s *Scenario) GetRegion(node int) int { return s.GetRoleIndex(node) % len(Regions) }
+func (s *Scenario) GetRegion(node int) int { return s.topology.GetRegion(s.GetRoleIndex(node)) }
 
 // GetRoundTrip returns the topology's round-trip time between two nodes.
 func (s *Scenario) GetRoundTrip(a, b int) time.Duration {
-	if s.Network.Topology == TopologyLAN {
-		return 0
+	return s.topology.GetRoundTrip(s.GetRoleIndex(a), s.GetRoleIndex(b))
+}
+
+// ListEndpoints returns the nodes that the load's client number index uses, in order of preference.
+func (s *Scenario) ListEndpoints(index int) (nodes []int) {
+	validatorCount, gatewayCount := s.ValidatorCount(), s.Network.Gateways
+	for offset := range gatewayCount {
+		nodes = append(nodes, validatorCount+(index+offset)%gatewayCount)
 	}
-	return wan5RoundTripMs[s.GetRegion(a)][s.GetRegion(b)] * time.Millisecond
+	for offset := range fallbackValidatorCount {
+		nodes = append(nodes, (index+offset*validatorCount/fallbackValidatorCount)%validatorCount)
+	}
+	return nodes
 }
