@@ -173,7 +173,7 @@ func (f *fixture) start() {
 	require.NoError(f.t, err)
 	f.peer = &testPeer{received: make(chan *wire.Message, 100), disconnected: make(chan struct{}, 100)}
 	f.peer.Network, err = p2p.Start(p2p.Config{
-		Key: chaintest.NewKey(1), NetworkID: f.home.Genesis.NetworkID(), ProtocolVersion: chain.ProtocolVersion, Period: f.home.Genesis.Period(),
+		Key: chaintest.NewKey(1), NetworkID: f.home.Genesis.NetworkID(), Period: f.home.Genesis.Period(),
 		Listener: listener, AdvertisedAddress: listener.Addr().String(), AddressFile: filepath.Join(f.t.TempDir(), p2p.AddressFileName),
 		Addresses: []chain.AddressRecord{chain.SignAddress(f.home.Key, 1, f.home.Config.Peer.Listen)}, Handler: f.peer, Logger: slog.New(slog.DiscardHandler),
 	})

@@ -24,6 +24,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/telemetry"
+	"github.com/pico-markets/oracle/internal/version"
 	"github.com/pico-markets/oracle/internal/wal"
 )
 
@@ -141,7 +142,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 
 func (d *driver) startNetwork(h *home.Home, listener net.Listener, handler p2p.Handler) (*p2p.Network, error) {
 	return p2p.Start(p2p.Config{
-		Key: h.Key, NetworkID: h.Genesis.NetworkID(), ProtocolVersion: chain.ProtocolVersion, Period: h.Genesis.Period(),
+		Key: h.Key, NetworkID: h.Genesis.NetworkID(), Release: version.GetRelease(), Period: h.Genesis.Period(),
 		Listener: listener, AdvertisedAddress: h.Config.Peer.AdvertisedAddress,
 		Addresses: h.Genesis.Addresses, Seeds: h.Seeds, AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
 		Handler: handler, Logger: d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,

@@ -16,7 +16,7 @@ import (
 // Handshake rates. A source pays for handshakes that prove no key of the mesh, and a key for those
 // that prove it, so no host can spend the tokens of a member at another address.
 const (
-	sourceHandshakeRate  = 30
+	SourceHandshakeRate  = 30
 	sourceHandshakeBurst = 512
 	keyHandshakeRate     = 2
 	keyHandshakeBurst    = 10
@@ -42,7 +42,7 @@ func newAdmission(limits limits) *admission {
 		handshakes:      slotPool{evictsOldest: true},
 		memberReplies:   slotPool{evictsOldest: true},
 		outsiderReplies: slotPool{evictsOldest: true},
-		sources:         limiterTable[netip.Addr]{rate: sourceHandshakeRate, burst: sourceHandshakeBurst},
+		sources:         limiterTable[netip.Addr]{rate: SourceHandshakeRate, burst: sourceHandshakeBurst},
 		keys:            limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
 	}
 	for reason := range a.warnings {

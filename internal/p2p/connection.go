@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -27,6 +29,10 @@ const (
 	frameBulkEnd
 	frameAddressRequest
 	frameAddressRecords
+	framePing
+	framePong
+	frameDuplicateNotice
+	frameDuplicateRefusal
 )
 
 const (
@@ -48,21 +54,26 @@ type connection struct {
 	// session and generation order the connections to one peer.
 	session, generation uint64
 	// address is the verified record from the peer's hello.
-	address  chain.AddressRecord
-	socket   socket
-	tls      *tls.Conn
-	clock    roundTripClock
-	slot     slot
-	isMember atomic.Bool
+	address chain.AddressRecord
+	release string
+	ping    pingState
+	// receivedAt is the time of the newest frame, and idlePingAt that of the last ping for lack of one.
+	receivedAt, idlePingAt atomic.Int64
+	socket                 socket
+	tls                    *tls.Conn
+	clock                  roundTripClock
+	slot                   slot
+	isMember               atomic.Bool
 	// replyCredits counts the large messages that the peer was asked for, last at replyRequestedAt.
 	replyCredits, replyRequestedAt atomic.Int64
 	// unthrottledBytes are exempt from the read rates; see ExemptReply.
 	unthrottledBytes atomic.Int64
 	// closed is closed by close, finished after the last call of the handler.
 	closed, finished chan struct{}
-	// header and flood belong to the reader, sendOrder to the holder of the write claim.
+	// header, flood and throttle belong to the reader, sendOrder to the holder of the write claim.
 	header    [headerBytes]byte
 	flood     floodInterval
+	throttle  *readThrottle
 	sendOrder time.Duration
 
 	mutex      sync.Mutex
@@ -86,8 +97,7 @@ func (c *connection) getLimits() *peerLimits {
 
 // getMessageLimit returns the size of the largest message that needs no request.
 func (c *connection) getMessageLimit() int {
-	limits := c.getLimits()
-	return max(limits.messageBytes, limits.messageBytesPerMember*int(c.network.meshSize.Load()))
+	return c.network.limits.getReadLimits(c.getLimits(), int(c.network.meshSize.Load())).MessageBytes
 }
 
 // close ends the connection without blocking. The first cause is kept.
@@ -123,9 +133,13 @@ func (c *connection) readMessages() error {
 	var buffers readBuffers
 	var reportedRoundTrip time.Duration
 	defer func() { buffers.reply.release() }()
-	throttle := c.network.getThrottle(c.peer)
+	c.throttle = c.network.getThrottle(c.peer)
+	proofLimiter := rate.NewLimiter(rate.Every(proofInterval), c.network.limits.proofBurst)
 	for {
 		c.reportRoundTrip(&reportedRoundTrip)
+		if c.clock.isProofNeeded() && proofLimiter.Allow() {
+			c.sendPing()
+		}
 		kind, size, err := c.readHeader()
 		if err != nil {
 			return err
@@ -133,7 +147,7 @@ func (c *connection) readMessages() error {
 		if err := c.readFrame(&buffers, kind, size); err != nil {
 			return err
 		}
-		if err := c.throttleRead(throttle, kind, size); err != nil {
+		if err := c.throttleRead(kind, size); err != nil {
 			return err
 		}
 	}
@@ -187,8 +201,17 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 	switch kind {
 	case frameMessage, frameBulkEnd:
 		c.network.counters.receivedMessages.Add(1)
+		startedAt := getMonotonicTime()
 		c.network.config.Handler.Receive(c.peer, payload)
+		c.throttle.credit.addPause(startedAt, getMonotonicTime())
 		return nil
+	case framePing:
+		return c.answerPing(payload)
+	case framePong:
+		c.receivePong(payload)
+		return nil
+	case frameDuplicateNotice, frameDuplicateRefusal:
+		return c.receiveDuplicateReport(kind, payload)
 	case frameAddressRequest:
 		return c.network.answerAddressRequest(c, payload)
 	case frameAddressRecords:
@@ -198,10 +221,10 @@ func (c *connection) deliver(kind frameKind, payload []byte) error {
 	}
 }
 
-// reportRoundTrip tells the handler of the first estimate, and of changes of more than an eighth and a millisecond.
+// reportRoundTrip tells the handler of the first estimate, and of significant changes.
 func (c *connection) reportRoundTrip(reported *time.Duration) {
 	roundTrip := max(c.clock.getRoundTrip(), time.Microsecond)
-	if *reported == 0 || (roundTrip-*reported).Abs() > max(*reported/8, time.Millisecond) {
+	if *reported == 0 || (roundTrip-*reported).Abs() > getRoundTripTolerance(*reported) {
 		*reported = roundTrip
 		c.network.config.Handler.SetRoundTrip(c.peer, roundTrip)
 	}
@@ -211,7 +234,9 @@ func (c *connection) readHeader() (kind frameKind, size int, err error) {
 	if _, err := io.ReadFull(c.tls, c.header[:]); err != nil {
 		return 0, 0, err
 	}
-	c.clock.observe(getMonotonicTime(), binary.BigEndian.Uint32(c.header[4:]), binary.BigEndian.Uint32(c.header[8:]))
+	now := getMonotonicTime()
+	c.receivedAt.Store(int64(now))
+	c.clock.observe(now, binary.BigEndian.Uint32(c.header[4:]), binary.BigEndian.Uint32(c.header[8:]))
 	size = int(binary.BigEndian.Uint32(c.header[:]) & (1<<24 - 1))
 	c.network.counters.receivedBytes.Add(uint64(headerBytes + size))
 	return frameKind(c.header[0]), size, nil

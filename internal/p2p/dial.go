@@ -33,6 +33,7 @@ type dialer struct {
 	addressChanged chan struct{}
 	// throttle outlives the peer's connections, so a reconnect earns no new burst. Their readers never overlap.
 	throttle readThrottle
+	record   peerRecord
 }
 
 func (n *Network) startDialer(peer chain.MemberKey) *dialer {
@@ -61,7 +62,7 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 			maxDelay = maxRefusedRedialDelay
 		} else if err := n.dial(ctx, peer, record.Address); err == nil {
 			continue
-		} else if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, failureMismatch) {
+		} else if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, failureMismatch) || errors.Is(err, failureDuplicate) {
 			maxDelay = maxRefusedRedialDelay
 		}
 		delay = min(delay, maxDelay)

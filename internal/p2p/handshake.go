@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -21,56 +20,9 @@ import (
 //     limits before it spends CPU on TLS.
 //  2. TLS 1.3 proves both keys. Certificates only carry a key; names and dates mean nothing.
 //  3. The side with the higher key sends a hello. The other side accepts the connection with its own.
+//
+// docs/transport.md has the specification.
 const preambleMagic = "PICO"
-
-// hello states who the sender is. Later versions must keep its first two fields.
-type hello struct {
-	protocolVersion uint16
-	networkID       chain.Hash
-	session         uint64
-	// generation is the arbiter's number for this connection.
-	generation uint64
-	address    chain.AddressRecord
-}
-
-const (
-	helloPrefixBytes = 2 + len(chain.Hash{})
-	maxHelloBytes    = 1024
-)
-
-func (n *Network) newHello(generation uint64) *hello {
-	return &hello{n.config.ProtocolVersion, n.config.NetworkID, n.session, generation, n.addresses.own}
-}
-
-func (h *hello) encode() []byte {
-	data := append(binary.BigEndian.AppendUint16(nil, h.protocolVersion), h.networkID[:]...)
-	data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, h.session), h.generation)
-	return appendRecord(data, &h.address)
-}
-
-// decodeHello checks the version and the network before anything that another version may encode differently.
-func decodeHello(data []byte, protocolVersion uint16, networkID chain.Hash) (*hello, error) {
-	if len(data) < helloPrefixBytes {
-		return nil, failureMalformed.wrap("hello has only %d bytes", len(data))
-	}
-	h := &hello{protocolVersion: binary.BigEndian.Uint16(data), networkID: chain.Hash(data[2:])}
-	if h.protocolVersion != protocolVersion {
-		return nil, failureMismatch.wrap("the peer runs protocol version %d, this node runs %d", h.protocolVersion, protocolVersion)
-	}
-	if h.networkID != networkID {
-		return nil, failureMismatch.wrap("the peer has network ID %s, this node's genesis has %s", h.networkID, networkID)
-	}
-	if data = data[helloPrefixBytes:]; len(data) < 16 {
-		return nil, failureMalformed.wrap("hello is truncated")
-	}
-	h.session, h.generation = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])
-	records, err := decodeRecords(data[16:])
-	if err != nil || len(records) != 1 {
-		return nil, failureMalformed.wrap("hello does not end in one address record")
-	}
-	h.address = records[0]
-	return h, nil
-}
 
 func newCertificate(key *chain.PrivateKey) (tls.Certificate, error) {
 	template, privateKey := new(x509.Certificate), key.Ed25519()
@@ -177,13 +129,13 @@ func (n *Network) authenticate(ctx context.Context, conn net.Conn, peer chain.Me
 	if err := c.tls.Handshake(); err != nil {
 		return err
 	}
-	c.clock.addSample(getMonotonicTime(), time.Since(startedAt))
+	c.clock.addProvenSample(getMonotonicTime(), time.Since(startedAt))
 	peerHello, err := n.exchangeHellos(c)
 	if err != nil {
 		return err
 	}
 	c.socket.startBuffering()
-	if err := n.register(c, peerHello); err != nil {
+	if err := n.admitSession(ctx, c, peerHello); err != nil {
 		return err
 	}
 	keepOpen()
@@ -206,14 +158,22 @@ func (n *Network) exchangeHellos(c *connection) (*hello, error) {
 	if err != nil {
 		return nil, err
 	}
-	if kind != frameHello || size > maxHelloBytes {
+	if kind != frameHello && kind != frameDuplicateRefusal || size > maxHelloBytes {
 		return nil, failureMalformed.wrap("first frame has kind %d and %d bytes, expected a hello", kind, size)
 	}
 	data, err := c.readPayload(nil, size)
 	if err != nil {
 		return nil, err
 	}
-	peerHello, err := decodeHello(data, n.config.ProtocolVersion, n.config.NetworkID)
+	if kind == frameDuplicateRefusal {
+		return nil, c.receiveDuplicateReport(kind, data)
+	}
+	peerHello, err := decodeHello(data, n.config.protocolVersion, n.config.NetworkID)
+	if version, isRefused := errors.AsType[versionError](err); isRefused {
+		n.updatePeerRecord(c.peer, func(record *peerRecord) {
+			record.release, record.refusedVersion, record.versionRefusedAt = "", uint16(version), getMonotonicTime()
+		})
+	}
 	if err != nil {
 		if n.isArbiter(c.peer) {
 			err = errors.Join(err, writeHello())

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -55,7 +56,7 @@ func startNode(t testing.TB, id int, configure ...configureFunc) *testNode {
 	node := &testNode{t: t, connected: map[chain.MemberKey]bool{}, connectCounts: map[chain.MemberKey]int{}, roundTrips: map[chain.MemberKey]time.Duration{}}
 	listener, limits := listenLoopback(t), defaultLimits
 	config := Config{
-		Key: chaintest.NewKey(id), NetworkID: chain.Hash{1}, ProtocolVersion: 1, Listener: listener, AdvertisedAddress: listener.Addr().String(),
+		Key: chaintest.NewKey(id), NetworkID: chain.Hash{1}, Release: fmt.Sprint("v", id), Listener: listener, AdvertisedAddress: listener.Addr().String(),
 		AddressFile: filepath.Join(t.TempDir(), "addresses.json"), Handler: node, Logger: slog.New(slog.NewTextHandler(node, nil)),
 	}
 	for _, apply := range configure {
@@ -196,3 +197,17 @@ func withWriteHook(beforeWrite func()) configureFunc {
 		config.WrapConn = func(conn net.Conn, _ chain.MemberKey) net.Conn { return &hookedConn{conn, beforeWrite} }
 	}
 }
+
+func withShortTimeouts(_ *Config, limits *limits) {
+	limits.monitorInterval, limits.idleTimeout, limits.answerTimeout = 10*time.Millisecond, 20*time.Millisecond, 100*time.Millisecond
+}
+
+// stopAnswering blocks the node's reader of the connection to peer, which stays open.
+func (n *testNode) stopAnswering(peer *testNode) (resume func()) {
+	resume = n.blockReads()
+	peer.sendTo(n, nil)
+	return resume
+}
+
+// withoutPings suits tests that count frames or writes.
+func withoutPings(_ *Config, limits *limits) { limits.proofBurst, limits.idleTimeout = 0, time.Hour }

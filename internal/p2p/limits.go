@@ -51,6 +51,15 @@ type limits struct {
 	// floodTimeout is how long a member can stay at its frame rate. Closing its connection then discards
 	// a backlog that would delay its messages for minutes after the flood.
 	floodTimeout time.Duration
+	// monitorInterval is the resolution at which idle peers and pauses of this process are found.
+	monitorInterval time.Duration
+	// idleTimeout is how long a member can be silent before it is pinged. It exceeds the period, so a
+	// network that publishes rounds sends no pings.
+	idleTimeout time.Duration
+	// answerTimeout is the time in which a running peer answers a ping.
+	answerTimeout time.Duration
+	// proofBurst is the number of pings that can correct a round trip before proofInterval applies.
+	proofBurst int
 }
 
 var defaultLimits = limits{
@@ -66,6 +75,10 @@ var defaultLimits = limits{
 	handshakeTimeout:       20 * time.Second,
 	writeTimeout:           20 * time.Second,
 	floodTimeout:           3 * time.Second,
+	monitorInterval:        2 * time.Second,
+	idleTimeout:            time.Second,
+	answerTimeout:          2 * time.Second,
+	proofBurst:             3,
 }
 
 // A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
@@ -79,6 +92,7 @@ const (
 
 func newLimits(period time.Duration) limits {
 	scaled := defaultLimits
+	scaled.idleTimeout += period
 	scaled.member.frameRate += rate.Limit(framesPerRound / period.Seconds())
 	scaled.member.readRate += rate.Limit(bytesPerRound / period.Seconds())
 	scaled.member.relayedFrameRate = rate.Limit(relayedFramesPerRound / period.Seconds())
@@ -98,10 +112,11 @@ const (
 	failureQueueOverflow
 	failureWriteTimeout
 	failureFlood
+	failureDuplicate
 	failureCount
 )
 
-var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout", "flood"}
+var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout", "flood", "duplicate_key"}
 
 var errSuperseded = errors.New("a newer connection to the peer exists")
 

@@ -55,13 +55,14 @@ func TestRestartedPeerReplacesItsHalfOpenConnection(t *testing.T) {
 	// Both key orders, because only one side arbitrates.
 	for restartedID := range 2 {
 		t.Run(fmt.Sprint(restartedID), func(t *testing.T) {
-			survivor := startNode(t, 1-restartedID)
+			survivor := startNode(t, 1-restartedID, withShortTimeouts)
 			survivor.SetMesh(getKeys(0, 1))
-			// The first instance never closes its socket, as after a power loss.
+			// The first instance neither answers nor closes its socket, as after a power loss.
 			first := startNode(t, restartedID, withAddresses(survivor))
 			first.SetMesh(getKeys(0, 1))
 			waitUntilConnected(t, survivor, first)
 			first.SetMesh(nil)
+			first.stopAnswering(survivor)
 
 			second := startNode(t, restartedID, withAddresses(survivor))
 			second.SetMesh(getKeys(0, 1))
@@ -69,6 +70,7 @@ func TestRestartedPeerReplacesItsHalfOpenConnection(t *testing.T) {
 			survivor.sendTo(second, []byte("after restart"))
 			assert.Equal(t, "after restart", string(second.waitForMessages(1)[0]))
 			assert.Empty(t, first.getReceived())
+			assert.Nil(t, second.GetPeers()[survivor.self].Duplicate)
 		})
 	}
 }
@@ -82,7 +84,7 @@ func TestClosedConnectionIsRedialed(t *testing.T) {
 func TestMismatchIsLoggedOnBothSides(t *testing.T) {
 	for expected, configure := range map[string]configureFunc{
 		"network ID":       func(config *Config, _ *limits) { config.NetworkID = chain.Hash{2} },
-		"protocol version": func(config *Config, _ *limits) { config.ProtocolVersion = 2 },
+		"protocol version": func(config *Config, _ *limits) { config.protocolVersion = 1 },
 	} {
 		t.Run(expected, func(t *testing.T) {
 			listener := startNode(t, 0)

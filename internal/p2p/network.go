@@ -4,6 +4,7 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -34,8 +35,8 @@ type Handler interface {
 type Config struct {
 	Key       *chain.PrivateKey
 	NetworkID chain.Hash
-	// ProtocolVersion must equal that of every peer.
-	ProtocolVersion uint16
+	// Release is shown to the operators of the peers. It has at most 64 printable ASCII characters.
+	Release string
 	// Period is the positive duration of a round, which scales the read rates of members.
 	Period   time.Duration
 	Listener net.Listener
@@ -54,6 +55,9 @@ type Config struct {
 	Dial func(ctx context.Context, peer chain.MemberKey, address string) (net.Conn, error)
 	// WrapConn, if not nil, wraps each connection below TLS. Close must unblock Read and Write.
 	WrapConn func(conn net.Conn, peer chain.MemberKey) net.Conn
+
+	// protocolVersion replaces ProtocolVersion in tests.
+	protocolVersion uint16
 }
 
 // Message is one payload for several peers.
@@ -85,6 +89,8 @@ type Network struct {
 	meshSize atomic.Int64
 	// addressesNeeded wakes the address requester.
 	addressesNeeded chan struct{}
+	peersChanged    chan struct{}
+	pauses          pauseDetector
 	ctx             context.Context
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
@@ -107,17 +113,19 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.protocolVersion, config.Release = cmp.Or(config.protocolVersion, ProtocolVersion), sanitizeRelease(config.Release)
 	var session [8]byte
 	rand.Read(session[:])
 	n := &Network{
 		config: config, self: config.Key.PublicKey(), certificate: certificate, session: binary.BigEndian.Uint64(session[:]),
 		limits: limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: make(chan struct{}, 1),
-		connections: map[chain.MemberKey]*connection{},
+		peersChanged: make(chan struct{}, 1), connections: map[chain.MemberKey]*connection{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.acceptConnections)
 	n.goroutines.Go(n.requestAddresses)
 	n.goroutines.Go(n.saveAddresses)
+	n.goroutines.Go(n.monitorPeers)
 	return n, nil
 }
 
@@ -163,24 +171,29 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 		}
 	}
 	notify(n.addressesNeeded)
+	notify(n.peersChanged)
 }
 
-// register makes c the connection to its peer, unless a newer one exists, and starts it.
+// register makes c the connection to its peer, unless a newer one exists, and starts it. If another
+// session holds the connection, and that is not replaceable, it returns that one and changes nothing.
 //
 // The side with the lower key arbitrates: it numbers connections as it accepts them, and the other
 // side keeps the highest number. So simultaneous dials converge on one connection, and a redial
 // replaces a half-open one, whichever side dialed.
-func (n *Network) register(c *connection, peerHello *hello) error {
+func (n *Network) register(c, replaceable *connection) (incumbent *connection, err error) {
 	n.mutex.Lock()
 	previous := n.connections[c.peer]
-	c.session, c.generation, c.address = peerHello.session, peerHello.generation, peerHello.address
+	if previous != nil && previous != replaceable && previous.session != c.session {
+		n.mutex.Unlock()
+		return previous, nil
+	}
 	if n.isArbiter(c.peer) {
 		n.generation++
 		c.generation = n.generation
 	}
 	if n.ctx.Err() != nil || previous != nil && previous.session == c.session && previous.generation > c.generation {
 		n.mutex.Unlock()
-		return errSuperseded
+		return nil, errSuperseded
 	}
 	c.isMember.Store(n.mesh[c.peer] != nil)
 	if previous != nil {
@@ -189,6 +202,7 @@ func (n *Network) register(c *connection, peerHello *hello) error {
 	}
 	n.connections[c.peer] = c
 	n.updateMembership(c)
+	notify(n.peersChanged)
 	isClaimed := n.isArbiter(c.peer) && c.enqueue(queuedFrame{frame: frame{frameHello, n.newHello(c.generation).encode()}})
 	n.mutex.Unlock()
 	if isClaimed {
@@ -196,7 +210,7 @@ func (n *Network) register(c *connection, peerHello *hello) error {
 	}
 	// A new goroutine leaves the large stack of the handshake behind.
 	n.goroutines.Go(func() { n.serve(c, previous) })
-	return nil
+	return nil, nil
 }
 
 func (n *Network) isArbiter(peer chain.MemberKey) bool { return slices.Compare(n.self[:], peer[:]) < 0 }
@@ -232,7 +246,11 @@ func (n *Network) serve(c, previous *connection) {
 	if n.connections[c.peer] == c {
 		n.admission.outsiders.release(&c.slot)
 		delete(n.connections, c.peer)
+		if d := n.mesh[c.peer]; d != nil {
+			d.record.release, d.record.lastAnswerAt, d.record.refusedVersion = c.release, time.Duration(c.receivedAt.Load()), 0
+		}
 		notify(n.addressesNeeded)
+		notify(n.peersChanged)
 	}
 }
 

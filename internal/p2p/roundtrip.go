@@ -13,6 +13,9 @@ const (
 	bucketDuration = 200 * time.Millisecond
 )
 
+// proofInterval limits the pings that claims below the proven round trip cause.
+const proofInterval = 10 * time.Second
+
 var processStart = time.Now()
 
 func getMonotonicTime() time.Duration { return time.Since(processStart) }
@@ -20,6 +23,9 @@ func getMonotonicTime() time.Duration { return time.Since(processStart) }
 // roundTripClock measures the round-trip time from ordinary frames. Each frame carries the sender's
 // clock, and echoes the last timestamp received plus the time that the sender held it. Both are in
 // microseconds modulo 2^32; an echo of 0 means none.
+//
+// The peer writes the echo, so the estimate never falls below the shortest proven sample: one
+// from the TLS handshake or a ping, which the peer can delay and cannot hasten.
 type roundTripClock struct {
 	mutex sync.Mutex
 	// peerOffset is the last timestamp received minus the local clock at that moment.
@@ -28,6 +34,7 @@ type roundTripClock struct {
 	buckets      [bucketCount]time.Duration
 	usedCount    int
 	bucketStart  time.Duration
+	proven       time.Duration
 }
 
 func (c *roundTripClock) newTimestamps(now time.Duration) (timestamp, echo uint32) {
@@ -61,9 +68,33 @@ func (c *roundTripClock) addSample(now, sample time.Duration) {
 	*newest = min(*newest, sample)
 }
 
-// getRoundTrip requires a sample, which the handshake supplies.
-func (c *roundTripClock) getRoundTrip() time.Duration {
+func (c *roundTripClock) addProvenSample(now, sample time.Duration) {
+	c.addSample(now, sample)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.Min(c.buckets[:min(c.usedCount, bucketCount)])
+	if c.proven == 0 || sample < c.proven {
+		c.proven = sample
+	}
+}
+
+// getEstimates requires a proven sample, which the handshake supplies.
+func (c *roundTripClock) getEstimates() (claimed, proven time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Min(c.buckets[:min(c.usedCount, bucketCount)]), c.proven
+}
+
+func (c *roundTripClock) getRoundTrip() time.Duration {
+	claimed, proven := c.getEstimates()
+	return max(claimed, proven)
+}
+
+// isProofNeeded reports whether a ping could lower the estimate significantly.
+func (c *roundTripClock) isProofNeeded() bool {
+	claimed, proven := c.getEstimates()
+	return proven-claimed > getRoundTripTolerance(proven)
+}
+
+func getRoundTripTolerance(roundTrip time.Duration) time.Duration {
+	return max(roundTrip/8, time.Millisecond)
 }

@@ -42,7 +42,7 @@ func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 
 func TestOneSendIsOneWrite(t *testing.T) {
 	var writeCount atomic.Int64
-	sender, receiver := startPair(t, withWriteHook(func() { writeCount.Add(1) }))
+	sender, receiver := startPair(t, withWriteHook(func() { writeCount.Add(1) }), withoutPings)
 	before := writeCount.Load()
 	// The bulk message spans two TLS records.
 	sender.Send(Message{To: getKeys(1), Payload: newPayload(20_000), IsBulk: true}, Message{To: getKeys(1), Payload: []byte("a")}, Message{To: getKeys(1), Payload: []byte("b")})
@@ -212,7 +212,7 @@ func TestFrameRateIsLimitedWithoutLoss(t *testing.T) {
 
 func TestReconnectEarnsNoNewBurst(t *testing.T) {
 	const frameBurst = 20
-	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.frameRate, limits.member.frameBurst = 0.001, frameBurst })
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.frameRate, limits.member.frameBurst = 0.001, frameBurst }, withoutPings)
 	sendBurst := func() {
 		for range frameBurst {
 			sender.sendTo(receiver, nil)
@@ -251,7 +251,7 @@ func TestFloodIntervalRestartsAfterAGap(t *testing.T) {
 }
 
 func TestMemberRatesScaleWithThePeriod(t *testing.T) {
-	assert.InDelta(t, 48.8, float64(newLimits(30*time.Second).member.frameRate), 0.01)
+	assert.InDelta(t, 48.8, GetReadLimits(30*time.Second, 4, true).FrameRate, 0.01)
 	assert.InDelta(t, 288, float64(newLimits(100*time.Millisecond).member.frameRate), 0.01)
 }
 

@@ -38,4 +38,3 @@ func setPlatformOptions(conn *net.TCPConn) {
 		_ = setOption(unix.TCP_NOTSENT_LOWAT, 2*batchBytes)
 	})
 }
-

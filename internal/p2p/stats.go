@@ -32,22 +32,23 @@ func (n *Network) GetStats() Stats {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	stats.MeshSize = len(n.mesh)
+	now := getMonotonicTime()
 	for _, c := range n.connections {
-		if c.isMember.Load() {
-			stats.ConnectedMembers++
-		} else {
+		if !c.isMember.Load() {
 			stats.ConnectedOutsiders++
+		} else if !c.isUnresponsive(now) {
+			stats.ConnectedMembers++
 		}
 	}
 	return stats
 }
 
-// ListConnectedMembers returns the connected peers of the mesh, in no particular order.
+// ListConnectedMembers returns the connected peers of the mesh that answer, in no particular order.
 func (n *Network) ListConnectedMembers() (keys []chain.MemberKey) {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	for key, c := range n.connections {
-		if c.isMember.Load() {
+		if c.isMember.Load() && !c.isUnresponsive(getMonotonicTime()) {
 			keys = append(keys, key)
 		}
 	}

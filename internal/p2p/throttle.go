@@ -13,11 +13,41 @@ import (
 // minThrottleDelay lets tokens accumulate, so that a flood costs few wake-ups.
 const minThrottleDelay = 50 * time.Millisecond
 
+// ReadLimits are what a node accepts from one peer. Rates are per second.
+type ReadLimits struct {
+	FrameRate, ByteRate   float64
+	FrameBurst, ByteBurst int
+	// MessageBytes is the size of the largest message that needs no request.
+	MessageBytes int
+	// FloodTimeout is how long a member can exceed FrameRate before its connection is closed.
+	FloodTimeout time.Duration
+}
+
+// GetReadLimits returns the limits that a node with meshSize peers applies to a member or an outsider.
+func GetReadLimits(period time.Duration, meshSize int, isMember bool) ReadLimits {
+	all := newLimits(period)
+	if isMember {
+		return all.getReadLimits(&all.member, meshSize)
+	}
+	return all.getReadLimits(&all.outsider, meshSize)
+}
+
+func (l *limits) getReadLimits(peer *peerLimits, meshSize int) ReadLimits {
+	groupSize := rate.Limit(math.Sqrt(float64(meshSize)))
+	return ReadLimits{
+		FrameRate: float64(max(peer.frameRate, groupSize*peer.relayedFrameRate)), ByteRate: float64(max(peer.readRate, groupSize*peer.relayedReadRate)),
+		// The answer to a request for entries has one frame per member.
+		FrameBurst: peer.frameBurst + meshSize/2, ByteBurst: peer.readBurst,
+		MessageBytes: max(peer.messageBytes, peer.messageBytesPerMember*meshSize), FloodTimeout: l.floodTimeout,
+	}
+}
+
 // readThrottle holds one reader's token buckets, and the inputs that they were built from.
 type readThrottle struct {
 	limits        *peerLimits
 	meshSize      int64
 	bytes, frames *rate.Limiter
+	credit        backlogCredit
 }
 
 // getThrottle returns the token buckets of a peer in the mesh, or new ones for an outsider.
@@ -37,17 +67,19 @@ func (n *Network) ExemptReply(peer chain.MemberKey) {
 
 // throttleRead delays the next read while the peer exceeds a rate, which pushes back on the sender
 // through TCP. An error ends the connection.
-func (c *connection) throttleRead(t *readThrottle, kind frameKind, size int) error {
+func (c *connection) throttleRead(kind frameKind, size int) error {
+	t := c.throttle
 	if limits, meshSize := c.getLimits(), c.network.meshSize.Load(); limits != t.limits || meshSize != t.meshSize {
-		// The answer to a request for entries has one frame per member.
-		frameBurst := limits.frameBurst + int(meshSize/2)
-		groupSize := rate.Limit(math.Sqrt(float64(meshSize)))
+		read := c.network.limits.getReadLimits(limits, int(meshSize))
 		t.limits, t.meshSize = limits, meshSize
-		t.bytes = rate.NewLimiter(max(limits.readRate, groupSize*limits.relayedReadRate), limits.readBurst)
-		t.frames = rate.NewLimiter(max(limits.frameRate, groupSize*limits.relayedFrameRate), frameBurst)
+		t.bytes, t.frames = rate.NewLimiter(rate.Limit(read.ByteRate), read.ByteBurst), rate.NewLimiter(rate.Limit(read.FrameRate), read.FrameBurst)
 	}
 	// Only full parts are exempt, so that an exemption admits no flood of small frames.
 	if kind == frameBulkPart && size == batchBytes && c.unthrottledBytes.Add(-batchBytes) >= 0 {
+		return c.sleepUnlessClosed(0)
+	}
+	t.credit.addPause(c.network.pauses.getLatestPause(c.network.limits.monitorInterval))
+	if c.isMember.Load() && t.credit.spend(getMonotonicTime(), max(1/float64(t.frames.Limit()), float64(size)/float64(t.bytes.Limit()))) {
 		return c.sleepUnlessClosed(0)
 	}
 	now := time.Now()

@@ -50,7 +50,7 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	n.launchMembers(alice, bob, carol, dave)
 	firstRound := bob.waitForFullRound(n.genesis.Committee.Hash())
 	require.Regexp(t, `(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4`, bob.runBlock("Launch", 2))
-	require.Contains(t, bob.runBlock("Upgrade", 0), "protocol 1")
+	require.Contains(t, bob.runBlock("Upgrade", 0), "protocol 2")
 
 	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")
 	erin := n.newOperator("erin")
