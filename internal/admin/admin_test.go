@@ -38,7 +38,8 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) startWithEmptyStore() {
 	rounds, err := store.Open(f.t.TempDir(), store.Options{Genesis: f.builder.Tip.Genesis})
 	require.NoError(f.t, err)
-	server, err := Open(Options{HomeDirectory: f.homeDirectory, Genesis: f.builder.Tip.Genesis, Store: rounds, SetApprovals: func(documents []*chain.Committee) {
+	isConnected := func(key chain.MemberKey) bool { return f.builder.Tip.Genesis.Committee.FindMember(key) < 2 }
+	server, err := Open(Options{HomeDirectory: f.homeDirectory, Genesis: f.builder.Tip.Genesis, Store: rounds, IsConnected: isConnected, SetApprovals: func(documents []*chain.Committee) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.approved = nil
@@ -129,7 +130,8 @@ func TestStatusFollowsAChangeToItsActivation(t *testing.T) {
 	absent.Set(0)
 	absent.Set(1)
 	status := f.publishRound(chaintest.Options{Approve: winner, Withheld: absent})
-	require.Equal(t, []Approval{{winner.Hash(), StateOpen, chain.MaxRound, new(uint64(2))}, {expiring.Hash(), StateOpen, 5, new(uint64(0))}}, status.Approvals)
+	readiness := &Readiness{ConnectedWeight: 2, QuorumWeight: 3, MissingMembers: []string{winner.Members[2].Name, winner.Members[3].Name}}
+	require.Equal(t, []Approval{{winner.Hash(), StateOpen, chain.MaxRound, new(uint64(2)), readiness}, {expiring.Hash(), StateOpen, 5, new(uint64(0)), readiness}}, status.Approvals)
 	require.Equal(t, []State{StateOpen, StateExpired}, listStates(f.publishRound(chaintest.Options{})))
 
 	status = f.publishRound(chaintest.Options{Approve: winner})
@@ -143,6 +145,15 @@ func TestStatusFollowsAChangeToItsActivation(t *testing.T) {
 	require.Equal(t, []State{StateActive, StateStale}, listStates(status))
 	require.Equal(t, winner.Hash(), status.Committee.Hash())
 	require.Nil(t, status.Approvals[0].ApprovingWeight)
+	_, err = f.Revoke(t.Context(), winner.Hash())
+	require.ErrorContains(t, err, "is active, so its approval cannot be revoked")
+
+	successor := f.newDocument(6, nil)
+	f.approveAll(successor)
+	f.publishRound(chaintest.Options{Approve: successor})
+	require.Equal(t, []State{StateActivated, StateStale, StateActive}, listStates(f.publishRound(chaintest.Options{Round: 12})))
+	_, err = f.Revoke(t.Context(), winner.Hash())
+	require.ErrorContains(t, err, "is activated")
 }
 
 func TestApproveRejectsDocumentsThatMustNotActivate(t *testing.T) {

@@ -97,5 +97,12 @@ func (s *Server) revokeApproval(hash chain.Hash) error {
 	if index < 0 {
 		return rejection{fmt.Errorf("document %s is not approved by this node", hash)}
 	}
+	status, err := s.readStatus()
+	if err != nil {
+		return err
+	}
+	if state := status.Approvals[index].State; state == StateActive || state == StateActivated {
+		return rejection{fmt.Errorf("document %s is %s, so its approval cannot be revoked: propose another change instead", hash, state)}
+	}
 	return s.replaceApprovals(slices.Delete(slices.Clone(s.documents), index, index+1))
 }

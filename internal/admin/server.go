@@ -37,6 +37,8 @@ type Options struct {
 	// SetApprovals receives the whole set, verified and stored: once during Open, and after every
 	// change. Calls do not overlap. It passes the set to replica.Machine.SetApprovals.
 	SetApprovals func(documents []*chain.Committee)
+	// IsConnected reports whether key is this node's, or that of a peer that answers.
+	IsConnected func(key chain.MemberKey) bool
 }
 
 // Server answers Client.

@@ -18,6 +18,8 @@ const (
 	StatePending State = "pending"
 	// StateActive is the current committee.
 	StateActive State = "active"
+	// StateActivated was the committee until a later change.
+	StateActivated State = "activated"
 	// StateStale does not follow the current committee, or lost to another pending document.
 	StateStale State = "stale"
 	// StateExpired can no longer activate by its expiry round.
@@ -44,6 +46,16 @@ type Approval struct {
 	// ApprovingWeight sums the counted reveals of the newest round that approve the document.
 	// It is nil if the node does not hold those reveals, or another committee made them.
 	ApprovingWeight *uint64 `json:"approving_weight"`
+	// Readiness is set for an open or pending document.
+	Readiness *Readiness `json:"readiness,omitempty"`
+}
+
+// Readiness describes this node's connections to the members of a proposed committee. A node withholds its
+// approval while they are no quorum, because such a committee would halt the chain at its handover.
+type Readiness struct {
+	ConnectedWeight uint64   `json:"connected_weight"`
+	QuorumWeight    uint64   `json:"quorum_weight"`
+	MissingMembers  []string `json:"missing_members"`
 }
 
 // CheckDocument returns why document can never activate, or nil.
@@ -89,13 +101,40 @@ func (s *Server) readStatus() (*Status, error) {
 	transcript, transcriptErr := store.Transcript(header.Round)
 	for _, document := range s.documents {
 		approval := Approval{Hash: document.Hash(), ExpiryRound: document.ExpiryRound}
-		approval.State, _ = status.classifyDocument(genesis, document)
+		switch approval.State, _ = status.classifyDocument(genesis, document); {
+		case approval.State == StateOpen || approval.State == StatePending:
+			approval.Readiness = s.measureReadiness(document)
+		case approval.State == StateStale && s.isAncestor(document, committee):
+			approval.State = StateActivated
+		}
 		if transcriptErr == nil && header.CommitteeHash == committee.Hash() {
 			approval.ApprovingWeight = new(sumApprovingWeight(committee, transcript, document.Hash()))
 		}
 		status.Approvals = append(status.Approvals, approval)
 	}
 	return status, nil
+}
+
+func (s *Server) measureReadiness(document *chain.Committee) *Readiness {
+	readiness := &Readiness{QuorumWeight: document.QuorumWeight(), MissingMembers: []string{}}
+	for _, member := range document.Members {
+		if s.options.IsConnected(member.PublicKey) {
+			readiness.ConnectedWeight += member.Weight
+		} else {
+			readiness.MissingMembers = append(readiness.MissingMembers, member.Name)
+		}
+	}
+	return readiness
+}
+
+// isAncestor walks back from committee to the one that followed document's parent.
+func (s *Server) isAncestor(document, committee *chain.Committee) bool {
+	for err := error(nil); err == nil; committee, err = s.options.Store.Committee(committee.PreviousHash) {
+		if committee.PreviousHash == document.PreviousHash {
+			return committee.Hash() == document.Hash()
+		}
+	}
+	return false
 }
 
 func sumApprovingWeight(committee *chain.Committee, transcript *chain.Transcript, hash chain.Hash) (weight uint64) {

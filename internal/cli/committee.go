@@ -154,6 +154,9 @@ func newRevokeCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(session.output, "Revoked %s\n", hash)
+		if hash == session.status.PendingHash {
+			fmt.Fprintln(session.output, "The change is already pending, and still activates.")
+		}
 		session.printStatus()
 		return nil
 	})
@@ -207,5 +210,22 @@ func (s *adminSession) printStatus() {
 			fmt.Fprintf(s.output, ", expires in round %d", approval.ExpiryRound)
 		}
 		fmt.Fprintln(s.output)
+		s.printReadiness(approval)
+	}
+}
+
+func (s *adminSession) printReadiness(approval admin.Approval) {
+	readiness := approval.Readiness
+	if readiness == nil || len(readiness.MissingMembers) == 0 {
+		return
+	}
+	fmt.Fprintf(s.output, "           not connected: %s\n", strings.Join(readiness.MissingMembers, ", "))
+	if readiness.ConnectedWeight < readiness.QuorumWeight {
+		consequence := "this validator withholds its approval"
+		if approval.State == admin.StatePending {
+			consequence = "the handover will halt the network"
+		}
+		fmt.Fprintf(s.output, "           %s until a quorum of the new committee is running: connected weight is %d, needs %d\n",
+			consequence, readiness.ConnectedWeight, readiness.QuorumWeight)
 	}
 }

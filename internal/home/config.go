@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -59,6 +60,17 @@ type Config struct {
 
 // LogLevel is a slog.Level that is written as its name.
 type LogLevel struct{ slog.Level }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (l *LogLevel) UnmarshalText(text []byte) error {
+	if strings.EqualFold(string(text), "warning") {
+		text = []byte("warn")
+	}
+	if l.Level.UnmarshalText(text) != nil {
+		return fmt.Errorf("%.40q is not debug, info, warn or error", text)
+	}
+	return nil
+}
 
 // PeerConfig configures a validator's connections to the others.
 type PeerConfig struct {
@@ -168,7 +180,15 @@ func (c *Config) ResolveDataDirectory(homeDirectory string) string {
 	return resolvePath(homeDirectory, c.Storage.DataDirectory)
 }
 
+// resolvePath expands a leading "~/" as a shell does. An existing directory of that name in the
+// home takes precedence, because it can hold a node's votes.
 func resolvePath(homeDirectory, path string) string {
+	if rest, hasTilde := strings.CutPrefix(path, "~/"); hasTilde {
+		userDirectory, err := os.UserHomeDir()
+		if _, statErr := os.Stat(filepath.Join(homeDirectory, path)); err == nil && statErr != nil {
+			return filepath.Join(userDirectory, rest)
+		}
+	}
 	if filepath.IsAbs(path) {
 		return path
 	}
@@ -184,6 +204,8 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("role is %.40q, expected %q or %q", c.Role, RoleValidator, RoleGateway)
 	case filepath.Clean(c.Storage.DataDirectory) == ".":
 		return fmt.Errorf("storage.data_directory is %q, expected a directory other than the home", c.Storage.DataDirectory)
+	case strings.HasPrefix(c.Storage.DataDirectory, "~/") && os.Getenv("HOME") == "":
+		return fmt.Errorf("storage.data_directory is %q and $HOME is not set, expected an absolute path", c.Storage.DataDirectory)
 	case c.API.MaxSubscribers < 1 || c.API.MaxSubscribers >= c.API.MaxConnections:
 		return fmt.Errorf("api.max_subscribers is %d, expected at least 1 and less than api.max_connections (%d)", c.API.MaxSubscribers, c.API.MaxConnections)
 	case c.API.RequestsPerSecond < 0:

@@ -174,3 +174,25 @@ func FuzzAcceptedConfigCanBeWrittenBack(f *testing.F) {
 		}
 	})
 }
+
+func TestConfigAcceptsCommonSpellings(t *testing.T) {
+	directory, userDirectory := createHome(t, newValidatorConfig()), t.TempDir()
+	t.Setenv("HOME", userDirectory)
+	writeConfigText(t, directory, "log_level = 'warning'\n"+minimalConfig+"[storage]\nreveal_retention = '3d'\ndata_directory = '~/data'\n")
+	home, err := Load(directory)
+	require.NoError(t, err)
+	require.Equal(t, slog.LevelWarn, home.Config.LogLevel.Level)
+	require.Equal(t, 72*time.Hour, home.Config.Storage.RevealRetention.Duration)
+	require.Equal(t, filepath.Join(userDirectory, "data"), home.DataDirectory)
+
+	existingDirectory := filepath.Join(directory, "~", "data")
+	require.NoError(t, os.MkdirAll(existingDirectory, 0o750))
+	require.Equal(t, existingDirectory, home.Config.ResolveDataDirectory(directory))
+
+	t.Setenv("HOME", "")
+	_, err = Load(directory)
+	require.ErrorContains(t, err, "$HOME is not set")
+	writeConfigText(t, directory, "log_level = 'verbose'\n"+minimalConfig)
+	_, err = Load(directory)
+	require.ErrorContains(t, err, `"verbose" is not debug, info, warn or error`)
+}

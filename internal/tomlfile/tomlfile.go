@@ -3,9 +3,15 @@ package tomlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"os"
+	"reflect"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,8 +36,11 @@ func Read(path string, value any) error {
 // Decode decodes data into value, whose fields keep their defaults for absent keys. It honors a
 // byte order mark and rejects unknown keys. Errors name the line and the key.
 func Decode(data []byte, value any) error {
-	reader := transform.NewReader(bytes.NewReader(data), unicode.BOMOverride(transform.Nop))
-	err := toml.NewDecoder(reader).DisallowUnknownFields().Decode(value)
+	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(value)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		messages := make([]string, len(unknown.Errors))
 		for index := range unknown.Errors {
@@ -47,11 +56,52 @@ func Decode(data []byte, value any) error {
 		}
 		return fmt.Errorf("line %d, column %d: %w", line, column, err)
 	}
+	var document any
+	if err := cmp.Or(err, toml.Unmarshal(data, &document)); err != nil {
+		return err
+	}
+	return checkKeyCase("", document, reflect.TypeOf(value))
+}
+
+// checkKeyCase rejects two keys that set one struct field. The decoder ignores their case, and keeps the last value.
+func checkKeyCase(path string, document any, target reflect.Type) (err error) {
+	for target.Kind() == reflect.Pointer || target.Kind() == reflect.Slice {
+		target = target.Elem()
+	}
+	if elements, isArray := document.([]any); isArray {
+		for _, element := range elements {
+			err = cmp.Or(err, checkKeyCase(path, element, target))
+		}
+	}
+	table, _ := document.(map[string]any)
+	spellings := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		if other, isDuplicate := spellings[strings.ToLower(key)]; isDuplicate && target.Kind() == reflect.Struct {
+			return fmt.Errorf("keys %.80q and %.80q are the same setting, expected one of them", path+other, path+key)
+		}
+		spellings[strings.ToLower(key)] = key
+		err = cmp.Or(err, checkKeyCase(path+key+".", table[key], findValueType(target, key)))
+	}
 	return err
 }
 
-// Duration is a time.Duration written as a Go duration string, such as "1m30s". It is a struct
-// because the decoder would store a bare integer in an integer type as nanoseconds.
+func findValueType(table reflect.Type, key string) reflect.Type {
+	switch table.Kind() {
+	case reflect.Map:
+		return table.Elem()
+	case reflect.Struct:
+		for _, field := range reflect.VisibleFields(table) {
+			if name, _, _ := strings.Cut(field.Tag.Get("toml"), ","); strings.EqualFold(cmp.Or(name, field.Name), key) {
+				return field.Type
+			}
+		}
+	}
+	return reflect.TypeFor[any]()
+}
+
+// Duration is a time.Duration written as a Go duration string, such as "1m30s", or with leading
+// days, such as "7d". It is a struct because the decoder would store a bare integer in an integer
+// type as nanoseconds.
 type Duration struct{ time.Duration }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -59,11 +109,26 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
+	if d.Duration, err = parseDuration(string(text)); err != nil {
 		// For a bare number, the decoder reports a position only with this error type.
-		return unstable.NewParserError(text, `%.40q is not a quoted duration such as "30s"`, text)
+		return unstable.NewParserError(text, `%.40q is not a quoted duration such as "30s" or "1h30m", in the units d, h, m, s and ms`, text)
 	}
 	return nil
+}
+
+var leadingDays = regexp.MustCompile(`^([\d.]+)d(\d.*)?$`)
+
+func parseDuration(text string) (time.Duration, error) {
+	match := leadingDays.FindStringSubmatch(text)
+	if match == nil {
+		return time.ParseDuration(text)
+	}
+	daysAsHours, daysErr := time.ParseDuration(match[1] + "h")
+	rest, restErr := time.ParseDuration(cmp.Or(match[2], "0"))
+	if daysAsHours > (math.MaxInt64-rest)/24 {
+		return 0, fmt.Errorf("duration %q overflows", text)
+	}
+	return 24*daysAsHours + rest, cmp.Or(daysErr, restErr)
 }
 
 // CheckRange returns an error that names key unless value is from minimum to maximum. NaN is out of range.

@@ -49,6 +49,36 @@ func TestReadNamesFileLineAndKey(t *testing.T) {
 	}
 }
 
+func TestKeysThatDifferInCaseAreAmbiguousOnlyForAField(t *testing.T) {
+	var value struct {
+		settings
+		Weights map[string]int `toml:"weights"`
+		Sources []settings     `toml:"sources"`
+	}
+	for text, expected := range map[string]string{
+		"limit = 2\nLimit = 5":                             `keys "Limit" and "limit"`,
+		"[table]\ntimeout = '2s'\nTimeout = '5s'":          `keys "table.Timeout" and "table.timeout"`,
+		"[table]\ntimeout = '2s'\n[Table]\ntimeout = '5s'": `keys "Table" and "table"`,
+		"[[sources]]\n[[sources]]\nname = 'a'\nNAME = 'b'": `keys "sources.NAME" and "sources.name"`,
+	} {
+		require.ErrorContains(t, Decode([]byte(text), &value), expected)
+	}
+	require.NoError(t, Decode([]byte("Limit = 5\n[weights]\nbob = 1\nBob = 2"), &value))
+	require.Equal(t, 5, value.Limit)
+	require.Equal(t, map[string]int{"bob": 1, "Bob": 2}, value.Weights)
+}
+
+func TestDurationAcceptsDays(t *testing.T) {
+	var duration Duration
+	for text, expected := range map[string]time.Duration{"7d": 168 * time.Hour, "1.5d": 36 * time.Hour, "1d12h30m": 36*time.Hour + 30*time.Minute} {
+		require.NoError(t, duration.UnmarshalText([]byte(text)))
+		require.Equal(t, expected, duration.Duration)
+	}
+	for _, text := range []string{"1w", "d", "1d2", "1d-1h", "7 days", "200000d", "1.2.3d"} {
+		require.ErrorContains(t, duration.UnmarshalText([]byte(text)), "units d, h, m, s and ms", text)
+	}
+}
+
 func FuzzDecodeIgnoresByteOrderMark(f *testing.F) {
 	f.Add(validText)
 	f.Fuzz(func(t *testing.T, text string) {
