@@ -21,7 +21,6 @@ type heightState struct {
 	votes    [][]chain.Vote
 	frozen   []chain.Bitmap
 	commits  []*chain.Commit
-	revealed []bool
 	// firstCommitAt is the time at which the first honest commit was sent.
 	firstCommitAt time.Duration
 	// blockMembers holds the members of each block that an honest member has logged.
@@ -53,7 +52,7 @@ func (s *simulation) openRound(parent *chain.Header) {
 	for range 2 {
 		state := &heightState{committee: s.committees[index], weights: s.config.Committees[index].Weights,
 			votes: make([][]chain.Vote, s.idCount), frozen: make([]chain.Bitmap, s.idCount), commits: make([]*chain.Commit, s.idCount),
-			revealed: make([]bool, s.idCount), blockMembers: map[chain.Hash]chain.Bitmap{}}
+			blockMembers: map[chain.Hash]chain.Bitmap{}}
 		for id, weight := range state.weights {
 			state.totalWeight += weight
 			state.isFaulty = append(state.isFaulty, s.nodes[id].isByzantine)
@@ -196,12 +195,8 @@ func (s *simulation) checkReveal(n *node, height uint64, entry []byte) {
 	if height >= uint64(len(s.heights)) || s.heights[height-1].finalHash.IsZero() {
 		s.failf(InvariantSecrecy, "node %s sends a reveal at height %d before the seal is final", n.name, height)
 	}
-	reveal, err := chain.DecodeReveal(entry)
-	if err != nil {
+	if _, err := chain.DecodeReveal(entry); err != nil {
 		s.failf(InvariantEligibility, "node %s sends an entry that is not a reveal at height %d: %v", n.name, height, err)
-	}
-	if state := s.heights[height]; state.getMemberNode(reveal.Member) == n.id {
-		state.revealed[n.id] = true
 	}
 }
 

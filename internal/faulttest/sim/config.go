@@ -25,8 +25,6 @@ type Config struct {
 	Liveness Liveness
 	// TimelyDelay is the largest one-way delay at which every healthy member's report must count. It defaults to 35 ms.
 	TimelyDelay time.Duration
-	// RoutingMemberCount is that of replica.Config.
-	RoutingMemberCount int
 
 	// GetDelay returns the one-way delay between two nodes. Jitter is the largest random addition.
 	GetDelay func(from, to int) time.Duration

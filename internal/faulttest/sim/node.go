@@ -141,7 +141,7 @@ func (s *simulation) startNode(n *node) {
 	_, _ = s.entropy.Read(randomSeed[:]) // ChaCha8.Read never fails.
 	config := replica.Config{Genesis: s.genesis, Signer: &n.keys, Verifier: &n.keys, Random: rand.NewChaCha8(randomSeed),
 		Sample:  func(pairs []string) []chain.Price { return s.samplePrices(n, pairs) },
-		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost, RoutingMemberCount: s.config.RoutingMemberCount}
+		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost}
 	var err error
 	if slices.Contains(s.config.Byzantine, n.id) && s.config.Adversary == nil {
 		n.machine, err = byzantine.New(byzantine.Config{Seed: s.config.Seed, GetTruePrices: s.getTruePrices,

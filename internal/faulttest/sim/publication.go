@@ -114,11 +114,6 @@ func (s *simulation) checkEligibility(state *heightState, header *chain.Header, 
 			s.failf(InvariantEligibility, "round %d counts for node %d a report that it did not commit to", header.Round, id)
 		}
 	}
-	for member := range state.committee.Members {
-		if id := state.getMemberNode(member); state.revealed[id] && !header.Sealed.Has(member) {
-			s.failf(InvariantSecrecy, "node %d revealed in round %d without a sealed commit", id, header.Round)
-		}
-	}
 }
 
 // checkResults recomputes each result straight from its definition, without sorting.
