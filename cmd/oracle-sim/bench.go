@@ -35,12 +35,9 @@ func (o *workloadOptions) addFlags(command *cobra.Command) {
 	flags.DurationVar(&base.Period, "period", 30*time.Second, "time between rounds")
 	flags.StringVar(&o.topology, "topology", "wan5", "wan5, cities30 or lan")
 	flags.DurationVar(&base.Jitter, "jitter", time.Millisecond, "largest random addition to a one-way delay")
-	flags.DurationVar(&base.Costs.Packet, "packet-cost", 25*time.Microsecond, "CPU time of one packet, at each end")
-	flags.Float64Var(&base.BandwidthMbit, "bandwidth-mbit", 0, "cap on each node's traffic in each direction; 0 is unlimited")
 	flags.Float64Var(&base.LossProbability, "loss", 0, "probability that a packet is lost and waits for a TCP timeout")
 	flags.DurationVar(&base.MaxClockOffset, "clock-offset", 0, "largest clock error, in both directions")
 	flags.IntVar(&o.ByzantineCount, "byzantine", 0, "Byzantine members, as far as they stay below a third of the weight")
-	flags.StringSliceVar(&o.behaviors, "behaviors", nil, "behaviors of the Byzantine members (default: all)")
 	flags.IntVar(&o.AbsentCount, "absent", 0, "members that are always down, within the same budget")
 	flags.IntVar(&o.CrashedCount, "crashed", 0, "members that are down")
 	flags.IntVar(&o.PausedCount, "paused", 0, "members that pause 2 s before each sample time")
@@ -49,14 +46,12 @@ func (o *workloadOptions) addFlags(command *cobra.Command) {
 	flags.DurationVar(&o.FaultDuration, "pause", 12*time.Second, "length of each pause, and of each fault under --rotate, which ends after 60% of a period at most")
 	flags.Float64Var(&o.SlowLinks.BandwidthMbit, "slow-mbit", 1, "bandwidth of the slow links; 0 leaves it unchanged")
 	flags.DurationVar(&o.SlowLinks.Delay, "slow-delay", 0, "additional one-way delay of the slow links")
-	flags.Float64Var(&o.MassPauseShare, "mass-pause", 0, "share of the weight, such as 0.45, that pauses at once")
-	flags.Uint64Var(&o.MassPauseInterval, "mass-pause-every", 3, "rounds from one mass pause to the next")
 }
 
 func (o *workloadOptions) validate() error {
 	base, faultyCounts := &o.Base, []int{o.ByzantineCount, o.AbsentCount, o.CrashedCount, o.PausedCount, o.SlowCount}
 	switch {
-	case base.Rounds < 1 || o.MassPauseInterval < 1:
+	case base.Rounds < 1 || o.MassPauseShare > 0 && o.MassPauseInterval < 1:
 		return fmt.Errorf("--rounds is %d and --mass-pause-every is %d, expected at least 1 each", base.Rounds, o.MassPauseInterval)
 	case base.Period < 100*time.Millisecond || base.Committees[0].PairCount < 1:
 		return fmt.Errorf("--period is %v and --pairs is %d, expected at least 100ms and 1", base.Period, base.Committees[0].PairCount)
@@ -107,9 +102,15 @@ func newBenchCommand() *cobra.Command {
 	var o benchOptions
 	command := &cobra.Command{Use: "bench", Short: "Measure price age, inclusion and traffic in simulated time", Args: cobra.NoArgs}
 	o.addFlags(command)
-	command.Flags().IntVar(&o.runCount, "runs", 4, "runs, in parallel, each with its own seed and faulty members")
-	command.Flags().Uint64Var(&o.seed, "seed", 0, "seed of the first run")
-	command.Flags().BoolVar(&o.isTraced, "trace", false, "print every step of the first run")
+	flags := command.Flags()
+	flags.DurationVar(&o.Base.Costs.Packet, "packet-cost", 25*time.Microsecond, "CPU time of one packet, at each end")
+	flags.Float64Var(&o.Base.BandwidthMbit, "bandwidth-mbit", 0, "cap on each node's traffic in each direction; 0 is unlimited")
+	flags.StringSliceVar(&o.behaviors, "behaviors", nil, "behaviors of the Byzantine members (default: all)")
+	flags.Float64Var(&o.MassPauseShare, "mass-pause", 0, "share of the weight, such as 0.45, that pauses at once")
+	flags.Uint64Var(&o.MassPauseInterval, "mass-pause-every", 3, "rounds from one mass pause to the next")
+	flags.IntVar(&o.runCount, "runs", 4, "runs, in parallel, each with its own seed and faulty members")
+	flags.Uint64Var(&o.seed, "seed", 0, "seed of the first run")
+	flags.BoolVar(&o.isTraced, "trace", false, "print every step of the first run")
 	command.RunE = func(command *cobra.Command, _ []string) error { return o.runBenchmark(command.OutOrStdout()) }
 	return command
 }
@@ -153,8 +154,7 @@ func printMeasurement(out io.Writer, m *workload.Measurement) {
 	}
 	fmt.Fprintf(out, "%-30s %10s %10s %10s %10s\n", "", "min", "p50", "p99", "max")
 	for _, name := range slices.Sorted(maps.Keys(m.Samples)) {
-		samples := slices.Sorted(slices.Values(m.Samples[name]))
-		fmt.Fprintf(out, "%-30s %10.1f %10.1f %10.1f %10.1f\n", name, samples[0], samples[len(samples)/2], samples[len(samples)*99/100], samples[len(samples)-1])
+		fmt.Fprintf(out, "%-30s %10.1f %10.1f %10.1f %10.1f\n", name, m.GetPercentile(name, 0), m.GetPercentile(name, 50), m.GetPercentile(name, 99), m.GetPercentile(name, 100))
 	}
 	fmt.Fprintf(out, "slowest round: %s\n", m.SlowestRound)
 }

@@ -1,4 +1,4 @@
-// Command oracle-sim runs the deterministic simulator: ranges of seeds, the trace of one seed, a
+// Command oracle-sim runs the deterministic simulator: ranges of seeds, searches for attacks, a
 // latency benchmark, and the mutation check.
 package main
 
@@ -30,6 +30,6 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "oracle-sim", Short: "Run the protocol in a deterministic simulation", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newTraceCommand(), newBenchCommand(), newMutateCommand())
+	root.AddCommand(newRunCommand(), newTraceCommand(), newSearchCommand(), newSlowestCommand(), newReplayCommand(), newBenchCommand(), newMutateCommand())
 	return root
 }

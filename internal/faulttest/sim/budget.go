@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// isWithinBudget reports whether the nodes that isFaulty accepts hold less than a third of every committee.
-func (s *simulation) isWithinBudget(isFaulty func(n *node) bool) bool {
-	for _, committee := range s.config.Committees {
+// IsWithinBudget reports whether the nodes that isFaulty accepts hold less than a third of every committee.
+func IsWithinBudget(committees []Committee, isFaulty func(id int) bool) bool {
+	for _, committee := range committees {
 		var faultyWeight, totalWeight uint64
 		for id, weight := range committee.Weights {
-			if totalWeight += weight; isFaulty(s.nodes[id]) {
+			if totalWeight += weight; isFaulty(id) {
 				faultyWeight += weight
 			}
 		}
@@ -19,6 +19,10 @@ func (s *simulation) isWithinBudget(isFaulty func(n *node) bool) bool {
 		}
 	}
 	return true
+}
+
+func (s *simulation) isWithinBudget(isFaulty func(n *node) bool) bool {
+	return IsWithinBudget(s.config.Committees, func(id int) bool { return isFaulty(s.nodes[id]) })
 }
 
 // isStoppedForever reports whether a permanent crash or pause of the node is scheduled.
@@ -76,15 +80,15 @@ func (n *node) isSittingOut(height uint64) bool {
 	return height < n.votingHeight
 }
 
-// noteClockStep is called before and after a step of n's clock. Clocks that are ahead at about the
-// same time can start rounds early, if they reach a third of the weight with the faulty members.
+// noteClockStep is called at the start and at the end of a step of n's clock. Clocks that are ahead at
+// about the same time can start rounds early, if they reach a third of the weight with the faulty members.
 func (s *simulation) noteClockStep(n *node) {
-	n.steppedAt = s.now
+	if s.now > n.clockSuspectUntil {
+		n.fastestClock = 0
+	}
 	s.maxClockLead = max(s.maxClockLead, n.wallOffset)
 	n.fastestClock = max(n.fastestClock, n.readElapsed(s.now)+n.wallOffset)
-	isSuspect := func(other *node) bool {
-		return other.isByzantine || other.clockStepCount > 0 || other.steppedAt > 0 && s.now < other.steppedAt+2*s.config.Period
-	}
+	isSuspect := func(other *node) bool { return other == n || other.isByzantine || s.now < other.clockSuspectUntil }
 	if !s.isWithinBudget(isSuspect) {
 		for _, other := range s.nodes {
 			if isSuspect(other) {

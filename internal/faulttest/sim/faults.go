@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -194,12 +195,11 @@ func (c ClockStep) apply(s *simulation, nodes []*node, duration time.Duration) {
 	for _, n := range nodes {
 		offset := c.Min + s.drawDuration(c.Max-c.Min)
 		n.wallOffset += offset
-		n.clockStepCount++
 		s.noteClockStep(n)
+		n.clockSuspectUntil = max(n.clockSuspectUntil, s.now+cmp.Or(duration, noWake/2)+2*s.config.Period)
 		s.undoAfter(duration, func() {
 			s.noteClockStep(n)
 			n.wallOffset -= offset
-			n.clockStepCount--
 		})
 	}
 }

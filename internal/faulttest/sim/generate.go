@@ -177,20 +177,11 @@ func (g *generator) drawApprovals() {
 
 // admitFaulty adds id to the faulty nodes if they stay below a third of every committee.
 func (g *generator) admitFaulty(id int) bool {
-	candidates := append(slices.Clone(g.faulty), id)
-	for _, committee := range g.config.Committees {
-		var faultyWeight, totalWeight uint64
-		for node, weight := range committee.Weights {
-			if totalWeight += weight; slices.Contains(candidates, node) {
-				faultyWeight += weight
-			}
-		}
-		if 3*faultyWeight >= totalWeight {
-			return false
-		}
+	isAdmitted := IsWithinBudget(g.config.Committees, func(node int) bool { return node == id || slices.Contains(g.faulty, node) })
+	if isAdmitted {
+		g.faulty = append(g.faulty, id)
 	}
-	g.faulty = candidates
-	return true
+	return isAdmitted
 }
 
 func (g *generator) drawFaultyMembers() {
@@ -247,6 +238,12 @@ func (g *generator) drawCrash() Crash {
 		crash.Trigger.Delay = g.drawFaultDuration()
 	}
 	return crash
+}
+
+// DrawFault returns a temporary fault of any kind that starts around one of the first roundCount sample times.
+func DrawFault(random *rand.Rand, period time.Duration, nodeCount, roundCount int) Fault {
+	g := &generator{Rand: random, config: Config{Period: period}, nodeCount: nodeCount, faultRoundCount: roundCount, maxDelay: 100 * time.Millisecond}
+	return g.drawFault()
 }
 
 func (g *generator) drawFault() Fault {

@@ -11,6 +11,8 @@ import (
 const (
 	// deadlineRoundCount is the least number of rounds whose deadline is checked after the last fault.
 	deadlineRoundCount = 2
+	// maxAwaitedRounds is how far wrong clocks beyond the budget may have taken the chain ahead, for a run to await it.
+	maxAwaitedRounds = 100
 	// defaultTimelyDelay is a third of the replica's shortest grace interval.
 	defaultTimelyDelay = 35 * time.Millisecond
 	// progressTimeout bounds the wait for one new round under LivenessProgress.
@@ -42,8 +44,8 @@ func (s *simulation) waitForStability() {
 	switch {
 	case s.config.Liveness == LivenessNone:
 		s.schedule(s.config.GetSampleTime(s.config.Rounds+1), func() { s.isOver = true })
-	case mayWait:
-		s.schedule(s.config.GetSampleTime(lastRound+1), func() { s.isOver = true })
+	case mayWait || fastestClock > s.now+maxAwaitedRounds*s.config.Period:
+		s.schedule(s.now+(deadlineRoundCount+1)*s.config.Period, func() { s.isOver = true })
 	case s.config.Liveness == LivenessDeadlines:
 		s.scheduleDeadline(firstRound, lastRound)
 	default:
@@ -106,10 +108,10 @@ func (s *simulation) monitorRound(round uint64) {
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isTimely)), func() {
 		// The heights of the round are among the last four.
 		height := max(uint64(len(s.heights)), 5) - 4
-		switch isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.isSittingOut(height) }); {
-		case !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2:
+		isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.isSittingOut(height) })
+		if !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2 {
 			s.wasBeyondBudget = true
-		case s.activeFaultCount > 0:
+		} else {
 			s.checkDeadline(round, s.listHealthyNodes(isTimely))
 		}
 		s.monitorRound(round + 1)
@@ -129,6 +131,7 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 		if n.disk.getLatestRound() < round {
 			s.failf(invariant, "node %s is at round %d at the deadline of round %d", n.name, n.disk.getLatestRound(), round)
 		}
+		s.notePeak(PeakPriceAge, int((published.StoredAt[n.id] - published.SampledAt).Milliseconds()))
 	}
 	s.result.CheckedRoundCount++
 	header := &published.Round.Header

@@ -79,9 +79,8 @@ type node struct {
 	isRolledBack bool
 	// votingHeight is the first height at which the node must vote again after a loss, or unknownHeight.
 	votingHeight uint64
-	// clockStepCount counts the steps in effect, and steppedAt is the time of the latest. fastestClock is the highest reading at a step.
-	clockStepCount          int
-	steppedAt, fastestClock time.Duration
+	// Until clockSuspectUntil, peers may act on fastestClock, the highest reading of the stepped clock.
+	clockSuspectUntil, fastestClock time.Duration
 	outsiderCount           int
 
 	sentBytes, sentPacketCount int

@@ -53,6 +53,7 @@ type Result struct {
 	Nodes []NodeResult
 	// StableAt is the time at which the last temporary fault ended.
 	StableAt time.Duration
+	EndedAt  time.Duration
 	// Events counts the honest nodes' events by kind, or by "kind detail" if they have a detail.
 	Events  map[string]int
 	Firings map[byzantine.Behavior]int
@@ -132,7 +133,7 @@ func (r *RoundResult) HasNoPrice() bool { return slices.Contains(r.Round.Results
 // listCounts returns what the run exercised, by name.
 func (r *Result) listCounts() map[string]int {
 	counts := map[string]int{"simulator events": r.EventCount, "crashes": r.CrashCount,
-		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds), "rounds with a checked deadline": r.CheckedRoundCount}
+		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds), "checks of a deadline": r.CheckedRoundCount}
 	for _, published := range r.Rounds {
 		header := &published.Round.Header
 		counts["rounds skipped"] += int(header.Round - header.PreviousRound - 1)

@@ -59,6 +59,7 @@ func Run(config Config) (*Result, error) {
 		return nil, err
 	}
 	s.runEvents()
+	s.result.EndedAt = s.now
 	s.summarizeNodes()
 	return s.result, nil
 }

@@ -24,6 +24,7 @@ const (
 
 // The names in Result.Peaks.
 const (
+	PeakPriceAge     = "price age ms within budget"
 	PeakFrames       = "frames to one peer in one step"
 	PeakCPU          = "CPU ms in 30 s"
 	PeakMemory       = "KiB of memory"

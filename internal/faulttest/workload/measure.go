@@ -152,3 +152,18 @@ func (m *Measurement) Add(other *Measurement) {
 		m.Counts[name] += count
 	}
 }
+
+// GetPercentile returns a percentile, from 0 to 100, of the samples with the given name, or 0 if there are none.
+func (m *Measurement) GetPercentile(name string, percent int) float64 {
+	samples := slices.Sorted(slices.Values(m.Samples[name]))
+	if len(samples) == 0 {
+		return 0
+	}
+	return samples[min(len(samples)*percent/100, len(samples)-1)]
+}
+
+// Summarize returns the main figures in one line.
+func (m *Measurement) Summarize() string {
+	return fmt.Sprintf("price age p50 %.0f ms, max %.0f ms, %d rounds skipped, %d with a no_price, %d timely reports not counted",
+		m.GetPercentile(PriceAge, 50), m.GetPercentile(PriceAge, 100), m.Counts[SkippedRounds], m.Counts[UnpricedRounds], m.Counts[ExcludedReports])
+}

@@ -1,0 +1,187 @@
+// Package adversary generates attacks on the simulated network, searches for those that violate an
+// invariant or slow the rounds, and shrinks them. An Attack is data: it is stored as JSON and replays exactly.
+package adversary
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/faulttest/topology"
+)
+
+const (
+	// timelyDelay covers every link of the topologies, so each healthy honest member must count.
+	timelyDelay = 200 * time.Millisecond
+	// minDeadlinePeriod is the shortest period at which deadlines are required.
+	minDeadlinePeriod = 10 * time.Second
+)
+
+// Attack is one execution: a network, its faults, and the rules that the faulty members follow.
+type Attack struct {
+	// Comment says what the attack found.
+	Comment             string
+	Seed                uint64
+	Committees          []sim.Committee
+	EpochRounds, Rounds uint64
+	Period, Jitter      time.Duration
+	Topology            string
+	LossProbability     float64
+	ClockOffsets        []time.Duration
+	// Faulty lists the nodes whose keys the adversary holds.
+	Faulty []int
+	// RoundTrip and Prices name entries of roundTripLies and priceLies. Empty values are honest.
+	RoundTrip, Prices string
+	Faults            []Fault
+	Rules             []Rule
+}
+
+// Source is what triggers a rule.
+type Source string
+
+// The sources.
+const (
+	// SourceOwn is a message of a faulty member's replica, for each honest recipient.
+	SourceOwn Source = "own"
+	// SourceHonest is the first honest message of each type, height, view and kind in each period.
+	SourceHonest Source = "honest"
+	// SourceTimer is the time Rule.From.
+	SourceTimer Source = "timer"
+)
+
+// Action is what a rule does.
+type Action string
+
+// The actions. The first two withhold the trigger, and need SourceOwn.
+const (
+	ActionDrop    Action = "drop"
+	ActionReplace Action = "replace"
+	ActionSend    Action = "send"
+	// ActionSendAsOutsider sends each message over a new connection of a new non-member.
+	ActionSendAsOutsider Action = "send_as_outsider"
+	ActionReconnect      Action = "reconnect"
+)
+
+// Rule makes faulty members act when a trigger matches. A zero field does not restrict it.
+type Rule struct {
+	On Source
+	// Types are names of message bodies in wire.proto. Kind is a chain.VoteKind.
+	Types []string
+	Kind  uint32
+	// Heights is "seal" or "price", and Views is "first" or "later".
+	Heights, Views string
+	From, Until    time.Duration
+
+	Action Action
+	// Senders are indexes into Attack.Faulty. Recipients are nodes.
+	Senders, Recipients []int
+	// IsReply triggers SourceHonest once per honest sender, and makes that the only recipient.
+	IsReply bool
+	// Delay postpones the action, which IsHeld first postpones to Until.
+	Delay  time.Duration
+	IsHeld bool
+	// The action is repeated RepeatCount times, Interval apart.
+	RepeatCount int
+	Interval    time.Duration
+	// Message is the type to build. If empty, the trigger is copied.
+	Message string
+	// Fields maps a field's path, such as "vote.view", to the name of a choice. Another field keeps
+	// the value of the copy, or gets its first choice. Choices are evaluated for each recipient, on sending.
+	Fields map[string]string
+}
+
+var roundTripLies = map[string]func(node, peer int, actual time.Duration) time.Duration{
+	"zero":     func(int, int, time.Duration) time.Duration { return time.Microsecond },
+	"inflated": func(int, int, time.Duration) time.Duration { return time.Minute },
+	"mixed": func(node, _ int, actual time.Duration) time.Duration {
+		return []time.Duration{time.Microsecond, time.Minute, actual}[node%3]
+	},
+}
+
+var priceLies = map[string]func(prices []chain.Price){
+	"lowest":             func(prices []chain.Price) { copy(prices, slices.Repeat([]chain.Price{chain.MinPrice}, len(prices))) },
+	"highest":            func(prices []chain.Price) { copy(prices, slices.Repeat([]chain.Price{chain.MaxPrice}, len(prices))) },
+	"abstention":         func(prices []chain.Price) { clear(prices) },
+	"partial_abstention": func(prices []chain.Price) { clear(prices[:1]) },
+}
+
+// BuildConfig returns the simulation of a. Each result can be run once.
+func (a *Attack) BuildConfig() (sim.Config, error) {
+	if err := a.validate(); err != nil {
+		return sim.Config{}, err
+	}
+	layout, err := topology.Find(a.Topology)
+	if err != nil {
+		return sim.Config{}, err
+	}
+	engine := newEngine(a)
+	config := sim.Config{Seed: a.Seed, Committees: a.Committees, Period: a.Period, EpochRounds: a.EpochRounds, Rounds: a.Rounds,
+		GetDelay:    func(from, to int) time.Duration { return max(layout.GetDelay(from, to), time.Millisecond) },
+		TimelyDelay: timelyDelay, Jitter: a.Jitter, LossProbability: a.LossProbability, Costs: sim.TypicalCosts, ClockOffsets: a.ClockOffsets,
+		Byzantine: a.Faulty, Adversary: engine, Observe: engine.observeOutput, ForgeRoundTrip: roundTripLies[a.RoundTrip]}
+	config.Costs.Packet = 25 * time.Microsecond
+	for _, offset := range a.ClockOffsets {
+		config.MaxClockOffset = max(config.MaxClockOffset, offset.Abs())
+	}
+	if a.Period < minDeadlinePeriod {
+		config.Liveness = sim.LivenessProgress
+	}
+	if editPrices := priceLies[a.Prices]; editPrices != nil {
+		config.EditSample = func(node int, prices []chain.Price) {
+			if engine.isFaulty[node] {
+				editPrices(prices)
+			}
+		}
+	}
+	for _, fault := range a.Faults {
+		config.Faults = append(config.Faults, sim.Fault{At: fault.At, Duration: fault.Duration, Nodes: fault.Nodes, Effect: fault.getEffect()})
+	}
+	return config, nil
+}
+
+func (a *Attack) getNodeCount() int { return len(a.Committees[0].Weights) }
+
+// validate rejects what a stored attack can get wrong, above all a field or choice that no longer exists.
+func (a *Attack) validate() error {
+	if len(a.Committees) == 0 || a.Period <= 0 || a.EpochRounds == 0 {
+		return fmt.Errorf("the attack has %d Committees, Period %v and EpochRounds %d, expected positive values", len(a.Committees), a.Period, a.EpochRounds)
+	}
+	if a.RoundTrip != "" && roundTripLies[a.RoundTrip] == nil || a.Prices != "" && priceLies[a.Prices] == nil {
+		return fmt.Errorf("the attack has RoundTrip %q and Prices %q, one of which is unknown", a.RoundTrip, a.Prices)
+	}
+	nodes := slices.Clone(a.Faulty)
+	for index, fault := range a.Faults {
+		if nodes = append(nodes, fault.Nodes...); fault.getEffect() == nil {
+			return fmt.Errorf("fault %d has no effect", index)
+		}
+	}
+	if count := a.getNodeCount(); slices.ContainsFunc(nodes, func(node int) bool { return node < 0 || node >= count }) || a.ClockOffsets != nil && len(a.ClockOffsets) != count {
+		return fmt.Errorf("the attack names the nodes %v and has %d ClockOffsets, the network has %d nodes", nodes, len(a.ClockOffsets), count)
+	}
+	for index := range a.Rules {
+		if err := a.Rules[index].validate(); err != nil {
+			return fmt.Errorf("rule %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (r *Rule) validate() error {
+	if !slices.Contains([]Source{SourceOwn, SourceHonest, SourceTimer}, r.On) ||
+		!slices.Contains([]Action{ActionDrop, ActionReplace, ActionSend, ActionSendAsOutsider, ActionReconnect}, r.Action) {
+		return fmt.Errorf("source %q or action %q is unknown", r.On, r.Action)
+	}
+	for _, name := range append(slices.Clip(r.Types), r.Message) {
+		if name != "" && !slices.Contains(messageTypes, name) {
+			return fmt.Errorf("wire.proto has no message body %q", name)
+		}
+	}
+	for path, name := range r.Fields {
+		if field := fieldsByPath[path]; field == nil || field.findChoice(name) == nil {
+			return fmt.Errorf("field %q with choice %q does not exist", path, name)
+		}
+	}
+	return nil
+}

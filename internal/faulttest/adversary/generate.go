@@ -1,0 +1,157 @@
+package adversary
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+)
+
+// faultRoundCount is the number of rounds in which faults and rules start.
+const faultRoundCount = 3
+
+// generator draws and changes one Attack. It replaces slices and maps instead of writing to them, so attacks can share them.
+type generator struct {
+	*rand.Rand
+	Attack
+}
+
+func drawOne[T any](g *generator, values ...T) T { return values[g.IntN(len(values))] }
+
+func (g *generator) drawChance(probability float64) bool { return g.Float64() < probability }
+
+// drawDuration is uniform in the logarithm, to three digits.
+func (g *generator) drawDuration(low, high time.Duration) time.Duration {
+	for high > 2*low && g.drawChance(1-1/float64(getLevel(int(high/low)))) {
+		high /= 2
+	}
+	low = max(low, high/2)
+	return (low + time.Duration(g.Int64N(int64(high-low)+1))).Round(time.Millisecond)
+}
+
+func (g *generator) drawSubset(count, size int) []int {
+	return slices.Sorted(slices.Values(g.Perm(count)[:size]))
+}
+
+// drawNetwork draws everything but the lies. A memberCount of 0 draws a small committee.
+func (g *generator) drawNetwork(memberCount int) {
+	if memberCount == 0 {
+		memberCount = drawOne(g, 4, 4, 4, 5, 6, 7, 7, 7, 7, 8, 10, 10, 13)
+	}
+	base := sim.Generate(g.Uint64(), memberCount)
+	g.Attack = Attack{Seed: uint64(g.Uint32()), Committees: base.Committees, EpochRounds: base.EpochRounds, Rounds: uint64(2 + 2*len(base.Committees)),
+		Period: drawOne(g, append(slices.Repeat([]time.Duration{30 * time.Second}, 15), minDeadlinePeriod, minDeadlinePeriod, time.Second)...),
+		Jitter: drawOne(g, 0, time.Millisecond, 10*time.Millisecond), Topology: drawOne(g, "lan", "wan5", "wan5", "cities30")}
+	if len(g.Committees) == 1 && g.drawChance(0.6) {
+		g.Committees = []sim.Committee{sim.NewCommittee(g.getNodeCount(), sim.ListNodes(0, memberCount))}
+	}
+	for _, fault := range base.Faults {
+		if _, isApproval := fault.Effect.(sim.Approve); isApproval {
+			g.Faults = append(g.Faults, newFault(fault))
+		}
+	}
+	if limit := drawOne(g, 0, 0, 0, 0, g.Period/100, g.Period*49/100); limit > 0 {
+		for range g.getNodeCount() {
+			g.ClockOffsets = append(g.ClockOffsets, drawOne(g, -limit, limit, g.drawDuration(time.Millisecond, 2*limit)-limit))
+		}
+	}
+	g.drawFaultyMembers()
+	for range drawOne(g, 0, 0, 0, 1, 1, 1, 2, 4) {
+		g.addFault()
+	}
+}
+
+// drawFaultyMembers usually uses the whole budget, some of it for members that are always down.
+func (g *generator) drawFaultyMembers() {
+	var chosen []int
+	absentShare, skippedShare := drawOne(g, 0, 0, 0.4), drawOne(g, 0, 0, 0, 0, 0.5, 1)
+	for _, node := range g.Perm(g.getNodeCount()) {
+		if g.drawChance(skippedShare) || !sim.IsWithinBudget(g.Committees, func(id int) bool { return id == node || slices.Contains(chosen, id) }) {
+			continue
+		}
+		if chosen = append(chosen, node); len(g.Faulty) > 0 && g.drawChance(absentShare) {
+			g.Faults = append(g.Faults, Fault{At: time.Second, Nodes: []int{node}, Crash: &sim.Crash{}})
+		} else {
+			g.Faulty = append(g.Faulty, node)
+		}
+	}
+}
+
+// addFault adds a fault of the simulator's generator. It may last for hours, hit one node after another, or separate only honest nodes.
+func (g *generator) addFault() {
+	fault := newFault(sim.DrawFault(g.Rand, g.Period, g.getNodeCount(), faultRoundCount))
+	fault.At, fault.Duration = fault.At.Round(time.Millisecond), fault.Duration.Round(time.Millisecond)+time.Millisecond
+	honest := slices.DeleteFunc(g.Perm(g.getNodeCount()), func(node int) bool { return slices.Contains(g.Faulty, node) })
+	if split := 1 + g.IntN(len(honest)-1); fault.Partition != nil && g.drawChance(0.5) {
+		fault.Nodes, fault.Partition = honest[:split], &sim.Partition{Others: honest[split:]}
+	} else if g.drawChance(0.3) {
+		fault.Nodes = honest[:1]
+	}
+	if (fault.Crash != nil || fault.Pause != nil || fault.Partition != nil) && g.drawChance(0.3) {
+		// The cost of a run grows with its length and with the square of its size.
+		fault.Duration = g.drawDuration(2*g.Period, g.Period*time.Duration(max(4, drawOne(g, 1500, 1500, 1500, 15000)/len(honest)/len(honest)/3)))
+	}
+	if fault.ClockStep == nil && !g.drawChance(0.1) {
+		g.Faults = append(slices.Clip(g.Faults), fault)
+		return
+	}
+	for _, node := range fault.Nodes[:min(len(fault.Nodes), 8)] {
+		single := fault
+		single.Nodes, single.Duration = []int{node}, min(fault.Duration, g.Period)
+		if fault.ClockStep != nil {
+			step := drawOne(g, year, year, -year, fault.ClockStep.Min, fault.ClockStep.Max)
+			single.ClockStep = &sim.ClockStep{Min: step, Max: step}
+		}
+		g.Faults, fault.At = append(slices.Clip(g.Faults), single), fault.At+4*g.Period
+	}
+}
+
+func (g *generator) drawLies() {
+	g.RoundTrip = drawOne(g, append(slices.Sorted(maps.Keys(roundTripLies)), "", "zero")...)
+	g.Prices = drawOne(g, append(slices.Sorted(maps.Keys(priceLies)), "", "", "")...)
+}
+
+func (g *generator) drawRules() {
+	g.drawLies()
+	g.Rules = nil
+	for range 1 + g.IntN(8) {
+		g.Rules = append(g.Rules, g.drawRule())
+	}
+}
+
+// mutateRules changes one rule, or takes one from donor.
+func (g *generator) mutateRules(donor *Attack) {
+	g.Rules = slices.Clone(g.Rules)
+	switch draw := g.IntN(100); {
+	case draw < 25 || len(g.Rules) == 0:
+		g.Rules = slices.Insert(g.Rules, g.IntN(len(g.Rules)+1), g.drawRule())
+	case draw < 35 && len(donor.Rules) > 0:
+		g.Rules = slices.Insert(g.Rules, g.IntN(len(g.Rules)+1), drawOne(g, donor.Rules...))
+	case draw < 50 || len(g.Rules) > 12:
+		index := g.IntN(len(g.Rules))
+		g.Rules = slices.Delete(g.Rules, index, index+1)
+	case draw < 55:
+		g.drawLies()
+	default:
+		drawOne(g, g.drawFilter, g.drawWindow, g.drawNodes, g.drawTiming, g.drawTiming, g.drawField, g.drawField)(&g.Rules[g.IntN(len(g.Rules))])
+	}
+}
+
+// mutateNetwork changes the faults, the lotteries or the whole network.
+func (g *generator) mutateNetwork(memberCount int) {
+	switch draw := g.IntN(10); {
+	case draw < 3:
+		g.addFault()
+	case draw < 6 && len(g.Faults) > 0:
+		index := g.IntN(len(g.Faults))
+		g.Faults = slices.Delete(slices.Clone(g.Faults), index, index+1)
+	case draw < 8:
+		g.Seed = uint64(g.Uint32())
+	default:
+		previous := g.Attack
+		g.drawNetwork(memberCount)
+		g.Rules, g.RoundTrip, g.Prices = previous.Rules, previous.RoundTrip, previous.Prices
+	}
+}

@@ -1,0 +1,135 @@
+package adversary
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// drawType favors the messages that make up a round.
+func (g *generator) drawType() string {
+	if g.drawChance(0.5) {
+		return drawOne(g, "entry", "entry", "entry", "vote", "vote", "frozen", "proposal", "status")
+	}
+	return drawOne(g, messageTypes...)
+}
+
+func (g *generator) drawRule() Rule {
+	rule := Rule{On: SourceOwn, Types: []string{g.drawType()}, Action: ActionSend}
+	switch draw := g.IntN(100); {
+	case draw < 25:
+		rule.Action = ActionDrop
+	case draw < 55:
+		rule.Action = ActionReplace
+	case draw < 62:
+		rule.Message = drawOne(g, "", g.drawType())
+	case draw < 85:
+		rule.On, rule.IsReply, rule.Message = SourceHonest, g.drawChance(0.5), drawOne(g, "", rule.Types[0], g.drawType(), g.drawType())
+	default:
+		rule.On, rule.Types, rule.Message = SourceTimer, nil, g.drawType()
+	}
+	if rule.On != SourceOwn && g.drawChance(0.2) {
+		rule.Action, rule.Message = drawOne(g, ActionSendAsOutsider, ActionSendAsOutsider, ActionSendAsOutsider, ActionReconnect), drawOne(g, messageTypes...)
+	}
+	for range drawOne(g, 0, 1, 1, 1, 2, 2, 3) {
+		g.drawField(&rule)
+	}
+	// Silence or delay on many types at once.
+	if rule.On == SourceOwn && rule.Message == "" && rule.Fields == nil && g.drawChance(0.6) {
+		keptShare := drawOne(g, 0, 0, 0.2, 0.5)
+		rule.Types = slices.DeleteFunc(slices.Clone(messageTypes), func(name string) bool {
+			return g.drawChance(keptShare) || (name == "status" || name == "entry") && g.drawChance(0.7)
+		})
+	}
+	for _, draw := range []func(*Rule){g.drawFilter, g.drawWindow, g.drawNodes, g.drawTiming} {
+		draw(&rule)
+	}
+	return rule
+}
+
+func (g *generator) drawFilter(rule *Rule) {
+	if rule.On == SourceTimer {
+		return
+	}
+	rule.Heights = drawOne(g, "", "", "seal", "price")
+	if slices.Equal(rule.Types, []string{"vote"}) || slices.Equal(rule.Types, []string{"certificate"}) {
+		rule.Kind, rule.Views = drawOne[uint32](g, 0, 0, 1, 1, 2, 3), drawOne(g, "", "", "first", "later")
+	}
+}
+
+// drawMoment favors the moments around a sample time, a fault's start or end, and those of other rules.
+func (g *generator) drawMoment() time.Duration {
+	moment := g.Period * time.Duration(1+g.IntN(faultRoundCount))
+	if len(g.Faults) > 0 && g.drawChance(0.6) {
+		fault := drawOne(g, g.Faults...)
+		moment = fault.At + drawOne(g, 0, fault.Duration, fault.Duration)
+	}
+	if len(g.Rules) > 0 && g.drawChance(0.2) {
+		other := drawOne(g, g.Rules...)
+		moment = max(other.From, other.Until)
+	}
+	return max(time.Millisecond, moment+drawOne[time.Duration](g, -1, -1, 1)*g.drawDuration(10*time.Millisecond, g.Period/2))
+}
+
+func (g *generator) drawWindow(rule *Rule) {
+	rule.From, rule.Until, rule.IsHeld = 0, 0, false
+	if rule.On == SourceTimer || g.drawChance(0.3) {
+		rule.From = g.drawMoment()
+	}
+	if until := g.drawMoment(); rule.On != SourceTimer && until > rule.From && g.drawChance(0.3) {
+		rule.Until, rule.IsHeld = until, rule.Action != ActionDrop && g.drawChance(0.5)
+	}
+}
+
+func (g *generator) drawNodes(rule *Rule) {
+	rule.Senders, rule.Recipients = nil, nil
+	if count := len(g.Faulty); count > 1 && g.drawChance(0.35) {
+		rule.Senders = g.drawSubset(count, drawOne(g, 1, 1+g.IntN(count)))
+	}
+	switch count, draw := g.getNodeCount(), g.IntN(10); {
+	case draw < 4:
+		rule.Recipients = g.drawSubset(count, drawOne(g, 1, count/2, count/2, 1+g.IntN(count)))
+	case draw < 5 && len(g.Rules) > 0:
+		rule.Recipients = drawOne(g, g.Rules...).Recipients
+	}
+}
+
+func (g *generator) drawTiming(rule *Rule) {
+	if rule.Action == ActionDrop {
+		return
+	}
+	if rule.Delay > 0 && g.drawChance(0.5) {
+		rule.Delay = g.drawDuration(rule.Delay*3/4, rule.Delay*5/4)
+		return
+	}
+	rule.Delay = drawOne(g, 0, 0, g.drawDuration(20*time.Millisecond, time.Second), g.drawDuration(10*time.Millisecond, g.Period))
+	rule.RepeatCount, rule.Interval = 0, 0
+	if g.drawChance(0.1) || rule.On == SourceTimer && g.drawChance(0.5) {
+		rule.RepeatCount, rule.Interval = drawOne(g, 1, 10, 100, 3000), drawOne(g, 10*time.Millisecond, 25*time.Millisecond, g.drawDuration(10*time.Millisecond, g.Period))
+	}
+}
+
+// drawField sets the choice of one field of the message that rule sends.
+func (g *generator) drawField(rule *Rule) {
+	messageType := rule.Message
+	if messageType == "" && len(rule.Types) == 1 {
+		messageType = rule.Types[0]
+	}
+	if messageType == "" || rule.Action == ActionDrop || rule.Action == ActionReconnect {
+		return
+	}
+	fields := slices.DeleteFunc(fieldsByPath[messageType].listSubtree(), func(f *field) bool { return f.Message() != nil && !f.IsList() && g.drawChance(0.9) })
+	if len(fields) == 0 || g.drawChance(0.15) {
+		fields = envelopeFields
+	}
+	f := drawOne(g, fields...)
+	choices := f.choices
+	// Most values of the common choices are malformed, and get no further than the decoder.
+	if specificCount := len(choices) - len(getCommonChoices(f)); f.Message() == nil && specificCount > 1 && g.drawChance(0.6) {
+		choices = choices[:specificCount]
+	}
+	previous := rule.Fields
+	rule.Fields = map[string]string{}
+	maps.Copy(rule.Fields, previous)
+	rule.Fields[f.path] = drawOne(g, choices...).name
+}

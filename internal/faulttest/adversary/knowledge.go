@@ -1,0 +1,176 @@
+package adversary
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// recentCount is the number of messages of each type that the adversary remembers.
+const recentCount = 64
+
+// knowledge is what the traffic has shown.
+type knowledge struct {
+	nodes   []nodeKnowledge
+	heights map[uint64]*heightKnowledge
+	// recent is indexed by message type.
+	recent map[string][]*wire.Message
+}
+
+type nodeKnowledge struct {
+	height, nonce uint64
+	// latest is indexed by message type.
+	latest map[string]*wire.Message
+}
+
+type heightKnowledge struct {
+	// entries holds each member's distinct entries, in order of appearance.
+	entries map[int][][]byte
+	// delivered holds the first entry of a member that the faulty members gave a node.
+	delivered map[delivery][]byte
+	// views and hashes hold each node's highest view, and the block that it last supported.
+	views  map[int]uint32
+	hashes map[int]chain.Hash
+	// members holds the members of each block that a replica has described.
+	members map[chain.Hash]chain.Bitmap
+	shares  map[chain.Vote]map[int]chain.Share
+	// firstRound is the round of the first commit.
+	firstRound uint64
+	// finalHash has a finalize vote. seal is its block, once the adversary has rebuilt it.
+	finalHash chain.Hash
+	seal      *chain.Seal
+	// builtHash is the block that the adversary has described last.
+	builtHash chain.Hash
+	forgeries []*forgery
+}
+
+type delivery struct{ node, member int }
+
+func newKnowledge(nodeCount int) knowledge {
+	k := knowledge{nodes: make([]nodeKnowledge, nodeCount), heights: map[uint64]*heightKnowledge{}, recent: map[string][]*wire.Message{}}
+	for node := range k.nodes {
+		k.nodes[node] = nodeKnowledge{height: 1, latest: map[string]*wire.Message{}}
+	}
+	return k
+}
+
+func (k *knowledge) getHeight(height uint64) *heightKnowledge {
+	if k.heights[height] == nil {
+		k.heights[height] = &heightKnowledge{entries: map[int][][]byte{}, delivered: map[delivery][]byte{}, views: map[int]uint32{},
+			hashes: map[int]chain.Hash{}, members: map[chain.Hash]chain.Bitmap{}, shares: map[chain.Vote]map[int]chain.Share{}}
+	}
+	return k.heights[height]
+}
+
+// getEntryMember reads the member index with which a commit and a reveal begin.
+func getEntryMember(entry []byte) int { return int(binary.BigEndian.Uint16(entry)) }
+
+// learnMessage takes a message of an unmodified replica, which is therefore well formed.
+func (k *knowledge) learnMessage(from int, t *trigger) {
+	message, node := t.message, &k.nodes[from]
+	recent := append(k.recent[t.messageType], message)
+	k.recent[t.messageType], node.latest[t.messageType] = recent[max(0, len(recent)-recentCount):], message
+	if node.height = max(node.height, message.Height); message.GetStatus() != nil {
+		node.height = message.Height
+	}
+	if nonce := message.GetRecoveryRequest(); nonce != 0 {
+		node.nonce = nonce
+	}
+	h := k.getHeight(message.Height)
+	if entry := message.GetEntry(); entry != nil {
+		h.addEntry(entry)
+	}
+	for _, block := range []*wire.Block{message.GetFrozen(), message.GetBlock(), message.GetProposal().GetBlock()} {
+		if len(block.GetHash()) == len(chain.Hash{}) {
+			h.members[chain.Hash(block.Hash)] = block.Members
+		}
+	}
+	if hash := message.GetFrozen().GetHash(); len(hash) == len(chain.Hash{}) && h.hashes[from].IsZero() {
+		h.hashes[from] = chain.Hash(hash)
+	}
+	if vote, isVote := message.GetVote().Parse(); isVote {
+		if h.shares[vote] == nil {
+			h.shares[vote] = map[int]chain.Share{}
+		}
+		h.shares[vote][from], h.views[from] = chain.Share(message.GetVote().Share), max(h.views[from], vote.View)
+		if vote.Kind != chain.Nullify {
+			h.hashes[from] = vote.BlockHash
+		}
+		if vote.Kind == chain.Finalize {
+			h.finalHash = vote.BlockHash
+		}
+	}
+}
+
+func (h *heightKnowledge) addEntry(entry []byte) {
+	member := getEntryMember(entry)
+	if !slices.ContainsFunc(h.entries[member], func(known []byte) bool { return bytes.Equal(known, entry) }) {
+		h.entries[member] = append(h.entries[member], entry)
+		if commit, err := chain.DecodeCommit(entry); err == nil && h.firstRound == 0 {
+			h.firstRound = commit.Round
+		}
+	}
+}
+
+// learnDelivery notes a valid entry that a faulty member sends to node.
+func (k *knowledge) learnDelivery(node int, message *wire.Message) {
+	if entry, h := message.GetEntry(), k.heights[message.Height]; len(entry) >= 2 && h != nil {
+		key := delivery{node, getEntryMember(entry)}
+		if h.delivered[key] == nil && slices.ContainsFunc(h.entries[key.member], func(known []byte) bool { return bytes.Equal(known, entry) }) {
+			h.delivered[key] = entry
+		}
+	}
+}
+
+// listEntries returns the entries that node probably holds for members, as far as they exist.
+// With isConflicting it prefers a member's other entry.
+func (h *heightKnowledge) listEntries(node int, members chain.Bitmap, isConflicting bool) (entries [][]byte) {
+	for member := range members.All() {
+		if variants := h.entries[member]; variants != nil {
+			index := max(0, slices.IndexFunc(variants, func(entry []byte) bool { return bytes.Equal(entry, h.delivered[delivery{node, member}]) }))
+			if isConflicting {
+				index++
+			}
+			entries = append(entries, variants[index%len(variants)])
+		}
+	}
+	return entries
+}
+
+// findHeldMembers returns the members of the block that node supports, or else those whose entry was sent to it.
+func (e *engine) findHeldMembers(height uint64, node int, committee *chain.Committee) chain.Bitmap {
+	h := e.getHeight(height)
+	if members := h.members[h.hashes[node]]; members.Fits(len(committee.Members)) {
+		return slices.Clone(members)
+	}
+	return selectMembers(committee, func(member, author int) bool {
+		return h.entries[member] != nil && (!e.isFaulty[author] || h.delivered[delivery{node, member}] != nil)
+	})
+}
+
+// buildSeal returns nil unless the entries are commits of a quorum.
+func buildSeal(tip *chain.Tip, entries [][]byte) *chain.Seal {
+	commits := make([]chain.Commit, 0, len(entries))
+	for _, entry := range entries {
+		if commit, err := chain.DecodeCommit(entry); err == nil && commit.Member < len(tip.Committee.Members) {
+			commits = append(commits, *commit)
+		}
+	}
+	seal, _ := tip.BuildSeal(commits)
+	return seal
+}
+
+// findSeal returns the seal that is being finalized at height, if it is one that an honest node is known to hold.
+func (e *engine) findSeal(height uint64) *chain.Seal {
+	h, tip := e.getHeight(height), e.FindTip(height)
+	for _, node := range e.honestNodes {
+		if tip == nil || h.seal != nil && h.seal.Hash() == h.finalHash {
+			break
+		}
+		h.seal = buildSeal(tip, h.listEntries(node, e.findHeldMembers(height, node, tip.Committee), false))
+	}
+	return h.seal
+}

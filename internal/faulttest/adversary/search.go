@@ -1,0 +1,247 @@
+package adversary
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+)
+
+const (
+	// eliteCount attacks with the highest value of each peak are varied most often.
+	eliteCount = 16
+	// shrinkInterval is the number of runs after which violations with one message are shrunk once more, as their causes may differ.
+	shrinkInterval = 2000
+)
+
+// Search looks for attacks that violate an invariant. With one worker it is deterministic.
+type Search struct {
+	Seed uint64
+	// MemberCount is the size of the genesis committee. 0 draws sizes from 4 to 13.
+	MemberCount, WorkerCount int
+	// RunCount, unless 0, ends the search before its context does.
+	RunCount int
+	// Report receives each shrunk attack that differs in kind from the earlier ones. Its error ends the search.
+	Report func(finding Finding) error
+
+	mutex   sync.Mutex
+	summary Summary
+	// features holds, for each, the cheapest attack that shows it. corpus lists the keys.
+	features map[feature]candidate
+	corpus   []feature
+	elites   map[string][]candidate
+	// shrinkCounts is indexed by a violation's message without its numbers.
+	shrinkCounts map[string]int
+	reported     map[string]bool
+}
+
+// Finding is a shrunk attack and its violation.
+type Finding struct {
+	Attack    *Attack
+	Violation *sim.Violation
+	// RunCount is the number of runs before the search met it.
+	RunCount int
+}
+
+// Summary counts what a search did.
+type Summary struct {
+	RunCount, ViolationCount, FindingCount, FeatureCount, CheckedRoundCount int
+	SimulatedTime                                                           time.Duration
+	Peaks                                                                   map[string]int
+}
+
+// candidate is an attack with a score, which is higher for a better one.
+type candidate struct {
+	attack *Attack
+	score  float64
+}
+
+// Run runs the attack. The result has the violation, if any.
+func (a *Attack) Run() (*sim.Result, error) {
+	config, err := a.BuildConfig()
+	if err != nil {
+		return nil, err
+	}
+	return sim.Run(config)
+}
+
+// runWorkers calls step on workerCount goroutines, each with its own generator, until one fails, all return false, or ctx ends.
+func runWorkers(ctx context.Context, seed uint64, workerCount int, step func(ctx context.Context, g *generator) (bool, error)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for worker := range workerCount {
+		group.Go(func() (err error) {
+			g := &generator{Rand: rand.New(rand.NewPCG(seed, uint64(worker)))}
+			for isRunning := true; isRunning && err == nil && ctx.Err() == nil; {
+				isRunning, err = step(ctx, g)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// Run searches until ctx ends.
+func (s *Search) Run(ctx context.Context) (Summary, error) {
+	s.features, s.elites, s.shrinkCounts, s.reported = map[feature]candidate{}, map[string][]candidate{}, map[string]int{}, map[string]bool{}
+	s.summary = Summary{Peaks: map[string]int{}}
+	err := runWorkers(ctx, s.Seed, s.WorkerCount, func(ctx context.Context, g *generator) (bool, error) {
+		attack := s.drawAttack(g)
+		config, err := attack.BuildConfig()
+		if err != nil {
+			return false, err
+		}
+		result, err := sim.Run(config)
+		if err != nil {
+			return false, err
+		}
+		runCount, shouldShrink := s.recordResult(attack, &config.Adversary.(*engine).coverage, result)
+		if shouldShrink {
+			err = s.reportFinding(ctx, Finding{attack, result.Violation, runCount})
+		}
+		return s.RunCount == 0 || runCount < s.RunCount, err
+	})
+	return s.summary, err
+}
+
+// drawAttack returns a new attack, or a variation of one that showed a feature or came close to a limit.
+func (s *Search) drawAttack(g *generator) *Attack {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	drawParent := func() *Attack {
+		if g.drawChance(0.5) {
+			return s.features[drawOne(g, s.corpus...)].attack
+		}
+		return drawOne(g, s.elites[drawOne(g, slices.Sorted(maps.Keys(s.elites))...)]...).attack
+	}
+	if len(s.elites) == 0 || g.drawChance(0.4) {
+		g.drawNetwork(s.MemberCount)
+		g.drawRules()
+	} else {
+		g.Attack = *drawParent()
+		for range 1 + g.IntN(4) {
+			if g.drawChance(0.25) {
+				g.mutateNetwork(s.MemberCount)
+			} else {
+				g.mutateRules(drawParent())
+			}
+		}
+	}
+	attack := g.Attack
+	return &attack
+}
+
+var numberPattern = regexp.MustCompile(`\S*\d\S*`)
+
+func getViolationKind(violation *sim.Violation) string {
+	message, _, _ := strings.Cut(violation.Detail, "\n")
+	return string(violation.Invariant) + ": " + numberPattern.ReplaceAllString(message, "N")
+}
+
+func (s *Search) recordResult(attack *Attack, covered *coverage, result *sim.Result) (runCount int, shouldShrink bool) {
+	covered.coverResult(result)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.summary.RunCount++
+	s.summary.CheckedRoundCount += result.CheckedRoundCount
+	s.summary.SimulatedTime += result.EndedAt
+	if result.Violation != nil {
+		s.summary.ViolationCount++
+		kind := getViolationKind(result.Violation)
+		if shouldShrink = s.shrinkCounts[kind] <= s.summary.RunCount/shrinkInterval; shouldShrink {
+			s.shrinkCounts[kind]++
+		}
+		return s.summary.RunCount, shouldShrink
+	}
+	cheapest := candidate{attack, -float64(result.EventCount)}
+	var newFeatures []feature
+	for f := range covered.features {
+		known, isKnown := s.features[f]
+		if !isKnown {
+			newFeatures = append(newFeatures, f)
+		}
+		if !isKnown || cheapest.score > known.score {
+			s.features[f] = cheapest
+		}
+	}
+	slices.SortFunc(newFeatures, func(a, b feature) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	s.corpus = append(s.corpus, newFeatures...)
+	s.summary.FeatureCount = len(s.corpus)
+	for name, value := range result.Peaks {
+		s.summary.Peaks[name] = max(s.summary.Peaks[name], value)
+		// A peak that merely follows from a long or large run must not make all runs long and large.
+		s.elites[name] = insertElite(s.elites[name], candidate{attack, float64(value) / float64(result.EventCount+costAllowance)})
+	}
+	return s.summary.RunCount, false
+}
+
+// costAllowance is the number of simulator events up to which a run counts as cheap.
+const costAllowance = 20_000
+
+// insertElite keeps the eliteCount best candidates with different scores, best first.
+func insertElite(elites []candidate, added candidate) []candidate {
+	index := slices.IndexFunc(elites, func(other candidate) bool { return other.score <= added.score })
+	switch {
+	case index < 0:
+		index = len(elites)
+	case elites[index].score == added.score:
+		elites[index] = added
+		return elites
+	}
+	elites = slices.Insert(elites, index, added)
+	return elites[:min(len(elites), eliteCount)]
+}
+
+func (s *Search) reportFinding(ctx context.Context, finding Finding) error {
+	kind := getViolationKind(finding.Violation)
+	finding.Attack = shrinkAttack(finding.Attack, func(simpler *Attack) bool {
+		if ctx.Err() != nil {
+			return false
+		}
+		result, err := simpler.Run()
+		isReproduced := err == nil && result.Violation != nil && getViolationKind(result.Violation) == kind
+		if isReproduced {
+			finding.Violation = result.Violation
+		}
+		return isReproduced
+	})
+	finding.Attack.Comment = finding.Violation.Error()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if signature := kind + finding.Attack.Summarize(); !s.reported[signature] {
+		s.reported[signature] = true
+		s.summary.FindingCount++
+		return s.Report(finding)
+	}
+	return nil
+}
+
+// Summarize names the kinds of the attack's faults and rules.
+func (a *Attack) Summarize() string {
+	var parts []string
+	for _, fault := range a.Faults {
+		name := reflect.TypeOf(fault.getEffect()).Name()
+		if fault.Crash != nil && fault.Crash.Disk != sim.DiskIntact {
+			name = "DiskLoss"
+		}
+		parts = append(parts, name)
+	}
+	for _, rule := range a.Rules {
+		name := rule.Message
+		if name == "" {
+			name = strings.Join(rule.Types, "+")
+		}
+		parts = append(parts, string(rule.Action)+" "+name)
+	}
+	slices.Sort(parts)
+	return strings.Join(slices.Compact(parts), ", ")
+}

@@ -1,0 +1,77 @@
+package adversary
+
+import (
+	"iter"
+	"maps"
+	"slices"
+)
+
+// shrinkAttack simplifies attack for as long as isReproduced accepts the result.
+func shrinkAttack(attack *Attack, isReproduced func(*Attack) bool) *Attack {
+	// A simplification that fails is not tried again until the next pass.
+	for hasShrunk := true; hasShrunk; {
+		hasShrunk = false
+		for failedCount, isDone := 0, false; !isDone; {
+			index := 0
+			isDone = true
+			for candidate := range attack.listSimplifications() {
+				if index++; index <= failedCount {
+					continue
+				}
+				if isReproduced(candidate) {
+					attack, hasShrunk, isDone = candidate, true, false
+					break
+				}
+				failedCount++
+			}
+		}
+	}
+	return attack
+}
+
+// listSimplifications yields the attacks that differ from a by one removal, the largest removals first.
+func (a *Attack) listSimplifications() iter.Seq[*Attack] {
+	var edits []func(*Attack)
+	for index := range a.Rules {
+		edits = append(edits, func(c *Attack) { c.Rules = slices.Delete(c.Rules, index, index+1) })
+	}
+	for index := range a.Faults {
+		edits = append(edits, func(c *Attack) { c.Faults = slices.Delete(c.Faults, index, index+1) })
+	}
+	edits = append(edits, func(c *Attack) { c.RoundTrip = "" }, func(c *Attack) { c.Prices = "" }, func(c *Attack) { c.ClockOffsets = nil },
+		func(c *Attack) { c.Jitter = 0 }, func(c *Attack) { c.LossProbability = 0 }, func(c *Attack) { c.Faulty = c.Faulty[:max(0, len(c.Faulty)-1)] })
+	for index, fault := range a.Faults {
+		if fault.Duration > 2*a.Period {
+			edits = append(edits, func(c *Attack) { c.Faults[index].Duration /= 2 })
+		}
+	}
+	for index, rule := range a.Rules {
+		ruleEdits := []func(*Rule){func(r *Rule) { r.RepeatCount, r.Interval = 0, 0 }, func(r *Rule) { r.Delay = 0 }, func(r *Rule) { r.Until, r.IsHeld = 0, false },
+			func(r *Rule) { r.From = 0 }, func(r *Rule) { r.Senders = nil }, func(r *Rule) { r.Recipients = nil }, func(r *Rule) { r.Kind, r.Heights, r.Views = 0, "", "" }}
+		if rule.Action == ActionReplace {
+			ruleEdits = slices.Insert(ruleEdits, 0, func(r *Rule) { r.Action, r.Fields = ActionDrop, nil })
+		}
+		for _, path := range slices.Sorted(maps.Keys(rule.Fields)) {
+			ruleEdits = append(ruleEdits, func(r *Rule) {
+				r.Fields = maps.Clone(r.Fields)
+				delete(r.Fields, path)
+			})
+		}
+		for position := 0; position < len(rule.Types) && len(rule.Types) > 1; position++ {
+			ruleEdits = append(ruleEdits, func(r *Rule) { r.Types = slices.Delete(slices.Clone(r.Types), position, position+1) })
+		}
+		for _, edit := range ruleEdits {
+			edits = append(edits, func(c *Attack) { edit(&c.Rules[index]) })
+		}
+	}
+	return func(yield func(*Attack) bool) {
+		original := string(a.Encode())
+		for _, edit := range edits {
+			candidate := *a
+			candidate.Rules, candidate.Faults = slices.Clone(a.Rules), slices.Clone(a.Faults)
+			if edit(&candidate); string(candidate.Encode()) != original && !yield(&candidate) {
+				return
+			}
+		}
+	}
+}
