@@ -2,10 +2,15 @@ package main
 
 import (
 	"bytes"
+	"io"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/faulttest/mutation"
 )
 
 func runCommand(t *testing.T, commandLine string) (string, error) {
@@ -20,7 +25,8 @@ func runCommand(t *testing.T, commandLine string) (string, error) {
 func TestCommandsPrintTheirResults(t *testing.T) {
 	for commandLine, expected := range map[string]string{
 		"run --seeds 5 --members 4": "5 seeds in",
-		"trace 1 --members 4":       "publishes round",
+		"search --runs 3 --members 4 --workers 1 --seed 1 --output " + t.TempDir(): "3 runs in",
+		"trace 1 --members 4": "publishes round",
 		"bench --members 7 --pairs 2 --rounds 2 --runs 2 --byzantine 1 --crashed 1 --paused 1": "price age, ms",
 	} {
 		output, err := runCommand(t, commandLine)
@@ -31,24 +37,37 @@ func TestCommandsPrintTheirResults(t *testing.T) {
 
 func TestBadArgumentsAreNamed(t *testing.T) {
 	for commandLine, expected := range map[string]string{
-		"run --members 3":              "--members is 3",
-		"run --workers 0":              "--workers is 0",
-		"trace first":                  `SEED is "first"`,
-		"bench --topology ring":        `unknown topology "ring"`,
-		"bench --behaviors unknown":    `behavior is "unknown"`,
-		"bench --crashed 121":          "[0 0 121 0 0]",
-		"mutate unknown-mutation-name": "unknown-mutation-name",
+		"run --members 3":           "--members is 3",
+		"run --workers 0":           "--workers is 0",
+		"trace first":               `SEED is "first"`,
+		"bench --topology ring":     `unknown topology "ring"`,
+		"bench --behaviors unknown": `behavior is "unknown"`,
+		"bench --crashed 121":       "[0 0 121 0 0]",
+		"mutate (":                  "REGEXP",
+		"mutate":                    "repository root",
+		"search --duration 0s":      "--duration is 0s",
+		"slowest":                   "--byzantine is 0",
+		"replay main.go":            "main.go: ",
 	} {
 		_, err := runCommand(t, commandLine)
 		require.ErrorContains(t, err, expected, commandLine)
 	}
 }
 
-func TestEveryMutationApplies(t *testing.T) {
-	for _, m := range mutations {
-		_, err := m.mutateSource("../..")
-		require.NoError(t, err, m.name)
-	}
-	_, err := mutation{file: "go.mod", original: "text that is absent"}.mutateSource("../..")
-	require.ErrorContains(t, err, "has 0 occurrences")
+func TestSlowestAttackIsStoredAndReplays(t *testing.T) {
+	directory := t.TempDir()
+	output, err := runCommand(t, "slowest --members 4 --pairs 1 --rounds 2 --byzantine 1 --runs 20 --workers 1 --seed 1 --output "+directory)
+	require.NoError(t, err)
+	require.Contains(t, output, "20 runs")
+	output, err = runCommand(t, "replay "+filepath.Join(directory, "1-slowest.json"))
+	require.NoError(t, err)
+	require.Contains(t, output, "round 2: sampled at")
+}
+
+func TestSurvivorsMustMatchTheirList(t *testing.T) {
+	outcomes := []mutation.Outcome{{Mutant: mutation.Mutant{Name: "caught"}, CaughtBy: "chain"}, {Mutant: mutation.Mutant{Name: "survivor"}}}
+	compare := func(list string) error { return compareSurvivors(io.Discard, outcomes, list, regexp.MustCompile("")) }
+	require.NoError(t, compare("# A reason.\nsurvivor\n"))
+	require.ErrorContains(t, compare("caught\n"), "1 need a test")
+	require.ErrorContains(t, compare("survivor\ndeleted\n"), "1 names there are outdated")
 }

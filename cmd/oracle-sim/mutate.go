@@ -1,87 +1,102 @@
 package main
 
 import (
-	"context"
-	"encoding/json"
-	"errors"
+	_ "embed"
 	"fmt"
-	"os"
-	"os/exec"
+	"io"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/internal/faulttest/mutation"
 )
 
-func newMutateCommand() *cobra.Command {
-	var names []string
-	for _, m := range mutations {
-		names = append(names, m.name)
-	}
-	return &cobra.Command{
-		Use:   "mutate [NAME...]",
-		Short: "Check that the fixed seeds catch each deliberate defect; run it in the repository root",
-		Long:  "Check that the fixed seeds catch each deliberate defect. Run it in the repository root.\n\nMutations:\n  " + strings.Join(names, "\n  "),
-		Args:  cobra.OnlyValidArgs, ValidArgs: names,
-		RunE: func(command *cobra.Command, selected []string) error {
-			var failures []error
-			for _, m := range mutations {
-				if len(selected) > 0 && !slices.Contains(selected, m.name) {
-					continue
-				}
-				violation, err := m.findViolation(command.Context())
-				if err != nil {
-					failures = append(failures, fmt.Errorf("mutation %s: %w", m.name, err))
-					continue
-				}
-				fmt.Fprintf(command.OutOrStdout(), "%s: caught by %s\n", m.name, violation)
-			}
-			return errors.Join(failures...)
-		},
-	}
-}
+//go:embed survivors.txt
+var survivorList string
 
-// mutateSource returns the mutated content of the file, which is relative to root.
-func (m mutation) mutateSource(root string) ([]byte, error) {
-	source, err := os.ReadFile(filepath.Join(root, m.file))
-	if err != nil {
-		return nil, err
-	}
-	if count := strings.Count(string(source), m.original); count != 1 {
-		return nil, fmt.Errorf("%s has %d occurrences of %q, expected 1", m.file, count, m.original)
-	}
-	return []byte(strings.Replace(string(source), m.original, m.replacement, 1)), nil
-}
+// mutatedPatterns select the code that decides what is signed or accepted.
+var mutatedPatterns = []string{"internal/protocol/consensus/*.go", "internal/protocol/pool/*.go", "internal/protocol/recovery/*.go",
+	"chain/committee.go", "chain/evidence.go", "chain/header.go", "chain/merkle.go", "chain/results.go", "chain/reveal.go", "chain/round.go",
+	"chain/seal.go", "chain/tip.go", "chain/transcript.go", "chain/verifier.go", "chain/vote.go"}
 
-// findViolation runs the fixed seeds with the mutated file as a build overlay, which leaves the
-// working tree untouched. It returns the first violation that catches the mutation.
-func (m mutation) findViolation(ctx context.Context) (string, error) {
-	source, err := m.mutateSource(".")
-	if err != nil {
-		return "", err
-	}
-	directory, err := os.MkdirTemp("", "oracle-mutation-")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(directory)
-	sourcePath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {m.file: sourcePath}})
-	if err := errors.Join(err, os.WriteFile(sourcePath, source, 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
-		return "", err
-	}
-	output, err := exec.CommandContext(ctx, "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-run", "^TestFixedSeeds$", "./internal/faulttest/sim").CombinedOutput()
-	if err == nil {
-		return "", errors.New("no seed violates an invariant")
-	}
-	// A build failure also fails the command, so the violation itself must be in the output.
-	for line := range strings.Lines(string(output)) {
-		for _, invariant := range m.caughtBy {
-			if strings.Contains(line, string(invariant)+" violated") {
-				return strings.TrimSpace(line[max(0, strings.Index(line, "seed ")):]), nil
-			}
+// testPatterns select the packages whose tests must catch the mutants.
+var testPatterns = []string{"chain/*_test.go", "internal/protocol/*/*_test.go", "internal/faulttest/sim/*_test.go", "internal/faulttest/adversary/*_test.go"}
+
+func listFiles(patterns []string) (paths []string, err error) {
+	for _, pattern := range patterns {
+		matches, _ := filepath.Glob(pattern) // The patterns are well formed.
+		if len(matches) == 0 {
+			return nil, fmt.Errorf("no file matches %s; run this command in the repository root", pattern)
 		}
+		paths = append(paths, matches...)
 	}
-	return "", fmt.Errorf("go test reports no violation of %v: %w\n%s", m.caughtBy, err, output)
+	return paths, nil
+}
+
+func newMutateCommand() *cobra.Command {
+	check := mutation.Check{Root: "."}
+	command := &cobra.Command{Use: "mutate [REGEXP]", Args: cobra.MaximumNArgs(1),
+		Short: "Check that the tests catch a change of each condition that decides what is signed or accepted; run it in the repository root"}
+	command.Flags().IntVar(&check.WorkerCount, "workers", runtime.GOMAXPROCS(0), "mutants that run in parallel")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if check.Filter, err = regexp.Compile(strings.Join(arguments, "")); err != nil {
+			return fmt.Errorf("REGEXP: %w", err)
+		}
+		if check.WorkerCount < 1 {
+			return fmt.Errorf("--workers is %d, expected at least 1", check.WorkerCount)
+		}
+		if check.Files, err = listFiles(mutatedPatterns); err != nil {
+			return err
+		}
+		check.Files = slices.DeleteFunc(check.Files, func(path string) bool { return strings.HasSuffix(path, "_test.go") })
+		testFiles, err := listFiles(testPatterns)
+		if err != nil {
+			return err
+		}
+		for _, path := range testFiles {
+			check.Packages = slices.Compact(append(check.Packages, filepath.Dir(path)))
+		}
+		startedAt := time.Now()
+		outcomes, err := check.Run(command.Context())
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "%d mutants in %v\n", len(outcomes), time.Since(startedAt).Round(time.Second))
+		return compareSurvivors(command.OutOrStdout(), outcomes, survivorList, check.Filter)
+	}
+	return command
+}
+
+// compareSurvivors fails on a survivor that list lacks, and on a name in list that is no mutant. A listed
+// mutant that is caught is only printed, because any change of the protocol moves what the random runs reach.
+func compareSurvivors(out io.Writer, outcomes []mutation.Outcome, list string, filter *regexp.Regexp) error {
+	listed := slices.DeleteFunc(strings.Split(list, "\n"), func(line string) bool { return line == "" || line[0] == '#' || !filter.MatchString(line) })
+	var caughtCount, unlistedCount int
+	for _, outcome := range outcomes {
+		index := slices.Index(listed, outcome.Name)
+		if outcome.CaughtBy != "" {
+			caughtCount++
+		}
+		switch {
+		case index >= 0 && outcome.CaughtBy != "":
+			fmt.Fprintf(out, "listed, but caught by %s: %s\n", outcome.CaughtBy, outcome.Name)
+		case index < 0 && outcome.CaughtBy == "":
+			unlistedCount++
+			fmt.Fprintf(out, "survives (line %d, changes a value in a test: %t): %s\n", outcome.Line, outcome.IsReached, outcome.Name)
+		}
+		listed = slices.DeleteFunc(listed, func(name string) bool { return name == outcome.Name })
+	}
+	for _, name := range listed {
+		fmt.Fprintf(out, "listed, but no mutant: %s\n", name)
+	}
+	fmt.Fprintf(out, "%d caught, %d survive with a reason\n", caughtCount, len(outcomes)-caughtCount-unlistedCount)
+	if len(outcomes) == 0 || unlistedCount+len(listed) > 0 {
+		return fmt.Errorf("of %d mutants, %d need a test or a reason in cmd/oracle-sim/survivors.txt, and %d names there are outdated", len(outcomes), unlistedCount, len(listed))
+	}
+	return nil
 }

@@ -1,0 +1,51 @@
+package mutation
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const exampleSource = `package example
+
+const isUnused = 1 < 2
+
+func isAdmitted(weight int, isMember func() bool) bool {
+	if !isMember() || (weight>100) == true {
+		return false
+	}
+	return weight >= 3
+}
+`
+
+const exampleTest = `package example
+
+import "testing"
+
+func TestAdmission(t *testing.T) {
+	isMember := func() bool { return true }
+	if isAdmitted(2, isMember) || !isAdmitted(4, isMember) || isAdmitted(101, isMember) {
+		t.Fail()
+	}
+}
+`
+
+func TestSurvivorsAreTheConditionsThatNoTestDecides(t *testing.T) {
+	root := t.TempDir()
+	for name, content := range map[string]string{"go.mod": "module example\n\ngo 1.26\n", "a.go": exampleSource, "a_test.go": exampleTest} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o600))
+	}
+	outcomes, err := (&Check{Root: root, Files: []string{"a.go"}, Packages: []string{"."}, Filter: regexp.MustCompile(""), WorkerCount: 2}).Run(t.Context())
+	require.NoError(t, err)
+	var survivors []string
+	for _, outcome := range outcomes {
+		if outcome.CaughtBy == "" {
+			survivors = append(survivors, outcome.Name)
+		}
+	}
+	require.Len(t, outcomes, 10)
+	require.Equal(t, []string{"a.go isAdmitted: isMember() => true", "a.go isAdmitted: weight>100 => >=", "a.go isAdmitted: weight >= 3 => >"}, survivors)
+}
