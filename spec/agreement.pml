@@ -1,5 +1,5 @@
 /*
- * Single-shot weighted Simplex at one height: 3 honest members, 1 Byzantine member, 3 views.
+ * Single-shot weighted Simplex with locks at one height: 3 honest members, 1 Byzantine member, 3 views.
  * README.md lists the options, the properties and the abstractions.
  */
 
@@ -84,30 +84,56 @@ int certified;
 
 #define HAS_CAST(mask) ((self.votes & (mask)) != 0)
 
-/*
- * A member can be in a view once the previous one has a certificate, and until it has cast
- * finalize in it or any vote in a later one. Entering a view is part of the first vote in it.
- */
+#define LATER_VIEWS(view)       (~((1 << (9 * (view) + 9)) - 1))
+#define ALL_NOTARIZE            (NOTARIZE(0, ANY_BLOCK) | NOTARIZE(1, ANY_BLOCK) | NOTARIZE(2, ANY_BLOCK))
+#define ALL_FINALIZE(blocks)    (FINALIZE(0, blocks) | FINALIZE(1, blocks) | FINALIZE(2, blocks))
+#define NOTARIZED_BEFORE(view)  (NOTARIZED(0) | (view == 2 -> NOTARIZED(1) : 0))
+#define NOTARIZED_AFTER(view)   (NOTARIZED(2) | (view == 0 -> NOTARIZED(1) : 0))
+
+/* A finalize vote starts the next view, and a notarize vote shows that the member has left the earlier ones. */
+#define HAS_LEFT(view) HAS_CAST(FINALIZE(view, ANY_BLOCK) | (LATER_VIEWS(view) & (ALL_NOTARIZE | ALL_FINALIZE(ANY_BLOCK))))
 #define HAS_ENDED(view) (NOTARIZED(view) != 0 || IS_NULLIFIED(view))
-#define CAN_BE_IN(view) (view < VIEW_COUNT && (view == 0 || HAS_ENDED((view == 2 -> 1 : 0))) && \
-    !HAS_CAST(FINALIZE(view, ANY_BLOCK)) && self.votes < NOTARIZE(view + 1, 1))
+#define CAN_BE_IN(view) (view < VIEW_COUNT && (view == 0 || HAS_ENDED((view == 2 -> 1 : 0))) && !HAS_LEFT(view))
 
 #ifdef MUTATE_INCLUSION
-#define SATISFIES_INCLUSION(block) (self.frozen != 0)
+#define SATISFIES_INCLUSION(block) true
 #else
-#define SATISFIES_INCLUSION(block) (self.frozen != 0 && INCLUDES(block, ENTRIES(self.frozen)))
+#define SATISFIES_INCLUSION(block) INCLUDES(block, ENTRIES(self.frozen))
 #endif
 
-/* A proposal is new, after nullifications of all views, or repeats a notarized block, after nullifications of all views since. */
-#define IS_JUSTIFIED_1(block) ((NOTARIZED(0) & block) || (IS_NULLIFIED(0) && SATISFIES_INCLUSION(block)))
-#define IS_JUSTIFIED_2(block) ((NOTARIZED(1) & block) || (IS_NULLIFIED(1) && IS_JUSTIFIED_1(block)))
+/*
+ * An own finalize vote forbids a vote for another block until its view is nullified, or a later view
+ * notarizes another block. The code keeps one lock for all such votes, and releases it no sooner.
+ */
+#if defined(MUTATE_LOCK)
+#define IS_RELEASED(view, locked) true
+#elif defined(MUTATE_RELEASE)
+#define IS_RELEASED(view, locked) (IS_NULLIFIED(view) || IS_NULLIFIED(1) || (NOTARIZED_AFTER(view) & ~(locked)))
+#else
+#define IS_RELEASED(view, locked) (IS_NULLIFIED(view) || (NOTARIZED_AFTER(view) & ~(locked)))
+#endif
+#define OWN_FINALIZED(view) ((self.votes >> (9 * (view) + 4)) & ANY_BLOCK)
+#define LOCK_ALLOWS(view, block) ((OWN_FINALIZED(view) & ~(block)) == 0 || IS_RELEASED(view, OWN_FINALIZED(view)))
 
-/* View 0 has no leader. In later views any justified block may be the best proposal that a member has. */
-#define CAN_NOTARIZE(view, block) (CAN_BE_IN(view) && !HAS_CAST(NOTARIZE(view, ANY_BLOCK)) && \
-    (view == 0 -> self.frozen == block : (view == 1 -> IS_JUSTIFIED_1(block) : IS_JUSTIFIED_2(block))))
-#define CAN_NULLIFY(view) (CAN_BE_IN(view) && self.frozen != 0 && !HAS_CAST(NULLIFY(view)))
+/* View 0 has no leader. Later a leader may propose any block, and any earlier notarization may be the highest that a member holds. */
+#define CAN_NOTARIZE(view, block) (CAN_BE_IN(view) && self.frozen != 0 && !HAS_CAST(NOTARIZE(view, ANY_BLOCK)) && \
+    LOCK_ALLOWS(0, block) && LOCK_ALLOWS(1, block) && \
+    (view == 0 -> self.frozen == block : ((NOTARIZED_BEFORE(view) & block) || SATISFIES_INCLUSION(block))))
+
+/* The view may be ahead of the member's. */
+#ifdef MUTATE_NULLIFY
+#define CAN_NULLIFY(view) (!HAS_CAST(NULLIFY(view)))
+#else
+#define CAN_NULLIFY(view) (!HAS_CAST(NULLIFY(view)) && !HAS_LEFT(view))
+#endif
+
 /* This needs no frozen set, and the view may be an earlier one. */
-#define CAN_FINALIZE(view, block) ((NOTARIZED(view) & block) && !HAS_CAST(NULLIFY(view) | FINALIZE(view, ANY_BLOCK)))
+#ifdef MUTATE_LATE_FINALIZE
+#define FORBID_FINALIZE(view) 0
+#else
+#define FORBID_FINALIZE(view) (LATER_VIEWS(view) & ALL_NOTARIZE)
+#endif
+#define CAN_FINALIZE(view, block) ((NOTARIZED(view) & block) && !HAS_CAST(NULLIFY(view) | FINALIZE(view, ANY_BLOCK) | FORBID_FINALIZE(view)))
 
 /* ---- Properties ---- */
 
@@ -123,6 +149,8 @@ hidden byte agreement, inclusion, secrecy, is_unreached; /* Named, so that a vio
 #define REPEATED_BLOCK_FINAL     (FINALIZED(2) && !IS_NULLIFIED(0) && !NOTARIZED(1))
 #define NOTARIZED_BLOCK_REPLACED (NOTARIZED(0) && FINALIZED(1) && NOTARIZED(0) != FINALIZED(1))
 #define FINALIZE_WITHOUT_FREEZE  (FINALIZED(0) && members[0].frozen == 0 && (members[0].sent_votes & FINALIZE(0, ANY_BLOCK)))
+#define LOCK_RELEASED            ((members[0].sent_votes & FINALIZE(0, ANY_BLOCK)) && FINALIZED(1) && !(members[0].sent_votes & FINALIZE(0, FINALIZED(1))) && \
+    (members[0].sent_votes & NOTARIZE(1, FINALIZED(1))))
 #define LAST_VIEW_FIRST_FINAL    (FINALIZED(2) && !NOTARIZED(0) && !NOTARIZED(1))
 
 inline check_properties() {

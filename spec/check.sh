@@ -1,23 +1,23 @@
 #!/usr/bin/env bash
-# Checks agreement.pml: the exhaustive searches, the reachable states and the mutations.
+# Checks the models: the exhaustive searches, the reachable states and the mutations.
 # Requires spin and a C compiler. Exits 0 only if every case has its expected outcome.
 set -euo pipefail
 
-model_path="$(cd "$(dirname "$0")" && pwd)/agreement.pml"
+model_directory="$(cd "$(dirname "$0")" && pwd)"
 work_directory="$(mktemp -d)"
 trap 'rm -rf "$work_directory"' EXIT
-export model_path work_directory
+export model_directory work_directory
 
-# Usage: check_case EXPECTED OPTION...
+# Usage: check_case MODEL EXPECTED OPTION...
 # EXPECTED is "none" for a complete search without a violation, or the assertion that must fail.
 check_case() {
-    local expected="$1" optimization=-O0 hash_bits=22
-    shift
+    local model="$1" expected="$2" optimization=-O0 hash_bits=22
+    shift 2
     if [[ $expected == none ]]; then optimization=-O2 hash_bits=25; fi
     cd "$(mktemp -d -p "$work_directory")"
-    spin "${@/#/-D}" -a "$model_path"
+    spin "${@/#/-D}" -a "$model_directory/$model.pml"
     "${CC:-cc}" "$optimization" -w -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM=3500 -o pan pan.c
-    ./pan -n -m1000 -w"$hash_bits" > pan.log
+    ./pan -n -m100000 -w"$hash_bits" > pan.log
 
     # pan also exits 0, with "errors: 0", when it runs out of memory or search depth.
     local actual=incomplete
@@ -27,31 +27,52 @@ check_case() {
         actual=none
     fi
     if [[ $actual != "$expected" ]]; then
-        echo "FAIL $*: violation is '$actual', expected '$expected'" >&2
+        echo "FAIL $model $*: violation is '$actual', expected '$expected'" >&2
         cat pan.log >&2
         return 1
     fi
-    printf 'ok   %-68s violation: %-13s %9d states %3d s\n' "$*" "$actual" "$(awk '/states, stored/ {print $1}' pan.log)" "$SECONDS"
+    printf 'ok   %-82s violation: %-13s %9d states %3d s\n' "$model $*" "$actual" "$(awk '/states, stored/ {print $1}' pan.log)" "$SECONDS"
 }
 export -f check_case
 
 # A counterexample with 2 views is also one with 3, and the search reaches it sooner.
 xargs -P 2 -L 1 bash -ec 'check_case "$@"' check_case <<'CASES'
-none SEAL
-none PRICE
-none PRICE BYZANTINE_THIRD
-is_unreached PRICE REACH=FAST_DECISION
-is_unreached PRICE REACH=FAST_THEN_NEW_PROPOSAL
-is_unreached PRICE REACH=REPEATED_BLOCK_FINAL
-is_unreached PRICE REACH=FINALIZE_WITHOUT_FREEZE
-is_unreached SEAL REACH=NOTARIZED_BLOCK_REPLACED
-is_unreached PRICE BYZANTINE_THIRD REACH=LAST_VIEW_FIRST_FINAL
-agreement PRICE BYZANTINE_THIRD MUTATE_QUORUM PROPERTY=agreement VIEW_COUNT=2
-agreement PRICE MUTATE_SYNC PROPERTY=agreement VIEW_COUNT=2
-agreement PRICE MUTATE_INCLUSION PROPERTY=agreement VIEW_COUNT=2
-inclusion SEAL MUTATE_INCLUSION VIEW_COUNT=2
-agreement PRICE MUTATE_REFREEZE PROPERTY=agreement VIEW_COUNT=2
-secrecy SEAL MUTATE_REVEAL VIEW_COUNT=2
-agreement SEAL MUTATE_FAST_SEAL VIEW_COUNT=2
+agreement none SEAL
+agreement none PRICE
+agreement none PRICE BYZANTINE_THIRD
+agreement is_unreached PRICE REACH=FAST_DECISION
+agreement is_unreached PRICE REACH=FAST_THEN_NEW_PROPOSAL
+agreement is_unreached PRICE REACH=REPEATED_BLOCK_FINAL
+agreement is_unreached PRICE REACH=FINALIZE_WITHOUT_FREEZE
+agreement is_unreached SEAL REACH=NOTARIZED_BLOCK_REPLACED
+agreement is_unreached PRICE BYZANTINE_THIRD REACH=LAST_VIEW_FIRST_FINAL
+agreement agreement PRICE BYZANTINE_THIRD MUTATE_QUORUM PROPERTY=agreement VIEW_COUNT=2
+agreement agreement PRICE MUTATE_SYNC PROPERTY=agreement VIEW_COUNT=2
+agreement agreement PRICE MUTATE_INCLUSION PROPERTY=agreement VIEW_COUNT=2
+agreement inclusion SEAL MUTATE_INCLUSION VIEW_COUNT=2
+agreement agreement PRICE MUTATE_REFREEZE PROPERTY=agreement VIEW_COUNT=2
+agreement secrecy SEAL MUTATE_REVEAL VIEW_COUNT=2
+agreement agreement SEAL MUTATE_FAST_SEAL VIEW_COUNT=2
+agreement is_unreached SEAL REACH=LOCK_RELEASED
+agreement agreement SEAL MUTATE_LOCK PROPERTY=agreement VIEW_COUNT=2
+agreement agreement SEAL MUTATE_RELEASE PROPERTY=agreement
+agreement agreement SEAL MUTATE_NULLIFY PROPERTY=agreement VIEW_COUNT=2
+agreement agreement SEAL MUTATE_LATE_FINALIZE PROPERTY=agreement VIEW_COUNT=2
+recovery none HONEST_COUNT=3
+recovery none HONEST_COUNT=4 MAX_LOSSES=2
+recovery is_unreached REACH=VOTES_AFTER_TWO_LOSSES
+recovery is_vote_new MUTATE_TIMEOUT
+recovery is_vote_new MUTATE_ONE_HEIGHT
+recovery is_vote_new MUTATE_COUNT_LOST
+recovery is_vote_new MUTATE_NONCE
+recovery is_vote_new MUTATE_ANSWER_HEIGHT
+recovery is_vote_new MUTATE_LOG_START
+descriptions none HONEST_LEADER
+descriptions none BYZANTINE_LEADER
+descriptions is_unreached HONEST_LEADER REACH=VOTE_AFTER_EQUIVOCATION
+descriptions progress HONEST_LEADER MUTATE_PENDING
+descriptions progress HONEST_LEADER MUTATE_SHARED_SLOT
+descriptions progress HONEST_LEADER MUTATE_FINGERPRINTS
+descriptions inclusion BYZANTINE_LEADER MUTATE_BITMAP
 CASES
 echo "All cases have their expected outcome."

@@ -2,9 +2,20 @@ package adversary
 
 import (
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 func drawAttack(seed uint64, memberCount int) *Attack {
@@ -12,6 +23,166 @@ func drawAttack(seed uint64, memberCount int) *Attack {
 	g.drawNetwork(memberCount)
 	g.drawRules()
 	return &g.Attack
+}
+
+func newHealthyAttack(faulty ...int) *Attack {
+	return &Attack{Committees: sim.NewConfig(4).Committees, EpochRounds: 4, Rounds: 2, Period: 30 * time.Second, Topology: "wan5", Faulty: faulty}
+}
+
+func runAttack(t *testing.T, attack *Attack) *sim.Result {
+	result, err := attack.Run()
+	require.NoError(t, err)
+	return result
+}
+
+func TestEveryFieldHasARole(t *testing.T) {
+	usedNames := map[string]bool{}
+	for path, f := range fieldsByPath {
+		usedNames[string(f.Name())] = usedNames[string(f.Name())] || f.Kind() == protoreflect.BytesKind
+		assert.NotEmpty(t, findRole(f.FieldDescriptor).choices, "add %s to byteRoles, with the values that a faulty member could try", path)
+	}
+	for name := range byteRoles {
+		assert.True(t, usedNames[name], "wire.proto has no byte string %s", name)
+	}
+}
+
+// Each choice of each field must reach an honest node, and the field must take at least two values.
+func TestEveryChoiceOfEveryFieldIsSent(t *testing.T) {
+	for _, messageType := range messageTypes {
+		for _, f := range append(fieldsByPath[messageType].listSubtree(), envelopeFields...) {
+			attack, values, choiceCount := newHealthyAttack(3), map[string]bool{}, 0
+			attack.Rules = []Rule{{On: SourceOwn, Action: ActionDrop, Types: []string{messageType}, From: attack.Period + time.Second}}
+			for _, choice := range f.choices {
+				attack.Rules = append(attack.Rules, Rule{On: SourceTimer, From: 2*attack.Period + 100*time.Millisecond, Action: ActionSend,
+					Recipients: []int{0}, Message: messageType, Fields: map[string]string{f.path: choice.name}})
+			}
+			config, err := attack.BuildConfig()
+			require.NoError(t, err)
+			config.Intercept = func(packet sim.Packet) time.Duration {
+				if packet.From == 3 && packet.To == 0 && packet.SentAt > 2*attack.Period && slices.Contains([]string{messageType, ""}, sim.GetType(packet.Message)) {
+					choiceCount++
+					values[describeValue(f, packet.Message)] = true
+				}
+				return 0
+			}
+			result, err := sim.Run(config)
+			require.NoError(t, err)
+			require.Nil(t, result.Violation, "%s of %s", f.path, messageType)
+			require.Equal(t, len(f.choices), choiceCount, "%s of %s", f.path, messageType)
+			require.Greater(t, len(values), 1, "%s of %s", f.path, messageType)
+		}
+	}
+}
+
+func describeValue(f *field, message *wire.Message) string {
+	switch value := f.readValue(message); {
+	case !value.IsValid():
+		return "none"
+	case f.Message() != nil:
+		return map[bool]string{true: "present"}[value.Message().IsValid()]
+	case f.IsList():
+		return string(rune(value.List().Len()))
+	default:
+		return value.String()
+	}
+}
+
+func TestGeneratorDrawsEveryChoice(t *testing.T) {
+	g, drawn := &generator{Rand: rand.New(rand.NewPCG(1, 0)), Attack: *newHealthyAttack(3)}, map[[2]string]bool{}
+	for range 100_000 {
+		for path, name := range g.drawRule().Fields {
+			drawn[[2]string{path, name}] = true
+		}
+	}
+	for path, f := range fieldsByPath {
+		for _, choice := range f.choices {
+			assert.True(t, drawn[[2]string{path, choice.name}], "%s = %s", path, choice.name)
+		}
+	}
+}
+
+// The first choices must give valid messages, or the search would exercise only the decoders.
+func TestForgedMessagesCanReplaceAReplica(t *testing.T) {
+	attack := newHealthyAttack(3)
+	attack.Faults = []Fault{{At: time.Second, Nodes: []int{2}, Crash: &sim.Crash{}}}
+	attack.Rules = []Rule{
+		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal", Fields: map[string]string{"entry": "lowest_price"}},
+		{On: SourceOwn, Action: ActionDrop, Types: []string{"vote", "certificate", "frozen", "proposal"}},
+		{On: SourceHonest, Action: ActionSend, Types: []string{"vote"}, Message: "vote"},
+	}
+	config, err := attack.BuildConfig()
+	require.NoError(t, err)
+	// Two of four nodes are faulty, so the honest two need every forged commit, reveal and vote.
+	config.Liveness = sim.LivenessNone
+	result, err := sim.Run(config)
+	require.NoError(t, err)
+	require.Nil(t, result.Violation)
+	require.False(t, result.FindRound(1).HasNoPrice())
+	require.True(t, result.FindRound(1).Round.Header.Counted.Has(3))
+}
+
+func TestSearchFindsNoViolation(t *testing.T) {
+	search := Search{WorkerCount: 1, RunCount: 150, Report: func(finding Finding) error {
+		t.Errorf("%v; save this and run `oracle-sim replay FILE --trace`:\n%s", finding.Violation, finding.Attack.Encode())
+		return finding.Violation
+	}}
+	summary, err := search.Run(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, summary.CheckedRoundCount, 2*search.RunCount)
+}
+
+// Each file in testdata is an attack that the search found, and that once succeeded.
+func TestStoredAttacksFail(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.json")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		attack, err := ReadAttack(path)
+		require.NoError(t, err)
+		assert.Nil(t, runAttack(t, attack).Violation, path)
+	}
+}
+
+func TestAttackReplaysFromItsFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "attack.json")
+	for seed := range uint64(20) {
+		attack := drawAttack(seed, 4)
+		require.NoError(t, os.WriteFile(path, attack.Encode(), 0o600))
+		stored, err := ReadAttack(path)
+		require.NoError(t, err)
+		require.Equal(t, runAttack(t, attack).Digest, runAttack(t, stored).Digest, "seed %d", seed)
+	}
+}
+
+func TestOutdatedAttackIsAnError(t *testing.T) {
+	for expected, rule := range map[string]Rule{
+		`no message body "ticket"`:        {On: SourceTimer, Action: ActionSend, Message: "ticket"},
+		`field "vote.view" with choice "`: {On: SourceOwn, Action: ActionSend, Fields: map[string]string{"vote.view": "last"}},
+		`action "lie"`:                    {On: SourceOwn, Action: "lie"},
+	} {
+		attack := newHealthyAttack(3)
+		attack.Rules = []Rule{rule}
+		_, err := attack.Run()
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// Two faulty members of four are beyond the budget, so their false prices break validity.
+func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
+	attack := newHealthyAttack(2, 3)
+	attack.RoundTrip, attack.Faults = "zero", []Fault{{At: time.Second, Duration: time.Second, Nodes: []int{0}, Pause: &sim.Pause{}}}
+	attack.Rules = []Rule{
+		{On: SourceTimer, From: time.Second, Action: ActionSend, Message: "status"},
+		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal", Delay: time.Millisecond, Fields: map[string]string{"entry": "lowest_price", "height": "matching"}},
+	}
+	shrunk := shrinkAttack(attack, listSimplifications, func(simpler *Attack) bool {
+		violation := runAttack(t, simpler).Violation
+		return violation != nil && strings.Contains(violation.Detail, chain.MinPrice.String())
+	})
+	require.Equal(t, "replace entry", shrunk.Summarize())
+	require.Equal(t, map[string]string{"entry": "lowest_price"}, shrunk.Rules[0].Fields)
+	require.Zero(t, shrunk.Rules[0].Delay)
+	require.Empty(t, shrunk.RoundTrip)
 }
 
 func BenchmarkAttacks(b *testing.B) {

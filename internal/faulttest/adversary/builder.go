@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -160,6 +161,9 @@ func (b *builder) signVote(node int, vote chain.Vote) chain.Share {
 }
 
 func (b *builder) findMember(node int) int { return b.tip.Committee.FindMember(sim.NewMemberKey(node)) }
+
+// getColluder returns the same faulty member for all senders.
+func (b *builder) getColluder() int { return append(slices.Clip(b.attack.Faulty), b.sender)[0] }
 
 func (b *builder) getWallTimeMs() int64 { return b.tip.Genesis.GenesisTimeMs + b.Now().Milliseconds() }
 

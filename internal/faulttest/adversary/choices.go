@@ -77,7 +77,7 @@ var (
 		0, 15_000, -15_000, year.Milliseconds(), -year.Milliseconds())}
 
 	// An integer of another meaning is a flag, a count, or a member's index, which may count from 1.
-	integerRole = role{choices: slices.Concat([]choice{ownChoice},
+	integerRole = role{choices: slices.Concat([]choice{ownChoice, {"colluder", func(b *builder) any { return uint64(b.findMember(b.getColluder())) }}},
 		newOffsets(func(b *builder) uint64 { return uint64(b.findMember(b.sender)) }, []string{"sender", "after_sender"}, 0, 1),
 		newOffsets(func(b *builder) uint64 { return uint64(b.findMember(b.recipient)) }, []string{"recipient", "after_recipient"}, 0, 1),
 		newOffsets(func(b *builder) uint64 { return uint64(len(b.tip.Committee.Members)) }, []string{"member_count", "after_member_count"}, 0, 1))}

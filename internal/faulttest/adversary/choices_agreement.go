@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"crypto/sha256"
 	"maps"
 	"slices"
 
@@ -48,7 +49,7 @@ var entryRole = role{choices: append([]choice{
 	{"recipient", func(b *builder) any { return b.findEntry(b.known, b.recipient) }},
 	{"earlier_round", func(b *builder) any { return b.findEntry(b.getHeight(b.height-2), b.sender) }},
 	{"other_phase", func(b *builder) any { return b.findEntry(b.getHeight(b.height-1), b.sender) }},
-	{"colluder", func(b *builder) any { return b.forgeEntry(append(b.attack.Faulty, b.sender)[0], "second") }},
+	{"colluder", func(b *builder) any { return b.forgeEntry(b.getColluder(), "second") }},
 	{"second_signature", func(b *builder) any {
 		entry := slices.Clone(b.findEntry(b.known, b.sender))
 		if len(entry) > 0 && b.isFaulty[b.sender] {
@@ -118,6 +119,27 @@ var entriesRole = role{phase: phaseEntries, choices: []choice{
 	}},
 	newConstant("many_empty", make([][]byte, chain.MaxMembers)),
 }}
+
+// fingerprintsRole follows docs/formats.md: a salt of 8 bytes, and 2 bytes of a salted hash of each commit.
+var fingerprintsRole = role{phase: phaseSignature, choices: []choice{
+	{"matching", func(b *builder) any { return b.computeFingerprints(func(entry []byte) []byte { return entry }) }},
+	{"mismatching", func(b *builder) any { return b.computeFingerprints(func([]byte) []byte { return nil }) }},
+}}
+
+func (b *builder) computeFingerprints(getHashed func(entry []byte) []byte) []byte {
+	const saltSize, fingerprintSize = 8, 2
+	if !wire.IsSealHeight(b.height) {
+		return []byte{}
+	}
+	fingerprints := make([]byte, saltSize)
+	for member := range chain.Bitmap(b.getBlock().GetMembers()[:min(len(b.getBlock().GetMembers()), len(b.tip.Committee.Members))]).All() {
+		digest := sha256.Sum256(slices.Concat(fingerprints[:saltSize], getHashed(b.known.findVariant(b.recipient, member, false))))
+		fingerprints = append(fingerprints, digest[:fingerprintSize]...)
+	}
+	return fingerprints
+}
+
+var subscriptionsRole = role{choices: slices.Concat([]choice{ownChoice}, bitmapRole.choices)}
 
 var hashRole = role{phase: phaseHash, choices: []choice{
 	{"matching", (*builder).findMatchingHash},

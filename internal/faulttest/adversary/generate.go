@@ -61,6 +61,11 @@ func (g *generator) drawNetwork(memberCount int) {
 	for range drawOne(g, 0, 0, 0, 1, 1, 1, 2, 4) {
 		g.addFault()
 	}
+	if g.drawChance(0.15) {
+		for _, fault := range sim.DrawLongAgreement(g.Rand, g.Period, g.getNodeCount(), faultRoundCount) {
+			g.Faults = append(g.Faults, newFault(fault))
+		}
+	}
 }
 
 // drawFaultyMembers usually uses the whole budget, some of it for members that are always down.
@@ -115,7 +120,9 @@ func (g *generator) drawLies() {
 
 func (g *generator) drawRules() {
 	g.drawLies()
-	g.Rules = nil
+	if g.Rules = nil; g.drawChance(0.4) {
+		g.Rules = append(g.Rules, g.drawSplitRule())
+	}
 	for range 1 + g.IntN(8) {
 		g.Rules = append(g.Rules, g.drawRule())
 	}

@@ -14,7 +14,25 @@ func (g *generator) drawType() string {
 	return drawOne(g, messageTypes...)
 }
 
+// drawSplitRule gives some members another entry than the rest, or none in time. Without such a rule the first
+// view succeeds, and most other rules have nothing to act on.
+func (g *generator) drawSplitRule() Rule {
+	rule := Rule{On: SourceOwn, Types: []string{"entry"}, Action: ActionReplace, Heights: drawOne(g, "seal", "price", "")}
+	g.drawNodes(&rule)
+	count := g.getNodeCount()
+	rule.Recipients = g.drawSubset(count, drawOne(g, count/2, count/2, count-1, 1+g.IntN(count)))
+	if g.drawChance(0.5) {
+		rule.Heights, rule.Fields = "seal", map[string]string{"entry": drawOne(g, "second", "second", "per_recipient", "second_signature", "next_round")}
+	} else {
+		rule.Delay = g.drawDuration(50*time.Millisecond, time.Second)
+	}
+	return rule
+}
+
 func (g *generator) drawRule() Rule {
+	if g.drawChance(0.1) {
+		return g.drawSplitRule()
+	}
 	rule := Rule{On: SourceOwn, Types: []string{g.drawType()}, Action: ActionSend}
 	switch draw := g.IntN(100); {
 	case draw < 25:
@@ -36,7 +54,7 @@ func (g *generator) drawRule() Rule {
 	}
 	// Silence or delay on many types at once.
 	if rule.On == SourceOwn && rule.Message == "" && rule.Fields == nil && g.drawChance(0.6) {
-		keptShare := drawOne(g, 0, 0, 0.2, 0.5)
+		keptShare := drawOne(g, 0, 0, 0.2, 0.5, 0.7)
 		rule.Types = slices.DeleteFunc(slices.Clone(messageTypes), func(name string) bool {
 			return g.drawChance(keptShare) || (name == "status" || name == "entry") && g.drawChance(0.7)
 		})
@@ -119,7 +137,7 @@ func (g *generator) drawField(rule *Rule) {
 		return
 	}
 	fields := slices.DeleteFunc(fieldsByPath[messageType].listSubtree(), func(f *field) bool { return f.Message() != nil && !f.IsList() && g.drawChance(0.9) })
-	if len(fields) == 0 || g.drawChance(0.15) {
+	if len(fields) == 0 || g.drawChance(0.2) {
 		fields = envelopeFields
 	}
 	f := drawOne(g, fields...)

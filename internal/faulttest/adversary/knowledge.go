@@ -125,16 +125,24 @@ func (k *knowledge) learnDelivery(node int, message *wire.Message) {
 	}
 }
 
-// listEntries returns the entries that node probably holds for members, as far as they exist.
-// With isConflicting it prefers a member's other entry.
+// findVariant returns the entry that node probably holds for member, or nil. With isConflicting it prefers another one.
+func (h *heightKnowledge) findVariant(node, member int, isConflicting bool) []byte {
+	variants := h.entries[member]
+	if variants == nil {
+		return nil
+	}
+	index := max(0, slices.IndexFunc(variants, func(entry []byte) bool { return bytes.Equal(entry, h.delivered[delivery{node, member}]) }))
+	if isConflicting {
+		index++
+	}
+	return variants[index%len(variants)]
+}
+
+// listEntries returns the entries of members, as far as they exist.
 func (h *heightKnowledge) listEntries(node int, members chain.Bitmap, isConflicting bool) (entries [][]byte) {
 	for member := range members.All() {
-		if variants := h.entries[member]; variants != nil {
-			index := max(0, slices.IndexFunc(variants, func(entry []byte) bool { return bytes.Equal(entry, h.delivered[delivery{node, member}]) }))
-			if isConflicting {
-				index++
-			}
-			entries = append(entries, variants[index%len(variants)])
+		if entry := h.findVariant(node, member, isConflicting); entry != nil {
+			entries = append(entries, entry)
 		}
 	}
 	return entries

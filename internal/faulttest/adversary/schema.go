@@ -100,7 +100,7 @@ func findRole(descriptor protoreflect.FieldDescriptor) role {
 }
 
 var byteRoles = map[string]role{
-	"entry": entryRole, "commit": entryRole, "entries": entriesRole,
+	"entry": entryRole, "commit": entryRole, "entries": entriesRole, "fingerprints": fingerprintsRole, "subscriptions": subscriptionsRole,
 	"hash": hashRole, "block_hash": hashRole, "block_request": hashRole,
 	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole, "relay_to": opaqueRole, "ticket": opaqueRole,
 	"share": shareRole, "signers": signersRole, "signature": signatureRole,

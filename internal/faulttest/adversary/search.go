@@ -20,8 +20,8 @@ import (
 const (
 	// eliteCount attacks with the highest value of each peak are varied most often.
 	eliteCount = 16
-	// shrinkInterval is the number of runs after which violations with one message are shrunk once more, as their causes may differ.
-	shrinkInterval = 2000
+	// costAllowance is the number of simulator events up to which a run counts as cheap.
+	costAllowance = 20_000
 )
 
 // Search looks for attacks that violate an invariant. With one worker it is deterministic.
@@ -40,9 +40,10 @@ type Search struct {
 	features map[feature]candidate
 	corpus   []feature
 	elites   map[string][]candidate
-	// shrinkCounts is indexed by a violation's message without its numbers.
-	shrinkCounts map[string]int
-	reported     map[string]bool
+	// seen holds the kinds of violation, and the signatures of the attacks that were shrunk and reported.
+	seen map[string]bool
+	// shrinkRunCount counts the runs spent on shrinking.
+	shrinkRunCount int
 }
 
 // Finding is a shrunk attack and its violation.
@@ -92,7 +93,7 @@ func runWorkers(ctx context.Context, seed uint64, workerCount int, step func(ctx
 
 // Run searches until ctx ends.
 func (s *Search) Run(ctx context.Context) (Summary, error) {
-	s.features, s.elites, s.shrinkCounts, s.reported = map[feature]candidate{}, map[string][]candidate{}, map[string]int{}, map[string]bool{}
+	s.features, s.elites, s.seen = map[feature]candidate{}, map[string][]candidate{}, map[string]bool{}
 	s.summary = Summary{Peaks: map[string]int{}}
 	err := runWorkers(ctx, s.Seed, s.WorkerCount, func(ctx context.Context, g *generator) (bool, error) {
 		attack := s.drawAttack(g)
@@ -156,10 +157,9 @@ func (s *Search) recordResult(attack *Attack, covered *coverage, result *sim.Res
 	s.summary.SimulatedTime += result.EndedAt
 	if result.Violation != nil {
 		s.summary.ViolationCount++
+		// Violations of one kind can have different causes, but a frequent one must not stop the search.
 		kind := getViolationKind(result.Violation)
-		if shouldShrink = s.shrinkCounts[kind] <= s.summary.RunCount/shrinkInterval; shouldShrink {
-			s.shrinkCounts[kind]++
-		}
+		shouldShrink, s.seen[kind] = !s.seen[kind] || s.shrinkRunCount < s.summary.RunCount/2, true
 		return s.summary.RunCount, shouldShrink
 	}
 	cheapest := candidate{attack, -float64(result.EventCount)}
@@ -184,9 +184,6 @@ func (s *Search) recordResult(attack *Attack, covered *coverage, result *sim.Res
 	return s.summary.RunCount, false
 }
 
-// costAllowance is the number of simulator events up to which a run counts as cheap.
-const costAllowance = 20_000
-
 // insertElite keeps the eliteCount best candidates with different scores, best first.
 func insertElite(elites []candidate, added candidate) []candidate {
 	index := slices.IndexFunc(elites, func(other candidate) bool { return other.score <= added.score })
@@ -201,28 +198,41 @@ func insertElite(elites []candidate, added candidate) []candidate {
 	return elites[:min(len(elites), eliteCount)]
 }
 
+// markSeen reports whether signature is new.
+func (s *Search) markSeen(signature string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isNew := !s.seen[signature]
+	s.seen[signature] = true
+	return isNew
+}
+
+// reportFinding shrinks in two stages, because the removals alone show most repetitions of a known attack.
 func (s *Search) reportFinding(ctx context.Context, finding Finding) error {
 	kind := getViolationKind(finding.Violation)
-	finding.Attack = shrinkAttack(finding.Attack, func(simpler *Attack) bool {
+	isReproduced := func(simpler *Attack) bool {
 		if ctx.Err() != nil {
 			return false
 		}
 		result, err := simpler.Run()
-		isReproduced := err == nil && result.Violation != nil && getViolationKind(result.Violation) == kind
-		if isReproduced {
-			finding.Violation = result.Violation
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.shrinkRunCount++; err != nil || result.Violation == nil || getViolationKind(result.Violation) != kind {
+			return false
 		}
-		return isReproduced
-	})
+		finding.Violation = result.Violation
+		return true
+	}
+	for stage, listEdits := range []func(*Attack) []func(*Attack){listRemovals, listSimplifications} {
+		if finding.Attack = shrinkAttack(finding.Attack, listEdits, isReproduced); !s.markSeen(fmt.Sprint(stage, kind, finding.Attack.Summarize())) {
+			return nil
+		}
+	}
 	finding.Attack.Comment = finding.Violation.Error()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if signature := kind + finding.Attack.Summarize(); !s.reported[signature] {
-		s.reported[signature] = true
-		s.summary.FindingCount++
-		return s.Report(finding)
-	}
-	return nil
+	s.summary.FindingCount++
+	return s.Report(finding)
 }
 
 // Summarize names the kinds of the attack's faults and rules.
@@ -237,7 +247,9 @@ func (a *Attack) Summarize() string {
 	}
 	for _, rule := range a.Rules {
 		name := rule.Message
-		if name == "" {
+		if len(rule.Types) > 2 {
+			name += "several types"
+		} else if name == "" {
 			name = strings.Join(rule.Types, "+")
 		}
 		parts = append(parts, string(rule.Action)+" "+name)

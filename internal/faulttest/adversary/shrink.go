@@ -1,44 +1,42 @@
 package adversary
 
 import (
-	"iter"
+	"bytes"
 	"maps"
 	"slices"
 )
 
-// shrinkAttack simplifies attack for as long as isReproduced accepts the result.
-func shrinkAttack(attack *Attack, isReproduced func(*Attack) bool) *Attack {
+// shrinkAttack applies the edits that listEdits returns for as long as isReproduced accepts the result.
+func shrinkAttack(attack *Attack, listEdits func(*Attack) []func(*Attack), isReproduced func(*Attack) bool) *Attack {
 	// A simplification that fails is not tried again until the next pass.
 	for hasShrunk := true; hasShrunk; {
 		hasShrunk = false
-		for failedCount, isDone := 0, false; !isDone; {
-			index := 0
-			isDone = true
-			for candidate := range attack.listSimplifications() {
-				if index++; index <= failedCount {
-					continue
-				}
-				if isReproduced(candidate) {
-					attack, hasShrunk, isDone = candidate, true, false
-					break
-				}
-				failedCount++
+		for index, edits := 0, listEdits(attack); index < len(edits); index++ {
+			candidate := *attack
+			candidate.Rules, candidate.Faults = slices.Clone(attack.Rules), slices.Clone(attack.Faults)
+			if edits[index](&candidate); !bytes.Equal(candidate.Encode(), attack.Encode()) && isReproduced(&candidate) {
+				attack, hasShrunk, edits = &candidate, true, listEdits(&candidate)
+				index--
 			}
 		}
 	}
 	return attack
 }
 
-// listSimplifications yields the attacks that differ from a by one removal, the largest removals first.
-func (a *Attack) listSimplifications() iter.Seq[*Attack] {
-	var edits []func(*Attack)
+// listRemovals returns the edits that remove one rule or one fault.
+func listRemovals(a *Attack) (edits []func(*Attack)) {
 	for index := range a.Rules {
 		edits = append(edits, func(c *Attack) { c.Rules = slices.Delete(c.Rules, index, index+1) })
 	}
 	for index := range a.Faults {
 		edits = append(edits, func(c *Attack) { c.Faults = slices.Delete(c.Faults, index, index+1) })
 	}
-	edits = append(edits, func(c *Attack) { c.RoundTrip = "" }, func(c *Attack) { c.Prices = "" }, func(c *Attack) { c.ClockOffsets = nil },
+	return edits
+}
+
+// listSimplifications returns the removals, and then the edits that reset one setting.
+func listSimplifications(a *Attack) []func(*Attack) {
+	edits := append(listRemovals(a), func(c *Attack) { c.RoundTrip = "" }, func(c *Attack) { c.Prices = "" }, func(c *Attack) { c.ClockOffsets = nil },
 		func(c *Attack) { c.Jitter = 0 }, func(c *Attack) { c.LossProbability = 0 }, func(c *Attack) { c.Faulty = c.Faulty[:max(0, len(c.Faulty)-1)] })
 	for index, fault := range a.Faults {
 		if fault.Duration > 2*a.Period {
@@ -64,14 +62,5 @@ func (a *Attack) listSimplifications() iter.Seq[*Attack] {
 			edits = append(edits, func(c *Attack) { edit(&c.Rules[index]) })
 		}
 	}
-	return func(yield func(*Attack) bool) {
-		original := string(a.Encode())
-		for _, edit := range edits {
-			candidate := *a
-			candidate.Rules, candidate.Faults = slices.Clone(a.Rules), slices.Clone(a.Faults)
-			if edit(&candidate); string(candidate.Encode()) != original && !yield(&candidate) {
-				return
-			}
-		}
-	}
+	return edits
 }

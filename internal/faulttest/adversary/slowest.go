@@ -71,7 +71,7 @@ func (s *SlowestSearch) Run(ctx context.Context) (slowest *Attack, runCount int,
 	})
 	if len(s.elites) > 0 {
 		best := s.elites[0]
-		slowest = shrinkAttack(best.attack, func(simpler *Attack) bool {
+		slowest = shrinkAttack(best.attack, listSimplifications, func(simpler *Attack) bool {
 			if len(simpler.Faults) != len(best.attack.Faults) || len(simpler.Faulty) != len(best.attack.Faulty) {
 				return false
 			}

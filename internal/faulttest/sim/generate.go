@@ -242,8 +242,16 @@ func (g *generator) drawCrash() Crash {
 
 // DrawFault returns a temporary fault of any kind that starts around one of the first roundCount sample times.
 func DrawFault(random *rand.Rand, period time.Duration, nodeCount, roundCount int) Fault {
-	g := &generator{Rand: random, config: Config{Period: period}, nodeCount: nodeCount, faultRoundCount: roundCount, maxDelay: 100 * time.Millisecond}
-	return g.drawFault()
+	return newFaultGenerator(random, period, nodeCount, roundCount).drawFault()
+}
+
+// DrawLongAgreement returns faults that keep one height of the first roundCount rounds undecided for many views.
+func DrawLongAgreement(random *rand.Rand, period time.Duration, nodeCount, roundCount int) []Fault {
+	return newFaultGenerator(random, period, nodeCount, roundCount).drawLongAgreement()
+}
+
+func newFaultGenerator(random *rand.Rand, period time.Duration, nodeCount, roundCount int) *generator {
+	return &generator{Rand: random, config: Config{Period: period}, nodeCount: nodeCount, faultRoundCount: roundCount, maxDelay: 100 * time.Millisecond}
 }
 
 func (g *generator) drawFault() Fault {
