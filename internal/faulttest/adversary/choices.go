@@ -56,7 +56,6 @@ func newOffsets(getBase func(b *builder) uint64, names []string, offsets ...int6
 var (
 	messageRole = role{choices: []choice{newConstant("present", uint64(1)), newConstant("absent", uint64(0))}}
 	listRole    = role{choices: []choice{newConstant("one", uint64(1)), newConstant("none", uint64(0)), newConstant("several", uint64(16)), newConstant("many", uint64(300))}}
-	opaqueRole  = role{choices: []choice{ownChoice}}
 	nonceRole   = role{choices: []choice{{"recipient", func(b *builder) any { return b.nodes[b.recipient].nonce }}}}
 
 	heightRole = role{choices: append(newOffsets((*builder).getMatchingHeight, []string{"matching", "next", "previous", "two_ahead", "two_behind", "far"}, 0, 1, -1, 2, -2, 1000),

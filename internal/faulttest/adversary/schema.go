@@ -101,8 +101,8 @@ func findRole(descriptor protoreflect.FieldDescriptor) role {
 
 var byteRoles = map[string]role{
 	"entry": entryRole, "commit": entryRole, "entries": entriesRole, "fingerprints": fingerprintsRole, "subscriptions": subscriptionsRole,
-	"hash": hashRole, "block_hash": hashRole, "block_request": hashRole,
-	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole, "relay_to": opaqueRole, "ticket": opaqueRole,
+	"hash": hashRole, "block_hash": hashRole,
+	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole,
 	"share": shareRole, "signers": signersRole, "signature": signatureRole,
 	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole,
 	"round": publishedRoundRole, "transcript": transcriptRole,
