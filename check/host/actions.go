@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,6 +13,9 @@ import (
 
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/proof"
+	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/faulttest/inject"
 )
 
 // allBehaviors lists every behavior that `oracle-lab byzantine` accepts.
@@ -20,38 +24,40 @@ const allBehaviors = "skew,extreme,abstain,copy_commit,late_commit,copy_previous
 
 type nodeAction func(*node) error
 
-// getActions returns what begins and ends a fault, or nil if this host does not inject it.
-func (r *runner) getActions(ctx context.Context, fault deploy.Fault) (begin, end func() error) {
+// getActions returns what applies and undoes a fault, or nil if this host does not inject it.
+func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) error, undo func() error) {
 	if offsetMs := fault.Kind.GetClockOffsetMs(); offsetMs != 0 && r.IsDedicated {
-		return func() error { return stepClock(offsetMs) }, func() error { return stepClock(-offsetMs) }
+		return func(context.Context) error { return stepClock(offsetMs) }, func() error { return stepClock(-offsetMs) }
 	}
 	if fault.Kind == deploy.FullDisk && r.IsDedicated {
 		return r.fillDisk, r.freeDisk
 	}
-	runOnce := func(action func(context.Context, *node) error) [2]nodeAction {
-		return [2]nodeAction{func(current *node) error { return action(ctx, current) }, func(*node) error { return nil }}
+	if task := map[deploy.Kind]func(context.Context, *node) error{
+		deploy.Rotation:       r.approveRotation,
+		deploy.Probe:          r.runProbes,
+		deploy.SlowSubscriber: r.runSubscriberProbe,
+		deploy.Overload:       r.runOverloadProbes,
+		deploy.TrustProbe:     r.runTrustProbes,
+	}[fault.Kind]; task != nil {
+		return func(ctx context.Context) error {
+			return r.applyToNodes(func(current *node) error { return task(ctx, current) })
+		}, func() error { return nil }
 	}
-	crash, terminate := stopWith(syscall.SIGKILL), stopWith(syscall.SIGTERM)
-	startByzantine := func(current *node) error { return r.startByzantine(current, fault.Hosts) }
-	byzantineActions := [2]nodeAction{chainActions(terminate, startByzantine), chainActions(terminate, r.startNode)}
+	byzantineActions := [2]nodeAction{r.restartWith(func(current *node) error { return r.setByzantineCommand(current, fault.Hosts) }),
+		r.restartWith(func(current *node) error { current.byzantineCommand = nil; return nil })}
 	actions, isInjected := map[deploy.Kind][2]nodeAction{
-		deploy.Pause:          {signalWith(syscall.SIGSTOP), signalWith(syscall.SIGCONT)},
-		deploy.Crash:          {crash, r.startNode},
-		deploy.Restart:        {terminate, r.startNode},
-		deploy.Wipe:           {chainActions(crash, wipeData), r.startNode},
-		deploy.Damage:         {chainActions(crash, damageData), r.startNode},
-		deploy.Byzantine:      byzantineActions,
-		deploy.Outsider:       byzantineActions,
-		deploy.Rotation:       runOnce(r.approveRotation),
-		deploy.Probe:          runOnce(r.runProbes),
-		deploy.SlowSubscriber: runOnce(r.runSubscriberProbe),
-		deploy.Overload:       runOnce(r.runOverloadProbes),
-		deploy.TrustProbe:     runOnce(r.runTrustProbes),
+		deploy.Pause:     {(*node).Pause, (*node).Resume},
+		deploy.Crash:     {crashWith(nil), (*node).Start},
+		deploy.Restart:   {r.terminateWith(nil), (*node).Start},
+		deploy.Wipe:      {crashWith(os.RemoveAll), (*node).Start},
+		deploy.Damage:    {crashWith(r.corruptDisk), (*node).Start},
+		deploy.Byzantine: byzantineActions,
+		deploy.Outsider:  byzantineActions,
 	}[fault.Kind]
 	if !isInjected {
 		return nil, nil
 	}
-	return func() error { return r.applyToNodes(actions[0]) }, func() error { return r.applyToNodes(actions[1]) }
+	return func(context.Context) error { return r.applyToNodes(actions[0]) }, func() error { return r.applyToNodes(actions[1]) }
 }
 
 func (r *runner) applyToNodes(action nodeAction) error {
@@ -62,28 +68,49 @@ func (r *runner) applyToNodes(action nodeAction) error {
 	return group.Wait()
 }
 
-func chainActions(first, second nodeAction) nodeAction {
-	return func(current *node) error { return errors.Join(first(current), second(current)) }
+// crashWith kills a node, and then applies damage, if not nil, to its data directory.
+func crashWith(damage func(directory string) error) nodeAction {
+	return func(current *node) error {
+		shutdown := kill
+		if damage != nil {
+			shutdown.AfterExit = func() error { return damage(filepath.Join(current.home, "data")) }
+		}
+		return current.Stop(shutdown)
+	}
 }
 
-func stopWith(signal syscall.Signal) nodeAction {
-	return func(current *node) error { current.stop(signal); return nil }
+func (r *runner) corruptDisk(directory string) error {
+	return inject.CorruptDisk(directory, rand.New(rand.NewPCG(0, uint64(r.Index))))
 }
 
-func signalWith(signal syscall.Signal) nodeAction {
-	return func(current *node) error { return current.sendSignal(signal) }
+// terminateWith logs whether a node exits cleanly on SIGTERM, and then applies change, if not nil.
+func (r *runner) terminateWith(change nodeAction) nodeAction {
+	return func(current *node) (err error) {
+		shutdown := inject.Shutdown{Signal: syscall.SIGTERM}
+		if change != nil {
+			shutdown.AfterExit = func() error { err = change(current); return nil }
+		}
+		r.logProbe(current, verify.ExitProbe, current.Stop(shutdown))
+		return err
+	}
 }
 
-func (r *runner) startNode(current *node) error {
+func (r *runner) restartWith(change nodeAction) nodeAction {
+	return func(current *node) error { return errors.Join(r.terminateWith(change)(current), current.Start()) }
+}
+
+func (r *runner) getCommand(current *node) []string {
+	if current.byzantineCommand != nil {
+		return current.byzantineCommand
+	}
 	subcommand := "node"
 	if r.host.Role == deploy.Gateway {
 		subcommand = "gateway"
 	}
-	current.start(r.getProgram("oracle"), subcommand, "--home", current.home)
-	return nil
+	return []string{r.getProgram("oracle"), subcommand, "--home", current.home}
 }
 
-func (r *runner) startByzantine(current *node, colluderIndexes []int) error {
+func (r *runner) setByzantineCommand(current *node, colluderIndexes []int) error {
 	command := []string{r.getProgram("oracle-lab"), "byzantine", "--home", current.home, "--behaviors", allBehaviors, "--market-config", r.getMarketFile()}
 	for _, index := range colluderIndexes {
 		var member proof.Member
@@ -94,7 +121,7 @@ func (r *runner) startByzantine(current *node, colluderIndexes []int) error {
 			command = append(command, "--colluders", member.PublicKey.String())
 		}
 	}
-	current.start(command...)
+	current.byzantineCommand = command
 	return nil
 }
 
@@ -136,7 +163,7 @@ func fetchLatestHeader(ctx context.Context, current *node) (*proof.Header, error
 // retry returns the last error of attempt if ctx is canceled before it succeeds.
 func retry(ctx context.Context, attempt func() error) error {
 	for {
-		if err := attempt(); err == nil || !sleep(ctx, retryDelay) {
+		if err := attempt(); err == nil || !ctxtime.Sleep(ctx, retryDelay) {
 			return err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/pico-markets/oracle/check/deploy"
 )
@@ -33,15 +32,16 @@ func (r *runner) probeForeignNode(ctx context.Context, current *node) error {
 	if err := writeForeignGenesis(r.getGenesisFile(current), filepath.Join(home, "genesis.json"), r.host.GetAddress(current.networkIndex, deploy.PeerListener)); err != nil {
 		return err
 	}
-	foreign := &process{logPath: r.getOutputPath(current.network + "-foreign.log"), reportExit: r.addError}
-	foreign.start(r.getProgram("oracle"), "node", "--home", home)
-	defer foreign.stop(syscall.SIGKILL)
+	logPath := r.getOutputPath(current.network + "-foreign.log")
+	foreign := r.newService(logPath, r.addError, func() []string { return []string{r.getProgram("oracle"), "node", "--home", home} })
+	r.addError(foreign.Start())
+	defer func() { r.addError(foreign.Stop(kill)) }()
 	return retry(ctx, func() error {
 		var status nodeStatus
 		if err := deploy.FetchJSON(ctx, "http://"+getAddress(deploy.ForeignAPIListener)+"/v1/status", &status); err != nil {
 			return err
 		}
-		return verifyRefusal(status, current.genesis.BuildHeader().NetworkID.String(), current.logPath, foreign.logPath)
+		return verifyRefusal(status, current.genesis.BuildHeader().NetworkID.String(), current.logPath, logPath)
 	})
 }
 

@@ -18,9 +18,16 @@ import (
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/faulttest/inject"
 )
 
-const retryDelay = 250 * time.Millisecond
+const (
+	retryDelay   = 250 * time.Millisecond
+	restartDelay = time.Second
+)
+
+var kill = inject.Shutdown{Signal: syscall.SIGKILL}
 
 // Options configures Run.
 type Options struct {
@@ -35,10 +42,12 @@ type Options struct {
 
 // node is the host's validator or gateway in one network.
 type node struct {
-	process
-	network, home, url, metricsURL string
-	networkIndex                   int
-	genesis                        proof.Genesis
+	*inject.Service
+	network, home, url, metricsURL, logPath string
+	networkIndex                            int
+	genesis                                 proof.Genesis
+	// byzantineCommand, if set, replaces the node's program. It changes only while the node is stopped.
+	byzantineCommand []string
 }
 
 type runner struct {
@@ -46,7 +55,8 @@ type runner struct {
 	deployment *deploy.Deployment
 	host       deploy.Host
 	nodes      []*node
-	startTime  time.Time
+	supervisor *devnet.Supervisor
+	scheduler  *inject.Scheduler
 	isDiskFull atomic.Bool
 
 	mutex sync.Mutex
@@ -59,11 +69,12 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	if options.Index < 0 || options.Index >= len(deployment.Hosts) {
 		return fmt.Errorf("index is %d, expected 0 to %d", options.Index, len(deployment.Hosts)-1)
 	}
-	r := &runner{Options: options, deployment: deployment, host: deployment.Hosts[options.Index], startTime: time.Now()}
+	r := &runner{Options: options, deployment: deployment, host: deployment.Hosts[options.Index]}
+	r.scheduler = inject.NewScheduler(ctx, time.UnixMilli(deployment.GenesisTimeMs))
 	if err := errors.Join(os.MkdirAll(r.DataDirectory, 0o755), os.MkdirAll(r.OutputDirectory, 0o755)); err != nil {
 		return err
 	}
-	logFile, err := openLog(r.getOutputPath("faults.jsonl"))
+	logFile, err := os.OpenFile(r.getOutputPath("faults.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
@@ -72,23 +83,31 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	if err := r.installNodes(); err != nil {
 		return err
 	}
-	market := &process{logPath: r.getOutputPath("market.log"), reportExit: r.addError}
-	market.start(r.getProgram("oracle"), "market", "--config", r.getMarketFile(), "--listen", r.host.GetMarketAddress())
-	r.addError(r.applyToNodes(r.startNode))
-	var tasks sync.WaitGroup
+	if r.supervisor, err = devnet.NewSupervisor(); err != nil {
+		return err
+	}
+	defer r.supervisor.Stop()
+	market := r.newService(r.getOutputPath("market.log"), r.addError, func() []string {
+		return []string{r.getProgram("oracle"), "market", "--config", r.getMarketFile(), "--listen", r.host.GetMarketAddress()}
+	})
+	r.addError(errors.Join(market.Start(), r.applyToNodes((*node).Start)))
 	for _, current := range r.nodes {
-		tasks.Go(func() { r.collectOutput(ctx, current) })
+		r.scheduler.Go(func(ctx context.Context) error { r.collectOutput(ctx, current); return nil })
 	}
 	for _, fault := range deployment.Faults {
-		if slices.Contains(fault.Hosts, r.Index) && r.getTime(fault.EndMs).After(r.startTime) {
-			tasks.Go(func() { r.runFault(ctx, fault) })
+		if slices.Contains(fault.Hosts, r.Index) && toDuration(fault.EndMs) > r.scheduler.GetElapsed() {
+			r.scheduleFault(fault)
 		}
 	}
-	<-ctx.Done()
-	tasks.Wait()
-	r.addError(r.applyToNodes(stopWith(syscall.SIGTERM)))
-	market.stop(syscall.SIGKILL)
+	r.addError(r.scheduler.Wait())
+	r.addError(errors.Join(r.applyToNodes(r.terminateWith(nil)), market.Stop(kill)))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	return r.err
+}
+
+func (r *runner) newService(logPath string, onExit func(error), getCommand func() []string) *inject.Service {
+	return &inject.Service{RestartDelay: restartDelay, OnExit: onExit, Launch: func() (*devnet.Process, error) { return r.supervisor.Start(getCommand(), logPath) }}
 }
 
 // installNodes copies the files that an operator backs up into each home.
@@ -97,8 +116,11 @@ func (r *runner) installNodes() error {
 		current := &node{network: network, networkIndex: index, home: filepath.Join(r.DataDirectory, r.host.Name+"-"+network)}
 		current.url, current.metricsURL = r.host.GetURL(index), "http://"+r.host.GetLoopbackAddress(index, deploy.MetricsListener)+"/metrics"
 		current.logPath = r.getOutputPath(network + ".log")
-		current.isExitExcused = r.isDiskFull.Load
-		current.reportExit = func(err error) { r.logProbe(current, verify.ExitProbe, err) }
+		current.Service = r.newService(current.logPath, func(err error) {
+			if !r.isDiskFull.Load() {
+				r.logProbe(current, verify.ExitProbe, err)
+			}
+		}, func() []string { return r.getCommand(current) })
 		r.nodes = append(r.nodes, current)
 		sources, err := filepath.Glob(filepath.Join(r.DeploymentDirectory, network, r.host.Name, "*.*"))
 		err = errors.Join(err, os.MkdirAll(current.home, 0o700), readJSON(r.getGenesisFile(current), &current.genesis))
@@ -106,7 +128,7 @@ func (r *runner) installNodes() error {
 			err = errors.Join(err, copyFile(source, filepath.Join(current.home, filepath.Base(source))))
 		}
 		// A machine that starts later must not get an old log of votes.
-		if r.host.Role != deploy.Gateway && r.startTime.Before(r.getTime(0)) {
+		if r.host.Role != deploy.Gateway && r.scheduler.GetElapsed() < 0 {
 			err = errors.Join(err, extractData(current.home))
 		}
 		if err != nil {
@@ -141,22 +163,26 @@ func copyFile(source, destination string) error {
 	return os.WriteFile(destination, content, 0o600)
 }
 
-// runFault also ends the fault if ctx is canceled, so that no machine keeps a wrong clock or a full disk.
-func (r *runner) runFault(ctx context.Context, fault deploy.Fault) {
-	faultContext, cancel := context.WithDeadline(ctx, r.getTime(fault.EndMs))
-	defer cancel()
-	begin, end := r.getActions(faultContext, fault)
-	if begin == nil || !sleep(ctx, time.Until(r.getTime(fault.BeginMs))) {
+// scheduleFault also ends the fault with the run, so that no machine keeps a wrong clock or a full disk.
+func (r *runner) scheduleFault(fault deploy.Fault) {
+	apply, undo := r.getActions(fault)
+	if apply == nil {
 		return
 	}
-	r.appendLog(deploy.LogEntry{Fault: fault.Name, Begin: r.timeAction(fault, begin)})
-	<-faultContext.Done()
-	r.appendLog(deploy.LogEntry{Fault: fault.Name, End: r.timeAction(fault, end)})
+	r.scheduler.AddFault(inject.Fault{Start: toDuration(fault.BeginMs), End: toDuration(fault.EndMs), IsUndoneOnCancel: true,
+		Apply: func(ctx context.Context) error {
+			r.appendLog(deploy.LogEntry{Fault: fault.Name, Begin: r.timeAction(fault, func() error { return apply(ctx) })})
+			return nil
+		},
+		Undo: func() error {
+			r.appendLog(deploy.LogEntry{Fault: fault.Name, End: r.timeAction(fault, undo)})
+			return nil
+		}})
 }
 
 // timeAction runs action, and returns its interval on a clock that ignores clock steps.
 func (r *runner) timeAction(fault deploy.Fault, action func() error) verify.Interval {
-	readClock := func() int64 { return r.startTime.Add(time.Since(r.startTime)).UnixMilli() }
+	readClock := func() int64 { return r.deployment.GenesisTimeMs + r.scheduler.GetElapsed().Milliseconds() }
 	beginMs := readClock()
 	if err := action(); err != nil {
 		r.addError(fmt.Errorf("fault %s: %w", fault.Name, err))
@@ -164,9 +190,8 @@ func (r *runner) timeAction(fault deploy.Fault, action func() error) verify.Inte
 	return verify.Interval{beginMs, readClock()}
 }
 
-// getTime converts an offset from the genesis time to a time on the monotonic clock.
-func (r *runner) getTime(offsetMs int64) time.Time {
-	return r.startTime.Add(time.UnixMilli(r.deployment.GenesisTimeMs + offsetMs).Sub(r.startTime))
+func toDuration(milliseconds int64) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
 }
 
 func (r *runner) appendLog(entry deploy.LogEntry) {
@@ -201,14 +226,4 @@ func (r *runner) getGenesisFile(current *node) string {
 
 func (r *runner) getOutputPath(suffix string) string {
 	return filepath.Join(r.OutputDirectory, r.host.Name+"-"+suffix)
-}
-
-// sleep returns false if ctx is canceled first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 // scrapeInterval divides no period, so the scrapes hit every phase of a round.
@@ -33,7 +34,7 @@ func (r *runner) collectOutput(ctx context.Context, current *node) {
 		}
 	}
 	for isRunning := true; isRunning; {
-		isRunning = sleep(ctx, scrapeInterval)
+		isRunning = ctxtime.Sleep(ctx, scrapeInterval)
 		logTokens(verify.MetricsSource, scrapeMetrics(current))
 	}
 	content, err := os.ReadFile(current.logPath)

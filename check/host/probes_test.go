@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,12 +41,4 @@ func TestRefusalRequiresNoConnectionAndBothNetworkIDs(t *testing.T) {
 	require.NoError(t, verifyRefusal(nodeStatus{NetworkID: "aaaa"}, "bbbb", logPath))
 	require.ErrorContains(t, verifyRefusal(nodeStatus{NetworkID: "aaaa"}, "cccc", logPath), "no line")
 	require.ErrorContains(t, verifyRefusal(nodeStatus{NetworkID: "aaaa", ConnectedWeight: 1}, "bbbb", logPath), "expected no peer")
-}
-
-func TestUnrequestedExitIsReported(t *testing.T) {
-	exits := make(chan error, 100)
-	program := &process{logPath: filepath.Join(t.TempDir(), "log"), reportExit: func(err error) { exits <- err }}
-	program.start("true")
-	defer program.stop(syscall.SIGKILL)
-	require.ErrorContains(t, <-exits, "exited by itself")
 }

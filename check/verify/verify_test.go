@@ -113,125 +113,125 @@ func refuse(event *record.Event, statusCode int, body string) {
 	event.StatusCode, event.Body, event.Certificate = statusCode, body, ""
 }
 
-var doctoredRecords = []struct {
+var mutatedRecords = []struct {
 	promise, name string
 	defects       defects
-	doctor        func(f *fixture)
+	mutate        func(f *fixture)
 }{
-	{promise: "certificate", name: "signers below a quorum", doctor: func(f *fixture) {
+	{promise: "certificate", name: "signers below a quorum", mutate: func(f *fixture) {
 		f.find(record.Latest, 2).Certificate = certify(&f.Genesis.Committee, &f.bodies[2].Header, 2)
 	}},
-	{promise: "certificate", name: "certificate of another round", doctor: func(f *fixture) {
+	{promise: "certificate", name: "certificate of another round", mutate: func(f *fixture) {
 		f.find(record.Latest, 2).Certificate = f.find(record.Latest, 1).Certificate
 	}},
-	{promise: "certificate", name: "changed price", doctor: func(f *fixture) { replaceText(f.find(record.Latest, 2), `"100.00001"`, `"101"`) }},
-	{promise: "certificate", name: "changed price of one pair", doctor: func(f *fixture) {
+	{promise: "certificate", name: "changed price", mutate: func(f *fixture) { replaceText(f.find(record.Latest, 2), `"100.00001"`, `"101"`) }},
+	{promise: "certificate", name: "changed price of one pair", mutate: func(f *fixture) {
 		body := roundBody{Header: f.bodies[2].Header, Hash: f.bodies[2].Hash, pairResult: pairResult{"BTC-USD", "priced", buildResult(truePrice)}}
 		f.find(record.Latest, 2).Body = encode(body)
 	}},
-	{promise: "agreement", name: "fork", doctor: func(f *fixture) { f.add(*buildFixture(editReports(2, truePrice)).find(record.Numbered, 2)) }},
-	{promise: "agreement", name: "published round called skipped", doctor: func(f *fixture) {
+	{promise: "agreement", name: "fork", mutate: func(f *fixture) { f.add(*buildFixture(editReports(2, truePrice)).find(record.Numbered, 2)) }},
+	{promise: "agreement", name: "published round called skipped", mutate: func(f *fixture) {
 		refuse(f.find(record.Numbered, 2), http.StatusGone, `{"error": {"code": "skipped", "next_round": 3}}`)
 	}},
-	{promise: "order", name: "stream omits a round", doctor: func(f *fixture) { f.find(record.Stream, 3).Round = 1 }},
-	{promise: "order", name: "stream repeats a round", doctor: func(f *fixture) { f.find(record.Stream, 3).Round = 3 }},
-	{promise: "order", name: "another round than requested", doctor: func(f *fixture) { f.find(record.Numbered, 3).Round = 2 }},
-	{promise: "order", name: "break in the chain", doctor: func(f *fixture) { removeRound(f, 2) }},
-	{promise: "eligibility", name: "reveal that opens no commit", doctor: func(f *fixture) { replaceText(f.find(record.Reveals, 2), `"100.00003"`, `"100.00004"`) }},
-	{promise: "eligibility", name: "reveal of a non-member", doctor: func(f *fixture) {
+	{promise: "order", name: "stream omits a round", mutate: func(f *fixture) { f.find(record.Stream, 3).Round = 1 }},
+	{promise: "order", name: "stream repeats a round", mutate: func(f *fixture) { f.find(record.Stream, 3).Round = 3 }},
+	{promise: "order", name: "another round than requested", mutate: func(f *fixture) { f.find(record.Numbered, 3).Round = 2 }},
+	{promise: "order", name: "break in the chain", mutate: func(f *fixture) { removeRound(f, 2) }},
+	{promise: "eligibility", name: "reveal that opens no commit", mutate: func(f *fixture) { replaceText(f.find(record.Reveals, 2), `"100.00003"`, `"100.00004"`) }},
+	{promise: "eligibility", name: "reveal of a non-member", mutate: func(f *fixture) {
 		replaceText(f.find(record.Reveals, 2), `"member_index":3,"salt"`, `"member_index":4,"salt"`)
 	}},
-	{promise: "eligibility", name: "missing transcript", doctor: func(f *fixture) { f.remove(f.find(record.Reveals, 9)) }},
+	{promise: "eligibility", name: "missing transcript", mutate: func(f *fixture) { f.remove(f.find(record.Reveals, 9)) }},
 	{promise: "median", name: "upper median", defects: editResult(2, buildResult(truePrice+2))},
 	{promise: "validity", name: "price above all reveals", defects: editResult(2, buildResult(truePrice+4))},
-	{promise: "validity", name: "price that only Byzantine members support", defects: editResult(2, buildResult(truePrice+3)), doctor: func(f *fixture) {
+	{promise: "validity", name: "price that only Byzantine members support", defects: editResult(2, buildResult(truePrice+3)), mutate: func(f *fixture) {
 		addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d")
 	}},
 	{promise: "no-guess", name: "price without reports", defects: editResult(roundCount, buildResult(truePrice))},
 	{promise: "no-guess", name: "reports without sources", defects: editReports(roundCount, truePrice)},
-	{promise: "durability", name: "round missing from a history", doctor: func(f *fixture) { f.remove(f.find(record.History, 2)) }},
-	{promise: "recovery", name: "latest round regresses", doctor: func(f *fixture) {
+	{promise: "durability", name: "round missing from a history", mutate: func(f *fixture) { f.remove(f.find(record.History, 2)) }},
+	{promise: "recovery", name: "latest round regresses", mutate: func(f *fixture) {
 		event := f.find(record.Latest, 2)
 		event.SentMs, event.ReceivedMs = getTime(3, 300), getTime(3, 301)
 	}},
-	{promise: "recovery", name: "served round is denied", doctor: func(f *fixture) {
+	{promise: "recovery", name: "served round is denied", mutate: func(f *fixture) {
 		event := f.find(record.Numbered, 2)
 		event.Node = "a"
 		refuse(event, http.StatusNotFound, "{}")
 	}},
-	{promise: "deadline", name: "late round", doctor: func(f *fixture) { delayRound(f, 2) }},
-	{promise: "deadline", name: "late round with a quarter down", doctor: func(f *fixture) {
+	{promise: "deadline", name: "late round", mutate: func(f *fixture) { delayRound(f, 2) }},
+	{promise: "deadline", name: "late round with a quarter down", mutate: func(f *fixture) {
 		delayRound(f, 2)
 		addFault(f, Down, Interval{getTime(2, 0), getTime(3, 0)}, "d")
 	}},
-	{promise: "deadline", name: "skipped rounds without a fault", doctor: func(f *fixture) { f.timeline.Faults = f.timeline.Faults[1:] }},
+	{promise: "deadline", name: "skipped rounds without a fault", mutate: func(f *fixture) { f.timeline.Faults = f.timeline.Faults[1:] }},
 	{promise: "inclusion", name: "no price with live sources", defects: editReports(2, 0)},
-	{promise: "halt", name: "round during a partition", doctor: func(f *fixture) { addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d") }},
-	{promise: "last-value", name: "refusal during a partition", doctor: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
-	{promise: "last-value", name: "silence during a partition", doctor: func(f *fixture) { refuse(f.find(record.Latest, -3), 0, "") }},
-	{promise: "staleness", name: "old value not marked", doctor: func(f *fixture) { f.find(record.Latest, -3).IsStale = false }},
-	{promise: "freshness", name: "fresh value marked", doctor: func(f *fixture) { f.find(record.Latest, 2).IsStale = true }},
-	{promise: "accuracy", name: "price 60 bps off", doctor: func(f *fixture) { replaceText(f.find(record.Truth, 2), "100", "100.6") }},
-	{promise: "rotation", name: "unapproved change", doctor: func(f *fixture) { f.timeline.Departing = []string{"c"} }},
-	{promise: "rotation", name: "member never retires", doctor: func(f *fixture) { replaceText(f.find(record.Status, 0), "retired", "active") }},
-	{promise: "evidence", name: "honest member equivocates", doctor: func(f *fixture) { addEvidence(f, "a") }},
-	{promise: "evidence", name: "proof signed by another member", doctor: func(f *fixture) {
+	{promise: "halt", name: "round during a partition", mutate: func(f *fixture) { addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d") }},
+	{promise: "last-value", name: "refusal during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
+	{promise: "last-value", name: "silence during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), 0, "") }},
+	{promise: "staleness", name: "old value not marked", mutate: func(f *fixture) { f.find(record.Latest, -3).IsStale = false }},
+	{promise: "freshness", name: "fresh value marked", mutate: func(f *fixture) { f.find(record.Latest, 2).IsStale = true }},
+	{promise: "accuracy", name: "price 60 bps off", mutate: func(f *fixture) { replaceText(f.find(record.Truth, 2), "100", "100.6") }},
+	{promise: "rotation", name: "unapproved change", mutate: func(f *fixture) { f.timeline.Departing = []string{"c"} }},
+	{promise: "rotation", name: "member never retires", mutate: func(f *fixture) { replaceText(f.find(record.Status, 0), "retired", "active") }},
+	{promise: "evidence", name: "honest member equivocates", mutate: func(f *fixture) { addEvidence(f, "a") }},
+	{promise: "evidence", name: "proof signed by another member", mutate: func(f *fixture) {
 		addEvidence(f, "b")
 		addFault(f, Byzantine, Interval{getTime(1, 0), getTime(1, 1)}, "a")
 	}},
-	{promise: "consumers", name: "watch omits a round", doctor: func(f *fixture) { f.remove(f.find(record.Watch, 2)) }},
-	{promise: "consumers", name: "watch prints another price", doctor: func(f *fixture) { replaceText(f.find(record.Watch, 2), `"100.00001"`, `"101"`) }},
-	{promise: "consumers", name: "liquidator stalls", doctor: func(f *fixture) { f.remove(f.find(record.Liquidator, roundCount)) }},
-	{promise: "consumers", name: "liquidation without a price", doctor: func(f *fixture) { replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ") }},
+	{promise: "consumers", name: "watch omits a round", mutate: func(f *fixture) { f.remove(f.find(record.Watch, 2)) }},
+	{promise: "consumers", name: "watch prints another price", mutate: func(f *fixture) { replaceText(f.find(record.Watch, 2), `"100.00001"`, `"101"`) }},
+	{promise: "consumers", name: "liquidator stalls", mutate: func(f *fixture) { f.remove(f.find(record.Liquidator, roundCount)) }},
+	{promise: "consumers", name: "liquidation without a price", mutate: func(f *fixture) { replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ") }},
 	{promise: "sampling", name: "late sample", defects: delaySample(maxSamplingSpreadMs + 1)},
-	{promise: "sampling", name: "member follows its stepped clock", doctor: stepClock},
+	{promise: "sampling", name: "member follows its stepped clock", mutate: stepClock},
 	{promise: "clock-step", name: "step is noticed only at the next round", defects: defects{editReveal: func(round int64, reveal *proof.Reveal) {
 		if round == roundCount {
 			reveal.SampledAtMs += clockStepMs
 		}
 	}}},
-	{promise: "clock-step", name: "no round after the step", doctor: func(f *fixture) { removeRound(f, roundCount) }},
-	{promise: "deadline", name: "late by the quorum's stepped clocks", doctor: func(f *fixture) {
+	{promise: "clock-step", name: "no round after the step", mutate: func(f *fixture) { removeRound(f, roundCount) }},
+	{promise: "deadline", name: "late by the quorum's stepped clocks", mutate: func(f *fixture) {
 		step := &f.timeline.Faults[len(f.timeline.Faults)-1]
 		step.Possible[0], step.Certain[0], step.ClockOffsetMs = getTime(8, 0), getTime(8, 0), periodMs
 	}},
-	{promise: "secrecy", name: "salt in the log of a peer", doctor: addToken("a", LogSource, leakedSalt.String())},
-	{promise: "secrecy", name: "salt in base64", doctor: addToken("b", LogSource, base64.StdEncoding.EncodeToString(leakedSalt[:]))},
-	{promise: "secrecy", name: "price in a metric", doctor: addToken("b", MetricsSource, "1.0000001e+02")},
-	{promise: ConnectionLimitProbe, name: "failed probe", doctor: failProbe(ConnectionLimitProbe)},
-	{promise: RateLimitProbe, name: "failed probe", doctor: failProbe(RateLimitProbe)},
-	{promise: SlowSubscriberProbe, name: "failed probe", doctor: failProbe(SlowSubscriberProbe)},
-	{promise: ForeignNetworkProbe, name: "failed probe", doctor: failProbe(ForeignNetworkProbe)},
-	{promise: RetiredKeysProbe, name: "failed probe", doctor: failProbe(RetiredKeysProbe)},
-	{promise: ExitProbe, name: "failed probe", doctor: failProbe(ExitProbe)},
-	{promise: LockProbe, name: "failed probe", doctor: failProbe(LockProbe)},
-	{promise: BundleProbe, name: "failed probe", doctor: failProbe(BundleProbe)},
-	{promise: LimitsProbe, name: "failed probe", doctor: failProbe(LimitsProbe)},
-	{promise: "injection", name: "host fails to inject", doctor: failProbe(InjectionProbe)},
-	{promise: "injection", name: "crashed node answers", doctor: func(f *fixture) { addFault(f, Down, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
-	{promise: "injection", name: "clock is not stepped", doctor: func(f *fixture) { addFault(f, Clock, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
-	{promise: "injection", name: "Byzantine member behaves", doctor: func(f *fixture) { addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d") }},
+	{promise: "secrecy", name: "salt in the log of a peer", mutate: addToken("a", LogSource, leakedSalt.String())},
+	{promise: "secrecy", name: "salt in base64", mutate: addToken("b", LogSource, base64.StdEncoding.EncodeToString(leakedSalt[:]))},
+	{promise: "secrecy", name: "price in a metric", mutate: addToken("b", MetricsSource, "1.0000001e+02")},
+	{promise: ConnectionLimitProbe, name: "failed probe", mutate: failProbe(ConnectionLimitProbe)},
+	{promise: RateLimitProbe, name: "failed probe", mutate: failProbe(RateLimitProbe)},
+	{promise: SlowSubscriberProbe, name: "failed probe", mutate: failProbe(SlowSubscriberProbe)},
+	{promise: ForeignNetworkProbe, name: "failed probe", mutate: failProbe(ForeignNetworkProbe)},
+	{promise: RetiredKeysProbe, name: "failed probe", mutate: failProbe(RetiredKeysProbe)},
+	{promise: ExitProbe, name: "failed probe", mutate: failProbe(ExitProbe)},
+	{promise: LockProbe, name: "failed probe", mutate: failProbe(LockProbe)},
+	{promise: BundleProbe, name: "failed probe", mutate: failProbe(BundleProbe)},
+	{promise: LimitsProbe, name: "failed probe", mutate: failProbe(LimitsProbe)},
+	{promise: "injection", name: "host fails to inject", mutate: failProbe(InjectionProbe)},
+	{promise: "injection", name: "crashed node answers", mutate: func(f *fixture) { addFault(f, Down, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
+	{promise: "injection", name: "clock is not stepped", mutate: func(f *fixture) { addFault(f, Clock, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
+	{promise: "injection", name: "Byzantine member behaves", mutate: func(f *fixture) { addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d") }},
 }
 
 func TestCorrectRecordShowsEveryPromise(t *testing.T) {
 	report := verifyFixture(t, buildFixture(defects{}))
 	require.Empty(t, report.ListViolated(), "%s", report)
-	doctoredPromises := map[string]bool{}
-	for _, test := range doctoredRecords {
-		doctoredPromises[test.promise] = true
+	mutatedPromises := map[string]bool{}
+	for _, test := range mutatedRecords {
+		mutatedPromises[test.promise] = true
 	}
 	for _, promise := range report.Promises {
 		require.Positive(t, promise.CaseCount, promise.Name)
-		require.True(t, doctoredPromises[promise.Name], "no doctored record violates %s", promise.Name)
+		require.True(t, mutatedPromises[promise.Name], "no mutated record violates %s", promise.Name)
 	}
 }
 
-func TestDoctoredRecordsAreRejected(t *testing.T) {
-	for _, test := range doctoredRecords {
+func TestMutatedRecordsAreRejected(t *testing.T) {
+	for _, test := range mutatedRecords {
 		t.Run(test.promise+"/"+test.name, func(t *testing.T) {
 			f := buildFixture(test.defects)
-			if test.doctor != nil {
-				test.doctor(f)
+			if test.mutate != nil {
+				test.mutate(f)
 			}
 			require.Contains(t, verifyFixture(t, f).ListViolated(), test.promise)
 		})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 func runCommand(ctx context.Context, arguments ...string) (string, error) {
@@ -45,10 +45,9 @@ func findFreePorts(count int) int {
 func TestHostsFollowTheSchedule(t *testing.T) {
 	const hostCount = 11
 	directory := t.TempDir()
-	output, err := exec.Command("go", "build", "-o", directory, modulePath+"cmd/oracle", modulePath+"cmd/oracle-lab").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NoError(t, testbuild.BuildPrograms(directory, "cmd/oracle", "cmd/oracle-lab"))
 	deploymentDirectory := filepath.Join(directory, "deployment")
-	_, err = runCommand(t.Context(), append([]string{
+	_, err := runCommand(t.Context(), append([]string{
 		"generate", "--programs", directory, "--standbys=1", "--gateways=1", "--pairs=21", "--periods=1s", "--genesis-delay=2s",
 		fmt.Sprintf("--first-port=%d", findFreePorts(7*hostCount)), deploymentDirectory,
 	}, slices.Repeat([]string{"127.0.0.1"}, hostCount)...)...)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 const (
@@ -24,12 +25,17 @@ const (
 	waitTimeout = time.Minute
 )
 
-func TestCheckImportsNothingElseFromTheModule(t *testing.T) {
-	output, err := exec.Command("go", "list", "-deps", "-test", modulePath+"check/...").Output()
+// Only package host, which judges no round, shares code with the product: it supervises processes.
+func TestJudgesImportNothingElseFromTheModule(t *testing.T) {
+	arguments := []string{"list", "-deps", "-test"}
+	for _, name := range []string{"deploy", "proof", "record", "recorder", "verify"} {
+		arguments = append(arguments, modulePath+"check/"+name)
+	}
+	output, err := exec.Command("go", arguments...).Output()
 	require.NoError(t, err)
 	require.Contains(t, string(output), modulePath+"check/verify")
 	for path := range strings.Lines(string(output)) {
-		require.True(t, !strings.HasPrefix(path, modulePath) || strings.HasPrefix(path, modulePath+"check/"), "check imports %s", path)
+		require.True(t, !strings.HasPrefix(path, modulePath) || strings.HasPrefix(path, modulePath+"check/"), "a judge imports %s", path)
 	}
 }
 
@@ -89,8 +95,7 @@ func waitForRounds(t *testing.T, nodes []record.Node, count int64) {
 // TestRehearsalOnADevnet runs both commands against real processes, with a crash and a pause of the quorum.
 func TestRehearsalOnADevnet(t *testing.T) {
 	directory := t.TempDir()
-	output, err := exec.Command("go", "build", "-o", directory, modulePath+"cmd/oracle", modulePath+"examples/liquidator").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NoError(t, testbuild.BuildPrograms(directory, "cmd/oracle", "examples/liquidator"))
 	oracle := filepath.Join(directory, "oracle")
 	startProcess(t, oracle, "devnet", "--validators=4", "--pairs=21", "--period=1s", "--dir", filepath.Join(directory, "devnet"))
 	var devnet manifest

@@ -4,67 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/wal"
 )
 
-const (
-	tornTailBytes = 777
-	flipsPerFile  = 3
-	// logPrefixBytes is the part of a log file that is sure to hold data rather than padding.
-	logPrefixBytes   = 100
-	logDirectoryName = "wal"
-	// copyAttemptCount allows for temporary files that vanish while a running node's disk is copied.
-	copyAttemptCount = 5
-)
+const tornTailBytes = 777
 
 func (h *harness) getBackupPath(o *scenario.Occurrence, id int) string {
 	return filepath.Join(h.DataDirectory, "backups", fmt.Sprintf("%d-%d", o.Index, id))
 }
 
 // scheduleBackups copies the disks that rollbacks restore, at once if that time is before round 1.
-func (h *harness) scheduleBackups(ctx context.Context, group *errgroup.Group) error {
+func (h *harness) scheduleBackups() error {
 	for _, o := range h.Plan.FilterOccurrences(scenario.Crash) {
 		at := o.Start - time.Duration(o.RollbackRounds)*h.Plan.Network.Period.Duration
 		for _, id := range o.Nodes {
 			if h.nodes[id] == nil || o.Disk != scenario.DiskRollback {
 				continue
 			}
-			if at < h.Plan.GetSampleTime(1) {
-				if err := h.backUpDisk(o, h.nodes[id]); err != nil {
-					return err
-				}
-				continue
+			backUp := func(context.Context) error {
+				return inject.CopyDisk(h.nodes[id].getManifestEntry().DataDirectory, h.getBackupPath(o, id))
 			}
-			group.Go(func() error {
-				if !h.sleepUntil(ctx, at) {
-					return nil
-				}
-				return h.backUpDisk(o, h.nodes[id])
-			})
+			if at >= h.Plan.GetSampleTime(1) {
+				h.scheduler.GoAt(at, backUp)
+			} else if err := backUp(context.Background()); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-func (h *harness) backUpDisk(o *scenario.Occurrence, n *node) (err error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	source, path := n.getManifestEntry().DataDirectory, h.getBackupPath(o, n.id)
-	for range copyAttemptCount {
-		if err = errors.Join(os.MkdirAll(source, 0o750), os.RemoveAll(path), os.CopyFS(path, os.DirFS(source))); err == nil {
-			break
-		}
-	}
-	return err
 }
 
 // damageDisk applies the fault's disk key to a stopped node.
@@ -86,27 +60,7 @@ func (h *harness) damageDisk(o *scenario.Occurrence, n *node) error {
 			return err
 		}
 	case scenario.DiskCorrupt:
-		return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-			if errors.Is(err, fs.ErrNotExist) || err == nil && !entry.Type().IsRegular() {
-				return nil
-			}
-			return errors.Join(err, flipBits(path, random))
-		})
+		return inject.CorruptDisk(directory, random)
 	}
 	return nil
-}
-
-func flipBits(path string, random *rand.Rand) error {
-	data, err := os.ReadFile(path)
-	if err != nil || len(data) == 0 {
-		return err
-	}
-	size := len(data)
-	if filepath.Base(filepath.Dir(path)) == logDirectoryName {
-		size = min(size, logPrefixBytes)
-	}
-	for range flipsPerFile {
-		data[random.IntN(size)] ^= 1 << random.IntN(8)
-	}
-	return os.WriteFile(path, data, 0o600)
 }

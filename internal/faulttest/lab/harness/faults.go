@@ -10,11 +10,10 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
@@ -30,29 +29,21 @@ const (
 )
 
 // scheduleFaults applies the faults that act on processes. The children and the market apply the others.
-func (h *harness) scheduleFaults(ctx context.Context, group *errgroup.Group) {
+func (h *harness) scheduleFaults() {
 	occurrences := h.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Rotate)
 	if slices.ContainsFunc(occurrences, func(o *scenario.Occurrence) bool { return o.After != "" }) {
-		group.Go(func() error { return h.followTriggers(ctx, group) })
+		h.scheduler.Go(h.followTriggers)
 	}
-	group.Go(func() error {
-		for _, o := range occurrences {
-			if o.After != "" || !h.sleepUntil(ctx, o.Start) {
-				continue
-			}
-			ids, apply := o.Nodes, h.applyProcessFault
-			if o.Kind == scenario.Rotate {
-				ids, apply = h.Plan.Committees[o.CommitteeIndex-1].Members, h.rotateMember
-			}
-			for _, id := range ids {
-				if n := h.nodes[id]; n != nil {
-					group.Go(func() error { return apply(ctx, o, n) })
-				}
+	for _, o := range occurrences {
+		for _, id := range h.localIDs {
+			if o.Kind == scenario.Rotate && h.Plan.Committees[o.CommitteeIndex-1].Weights[id] > 0 {
+				h.scheduler.GoAt(o.Start, func(ctx context.Context) error { return h.rotateMember(ctx, o, h.nodes[id]) })
+			} else if o.After == "" && o.Selects(id) {
+				h.addProcessFault(o, h.nodes[id], o.Start)
 			}
 		}
-		return nil
-	})
-	group.Go(func() error { return h.refreshManifest(ctx) })
+	}
+	h.scheduler.Go(h.refreshManifest)
 }
 
 func (h *harness) refreshManifest(ctx context.Context) error {
@@ -76,7 +67,7 @@ func (h *harness) refreshManifest(ctx context.Context) error {
 }
 
 // followTriggers applies each `after` fault once its node has stopped itself.
-func (h *harness) followTriggers(ctx context.Context, group *errgroup.Group) error {
+func (h *harness) followTriggers(ctx context.Context) error {
 	file, err := os.Open(filepath.Join(h.DataDirectory, child.TriggerFileName))
 	if err != nil {
 		return err
@@ -95,30 +86,25 @@ func (h *harness) followTriggers(ctx context.Context, group *errgroup.Group) err
 			return fmt.Errorf("%s has the line %q: %w", file.Name(), line, err)
 		}
 		line = ""
-		group.Go(func() error { return h.applyProcessFault(ctx, h.Plan.Occurrences[index], h.nodes[id]) })
+		h.addProcessFault(h.Plan.Occurrences[index], h.nodes[id], h.scheduler.GetElapsed())
 	}
 }
 
-// applyProcessFault pauses or kills n now, and undoes that after the fault's duration.
-func (h *harness) applyProcessFault(ctx context.Context, o *scenario.Occurrence, n *node) (err error) {
-	end := o.End
-	if o.After != "" || o.Kind == scenario.Rotate {
-		end += time.Since(h.GenesisTime) - o.Start
+// addProcessFault pauses or kills n at start, and undoes that after the fault's duration.
+func (h *harness) addProcessFault(o *scenario.Occurrence, n *node, start time.Duration) {
+	apply, undo := n.Pause, n.Resume
+	if o.Kind != scenario.Pause {
+		undo, apply = n.Start, func() error {
+			return n.stop(syscall.SIGKILL, history.Process{State: history.Killed, LosesDisk: o.LosesDisk()}, func() error { return h.damageDisk(o, n) })
+		}
 	}
-	crashDelta, pauseDelta := -1, 0
-	if o.Kind == scenario.Pause {
-		crashDelta, pauseDelta, err = 0, -1, n.adjustFaultCounts(0, 1)
-	} else {
-		err = n.stop(syscall.SIGKILL, history.Process{State: history.Killed, LosesDisk: o.LosesDisk()}, func() error { return h.damageDisk(o, n) })
-	}
-	if err != nil {
-		return fmt.Errorf("fault[%d] on node %d: %w", o.FaultIndex, n.id, err)
-	}
-	h.countEffect(o, 1)
-	if !h.sleepUntil(ctx, end) {
+	h.scheduler.AddFault(inject.Fault{Start: start, End: start + o.End - o.Start, Undo: undo, Apply: func(context.Context) error {
+		if err := apply(); err != nil {
+			return fmt.Errorf("fault[%d] on node %d: %w", o.FaultIndex, n.id, err)
+		}
+		h.countEffect(o, 1)
 		return nil
-	}
-	return n.adjustFaultCounts(crashDelta, pauseDelta)
+	}})
 }
 
 // rotateMember approves the change at n, and stops n if it departs. It retries while n is down, or
@@ -140,7 +126,8 @@ func (h *harness) rotateMember(ctx context.Context, o *scenario.Occurrence, n *n
 	case !o.Selects(n.id) || o.Stop == scenario.StopNever:
 		return nil
 	case o.Stop == scenario.StopImmediately:
-		return h.applyProcessFault(ctx, o, n)
+		h.addProcessFault(o, n, h.scheduler.GetElapsed())
+		return nil
 	}
 	for ctxtime.Sleep(ctx, statusPollInterval) {
 		var status schema.Status

@@ -13,11 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/record"
@@ -59,6 +58,7 @@ type harness struct {
 	committees []*chain.Committee
 	market     *market.Market
 	supervisor *devnet.Supervisor
+	scheduler  *inject.Scheduler
 	writer     *history.Writer
 	recorder   *record.Recorder
 	// localIDs lists this host's nodes. nodes is indexed by ID, with nil for those of other hosts.
@@ -73,7 +73,7 @@ func Run(ctx context.Context, options Options) error {
 	h := &harness{Options: options, nodes: make([]*node, options.Plan.NodeCount())}
 	for id := range h.nodes {
 		if h.getHost(id) == h.HostIndex {
-			h.localIDs, h.nodes[id] = append(h.localIDs, id), &node{harness: h, id: id}
+			h.localIDs, h.nodes[id] = append(h.localIDs, id), newNode(h, id)
 		}
 	}
 	if err := h.prepareDirectories(); err != nil {
@@ -98,7 +98,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	err = h.execute(ctx, marketListener)
 	for _, id := range h.localIDs {
-		h.nodes[id].expectExit()
+		h.nodes[id].Detach()
 	}
 	h.supervisor.Stop()
 	if err = errors.Join(err, h.writer.Close()); err != nil {
@@ -113,10 +113,6 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (h *harness) getHost(id int) int { return id % max(1, len(h.Hosts)) }
-
-func (h *harness) sleepUntil(ctx context.Context, at time.Duration) bool {
-	return ctxtime.Sleep(ctx, at-time.Since(h.GenesisTime))
-}
 
 func (h *harness) execute(ctx context.Context, marketListener net.Listener) error {
 	run := &history.Run{FormatVersion: history.FormatVersion, Scenario: h.Plan.Text, GenesisTimeMs: h.GenesisTime.UnixMilli(),
@@ -143,13 +139,13 @@ func (h *harness) execute(ctx context.Context, marketListener net.Listener) erro
 func (h *harness) runSchedule(parent context.Context) error {
 	ctx, cancel := context.WithDeadline(parent, h.GenesisTime.Add(h.Plan.GetEnd()+drainDelay))
 	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
+	h.scheduler = inject.NewScheduler(ctx, h.GenesisTime)
 	// The disks must be copied before the nodes start if a rollback reaches back that far.
-	if err := h.scheduleBackups(ctx, group); err != nil {
+	if err := h.scheduleBackups(); err != nil {
 		return err
 	}
 	for _, id := range h.localIDs {
-		if err := h.nodes[id].reconcile(); err != nil {
+		if err := h.nodes[id].Start(); err != nil {
 			return err
 		}
 	}
@@ -160,7 +156,7 @@ func (h *harness) runSchedule(parent context.Context) error {
 		time.Until(h.GenesisTime.Add(h.Plan.GetSampleTime(1))).Round(time.Second), time.Until(h.GenesisTime.Add(h.Plan.GetEnd())).Round(time.Second))
 	for _, id := range h.localIDs {
 		for _, runClient := range []func(context.Context, int){h.recorder.Observe, h.recorder.Probe, h.recordCPUWait} {
-			group.Go(func() error {
+			h.scheduler.Go(func(ctx context.Context) error {
 				runClient(ctx, id)
 				return nil
 			})
@@ -168,11 +164,10 @@ func (h *harness) runSchedule(parent context.Context) error {
 	}
 	// The load runs beside the first gateway, or else beside the first validator.
 	if h.nodes[h.Plan.ValidatorCount()%h.Plan.NodeCount()] != nil {
-		group.Go(func() error { return h.recorder.RunLoad(ctx) })
+		h.scheduler.Go(h.recorder.RunLoad)
 	}
-	h.scheduleFaults(ctx, group)
-	<-ctx.Done()
-	return errors.Join(group.Wait(), parent.Err())
+	h.scheduleFaults()
+	return errors.Join(h.scheduler.Wait(), parent.Err())
 }
 
 func (h *harness) writeManifest() error {
@@ -201,7 +196,7 @@ func (h *harness) auditRun(ctx context.Context) error {
 	}
 	for deadline := time.Now().Add(restartTimeout); len(rounds) > 0 && time.Now().Before(deadline); {
 		for _, id := range h.localIDs {
-			if err := h.nodes[id].clearFaults(); err != nil {
+			if err := h.nodes[id].Reset(); err != nil {
 				return err
 			}
 		}
@@ -217,7 +212,7 @@ func (h *harness) auditRun(ctx context.Context) error {
 func (h *harness) listTruthfulNodes() []int {
 	at := time.Since(h.GenesisTime)
 	return slices.DeleteFunc(slices.Clone(h.localIDs), func(id int) bool {
-		return !h.nodes[id].isRunning() || slices.ContainsFunc(h.Plan.Occurrences, func(o *scenario.Occurrence) bool {
+		return !h.nodes[id].IsRunning() || slices.ContainsFunc(h.Plan.Occurrences, func(o *scenario.Occurrence) bool {
 			return o.End > at && o.Selects(id) && slices.Contains(o.Behaviors, scenario.LieAPI)
 		})
 	})

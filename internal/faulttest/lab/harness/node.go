@@ -5,11 +5,11 @@ import (
 	"net"
 	"os"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 )
 
@@ -18,16 +18,20 @@ const (
 	logTailBytes       = 400
 )
 
-// node controls one local process. Faults can overlap, so it counts those in force.
+// node records the state changes of one local process.
 type node struct {
+	inject.Service
 	harness *harness
 	id      int
+}
 
-	mutex sync.Mutex
-	// process is nil while the node is meant to be down.
-	process                *devnet.Process
-	isPaused               bool
-	crashCount, pauseCount int
+func newNode(h *harness, id int) *node {
+	n := &node{harness: h, id: id}
+	n.Launch, n.OnExit = n.launchProcess, n.recordExit
+	n.OnPause = func(isPaused bool) {
+		n.recordState(history.Process{State: map[bool]history.ProcessState{true: history.Paused, false: history.Resumed}[isPaused]})
+	}
+	return n
 }
 
 func (n *node) getManifestEntry() *devnet.Node { return &n.harness.network.Manifest.Nodes[n.id] }
@@ -37,110 +41,40 @@ func (n *node) recordState(event history.Process) {
 	n.harness.writer.Write(history.Event{Process: &event})
 }
 
-// reconcile starts, pauses or resumes the process as the counts require. The caller holds the
-// mutex, or is the only user so far.
-func (n *node) reconcile() (err error) {
-	if n.crashCount > 0 {
-		return nil
+func (n *node) launchProcess() (*devnet.Process, error) {
+	n.recordState(history.Process{State: history.Started})
+	n.harness.manifestMutex.Lock()
+	defer n.harness.manifestMutex.Unlock()
+	process, err := n.harness.network.Manifest.StartNode(n.harness.supervisor, n.id)
+	if err == nil {
+		go n.recordListening(process)
 	}
-	if n.process == nil {
-		n.recordState(history.Process{State: history.Started})
-		n.harness.manifestMutex.Lock()
-		n.process, err = n.harness.network.Manifest.StartNode(n.harness.supervisor, n.id)
-		n.harness.manifestMutex.Unlock()
-		if err != nil {
-			return err
-		}
-		n.isPaused = false
-		go n.watchProcess(n.process)
-	}
-	// A signal fails only if the process has exited, which watchProcess reports.
-	if n.pauseCount > 0 && !n.isPaused {
-		_ = n.process.Signal(syscall.SIGSTOP)
-		n.recordState(history.Process{State: history.Paused})
-	} else if n.pauseCount == 0 && n.isPaused {
-		n.recordState(history.Process{State: history.Resumed})
-		_ = n.process.Signal(syscall.SIGCONT)
-	}
-	n.isPaused = n.pauseCount > 0
-	return nil
+	return process, err
 }
 
-// watchProcess records when process starts to listen, and an exit that the harness did not cause.
-func (n *node) watchProcess(process *devnet.Process) {
-	entry := n.getManifestEntry()
-	for isWaiting := true; isWaiting; {
+// recordListening stamps the event before it dials, so that it precedes a concurrent kill.
+func (n *node) recordListening(process *devnet.Process) {
+	for {
 		select {
 		case <-process.Done():
-			isWaiting = false
+			return
 		case <-time.After(listenPollInterval):
-			if conn, err := net.Dial("tcp", strings.TrimPrefix(entry.APIURL, "http://")); err == nil {
-				_ = conn.Close()
-				n.recordIfCurrent(process, history.Process{State: history.Listening})
-				isWaiting = false
-			}
+		}
+		event := history.Process{Stamp: history.NewStamp(n.id, n.harness.GenesisTime), State: history.Listening}
+		if conn, err := net.Dial("tcp", strings.TrimPrefix(n.getManifestEntry().APIURL, "http://")); err == nil {
+			_ = conn.Close()
+			n.harness.writer.Write(history.Event{Process: &event})
+			return
 		}
 	}
-	state, _ := process.Wait()
-	output, _ := os.ReadFile(entry.LogFile) // The exit status is reported without it.
-	n.recordIfCurrent(process, history.Process{State: history.Exited, Detail: fmt.Sprintf("%s; %s ends with: %s", state, entry.LogFile, output[max(0, len(output)-logTailBytes):])})
 }
 
-func (n *node) recordIfCurrent(process *devnet.Process, event history.Process) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.process == process {
-		n.recordState(event)
-	}
+func (n *node) recordExit(err error) {
+	logFile := n.getManifestEntry().LogFile
+	output, _ := os.ReadFile(logFile) // The exit status is reported without it.
+	n.recordState(history.Process{State: history.Exited, Detail: fmt.Sprintf("%v; %s ends with: %s", err, logFile, output[max(0, len(output)-logTailBytes):])})
 }
 
-// stop ends the process with signal, and keeps the node down until endCrash. damageDisk, if not
-// nil, runs once the process has exited.
-func (n *node) stop(signal syscall.Signal, event history.Process, damageDisk func() error) error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.crashCount++
-	process := n.process
-	if n.process = nil; process != nil {
-		_ = process.Signal(signal)
-		_ = process.Signal(syscall.SIGCONT)
-	}
-	n.recordState(event)
-	if process != nil {
-		<-process.Done()
-	}
-	if damageDisk == nil {
-		return nil
-	}
-	return damageDisk()
-}
-
-// adjustFaultCounts changes the counts of the crashes and pauses in force.
-func (n *node) adjustFaultCounts(crashDelta, pauseDelta int) error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.crashCount += crashDelta
-	n.pauseCount += pauseDelta
-	return n.reconcile()
-}
-
-// clearFaults undoes every crash and pause.
-func (n *node) clearFaults() error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.crashCount, n.pauseCount = 0, 0
-	return n.reconcile()
-}
-
-func (n *node) isRunning() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.process != nil && !n.isPaused
-}
-
-// expectExit hands the process over to the supervisor's shutdown.
-func (n *node) expectExit() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.process = nil
+func (n *node) stop(signal syscall.Signal, event history.Process, afterExit func() error) error {
+	return n.Stop(inject.Shutdown{Signal: signal, BeforeSignal: func() { n.recordState(event) }, AfterExit: afterExit})
 }

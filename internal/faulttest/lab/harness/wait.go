@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 )
 
@@ -16,7 +17,7 @@ func (h *harness) recordCPUWait(ctx context.Context, id int) {
 	var lastPID int
 	var lastWait time.Duration
 	period := h.Plan.Network.Period.Duration
-	for at := period * 7 / 10; !h.Plan.IsGateway(id) && h.sleepUntil(ctx, at); at += period {
+	for at := period * 7 / 10; !h.Plan.IsGateway(id) && ctxtime.Sleep(ctx, at-h.scheduler.GetElapsed()); at += period {
 		h.manifestMutex.Lock()
 		pid := h.nodes[id].getManifestEntry().PID
 		h.manifestMutex.Unlock()
