@@ -16,13 +16,15 @@ import (
 // read the binary form never pays for JSON or the Merkle tree.
 type encodedRound struct {
 	*chain.Round
-	committee  *chain.Committee
-	entityTags [stale + 1][]string
-	getFrame   func() []byte
+	committee *chain.Committee
+	// getEntityTags returns weak tags, because nodes hold different certificates.
+	getEntityTags func() *[stale + 1][]string
+	getFrame      func() []byte
 	// getHeaderJSON and getWholeJSON return objects without their closing brace.
 	getHeaderJSON func() []byte
 	getWholeJSON  func() []byte
 	getProofs     func() *proofTable
+	listingsJSON  atomic.Pointer[[]byte]
 }
 
 type proofTable struct {
@@ -31,10 +33,12 @@ type proofTable struct {
 }
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
-	hash := round.Header.Hash()
 	return &encodedRound{
 		Round: round, committee: committee,
-		entityTags:    [...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}},
+		getEntityTags: sync.OnceValue(func() *[stale + 1][]string {
+			hash := round.Header.Hash()
+			return &[...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}}
+		}),
 		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
 		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewCertifiedHeader(round)) }),
 		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
@@ -81,18 +85,20 @@ type roundCache struct {
 	store       *store.Store
 	latest      atomic.Pointer[encodedRound]
 	latestMutex sync.Mutex
-	recent      *lru.Cache[uint64, *encodedRound]
+	// capacity is the size of recent for rounds of up to referencePairCount pairs.
+	capacity int
+	recent   *lru.Cache[uint64, *encodedRound]
 }
 
 // getLatest returns nil if the store is empty.
 func (c *roundCache) getLatest() (*encodedRound, error) {
-	if cached := c.latest.Load(); cached != nil && cached.Round == c.store.Latest() {
+	if cached := c.latest.Load(); cached != nil && cached.Header.Height == c.store.LatestHeight() {
 		return cached, nil
 	}
 	c.latestMutex.Lock()
 	defer c.latestMutex.Unlock()
 	round, cached := c.store.Latest(), c.latest.Load()
-	if round == nil || cached != nil && cached.Round == round {
+	if round == nil || cached != nil && cached.Header.Height == round.Header.Height {
 		return cached, nil
 	}
 	encoded, err := c.addRound(round)
@@ -111,18 +117,35 @@ func (c *roundCache) loadAtOrAfter(number uint64) (*encodedRound, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cached, ok := c.recent.Get(round.Header.Round); ok {
-		return cached, nil
-	}
 	return c.addRound(round)
 }
 
-func (c *roundCache) addRound(round *chain.Round) (*encodedRound, error) {
+// readAtHeight does not add the round to the cache.
+func (c *roundCache) readAtHeight(height uint64) (*encodedRound, error) {
+	round, err := c.store.RoundAtHeight(height)
+	if err != nil {
+		return nil, err
+	}
+	return c.encodeRound(round)
+}
+
+// encodeRound returns the cached encoding of round, or a new one.
+func (c *roundCache) encodeRound(round *chain.Round) (*encodedRound, error) {
+	if cached, ok := c.recent.Peek(round.Header.Round); ok {
+		return cached, nil
+	}
 	committee, err := c.store.Committee(round.Header.CommitteeHash)
 	if err != nil {
 		return nil, err
 	}
-	encoded := newEncodedRound(round, committee)
-	c.recent.Add(round.Header.Round, encoded)
-	return encoded, nil
+	return newEncodedRound(round, committee), nil
+}
+
+func (c *roundCache) addRound(round *chain.Round) (*encodedRound, error) {
+	encoded, err := c.encodeRound(round)
+	if err == nil {
+		c.recent.Resize(1 + c.capacity*referencePairCount/max(referencePairCount, len(round.Results)))
+		c.recent.Add(round.Header.Round, encoded)
+	}
+	return encoded, err
 }

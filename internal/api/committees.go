@@ -3,7 +3,9 @@ package api
 import (
 	"errors"
 	"net/http"
+	"slices"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/store"
 )
@@ -17,7 +19,7 @@ func (s *Server) serveCommittee(w http.ResponseWriter, r *request) error {
 	}
 	body, isCached := s.committeeBodies.Get(hash)
 	if !isCached {
-		err := s.workers.runStep(r.Context(), func() error {
+		err := s.workers.RunStep(r.Context(), func() error {
 			// Every subscriber asks at a handover, and all but the first find it cached by now.
 			if body, isCached = s.committeeBodies.Get(hash); isCached {
 				return nil
@@ -29,7 +31,9 @@ func (s *Server) serveCommittee(w http.ResponseWriter, r *request) error {
 			}
 			return err
 		})
-		if errors.Is(err, store.ErrNotFound) {
+		if errors.Is(err, store.ErrNotFound) && !r.wasRecovered {
+			return errSyncing
+		} else if errors.Is(err, store.ErrNotFound) {
 			return newError(http.StatusNotFound, schema.CodeNotFound, "this node has no committee %s", hash)
 		} else if err != nil {
 			return err
@@ -47,22 +51,26 @@ func (s *Server) serveHandovers(w http.ResponseWriter, r *request) error {
 	if r.err != nil {
 		return r.err
 	}
-	handovers, isKnown, err := s.history.listHandovers(r.Context(), hash)
-	switch {
-	case err != nil:
+	index, err := s.history.loadIndex(r.Context())
+	if err != nil {
 		return err
-	case !isKnown && s.store.FirstHeight() > firstRoundHeight:
+	}
+	var handovers []chain.CertifiedHeader
+	switch first := slices.IndexFunc(index.handovers, func(handover chain.CertifiedHeader) bool { return handover.CommitteeHash == hash }); {
+	case first >= 0:
+		handovers = index.handovers[first:]
+	case hash == index.committee.Hash():
+	case s.store.FirstHeight() > firstRoundHeight:
 		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no round of committee %s", hash)
-	case !isKnown:
+	case !r.wasRecovered:
+		return errSyncing
+	default:
 		return newError(http.StatusNotFound, schema.CodeNotFound, "committee %s is not active in any round that this node has", hash)
 	}
 	cacheControl := cacheNever
 	if len(handovers) >= maxHandoversPerPage {
 		handovers, cacheControl = handovers[:maxHandoversPerPage], cacheForever
 	}
-	body, err := appendList(r.Context(), s.workers, []byte(`{"handovers":`), handovers)
-	if err == nil {
-		writeBody(w, contentJSON, cacheControl, append(body, '}'))
-	}
-	return err
+	writeList(w, r, s.workers, cacheControl, `{"handovers":`, handovers)
+	return nil
 }

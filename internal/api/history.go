@@ -2,128 +2,153 @@ package api
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// committeeHistory indexes the stored handovers on demand. A committee names its predecessor and
-// so never returns, which lets a binary search find each handover in about 20 reads per year of rounds.
-type committeeHistory struct {
-	store   *store.Store
-	workers *workerPool
-
-	mutex sync.RWMutex
-	// committeeHash is the newest indexed committee, whose term includes termHeight. It is zero
-	// until the first stored round has been read.
-	committeeHash chain.Hash
-	termHeight    uint64
-	handovers     []schema.CertifiedHeader
-	// firstListings maps a pair to the lowest round known to list it.
-	firstListings map[string]uint64
+// termIndex is an immutable index of the stored handovers and listings.
+type termIndex struct {
+	// committee is the newest indexed one, whose term includes termHeight. That is 0 until the
+	// first stored round has been read.
+	committee  *chain.Committee
+	termHeight uint64
+	handovers  []chain.CertifiedHeader
+	listings   map[string]listing
 }
 
-func newCommitteeHistory(genesis *chain.Genesis, roundStore *store.Store, workers *workerPool) *committeeHistory {
-	h := &committeeHistory{store: roundStore, workers: workers, firstListings: map[string]uint64{}}
-	h.recordListings(genesis.Committee, 1)
+// listing is the history of one pair.
+type listing struct {
+	// firstRound is the lowest round known to list the pair.
+	firstRound uint64
+	// endings holds the index of each handover that delisted it.
+	endings []int
+}
+
+// classifyUnlisted returns the code for a pair that the committee of round does not list.
+func (t *termIndex) classifyUnlisted(pair string, round uint64) string {
+	if firstRound := t.listings[pair].firstRound; firstRound != 0 && firstRound <= round {
+		return schema.CodeDelisted
+	}
+	return schema.CodeUnknownPair
+}
+
+// iterateListingEnds yields the last header of each listing of pair that ended before round, newest first.
+func (t *termIndex) iterateListingEnds(pair string, round uint64) iter.Seq[*chain.Header] {
+	return func(yield func(*chain.Header) bool) {
+		for _, index := range slices.Backward(t.listings[pair].endings) {
+			if header := &t.handovers[index].Header; header.Round < round && !yield(header) {
+				return
+			}
+		}
+	}
+}
+
+// beginTerm returns the index in which committee is active from a height and round on. handover
+// is nil for the first stored round.
+func (t termIndex) beginTerm(committee *chain.Committee, height, round uint64, handover *chain.Round) *termIndex {
+	t.listings = maps.Clone(t.listings)
+	if handover != nil {
+		for _, pair := range t.committee.Pairs {
+			if entry := t.listings[pair]; committee.FindPair(pair) < 0 {
+				t.listings[pair] = listing{entry.firstRound, append(entry.endings, len(t.handovers))}
+			}
+		}
+		// Appending is safe, because only the newest index is extended.
+		t.handovers = append(t.handovers, chain.NewCertifiedHeader(handover))
+	}
+	for _, pair := range committee.Pairs {
+		if t.listings[pair].firstRound == 0 {
+			t.listings[pair] = listing{firstRound: round}
+		}
+	}
+	t.committee, t.termHeight = committee, height
+	return &t
+}
+
+// committeeHistory extends a termIndex on demand. A committee names its predecessor and so never
+// returns, which lets a binary search find each handover in about 20 reads per year of rounds.
+type committeeHistory struct {
+	store   *store.Store
+	workers *httpserver.Workers
+	// extendMutex serializes the writers of index.
+	extendMutex sync.Mutex
+	index       atomic.Pointer[termIndex]
+}
+
+func newCommitteeHistory(genesis *chain.Genesis, roundStore *store.Store, workers *httpserver.Workers) *committeeHistory {
+	h := &committeeHistory{store: roundStore, workers: workers}
+	h.index.Store(termIndex{listings: map[string]listing{}}.beginTerm(genesis.Committee, 0, 1, nil))
 	return h
 }
 
-// findFirstListing returns the lowest round known to list pair, or 0.
-func (h *committeeHistory) findFirstListing(ctx context.Context, pair string) (uint64, error) {
-	err := h.updateIndex(ctx)
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return h.firstListings[pair], err
-}
-
-// listHandovers returns the handovers from that of a committee on. isKnown is false if the
-// committee is not active in any stored round, nor in the next.
-func (h *committeeHistory) listHandovers(ctx context.Context, hash chain.Hash) (handovers []schema.CertifiedHeader, isKnown bool, err error) {
-	err = h.updateIndex(ctx)
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	if index := slices.IndexFunc(h.handovers, func(handover schema.CertifiedHeader) bool { return handover.CommitteeHash == hash }); index >= 0 {
-		return h.handovers[index:], true, err
-	}
-	return []schema.CertifiedHeader{}, hash == h.committeeHash || hash == h.store.LatestHeader().NextCommitteeHash, err
-}
-
-func (h *committeeHistory) updateIndex(ctx context.Context) error {
+// loadIndex returns an index that covers every round stored before the call.
+func (h *committeeHistory) loadIndex(ctx context.Context) (*termIndex, error) {
 	for {
-		h.mutex.RLock()
-		isCurrent := h.isCurrent(h.store.LatestHeader())
-		h.mutex.RUnlock()
-		if isCurrent {
-			return nil
+		if index := h.index.Load(); index.isCurrent(h.store.LatestHeader()) {
+			return index, nil
 		}
-		if err := h.workers.runStep(ctx, h.indexNextTerm); err != nil {
-			return err
+		if err := h.workers.RunStep(ctx, h.indexNextTerm); err != nil {
+			return nil, err
 		}
 	}
 }
 
-func (h *committeeHistory) isCurrent(latest *chain.Header) bool {
-	return latest.Height == 0 || latest.NextCommitteeHash == h.committeeHash
+func (t *termIndex) isCurrent(latest *chain.Header) bool {
+	return latest.Height == 0 || t.termHeight != 0 && latest.NextCommitteeHash == t.committee.Hash()
 }
 
 func (h *committeeHistory) indexNextTerm() error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	latest := h.store.LatestHeader()
-	if h.isCurrent(latest) {
+	h.extendMutex.Lock()
+	defer h.extendMutex.Unlock()
+	index, latest := h.index.Load(), h.store.LatestHeader()
+	if index.isCurrent(latest) {
 		return nil
 	}
-	if h.committeeHash.IsZero() {
+	if index.termHeight == 0 {
 		first, err := h.store.RoundAtHeight(h.store.FirstHeight())
 		if err != nil {
 			return err
 		}
-		return h.beginTerm(first.Header.CommitteeHash, first.Header.Height, first.Header.Round)
+		return h.storeTerm(index, first.Header.CommitteeHash, first.Header.Height, first.Header.Round, nil)
 	}
-	handover, err := h.searchHandover(latest.Height)
-	if err == nil {
-		err = h.beginTerm(handover.Header.NextCommitteeHash, handover.Header.Height+2, handover.Header.Round+1)
+	handover, err := h.searchHandover(index, latest.Height)
+	if err != nil {
+		return err
 	}
+	return h.storeTerm(index, handover.Header.NextCommitteeHash, handover.Header.Height+2, handover.Header.Round+1, handover)
+}
+
+func (h *committeeHistory) storeTerm(index *termIndex, hash chain.Hash, height, round uint64, handover *chain.Round) error {
+	committee, err := h.store.Committee(hash)
 	if err == nil {
-		h.handovers = append(h.handovers, schema.NewCertifiedHeader(handover))
+		h.index.Store(index.beginTerm(committee, height, round, handover))
 	}
 	return err
 }
 
 // searchHandover returns the last round of the indexed committee, which is at highHeight or below.
-func (h *committeeHistory) searchHandover(highHeight uint64) (*chain.Round, error) {
-	for lowHeight := h.termHeight; ; {
+func (h *committeeHistory) searchHandover(index *termIndex, highHeight uint64) (*chain.Round, error) {
+	for lowHeight := index.termHeight; lowHeight <= highHeight; {
 		round, err := h.store.RoundAtHeight((lowHeight + highHeight) / 4 * 2)
 		switch {
 		case err != nil:
 			return nil, err
-		case round.Header.CommitteeHash != h.committeeHash:
+		case round.Header.CommitteeHash != index.committee.Hash():
 			highHeight = round.Header.Height - 2
-		case round.Header.NextCommitteeHash == h.committeeHash:
+		case !round.Header.IsHandover():
 			lowHeight = round.Header.Height + 2
 		default:
 			return round, nil
 		}
 	}
-}
-
-func (h *committeeHistory) beginTerm(hash chain.Hash, height, round uint64) error {
-	committee, err := h.store.Committee(hash)
-	if err == nil {
-		h.committeeHash, h.termHeight = hash, height
-		h.recordListings(committee, round)
-	}
-	return err
-}
-
-func (h *committeeHistory) recordListings(committee *chain.Committee, round uint64) {
-	for _, pair := range committee.Pairs {
-		if h.firstListings[pair] == 0 {
-			h.firstListings[pair] = round
-		}
-	}
+	// The stored rounds are not one chain.
+	return nil, store.ErrConflict
 }

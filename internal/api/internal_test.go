@@ -2,31 +2,13 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"path"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 )
-
-func TestWorkersKeepTheirDutyCycle(t *testing.T) {
-	for dutyPercent, expected := range map[int]time.Duration{25: 800 * time.Millisecond, 100: 200 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			pool, start := newWorkerPool(Limits{Workers: 1, WorkerDutyPercent: dutyPercent}), time.Now()
-			for range 1000 {
-				require.NoError(t, pool.runStep(t.Context(), func() error { time.Sleep(200 * time.Microsecond); return nil }))
-			}
-			require.InEpsilon(t, expected, time.Since(start), 0.01)
-
-			ctx, cancel := context.WithCancel(t.Context())
-			require.ErrorIs(t, pool.runStep(ctx, func() error { cancel(); return pool.runStep(ctx, nil) }), context.Canceled)
-		})
-	}
-}
 
 func TestOpenAPIListsExactlyTheRoutesAndParameters(t *testing.T) {
 	type parameter struct {

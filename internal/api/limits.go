@@ -3,37 +3,46 @@ package api
 import (
 	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"runtime"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/httpserver"
+	"github.com/pico-markets/oracle/internal/telemetry"
 )
 
 // Limits that do not depend on the role.
 const (
-	maxHeaderBytes      = 16 << 10
+	// maxHeaderFieldBytes leaves room in a request's 32 KiB for maxSelectedPairs names of any length.
+	maxHeaderFieldBytes = 16 << 10
 	maxRangeRounds      = 1000
 	defaultRangeRounds  = 100
+	maxAverageRounds    = 10_000
 	maxSelectedPairs    = 512
 	maxHandoversPerPage = 256
 	defaultStatsRounds  = 100
 
-	readTimeout  = 10 * time.Second
-	writeTimeout = time.Minute
-	idleTimeout  = 2 * time.Minute
 	// bulkQueueTimeout bounds the wait for one of MaxBulkRequests.
 	bulkQueueTimeout = 2 * time.Second
+	// The sizes in Limits apply to a committee of this size, and shrink in proportion beyond it.
+	referencePairCount   = 400
+	referenceMemberCount = 120
+	// reservedFileCount descriptors are left to the store, the feed, upstreams and outside peers.
+	reservedFileCount = 512
 )
 
 // Limits bound the resources that clients can take. All but RequestsPerSecond must be positive.
 type Limits struct {
+	// MaxConnections is lowered to fit the open-file limit.
 	MaxConnections int
 	// MaxSubscribers are counted within MaxConnections.
 	MaxSubscribers int
 	// SubscriberTimeout is how long a write to a subscriber may block before it is dropped.
 	SubscriberTimeout time.Duration
-	// RequestsPerSecond delays requests and new connections beyond that rate, because a refusal
-	// would cost as much CPU as an answer. 0 is unlimited.
+	// RequestsPerSecond delays requests and new connections beyond that rate. 0 is unlimited.
 	RequestsPerSecond int
-	// MaxBulkRequests bounds the concurrent requests for ranges, reveals, statistics and evidence.
+	// MaxBulkRequests bounds the concurrent responses that hold history in memory.
 	MaxBulkRequests int
 	MaxStatsRounds  int
 	// Workers read and encode history, each for at most WorkerDutyPercent of the time.
@@ -51,7 +60,7 @@ func NewValidatorLimits() Limits {
 // NewGatewayLimits returns limits for a process that only serves reads.
 func NewGatewayLimits() Limits {
 	return Limits{MaxConnections: 20_000, MaxSubscribers: 16_000, SubscriberTimeout: 10 * time.Second,
-		MaxBulkRequests: 128, MaxStatsRounds: 3000, Workers: max(2, runtime.GOMAXPROCS(0)/2), WorkerDutyPercent: 100, CachedRounds: 256}
+		MaxBulkRequests: 128, MaxStatsRounds: 3000, Workers: max(2, runtime.GOMAXPROCS(0)/2), WorkerDutyPercent: 100, CachedRounds: 64}
 }
 
 func (l *Limits) validate() error {
@@ -62,47 +71,58 @@ func (l *Limits) validate() error {
 	return nil
 }
 
-// maxWorkBurst is how long a worker may run before it owes a pause. While a goroutine runs on the
-// only core, the Go runtime polls sockets just every 10 ms, so yielding would not suffice.
-const maxWorkBurst = 500 * time.Microsecond
-
-// workerPool runs the steps of expensive requests in arrival order. A step takes about a
-// millisecond at most and never writes to a client, so no request can hold a worker.
-type workerPool struct {
-	// idleWorkers holds the pause that each idle worker owes.
-	idleWorkers chan pauseDebt
-	dutyPercent time.Duration
+// fitOpenFileLimit keeps clients from taking the descriptors that the node needs to store a round
+// or to reach its peers. It reports whether it lowered the limits.
+func (l *Limits) fitOpenFileLimit(fileLimit, memberCount int) bool {
+	available := max(1, fileLimit/4, fileLimit-telemetry.GetMaxConnections(fileLimit)-reservedFileCount-2*memberCount)
+	if l.MaxConnections <= available {
+		return false
+	}
+	// Subscribers must not take the connections of all other reads.
+	l.MaxConnections, l.MaxSubscribers = available, min(l.MaxSubscribers, max(1, available*9/10))
+	return true
 }
 
-type pauseDebt struct{ endsAt time.Time }
-
-func newWorkerPool(limits Limits) *workerPool {
-	pool := &workerPool{make(chan pauseDebt, limits.Workers), time.Duration(limits.WorkerDutyPercent)}
-	for range limits.Workers {
-		pool.idleWorkers <- pauseDebt{}
-	}
-	return pool
+// Serve answers the connections of listener with handler, which is s or wraps it. When ctx ends it
+// closes listener and all connections, and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	limits := s.options.Limits
+	return httpserver.Serve(ctx, listener, httpserver.Options{
+		Handler: handler, MaxConnections: limits.MaxConnections, RequestsPerSecond: limits.RequestsPerSecond, Workers: s.workers,
+		RefusalBody: newOverloadError(fmt.Sprintf("%d connections", limits.MaxConnections)).encodeBody(),
+		OnEvent:     s.metrics.recordConnectionEvent, Logger: s.options.Logger,
+	})
 }
 
-func (p *workerPool) runStep(ctx context.Context, step func() error) error {
-	var debt pauseDebt
-	select {
-	case debt = <-p.idleWorkers:
-	case <-ctx.Done():
-		return ctx.Err()
+// computeBulkSlotCount returns how many of MaxBulkRequests one response takes, by the size of a transcript.
+func (s *Server) computeBulkSlotCount() int {
+	latest := s.store.Latest()
+	if latest == nil {
+		return 1
 	}
-	defer func() { p.idleWorkers <- debt }()
-	if pause := time.Until(debt.endsAt); pause > p.computePause(maxWorkBurst) {
-		time.Sleep(pause)
-	}
-	start := time.Now()
-	err := step()
-	elapsed := time.Since(start)
-	// The cap keeps a step that was descheduled, or a paused process, from stalling reads afterwards.
-	debt.endsAt = start.Add(max(0, debt.endsAt.Sub(start)) + elapsed + p.computePause(min(elapsed, 10*maxWorkBurst)))
-	return err
+	memberCount := max(referenceMemberCount, 8*len(latest.Header.Counted))
+	return max(1, len(latest.Results)*memberCount/(referencePairCount*referenceMemberCount))
 }
 
-func (p *workerPool) computePause(work time.Duration) time.Duration {
-	return work * (100 - p.dutyPercent) / p.dutyPercent
+// limitBulk runs handle within the limit on responses that hold history in memory.
+func (s *Server) limitBulk(handle func(http.ResponseWriter, *request) error) func(http.ResponseWriter, *request) error {
+	return func(w http.ResponseWriter, r *request) error {
+		ctx, cancel := context.WithTimeout(r.Context(), bulkQueueTimeout)
+		defer cancel()
+		release, err := s.bulkSlots.Acquire(ctx, s.computeBulkSlotCount())
+		if err != nil {
+			return newOverloadError(fmt.Sprintf("%d concurrent bulk requests", s.options.Limits.MaxBulkRequests))
+		}
+		defer release()
+		return handle(w, r)
+	}
+}
+
+func countHeaderFieldBytes(header http.Header) (byteCount int) {
+	for name, values := range header {
+		for _, value := range values {
+			byteCount += len(name) + len(": \r\n") + len(value)
+		}
+	}
+	return byteCount
 }

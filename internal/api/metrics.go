@@ -1,12 +1,11 @@
 package api
 
 import (
-	"bytes"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/common/expfmt"
+
+	"github.com/pico-markets/oracle/internal/httpserver"
 )
 
 // unmatchedRoute labels the requests that reach no route, which keeps the label set bounded.
@@ -16,35 +15,43 @@ type metrics struct {
 	requests           *prometheus.CounterVec
 	connections        prometheus.Gauge
 	refusedConnections prometheus.Counter
+	abortedConnections prometheus.Counter
 	subscribers        prometheus.Gauge
 	droppedSubscribers prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer) *metrics {
-	factory := promauto.With(registry)
-	return &metrics{
-		requests:           factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_api_requests_total", Help: "Finished requests, by route and by error code or ok."}, []string{"route", "code"}),
-		connections:        factory.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_connections", Help: "Open API connections."}),
-		refusedConnections: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_api_refused_connections_total", Help: "Connections refused at the limit."}),
-		subscribers:        factory.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_subscribers", Help: "Open streams."}),
-		droppedSubscribers: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_api_dropped_subscribers_total", Help: "Streams closed because the subscriber did not read."}),
+func newMetrics(registry, public *prometheus.Registry) *metrics {
+	m := &metrics{
+		requests:           prometheus.NewCounterVec(prometheus.CounterOpts{Name: "oracle_api_requests_total", Help: "Finished requests, by route and by error code or ok."}, []string{"route", "code"}),
+		connections:        prometheus.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_connections", Help: "Open API connections."}),
+		refusedConnections: prometheus.NewCounter(prometheus.CounterOpts{Name: "oracle_api_refused_connections_total", Help: "Connections refused at the limit."}),
+		abortedConnections: prometheus.NewCounter(prometheus.CounterOpts{Name: "oracle_api_aborted_connections_total", Help: "Connections reset because the client did not read."}),
+		subscribers:        prometheus.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_subscribers", Help: "Open streams."}),
+		droppedSubscribers: prometheus.NewCounter(prometheus.CounterOpts{Name: "oracle_api_dropped_subscribers_total", Help: "Streams closed because the subscriber did not read."}),
+	}
+	for _, collector := range []prometheus.Collector{m.requests, m.connections, m.refusedConnections, m.abortedConnections, m.subscribers, m.droppedSubscribers} {
+		if registry.MustRegister(collector); public != registry {
+			public.MustRegister(collector)
+		}
+	}
+	return m
+}
+
+func (m *metrics) recordConnectionEvent(event httpserver.Event) {
+	switch event {
+	case httpserver.ConnectionOpened:
+		m.connections.Inc()
+	case httpserver.ConnectionClosed:
+		m.connections.Dec()
+	case httpserver.ConnectionRefused:
+		m.refusedConnections.Inc()
+	case httpserver.ConnectionAborted:
+		m.abortedConnections.Inc()
 	}
 }
 
-// serveMetrics gathers on a worker, unlike promhttp, because this listener may be public.
 func (s *Server) serveMetrics(w http.ResponseWriter, r *request) error {
-	var body bytes.Buffer
-	err := s.workers.runStep(r.Context(), func() error {
-		families, err := s.options.Registry.Gather()
-		for _, family := range families {
-			if _, err := expfmt.MetricFamilyToText(&body, family); err != nil {
-				return err
-			}
-		}
-		return err
-	})
-	if err == nil {
-		writeBody(w, []string{string(expfmt.NewFormat(expfmt.TypeTextPlain))}, cacheNever, body.Bytes())
-	}
-	return err
+	w.Header()["Cache-Control"] = cacheNever
+	s.publicMetrics.ServeHTTP(w, r.Request)
+	return nil
 }

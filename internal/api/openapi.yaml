@@ -41,7 +41,9 @@ paths:
       summary: Consecutive published rounds
       parameters:
         - {name: from, in: query, description: The lowest round, schema: {type: integer, minimum: 0, default: 1}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: from_ms, in: query, description: "Start with the newest round whose timestamp is at most this, or else with the first round. Excludes from", schema: &time {type: integer, format: int64, minimum: 0}}
+        - {name: to_ms, in: query, description: End with the first round whose timestamp is above this, schema: *time}
+        - {name: limit, in: query, description: "By default 100, or 1000 with to_ms", schema: {type: integer, minimum: 1, maximum: 1000}}
         - *pairs
         - *format
         - &transcripts {$ref: "#/components/parameters/Transcripts"}
@@ -69,13 +71,42 @@ paths:
       operationId: getPrice
       summary: One pair's result with its proof; 410 delisted for a removed pair
       parameters:
-        - {name: pair, in: path, required: true, description: "BTC-USD, btc-usd or BTC/USD", schema: {type: string}}
-        - {name: round, in: query, description: A past round instead of the latest, schema: {type: integer, minimum: 1}}
+        - &pair {name: pair, in: path, required: true, description: "BTC-USD, btc-usd or BTC/USD", schema: {type: string}}
+        - &queryRound {name: round, in: query, description: A past round instead of the latest, schema: {type: integer, minimum: 1}}
+        - &timeMs {name: time_ms, in: query, description: "The newest round whose timestamp is at most this, with its successor as proof", schema: *time}
         - *minRound
-        - {name: last_priced, in: query, description: Return the newest priced result up to that round, schema: {type: boolean, default: false}}
+        - {name: last_priced, in: query, description: "Return the newest priced result up to that round, also of a delisted pair", schema: {type: boolean, default: false}}
       responses:
         "200": {description: The result, content: {application/json: {schema: {$ref: "#/components/schemas/Price"}}}}
         "304": *notModified
+        default: *error
+  /v1/rates/{pair}:
+    get:
+      operationId: getRate
+      summary: A cross rate from one or two pairs of one round, with their proofs
+      parameters: [*pair, *queryRound, *timeMs, *minRound]
+      responses:
+        "200": {description: The rate, content: {application/json: {schema: {$ref: "#/components/schemas/CrossRate"}}}}
+        "304": *notModified
+        default: *error
+  /v1/averages/{pair}:
+    get:
+      operationId: getAverage
+      summary: The time-weighted average over a window; /v1/rounds with the same times and pair is its proof
+      parameters:
+        - *pair
+        - {name: from_ms, in: query, required: true, schema: *time}
+        - {name: to_ms, in: query, required: true, description: Exclusive; 404 not_published until a round has reached it, schema: *time}
+      responses:
+        "200": {description: The average, content: {application/json: {schema: {$ref: "#/components/schemas/Average"}}}}
+        default: *error
+  /v1/pairs:
+    get:
+      operationId: listPairs
+      summary: The listed pairs, pending listings and delistings, and the delisted pairs
+      parameters: [*minRound]
+      responses:
+        "200": {description: The pairs as of the latest round, content: {application/json: {schema: {$ref: "#/components/schemas/PairList"}}}}
         default: *error
   /v1/committees/{hash}:
     get:
@@ -144,6 +175,21 @@ paths:
                 required: [evidence]
                 properties: {evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}}
         default: *error
+  /v1/forks:
+    get:
+      operationId: listForks
+      summary: Contradicting certificates that this node has seen and no operator has resolved
+      responses:
+        "200":
+          description: The forks by increasing round
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [forks]
+                properties:
+                  forks: {type: array, items: {type: object, required: [stored, conflicting], properties: {stored: *header, conflicting: *header}}}
+        default: *error
   /v1/openapi.json:
     get:
       operationId: getOpenAPI
@@ -201,7 +247,7 @@ components:
                   code:
                     type: string
                     enum: [bad_request, not_found, method_not_allowed, not_published, unknown_pair, never_priced, skipped, pruned,
-                      delisted, no_round, syncing, behind, stale, overloaded, unavailable]
+                      delisted, no_round, syncing, behind, stale, overloaded, unavailable, before_first_round, fork]
                   message: {type: string}
                   next_round: {type: integer, description: "With the code skipped, the first published round after the gap"}
   schemas:
@@ -260,7 +306,71 @@ components:
             prices: {type: array, items: &result {$ref: "#/components/schemas/PairResult"}}
             stale: &stale {type: boolean, description: Present for the latest value and in stream events}
     Price:
-      allOf: [*header, *result, {type: object, required: [merkle_path], properties: {stale: *stale}}]
+      allOf:
+        - *header
+        - *result
+        - type: object
+          required: [merkle_path]
+          properties:
+            next: *header
+            last_listed_round: {type: integer, description: Present if the pair is delisted}
+            stale: *stale
+    CrossRate:
+      allOf:
+        - *header
+        - type: object
+          required: [prices]
+          properties:
+            prices: {type: array, items: *result}
+            next: *header
+            stale: *stale
+            rate:
+              type: object
+              description: Absent if a leg is no_price
+              required: [pair, rate, low, high, legs]
+              properties:
+                pair: {type: string}
+                rate: *decimal
+                low: *decimal
+                high: *decimal
+                legs:
+                  type: array
+                  items: {type: object, required: [pair, inverse, price], properties: {pair: {type: string}, inverse: {type: boolean}, price: *decimal}}
+    Average:
+      type: object
+      required: [pair, from_ms, to_ms, covered_ms, gaps, round_count]
+      properties:
+        pair: {type: string}
+        from_ms: *integer
+        to_ms: *integer
+        average: *decimal
+        covered_ms: *integer
+        round_count: *count
+        first_round: *count
+        last_round: *count
+        gaps:
+          type: array
+          items:
+            type: object
+            required: [from_ms, to_ms, reason]
+            properties: {from_ms: *integer, to_ms: *integer, reason: {type: string, enum: [before_first_round, not_listed, no_price, skipped, stale]}}
+    PairList:
+      allOf:
+        - *header
+        - type: object
+          required: [pairs, stale]
+          properties:
+            stale: *stale
+            pairs:
+              type: array
+              items:
+                type: object
+                required: [pair, status]
+                properties:
+                  pair: {type: string}
+                  status: {type: string, enum: [listed, pending_listing, pending_delisting, delisted]}
+                  effective_round: {type: integer, description: The earliest round in which a pending change applies}
+                  last_listed_round: {type: integer, description: The last round with a result for a delisted pair}
     Commit:
       type: object
       required: [member_index, round, commit, signature]
@@ -322,7 +432,7 @@ components:
     Status:
       type: object
       required: [state, latest_round, latest_timestamp_ms, stale, connected_weight, total_weight, clock_offset_ms, time_ms, committee_hash,
-        network_id, network_name, genesis_time_ms, period_ms, max_clock_skew_ms]
+        network_id, network_name, genesis_time_ms, period_ms, max_clock_skew_ms, role, release, quorum_weight, needed_weight, missing_members, members]
       properties:
         state: {type: string, enum: [syncing, active, observer, retired]}
         latest_round: *count
@@ -338,6 +448,29 @@ components:
         genesis_time_ms: *integer
         period_ms: *integer
         max_clock_skew_ms: *integer
+        role: {type: string, enum: [validator, gateway]}
+        release: {type: string}
+        protocol_version: {type: integer, description: The version of a validator's peer protocol}
+        member_name: {type: string, description: Present if this node is in the committee of the next round}
+        counted: {type: boolean, description: "Whether this node's reveal counted in the latest round, if it was a member"}
+        wait_reason: {type: string, description: "Why this node does not vote, or why a gateway is syncing"}
+        quorum_weight: *count
+        needed_weight: {type: integer, description: The weight that must still connect for a quorum}
+        missing_members: {type: array, items: {type: string}}
+        fork_round: {type: integer, description: The lowest round of an unresolved fork}
+        members:
+          type: array
+          items:
+            type: object
+            required: [name, weight, connection, counted]
+            properties:
+              name: {type: string}
+              weight: *count
+              connection: {type: string, enum: [self, connected, disconnected, unknown]}
+              last_answer_ms: *integer
+              release: {type: string}
+              refused_version: {type: integer, description: The peer protocol of a member that is refused for it}
+              counted: {type: boolean}
     StatsReport:
       type: object
       required: [from, to, round_count, transcript_count, members]

@@ -3,80 +3,191 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-func (s *Server) servePrice(w http.ResponseWriter, r *request) error {
-	pair, number := r.parsePair(r.PathValue("pair")), r.getInteger("round", 1, maxRoundParameter, 0)
-	minRound, isLastPriced := r.getRoundBound("min_round"), r.getSwitch("last_priced", "false", "true")
+// selectedRound is the round that the parameters round, time_ms and min_round select.
+type selectedRound struct {
+	*encodedRound
+	age staleness
+	// extraFields is JSON text that follows the other fields of the answer.
+	extraFields []byte
+}
+
+// selectRound also returns the first error in the parameters that the caller has parsed.
+func (s *Server) selectRound(r *request, pairs []string) (selected selectedRound, err error) {
+	number, timeMs, minRound := r.getInteger("round", 1, maxRoundParameter, 0), r.getTime("time_ms"), r.getRoundBound("min_round")
 	if number != 0 && minRound != 0 {
 		r.recordError("round=%d and min_round=%d exclude each other", number, minRound)
 	}
-	if r.err != nil {
-		return r.err
+	r.checkExclusive("time_ms", "round")
+	r.checkExclusive("time_ms", "min_round")
+	switch {
+	case r.err != nil:
+		err = r.err
+	case number != 0:
+		selected.encodedRound, err = s.loadRound(r.Context(), number, representation{pairs: pairs})
+	case timeMs != noTime:
+		selected, err = s.loadRoundAtTime(r.Context(), timeMs, representation{pairs: pairs})
+	default:
+		selected.encodedRound, selected.age, err = s.getLatestRound(minRound)
 	}
-	var round *encodedRound
-	var age staleness
-	var err error
-	if number != 0 {
-		round, err = s.loadRound(r.Context(), number, representation{pairs: []string{pair}})
-	} else {
-		round, age, err = s.getLatestRound(minRound)
+	return selected, err
+}
+
+// loadRoundAtTime answers like a read of the latest value until a later round proves the answer final.
+func (s *Server) loadRoundAtTime(ctx context.Context, timeMs int64, parts representation) (selected selectedRound, err error) {
+	for s.store.LatestHeader().TimestampMs <= timeMs {
+		selected.encodedRound, selected.age, err = s.getLatestRound(0)
+		if err != nil {
+			return selected, err
+		}
+		if genesis := s.options.Genesis; selected.Header.TimestampMs <= timeMs {
+			if genesis.IsStale(genesis.QuoteTimeMs(&selected.Header), timeMs) {
+				selected.age = stale
+			}
+			return selected, nil
+		}
 	}
-	if err != nil {
-		return err
-	}
-	index := round.committee.FindPair(pair)
-	if index < 0 {
-		refusal, err := s.explainUnlisted(r.Context(), pair, round.Header.Round)
+	selected.age = historical
+	err = s.workers.RunStep(ctx, func() error {
+		round, err := s.store.RoundAtTime(timeMs)
 		if err != nil {
 			return err
 		}
-		return refusal
-	}
-	if isLastPriced && !round.Results[index].IsPriced() {
-		if round, err = s.loadLastPriced(r.Context(), pair, round); err != nil {
+		next, err := s.store.RoundAtHeight(round.Header.Height + 2)
+		if err != nil {
 			return err
 		}
-		if index = round.committee.FindPair(pair); age == fresh {
-			age = s.computeStaleness(round, true)
-		}
-	}
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-	fields := round.getPairJSON(index)
-	*buffer = append(append((*buffer)[:0], round.getHeaderJSON()...), ',')
-	*buffer = age.appendEnd(append(*buffer, fields[1:len(fields)-1]...))
-	writeValue(w, r, contentJSON, round, age, *buffer)
-	return nil
-}
-
-// loadLastPriced returns the newest round up to newest in which pair has a price.
-func (s *Server) loadLastPriced(ctx context.Context, pair string, newest *encodedRound) (*encodedRound, error) {
-	var number uint64
-	err := s.workers.runStep(ctx, func() error {
-		round, err := s.store.LastPriced(pair, newest.Header.Height)
-		if err == nil {
-			number = round.Header.Round
+		selected.extraFields = append([]byte(`,"next":`), encodeJSON(chain.NewCertifiedHeader(next))...)
+		if selected.encodedRound, err = s.rounds.encodeRound(round); err == nil {
+			selected.encodeParts(parts)
 		}
 		return err
 	})
-	if errors.Is(err, store.ErrNotFound) {
-		return nil, newError(http.StatusNotFound, schema.CodeNeverPriced, "this node has no priced result of %s up to round %d", pair, newest.Header.Round)
-	} else if err != nil {
-		return nil, err
+	return selected, err
+}
+
+func (s *Server) servePrice(w http.ResponseWriter, r *request) error {
+	pair, isLastPriced := r.parsePair(r.PathValue("pair")), r.getSwitch("last_priced", "false", "true")
+	if isLastPriced {
+		r.checkExclusive("time_ms", "last_priced")
 	}
-	return s.loadRound(ctx, number, representation{pairs: []string{pair}})
+	round, err := s.selectRound(r, []string{pair})
+	if err != nil {
+		return err
+	}
+	// The entity tag stays that of the selected round, because a delisting changes the answer too.
+	pairIndex, tagged := round.committee.FindPair(pair), round.encodedRound
+	if isLastPriced && (pairIndex < 0 || !round.Results[pairIndex].IsPriced()) {
+		if round, err = s.loadLastPriced(r.Context(), pair, round); err != nil {
+			return err
+		}
+		pairIndex = round.committee.FindPair(pair)
+	}
+	if pairIndex < 0 {
+		return s.explainUnlisted(r.Context(), pair, round.Header.Round)
+	}
+	fields := round.getPairJSON(pairIndex)
+	writeValue(w, r, contentJSON, tagged, round.age, func(body *bodyWriter) {
+		body.writeBytes(round.getHeaderJSON())
+		body.writeText(",")
+		body.writeBytes(fields[1 : len(fields)-1])
+		body.writeBytes(round.extraFields)
+		body.writeText(round.age.getObjectEnd())
+	})
+	return nil
+}
+
+// loadLastPriced returns the newest round up to newest in which pair has a price. The store tracks
+// that within one listing, so earlier listings are searched from their last round.
+func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selectedRound) (selectedRound, error) {
+	var number uint64
+	findUpTo := func(height uint64) error {
+		return s.workers.RunStep(ctx, func() error {
+			round, err := s.store.LastPriced(pair, height)
+			if err == nil {
+				number = round.Header.Round
+			}
+			return err
+		})
+	}
+	selected, isListed := selectedRound{age: newest.age}, newest.committee.FindPair(pair) >= 0
+	err := findUpTo(newest.Header.Height)
+	if errors.Is(err, store.ErrNotFound) {
+		index, indexErr := s.history.loadIndex(ctx)
+		if indexErr != nil {
+			return selected, indexErr
+		}
+		if !isListed && index.classifyUnlisted(pair, newest.Header.Round) == schema.CodeUnknownPair {
+			return selected, s.explainUnlisted(ctx, pair, newest.Header.Round)
+		}
+		for ending := range index.iterateListingEnds(pair, newest.Header.Round) {
+			if !isListed && selected.extraFields == nil {
+				selected.extraFields = fmt.Appendf(nil, `,"last_listed_round":%d`, ending.Round)
+			}
+			if err = findUpTo(ending.Height); !errors.Is(err, store.ErrNotFound) {
+				break
+			}
+		}
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		return selected, newError(http.StatusNotFound, schema.CodeNeverPriced, "this node has no priced result of %s up to round %d", pair, newest.Header.Round)
+	} else if err != nil {
+		return selected, err
+	}
+	if selected.encodedRound, err = s.loadRound(ctx, number, representation{pairs: []string{pair}}); err == nil && selected.age == fresh {
+		selected.age = s.computeStaleness(selected.encodedRound, isListed)
+	}
+	return selected, err
 }
 
 // explainUnlisted returns the refusal for a pair that the committee of round does not list.
-func (s *Server) explainUnlisted(ctx context.Context, pair string, round uint64) (*apiError, error) {
-	firstRound, err := s.history.findFirstListing(ctx, pair)
-	if firstRound != 0 && firstRound <= round {
-		return newError(http.StatusGone, schema.CodeDelisted, "pair %s was delisted by round %d; earlier rounds still have it", pair, round), err
+func (s *Server) explainUnlisted(ctx context.Context, pair string, round uint64) error {
+	index, err := s.history.loadIndex(ctx)
+	switch {
+	case err != nil:
+		return err
+	case index.classifyUnlisted(pair, round) == schema.CodeDelisted:
+		return newError(http.StatusGone, schema.CodeDelisted, "pair %s was delisted by round %d; last_priced=true returns its last price", pair, round)
 	}
-	return newError(http.StatusNotFound, schema.CodeUnknownPair, "pair %s is not listed in round %d", pair, round), err
+	return newError(http.StatusNotFound, schema.CodeUnknownPair, "pair %s is not listed in round %d", pair, round)
+}
+
+func (s *Server) serveRate(w http.ResponseWriter, r *request) error {
+	pair := r.parsePair(r.PathValue("pair"))
+	round, err := s.selectRound(r, []string{})
+	if err != nil {
+		return err
+	}
+	var legs []string
+	var rateField []byte
+	err = s.workers.RunStep(r.Context(), func() error {
+		for _, leg := range round.committee.FindRoute(pair) {
+			legs = append(legs, leg.Pair)
+		}
+		if legs == nil {
+			return newError(http.StatusNotFound, schema.CodeUnknownPair, "no pair or two pairs of round %d connect the assets of %s", round.Header.Round, pair)
+		}
+		if rate, _ := round.committee.ComputeRate(round.Results, pair); rate != nil {
+			rateField = append([]byte(`,"rate":`), encodeJSON(rate)...)
+		}
+		round.encodeParts(representation{pairs: legs})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	writeValue(w, r, contentJSON, round.encodedRound, round.age, func(body *bodyWriter) {
+		body.writeOpenRound(round.encodedRound, legs, nil)
+		body.writeBytes(rateField)
+		body.writeBytes(round.extraFields)
+		body.writeText(round.age.getObjectEnd())
+	})
+	return nil
 }

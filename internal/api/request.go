@@ -15,26 +15,33 @@ type request struct {
 	*http.Request
 	query url.Values
 	err   error
+	// wasRecovered is read before the store, so that it never applies to a lookup from before the recovery.
+	wasRecovered bool
 }
 
-// parseRequest rejects unknown parameters: a misspelled min_round must not pass unnoticed.
-func parseRequest(r *http.Request, parameters []string) (*request, error) {
+// parseQuery rejects unknown parameters: a misspelled min_round must not pass unnoticed.
+func (r *request) parseQuery(parameters []string) (err error) {
 	if r.URL.RawQuery == "" {
-		return &request{Request: r}, nil
+		return nil
 	}
-	query, err := url.ParseQuery(r.URL.RawQuery)
-	if err != nil {
-		return nil, newBadRequestError("query is malformed: %.100s", err)
+	if r.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return newBadRequestError("query is malformed: %.100s", err)
 	}
-	for name, values := range query {
+	for name, values := range r.query {
 		if !slices.Contains(parameters, name) {
-			return nil, newBadRequestError("parameter %.40q is unknown, expected one of %v", name, parameters)
+			return newBadRequestError("parameter %.40q is unknown, expected one of %v", name, parameters)
 		}
 		if len(values) > 1 {
-			return nil, newBadRequestError("parameter %s is given %d times, expected once", name, len(values))
+			return newBadRequestError("parameter %s is given %d times, expected once", name, len(values))
 		}
 	}
-	return &request{Request: r, query: query}, nil
+	return nil
+}
+
+func (r *request) checkExclusive(first, second string) {
+	if r.query.Has(first) && r.query.Has(second) {
+		r.recordError("%s and %s exclude each other", first, second)
+	}
 }
 
 func (r *request) recordError(format string, arguments ...any) {
@@ -65,6 +72,25 @@ const maxRoundParameter = 1 << 53
 // getRoundBound returns a query parameter that bounds a range of rounds, or 0 if it is absent.
 func (r *request) getRoundBound(name string) uint64 {
 	return r.getInteger(name, 0, maxRoundParameter, 0)
+}
+
+const (
+	// noTime stands for an absent time, and is below all others.
+	noTime = -1
+	// maxTimeMs is in the year 10889. A time in microseconds or nanoseconds exceeds it.
+	maxTimeMs = 1 << 48
+)
+
+// getTime returns a query parameter in Unix milliseconds, or noTime.
+func (r *request) getTime(name string) int64 {
+	if !r.query.Has(name) {
+		return noTime
+	}
+	timeMs := int64(r.getInteger(name, 0, maxTimeMs, 0))
+	if timeMs >= 1e9 && timeMs < 1e10 {
+		r.recordError("%s is %d, which is a time in seconds, expected Unix milliseconds", name, timeMs)
+	}
+	return timeMs
 }
 
 func (r *request) getPathRound() uint64 {
@@ -106,16 +132,7 @@ type representation struct {
 func (r *request) getRepresentation() representation {
 	selected := representation{isBinary: r.getSwitch("format", "json", "binary"), withTranscripts: r.getSwitch("transcripts", "false", "true")}
 	if r.query.Has("pairs") {
-		names := strings.Split(r.query.Get("pairs"), ",")
-		if len(names) > maxSelectedPairs {
-			r.recordError("pairs has %d entries, the limit is %d; omit it to get whole rounds", len(names), maxSelectedPairs)
-			return selected
-		}
-		for _, name := range names {
-			if pair := r.parsePair(name); !slices.Contains(selected.pairs, pair) {
-				selected.pairs = append(selected.pairs, pair)
-			}
-		}
+		selected.pairs = r.parsePairList(r.query.Get("pairs"))
 	}
 	if selected.isBinary && selected.pairs != nil {
 		r.recordError("pairs needs format=json: a binary round is always whole")
@@ -124,4 +141,22 @@ func (r *request) getRepresentation() representation {
 		r.recordError("transcripts=true needs format=binary")
 	}
 	return selected
+}
+
+// parsePairList returns the distinct pairs in the order of their first entries.
+func (r *request) parsePairList(text string) []string {
+	count := strings.Count(text, ",") + 1
+	if count > maxSelectedPairs {
+		r.recordError("pairs has %d entries, the limit is %d; omit it to get whole rounds", count, maxSelectedPairs)
+		return nil
+	}
+	pairs, isSelected := make([]string, 0, count), make(map[string]bool, count)
+	for name := range strings.SplitSeq(text, ",") {
+		if pair := r.parsePair(name); r.err != nil {
+			break
+		} else if !isSelected[pair] {
+			pairs, isSelected[pair] = append(pairs, pair), true
+		}
+	}
+	return pairs
 }

@@ -1,16 +1,15 @@
 package api
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
-	"strings"
-	"sync"
 
 	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -25,8 +24,7 @@ var (
 	noSniff         = []string{"nosniff"}
 )
 
-// bufferPool holds the buffers in which responses are assembled from cached parts.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+var errSyncing = newError(http.StatusServiceUnavailable, schema.CodeSyncing, "this node is catching up")
 
 // apiError is a refusal with its HTTP status.
 type apiError struct {
@@ -53,7 +51,7 @@ func newOverloadError(limit string) *apiError {
 }
 
 // classifyError hides the text of unexpected errors, which can name files.
-func (s *Server) classifyError(r *http.Request, err error) *apiError {
+func (s *Server) classifyError(r *request, err error) *apiError {
 	if refusal, ok := errors.AsType[*apiError](err); ok {
 		return refusal
 	}
@@ -61,6 +59,11 @@ func (s *Server) classifyError(r *http.Request, err error) *apiError {
 		return &apiError{http.StatusGone, schema.Error{Code: schema.CodeSkipped, Message: skipped.Error(), NextRound: skipped.NextRound}}
 	}
 	switch {
+	case errors.Is(err, store.ErrNotPublished) && !r.wasRecovered:
+		// After a lost or old disk, this node may have served the round before.
+		return errSyncing
+	case errors.Is(err, store.ErrBeforeFirstRound):
+		return newError(http.StatusNotFound, schema.CodeBeforeFirstRound, "%s", err)
 	case errors.Is(err, store.ErrNotPublished):
 		return newError(http.StatusNotFound, schema.CodeNotPublished, "the round is not published: the latest is %d", s.store.LatestHeader().Round)
 	case errors.Is(err, store.ErrPruned):
@@ -71,7 +74,7 @@ func (s *Server) classifyError(r *http.Request, err error) *apiError {
 	return newError(http.StatusServiceUnavailable, schema.CodeUnavailable, "this node cannot read the data; try another node")
 }
 
-func (s *Server) writeError(w http.ResponseWriter, r *http.Request, route string, err error) {
+func (s *Server) writeError(w http.ResponseWriter, r *request, route string, err error) {
 	refusal, header := s.classifyError(r, err), w.Header()
 	s.metrics.requests.WithLabelValues(route, refusal.body.Code).Inc()
 	header["Content-Type"], header["Cache-Control"] = contentJSON, cacheNever
@@ -92,41 +95,6 @@ func writeBody(w http.ResponseWriter, contentType, cacheControl []string, body [
 	_, _ = w.Write(body)
 }
 
-// staleness is the `stale` field of a response.
-type staleness int
-
-const (
-	// historical answers name their round, and have no such field.
-	historical staleness = iota
-	fresh
-	stale
-)
-
-// appendEnd closes the JSON object that buffer holds.
-func (s staleness) appendEnd(buffer []byte) []byte {
-	return append(buffer, [...]string{historical: "}", fresh: `,"stale":false}`, stale: `,"stale":true}`}[s]...)
-}
-
-// writeValue writes a body that depends only on the URL, round and age.
-func writeValue(w http.ResponseWriter, r *request, contentType []string, round *encodedRound, age staleness, body []byte) {
-	if age == historical {
-		writeBody(w, contentType, cacheForever, body)
-		return
-	}
-	// The tag is weak because nodes hold different certificates.
-	header, tag := w.Header(), round.entityTags[age]
-	header["Etag"] = tag
-	if contentType[0] == schema.FramesContentType {
-		header[schema.StaleHeader], header["Access-Control-Expose-Headers"] = []string{strconv.FormatBool(age == stale)}, anyValue
-	}
-	if strings.Contains(r.Header.Get("If-None-Match"), tag[0]) {
-		header["Cache-Control"] = cacheRevalidate
-		w.WriteHeader(http.StatusNotModified)
-		return
-	}
-	writeBody(w, contentType, cacheRevalidate, body)
-}
-
 // encodeJSON panics on a type that JSON cannot hold, which is a programming error.
 func encodeJSON(value any) []byte {
 	data, err := json.Marshal(value)
@@ -142,16 +110,24 @@ func encodeOpenObject(value any) []byte {
 	return data[:len(data)-1]
 }
 
-// appendList appends a long JSON array, one worker step per item.
-func appendList[T any](ctx context.Context, workers *workerPool, buffer []byte, items []T) ([]byte, error) {
-	buffer = append(buffer, '[')
-	for index := range items {
-		if index > 0 {
-			buffer = append(buffer, ',')
+// writeList writes a JSON object that ends in a long array, one worker step per item. prefix is the
+// text up to the array.
+func writeList[T any](w http.ResponseWriter, r *request, workers *httpserver.Workers, cacheControl []string, prefix string, items []T) {
+	w.Header()["Content-Type"], w.Header()["Cache-Control"] = contentJSON, cacheControl
+	_, err := io.WriteString(w, prefix+"[")
+	for index := 0; index < len(items) && err == nil; index++ {
+		var encoded []byte
+		err = workers.RunStep(r.Context(), func() error { encoded = encodeJSON(&items[index]); return nil })
+		if index < len(items)-1 {
+			encoded = append(encoded, ',')
 		}
-		if err := workers.runStep(ctx, func() error { buffer = append(buffer, encodeJSON(&items[index])...); return nil }); err != nil {
-			return nil, err
+		if err == nil {
+			_, err = w.Write(encoded)
 		}
 	}
-	return append(buffer, ']'), nil
+	if err != nil {
+		// Ending the body normally would let a cache keep a truncated list.
+		panic(http.ErrAbortHandler)
+	}
+	_, _ = io.WriteString(w, "]}")
 }

@@ -19,48 +19,50 @@ func (s *Server) findTranscript(number uint64) (*chain.Transcript, error) {
 	return transcript, err
 }
 
+func (s *Server) appendTranscriptFrame(ctx context.Context, buffer []byte, number uint64) ([]byte, error) {
+	s.options.AwaitTranscript(ctx, number)
+	err := s.workers.RunStep(ctx, func() error {
+		var payload []byte
+		transcript, err := s.findTranscript(number)
+		if transcript != nil {
+			payload = transcript.Encode()
+		}
+		buffer = schema.AppendFrame(buffer, schema.FrameTranscript, payload)
+		return err
+	})
+	return buffer, err
+}
+
 func (s *Server) serveReveals(w http.ResponseWriter, r *request) error {
 	number := r.getPathRound()
 	if r.err != nil {
 		return r.err
 	}
-	body, isCached := s.revealBodies.Get(number)
-	if !isCached || number < s.store.FirstRetainedRound() {
-		var err error
-		if body, err = s.encodeReveals(r.Context(), number); err != nil {
-			return err
-		}
-		s.revealBodies.Add(number, body)
-	}
-	writeBody(w, contentJSON, cacheForever, body)
-	return nil
-}
-
-func (s *Server) encodeReveals(ctx context.Context, number uint64) ([]byte, error) {
-	s.options.AwaitTranscript(ctx, number)
-	var body []byte
+	s.options.AwaitTranscript(r.Context(), number)
+	var prefix string
 	var reveals []schema.Reveal
-	err := s.workers.runStep(ctx, func() error {
+	err := s.workers.RunStep(r.Context(), func() error {
 		transcript, err := s.store.Transcript(number)
 		if err == nil {
-			reveals = schema.NewTranscript(transcript).Reveals
-			body = append(append([]byte(`{"seal":`), encodeJSON(transcript.Seal)...), `,"reveals":`...)
+			reveals, prefix = schema.NewTranscript(transcript).Reveals, `{"seal":`+string(encodeJSON(transcript.Seal))+`,"reveals":`
 		}
 		return err
 	})
 	if errors.Is(err, store.ErrNotFound) {
-		return nil, newError(http.StatusNotFound, schema.CodeNotFound, "this node has round %d without its reveals; retry or try another node", number)
+		return newError(http.StatusNotFound, schema.CodeNotFound, "this node has round %d without its reveals; retry or try another node", number)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	body, err = appendList(ctx, s.workers, body, reveals)
-	return append(body, '}'), err
+	writeList(w, r, s.workers, cacheForever, prefix, reveals)
+	return nil
 }
 
 func (s *Server) serveEvidence(w http.ResponseWriter, r *request) error {
-	body, err := appendList(r.Context(), s.workers, []byte(`{"evidence":`), s.store.Evidence())
-	if err == nil {
-		writeBody(w, contentJSON, cacheNever, append(body, '}'))
-	}
-	return err
+	writeList(w, r, s.workers, cacheNever, `{"evidence":`, s.store.Evidence())
+	return nil
+}
+
+func (s *Server) serveForks(w http.ResponseWriter, r *request) error {
+	writeList(w, r, s.workers, cacheNever, `{"forks":`, s.store.Forks())
+	return nil
 }

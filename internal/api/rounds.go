@@ -2,15 +2,25 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
+// checkFork refuses latest values after a fork, because nothing says which branch is the right one.
+func (s *Server) checkFork() error {
+	if forks := s.store.Forks(); len(forks) > 0 {
+		return newError(http.StatusServiceUnavailable, schema.CodeFork, "the chain has forked by round %d; /v1/forks has both certificates", forks[0].GetRound())
+	}
+	return nil
+}
+
 // getLatestRound returns the newest round if this node may answer with it.
 func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, error) {
+	if err := s.checkFork(); err != nil {
+		return nil, stale, err
+	}
 	// The status is read first, so that IsRecovered never applies to a round read before the recovery.
 	status := s.options.Status()
 	round, err := s.rounds.getLatest()
@@ -18,7 +28,7 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 	case err != nil:
 		return nil, stale, err
 	case !status.IsRecovered && status.IsFetching:
-		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeSyncing, "this node is catching up")
+		return nil, stale, errSyncing
 	case round == nil:
 		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeNoRound, "this node has no round yet")
 	case round.Header.Round < minRound:
@@ -28,11 +38,14 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 }
 
 func (s *Server) computeStaleness(round *encodedRound, isRecovered bool) staleness {
-	if !isRecovered || s.options.Genesis.IsStale(round.Header.TimestampMs, s.options.Now().UnixMilli()) {
+	if genesis := s.options.Genesis; !isRecovered || genesis.IsStale(genesis.QuoteTimeMs(&round.Header), s.options.Now().UnixMilli()) {
 		return stale
 	}
 	return fresh
 }
+
+// isHistory reports whether the first published round from number on precedes the latest one.
+func (s *Server) isHistory(number uint64) bool { return number <= s.store.LatestHeader().PreviousRound }
 
 // loadAtOrAfter returns the first published round from number on. Only the latest round is served
 // without a worker, so that history never delays it.
@@ -46,7 +59,7 @@ func (s *Server) loadAtOrAfter(ctx context.Context, number uint64, selected repr
 	case number > round.Header.PreviousRound:
 		return round, nil
 	}
-	err = s.workers.runStep(ctx, func() error {
+	err = s.workers.RunStep(ctx, func() error {
 		if round, err = s.rounds.loadAtOrAfter(number); err == nil {
 			round.encodeParts(selected)
 		}
@@ -63,45 +76,48 @@ func (s *Server) loadRound(ctx context.Context, number uint64, selected represen
 	return round, err
 }
 
-// appendRound appends round as a JSON object or as frames.
-func (s *Server) appendRound(ctx context.Context, buffer []byte, round *encodedRound, selected representation, age staleness) ([]byte, error) {
-	switch {
-	case selected.withTranscripts:
-		return s.appendTranscriptFrame(ctx, append(buffer, round.getFrame()...), round.Header.Round)
-	case selected.isBinary:
-		return append(buffer, round.getFrame()...), nil
-	case selected.pairs == nil:
-		return age.appendEnd(append(buffer, round.getWholeJSON()...)), nil
+// loadIndexFor returns the index that writeOpenRound needs, which is nil if round lists every selected pair.
+func (s *Server) loadIndexFor(ctx context.Context, round *encodedRound, selected representation) (*termIndex, error) {
+	for _, pair := range selected.pairs {
+		if round.committee.FindPair(pair) < 0 {
+			return s.history.loadIndex(ctx)
+		}
 	}
-	buffer = append(append(buffer, round.getHeaderJSON()...), `,"prices":[`...)
-	for position, pair := range selected.pairs {
-		if position > 0 {
-			buffer = append(buffer, ',')
-		}
-		if index := round.committee.FindPair(pair); index >= 0 {
-			buffer = append(buffer, round.getPairJSON(index)...)
-			continue
-		}
-		refusal, err := s.explainUnlisted(ctx, pair, round.Header.Round)
-		if err != nil {
-			return nil, err
-		}
-		buffer = append(buffer, encodeJSON(schema.PairResult{Pair: pair, Status: refusal.body.Code})...)
-	}
-	return age.appendEnd(append(buffer, ']')), nil
+	return nil, nil
 }
 
-func (s *Server) appendTranscriptFrame(ctx context.Context, buffer []byte, number uint64) ([]byte, error) {
-	s.options.AwaitTranscript(ctx, number)
-	var payload []byte
-	err := s.workers.runStep(ctx, func() error {
-		transcript, err := s.findTranscript(number)
-		if transcript != nil {
-			payload = transcript.Encode()
+// writeRound writes a JSON object or a frame.
+func (b *bodyWriter) writeRound(round *encodedRound, selected representation, index *termIndex, age staleness) {
+	if selected.isBinary {
+		b.writeBytes(round.getFrame())
+		return
+	}
+	b.writeOpenRound(round, selected.pairs, index)
+	b.writeText(age.getObjectEnd())
+}
+
+// writeOpenRound writes a JSON object without its closing brace. Nil pairs select the whole round.
+func (b *bodyWriter) writeOpenRound(round *encodedRound, pairs []string, index *termIndex) {
+	if pairs == nil {
+		b.writeBytes(round.getWholeJSON())
+		return
+	}
+	b.writeBytes(round.getHeaderJSON())
+	b.writeText(`,"prices":[`)
+	for position, pair := range pairs {
+		if position > 0 {
+			b.writeText(",")
 		}
-		return err
-	})
-	return schema.AppendFrame(buffer, schema.FrameTranscript, payload), err
+		if pairIndex := round.committee.FindPair(pair); pairIndex >= 0 {
+			b.writeBytes(round.getPairJSON(pairIndex))
+			continue
+		}
+		// A normalized pair needs no escaping.
+		for _, text := range [...]string{`{"pair":"`, pair, `","status":"`, index.classifyUnlisted(pair, round.Header.Round), `"}`} {
+			b.writeText(text)
+		}
+	}
+	b.writeText("]")
 }
 
 func (r representation) getContentType() []string {
@@ -120,7 +136,7 @@ func (s *Server) serveLatestRound(w http.ResponseWriter, r *request) error {
 	if err != nil {
 		return err
 	}
-	return s.writeRound(w, r, round, selected, age)
+	return s.respondWithRound(w, r, round, selected, age)
 }
 
 func (s *Server) serveRound(w http.ResponseWriter, r *request) error {
@@ -128,67 +144,23 @@ func (s *Server) serveRound(w http.ResponseWriter, r *request) error {
 	if r.err != nil {
 		return r.err
 	}
-	round, err := s.loadRound(r.Context(), number, selected)
-	if err != nil {
-		return err
+	respond := func(w http.ResponseWriter, r *request) error {
+		round, err := s.loadRound(r.Context(), number, selected)
+		if err != nil {
+			return err
+		}
+		return s.respondWithRound(w, r, round, selected, historical)
 	}
-	return s.writeRound(w, r, round, selected, historical)
+	if s.isHistory(number) {
+		respond = s.limitBulk(respond)
+	}
+	return respond(w, r)
 }
 
-func (s *Server) writeRound(w http.ResponseWriter, r *request, round *encodedRound, selected representation, age staleness) (err error) {
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-	if *buffer, err = s.appendRound(r.Context(), (*buffer)[:0], round, selected, age); err == nil {
-		writeValue(w, r, selected.getContentType(), round, age, *buffer)
-	}
-	return err
-}
-
-// serveRange writes one round at a time, so its memory does not depend on the limit.
-func (s *Server) serveRange(w http.ResponseWriter, r *request) error {
-	from, limit, selected := max(1, r.getRoundBound("from")), r.getInteger("limit", 1, maxRangeRounds, defaultRangeRounds), r.getRepresentation()
-	if r.err != nil {
-		return r.err
-	}
-	var count uint64
-	round, err := s.loadAtOrAfter(r.Context(), from, selected)
+func (s *Server) respondWithRound(w http.ResponseWriter, r *request, round *encodedRound, selected representation, age staleness) error {
+	index, err := s.loadIndexFor(r.Context(), round, selected)
 	if err == nil {
-		count = min(limit, (s.store.LatestHeight()-round.Header.Height)/2+1)
-	} else if !errors.Is(err, store.ErrNotPublished) {
-		return err
+		writeValue(w, r, selected.getContentType(), round, age, func(body *bodyWriter) { body.writeRound(round, selected, index, age) })
 	}
-	w.Header()["Content-Type"], w.Header()["Cache-Control"] = selected.getContentType(), cacheNever
-	if count == limit && !selected.withTranscripts {
-		w.Header()["Cache-Control"] = cacheForever
-	}
-	if err := s.writeRange(r.Context(), w, round, count, selected); err != nil {
-		// Ending the body normally would let a cache keep a truncated page.
-		panic(http.ErrAbortHandler)
-	}
-	return nil
-}
-
-func (s *Server) writeRange(ctx context.Context, w http.ResponseWriter, round *encodedRound, count uint64, selected representation) (err error) {
-	prefix, separator, suffix := `{"rounds":[`, ",", "]}"
-	if selected.isBinary {
-		prefix, separator, suffix = "", "", ""
-	}
-	buffer := []byte(prefix)
-	for index := range count {
-		if index > 0 {
-			buffer = append(buffer, separator...)
-			if round, err = s.loadAtOrAfter(ctx, round.Header.Round+1, selected); err != nil {
-				return err
-			}
-		}
-		if buffer, err = s.appendRound(ctx, buffer, round, selected, historical); err != nil {
-			return err
-		}
-		if _, err := w.Write(buffer); err != nil {
-			return err
-		}
-		buffer = buffer[:0]
-	}
-	_, err = w.Write(append(buffer, suffix...))
 	return err
 }

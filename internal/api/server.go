@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -13,27 +12,33 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/dashboard"
+	"github.com/pico-markets/oracle/internal/httpserver"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/telemetry"
 )
 
 // Options configure a Server. Genesis, Store and Status are required.
 type Options struct {
 	Genesis *chain.Genesis
 	Store   *store.Store
-	// Status is called for every read of a latest value, concurrently, and must not block. Until
+	// Status is called for every request, concurrently, and must not block. Until
 	// IsRecovered, latest values are marked stale, or refused while IsFetching. A gateway sets
-	// only State and those two fields.
+	// only State, WaitReason and those two fields.
 	Status func() replica.Status
+	// Describe supplies the details of /v1/status. It is called concurrently, and must not block.
+	Describe func() Description
 	// Now is the wall clock. The default is time.Now.
 	Now func() time.Time
-	// Registry receives the API's metrics and is served at /metrics. The default is an empty one.
+	// Registry receives the API's metrics. The default is an empty one.
 	Registry *prometheus.Registry
+	// IsRegistryPublic serves all of Registry at /metrics, instead of only the API's and the store's
+	// metrics. Those of a validator name its vendors, which tells an attacker whom to manipulate.
+	IsRegistryPublic bool
 	// Limits default to NewValidatorLimits.
 	Limits Limits
 	// AwaitTranscript, if not nil, is called before a transcript is served. A gateway, which gets
@@ -45,26 +50,26 @@ type Options struct {
 
 // Server is the handler of the API. Serve adds the limits on connections.
 type Server struct {
-	options   Options
-	store     *store.Store
-	networkID chain.Hash
-	mux       *http.ServeMux
-	metrics   *metrics
+	options       Options
+	store         *store.Store
+	networkID     chain.Hash
+	mux           *http.ServeMux
+	metrics       *metrics
+	publicMetrics http.Handler
 
 	rounds  *roundCache
 	history *committeeHistory
-	// committeeBodies and revealBodies hold JSON responses.
+	// committeeBodies holds JSON responses.
 	committeeBodies *lru.Cache[chain.Hash, []byte]
-	revealBodies    *lru.Cache[uint64, []byte]
+	// roundStats is keyed by height.
+	roundStats *lru.Cache[uint64, *roundStats]
 
-	workers         *workerPool
-	bulkSlots       *semaphore.Weighted
+	workers         *httpserver.Workers
+	bulkSlots       *httpserver.Slots
 	subscriberSlots *semaphore.Weighted
-	// requestLimiter is nil without a rate limit.
-	requestLimiter *rate.Limiter
 }
 
-// New returns a server. It starts no goroutine and reads nothing from disk.
+// New returns a server. It starts no goroutine.
 func New(options Options) (*Server, error) {
 	if options.Genesis == nil || options.Store == nil || options.Status == nil {
 		return nil, errors.New("api.Options needs Genesis, Store and Status")
@@ -77,23 +82,36 @@ func New(options Options) (*Server, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	if options.Describe == nil {
+		options.Describe = func() Description { return Description{} }
+	}
 	if options.AwaitTranscript == nil {
 		options.AwaitTranscript = func(context.Context, uint64) {}
 	}
+	memberCount := len(options.Genesis.Committee.Members)
+	if committee, err := options.Store.Committee(options.Store.LatestHeader().NextCommitteeHash); err == nil {
+		memberCount = len(committee.Members)
+	}
+	if fileLimit := httpserver.GetOpenFileLimit(); options.Limits.fitOpenFileLimit(fileLimit, memberCount) {
+		options.Logger.Warn("lowered api.max_connections to fit the open-file limit", "max_connections", options.Limits.MaxConnections, "open_file_limit", fileLimit)
+	}
 	limits := options.Limits
 	s := &Server{
-		options: options, store: options.Store, networkID: options.Genesis.NetworkID(), metrics: newMetrics(options.Registry),
-		rounds:          &roundCache{store: options.Store, recent: newLRU[uint64, *encodedRound](limits.CachedRounds)},
+		options: options, store: options.Store, networkID: options.Genesis.NetworkID(),
+		rounds:          &roundCache{store: options.Store, capacity: limits.CachedRounds, recent: newLRU[uint64, *encodedRound](limits.CachedRounds)},
 		committeeBodies: newLRU[chain.Hash, []byte](4),
-		revealBodies:    newLRU[uint64, []byte](1 + limits.CachedRounds/16),
-		workers:         newWorkerPool(limits),
-		bulkSlots:       semaphore.NewWeighted(int64(limits.MaxBulkRequests)),
+		roundStats:      newLRU[uint64, *roundStats](1 + limits.MaxStatsRounds*referenceMemberCount/max(memberCount, referenceMemberCount)),
+		workers:         httpserver.NewWorkers(limits.Workers, limits.WorkerDutyPercent),
+		bulkSlots:       httpserver.NewSlots(limits.MaxBulkRequests),
 		subscriberSlots: semaphore.NewWeighted(int64(limits.MaxSubscribers)),
 	}
 	s.history = newCommitteeHistory(options.Genesis, s.store, s.workers)
-	if limits.RequestsPerSecond > 0 {
-		s.requestLimiter = rate.NewLimiter(rate.Limit(limits.RequestsPerSecond), 1+limits.RequestsPerSecond/100)
+	public := options.Registry
+	if !options.IsRegistryPublic {
+		public = prometheus.NewRegistry()
+		public.MustRegister(telemetry.NewStoreCollector(s.store, options.Now))
 	}
+	s.metrics, s.publicMetrics = newMetrics(options.Registry, public), telemetry.NewHandler(public, s.workers)
 	s.registerRoutes()
 	return s, nil
 }
@@ -115,14 +133,18 @@ func (s *Server) listRoutes() []route {
 		{"/v1/status", nil, s.serveStatus},
 		{"/v1/rounds/latest", []string{"min_round", "pairs", "format"}, s.serveLatestRound},
 		{"/v1/rounds/{round}", []string{"pairs", "format"}, s.serveRound},
-		{"/v1/rounds", []string{"from", "limit", "pairs", "format", "transcripts"}, s.limitBulk(s.serveRange)},
+		{"/v1/rounds", []string{"from", "from_ms", "to_ms", "limit", "pairs", "format", "transcripts"}, s.limitBulk(s.serveRange)},
 		{"/v1/rounds/{round}/reveals", nil, s.limitBulk(s.serveReveals)},
-		{"/v1/prices/{pair...}", []string{"round", "min_round", "last_priced"}, s.servePrice},
+		{"/v1/prices/{pair...}", []string{"round", "time_ms", "min_round", "last_priced"}, s.servePrice},
+		{"/v1/rates/{pair...}", []string{"round", "time_ms", "min_round"}, s.serveRate},
+		{"/v1/averages/{pair...}", []string{"from_ms", "to_ms"}, s.limitBulk(s.serveAverage)},
+		{"/v1/pairs", []string{"min_round"}, s.servePairs},
 		{"/v1/committees/{hash}", nil, s.serveCommittee},
 		{"/v1/handovers", []string{"committee"}, s.serveHandovers},
 		{"/v1/stream", []string{"from", "min_round", "pairs", "format", "transcripts"}, s.serveStream},
 		{"/v1/members/stats", []string{"from", "to"}, s.limitBulk(s.serveMemberStats)},
-		{"/v1/evidence", nil, s.limitBulk(s.serveEvidence)},
+		{"/v1/evidence", nil, s.serveEvidence},
+		{"/v1/forks", nil, s.serveForks},
 		{"/v1/openapi.json", nil, serveOpenAPI},
 		{"/healthz", nil, serveHealth},
 		{"/readyz", nil, s.serveReadiness},
@@ -135,55 +157,43 @@ func (s *Server) registerRoutes() {
 	for _, route := range s.listRoutes() {
 		successes := s.metrics.requests.WithLabelValues(route.pattern, "ok")
 		s.mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
-			request, err := parseRequest(r, route.parameters)
+			request := &request{Request: r, wasRecovered: s.options.Status().IsRecovered}
+			err := request.parseQuery(route.parameters)
 			if err == nil {
 				err = route.handle(w, request)
 			}
 			if err != nil {
-				s.writeError(w, r, route.pattern, err)
+				s.writeError(w, request, route.pattern, err)
 				return
 			}
 			successes.Inc()
 		})
 	}
 	notFound := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s.writeError(w, r, unmatchedRoute, newError(http.StatusNotFound, schema.CodeNotFound, "path %.100q does not exist; /v1/openapi.json lists the paths", r.URL.Path))
+		s.writeError(w, &request{Request: r}, unmatchedRoute, newError(http.StatusNotFound, schema.CodeNotFound, "path %.100q does not exist; /v1/openapi.json lists the paths", r.URL.Path))
 	})
 	s.mux.Handle("/", dashboard.NewHandler(notFound))
 }
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if s.requestLimiter != nil && s.requestLimiter.Wait(r.Context()) != nil {
-		panic(http.ErrAbortHandler)
-	}
 	header := w.Header()
 	header["Access-Control-Allow-Origin"], header["X-Content-Type-Options"] = anyValue, noSniff
 	switch {
+	case countHeaderFieldBytes(r.Header) > maxHeaderFieldBytes:
+		s.writeError(w, &request{Request: r}, unmatchedRoute, newError(http.StatusRequestHeaderFieldsTooLarge, schema.CodeBadRequest,
+			"header fields have %d bytes, the limit is %d", countHeaderFieldBytes(r.Header), maxHeaderFieldBytes))
 	case r.Method == http.MethodOptions:
 		header["Access-Control-Allow-Headers"] = anyValue
 		header.Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		header.Set("Allow", "GET, HEAD, OPTIONS")
-		s.writeError(w, r, unmatchedRoute, newError(http.StatusMethodNotAllowed, schema.CodeMethodNotAllowed, "method is %.20q, expected GET", r.Method))
+		s.writeError(w, &request{Request: r}, unmatchedRoute, newError(http.StatusMethodNotAllowed, schema.CodeMethodNotAllowed, "method is %.20q, expected GET", r.Method))
 	case r.ContentLength != 0:
 		header.Set("Connection", "close")
-		s.writeError(w, r, unmatchedRoute, newError(http.StatusRequestEntityTooLarge, schema.CodeBadRequest, "request has a body, expected none"))
+		s.writeError(w, &request{Request: r}, unmatchedRoute, newError(http.StatusRequestEntityTooLarge, schema.CodeBadRequest, "request has a body, expected none"))
 	default:
 		s.mux.ServeHTTP(w, r)
-	}
-}
-
-// limitBulk bounds the memory of requests with large responses by bounding their concurrency.
-func (s *Server) limitBulk(handle func(http.ResponseWriter, *request) error) func(http.ResponseWriter, *request) error {
-	return func(w http.ResponseWriter, r *request) error {
-		ctx, cancel := context.WithTimeout(r.Context(), bulkQueueTimeout)
-		defer cancel()
-		if s.bulkSlots.Acquire(ctx, 1) != nil {
-			return newOverloadError(fmt.Sprintf("%d concurrent bulk requests", s.options.Limits.MaxBulkRequests))
-		}
-		defer s.bulkSlots.Release(1)
-		return handle(w, r)
 	}
 }

@@ -2,14 +2,16 @@ package api
 
 import (
 	"cmp"
-	"errors"
-	"math"
+	"context"
 	"net/http"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/store"
 )
+
+// statsChunkRounds makes the parent round, which each chunk also reads, a small part of its work.
+const statsChunkRounds = 64
 
 func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	from, to := r.getInteger("from", 0, maxRoundParameter, 0), r.getInteger("to", 1, maxRoundParameter, 0)
@@ -31,146 +33,148 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	if to-from >= limit {
 		return newBadRequestError("from=%d and to=%d span %d rounds, the limit is %d", from, to, to-from+1, limit)
 	}
-	tally := statsTally{report: schema.StatsReport{From: from, To: to, Members: []schema.MemberStats{}}, memberIndexes: map[chain.MemberKey]int{}}
-	for number := from; number <= to; number = tally.previous.Header.Round + 1 {
-		if err := s.workers.runStep(r.Context(), func() error { return s.tallyNextRound(&tally, number) }); err != nil {
-			return err
-		}
-	}
-	writeBody(w, contentJSON, cacheNever, encodeJSON(tally.buildReport()))
-	return nil
-}
-
-// tallyNextRound adds the first stored round from number on, if it is within the report.
-func (s *Server) tallyNextRound(tally *statsTally, number uint64) error {
-	round, err := s.store.RoundAtOrAfter(number)
-	if errors.Is(err, store.ErrPruned) {
-		round, err = s.store.RoundAtHeight(s.store.FirstHeight())
-	}
+	var span heightSpan
+	err := s.workers.RunStep(r.Context(), func() (err error) {
+		span, err = s.findRoundSpan(from, to)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	if height := round.Header.Height; tally.previous == nil && height > s.store.FirstHeight() {
-		// Repeats in the first round refer to its parent.
-		parent, err := s.store.RoundAtHeight(height - 2)
-		if err != nil {
-			return err
-		}
-		if tally.previous, err = s.loadReports(parent); err != nil {
-			return err
-		}
+	tally := statsTally{report: schema.StatsReport{From: from, To: to, Members: []schema.MemberStats{}}, memberIndexes: map[chain.MemberKey]int{}}
+	var body []byte
+	err = processChunks(span, statsChunkRounds, s.options.Limits.Workers,
+		func(chunk heightSpan) ([]*roundStats, error) { return s.loadRoundStats(r.Context(), chunk) },
+		func(rounds []*roundStats) error {
+			return s.workers.RunStep(r.Context(), func() error { tally.addRounds(rounds); return nil })
+		})
+	if err == nil {
+		err = s.workers.RunStep(r.Context(), func() error { body = encodeJSON(tally.buildReport()); return nil })
 	}
-	current, err := s.loadReports(round)
-	if err == nil && round.Header.Round <= tally.report.To {
-		tally.addRound(current)
+	if err == nil {
+		writeBody(w, contentJSON, cacheNever, body)
 	}
-	tally.previous = current
 	return err
 }
 
-// roundReports is a round with the counted reports by member, or with none if its transcript is missing.
-type roundReports struct {
-	*chain.Round
-	committee *chain.Committee
-	reports   map[chain.MemberKey][]chain.Price
+// findRoundSpan returns the stored rounds with a number from from to to, which is published or skipped.
+func (s *Server) findRoundSpan(from, to uint64) (heightSpan, error) {
+	first, err := s.store.RoundAtOrAfter(max(from, s.store.FirstRound()))
+	if err != nil {
+		return heightSpan{}, err
+	}
+	last, err := s.store.RoundAtOrAfter(max(to, s.store.FirstRound()))
+	if err != nil {
+		return heightSpan{}, err
+	}
+	if last.Header.Round > to {
+		return newHeightSpan(first.Header.Height, last.Header.Height-2), nil
+	}
+	return newHeightSpan(first.Header.Height, last.Header.Height), nil
 }
 
-func (s *Server) loadReports(round *chain.Round) (*roundReports, error) {
-	committee, err := s.store.Committee(round.Header.CommitteeHash)
+// loadRoundStats caches a round's statistics once no transcript that arrives later can change them.
+func (s *Server) loadRoundStats(ctx context.Context, span heightSpan) ([]*roundStats, error) {
+	list := make([]*roundStats, span.count)
+	var previous *roundReports
+	for index := range list {
+		height := span.getHeight(uint64(index))
+		if cached, ok := s.roundStats.Get(height); ok && cached.header.PreviousRound >= s.store.FirstRetainedRound() {
+			list[index], previous = cached, nil
+			continue
+		}
+		err := s.workers.RunStep(ctx, func() (err error) {
+			if previous == nil && height > s.store.FirstHeight() {
+				if previous, err = s.loadReports(height - 2); err != nil {
+					return err
+				}
+			}
+			current, err := s.loadReports(height)
+			if err != nil {
+				return err
+			}
+			list[index] = computeRoundStats(current, previous)
+			if current.reports != nil && previous != nil && previous.reports != nil {
+				s.roundStats.Add(height, list[index])
+			}
+			previous = current
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}
+
+func (s *Server) loadReports(height uint64) (*roundReports, error) {
+	round, err := s.rounds.readAtHeight(height)
 	if err != nil {
 		return nil, err
 	}
-	loaded := &roundReports{Round: round, committee: committee}
+	loaded := &roundReports{Round: round.Round, committee: round.committee}
 	transcript, err := s.findTranscript(round.Header.Round)
 	if transcript != nil {
-		loaded.reports = make(map[chain.MemberKey][]chain.Price, len(transcript.Reveals))
+		loaded.reports = make([][]chain.Price, len(round.committee.Members))
 		for _, reveal := range transcript.Reveals {
-			loaded.reports[committee.Members[reveal.Member].PublicKey] = reveal.Prices
+			loaded.reports[reveal.Member] = reveal.Prices
 		}
 	}
 	return loaded, err
 }
 
-// statsTally accumulates consecutive rounds. It identifies members by key and pairs by name,
-// because indexes change at a handover.
+// statsTally accumulates rounds. It identifies members by key, because indexes change at a handover.
 type statsTally struct {
 	report        schema.StatsReport
 	memberIndexes map[chain.MemberKey]int
-	deviations    []deviationSum
-	previous      *roundReports
+	// deviationCounts holds, per member, the number of terms in the sum in MeanDeviationBps.
+	deviationCounts []int
 }
 
-type deviationSum struct {
-	totalBps float64
-	count    int
-}
-
-// pairReference holds what a report of one pair is compared with.
-type pairReference struct {
-	// median is NaN for no_price.
-	median float64
-	// previousIndex is the pair's index in the previous round, or -1.
-	previousIndex int
-	previousPrice chain.Price
-}
-
-func (t *statsTally) addRound(round *roundReports) {
-	t.report.RoundCount++
-	if round.reports != nil {
-		t.report.TranscriptCount++
-	}
-	previous := cmp.Or(t.previous, &roundReports{committee: new(chain.Committee)})
-	references := make([]pairReference, len(round.Results))
-	for index, pair := range round.committee.Pairs {
-		references[index] = pairReference{median: round.Results[index].Price.Float64(), previousIndex: previous.committee.FindPair(pair)}
-		if previousIndex := references[index].previousIndex; previousIndex >= 0 {
-			references[index].previousPrice = previous.Results[previousIndex].Price
+func (t *statsTally) addRounds(rounds []*roundStats) {
+	for _, round := range rounds {
+		t.report.RoundCount++
+		if round.reports != nil {
+			t.report.TranscriptCount++
 		}
-	}
-	for committeeIndex, member := range round.committee.Members {
-		index, isKnown := t.memberIndexes[member.PublicKey]
-		if !isKnown {
-			index, t.memberIndexes[member.PublicKey] = len(t.deviations), len(t.deviations)
-			t.report.Members, t.deviations = append(t.report.Members, schema.MemberStats{PublicKey: member.PublicKey}), append(t.deviations, deviationSum{})
+		for committeeIndex := range round.committee.Members {
+			t.addMember(round, committeeIndex)
 		}
-		stats := &t.report.Members[index]
-		stats.Name, stats.Weight = member.Name, member.Weight
-		stats.Rounds++
-		if !round.Header.Sealed.Has(committeeIndex) {
-			stats.MissedCommits++
-		} else if !round.Header.Counted.Has(committeeIndex) {
-			stats.WithheldReveals++
-		}
-		addReport(stats, &t.deviations[index], round.reports[member.PublicKey], previous.reports[member.PublicKey], references)
 	}
 }
 
-func addReport(stats *schema.MemberStats, deviation *deviationSum, report, previousReport []chain.Price, references []pairReference) {
-	for index, price := range report {
-		if price == chain.NoPrice {
-			stats.Abstentions++
-			continue
-		}
-		stats.ReportedPrices++
-		reference := &references[index]
-		if price == reference.previousPrice {
-			stats.Repeats++
-		}
-		if previousReport != nil && reference.previousIndex >= 0 && price == previousReport[reference.previousIndex] {
-			stats.UnchangedPrices++
-		}
-		if !math.IsNaN(reference.median) {
-			bps := 1e4 * math.Abs(price.Float64()-reference.median) / reference.median
-			deviation.totalBps += bps
-			deviation.count++
-			stats.MaxDeviationBps = max(stats.MaxDeviationBps, bps)
-		}
+func (t *statsTally) addMember(round *roundStats, committeeIndex int) {
+	member := &round.committee.Members[committeeIndex]
+	index, isKnown := t.memberIndexes[member.PublicKey]
+	if !isKnown {
+		index, t.memberIndexes[member.PublicKey] = len(t.report.Members), len(t.report.Members)
+		t.report.Members = append(t.report.Members, schema.MemberStats{PublicKey: member.PublicKey})
+		t.deviationCounts = append(t.deviationCounts, 0)
 	}
+	stats := &t.report.Members[index]
+	stats.Name, stats.Weight = member.Name, member.Weight
+	stats.Rounds++
+	if !round.header.Sealed.Has(committeeIndex) {
+		stats.MissedCommits++
+	} else if !round.header.Counted.Has(committeeIndex) {
+		stats.WithheldReveals++
+	}
+	if round.reports == nil {
+		return
+	}
+	report := &round.reports[committeeIndex]
+	stats.ReportedPrices += int(report.priceCount)
+	stats.Abstentions += int(report.abstentionCount)
+	stats.Repeats += int(report.repeatCount)
+	stats.UnchangedPrices += int(report.unchangedCount)
+	stats.MeanDeviationBps += report.totalDeviationBps
+	stats.MaxDeviationBps = max(stats.MaxDeviationBps, report.maxDeviationBps)
+	t.deviationCounts[index] += int(report.deviationCount)
 }
 
 func (t *statsTally) buildReport() *schema.StatsReport {
-	for index, deviation := range t.deviations {
-		t.report.Members[index].MeanDeviationBps = deviation.totalBps / float64(max(1, deviation.count))
+	for index, count := range t.deviationCounts {
+		t.report.Members[index].MeanDeviationBps /= float64(max(1, count))
 	}
 	return &t.report
 }

@@ -4,25 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/internal/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// heartbeatInterval is below the idle timeout of common proxies.
-const heartbeatInterval = 15 * time.Second
-
-// recoveryPollInterval applies until a stream from the latest round has started, because a
-// recovery changes the status without an append.
-const recoveryPollInterval = 250 * time.Millisecond
+const (
+	// heartbeatInterval is below the idle timeout of common proxies.
+	heartbeatInterval = 15 * time.Second
+	// recoveryPollInterval applies until a stream from the latest round has started, because a
+	// recovery changes the status without an append.
+	recoveryPollInterval = 250 * time.Millisecond
+	// A refused EventSource reconnects after 1 to 2 times minReconnectDelayMs.
+	minReconnectDelayMs = 2000
+	eventStreamType     = "text/event-stream"
+)
 
 var (
 	eventHeartbeat = []byte(": heartbeat\n\n")
 	frameHeartbeat = schema.AppendFrame(nil, schema.FrameHeartbeat, nil)
+	contentEvents  = []string{eventStreamType}
 )
 
 // subscriber is one stream. It has a cursor into the store and no queue, so a slow one holds no
@@ -34,10 +42,26 @@ type subscriber struct {
 	// from is the lowest round still to send. It is 0 until a stream without `from` has started at
 	// the latest round, which must be at least minRound.
 	from, minRound uint64
+	// isLive is true if the stream has waited for its next round. Only then is its rate the chain's.
+	isLive bool
 }
 
+// serveStream turns a 503 into an event for an EventSource, which would never reconnect after that status.
 func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
-	stream := subscriber{s, w, r.getRepresentation(), r.getRoundBound("from"), r.getRoundBound("min_round")}
+	err := s.runStream(w, r)
+	if err == nil || !strings.Contains(r.Header.Get("Accept"), eventStreamType) {
+		return err
+	}
+	refusal := s.classifyError(r, err)
+	if refusal.status != http.StatusServiceUnavailable {
+		return refusal
+	}
+	writeBody(w, contentEvents, cacheNever, fmt.Appendf(nil, "retry: %d\nevent: refusal\ndata: %s\n", minReconnectDelayMs+rand.N(minReconnectDelayMs), refusal.encodeBody()))
+	return nil
+}
+
+func (s *Server) runStream(w http.ResponseWriter, r *request) error {
+	stream := subscriber{server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round")}
 	if r.query.Has("from") {
 		stream.from = max(1, stream.from, stream.minRound)
 	}
@@ -60,7 +84,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 	header := w.Header()
 	header["Content-Type"], header["Cache-Control"] = contentFrames, cacheNever
 	if !stream.selected.isBinary {
-		header.Set("Content-Type", "text/event-stream")
+		header["Content-Type"] = contentEvents
 	}
 	header.Set("X-Accel-Buffering", "no")
 	// Without chunked encoding, an event is one system call instead of three.
@@ -76,30 +100,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 	return nil
 }
 
-// checkPairsExist refuses a pair that no past, current or pending committee lists.
-func (s *Server) checkPairsExist(ctx context.Context, pairs []string) error {
-	for _, pair := range pairs {
-		firstRound, err := s.history.findFirstListing(ctx, pair)
-		if err != nil {
-			return err
-		}
-		if firstRound == 0 && !s.isPendingPair(pair) {
-			return newError(http.StatusNotFound, schema.CodeUnknownPair, "pair %s is not listed", pair)
-		}
-	}
-	return nil
-}
-
-func (s *Server) isPendingPair(pair string) bool {
-	hash := s.store.LatestHeader().PendingCommitteeHash
-	if hash.IsZero() {
-		return false
-	}
-	pending, err := s.store.Committee(hash)
-	return err == nil && pending.FindPair(pair) >= 0
-}
-
-// sendRounds returns when the client leaves or stops reading, or a round is unreadable.
+// sendRounds returns when the client leaves or stops reading, a round is unreadable, or the chain has forked.
 func (u *subscriber) sendRounds(ctx context.Context) error {
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
@@ -113,6 +114,7 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 		if heartbeat.Reset(heartbeatInterval); u.from == 0 && !wasRecovered {
 			heartbeat.Reset(recoveryPollInterval)
 		}
+		u.isLive = true
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -130,6 +132,9 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 
 // findNextRound returns nil if the stream has to wait.
 func (u *subscriber) findNextRound(ctx context.Context) (*encodedRound, staleness, error) {
+	if err := u.server.checkFork(); err != nil {
+		return nil, stale, err
+	}
 	if u.from == 0 {
 		round, age, err := u.server.getLatestRound(u.minRound)
 		if _, isRefusal := errors.AsType[*apiError](err); isRefusal {
@@ -137,41 +142,81 @@ func (u *subscriber) findNextRound(ctx context.Context) (*encodedRound, stalenes
 		}
 		return round, age, err
 	}
+	isRecovered := u.server.options.Status().IsRecovered
 	round, err := u.server.loadAtOrAfter(ctx, u.from, u.selected)
 	if errors.Is(err, store.ErrNotPublished) {
 		return nil, stale, nil
 	} else if err != nil {
 		return nil, stale, err
 	}
-	return round, u.server.computeStaleness(round, u.server.options.Status().IsRecovered), nil
+	return round, u.server.computeStaleness(round, isRecovered), nil
 }
 
 func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error) {
+	s := u.server
+	isShared := u.from == 0 || !s.isHistory(u.from)
+	if !isShared {
+		release, err := s.bulkSlots.Acquire(ctx, s.computeBulkSlotCount())
+		if err != nil {
+			return false, err
+		}
+		defer release()
+	}
 	round, age, err := u.findNextRound(ctx)
 	if round == nil {
 		return false, err
 	}
-	u.from = round.Header.Round + 1
-	buffer := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(buffer)
-	event, suffix := (*buffer)[:0], ""
-	if !u.selected.isBinary {
-		event, suffix = append(strconv.AppendUint(append(event, "id: "...), round.Header.Round, 10), "\ndata: "...), "\n\n"
-	}
-	if event, err = u.server.appendRound(ctx, event, round, u.selected, age); err != nil {
+	index, err := s.loadIndexFor(ctx, round, u.selected)
+	if err != nil {
 		return false, err
 	}
-	event = append(event, suffix...)
-	*buffer = event
-	return true, u.writeAndFlush(event)
+	httpserver.GetConnection(ctx).SetExempt(u.isLive && isShared)
+	u.from, u.isLive = round.Header.Round+1, false
+	if u.selected.isBinary {
+		if err := u.writeAndFlush(round.getFrame()); err != nil || !u.selected.withTranscripts {
+			return true, err
+		}
+		return true, u.sendTranscript(ctx, round.Header.Round, !isShared)
+	}
+	u.extendDeadline()
+	err = writeBuffered(u.writer, func(body *bodyWriter) {
+		body.writeText("id: " + strconv.FormatUint(round.Header.Round, 10) + "\ndata: ")
+		body.writeRound(round, u.selected, index, age)
+		body.writeText("\n\n")
+	})
+	if err != nil {
+		return true, err
+	}
+	return true, http.NewResponseController(u.writer).Flush()
+}
+
+// sendTranscript needs a bulk slot even for the latest round, because each subscriber has its own copy.
+func (u *subscriber) sendTranscript(ctx context.Context, number uint64, hasBulkSlot bool) error {
+	if !hasBulkSlot {
+		u.server.options.AwaitTranscript(ctx, number)
+		release, err := u.server.bulkSlots.Acquire(ctx, u.server.computeBulkSlotCount())
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	frame, err := u.server.appendTranscriptFrame(ctx, nil, number)
+	if err != nil {
+		return err
+	}
+	httpserver.GetConnection(ctx).SetExempt(false)
+	return u.writeAndFlush(frame)
+}
+
+func (u *subscriber) extendDeadline() {
+	// A wrapping handler may hide the deadline; the server's write timeout then ends the stream.
+	_ = http.NewResponseController(u.writer).SetWriteDeadline(time.Now().Add(u.server.options.Limits.SubscriberTimeout))
 }
 
 func (u *subscriber) writeAndFlush(data []byte) error {
-	controller := http.NewResponseController(u.writer)
-	// A wrapping handler may hide the deadline; the server's write timeout then ends the stream.
-	_ = controller.SetWriteDeadline(time.Now().Add(u.server.options.Limits.SubscriberTimeout))
+	u.extendDeadline()
 	if _, err := u.writer.Write(data); err != nil {
 		return err
 	}
-	return controller.Flush()
+	return http.NewResponseController(u.writer).Flush()
 }

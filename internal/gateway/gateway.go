@@ -109,7 +109,7 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	g.metrics = newMetrics(registry, g.store, g.now)
 	server, err := api.New(api.Options{
 		Genesis: g.genesis, Store: g.store, Status: g.getStatus, AwaitTranscript: g.awaitTranscript,
-		Now: g.now, Registry: registry, Limits: config.NewAPILimits(), Logger: g.logger,
+		Now: g.now, Registry: registry, IsRegistryPublic: true, Limits: config.NewAPILimits(), Logger: g.logger,
 	})
 	if err != nil {
 		return err

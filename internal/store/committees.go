@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/disk"
 )
 
 const (
@@ -120,8 +119,7 @@ func (s *Store) loadCommittee(hash chain.Hash) (*chain.Committee, error) {
 }
 
 func (s *Store) writeCommitteeCopy(committee *chain.Committee, copyIndex int) error {
-	path := s.getCommitteePath(committee.Hash(), copyIndex)
-	if err := errors.Join(s.files.writeFile(path, committee.Encode()), disk.SyncPath(path), disk.SyncPath(filepath.Dir(path))); err != nil {
+	if err := s.files.writeSyncedFile(s.getCommitteePath(committee.Hash(), copyIndex), committee.Encode()); err != nil {
 		return fmt.Errorf("store committee %s: %w", committee.Hash(), err)
 	}
 	return nil

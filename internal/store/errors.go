@@ -23,6 +23,10 @@ var (
 	ErrDuplicate = errors.New("already stored")
 	// ErrConflict means that an appended round contradicts the stored chain.
 	ErrConflict = errors.New("conflicts with the stored chain")
+	// ErrFork matches a *ForkError.
+	ErrFork = errors.New("fork")
+	// ErrBeforeFirstRound means that a time precedes the timestamp of the first round of the chain.
+	ErrBeforeFirstRound = errors.New("before the first round")
 	// ErrGap means that the parent of an appended round is not stored yet.
 	ErrGap = errors.New("parent is not stored")
 )

@@ -72,7 +72,7 @@ func (s *Store) loadEvidence() error {
 	entries, err := os.ReadDir(directory)
 	sorted := make([]*chain.Evidence, 0, len(entries))
 	for _, entry := range entries {
-		evidence, err := readFile(filepath.Join(directory, entry.Name()), decodeEvidence)
+		evidence, err := readFile(filepath.Join(directory, entry.Name()), decodeJSON[chain.Evidence])
 		switch {
 		case err == nil:
 			sorted = append(sorted, evidence)
@@ -85,11 +85,6 @@ func (s *Store) loadEvidence() error {
 	slices.SortFunc(sorted, compareEvidence)
 	s.evidence.sorted.Store(&sorted)
 	return err
-}
-
-func decodeEvidence(payload []byte) (*chain.Evidence, error) {
-	evidence := new(chain.Evidence)
-	return evidence, json.Unmarshal(payload, evidence)
 }
 
 func compareEvidence(a, b *chain.Evidence) int {

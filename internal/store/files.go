@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -19,10 +21,11 @@ const (
 	// syncInterval bounds how long a transcript or evidence stays in the page cache only.
 	syncInterval = 5 * time.Second
 	// syncOffset after a round's transcript is written, its clients have been served and the next round has not begun.
-	syncOffset = 150 * time.Millisecond
+	syncOffset      = 150 * time.Millisecond
+	temporaryPrefix = "oracle-store-"
 )
 
-// fileWriter writes files of one frame each. They appear atomically, and are synced later.
+// fileWriter writes files of one frame each. They appear atomically.
 type fileWriter struct {
 	temporaryDirectory string
 	written            chan struct{}
@@ -31,30 +34,55 @@ type fileWriter struct {
 	pendingPaths map[string]bool
 }
 
+// newFileWriter removes only its own leftovers, because the data directory may be one with an unrelated tmp.
 func newFileWriter(temporaryDirectory string) (*fileWriter, error) {
-	return &fileWriter{temporaryDirectory: temporaryDirectory, written: make(chan struct{}, 1), pendingPaths: map[string]bool{}},
-		errors.Join(os.RemoveAll(temporaryDirectory), os.Mkdir(temporaryDirectory, disk.DirectoryMode))
+	if err := disk.MakeDirectory(temporaryDirectory); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(temporaryDirectory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			err = errors.Join(err, os.Remove(filepath.Join(temporaryDirectory, entry.Name())))
+		}
+	}
+	return &fileWriter{temporaryDirectory: temporaryDirectory, written: make(chan struct{}, 1), pendingPaths: map[string]bool{}}, err
 }
 
+// writeFile replaces path at once, and syncs it later.
 func (w *fileWriter) writeFile(path string, payload []byte) error {
-	if err := disk.MakeDirectory(filepath.Dir(path)); err != nil {
+	if err := w.replaceFile(path, payload, func(*os.File) error { return nil }); err != nil {
 		return err
-	}
-	file, err := os.CreateTemp(w.temporaryDirectory, "")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(disk.AppendFrame(nil, payload))
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pendingPaths[path], w.pendingPaths[filepath.Dir(path)] = true, true
 	notify(w.written)
+	return nil
+}
+
+// writeSyncedFile syncs before the rename, so that a file that is visible is also durable.
+func (w *fileWriter) writeSyncedFile(path string, payload []byte) error {
+	if err := w.replaceFile(path, payload, (*os.File).Sync); err != nil {
+		return err
+	}
+	return disk.SyncPath(filepath.Dir(path))
+}
+
+func (w *fileWriter) replaceFile(path string, payload []byte, syncFile func(*os.File) error) error {
+	if err := disk.MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(w.temporaryDirectory, temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(disk.AppendFrame(nil, payload))
+	if err = errors.Join(err, syncFile(file), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
 	return nil
 }
 
@@ -105,4 +133,9 @@ func readFile[T any](path string, decode func([]byte) (*T, error)) (*T, error) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return value, nil
+}
+
+func decodeJSON[T any](payload []byte) (*T, error) {
+	value := new(T)
+	return value, json.Unmarshal(payload, value)
 }

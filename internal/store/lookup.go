@@ -25,7 +25,7 @@ func (s *Store) Latest() *chain.Round {
 	return nil
 }
 
-// Changed returns a channel that the next Append closes. Call it before reading the store, so that no round is missed.
+// Changed returns a channel that the next Append or fork closes. Call it before reading the store, so that no round is missed.
 func (s *Store) Changed() <-chan struct{} { return s.tip.Load().replaced }
 
 // WaitForHeight returns once the round at height is visible, or with the error of ctx.
@@ -95,6 +95,44 @@ func (s *Store) RoundAtOrAfter(number uint64) (*chain.Round, error) {
 		}
 	}
 	return nil, fmt.Errorf("round %d precedes the store's checkpoint: %w", number, ErrPruned)
+}
+
+// RoundAtTime returns the newest stored round whose timestamp is at most timeMs, or
+// ErrBeforeFirstRound, ErrNotPublished (in an empty store), ErrPruned or ErrDamaged.
+func (s *Store) RoundAtTime(timeMs int64) (*chain.Round, error) {
+	current := s.tip.Load()
+	if current.record == nil {
+		return nil, fmt.Errorf("round at time %d: %w", timeMs, ErrNotPublished)
+	}
+	// Timestamps increase strictly and are close to the sample times, so the search gallops from
+	// the scheduled round, and bisects once it has passed the time.
+	low, high := current.checkpoint.firstIndex(), current.record.index()
+	next, step := high, uint64(1)
+	if scheduled, err := s.RoundAtOrAfter(s.options.Genesis.RoundAt(timeMs)); err == nil {
+		next = scheduled.Header.Height / 2
+	}
+	var found *chain.Round
+	for ; low <= high; step = min(2*step, high) {
+		if next < low || next > high {
+			next = low + (high-low)/2
+		}
+		probe, err := s.getFirstIntactRecord(current, []uint64{next, high, low})
+		if err != nil {
+			return nil, err
+		}
+		if index := probe.index(); probe.round.Header.TimestampMs <= timeMs {
+			found, low, next = probe.round, index+1, index+step
+		} else {
+			high, next = index-1, index-min(index, step)
+		}
+	}
+	switch {
+	case found != nil:
+		return found, nil
+	case current.checkpoint.firstIndex() > 1:
+		return nil, fmt.Errorf("time %d precedes the store's checkpoint: %w", timeMs, ErrPruned)
+	}
+	return nil, fmt.Errorf("time %d is %w", timeMs, ErrBeforeFirstRound)
 }
 
 // LastPriced returns the newest round up to the stored one at height in which a normalized pair has a

@@ -1,4 +1,4 @@
-// Package store keeps a node's rounds, transcripts, committees and evidence in its data directory.
+// Package store keeps a node's rounds, transcripts, committees, evidence and forks in its data directory.
 // docs/storage.md describes the files.
 //
 // All methods are safe for concurrent use, and no read holds a lock that Append needs during I/O.
@@ -30,6 +30,7 @@ const (
 	committeesDirectoryName  = "committees"
 	transcriptsDirectoryName = "transcripts"
 	evidenceDirectoryName    = "evidence"
+	forksDirectoryName       = "forks"
 	temporaryDirectoryName   = "tmp"
 )
 
@@ -57,6 +58,7 @@ type Store struct {
 
 	committees committeeCache
 	evidence   evidenceSet
+	forks      forkSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage      damageSet
 	damageFound chan struct{}
@@ -97,6 +99,9 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	return s, nil
 }
 
+// Directory returns the path of the data directory.
+func (s *Store) Directory() string { return s.directory }
+
 // Close syncs pending files and releases the lock.
 func (s *Store) Close() error {
 	s.stopBackground()
@@ -115,7 +120,7 @@ func (s *Store) load() error {
 	if !isLocked {
 		return ErrLocked
 	}
-	for _, name := range []string{roundsDirectoryName, committeesDirectoryName, transcriptsDirectoryName, evidenceDirectoryName} {
+	for _, name := range []string{roundsDirectoryName, committeesDirectoryName, transcriptsDirectoryName, evidenceDirectoryName, forksDirectoryName} {
 		if err := disk.MakeDirectory(filepath.Join(s.directory, name)); err != nil {
 			return err
 		}
@@ -129,7 +134,7 @@ func (s *Store) load() error {
 	if err := s.loadTip(); err != nil {
 		return err
 	}
-	return s.loadEvidence()
+	return errors.Join(s.loadEvidence(), s.loadForks())
 }
 
 // loadTip selects the newest round that is readable together with its committees. Later records

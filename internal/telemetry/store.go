@@ -10,6 +10,7 @@ import (
 
 var (
 	damagedRunsDescription = prometheus.NewDesc("oracle_damaged_history_runs", "Runs of stored rounds that await repair.", nil, nil)
+	forksDescription       = prometheus.NewDesc("oracle_forks", "Unresolved pairs of contradicting certificates. Any value above 0 is a fork.", nil, nil)
 	latestRoundDescription = prometheus.NewDesc("oracle_latest_round", "The newest stored round.", nil, nil)
 	roundAgeDescription    = prometheus.NewDesc("oracle_latest_round_age_seconds", "Time since the timestamp of the newest round.", nil, nil)
 )
@@ -20,6 +21,7 @@ func NewStoreCollector(rounds *store.Store, now func() time.Time) prometheus.Col
 		header := rounds.LatestHeader()
 		metrics <- prometheus.MustNewConstMetric(damagedRunsDescription, prometheus.GaugeValue, float64(len(rounds.DamagedHeights())))
 		metrics <- prometheus.MustNewConstMetric(latestRoundDescription, prometheus.GaugeValue, float64(header.Round))
+		metrics <- prometheus.MustNewConstMetric(forksDescription, prometheus.GaugeValue, float64(len(rounds.Forks())))
 		if header.Round > 0 {
 			metrics <- prometheus.MustNewConstMetric(roundAgeDescription, prometheus.GaugeValue, now().Sub(time.UnixMilli(header.TimestampMs)).Seconds())
 		}

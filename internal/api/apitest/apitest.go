@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -136,6 +137,7 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 	options.API.Genesis, options.API.Store, options.API.Now = n.Genesis, roundStore, n.Now
 	options.API.Status = func() replica.Status { return *node.Status.Load() }
 	options.API.Limits = cmp.Or(options.API.Limits, api.NewGatewayLimits())
+	options.API.Logger = cmp.Or(options.API.Logger, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})))
 	server, err := api.New(options.API)
 	require.NoError(t, err)
 	var handler http.Handler = server

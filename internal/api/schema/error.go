@@ -10,6 +10,8 @@ const (
 	CodeNotPublished     = "not_published"
 	CodeUnknownPair      = "unknown_pair"
 	CodeNeverPriced      = "never_priced"
+	CodeBeforeFirstRound = "before_first_round"
+	CodeFork             = "fork"
 	CodeSkipped          = "skipped"
 	CodePruned           = "pruned"
 	CodeDelisted         = "delisted"

@@ -15,25 +15,10 @@ const (
 )
 
 // CertifiedHeader is a header with the proof that it is final.
-type CertifiedHeader struct {
-	chain.Header
-	// HeaderHash is redundant, for readers that do not verify.
-	HeaderHash  chain.Hash        `json:"hash"`
-	Certificate chain.Certificate `json:"certificate"`
-}
+type CertifiedHeader = chain.CertifiedHeader
 
 // NewCertifiedHeader returns the header and certificate of round.
-func NewCertifiedHeader(round *chain.Round) CertifiedHeader {
-	return CertifiedHeader{round.Header, round.Header.Hash(), round.Certificate}
-}
-
-// CheckHash checks the redundant hash field.
-func (h *CertifiedHeader) CheckHash() error {
-	if hash := h.Hash(); hash != h.HeaderHash {
-		return fmt.Errorf("round %d has hash %s, its header hashes to %s", h.Round, h.HeaderHash, hash)
-	}
-	return nil
-}
+func NewCertifiedHeader(round *chain.Round) CertifiedHeader { return chain.NewCertifiedHeader(round) }
 
 // PairResult is one pair's outcome. Only a priced result has the price and weight fields.
 type PairResult struct {
@@ -104,8 +89,34 @@ func (r *Round) ToRound(pairs []string) (*chain.Round, error) {
 type Price struct {
 	CertifiedHeader
 	PairResult
-	// Stale is set unless the request names a round.
+	// Next is the successor's header in an answer for a time, which proves that no later round precedes
+	// that time. It is nil while the round is the node's latest.
+	Next *CertifiedHeader `json:"next,omitempty"`
+	// LastListedRound is set if last_priced has returned the price of a delisted pair.
+	LastListedRound uint64 `json:"last_listed_round,omitzero"`
+	// Stale is set unless the answer is final: the request names a round, or Next is set.
 	Stale *bool `json:"stale,omitempty"`
+}
+
+// CrossRate is a rate with the proofs of its legs.
+type CrossRate struct {
+	Round
+	// Rate is nil if a leg is no_price.
+	Rate *chain.Rate `json:"rate,omitempty"`
+	// Next is as in Price.
+	Next *CertifiedHeader `json:"next,omitempty"`
+}
+
+// Fork holds two valid certificates that contradict each other.
+type Fork struct {
+	// Stored is the header of the node's own chain.
+	Stored      CertifiedHeader `json:"stored"`
+	Conflicting CertifiedHeader `json:"conflicting"`
+}
+
+// ForkList holds a node's unresolved forks, by increasing round.
+type ForkList struct {
+	Forks []Fork `json:"forks"`
 }
 
 // RoundList holds consecutive published rounds.

@@ -21,6 +21,56 @@ type Status struct {
 	GenesisTimeMs  int64      `json:"genesis_time_ms"`
 	PeriodMs       int64      `json:"period_ms"`
 	MaxClockSkewMs int64      `json:"max_clock_skew_ms"`
+
+	// Role is RoleValidator or RoleGateway.
+	Role    string `json:"role"`
+	Release string `json:"release"`
+	// ProtocolVersion is that of a validator's peer protocol.
+	ProtocolVersion uint16 `json:"protocol_version,omitzero"`
+	// MemberName is empty unless this node is in the committee of the next round.
+	MemberName string `json:"member_name,omitzero"`
+	// Counted reports whether this node's reveal counted in the latest round. It is nil if the node
+	// was not a member of that round's committee.
+	Counted *bool `json:"counted,omitempty"`
+	// WaitReason says why this node does not vote, or why a gateway is syncing.
+	WaitReason   string `json:"wait_reason,omitzero"`
+	QuorumWeight uint64 `json:"quorum_weight"`
+	// NeededWeight is the weight that must still connect for a quorum. It is 0, and MissingMembers
+	// is empty, if the connections are unknown.
+	NeededWeight   uint64         `json:"needed_weight"`
+	MissingMembers []string       `json:"missing_members"`
+	Members        []MemberStatus `json:"members"`
+	// ForkRound is the lowest round of an unresolved fork, or 0.
+	ForkRound uint64 `json:"fork_round,omitzero"`
+}
+
+// The values of Status.Role.
+const (
+	RoleValidator = "validator"
+	RoleGateway   = "gateway"
+)
+
+// The values of MemberStatus.Connection.
+const (
+	ConnectionSelf         = "self"
+	ConnectionConnected    = "connected"
+	ConnectionDisconnected = "disconnected"
+	ConnectionUnknown      = "unknown"
+)
+
+// MemberStatus is one node's view of a member of the next round's committee.
+type MemberStatus struct {
+	Name       string `json:"name"`
+	Weight     uint64 `json:"weight"`
+	Connection string `json:"connection"`
+	// LastAnswerMs is 0, and Release empty, if the member has not answered since this node started.
+	LastAnswerMs int64 `json:"last_answer_ms,omitzero"`
+	// Release is the member's own claim.
+	Release string `json:"release,omitzero"`
+	// RefusedVersion is the peer protocol of a member that is refused for it.
+	RefusedVersion uint16 `json:"refused_version,omitzero"`
+	// Counted reports whether the member's reveal counted in the latest round.
+	Counted bool `json:"counted"`
 }
 
 // MemberStats summarizes one member over the rounds in which it was in the committee.

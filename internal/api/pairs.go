@@ -1,0 +1,125 @@
+package api
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/schema"
+)
+
+func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
+	minRound := r.getRoundBound("min_round")
+	if r.err != nil {
+		return r.err
+	}
+	round, age, err := s.getLatestRound(minRound)
+	if err != nil {
+		return err
+	}
+	// One encoding per round is shared by all clients, also by those that do not read.
+	listings := round.listingsJSON.Load()
+	if listings == nil {
+		index, err := s.history.loadIndex(r.Context())
+		if err != nil {
+			return err
+		}
+		err = s.workers.RunStep(r.Context(), func() error {
+			if listings = round.listingsJSON.Load(); listings != nil {
+				return nil
+			}
+			list, err := s.listPairs(round, index)
+			if err == nil {
+				listings = new(encodeJSON(list))
+				round.listingsJSON.Store(listings)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	writeValue(w, r, contentJSON, round, age, func(body *bodyWriter) {
+		body.writeBytes(round.getHeaderJSON())
+		body.writeText(`,"pairs":`)
+		body.writeBytes(*listings)
+		body.writeText(age.getObjectEnd())
+	})
+	return nil
+}
+
+// listPairs returns the listed pairs in the committee's order, then the pending ones, and then the delisted ones by name.
+func (s *Server) listPairs(round *encodedRound, index *termIndex) ([]schema.PairListing, error) {
+	upcoming, effectiveRound, err := s.findUpcomingCommittee(&round.Header)
+	if err != nil {
+		return nil, err
+	}
+	var list []schema.PairListing
+	for _, pair := range round.committee.Pairs {
+		if upcoming.FindPair(pair) >= 0 {
+			list = append(list, schema.PairListing{Pair: pair, Status: schema.StatusListed})
+		} else {
+			list = append(list, schema.PairListing{Pair: pair, Status: schema.StatusPendingDelisting, EffectiveRound: effectiveRound})
+		}
+	}
+	for _, pair := range upcoming.Pairs {
+		if round.committee.FindPair(pair) < 0 {
+			list = append(list, schema.PairListing{Pair: pair, Status: schema.StatusPendingListing, EffectiveRound: effectiveRound})
+		}
+	}
+	for _, pair := range slices.Sorted(maps.Keys(index.listings)) {
+		if round.committee.FindPair(pair) >= 0 || upcoming.FindPair(pair) >= 0 {
+			continue
+		}
+		if index.classifyUnlisted(pair, round.Header.Round) == schema.CodeDelisted {
+			listing := schema.PairListing{Pair: pair, Status: schema.CodeDelisted}
+			for ending := range index.iterateListingEnds(pair, round.Header.Round) {
+				listing.LastListedRound = max(listing.LastListedRound, ending.Round)
+			}
+			list = append(list, listing)
+		}
+	}
+	return list, nil
+}
+
+// findUpcomingCommittee returns the committee that is scheduled to replace that of header, with its
+// earliest round, or else the next round's.
+func (s *Server) findUpcomingCommittee(header *chain.Header) (*chain.Committee, uint64, error) {
+	hash, effectiveRound := header.NextCommitteeHash, header.Round+1
+	if !header.PendingCommitteeHash.IsZero() {
+		hash, effectiveRound = header.PendingCommitteeHash, header.ActivationRound
+	}
+	committee, err := s.store.Committee(hash)
+	if err != nil {
+		return nil, 0, newError(http.StatusServiceUnavailable, schema.CodeUnavailable, "this node does not have the pending committee %s yet", hash)
+	}
+	return committee, effectiveRound, nil
+}
+
+// checkPairsExist refuses a pair that no past, current or pending committee lists.
+func (s *Server) checkPairsExist(ctx context.Context, pairs []string) error {
+	if len(pairs) == 0 {
+		return nil
+	}
+	upcoming, _, upcomingErr := s.findUpcomingCommittee(s.store.LatestHeader())
+	for _, pair := range pairs {
+		if upcomingErr == nil && upcoming.FindPair(pair) >= 0 {
+			continue
+		}
+		index, err := s.history.loadIndex(ctx)
+		switch {
+		case err != nil:
+			return err
+		case index.listings[pair].firstRound != 0:
+		case upcomingErr != nil:
+			return upcomingErr
+		case !s.options.Status().IsRecovered:
+			return errSyncing
+		default:
+			return newError(http.StatusNotFound, schema.CodeUnknownPair, "pair %s is not listed", pair)
+		}
+	}
+	return nil
+}

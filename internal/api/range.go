@@ -1,0 +1,246 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+const (
+	// maxParallelChunks bounds the workers, and the memory, that one request uses.
+	maxParallelChunks = 8
+	// A selection of up to maxParallelPairs is small, and costs mainly the Merkle tree of each round.
+	maxParallelPairs = 8
+	// chunkResultCount results are hashed in about a millisecond.
+	chunkResultCount = 16 * referencePairCount
+)
+
+// heightSpan holds count consecutive rounds.
+type heightSpan struct{ firstHeight, count uint64 }
+
+func newHeightSpan(firstHeight, lastHeight uint64) heightSpan {
+	return heightSpan{firstHeight, (max(lastHeight+2, firstHeight) - firstHeight) / 2}
+}
+
+func (h heightSpan) getHeight(index uint64) uint64 { return h.firstHeight + 2*index }
+
+// processChunks splits span into chunks, runs produce on up to parallelism of them at once, and
+// passes the results to consume in order.
+func processChunks[T any](span heightSpan, chunkSize uint64, parallelism int, produce func(heightSpan) (T, error), consume func(T) error) error {
+	results := make([]T, min(parallelism, maxParallelChunks))
+	for offset := uint64(0); offset < span.count; {
+		var group errgroup.Group
+		chunkCount := 0
+		for ; chunkCount < len(results) && offset < span.count; chunkCount++ {
+			result, chunk := &results[chunkCount], heightSpan{span.getHeight(offset), min(chunkSize, span.count-offset)}
+			group.Go(func() (err error) {
+				*result, err = produce(chunk)
+				return err
+			})
+			offset += chunk.count
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		for _, result := range results[:chunkCount] {
+			if err := consume(result); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// findHeightAtTime returns the height of the newest round up to timeMs, or 0 if the chain starts later.
+func (s *Server) findHeightAtTime(timeMs int64) (uint64, error) {
+	round, err := s.store.RoundAtTime(timeMs)
+	if errors.Is(err, store.ErrBeforeFirstRound) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return round.Header.Height, nil
+}
+
+// rangeQuery selects rounds. A time of noTime is absent.
+type rangeQuery struct {
+	from, limit  uint64
+	fromMs, toMs int64
+}
+
+// findSpan reports isFinal if later rounds cannot change the span.
+func (s *Server) findSpan(query rangeQuery) (span heightSpan, isFinal bool, err error) {
+	// A round that is appended during the searches must not count as found by them.
+	latest := s.store.LatestHeader()
+	var firstHeight uint64
+	if query.fromMs != noTime {
+		firstHeight, err = s.findHeightAtTime(query.fromMs)
+		firstHeight = min(max(firstHeight, firstRoundHeight), latest.Height)
+	} else if first, findErr := s.store.RoundAtOrAfter(query.from); findErr == nil {
+		firstHeight = first.Header.Height
+	} else {
+		err = findErr
+	}
+	if err != nil {
+		return span, false, err
+	}
+	if firstHeight == 0 || firstHeight > latest.Height {
+		return span, false, store.ErrNotPublished
+	}
+	lastHeight := firstHeight + 2*(query.limit-1)
+	if query.toMs != noTime {
+		endHeight, err := s.findHeightAtTime(query.toMs)
+		if err != nil {
+			return span, false, err
+		}
+		lastHeight = min(lastHeight, endHeight+2)
+	}
+	return newHeightSpan(firstHeight, min(lastHeight, latest.Height)), lastHeight <= latest.Height && query.fromMs < latest.TimestampMs, nil
+}
+
+func (s *Server) serveRange(w http.ResponseWriter, r *request) error {
+	query := rangeQuery{from: r.getRoundBound("from"), limit: defaultRangeRounds, fromMs: r.getTime("from_ms"), toMs: r.getTime("to_ms")}
+	if query.toMs != noTime {
+		query.limit = maxRangeRounds
+	}
+	query.limit = r.getInteger("limit", 1, maxRangeRounds, query.limit)
+	selected := r.getRepresentation()
+	r.checkExclusive("from", "from_ms")
+	if query.toMs != noTime && query.fromMs > query.toMs {
+		r.recordError("from_ms is %d, expected at most to_ms, which is %d", query.fromMs, query.toMs)
+	}
+	if r.err != nil {
+		return r.err
+	}
+	var span heightSpan
+	var isFinal bool
+	err := s.workers.RunStep(r.Context(), func() (err error) {
+		span, isFinal, err = s.findSpan(query)
+		return err
+	})
+	if err != nil && (!r.wasRecovered || !errors.Is(err, store.ErrNotPublished)) {
+		return err
+	}
+	w.Header()["Content-Type"], w.Header()["Cache-Control"] = selected.getContentType(), cacheNever
+	if isFinal && !selected.withTranscripts {
+		w.Header()["Cache-Control"] = cacheForever
+	}
+	if r.Method != http.MethodHead && s.writeRange(r.Context(), w, span, selected) != nil {
+		// Ending the body normally would let a cache keep a truncated page.
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+// writeRange holds a few chunks at a time, so its memory does not depend on the span.
+func (s *Server) writeRange(ctx context.Context, w http.ResponseWriter, span heightSpan, selected representation) error {
+	prefix, suffix := `{"rounds":[`, "]}"
+	if selected.isBinary {
+		prefix, suffix = "", ""
+	}
+	chunkSize, parallelism := uint64(1), 1
+	isSmallSelection := selected.pairs != nil && len(selected.pairs) <= maxParallelPairs
+	if span.count > 0 && (isSmallSelection || selected.isBinary && !selected.withTranscripts) {
+		chunkSize = uint64(max(1, chunkResultCount/max(referencePairCount, len(s.store.Latest().Results))))
+	}
+	if isSmallSelection {
+		parallelism = s.options.Limits.Workers
+	}
+	_, _ = w.Write([]byte(prefix)) // A failure repeats in the next write.
+	err := processChunks(span, chunkSize, parallelism,
+		func(chunk heightSpan) ([]byte, error) { return s.encodeChunk(ctx, chunk, span.firstHeight, selected) },
+		func(encoded []byte) error { _, err := w.Write(encoded); return err })
+	if err == nil {
+		_, err = w.Write([]byte(suffix))
+	}
+	return err
+}
+
+// encodeChunk bypasses the cache, which a range would flush. With transcripts, chunk is one round.
+func (s *Server) encodeChunk(ctx context.Context, chunk heightSpan, rangeStartHeight uint64, selected representation) ([]byte, error) {
+	rounds := make([]*encodedRound, chunk.count)
+	err := s.workers.RunStep(ctx, func() (err error) {
+		for index := range chunk.count {
+			if rounds[index], err = s.rounds.readAtHeight(chunk.getHeight(index)); err != nil {
+				return err
+			}
+			rounds[index].encodeParts(selected)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	body := bodyWriter{destination: &encoded}
+	for _, round := range rounds {
+		index, err := s.loadIndexFor(ctx, round, selected)
+		if err != nil {
+			return nil, err
+		}
+		if !selected.isBinary && round.Header.Height > rangeStartHeight {
+			body.writeText(",")
+		}
+		body.writeRound(round, selected, index, historical)
+	}
+	if selected.withTranscripts {
+		return s.appendTranscriptFrame(ctx, encoded.Bytes(), rounds[0].Header.Round)
+	}
+	return encoded.Bytes(), nil
+}
+
+// serveAverage computes from stored rounds. A client verifies it from the range with the same times.
+func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
+	pair, fromMs, toMs := r.parsePair(r.PathValue("pair")), r.getTime("from_ms"), r.getTime("to_ms")
+	if fromMs == noTime || toMs <= fromMs {
+		r.recordError("from_ms is %.20q and to_ms is %.20q, expected two times in Unix milliseconds, the first below the second", r.query.Get("from_ms"), r.query.Get("to_ms"))
+	}
+	if r.err != nil {
+		return r.err
+	}
+	var span heightSpan
+	var isFinal bool
+	err := s.workers.RunStep(r.Context(), func() (err error) {
+		span, isFinal, err = s.findSpan(rangeQuery{limit: maxAverageRounds + 1, fromMs: fromMs, toMs: toMs - 1})
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case span.count > maxAverageRounds:
+		return newBadRequestError("from_ms=%d and to_ms=%d span more than %d rounds", fromMs, toMs, maxAverageRounds)
+	case !isFinal:
+		return store.ErrNotPublished
+	}
+	averager, wasListed := chain.NewAverager(s.options.Genesis, pair, fromMs, toMs), false
+	for index := range span.count {
+		err := s.workers.RunStep(r.Context(), func() error {
+			round, err := s.rounds.readAtHeight(span.getHeight(index))
+			if err != nil {
+				return err
+			}
+			price, pairIndex := chain.NoPrice, round.committee.FindPair(pair)
+			if pairIndex >= 0 {
+				price, wasListed = round.Results[pairIndex].Price, true
+			}
+			averager.AddRound(&round.Header, price, pairIndex >= 0)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if !wasListed {
+		if err := s.checkPairsExist(r.Context(), []string{pair}); err != nil {
+			return err
+		}
+	}
+	writeBody(w, contentJSON, cacheForever, encodeJSON(averager.ComputeAverage()))
+	return nil
+}

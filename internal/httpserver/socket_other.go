@@ -1,0 +1,9 @@
+//go:build !linux
+
+package httpserver
+
+import "net"
+
+func limitUnsentData(net.Conn) {}
+
+func hasDataInFlight(net.Conn) bool { return false }

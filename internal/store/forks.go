@@ -1,0 +1,162 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// maxForkCount bounds the disk space that a dishonest quorum can consume. One fork suffices as proof.
+	maxForkCount = 16
+	// maxRetirementAge equals the SDK's default checkpoint age. Keys that retired earlier are not
+	// assumed to be secret, so their signatures must not raise the alarm.
+	maxRetirementAge = 14 * 24 * time.Hour
+	// resolvedSuffix marks a fork file that an operator has dealt with.
+	resolvedSuffix = ".resolved"
+)
+
+// ForkError holds two valid certificates that no chain can hold together.
+type ForkError struct {
+	Stored      chain.CertifiedHeader `json:"stored"`
+	Conflicting chain.CertifiedHeader `json:"conflicting"`
+}
+
+func (e *ForkError) Error() string {
+	return fmt.Sprintf("%s: certified round %d at height %d with hash %s contradicts the stored round %d at height %d with hash %s", ErrFork,
+		e.Conflicting.Round, e.Conflicting.Height, e.Conflicting.HeaderHash, e.Stored.Round, e.Stored.Height, e.Stored.HeaderHash)
+}
+
+// Unwrap returns ErrFork.
+func (e *ForkError) Unwrap() error { return ErrFork }
+
+// GetRound returns the lower of the two round numbers. The branches diverge there or earlier.
+func (e *ForkError) GetRound() uint64 { return min(e.Stored.Round, e.Conflicting.Round) }
+
+func compareForks(a, b *ForkError) int { return cmp.Compare(a.GetRound(), b.GetRound()) }
+
+type forkSet struct {
+	// writeMutex serializes the writers of sorted, which is copied on write.
+	writeMutex sync.Mutex
+	sorted     atomic.Pointer[[]*ForkError]
+}
+
+// Forks returns the unresolved forks by increasing round. It does no I/O.
+func (s *Store) Forks() []*ForkError { return *s.forks.sorted.Load() }
+
+// RecordFork checks the header and certificate of an unverified round against the stored chain.
+// If the round is validly certified and contradicts it, both certificates are stored durably and
+// the error is a *ForkError. The error is nil if nothing contradicts the round, or if an operator
+// has resolved that fork. Any other error means that the round proves nothing.
+func (s *Store) RecordFork(other *chain.Round) error {
+	latest, header := s.Latest(), &other.Header
+	if latest == nil {
+		return nil
+	}
+	sameRound, err := s.RoundAtOrAfter(min(header.Round, latest.Header.Round))
+	if err != nil {
+		return err
+	}
+	if chain.CheckSameChain(&sameRound.Header, header) == nil {
+		return nil
+	}
+	// A branch that skipped the round of a handover keeps the old committee at that height.
+	stored := sameRound
+	if sameHeight, err := s.RoundAtHeight(header.Height); err == nil && sameHeight.Header.CommitteeHash == header.CommitteeHash {
+		stored = sameHeight
+	}
+	committee, err := s.findForkCommittee(stored, latest, header)
+	if err == nil {
+		err = header.Verify(latest.Header.NetworkID, committee, &other.Certificate)
+	}
+	if err != nil {
+		return fmt.Errorf("round %d %w, and proves no fork: %w", header.Round, ErrConflict, err)
+	}
+	return s.saveFork(stored, other)
+}
+
+// findForkCommittee returns the committee of header if the stored chain authorizes it beside stored.
+func (s *Store) findForkCommittee(stored, latest *chain.Round, header *chain.Header) (*chain.Committee, error) {
+	isSuccessor := header.Round > stored.Header.Round && header.CommitteeHash == stored.Header.NextCommitteeHash
+	if !isSuccessor && header.CommitteeHash != stored.Header.CommitteeHash {
+		return nil, fmt.Errorf("committee %s is not active in that round", header.CommitteeHash)
+	}
+	if cutoffMs := latest.Header.TimestampMs - maxRetirementAge.Milliseconds(); stored.Header.TimestampMs < cutoffMs {
+		atCutoff, err := s.RoundAtTime(cutoffMs)
+		if err != nil {
+			return nil, err
+		}
+		if atCutoff.Header.NextCommitteeHash != header.CommitteeHash {
+			return nil, fmt.Errorf("committee %s retired more than %s ago", header.CommitteeHash, maxRetirementAge)
+		}
+	}
+	return s.Committee(header.CommitteeHash)
+}
+
+// saveFork raises the alarm even if the write fails.
+func (s *Store) saveFork(stored, conflicting *chain.Round) error {
+	fork := &ForkError{chain.NewCertifiedHeader(stored), chain.NewCertifiedHeader(conflicting)}
+	path := filepath.Join(s.directory, forksDirectoryName, fmt.Sprintf("%d-%s", fork.Conflicting.Round, fork.Conflicting.HeaderHash))
+	if _, err := os.Stat(path + resolvedSuffix); err == nil {
+		return nil
+	}
+	s.forks.writeMutex.Lock()
+	defer s.forks.writeMutex.Unlock()
+	forks := s.Forks()
+	if len(forks) >= maxForkCount || slices.ContainsFunc(forks, func(known *ForkError) bool { return known.Conflicting.HeaderHash == fork.Conflicting.HeaderHash }) {
+		return fork
+	}
+	payload, err := json.Marshal(fork)
+	if err == nil {
+		err = s.files.writeSyncedFile(path, payload)
+	}
+	s.options.Logger.Error("the chain has forked, latest values are refused until an operator resolves it", "file", path, "error", errors.Join(fork, err))
+	forks = append(slices.Clone(forks), fork)
+	slices.SortStableFunc(forks, compareForks)
+	s.forks.sorted.Store(&forks)
+	s.wakeReaders()
+	return errors.Join(fork, err)
+}
+
+// wakeReaders closes the channel of Changed without an append.
+func (s *Store) wakeReaders() {
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	next := *s.tip.Load()
+	next.replaced = make(chan struct{})
+	close(s.tip.Swap(&next).replaced)
+}
+
+// loadForks fails on a damaged file, because skipping it would clear the alarm.
+func (s *Store) loadForks() error {
+	directory := filepath.Join(s.directory, forksDirectoryName)
+	entries, err := os.ReadDir(directory)
+	forks := []*ForkError{}
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), resolvedSuffix) {
+			continue
+		}
+		path := filepath.Join(directory, entry.Name())
+		fork, err := readFile(path, decodeJSON[ForkError])
+		if errors.Is(err, ErrDamaged) {
+			return fmt.Errorf("fork file %s: %w; append %s to its name once the fork is resolved", path, err, resolvedSuffix)
+		} else if err != nil {
+			return err
+		}
+		s.options.Logger.Error("the chain has an unresolved fork, latest values are refused", "file", path, "error", fork)
+		forks = append(forks, fork)
+	}
+	slices.SortStableFunc(forks, compareForks)
+	s.forks.sorted.Store(&forks)
+	return err
+}
