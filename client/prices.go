@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/api/schema"
 )
 
 // priceOutcome is a verified answer for one pair: a price, or the reason that there is none.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/api/schema"
 )
 
 // MaxRangeRounds is the most rounds that GetRounds returns.

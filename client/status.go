@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/api/schema"
 )
 
 // Uncertified reports of one endpoint.

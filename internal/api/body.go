@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/api/schema"
 )
 
 // writeBufferBytes is all the memory that a response from cached parts holds while its client does not read.

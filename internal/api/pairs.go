@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/api/schema"
 )
 
 func (s *Server) servePairs(w http.ResponseWriter, r *request) error {

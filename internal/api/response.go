@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )

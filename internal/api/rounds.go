@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/store"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/api/schema"
 )
 
 // priceOutput is the JSON output of oracle price. A stale price has both a result and an error.

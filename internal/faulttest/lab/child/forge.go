@@ -6,8 +6,8 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/api/schema"
 )
 
 var priceDigitPattern = regexp.MustCompile(`"price":\s*"[0.]*[1-9]`)

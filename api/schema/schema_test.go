@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/api/schema"
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/chaintest"
 )
 
