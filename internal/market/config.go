@@ -1,10 +1,11 @@
-// Package market simulates price vendors. The true prices, the quotes and the faults are pure
-// functions of a Config and the wall clock, so simulators on different hosts agree.
+// Package market simulates price vendors, and replays recorded ones. The true prices, the quotes
+// and the faults are pure functions of a Config and the wall clock, so simulators on different hosts agree.
 package market
 
 import (
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,80 +21,91 @@ const (
 	maxVendorCount = 1000
 	maxSourceCount = 32
 	maxBps         = 2000
+	maxLagMs       = 60_000
+	maxActivity    = 100
+)
+
+// The values of Config.Model.
+const (
+	// ModelNoise quotes a last trade that changes every 25 ms, with independent noise for each node.
+	ModelNoise = "noise"
+	// ModelBook quotes order books with the update rates, tick sizes and spreads of real venues.
+	ModelBook = "book"
 )
 
 // Config is the content of a market file. Start from DefaultConfig.
 type Config struct {
-	Version int   `toml:"version"`
-	Seed    int64 `toml:"seed"`
+	Version int    `toml:"version"`
+	Seed    int64  `toml:"seed"`
+	Model   string `toml:"model"`
+	// Streams makes FeedConfig read the vendors over WebSocket instead of polling them.
+	Streams bool `toml:"streams"`
 	// Pairs is the argument of the function Pairs.
 	Pairs               int `toml:"pairs"`
 	Vendors             int `toml:"vendors"`
 	SourcesPerValidator int `toml:"sources_per_validator"`
-	// NoiseBps is the standard deviation of a quote around the true price.
+	// NoiseBps is the standard deviation of a quote around the true price, in ModelNoise.
 	NoiseBps float64 `toml:"noise_bps"`
 	// VolatilityBps is the standard deviation of the true price over 30 s.
 	VolatilityBps float64 `toml:"volatility_bps"`
 	// PeggedFraction of the pairs have a constant true price and no noise.
 	PeggedFraction float64 `toml:"pegged_fraction"`
-	Faults         []Fault `toml:"fault,omitempty"`
+	// LagMs bounds how far a vendor is behind the true price, in ModelBook. Each is at least half as far.
+	LagMs int `toml:"lag_ms"`
+	// Activity multiplies the update rates of ModelBook.
+	Activity float64 `toml:"activity"`
+	// Probe makes the price of one pair encode the time, for Market.FindProbeTime.
+	Probe bool `toml:"probe,omitempty"`
+	// Recordings replace the generated pairs and vendors.
+	Recordings []Recording `toml:"recording,omitempty"`
+	// ReplayStart is when the recordings start. The default is the call of New.
+	ReplayStart time.Time `toml:"replay_start,omitempty"`
+	Faults      []Fault   `toml:"fault,omitempty"`
 }
 
-// The values of Fault.Kind.
-const (
-	KindVendorOutage  = "vendor_outage"
-	KindVendorFreeze  = "vendor_freeze"
-	KindVendorOutlier = "vendor_outlier"
-	KindVendorBias    = "vendor_bias"
-	KindPriceJump     = "price_jump"
-)
-
-// The values of Fault.Mode and Fault.Timestamps.
-const (
-	ModeError        = "error"
-	ModeHang         = "hang"
-	ModeGarbage      = "garbage"
-	TimestampsFrozen = "frozen"
-	TimestampsFresh  = "fresh"
-)
-
-// Fault is one scheduled event. Keys that its Kind does not use must be zero.
-type Fault struct {
-	Kind  string    `toml:"kind"`
-	Start time.Time `toml:"start"`
-	// Duration is zero for a vendor fault without an end, and for an instant price jump.
-	Duration tomlfile.Duration `toml:"duration,omitempty"`
-	// Vendors count from 0.
-	Vendors    []int  `toml:"vendors,omitempty"`
-	Mode       string `toml:"mode,omitempty"`
-	Timestamps string `toml:"timestamps,omitempty"`
-	// PairFraction defaults to 1. Faults of one kind and fraction select the same pairs.
-	PairFraction float64 `toml:"pair_fraction,omitempty"`
-	Probability  float64 `toml:"probability,omitempty"`
-	Factor       float64 `toml:"factor,omitempty"`
-	BiasBps      float64 `toml:"bias_bps,omitempty"`
-	// Pegged makes a price jump select among the pegged pairs instead of the others.
-	Pegged bool `toml:"pegged,omitempty"`
+// Recording is a file that package recording reads.
+type Recording struct {
+	Path string `toml:"path"`
+	// From is the recorded instant that is replayed at Config.ReplayStart. The default is the first quote.
+	From time.Time `toml:"from,omitempty"`
 }
 
 // DefaultConfig returns a healthy market of 400 pairs.
 func DefaultConfig() Config {
 	return Config{
-		Version: configVersion, Seed: 1, Pairs: 400, Vendors: 10, SourcesPerValidator: 3,
-		NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05,
+		Version: configVersion, Seed: 1, Model: ModelNoise, Pairs: 400, Vendors: 10, SourcesPerValidator: 3,
+		NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05, LagMs: 10, Activity: 1,
 	}
 }
 
-// ReadConfig reads and validates a market file. Missing keys have the values of DefaultConfig.
+// NewStreamingConfig returns a healthy market of 400 order books that validators read as streams.
+func NewStreamingConfig() Config {
+	config := DefaultConfig()
+	config.Model, config.Streams = ModelBook, true
+	return config
+}
+
+// ReadConfig reads and validates a market file. Missing keys have the values of DefaultConfig,
+// and the path of a recording is relative to the file.
 func ReadConfig(path string) (Config, error) {
 	config := DefaultConfig()
 	if err := tomlfile.Read(path, &config); err != nil {
 		return Config{}, err
 	}
+	instants := map[string]time.Time{"replay_start": config.ReplayStart}
 	for index, fault := range config.Faults {
+		instants[fmt.Sprintf("fault[%d]: start", index)] = fault.Start
+	}
+	for index, recorded := range config.Recordings {
+		instants[fmt.Sprintf("recording[%d]: from", index)] = recorded.From
+		if recorded.Path != "" && !filepath.IsAbs(recorded.Path) {
+			config.Recordings[index].Path = filepath.Join(filepath.Dir(path), recorded.Path)
+		}
+	}
+	for name, instant := range instants {
 		// The decoder reads a date and time without an offset in the host's time zone.
-		if fault.Start.Location() == time.Local {
-			return Config{}, fmt.Errorf("%s: fault[%d]: start %s needs a UTC offset, such as Z", path, index, fault.Start.Format("2006-01-02T15:04:05"))
+		if instant.Location() == time.Local {
+			return Config{}, fmt.Errorf("%s: %s %s needs a UTC offset, such as Z", path, name, instant.Format("2006-01-02T15:04:05"))
 		}
 	}
 	if err := config.Validate(); err != nil {
@@ -119,6 +131,12 @@ func (c Config) Validate() error {
 	if c.Version != configVersion {
 		return fmt.Errorf("version is %d, this release supports %d", c.Version, configVersion)
 	}
+	if c.Model != ModelNoise && c.Model != ModelBook {
+		return fmt.Errorf("model is %.50q, expected noise or book", c.Model)
+	}
+	if index := slices.IndexFunc(c.Recordings, func(recorded Recording) bool { return recorded.Path == "" }); index >= 0 {
+		return fmt.Errorf("recording[%d] needs path", index)
+	}
 	for _, err := range []error{
 		tomlfile.CheckRange("pairs", c.Pairs, 1, chain.MaxPairs),
 		tomlfile.CheckRange("vendors", c.Vendors, 1, maxVendorCount),
@@ -126,6 +144,8 @@ func (c Config) Validate() error {
 		tomlfile.CheckRange("noise_bps", c.NoiseBps, 0, maxBps),
 		tomlfile.CheckRange("volatility_bps", c.VolatilityBps, 0, maxBps),
 		tomlfile.CheckRange("pegged_fraction", c.PeggedFraction, 0, 1),
+		tomlfile.CheckRange("lag_ms", c.LagMs, 0, maxLagMs),
+		tomlfile.CheckRange("activity", c.Activity, 1.0/maxActivity, maxActivity),
 	} {
 		if err != nil {
 			return err
@@ -134,71 +154,6 @@ func (c Config) Validate() error {
 	for index, fault := range c.Faults {
 		if err := c.ValidateFault(fault); err != nil {
 			return fmt.Errorf("fault[%d]: %w", index, err)
-		}
-	}
-	return nil
-}
-
-// ValidateFault checks one fault against c's vendors and pairs.
-func (c Config) ValidateFault(fault Fault) error {
-	if err := fault.checkKeys(); err != nil {
-		return err
-	}
-	for _, vendor := range fault.Vendors {
-		if err := tomlfile.CheckRange("an element of vendors", vendor, 0, c.Vendors-1); err != nil {
-			return err
-		}
-	}
-	peggedCount := c.countPeggedPairs()
-	switch {
-	case fault.Start.IsZero():
-		return fmt.Errorf("%s needs start", fault.Kind)
-	case fault.Duration.Duration < 0:
-		return fmt.Errorf("duration is %s, expected a positive duration", fault.Duration.Duration)
-	case fault.Mode != "" && !slices.Contains([]string{ModeError, ModeHang, ModeGarbage}, fault.Mode):
-		return fmt.Errorf("mode is %.50q, expected error, hang or garbage", fault.Mode)
-	case fault.Timestamps != "" && fault.Timestamps != TimestampsFrozen && fault.Timestamps != TimestampsFresh:
-		return fmt.Errorf("timestamps is %.50q, expected frozen or fresh", fault.Timestamps)
-	case !(fault.Factor >= 0) || math.IsInf(fault.Factor, 0):
-		return fmt.Errorf("factor is %v, expected a positive number", fault.Factor)
-	case fault.Kind == KindPriceJump && (fault.Pegged && peggedCount == 0 || !fault.Pegged && peggedCount == c.Pairs):
-		return fmt.Errorf("pegged is %t, but %d of %d pairs are pegged", fault.Pegged, peggedCount, c.Pairs)
-	}
-	if err := tomlfile.CheckRange("pair_fraction", fault.PairFraction, 0, 1); err != nil {
-		return err
-	}
-	if err := tomlfile.CheckRange("probability", fault.Probability, 0, 1); err != nil {
-		return err
-	}
-	return tomlfile.CheckRange("bias_bps", fault.BiasBps, -9999, 1e9)
-}
-
-var faultKeys = map[string]struct{ required, optional []string }{
-	KindVendorOutage:  {required: []string{"vendors", "mode"}},
-	KindVendorFreeze:  {required: []string{"vendors", "timestamps"}, optional: []string{"pair_fraction"}},
-	KindVendorOutlier: {required: []string{"vendors", "probability", "factor"}},
-	KindVendorBias:    {required: []string{"vendors", "bias_bps"}},
-	KindPriceJump:     {required: []string{"factor"}, optional: []string{"pair_fraction", "pegged"}},
-}
-
-func (f *Fault) checkKeys() error {
-	keys, ok := faultKeys[f.Kind]
-	if !ok {
-		return fmt.Errorf("kind is %.50q, expected vendor_outage, vendor_freeze, vendor_outlier, vendor_bias or price_jump", f.Kind)
-	}
-	for _, key := range []struct {
-		name  string
-		isSet bool
-	}{
-		{"vendors", len(f.Vendors) > 0}, {"mode", f.Mode != ""}, {"timestamps", f.Timestamps != ""},
-		{"pair_fraction", f.PairFraction != 0}, {"probability", f.Probability != 0}, {"factor", f.Factor != 0},
-		{"bias_bps", f.BiasBps != 0}, {"pegged", f.Pegged},
-	} {
-		switch isRequired := slices.Contains(keys.required, key.name); {
-		case isRequired && !key.isSet:
-			return fmt.Errorf("%s needs a non-zero value for %s", f.Kind, key.name)
-		case key.isSet && !isRequired && !slices.Contains(keys.optional, key.name):
-			return fmt.Errorf("%s does not take the key %s", f.Kind, key.name)
 		}
 	}
 	return nil

@@ -2,75 +2,132 @@ package market
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
-const (
-	// tickMs is the interval at which true prices and noise change.
-	tickMs = 25
-	// walkLevels makes the walk Brownian within 2^22 ticks (29 hours), and stationary beyond.
-	walkLevels   = 22
-	volatilityMs = 30_000
-)
+// model is a market without faults. factors holds what the price jumps have multiplied each pair by.
+type model interface {
+	// computeTruePrices overwrites prices.
+	computeTruePrices(prices, factors []float64, at time.Time)
+	// computeQuotes overwrites view.quotes, given view.factors.
+	computeQuotes(view *View, at time.Time)
+}
 
-var minPrice, maxPrice = chain.MinPrice.Float64(), chain.MaxPrice.Float64()
+// vendor describes one source of quotes.
+type vendor struct {
+	name string
+	// protocol is the vendor's stream protocol, or empty if FeedConfig must poll it.
+	protocol string
+	// shapeIndex selects the HTTP API that FeedConfig polls.
+	shapeIndex int
+	lag        time.Duration
+	// pairs is nil if the vendor lists every pair.
+	pairs []string
+	// log is nil unless the vendor streams recorded messages.
+	log *messageLog
+}
 
 // Market computes true prices and quotes. It is safe for concurrent use.
 type Market struct {
 	config   Config
 	seed     key
-	listings []listing
+	model    model
+	pairs    []string
 	isPegged []bool
-	faults   []*scheduledFault
-	// lastWalk serves a burst of requests within one tick.
-	lastWalk atomic.Pointer[walk]
+	vendors  []vendor
+	// probeIndex is -1 without a probe.
+	probeIndex int
+	faults     []*scheduledFault
 }
 
-// walk holds the prices of one tick, without jumps.
-type walk struct {
-	tick   uint64
-	prices []float64
-}
-
-// New validates config.
+// New validates config and reads its recordings.
 func New(config Config) (*Market, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	m := &Market{
-		config:   config,
-		seed:     key(config.Seed).derive(0),
-		listings: make([]listing, config.Pairs),
-		isPegged: selectPeggedPairs(config.Pairs, config.countPeggedPairs()),
+	m := &Market{config: config, seed: key(config.Seed).derive(0), probeIndex: -1}
+	if len(config.Recordings) == 0 {
+		m.generate()
+	} else if err := m.loadRecordings(); err != nil {
+		return nil, err
 	}
-	for index := range m.listings {
-		m.listings[index] = getListing(index)
-	}
-	for _, fault := range config.Faults {
-		m.faults = append(m.faults, &scheduledFault{Fault: fault, pairIndexes: m.selectPairs(&fault)})
+	for index, fault := range config.Faults {
+		pairIndexes, err := m.selectPairs(&fault)
+		if err = cmp.Or(err, fault.checkVendors(len(m.vendors))); err != nil {
+			return nil, fmt.Errorf("fault[%d]: %w", index, err)
+		}
+		m.faults = append(m.faults, &scheduledFault{Fault: fault, random: m.seed.derive(streamFault).derive(uint64(index)), pairIndexes: pairIndexes})
 	}
 	return m, nil
 }
 
-// TruePrices returns the price of each of Pairs(config.Pairs) at an instant.
+func (m *Market) generate() {
+	m.pairs, m.isPegged, m.vendors = Pairs(m.config.Pairs), selectPeggedPairs(m.config.Pairs, m.config.countPeggedPairs()), m.config.listVendors()
+	prices := newWalk(m.seed, m.config.VolatilityBps, m.isPegged)
+	if m.config.Model == ModelBook {
+		m.model = newBookModel(m.seed, prices, m.config.Activity)
+	} else {
+		m.model = &noiseModel{seed: m.seed, walk: prices, noise: m.config.NoiseBps / 1e4}
+	}
+	for index, isPegged := range m.isPegged {
+		if m.config.Probe && !isPegged {
+			m.probeIndex = index
+		}
+	}
+}
+
+// listVendors returns the generated vendors. Vendor v has HTTP API v modulo 4 and stream protocol v modulo 5.
+func (c Config) listVendors() []vendor {
+	vendors := make([]vendor, c.Vendors)
+	for index := range vendors {
+		vendors[index] = vendor{name: fmt.Sprintf("vendor-%d", index), protocol: dialects[index%len(dialects)].protocol, shapeIndex: index % len(shapes)}
+		if c.Model == ModelBook {
+			fraction := (1 + key(c.Seed).derive(streamLag).derive(uint64(index)).toUniform()) / 2
+			vendors[index].lag = time.Duration(fraction*float64(c.LagMs)) * time.Millisecond
+		}
+	}
+	return vendors
+}
+
+// Pairs returns the market's pairs. The caller must not change them.
+func (m *Market) Pairs() []string { return m.pairs }
+
+// CountVendors returns the number of vendors.
+func (m *Market) CountVendors() int { return len(m.vendors) }
+
+// TruePrices returns the price of each of m.Pairs() at an instant.
 func (m *Market) TruePrices(at time.Time) []chain.Price {
-	values := m.computeTruePrices(nil, at)
-	prices := make([]chain.Price, len(values))
-	for index, value := range values {
-		// computeTruePrices returns only values in range.
-		prices[index], _ = chain.PriceFromFloat(value)
+	prices := make([]chain.Price, len(m.pairs))
+	for index, value := range m.computeTruePrices(at) {
+		prices[index], _ = chain.PriceFromFloat(limitPrice(value))
 	}
 	return prices
 }
 
-// computeTruePrices overwrites and returns prices.
-func (m *Market) computeTruePrices(prices []float64, at time.Time) []float64 {
-	prices = append(prices[:0], m.getWalk(getTick(at))...)
+var minPrice, maxPrice = chain.MinPrice.Float64(), chain.MaxPrice.Float64()
+
+func limitPrice(price float64) float64 { return min(max(price, minPrice), maxPrice) }
+
+func (m *Market) computeTruePrices(at time.Time) []float64 {
+	prices, factors := make([]float64, len(m.pairs)), make([]float64, len(m.pairs))
+	m.computeJumpFactors(factors, at)
+	m.model.computeTruePrices(prices, factors, at)
+	if m.probeIndex >= 0 {
+		prices[m.probeIndex] = getProbePrice(at) * factors[m.probeIndex]
+	}
+	return prices
+}
+
+// computeJumpFactors overwrites factors with the product of each pair's jumps until an instant.
+func (m *Market) computeJumpFactors(factors []float64, at time.Time) {
+	for index := range factors {
+		factors[index] = 1
+	}
 	for _, fault := range m.faults {
 		if fault.Kind != KindPriceJump || at.Before(fault.Start) {
 			continue
@@ -80,70 +137,38 @@ func (m *Market) computeTruePrices(prices []float64, at time.Time) []float64 {
 			factor = math.Pow(factor, float64(elapsed)/float64(fault.Duration.Duration))
 		}
 		for _, index := range fault.pairIndexes {
-			prices[index] *= factor
+			factors[index] *= factor
 		}
 	}
-	for index, price := range prices {
-		prices[index] = min(max(price, minPrice), maxPrice)
-	}
-	return prices
 }
 
-func getTick(at time.Time) uint64 { return uint64(at.UnixMilli() / tickMs) }
-
-// getWalk evaluates Lévy's construction of Brownian motion: a line between two random endpoints,
-// plus one random triangle per level.
-func (m *Market) getWalk(tick uint64) []float64 {
-	if last := m.lastWalk.Load(); last != nil && last.tick == tick {
-		return last.prices
-	}
-	tickDeviation := m.config.VolatilityBps / 1e4 * math.Sqrt(float64(tickMs)/volatilityMs)
-	prices := make([]float64, len(m.listings))
-	addTerm := func(level, position uint64, weight float64) {
-		term := m.seed.derive(streamWalk).derive(level).derive(position)
-		for index := range prices {
-			prices[index] += weight * term.derive(uint64(index)).toNormal()
+// selectPairs returns the sorted indexes of the pairs that a fault affects.
+func (m *Market) selectPairs(fault *Fault) (selected []int, err error) {
+	for _, pair := range fault.Pairs {
+		normalized, _ := chain.NormalizePair(pair)
+		if selected = append(selected, slices.Index(m.pairs, normalized)); slices.Contains(selected, -1) {
+			return nil, fmt.Errorf("pairs has %.50q, which the market does not list", pair)
 		}
 	}
-	for level := uint64(1); level <= walkLevels; level++ {
-		width := float64(uint64(1) << level)
-		phase := float64(tick%(1<<level)) / width
-		addTerm(level, tick>>level, tickDeviation*math.Sqrt(width)*min(phase, 1-phase))
-		if level == walkLevels {
-			addTerm(0, tick>>level, tickDeviation*math.Sqrt(width/2)*(1-phase))
-			addTerm(0, tick>>level+1, tickDeviation*math.Sqrt(width/2)*phase)
+	if selected == nil {
+		candidates := m.seed.derive(streamFrozenPairs).toPermutation(len(m.pairs))
+		if fault.Kind == KindPriceJump {
+			candidates = m.seed.derive(streamJumpPairs).toPermutation(len(m.pairs))
+			candidates = slices.DeleteFunc(candidates, func(index int) bool { return m.isPegged[index] != fault.Pegged })
 		}
-	}
-	for index, logReturn := range prices {
-		if prices[index] = m.listings[index].basePrice; !m.isPegged[index] {
-			prices[index] *= math.Exp(logReturn)
+		if len(candidates) == 0 {
+			return nil, fmt.Errorf("pegged is %t, which selects no pair", fault.Pegged)
 		}
+		selected = candidates[:max(1, int(math.Round(cmp.Or(fault.PairFraction, 1)*float64(len(candidates)))))]
 	}
-	m.lastWalk.Store(&walk{tick, prices})
-	return prices
-}
-
-// selectPairs returns the sorted indexes of the pairs that a freeze or a jump affects.
-func (m *Market) selectPairs(fault *Fault) []int {
-	var candidates []int
-	switch fault.Kind {
-	case KindVendorFreeze:
-		candidates = m.seed.derive(streamFrozenPairs).toPermutation(len(m.listings))
-	case KindPriceJump:
-		candidates = m.seed.derive(streamJumpPairs).toPermutation(len(m.listings))
-		candidates = slices.DeleteFunc(candidates, func(index int) bool { return m.isPegged[index] != fault.Pegged })
-	default:
-		return nil
-	}
-	selected := candidates[:max(1, int(math.Round(cmp.Or(fault.PairFraction, 1)*float64(len(candidates)))))]
 	slices.Sort(selected)
-	return selected
+	return slices.Compact(selected), nil
 }
 
 // IsPegged reports whether the pair at pairIndex is constant except for jumps.
 func (m *Market) IsPegged(pairIndex int) bool { return m.isPegged[pairIndex] }
 
-// FaultPairs returns the indexes of the pairs that the freeze or jump config.Faults[faultIndex] affects.
+// FaultPairs returns the indexes of the pairs that config.Faults[faultIndex] affects.
 func (m *Market) FaultPairs(faultIndex int) []int {
 	return slices.Clone(m.faults[faultIndex].pairIndexes)
 }

@@ -28,8 +28,15 @@ func newTestMarket(t testing.TB, faults ...Fault) *Market {
 	return m
 }
 
+type quoteSet struct {
+	prices       []float64
+	timestampsMs []int64
+}
+
 func getQuotes(m *Market, vendor int, node uint64, at time.Time) (quotes quoteSet) {
-	m.computeQuotes(&quotes, vendor, node, at)
+	for _, quote := range m.NewView(vendor, node).ComputeQuotes(at) {
+		quotes.prices, quotes.timestampsMs = append(quotes.prices, quote.Last), append(quotes.timestampsMs, quote.TimestampMs)
+	}
 	return quotes
 }
 
@@ -76,10 +83,10 @@ func TestVolatilityGrowsWithTheSquareRootOfTime(t *testing.T) {
 	// The last start is one tick before a boundary of the walk's top level.
 	boundary := time.UnixMilli(int64(getTick(testTime)>>walkLevels<<walkLevels-1) * tickMs)
 	for _, interval := range []time.Duration{200 * time.Millisecond, 30 * time.Second, time.Hour} {
-		sum := sumSquaredBps(t, m, m.computeTruePrices(nil, boundary), m.computeTruePrices(nil, boundary.Add(interval)))
+		sum := sumSquaredBps(t, m, m.computeTruePrices(boundary), m.computeTruePrices(boundary.Add(interval)))
 		for index := range 49 {
 			start := testTime.Add(time.Duration(index) * 3701 * time.Second)
-			sum += sumSquaredBps(t, m, m.computeTruePrices(nil, start), m.computeTruePrices(nil, start.Add(interval)))
+			sum += sumSquaredBps(t, m, m.computeTruePrices(start), m.computeTruePrices(start.Add(interval)))
 		}
 		assert.InEpsilon(t, 10*math.Sqrt(interval.Seconds()/30), math.Sqrt(sum/(50*380)), 0.03, interval)
 	}
@@ -90,7 +97,7 @@ func TestNoiseIsIndependentBetweenNodesAndVendors(t *testing.T) {
 	var truthSum, nodeSum, vendorSum float64
 	for node := range uint64(50) {
 		prices := getQuotes(m, 0, node, testTime).prices
-		truthSum += sumSquaredBps(t, m, prices, m.computeTruePrices(nil, testTime))
+		truthSum += sumSquaredBps(t, m, prices, m.computeTruePrices(testTime))
 		nodeSum += sumSquaredBps(t, m, prices, getQuotes(m, 0, node+1, testTime).prices)
 		vendorSum += sumSquaredBps(t, m, prices, getQuotes(m, 1, node, testTime).prices)
 	}
@@ -104,12 +111,12 @@ func TestPriceJumpMovesTheSelectedPairsAndStays(t *testing.T) {
 		m := newTestMarket(t, Fault{Kind: KindPriceJump, Start: testTime, Duration: tomlfile.Duration{Duration: 10 * time.Second}, Factor: 0.01, PairFraction: 0.25, Pegged: isPegged})
 		require.Len(t, m.FaultPairs(0), expectedCount)
 		for elapsed, factor := range map[time.Duration]float64{-time.Second: 1, 5 * time.Second: 0.1, time.Hour: 0.01} {
-			expected := healthy.computeTruePrices(nil, testTime.Add(elapsed))
+			expected := healthy.computeTruePrices(testTime.Add(elapsed))
 			for _, index := range m.FaultPairs(0) {
 				require.Equal(t, isPegged, m.IsPegged(index))
 				expected[index] *= factor
 			}
-			assert.InEpsilonSlice(t, expected, m.computeTruePrices(nil, testTime.Add(elapsed)), 1e-9)
+			assert.InEpsilonSlice(t, expected, m.computeTruePrices(testTime.Add(elapsed)), 1e-9)
 		}
 	}
 }

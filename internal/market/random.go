@@ -9,11 +9,14 @@ import (
 const (
 	streamWalk uint64 = iota + 1
 	streamNoise
-	streamOutlier
+	streamFault
 	streamFrozenPairs
 	streamJumpPairs
 	streamVendors
 	streamBasePrice
+	streamLag
+	streamMoves
+	streamBooks
 )
 
 // key is a position in a counter-based random sequence: any value is available in O(1).

@@ -19,27 +19,54 @@ import (
 // FaultStatus is an element of the response to GET /faults, which follows the order of Config.Faults.
 type FaultStatus struct {
 	Kind string `json:"kind"`
-	// ResponseCount is the number of vendor responses that the fault has altered in this process.
+	// ResponseCount is the number of vendor responses and stream steps that the fault has altered in this process.
 	ResponseCount uint64 `json:"response_count"`
 }
 
+const (
+	// oversizedBytes exceeds the default limits of a validator.
+	oversizedBytes  = 9 << 20
+	banSeconds      = "86400"
+	maintenancePage = "<html><body>Down for maintenance</body></html>"
+)
+
+var oversizedMessage = sync.OnceValue(func() []byte { return fmt.Appendf(nil, `{"padding":"%*s"}`, oversizedBytes, "") })
+
+// responseBuffers are reused between the requests to one vendor.
 type responseBuffers struct {
-	quotes quoteSet
-	body   []byte
+	view *View
+	body []byte
 }
 
-var bufferPool = sync.Pool{New: func() any { return &responseBuffers{} }}
-
-var invalidPrices = []string{"0", "-1.5", "NaN", "", "1e40", "1e-40", "12,5"}
-
 // NewHandler returns the simulator's HTTP API: /vendors/{vendor}/..., /truth, /faults and /healthz.
+// A stream lasts until its request's context ends.
 func (m *Market) NewHandler() http.Handler {
 	mux := http.NewServeMux()
-	for index := range shapes {
-		vendorShape := &shapes[index]
-		prefixes := vendorShape.formatEntryPrefixes(m.listings)
-		mux.HandleFunc("GET /vendors/{vendor}"+vendorShape.path, func(writer http.ResponseWriter, request *http.Request) {
-			m.serveQuotes(writer, request, vendorShape, prefixes)
+	handleVendor := func(path string, serve func(writer http.ResponseWriter, request *http.Request, vendor int)) {
+		mux.HandleFunc("GET /vendors/{vendor}"+path, func(writer http.ResponseWriter, request *http.Request) {
+			vendor, err := strconv.Atoi(request.PathValue("vendor"))
+			if err != nil || vendor < 0 || vendor >= len(m.vendors) {
+				writeError(writer, http.StatusNotFound, "not_found", fmt.Sprintf("vendor is %.50q, expected 0 to %d", request.PathValue("vendor"), len(m.vendors)-1))
+				return
+			}
+			serve(writer, request, vendor)
+		})
+	}
+	pools := make([]sync.Pool, len(m.vendors))
+	for path, served := range m.listEndpoints() {
+		handleVendor(path, func(writer http.ResponseWriter, request *http.Request, vendor int) {
+			buffers, ok := pools[vendor].Get().(*responseBuffers)
+			if !ok {
+				buffers = &responseBuffers{view: m.NewView(vendor, 0)}
+			}
+			defer pools[vendor].Put(buffers)
+			m.serveQuotes(writer, request, served, buffers)
+		})
+	}
+	for index := range dialects {
+		hubs := m.newHubs(&dialects[index])
+		handleVendor("/ws/"+dialects[index].protocol, func(writer http.ResponseWriter, request *http.Request, vendor int) {
+			hubs[vendor].serveStream(writer, request)
 		})
 	}
 	mux.HandleFunc("GET /truth", m.serveTruth)
@@ -52,7 +79,7 @@ func (m *Market) NewHandler() http.Handler {
 
 // Serve answers requests on listener until ctx ends.
 func (m *Market) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: m.NewHandler(), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: m.NewHandler(), ReadHeaderTimeout: 10 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -79,20 +106,16 @@ func (m *Market) serveTruth(writer http.ResponseWriter, request *http.Request) {
 		}
 		at = time.UnixMilli(int64(timeMs))
 	}
-	prices := make(map[string]chain.Price, len(m.listings))
+	prices := make(map[string]chain.Price, len(m.pairs))
 	for index, price := range m.TruePrices(at) {
-		prices[m.listings[index].pair] = price
+		prices[m.pairs[index]] = price
 	}
 	writeJSON(writer, http.StatusOK, prices)
 }
 
-func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, vendorShape *shape, prefixes []string) {
-	vendor, err := strconv.Atoi(request.PathValue("vendor"))
-	if err != nil || vendor < 0 || vendor >= m.config.Vendors {
-		writeError(writer, http.StatusNotFound, "not_found", fmt.Sprintf("vendor is %.50q, expected 0 to %d", request.PathValue("vendor"), m.config.Vendors-1))
-		return
-	}
-	nodeText := cmp.Or(request.URL.Query().Get("node"), "0")
+func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, served *endpoint, buffers *responseBuffers) {
+	query := request.URL.Query()
+	nodeText := cmp.Or(query.Get("node"), "0")
 	node, err := strconv.ParseUint(nodeText, 10, 64)
 	if err != nil {
 		writeError(writer, http.StatusBadRequest, "invalid_argument", fmt.Sprintf("node is %.50q, expected a non-negative integer", nodeText))
@@ -101,32 +124,23 @@ func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, 
 	writer.Header().Set("Content-Type", "application/json")
 	now := time.Now()
 	appendPrice, isTruncated := appendDecimal, false
-	if outage := m.findOutage(vendor, now); outage != nil {
+	if outage := m.findOutage(buffers.view.vendor, now); outage != nil && outage.Mode != ModeRestart {
 		// Successive responses rotate through the variants of the mode.
-		variant := outage.responseCount.Add(1)
-		switch {
-		case outage.Mode == ModeHang:
-			<-request.Context().Done()
-			return
-		case outage.Mode == ModeError:
-			writeOutageError(writer, vendorShape, variant)
+		switch variant := outage.responseCount.Add(1); {
+		case outage.Mode != ModeGarbage:
+			writeOutage(writer, request, outage.Mode, variant, served.rateLimitError)
 			return
 		case variant%3 == 0:
-			_, _ = io.WriteString(writer, "<html><body>Down for maintenance</body></html>")
+			_, _ = io.WriteString(writer, maintenancePage)
 			return
 		case variant%3 == 1:
 			isTruncated = true
 		default:
-			appendPrice = func(body []byte, _ float64) []byte {
-				variant++
-				return append(body, invalidPrices[variant%uint64(len(invalidPrices))]...)
-			}
+			appendPrice = newInvalidPriceAppender(variant)
 		}
 	}
-	buffers := bufferPool.Get().(*responseBuffers)
-	defer bufferPool.Put(buffers)
-	m.computeQuotes(&buffers.quotes, vendor, node, now)
-	buffers.body = vendorShape.appendResponse(buffers.body[:0], prefixes, &buffers.quotes, appendPrice)
+	buffers.view.node = node
+	buffers.body = served.appendResponse(buffers.body[:0], buffers.view.ComputeQuotes(now), query.Get("symbolStatus") == "TRADING", appendPrice)
 	if isTruncated {
 		buffers.body = buffers.body[:len(buffers.body)/2]
 	}
@@ -134,16 +148,26 @@ func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, 
 	_, _ = writer.Write(buffers.body)
 }
 
-func writeOutageError(writer http.ResponseWriter, vendorShape *shape, variant uint64) {
-	statuses := []int{http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusServiceUnavailable}
-	status := statuses[variant%uint64(len(statuses))]
-	if status != http.StatusTooManyRequests {
-		writeError(writer, status, "outage", "simulated vendor outage")
-		return
+func writeOutage(writer http.ResponseWriter, request *http.Request, mode string, variant uint64, rateLimitError string) {
+	switch {
+	case mode == ModeHang:
+		<-request.Context().Done()
+	case mode == ModeOversized || mode == ModeFlood:
+		_, _ = writer.Write(oversizedMessage())
+	case mode == ModeErrorBody:
+		_, _ = io.WriteString(writer, rateLimitError)
+	case mode == ModeBan:
+		writer.Header().Set("Retry-After", banSeconds)
+		writeError(writer, http.StatusServiceUnavailable, "outage", "simulated ban")
+	case variant%3 == 0:
+		writer.Header().Set("Retry-After", "1")
+		writer.WriteHeader(http.StatusTooManyRequests)
+		_, _ = io.WriteString(writer, rateLimitError)
+	case variant%3 == 1:
+		writeError(writer, http.StatusInternalServerError, "outage", "simulated vendor outage")
+	default:
+		writeError(writer, http.StatusServiceUnavailable, "outage", "simulated vendor outage")
 	}
-	writer.Header().Set("Retry-After", "1")
-	writer.WriteHeader(status)
-	_, _ = io.WriteString(writer, vendorShape.rateLimitError)
 }
 
 func writeError(writer http.ResponseWriter, status int, code, message string) {

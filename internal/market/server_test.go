@@ -91,7 +91,7 @@ func BenchmarkVendorResponse(b *testing.B) {
 	for index, name := range []string{"generic", "binance", "kraken", "okx"} {
 		b.Run(name, func(b *testing.B) {
 			for node := 0; b.Loop(); node++ {
-				response, err := server.Client().Get(fmt.Sprintf("%s/vendors/0%s?node=%d", server.URL, shapes[index].path, node))
+				response, err := server.Client().Get(fmt.Sprintf("%s/vendors/0%s?node=%d", server.URL, shapes[index].tradePath, node))
 				require.NoError(b, err)
 				byteCount, err := io.Copy(io.Discard, response.Body)
 				require.NoError(b, err)
@@ -105,6 +105,6 @@ func BenchmarkVendorResponse(b *testing.B) {
 func BenchmarkTruePrices(b *testing.B) {
 	m := newTestMarket(b)
 	for at := testTime; b.Loop(); at = at.Add(time.Second) {
-		m.computeTruePrices(nil, at)
+		m.computeTruePrices(at)
 	}
 }

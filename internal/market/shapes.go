@@ -1,23 +1,13 @@
 package market
 
-import (
-	"fmt"
-	"math"
-	"strconv"
-	"strings"
-	"time"
-
-	"github.com/pico-markets/oracle/internal/feed"
-	"github.com/pico-markets/oracle/internal/tomlfile"
-)
-
-// shape is one vendor API. Its responses have the vendor's structure, without the volume and range fields.
+// shape is one HTTP API. Its responses have the vendor's structure, without the volume and range fields.
 type shape struct {
-	path string
-	// source configures a validator to read the shape.
-	source feed.SourceConfig
-	// An entry is beforeSymbol, symbol, beforePrice, price, optionally beforeTimestamp and timestamp, and entryEnd.
-	start, beforeSymbol, beforePrice, beforeTimestamp, entryEnd, end string
+	// preset is empty for the generic API.
+	preset string
+	// ModelNoise answers with tradeEntry, and the other models with bookEntry.
+	tradePath, bookPath   string
+	tradeEntry, bookEntry template
+	start, end            string
 	// separator replaces the hyphen of a pair.
 	separator      string
 	rateLimitError string
@@ -25,90 +15,62 @@ type shape struct {
 
 var shapes = []shape{
 	{
-		path: "/quotes",
-		source: feed.SourceConfig{ResponseFormat: feed.ResponseFormat{
-			QuotesPath: "quotes", SymbolPath: "symbol", PricePath: "price", TimestampPath: "timestamp_ms",
-		}},
-		start: `{"quotes":[`, beforeSymbol: `{"symbol":"`, beforePrice: `","price":"`, beforeTimestamp: `","timestamp_ms":`, entryEnd: `}`, end: `]}`,
-		separator: "-", rateLimitError: `{"error":"rate limit exceeded"}`,
+		tradePath: "/quotes", bookPath: "/quotes", start: `{"quotes":[`, end: `]}`, separator: "-",
+		tradeEntry:     newTemplate(`{"symbol":"$symbol","price":"$last","timestamp_ms":$ms}`),
+		bookEntry:      newTemplate(`{"symbol":"$symbol","price":"$last","bid":"$bid","bid_size":"$bidSize","ask":"$ask","ask_size":"$askSize","timestamp_ms":$ms}`),
+		rateLimitError: `{"code":429,"status":"error","error":"rate limit exceeded"}`,
 	},
 	{
-		path: "/api/v3/ticker/price", source: feed.SourceConfig{Preset: "binance"},
-		start: `[`, beforeSymbol: `{"symbol":"`, beforePrice: `","price":"`, entryEnd: `"}`, end: `]`,
+		preset: "binance", tradePath: "/api/v3/ticker/price", bookPath: "/api/v3/ticker/bookTicker", start: `[`, end: `]`,
+		tradeEntry:     newTemplate(`{"symbol":"$symbol","price":"$last"}`),
+		bookEntry:      newTemplate(`{"symbol":"$symbol","bidPrice":"$bid","bidQty":"$bidSize","askPrice":"$ask","askQty":"$askSize"}`),
 		rateLimitError: `{"code":-1003,"msg":"Too many requests."}`,
 	},
 	{
-		path: "/0/public/Ticker", source: feed.SourceConfig{Preset: "kraken"},
-		start: `{"error":[],"result":{`, beforeSymbol: `"`, beforePrice: `":{"c":["`, entryEnd: `","1.0"]}`, end: `}}`,
-		separator: "/", rateLimitError: `{"error":["EGeneral:Too many requests"]}`,
+		preset: "kraken", tradePath: "/0/public/Ticker", bookPath: "/0/public/Ticker", start: `{"error":[],"result":{`, end: `}}`, separator: "/",
+		tradeEntry:     newTemplate(`"$symbol":{"c":["$last","1.0"]}`),
+		bookEntry:      newTemplate(`"$symbol":{"a":["$ask","1","$askSize"],"b":["$bid","1","$bidSize"],"c":["$last","1.0"]}`),
+		rateLimitError: `{"error":["EGeneral:Too many requests"]}`,
 	},
 	{
-		path: "/api/v5/market/tickers", source: feed.SourceConfig{Preset: "okx"},
-		start: `{"code":"0","msg":"","data":[`, beforeSymbol: `{"instType":"SPOT","instId":"`, beforePrice: `","last":"`, beforeTimestamp: `","ts":"`, entryEnd: `"}`, end: `]}`,
-		separator: "-", rateLimitError: `{"code":"50011","msg":"Too Many Requests"}`,
+		preset: "okx", tradePath: "/api/v5/market/tickers", bookPath: "/api/v5/market/tickers", start: `{"code":"0","msg":"","data":[`, end: `]}`, separator: "-",
+		tradeEntry:     newTemplate(`{"instType":"SPOT","instId":"$symbol","last":"$last","ts":"$ms"}`),
+		bookEntry:      newTemplate(`{"instType":"SPOT","instId":"$symbol","last":"$last","askPx":"$ask","askSz":"$askSize","bidPx":"$bid","bidSz":"$bidSize","ts":"$ms"}`),
+		rateLimitError: `{"code":"50011","msg":"Too Many Requests"}`,
 	},
 }
 
-// formatEntryPrefixes returns the text before each pair's price.
-func (s *shape) formatEntryPrefixes(listings []listing) []string {
-	prefixes := make([]string, len(listings))
-	for index, listed := range listings {
-		prefixes[index] = s.beforeSymbol + strings.Replace(listed.pair, "-", s.separator, 1) + s.beforePrice
-		if index > 0 {
-			prefixes[index] = "," + prefixes[index]
+// endpoint is a shape at one of its paths.
+type endpoint struct {
+	*shape
+	entry   *template
+	symbols []string
+}
+
+// listEndpoints returns the endpoints by path.
+func (m *Market) listEndpoints() map[string]*endpoint {
+	endpoints := map[string]*endpoint{}
+	for index := range shapes {
+		listed := &shapes[index]
+		symbols := formatSymbols(m.pairs, listed.separator)
+		endpoints[listed.tradePath] = &endpoint{listed, &listed.tradeEntry, symbols}
+		if m.config.hasBooks() || listed.bookPath != listed.tradePath {
+			endpoints[listed.bookPath] = &endpoint{listed, &listed.bookEntry, symbols}
 		}
 	}
-	return prefixes
+	return endpoints
 }
 
-func (s *shape) appendResponse(body []byte, prefixes []string, quotes *quoteSet, appendPrice func([]byte, float64) []byte) []byte {
-	body = append(body, s.start...)
-	var suffix []byte
-	for index, prefix := range prefixes {
-		if index == 0 || quotes.timestampsMs[index] != quotes.timestampsMs[index-1] {
-			if suffix = append(suffix[:0], s.beforeTimestamp...); s.beforeTimestamp != "" {
-				suffix = strconv.AppendInt(suffix, quotes.timestampsMs[index], 10)
-			}
-			suffix = append(suffix, s.entryEnd...)
-		}
-		body = append(appendPrice(append(body, prefix...), quotes.prices[index]), suffix...)
-	}
-	return append(body, s.end...)
-}
+func (c Config) hasBooks() bool { return c.Model == ModelBook || len(c.Recordings) > 0 }
 
-// appendDecimal writes value without an exponent, as exchanges do, with at least 9 significant digits.
-func appendDecimal(body []byte, value float64) []byte {
-	return strconv.AppendFloat(body, value, 'f', max(0, 8-int(math.Floor(math.Log10(value)))), 64)
-}
-
-// ValidatorVendors returns the distinct vendors of a validator. Within each block of c.Vendors
-// validators, every vendor is used equally often.
-func (c Config) ValidatorVendors(validatorIndex int) []int {
-	order := key(c.Seed).derive(streamVendors).derive(uint64(validatorIndex / c.Vendors)).toPermutation(c.Vendors)
-	vendors := make([]int, c.SourcesPerValidator)
-	for index := range vendors {
-		vendors[index] = order[(validatorIndex+index)%c.Vendors]
-	}
-	return vendors
-}
-
-// FeedConfig returns the sources of a validator that reads the simulator at marketURL. c must be
-// valid. Vendor v has the generic, Binance, Kraken or OKX shape, by v modulo 4.
-func (c Config) FeedConfig(marketURL string, validatorIndex int) feed.Config {
-	var config feed.Config
-	for index, isPegged := range selectPeggedPairs(c.Pairs, c.countPeggedPairs()) {
-		if isPegged {
-			config.PeggedPairs = append(config.PeggedPairs, getListing(index).pair)
+func (e *endpoint) appendResponse(body []byte, quotes []Quote, omitsHalted bool, appendPrice func([]byte, float64) []byte) []byte {
+	body = append(body, e.start...)
+	separator := ""
+	for index := range quotes {
+		if quote := &quotes[index]; quote.IsListed() && !(omitsHalted && quote.IsHalted) {
+			body = e.entry.appendEntry(append(body, separator...), entry{symbol: e.symbols[index], quote: quote, appendPrice: appendPrice})
+			separator = ","
 		}
 	}
-	for _, vendor := range c.ValidatorVendors(validatorIndex) {
-		vendorShape := &shapes[vendor%len(shapes)]
-		source := vendorShape.source
-		source.Name = fmt.Sprintf("vendor-%d", vendor)
-		source.URL = fmt.Sprintf("%s/vendors/%d%s?node=%d", strings.TrimSuffix(marketURL, "/"), vendor, vendorShape.path, validatorIndex)
-		// The simulator has no rate limit, and the exchanges' limits would not suit short periods.
-		source.MinInterval = tomlfile.Duration{Duration: tickMs * time.Millisecond}
-		config.Sources = append(config.Sources, source)
-	}
-	return config
+	return append(body, e.end...)
 }

@@ -1,0 +1,67 @@
+package market
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/feed"
+)
+
+// ValidatorVendors returns the distinct generated vendors of a validator. Within each block of
+// c.Vendors validators, every vendor is used equally often.
+func (c Config) ValidatorVendors(validatorIndex int) []int {
+	order := key(c.Seed).derive(streamVendors).derive(uint64(validatorIndex / c.Vendors)).toPermutation(c.Vendors)
+	vendors := make([]int, c.SourcesPerValidator)
+	for index := range vendors {
+		vendors[index] = order[(validatorIndex+index)%c.Vendors]
+	}
+	return vendors
+}
+
+// ValidatorVendors returns the vendors of a validator. In a replay each validator reads all of them.
+func (m *Market) ValidatorVendors(validatorIndex int) (vendors []int) {
+	if len(m.config.Recordings) == 0 {
+		return m.config.ValidatorVendors(validatorIndex)
+	}
+	for index := range m.vendors {
+		vendors = append(vendors, index)
+	}
+	return vendors
+}
+
+// FeedConfig is Market.FeedConfig for a valid c without recordings.
+func (c Config) FeedConfig(marketURL string, validatorIndex int) feed.Config {
+	m := &Market{config: c}
+	m.generate()
+	return m.FeedConfig(marketURL, validatorIndex)
+}
+
+// FeedConfig returns the sources of a validator that reads the simulator at marketURL.
+func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
+	var config feed.Config
+	for index, pair := range m.pairs {
+		if m.isPegged[index] {
+			config.PeggedPairs = append(config.PeggedPairs, pair)
+		}
+	}
+	for _, index := range m.ValidatorVendors(validatorIndex) {
+		described := &m.vendors[index]
+		source := m.newPolledSource(&shapes[described.shapeIndex], validatorIndex)
+		source.Name, source.Pairs = described.name, described.pairs
+		source.URL = fmt.Sprintf("%s/vendors/%d%s", strings.TrimSuffix(marketURL, "/"), index, source.URL)
+		config.Sources = append(config.Sources, source)
+	}
+	return config
+}
+
+// newPolledSource returns a source whose URL is relative to its vendor.
+func (m *Market) newPolledSource(polled *shape, validatorIndex int) feed.SourceConfig {
+	source := feed.SourceConfig{Preset: polled.preset, URL: fmt.Sprintf("%s?node=%d", polled.tradePath, validatorIndex)}
+	if polled.preset == "" {
+		source.ResponseFormat = feed.ResponseFormat{QuotesPath: "quotes", SymbolPath: "symbol", PricePath: "price", TimestampPath: "timestamp_ms"}
+	}
+	// The simulator has no rate limit, and the exchanges' limits would not suit short periods.
+	source.MinInterval.Duration = tickMs * time.Millisecond
+	return source
+}

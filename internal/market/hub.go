@@ -1,0 +1,252 @@
+package market
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
+
+const (
+	// floodRate is in messages per second and connection.
+	floodRate = 200_000
+	// restartDelay separates a restart notice from the disconnection.
+	restartDelay = 5 * time.Second
+)
+
+// update is a message for the subscribers of one pair.
+type update struct {
+	pairIndex int
+	message   []byte
+}
+
+// hub streams one vendor in one dialect. It formats each message once for all subscribers, and
+// runs only while it has any.
+type hub struct {
+	market  *Market
+	vendor  int
+	dialect *dialect
+	symbols []string
+	// pairIndexes is keyed by symbol.
+	pairIndexes map[string]int
+	// log is nil unless the hub sends recorded messages as they are.
+	log *messageLog
+
+	mutex       sync.Mutex
+	subscribers map[*subscriber]bool
+	// stop is nil while the hub does not run.
+	stop chan struct{}
+	view *View
+	// sent and sentAt describe the last message of each pair, and logPosition the next one of the log.
+	sent        []Quote
+	sentAt      []time.Time
+	logPosition int
+}
+
+// newHubs returns a hub for each vendor.
+func (m *Market) newHubs(spoken *dialect) []*hub {
+	symbols, pairIndexes := formatSymbols(m.pairs, spoken.separator), map[string]int{}
+	for index, symbol := range symbols {
+		pairIndexes[symbol] = index
+	}
+	hubs := make([]*hub, len(m.vendors))
+	for index, described := range m.vendors {
+		hubs[index] = &hub{market: m, vendor: index, dialect: spoken, symbols: symbols, pairIndexes: pairIndexes, subscribers: map[*subscriber]bool{}}
+		// A fault that alters quotes needs formatted messages.
+		if described.protocol == spoken.protocol && !slices.ContainsFunc(m.faults, func(fault *scheduledFault) bool {
+			return fault.Kind == KindPriceJump || fault.Kind != KindVendorOutage && slices.Contains(fault.Vendors, index)
+		}) {
+			hubs[index].log = described.log
+		}
+	}
+	return hubs
+}
+
+func (h *hub) addSubscriber(added *subscriber) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.stop == nil {
+		now := time.Now()
+		h.stop, h.view = make(chan struct{}), h.market.NewView(h.vendor, 0)
+		h.sent, h.sentAt = slices.Clone(h.view.ComputeQuotes(now)), slices.Repeat([]time.Time{now}, len(h.symbols))
+		if h.log != nil {
+			h.logPosition = h.log.countDue(now)
+		}
+		go h.run(h.stop)
+	}
+	h.subscribers[added] = true
+	added.sendText(h.dialect.greeting)
+}
+
+func (h *hub) removeSubscriber(removed *subscriber) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if delete(h.subscribers, removed); len(h.subscribers) == 0 {
+		close(h.stop)
+		h.stop = nil
+	}
+}
+
+func (h *hub) run(stop <-chan struct{}) {
+	ticker := time.NewTicker(h.dialect.step)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-stop:
+			return
+		case <-ticker.C:
+			h.publishStep()
+		}
+	}
+}
+
+func (h *hub) publishStep() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := time.Now()
+	outage, appendPrice := h.market.findOutage(h.vendor, now), appendDecimal
+	var variant uint64
+	if outage != nil {
+		if variant = outage.responseCount.Add(1); outage.Mode == ModeGarbage {
+			appendPrice = newInvalidPriceAppender(variant)
+		}
+	}
+	var updates []update
+	if h.log != nil {
+		updates = h.readLog(now)
+	} else {
+		updates = h.formatUpdates(now, appendPrice)
+	}
+	for receiver := range h.subscribers {
+		if h.applyOutage(receiver, outage, variant, now) {
+			receiver.sendUpdates(updates)
+		}
+	}
+}
+
+func (h *hub) readLog(now time.Time) (updates []update) {
+	for dueCount := h.log.countDue(now); h.logPosition < dueCount; h.logPosition++ {
+		updates = append(updates, update{h.pairIndexes[h.log.messages[h.logPosition].Symbol], h.log.formatMessage(h.logPosition)})
+	}
+	return updates
+}
+
+func (h *hub) formatUpdates(now time.Time, appendPrice func([]byte, float64) []byte) (updates []update) {
+	var buffer []byte
+	for index, quote := range h.view.ComputeQuotes(now) {
+		sent, format := &h.sent[index], &h.dialect.update
+		switch isChanged := quote.revision != sent.revision || quote.Bid != sent.Bid || quote.Ask != sent.Ask; {
+		case !quote.IsListed() || quote.IsHalted:
+			continue
+		case !sent.IsListed() && len(h.dialect.snapshot.fields) > 0:
+			format = &h.dialect.snapshot
+		case isChanged:
+		case h.dialect.repeatAfter > 0 && now.Sub(h.sentAt[index]) >= h.dialect.repeatAfter:
+			format, quote.sequence = &h.dialect.repeat, sent.sequence
+		default:
+			continue
+		}
+		start := len(buffer)
+		buffer = format.appendEntry(buffer, entry{symbol: h.symbols[index], quote: &quote, previous: sent, appendPrice: appendPrice})
+		updates = append(updates, update{index, buffer[start:]})
+		*sent, h.sentAt[index] = quote, now
+	}
+	return updates
+}
+
+// applyOutage reports whether receiver gets the step's updates. outage may be nil.
+func (h *hub) applyOutage(receiver *subscriber, outage *scheduledFault, variant uint64, now time.Time) bool {
+	switch {
+	case outage == nil && !receiver.isHung.Load(), outage != nil && outage.Mode == ModeRestart && receiver.openedAt.After(outage.Start):
+		return true
+	case outage == nil:
+		// The connection has missed updates.
+		receiver.close()
+	case outage.Mode == ModeHang:
+		receiver.isHung.Store(true)
+	case outage.Mode == ModeRestart && h.dialect.restartNotice != "" && now.Sub(outage.Start) < restartDelay:
+		if !receiver.hasNotice {
+			receiver.hasNotice = true
+			receiver.sendText(h.dialect.restartNotice)
+		}
+		return true
+	case outage.Mode == ModeGarbage:
+		// The updates have invalid prices, and every hundredth step is not JSON. Recorded updates are valid.
+		if variant%100 == 0 || h.log != nil {
+			receiver.sendText(maintenancePage)
+		}
+		return h.log == nil
+	case outage.Mode == ModeOversized:
+		receiver.send(oversizedMessage())
+	case outage.Mode == ModeFlood:
+		receiver.send(slices.Repeat([][]byte{[]byte(h.dialect.acknowledgment)}, int(floodRate*h.dialect.step/time.Second))...)
+		return true
+	default:
+		receiver.close()
+	}
+	return false
+}
+
+// answerRequest returns false if the client must be disconnected.
+func (h *hub) answerRequest(sender *subscriber, request []byte) bool {
+	spoken := h.dialect
+	operation := gjson.GetBytes(request, spoken.operationPath).Str
+	if spoken.ping != "" && (operation == spoken.ping || string(request) == spoken.ping) {
+		sender.sendText(spoken.pong)
+		return true
+	}
+	topics := gjson.GetBytes(request, spoken.topicsPath).Array()
+	if operation != spoken.subscribe || len(topics) == 0 || spoken.maxTopicsPerRequest > 0 && len(topics) > spoken.maxTopicsPerRequest {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var accepted []int
+	for _, topic := range topics {
+		symbol := strings.ToUpper(strings.TrimSuffix(strings.TrimPrefix(topic.Str, spoken.topicPrefix), spoken.topicSuffix))
+		if index, isKnown := h.pairIndexes[symbol]; isKnown && h.isListed(index) {
+			accepted = append(accepted, index)
+		} else if spoken.rejection != "" {
+			if sender.sendText(fmt.Sprintf(spoken.rejection, symbol)); spoken.rejectsRequest {
+				return true
+			}
+		}
+	}
+	sender.sendText(spoken.acknowledgment)
+	for _, index := range accepted {
+		sender.isSubscribed[index] = true
+		sender.send(h.formatSnapshot(index)...)
+	}
+	return true
+}
+
+// isListed also accepts a pair whose recording has yet to reach its first quote.
+func (h *hub) isListed(pairIndex int) bool {
+	return h.view.quotes[pairIndex].IsListed() || slices.Contains(h.market.vendors[h.vendor].pairs, h.market.pairs[pairIndex])
+}
+
+// formatSnapshot returns the messages that bring a new subscriber to the state of the others.
+func (h *hub) formatSnapshot(pairIndex int) (messages [][]byte) {
+	switch sent := &h.sent[pairIndex]; {
+	case len(h.dialect.snapshot.fields) == 0:
+	case h.log != nil:
+		for position := h.logPosition - 1; position >= 0; position-- {
+			if recorded := h.log.messages[position]; recorded.Symbol == h.symbols[pairIndex] {
+				// Only Coinbase's messages depend on earlier ones.
+				if messages = append(messages, h.log.formatMessage(position)); h.dialect.protocol != "coinbase" || bytes.Contains(recorded.Raw, []byte(`"snapshot"`)) {
+					break
+				}
+			}
+		}
+		slices.Reverse(messages)
+	case sent.IsListed():
+		current := *sent
+		current.TimestampMs = max(current.TimestampMs, h.view.quotes[pairIndex].TimestampMs)
+		return [][]byte{h.dialect.snapshot.appendEntry(nil, entry{symbol: h.symbols[pairIndex], quote: &current, appendPrice: appendDecimal})}
+	}
+	return messages
+}
