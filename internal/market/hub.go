@@ -161,7 +161,7 @@ func (h *hub) formatUpdates(now time.Time, appendPrice func([]byte, float64) []b
 // applyOutage reports whether receiver gets the step's updates. outage may be nil.
 func (h *hub) applyOutage(receiver *subscriber, outage *scheduledFault, variant uint64, now time.Time) bool {
 	switch {
-	case outage == nil && !receiver.isHung.Load(), outage != nil && outage.Mode == ModeRestart && receiver.openedAt.After(outage.Start):
+	case outage == nil && !receiver.isHung.Load(), outage != nil && outage.Mode == ModeRestart && !receiver.openedAt.Before(outage.Start):
 		return true
 	case outage == nil:
 		// The connection has missed updates.

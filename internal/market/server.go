@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 	maintenancePage = "<html><body>Down for maintenance</body></html>"
 )
 
-var oversizedMessage = sync.OnceValue(func() []byte { return fmt.Appendf(nil, `{"padding":"%*s"}`, oversizedBytes, "") })
+var oversizedMessage = sync.OnceValue(func() []byte { return []byte(`{"padding":"` + strings.Repeat(" ", oversizedBytes) + `"}`) })
 
 // responseBuffers are reused between the requests to one vendor.
 type responseBuffers struct {
