@@ -20,6 +20,7 @@ require (
 	github.com/supranational/blst v0.3.17
 	github.com/tidwall/gjson v1.21.0
 	go.yaml.in/yaml/v3 v3.0.5
+	golang.org/x/net v0.59.0
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.50.0
 	golang.org/x/text v0.44.0

@@ -47,6 +47,10 @@ func (c *Client) Revoke(ctx context.Context, hash chain.Hash) (*Status, error) {
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (*Status, error) {
+	return fetchJSON[Status](ctx, c, method, path, body)
+}
+
+func fetchJSON[Result any](ctx context.Context, c *Client, method, path string, body []byte) (*Result, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://admin"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -63,9 +67,9 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.New(string(bytes.TrimSpace(data)))
 	}
-	status := new(Status)
-	if err := json.Unmarshal(data, status); err != nil {
+	result := new(Result)
+	if err := json.Unmarshal(data, result); err != nil {
 		return nil, err
 	}
-	return status, nil
+	return result, nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
@@ -34,6 +35,8 @@ type Options struct {
 	HomeDirectory string
 	Genesis       *chain.Genesis
 	Store         Store
+	// InspectFeed explains the last sample.
+	InspectFeed func() feed.Inspection
 	// SetApprovals receives the whole set, verified and stored: once during Open, and after every
 	// change. Calls do not overlap. It passes the set to replica.Machine.SetApprovals.
 	SetApprovals func(documents []*chain.Committee)
@@ -73,6 +76,7 @@ func Open(options Options) (*Server, error) {
 func (s *Server) Serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/status", s.newHandler(func(*http.Request) error { return nil }))
+	mux.HandleFunc("GET /v1/feed", s.serveFeed)
 	mux.Handle("POST /v1/approvals", s.newHandler(s.handleApprove))
 	mux.Handle("DELETE /v1/approvals/{hash}", s.newHandler(s.handleRevoke))
 	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout}

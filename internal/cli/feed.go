@@ -7,14 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/doctor"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
 )
@@ -22,76 +23,85 @@ import (
 func newFeedCommand() *cobra.Command {
 	var homeDirectory string
 	var timeout time.Duration
-	var isJSON bool
+	var isJSON, mustProbe bool
 	check := &cobra.Command{
 		Use:   "check [PAIR...]",
-		Short: "Poll the configured sources and show each quote, its age and its state",
-		Long: "Poll the configured sources, independently of a running node, and show each quote, its age and its state.\n" +
-			"The default pairs are those of the genesis file. The exit status is 1 if a source fails or a pair has no price.",
+		Short: "Show each quote, its state, and the vendor failures that each pair survives",
+		Long: "Show the running validator's last sample of the current and pending pairs. If it is not running, or lacks a given\n" +
+			"pair, read the configured sources directly. The exit status is 1 if a source fails or an open pair has no price.",
 		RunE: func(command *cobra.Command, pairs []string) error {
-			inspection, err := checkFeed(command.Context(), homeDirectory, pairs, timeout)
+			view, err := checkFeed(command.Context(), homeDirectory, pairs, mustProbe, timeout)
 			if err != nil {
 				return err
 			}
 			if isJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(inspection)
+				err = json.NewEncoder(command.OutOrStdout()).Encode(view)
 			} else {
-				err = printInspection(command.OutOrStdout(), inspection)
+				err = printSourceView(command.OutOrStdout(), view)
 			}
-			return errors.Join(err, inspection.Check())
+			return errors.Join(err, view.Check())
 		},
 	}
 	check.Flags().StringVar(&homeDirectory, "home", "", "the validator's home directory")
-	check.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to wait for every listed quote to be seen to change")
+	check.Flags().BoolVar(&mustProbe, "probe", false, "read the sources directly even if the validator is running, to test edited files")
+	check.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to wait for the quotes to be seen to change")
 	check.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	_ = check.MarkFlagRequired("home")
 	return newCommandGroup("feed", "Inspect a validator's price sources", check)
 }
 
-func checkFeed(ctx context.Context, homeDirectory string, pairs []string, timeout time.Duration) (feed.Inspection, error) {
+func checkFeed(ctx context.Context, homeDirectory string, pairs []string, mustProbe bool, timeout time.Duration) (doctor.SourceView, error) {
 	if timeout <= 0 {
-		return feed.Inspection{}, fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
+		return doctor.SourceView{}, fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
 	}
 	loaded, err := home.Load(homeDirectory)
 	if err != nil {
-		return feed.Inspection{}, err
-	}
-	if len(loaded.Config.Feed.Sources) == 0 {
-		return feed.Inspection{}, fmt.Errorf("%s has no [[feed.sources]]", filepath.Join(loaded.Directory, home.ConfigFileName))
+		return doctor.SourceView{}, err
 	}
 	pairs = slices.Clone(pairs)
 	for index := range pairs {
 		if pairs[index], err = chain.NormalizePair(pairs[index]); err != nil {
-			return feed.Inspection{}, err
+			return doctor.SourceView{}, err
 		}
 	}
-	if len(pairs) == 0 {
-		pairs = loaded.Genesis.Committee.Pairs
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return feed.Inspect(ctx, loaded.Config.Feed, feed.Options{Period: loaded.Genesis.Period()}, pairs)
+	return doctor.InspectSources(ctx, loaded, pairs, mustProbe, timeout)
 }
 
-func printInspection(output io.Writer, inspection feed.Inspection) error {
+func printSourceView(output io.Writer, view doctor.SourceView) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PAIR\tSOURCE\tSYMBOL\tPRICE\tAGE\tLAST CHANGE\tSTATE")
-	for _, pair := range inspection.Pairs {
+	for _, pair := range view.Pairs {
 		for _, quote := range pair.Quotes {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 				pair.Pair, quote.Source, quote.Symbol, quote.Price, formatQuoteAge(quote.AgeMs), formatQuoteAge(quote.LastChangeMs), quote.State)
 		}
-		state := "priced"
-		if pair.Price == chain.NoPrice {
-			state = "abstain"
-		}
-		fmt.Fprintf(table, "%s\t(report)\t-\t%s\t-\t-\t%s\n", pair.Pair, pair.Price, state)
+		fmt.Fprintf(table, "%s\t(report)\t-\t%s\t-\t-\t%s\n", pair.Pair, pair.Price, describeOutcome(pair))
 	}
 	fmt.Fprintln(table, "\nSOURCE\tSTATE\tSYMBOLS\tLATENCY\tERROR")
-	for _, source := range inspection.Sources {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", source.Name, source.State, source.SymbolCount, formatQuoteAge(&source.LatencyMs), cmp.Or(source.Error, "-"))
+	for _, source := range view.Sources {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", source.Name, source.State, source.SymbolCount, formatQuoteAge(&source.LatencyMs), cmp.Or(doctor.FormatSourceError(source), "-"))
+	}
+	origin := "Read directly from the sources"
+	if view.IsRunningNode {
+		origin = fmt.Sprintf("The running validator's view, %s ago", formatQuoteAge(&view.AgeMs))
+	}
+	fmt.Fprintf(table, "\n%s: %s.\n", origin, view.SummarizeRedundancy())
+	for _, problem := range view.ListProblems() {
+		fmt.Fprintln(table, "warning:", problem)
 	}
 	return table.Flush()
+}
+
+func describeOutcome(pair feed.PairStatus) string {
+	switch {
+	case pair.Outcome == feed.OutcomeClosed:
+		return string(pair.Outcome)
+	case pair.Outcome != feed.OutcomePriced:
+		return fmt.Sprintf("abstain (%s)", pair.Outcome)
+	case pair.SurvivedFailures == 0:
+		return "priced, survives no vendor failure: needs " + strings.Join(pair.DependsOn, ", ")
+	}
+	return fmt.Sprintf("priced, survives the failure of %d of the vendors", pair.SurvivedFailures)
 }
 
 func formatQuoteAge(milliseconds *int64) string {

@@ -72,6 +72,7 @@ func TestFeedCheckShowsEveryQuoteOfAHealthyMarket(t *testing.T) {
 	require.Len(t, inspection.Pairs, 400)
 	for _, pair := range inspection.Pairs {
 		require.Len(t, pair.Quotes, 3)
+		require.Equal(t, 1, pair.SurvivedFailures)
 		for _, quote := range pair.Quotes {
 			require.Equal(t, feed.StateLive, quote.State)
 			require.InEpsilon(t, pair.Price.Float64(), quote.Price.Float64(), 0.01)
@@ -87,9 +88,10 @@ func TestFeedCheckExplainsFailures(t *testing.T) {
 		{Kind: market.KindVendorOutage, Start: time.Now().UTC(), Vendors: []int{1}, Mode: market.ModeError},
 	}
 	output, err := runFeedCheck(t, config, "--timeout", "3s", "btc/usd", "NONE-USD")
-	require.EqualError(t, err, "1 of 3 sources are not live, and 1 of 2 pairs have no price")
+	require.EqualError(t, err, "2 of 3 sources are not live, and 2 of 2 pairs have no price")
 	for _, expected := range []string{
 		`BTC-USD +vendor-0 +BTC-USD +[0-9.]+ .* unchanged`, `BTC-USD +vendor-2 +BTC/USD +[0-9.]+ .* live`,
+		`BTC-USD +\(report\) .* abstain \(too_few_vendors\)`, `warning: 2 of 2 pairs have no price: BTC-USD, NONE-USD`,
 		`NONE-USD +vendor-2 .* unlisted`, `NONE-USD +\(report\) .* abstain`, `vendor-1 +failed .* HTTP status`,
 	} {
 		require.Regexp(t, expected, output)

@@ -11,7 +11,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/admin"
-	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
 )
 
@@ -143,27 +142,4 @@ func (e *examination) checkKey(context.Context) Finding {
 		return newFinding(SeverityFailure, "%s lists %s with another bls_public_key", e.nameCommittee(), publicKey)
 	}
 	return newFinding(SeverityOK, "member %s of %s, weight %d of %d", member.Name, e.nameCommittee(), member.Weight, e.committee.TotalWeight())
-}
-
-func (e *examination) checkSources(ctx context.Context) Finding {
-	config := e.home.Config.Feed
-	if len(config.Sources) == 0 {
-		return newFinding(SeverityFailure, "%s has no [[feed.sources]], so this validator abstains on every pair", home.ConfigFileName)
-	}
-	ctx, cancel := context.WithTimeout(ctx, e.timeout)
-	defer cancel()
-	inspection, err := feed.Inspect(ctx, config, feed.Options{Period: e.home.Genesis.Period()}, e.committee.Pairs)
-	if err != nil {
-		return newFinding(SeverityFailure, "%v", err)
-	}
-	if err = inspection.Check(); err == nil {
-		return newFinding(SeverityOK, "%d sources are live, and all %d pairs have a price", len(inspection.Sources), len(inspection.Pairs))
-	}
-	severity := SeverityFailure
-	for _, pair := range inspection.Pairs {
-		if pair.Price != chain.NoPrice {
-			severity = SeverityWarning
-		}
-	}
-	return newFinding(severity, "%v: see `oracle feed check`", err)
 }

@@ -55,7 +55,7 @@ func TestChecksReportEachFault(t *testing.T) {
 	defer otherListener.Close()
 	member := examineHome(t, nodes[0].HomeDirectory)
 	require.Regexp(t, "^FAIL not running, and peer.listen is unavailable", member["node"])
-	require.Regexp(t, "^FAIL 3 of 3 sources are not live", member["sources"])
+	require.Regexp(t, `^FAIL (source \S+ is failed \(HTTP status 404\); ){3}1 of 1 pairs have no price: BTC-USD`, member["sources"])
 	require.Regexp(t, "^warn 1 of 4 members .* validator-1: .*refused", member["peers"])
 	require.Regexp(t, "^ok member validator-0", member["key"])
 	require.Contains(t, member["disk"], "a synced write takes")

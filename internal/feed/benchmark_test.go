@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
 func generatePairs(count int) []string {
@@ -30,13 +29,13 @@ func BenchmarkSample(b *testing.B) {
 			for _, pair := range pairs {
 				prices[pair], prices[pair+"T"] = 100, 100
 			}
-			config := Config{MaxUnchanged: tomlfile.Duration{Duration: time.Hour}}
+			config := Config{}
 			for index := range test.sourceCount {
 				config.Sources = append(config.Sources, newMockSource(fmt.Sprint(index)))
 				config.Sources[index].ConvertVia = test.convertVia
 			}
 			f := StartFeed(b, config, Options{Period: time.Hour, Transport: HandlerTransport{serveMoving(prices)}})
-			require.Eventually(b, func() bool { return f.inspectPairs(pairs).Pairs[0].Price != chain.NoPrice }, time.Minute, time.Second)
+			require.Eventually(b, func() bool { return f.Sample(pairs)[0] != chain.NoPrice }, time.Minute, time.Second)
 			for b.Loop() {
 				if f.Sample(pairs)[0] == chain.NoPrice {
 					b.Fatal("the first pair has no price")

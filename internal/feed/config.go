@@ -4,18 +4,24 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
+	"path"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
+	"golang.org/x/net/publicsuffix"
+
 	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
 const (
-	defaultMaxDisagreementBps = 100
-	defaultTimeout            = 5 * time.Second
-	defaultMaxResponseBytes   = 8 << 20
-	maxSourceCount            = 32
+	defaultTimeout          = 5 * time.Second
+	defaultMaxResponseBytes = 8 << 20
+	// maxSourceCount is the width of vendorSet.
+	maxSourceCount = 32
 )
 
 var sourceNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
@@ -23,23 +29,22 @@ var sourceNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
 // Config is the [feed] table of a validator's configuration. Zero values select the defaults,
 // which docs/sources.md lists.
 type Config struct {
-	// MinSources is the number of live sources below which the member abstains on a pair.
-	MinSources int `toml:"min_sources,omitempty"`
-	// MaxDisagreementBps bounds the gap between the two middle quotes of an even number of sources.
-	MaxDisagreementBps float64 `toml:"max_disagreement_bps,omitempty"`
-	// MaxUnchanged is how long a quote may stay constant and live. The default is 4/5 of the period.
-	MaxUnchanged tomlfile.Duration `toml:"max_unchanged,omitempty"`
-	// PeggedPairs may stay constant for as long as any other quote of the same source changes.
-	PeggedPairs []string       `toml:"pegged_pairs,omitempty"`
-	Sources     []SourceConfig `toml:"sources,omitempty"`
+	// PolicyFile names a Policy. Keys that are set in Config override it.
+	PolicyFile string `toml:"policy_file,omitempty"`
+	Rules
+	Sources []SourceConfig `toml:"sources,omitempty"`
 }
 
-// SourceConfig describes one HTTP endpoint that returns quotes as JSON.
+// SourceConfig describes one HTTP endpoint that returns quotes as JSON, or one stream.
 type SourceConfig struct {
-	// Name labels the source in logs and metrics. The default is Preset.
+	// Name labels the source in logs and metrics. The default is Preset or Stream.
 	Name string `toml:"name,omitempty"`
+	// Vendor groups the sources that share one vote. The default follows from URL.
+	Vendor string `toml:"vendor,omitempty"`
 	// Preset supplies the defaults for URL, MinInterval and ResponseFormat.
 	Preset string `toml:"preset,omitempty"`
+	// Stream names a WebSocket protocol, which replaces polling.
+	Stream string `toml:"stream,omitempty"`
 	URL    string `toml:"url,omitempty"`
 	ResponseFormat
 
@@ -54,13 +59,7 @@ type SourceConfig struct {
 	APIKeyQuery  string `toml:"api_key_query,omitempty"`
 	APIKeyPrefix string `toml:"api_key_prefix,omitempty"`
 
-	// Pairs, if not empty, restricts the source to these pairs and the keys of Symbols.
-	Pairs        []string `toml:"pairs,omitempty"`
-	ExcludePairs []string `toml:"exclude_pairs,omitempty"`
-	// ConvertVia, such as USDT-USD, reads every X-USD pair without a Symbols entry from the market X-USDT.
-	ConvertVia string `toml:"convert_via,omitempty"`
-	// Symbols overrides the mapping of single pairs.
-	Symbols map[string]SymbolConfig `toml:"symbols,omitempty"`
+	SourcePolicy
 }
 
 // ResponseFormat locates the quotes in a response. Paths use GJSON syntax.
@@ -69,137 +68,111 @@ type ResponseFormat struct {
 	QuotesPath string `toml:"quotes_path,omitempty"`
 	// SymbolPath is relative to an entry. Empty selects the entry's key.
 	SymbolPath string `toml:"symbol_path,omitempty"`
-	// PricePath is relative to an entry. Empty selects the entry itself.
+	// PricePath is relative to an entry, and is read if the entry has no BidPath. Empty selects the entry itself.
 	PricePath string `toml:"price_path,omitempty"`
+	BidPath   string `toml:"bid_path,omitempty"`
+	AskPath   string `toml:"ask_path,omitempty"`
+	// ActivityPaths select sizes or volumes, whose changes show that a constant price is current.
+	ActivityPaths []string `toml:"activity_paths,omitempty"`
 	// TimestampPath is relative to an entry, and ResponseTimestampPath to the root.
 	TimestampPath         string `toml:"timestamp_path,omitempty"`
 	ResponseTimestampPath string `toml:"response_timestamp_path,omitempty"`
+	// ErrorPath is relative to the root. A value that is not empty, zero or false fails the poll.
+	ErrorPath string `toml:"error_path,omitempty"`
 	// SymbolFormat spells a market with {BASE} and {QUOTE}, or {base} and {quote} for lower case.
 	SymbolFormat string `toml:"symbol_format,omitempty"`
+	// ImpliedCurrency is the currency that a SymbolFormat with one placeholder omits.
+	ImpliedCurrency string `toml:"implied_currency,omitempty"`
 }
 
-// SymbolConfig maps one pair to a vendor's symbol.
-type SymbolConfig struct {
-	// Symbol is the vendor's name for the market. The default follows SymbolFormat.
-	Symbol string `toml:"symbol,omitempty"`
-	// Market states the currencies of Symbol as BASE-QUOTE. It is required if Symbol does not follow SymbolFormat.
-	Market string `toml:"market,omitempty"`
-	// Invert uses the reciprocal of the quote, before any conversion.
-	Invert bool `toml:"invert,omitempty"`
-	// ConvertVia multiplies the quote by the member's own price of this pair.
-	ConvertVia string `toml:"convert_via,omitempty"`
+// ResolvePaths replaces each file name in c by the result of resolve.
+func (c *Config) ResolvePaths(resolve func(string) string) {
+	names := []*string{&c.PolicyFile}
+	for index := range c.Sources {
+		names = append(names, &c.Sources[index].APIKeyFile)
+	}
+	for _, name := range names {
+		if *name != "" {
+			*name = resolve(*name)
+		}
+	}
 }
 
-// Validate returns the first error in c. It does not read API keys.
+// Validate returns the first error in c. It reads no file, so with a PolicyFile it leaves the rules to New.
 func (c *Config) Validate() error {
-	_, err := c.compile()
+	sources, err := c.compileSources()
+	if err == nil && c.PolicyFile == "" {
+		_, err = compileSettings(c.Rules, sources, &Policy{})
+	}
 	return err
 }
 
-// settings is a validated Config with its defaults, except those that depend on the period.
-type settings struct {
-	minSources int
-	// maxDisagreement is the largest accepted ratio of the two middle quotes.
-	maxDisagreement float64
-	isPegged        map[string]bool
-	sources         []sourceSettings
-}
-
-type sourceSettings struct {
-	SourceConfig
-	mapping *symbolMapping
-}
-
-func (c *Config) compile() (*settings, error) {
-	switch {
-	case len(c.Sources) > maxSourceCount:
+// compileSources returns the sources with their defaults.
+func (c *Config) compileSources() ([]SourceConfig, error) {
+	if len(c.Sources) > maxSourceCount {
 		return nil, fmt.Errorf("feed.sources has %d entries, expected at most %d", len(c.Sources), maxSourceCount)
-	case c.MinSources < 0 || c.MinSources > max(1, len(c.Sources)):
-		return nil, fmt.Errorf("feed.min_sources is %d, but %d sources are configured", c.MinSources, len(c.Sources))
-	case !(c.MaxDisagreementBps >= 0):
-		return nil, fmt.Errorf("feed.max_disagreement_bps is %v, expected a positive number", c.MaxDisagreementBps)
-	case c.MaxUnchanged.Duration < 0:
-		return nil, fmt.Errorf("feed.max_unchanged is %s, expected a positive duration", c.MaxUnchanged.Duration)
 	}
-	isPegged, err := parsePairSet("feed.pegged_pairs", c.PeggedPairs)
-	if err != nil {
-		return nil, err
-	}
-	compiled := &settings{
-		minSources:      cmp.Or(c.MinSources, 1),
-		maxDisagreement: 1 + cmp.Or(c.MaxDisagreementBps, defaultMaxDisagreementBps)/1e4,
-		isPegged:        isPegged,
-	}
-	for index, sourceConfig := range c.Sources {
-		if err := compiled.addSource(sourceConfig); err != nil {
+	sources := slices.Clone(c.Sources)
+	for index := range sources {
+		if err := sources[index].compile(sources[:index]); err != nil {
 			return nil, fmt.Errorf("feed.sources[%d]: %w", index, err)
 		}
 	}
-	return compiled, compiled.checkConversions()
+	return sources, nil
 }
 
-func (s *settings) addSource(config SourceConfig) error {
-	if err := config.applyDefaults(); err != nil {
+func (c *SourceConfig) compile(previous []SourceConfig) error {
+	if err := c.applyDefaults(); err != nil {
 		return err
 	}
 	switch {
-	case !sourceNamePattern.MatchString(config.Name):
-		return fmt.Errorf("name is %.50q, expected 1 to 40 letters, digits, '.', '_' or '-'", config.Name)
-	case config.Timeout.Duration < 0:
-		return fmt.Errorf("timeout is %s, expected a positive duration", config.Timeout.Duration)
-	case config.MinInterval.Duration < 0:
-		return fmt.Errorf("min_interval is %s, expected a positive duration", config.MinInterval.Duration)
-	case config.MaxResponseBytes < 0:
-		return fmt.Errorf("max_response_bytes is %d, expected a positive number", config.MaxResponseBytes)
-	case config.TimestampPath != "" && config.ResponseTimestampPath != "":
+	case !sourceNamePattern.MatchString(c.Name):
+		return fmt.Errorf("name is %.50q, expected 1 to 40 letters, digits, '.', '_' or '-'", c.Name)
+	case c.Vendor != "" && !sourceNamePattern.MatchString(c.Vendor):
+		return fmt.Errorf("vendor is %.50q, expected 1 to 40 letters, digits, '.', '_' or '-'", c.Vendor)
+	case c.Timeout.Duration < 0:
+		return fmt.Errorf("timeout is %s, expected a positive duration", c.Timeout.Duration)
+	case c.MinInterval.Duration < 0:
+		return fmt.Errorf("min_interval is %s, expected a positive duration", c.MinInterval.Duration)
+	case c.MaxResponseBytes < 0:
+		return fmt.Errorf("max_response_bytes is %d, expected a positive number", c.MaxResponseBytes)
+	case c.TimestampPath != "" && c.ResponseTimestampPath != "":
 		return errors.New("timestamp_path and response_timestamp_path are both set, expected at most one")
+	case (c.BidPath == "") != (c.AskPath == ""):
+		return errors.New("only one of bid_path and ask_path is set, expected both or neither")
 	}
-	if err := config.validateEndpoint(); err != nil {
-		return err
-	}
-	for _, other := range s.sources {
-		if other.Name == config.Name {
-			return fmt.Errorf("name %q is a duplicate", config.Name)
-		}
-		if other.URL == config.URL && other.PricePath == config.PricePath {
-			return fmt.Errorf("url and price_path equal those of %q, so one vendor would count twice", other.Name)
-		}
-	}
-	mapping, err := newSymbolMapping(&config)
+	address, err := c.parseEndpoint()
 	if err != nil {
 		return err
 	}
-	s.sources = append(s.sources, sourceSettings{config, mapping})
-	return nil
-}
-
-// checkConversions rejects a convert_via pair that no source reads without a conversion of its own.
-func (s *settings) checkConversions() error {
-	for index, source := range s.sources {
-		for _, pair := range source.mapping.listConversionPairs() {
-			directCount := 0
-			for _, other := range s.sources {
-				if route, ok := other.mapping.findRoute(pair); ok && route.convertVia == "" {
-					directCount++
-				}
-			}
-			if directCount < s.minSources {
-				return fmt.Errorf("feed.sources[%d]: convert_via %s has %d sources without a conversion, expected at least min_sources (%d)",
-					index, pair, directCount, s.minSources)
-			}
+	c.Vendor = strings.ToLower(cmp.Or(c.Vendor, identifyVendor(address)))
+	for _, other := range previous {
+		if other.Name == c.Name {
+			return fmt.Errorf("name %q is a duplicate", c.Name)
+		}
+		if other.URL == c.URL && other.PricePath == c.PricePath && other.BidPath == c.BidPath {
+			return fmt.Errorf("url and price_path equal those of %q", other.Name)
 		}
 	}
 	return nil
 }
 
-func parsePairSet(field string, pairs []string) (map[string]bool, error) {
-	set := make(map[string]bool, len(pairs))
-	for index, pair := range pairs {
-		normalized, err := chain.NormalizePair(pair)
-		if err != nil {
-			return nil, fmt.Errorf("%s[%d]: %w", field, index, err)
-		}
-		set[normalized] = true
+// identifyVendor returns "binance" for api.binance.com and data-api.binance.vision. An IP address or
+// an unqualified host is usually a proxy or a simulator with one path per vendor. The result may then
+// hold a secret part of the path, so it is never displayed.
+func identifyVendor(address *url.URL) string {
+	host := strings.TrimSuffix(strings.ToLower(address.Hostname()), ".")
+	ip := net.ParseIP(host)
+	if domain, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil && ip == nil {
+		label, _, _ := strings.Cut(domain, ".")
+		return label
 	}
-	return set, nil
+	if ip.IsLoopback() {
+		host = "localhost"
+	}
+	port := address.Port()
+	if port == "80" || port == "443" {
+		port = ""
+	}
+	return net.JoinHostPort(host, port) + path.Clean("/"+address.Path)
 }

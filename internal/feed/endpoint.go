@@ -18,10 +18,11 @@ import (
 )
 
 const (
-	// maxRetryAfter is Binance's longest ban.
-	maxRetryAfter     = 72 * time.Hour
-	defaultRetryAfter = time.Second
-	maxHeaderBytes    = 64 << 10
+	// A vendor's Retry-After is capped, so that one wrong header cannot disable a source for long.
+	maxRetryAfter          = time.Minute
+	maxRateLimitRetryAfter = 10 * time.Minute
+	defaultRetryAfter      = time.Second
+	maxHeaderBytes         = 64 << 10
 )
 
 var (
@@ -47,12 +48,20 @@ type endpoint struct {
 	body             bytes.Buffer
 }
 
-// validateEndpoint omits the URL from its errors, because an operator may have put a key in it.
-func (c *SourceConfig) validateEndpoint() error {
-	address, err := url.Parse(c.URL)
-	if err != nil || address.Scheme != "http" && address.Scheme != "https" || address.Hostname() == "" {
-		return errors.New("url is not an http:// or https:// URL")
+// parseEndpoint omits the URL from its errors, because an operator may have put a key in it.
+func (c *SourceConfig) parseEndpoint() (*url.URL, error) {
+	scheme := "http"
+	if c.Stream != "" {
+		scheme = "ws"
 	}
+	address, err := url.Parse(c.URL)
+	if err != nil || address.Scheme != scheme && address.Scheme != scheme+"s" || address.Hostname() == "" {
+		return nil, fmt.Errorf("url is not of the form %s://host/path or %[1]ss://host/path", scheme)
+	}
+	return address, c.validateCredentials(address)
+}
+
+func (c *SourceConfig) validateCredentials(address *url.URL) error {
 	hasKey := c.APIKeyFile != "" || c.APIKeyEnv != ""
 	switch {
 	case address.User != nil:
@@ -82,13 +91,19 @@ func (c *SourceConfig) readAPIKey() (string, error) {
 		if err != nil {
 			return "", fmt.Errorf("api_key_file: %w", err)
 		}
+		if info, err := os.Stat(c.APIKeyFile); err == nil && info.Mode().Perm()&0o004 != 0 {
+			return "", fmt.Errorf("api_key_file %s is readable by every user (mode %04o): run chmod 600 on it", c.APIKeyFile, info.Mode().Perm())
+		}
 		key, origin = strings.TrimPrefix(string(content), "\ufeff"), "api_key_file "+c.APIKeyFile
 	case c.APIKeyEnv != "":
 		key, origin = os.Getenv(c.APIKeyEnv), "the variable that api_key_env names"
 	default:
 		return "", nil
 	}
-	if key = strings.TrimSpace(key); key == "" || !apiKeyPattern.MatchString(c.APIKeyPrefix+key) {
+	if key = strings.TrimSpace(key); key == "" {
+		return "", fmt.Errorf("%s is empty or not set", origin)
+	}
+	if !apiKeyPattern.MatchString(c.APIKeyPrefix + key) {
 		return "", fmt.Errorf("%s does not hold one line of printable ASCII", origin)
 	}
 	return c.APIKeyPrefix + key, nil
@@ -108,9 +123,16 @@ func newEndpoint(config *SourceConfig, transport http.RoundTripper) (*endpoint, 
 	if config.APIKeyHeader != "" {
 		request.Header.Set(config.APIKeyHeader, key)
 	}
+	query, addedQuery := request.URL.Query(), presets[config.Preset].query
+	for name, value := range addedQuery {
+		if !query.Has(name) {
+			query.Set(name, value)
+		}
+	}
 	if config.APIKeyQuery != "" {
-		query := request.URL.Query()
 		query.Set(config.APIKeyQuery, key)
+	}
+	if config.APIKeyQuery != "" || len(addedQuery) > 0 {
 		request.URL.RawQuery = query.Encode()
 	}
 	return &endpoint{request: request, transport: transport, timeout: config.Timeout.Duration, maxResponseBytes: config.MaxResponseBytes}, nil
@@ -169,14 +191,11 @@ func newStatusError(response *http.Response) *pollError {
 	failure := &pollError{
 		reason:     "http_status",
 		message:    fmt.Sprintf("HTTP status %d", response.StatusCode),
-		retryAfter: parseRetryAfter(response.Header),
+		retryAfter: min(parseRetryAfter(response.Header), maxRetryAfter),
 	}
 	// Binance reports a ban with status 418.
 	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusTeapot {
-		failure.reason, failure.retryAfter = "rate_limited", max(failure.retryAfter, defaultRetryAfter)
-	}
-	if failure.retryAfter > 0 {
-		failure.message += fmt.Sprintf(", retrying after %s", failure.retryAfter)
+		failure.reason, failure.retryAfter = "rate_limited", max(parseRetryAfter(response.Header), defaultRetryAfter)
 	}
 	return failure
 }
@@ -185,7 +204,7 @@ func newStatusError(response *http.Response) *pollError {
 func parseRetryAfter(header http.Header) time.Duration {
 	value := header.Get("Retry-After")
 	if seconds, err := strconv.ParseUint(value, 10, 64); err == nil {
-		return time.Duration(min(seconds, uint64(maxRetryAfter/time.Second))) * time.Second
+		return time.Duration(min(seconds, uint64(maxRateLimitRetryAfter/time.Second))) * time.Second
 	}
 	retryAt, err := http.ParseTime(value)
 	if err != nil {
@@ -195,5 +214,5 @@ func parseRetryAfter(header http.Header) time.Duration {
 	if err != nil {
 		serverTime = time.Now()
 	}
-	return min(max(retryAt.Sub(serverTime), 0), maxRetryAfter)
+	return min(max(retryAt.Sub(serverTime), 0), maxRateLimitRetryAfter)
 }

@@ -54,6 +54,25 @@ func TestUnusableAPIKeyIsAnErrorWithoutTheKey(t *testing.T) {
 	}
 }
 
+func TestMissingOrExposedAPIKeyIsNamed(t *testing.T) {
+	keyPath := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(keyPath, []byte(testKey), 0o600))
+	require.NoError(t, os.Chmod(keyPath, 0o644))
+	for expected, keys := range map[string]string{
+		"is empty or not set":                   "api_key_env = 'UNSET_VENDOR_KEY'",
+		"is readable by every user (mode 0644)": fmt.Sprintf("api_key_file = %q", keyPath),
+	} {
+		_, err := New(parseConfig(t, formatSources("a\napi_key_header = 'X-Key'\n"+keys)), Options{Period: time.Second})
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestEveryPollResultHasASeriesFromTheStart(t *testing.T) {
+	f, err := New(parseConfig(t, formatSources("a")), Options{Period: time.Second})
+	require.NoError(t, err)
+	require.Equal(t, len(pollResults), testutil.CollectAndCount(f.metrics.polls))
+}
+
 func TestFailedPollsDiscloseNoKey(t *testing.T) {
 	t.Setenv("VENDOR_KEY", testKey)
 	var redirectedCount atomic.Int32

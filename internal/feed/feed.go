@@ -1,5 +1,6 @@
-// Package feed polls a validator's price sources in the background and samples them from memory.
-// All ages are measured on the monotonic clock. No quote value enters a log, an error or a metric.
+// Package feed polls and streams a validator's price sources in the background, and samples them from
+// memory. Only vendors' timestamps and trading hours are compared with the wall clock. No quote value
+// enters a log, an error or a metric.
 package feed
 
 import (
@@ -26,73 +27,113 @@ type Options struct {
 
 // Feed is safe for concurrent use.
 type Feed struct {
-	settings *settings
-	sources  []*source
-	logger   *slog.Logger
-	metrics  *metrics
+	// config has sources with their defaults.
+	config  Config
+	sources []*source
+	logger  *slog.Logger
+	metrics *metrics
 	// ownTransport is nil if Options.Transport was set.
 	ownTransport *http.Transport
+	// reloadMutex keeps a slow reload from overwriting a later one.
+	reloadMutex sync.Mutex
 
 	// mutex is never held during I/O or parsing.
 	mutex    sync.Mutex
-	schedule schedule
-	// plans has one element for each of pairs.
-	pairs []string
-	plans []pairPlan
+	settings *settings
+	// reloadError is that of the last reload, after which settings stayed as they were.
+	reloadError error
+	plan        *plan
+	lastSample  *snapshot
+	schedule    schedule
 	// resumedAt is the start of Run or the end of the last pause of the process.
 	resumedAt time.Time
 }
 
-// New validates config and reads its API keys. Nothing is polled before Run.
+// New validates config, and reads its policy file and API keys. No source is contacted before Run.
 func New(config Config, options Options) (*Feed, error) {
 	if options.Period <= 0 {
 		return nil, fmt.Errorf("feed period is %s, expected a positive duration", options.Period)
 	}
-	compiled, err := config.compile()
-	if err != nil {
+	var err error
+	if config.Sources, err = config.compileSources(); err != nil {
 		return nil, err
 	}
 	f := &Feed{
-		settings: compiled,
+		config:   config,
 		logger:   cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		schedule: schedule{period: options.Period, maxUnchanged: cmp.Or(config.MaxUnchanged.Duration, options.Period*4/5)},
+		schedule: schedule{period: options.Period, window: options.Period * 4 / 5},
 	}
-	if options.Transport == nil {
+	if f.settings, err = f.loadSettings(); err != nil {
+		return nil, err
+	}
+	pollTransport := options.Transport
+	if pollTransport == nil {
 		f.ownTransport = newTransport()
-		options.Transport = f.ownTransport
+		pollTransport = f.ownTransport
 	}
-	for index, settings := range compiled.sources {
-		if settings.MinInterval.Duration > f.schedule.maxUnchanged {
-			return nil, fmt.Errorf("feed.sources[%d]: min_interval is %s, so no quote can be seen to change within feed.max_unchanged (%s)",
-				index, settings.MinInterval.Duration, f.schedule.maxUnchanged)
-		}
-		sourceEndpoint, err := newEndpoint(&settings.SourceConfig, options.Transport)
+	for index, sourceConfig := range config.Sources {
+		created, err := f.newSource(sourceConfig, pollTransport, options.Transport)
 		if err != nil {
 			return nil, fmt.Errorf("feed.sources[%d]: %w", index, err)
 		}
-		f.sources = append(f.sources, &source{
-			sourceSettings: settings,
-			endpoint:       sourceEndpoint,
-			reschedule:     make(chan struct{}, 1),
-			history:        pollHistory{minInterval: settings.MinInterval.Duration},
-			table:          quoteTable{hasTimestamps: settings.hasTimestamps(), maxUnchanged: f.schedule.maxUnchanged, quotes: map[string]*quote{}},
-		})
+		f.sources = append(f.sources, created)
 	}
-	f.metrics = newMetrics(options.Registry, compiled.sources)
+	f.metrics = newMetrics(options.Registry, f.sources)
+	f.planPairs(nil)
 	return f, nil
 }
 
-// Run polls the sources until ctx ends. It may be called once.
+func (f *Feed) loadSettings() (*settings, error) {
+	policy, err := readPolicy(f.config.PolicyFile)
+	if err != nil {
+		return nil, fmt.Errorf("feed.policy_file: %w", err)
+	}
+	loaded, err := compileSettings(f.config.Rules, f.config.Sources, policy)
+	if err != nil && f.config.PolicyFile != "" {
+		return nil, fmt.Errorf("with policy_file %s: %w", f.config.PolicyFile, err)
+	}
+	return loaded, err
+}
+
+// Reload reads the policy file again, and logs the result. The quotes keep their history. After an
+// error the previous policy stays in effect.
+func (f *Feed) Reload() error {
+	if f.config.PolicyFile == "" {
+		return nil
+	}
+	f.reloadMutex.Lock()
+	defer f.reloadMutex.Unlock()
+	loaded, err := f.loadSettings()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.reloadError = err; err != nil {
+		f.metrics.reloadFailed.Set(1)
+		f.logger.Error("price policy not reloaded; the previous one stays in effect", "error", err)
+		return err
+	}
+	f.settings = loaded
+	f.planPairs(f.plan.listPairs())
+	f.metrics.reloadFailed.Set(0)
+	f.logger.Info("price policy reloaded")
+	return nil
+}
+
+// Run reads the sources until ctx ends. It may be called once.
 func (f *Feed) Run(ctx context.Context) {
 	f.mutex.Lock()
 	f.resumedAt = time.Now()
 	f.mutex.Unlock()
-	var pollers sync.WaitGroup
-	for _, polled := range f.sources {
-		pollers.Go(func() { f.runSource(ctx, polled) })
+	var running sync.WaitGroup
+	for _, current := range f.sources {
+		if current.client == nil {
+			running.Go(func() { f.runPoller(ctx, current) })
+			continue
+		}
+		running.Go(func() { current.client.Run(ctx) })
+		running.Go(func() { f.watchStream(ctx, current) })
 	}
 	<-ctx.Done()
-	pollers.Wait()
+	running.Wait()
 	if f.ownTransport != nil {
 		f.ownTransport.CloseIdleConnections()
 	}
@@ -110,7 +151,7 @@ func (f *Feed) ExpectSample(at time.Time) {
 func (f *Feed) rescheduleSources() {
 	now := time.Now()
 	for _, polled := range f.sources {
-		if f.schedule.findNextPoll(&polled.history, now).Before(polled.dueAt) {
+		if polled.client == nil && f.schedule.findNextPoll(&polled.history, now).Before(polled.dueAt) {
 			select {
 			case polled.reschedule <- struct{}{}:
 			default:

@@ -3,8 +3,12 @@ package feed
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -52,7 +56,7 @@ func SampleNextRound(f *Feed, pairs ...string) []chain.Price {
 type mockVendors map[string]http.HandlerFunc
 
 func (m mockVendors) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	m[request.URL.Path[1:]](writer, request)
+	m[strings.Trim(request.URL.Path, "/")](writer, request)
 }
 
 func newMockSource(name string) SourceConfig {
@@ -62,7 +66,7 @@ func newMockSource(name string) SourceConfig {
 // startMockFeed adds a default source for each vendor unless config has sources.
 func startMockFeed(t testing.TB, period time.Duration, config Config, vendors mockVendors) *Feed {
 	if len(config.Sources) == 0 {
-		for name := range vendors {
+		for _, name := range slices.Sorted(maps.Keys(vendors)) {
 			config.Sources = append(config.Sources, newMockSource(name))
 		}
 	}
@@ -72,6 +76,49 @@ func startMockFeed(t testing.TB, period time.Duration, config Config, vendors mo
 // serveQuotes serves an object of symbols and prices.
 func serveQuotes(getQuotes func() map[string]any) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(getQuotes()) }
+}
+
+// serveWithMovingPair adds a pair that shows the vendor to be live.
+func serveWithMovingPair(getQuotes func() map[string]any) http.HandlerFunc {
+	return serveQuotes(func() map[string]any {
+		quotes := getQuotes()
+		quotes["OTHER-USD"] = addJitter(5)
+		return quotes
+	})
+}
+
+// serveConstant serves constant prices of a live vendor.
+func serveConstant(symbol string, price float64) http.HandlerFunc {
+	return serveWithMovingPair(func() map[string]any { return map[string]any{symbol: price} })
+}
+
+func serveStatus(status int) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) }
+}
+
+// formatSources returns the configuration of mock vendors. Each argument is a name, and optionally further lines.
+func formatSources(sources ...string) (text string) {
+	for _, source := range sources {
+		name, keys, _ := strings.Cut(source, "\n")
+		text += fmt.Sprintf("[[feed.sources]]\nname = %q\nurl = 'http://127.0.0.1/%[1]s'\n%s\n", name, keys)
+	}
+	return text
+}
+
+// requireRounds samples pair once for each expected price.
+func requireRounds(t *testing.T, f *Feed, pair string, expectedPrices ...float64) {
+	t.Helper()
+	for _, expected := range expectedPrices {
+		requirePrice(t, expected, SampleNextRound(f, pair)[0])
+	}
+}
+
+// listStates returns the states of the first pair's quotes in the last sample.
+func listStates(f *Feed) (states []State) {
+	for _, status := range f.Inspect().Pairs[0].Quotes {
+		states = append(states, status.State)
+	}
+	return states
 }
 
 // addJitter returns value, raised by under 1 bps by an amount that differs between nearby polls.
@@ -155,6 +202,7 @@ func requirePrice(t *testing.T, expected float64, actual chain.Price) {
 		require.Equal(t, "no_price", actual.String())
 		return
 	}
+	require.NotEqual(t, chain.NoPrice, actual, "expected %v", expected)
 	require.InEpsilon(t, expected, actual.Float64(), 3e-4)
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,28 +11,38 @@ import (
 	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
-const maxInspectionInterval = 500 * time.Millisecond
+const maxProbeInterval = 500 * time.Millisecond
 
-// Inspection explains what Sample would return. It holds quote values, so a node must not expose it.
+// Inspection explains a sample. It holds quote values, so only the node's operator may see it.
 type Inspection struct {
-	Sources []SourceStatus `json:"sources"`
-	Pairs   []PairStatus   `json:"pairs"`
+	// AgeMs is the time since the sample.
+	AgeMs    int64          `json:"age_ms"`
+	Sources  []SourceStatus `json:"sources"`
+	Pairs    []PairStatus   `json:"pairs"`
+	Warnings []string       `json:"warnings,omitempty"`
 }
 
-// SourceStatus is the result of a source's last poll.
+// SourceStatus is the result of a source's last poll, or the state of its connections.
 type SourceStatus struct {
-	Name        string `json:"name"`
-	State       State  `json:"state"`
-	Error       string `json:"error,omitempty"`
-	SymbolCount int    `json:"symbol_count"`
-	LatencyMs   int64  `json:"latency_ms"`
+	Name  string `json:"name"`
+	State State  `json:"state"`
+	Error string `json:"error,omitempty"`
+	// RetryInMs is the rest of the backoff after Error.
+	RetryInMs   int64 `json:"retry_in_ms,omitempty"`
+	SymbolCount int   `json:"symbol_count"`
+	LatencyMs   int64 `json:"latency_ms"`
 }
 
 // PairStatus is a pair's price, which is chain.NoPrice for an abstention, and its inputs.
 type PairStatus struct {
-	Pair   string        `json:"pair"`
-	Price  chain.Price   `json:"price"`
-	Quotes []QuoteStatus `json:"quotes"`
+	Pair    string      `json:"pair"`
+	Price   chain.Price `json:"price"`
+	Outcome Outcome     `json:"outcome"`
+	// SurvivedFailures is the number of vendors, whichever they are, whose outage leaves the pair priced.
+	SurvivedFailures int `json:"survived_failures"`
+	// DependsOn names the first source of each vendor whose outage alone takes the price away.
+	DependsOn []string      `json:"depends_on,omitempty"`
+	Quotes    []QuoteStatus `json:"quotes"`
 }
 
 // QuoteStatus is one source's quote, after inversion and conversion.
@@ -40,102 +51,105 @@ type QuoteStatus struct {
 	Symbol string      `json:"symbol"`
 	Price  chain.Price `json:"price"`
 	State  State       `json:"state"`
-	// AgeMs counts from the start of the poll that returned the quote.
+	// AgeMs counts from the start of the poll that returned the quote, or from a stream's last confirmation.
 	AgeMs *int64 `json:"age_ms"`
 	// LastChangeMs is an upper bound on the time since the quote changed, and nil if it has not.
 	LastChangeMs *int64 `json:"last_change_ms"`
 }
 
-// Inspect runs a feed of its own until every source has answered and no quote of pairs still
-// awaits a change, or until ctx ends.
-func Inspect(ctx context.Context, config Config, options Options, pairs []string) (Inspection, error) {
+// Inspect explains the last sample, for all pairs of SetPairs. Polls are timed for samples, so a
+// view between two would show expired quotes. Without a recent sample, it shows the present.
+func (f *Feed) Inspect() Inspection {
+	f.mutex.Lock()
+	now, shown := time.Now(), f.lastSample
+	if shown == nil || now.Sub(shown.takenAt) > 2*f.schedule.period {
+		shown = f.takeSnapshot(now, false)
+	}
+	inspection := Inspection{AgeMs: now.Sub(shown.takenAt).Milliseconds(), Sources: shown.sources, Warnings: slices.Clone(f.plan.warnings)}
+	if f.reloadError != nil {
+		inspection.Warnings = append(inspection.Warnings, fmt.Sprintf("the last reload failed, so an earlier policy is in effect: %v", f.reloadError))
+	}
+	f.mutex.Unlock()
+	inspection.Warnings = append(inspection.Warnings, shown.listConversionWarnings()...)
+	failures := newFailureAnalysis(shown)
+	for _, planned := range shown.plan.pairs {
+		inspection.Pairs = append(inspection.Pairs, failures.describePair(planned))
+	}
+	return inspection
+}
+
+// Probe runs a feed of its own until every source has answered and every quote of shownPairs has been
+// seen to change, or until ctx ends. otherPairs are the network's remaining pairs.
+func Probe(ctx context.Context, config Config, options Options, shownPairs, otherPairs []string) (Inspection, error) {
 	f, err := New(config, options)
 	if err != nil {
 		return Inspection{}, err
 	}
+	f.SetPairs(slices.Concat(shownPairs, otherPairs))
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running.Go(func() { f.Run(ctx) })
-	interval := min(maxInspectionInterval, options.Period)
+	interval := min(maxProbeInterval, options.Period)
 	for {
 		f.ExpectSample(time.Now().Add(interval))
 		ctxtime.Sleep(ctx, interval)
-		if inspection := f.inspectPairs(pairs); ctx.Err() != nil || inspection.isSettled() {
+		if inspection, _ := f.Inspect().SelectPairs(shownPairs); ctx.Err() != nil || inspection.isSettled() {
 			return inspection, nil
 		}
 	}
 }
 
-func (i *Inspection) isSettled() bool {
+// SelectPairs returns i with only the given pairs, in their order, and whether it has them all.
+func (i Inspection) SelectPairs(pairs []string) (Inspection, bool) {
+	statuses := make(map[string]PairStatus, len(i.Pairs))
+	for _, status := range i.Pairs {
+		statuses[status.Pair] = status
+	}
+	i.Pairs = nil
+	for _, pair := range pairs {
+		if status, ok := statuses[pair]; ok {
+			i.Pairs = append(i.Pairs, status)
+		}
+	}
+	return i, len(i.Pairs) == len(pairs)
+}
+
+func (i Inspection) isSettled() bool {
 	for _, pair := range i.Pairs {
 		for _, status := range pair.Quotes {
-			if status.State == StateExpired || status.State == StateUnchanged || status.State == StateStaleTimestamp {
+			if status.State == StateExpired || status.State == StateUnchanged {
 				return false
 			}
+		}
+		if pair.Outcome == OutcomeNoLiveQuote && slices.ContainsFunc(pair.Quotes, func(status QuoteStatus) bool { return status.State == StateQuiet }) {
+			return false
 		}
 	}
 	return true
 }
 
-// Check returns an error if a source is not live or a pair has no price.
-func (i *Inspection) Check() error {
-	failedCount, abstainedCount := 0, 0
-	for _, status := range i.Sources {
-		if status.State != StateLive {
-			failedCount++
-		}
-	}
+// ListUnpricedPairs omits the pairs that are outside their trading hours.
+func (i Inspection) ListUnpricedPairs() (pairs []string) {
 	for _, status := range i.Pairs {
-		if status.Price == chain.NoPrice {
-			abstainedCount++
+		if status.Outcome != OutcomePriced && status.Outcome != OutcomeClosed {
+			pairs = append(pairs, status.Pair)
 		}
 	}
-	if failedCount+abstainedCount == 0 {
-		return nil
-	}
-	return fmt.Errorf("%d of %d sources are not live, and %d of %d pairs have no price", failedCount, len(i.Sources), abstainedCount, len(i.Pairs))
+	return pairs
 }
 
-// inspectPairs evaluates pairs as Sample does, without an effect on metrics or on the poll schedule.
-func (f *Feed) inspectPairs(pairs []string) Inspection {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	now := time.Now()
-	current := f.newSampler(pairs, now)
-	var inspection Inspection
-	for index, polled := range f.sources {
-		status := SourceStatus{
-			Name:        polled.Name,
-			State:       current.sourceStates[index],
-			SymbolCount: len(polled.table.quotes),
-			LatencyMs:   polled.history.latency.Milliseconds(),
-		}
-		if polled.failure != nil {
-			status.Error = polled.failure.message
-		}
-		inspection.Sources = append(inspection.Sources, status)
-	}
-	for index, pair := range pairs {
-		status := PairStatus{Pair: pair}
-		status.Price = current.computePrice(&f.plans[index], func(planned *input, evaluated pairQuote, state State) {
-			polled := f.sources[planned.sourceIndex]
-			symbol := polled.symbols[planned.symbolIndex].name
-			quoteStatus := QuoteStatus{Source: polled.Name, Symbol: symbol, Price: evaluated.toPrice(), State: state}
-			if history := polled.table.quotes[symbol]; history != nil {
-				quoteStatus.AgeMs, quoteStatus.LastChangeMs = getAgeMs(now, history.polledAt), getAgeMs(now, history.priceChange.after)
-			}
-			status.Quotes = append(status.Quotes, quoteStatus)
-		})
-		inspection.Pairs = append(inspection.Pairs, status)
-	}
-	return inspection
+// ListFailedSources returns the sources that are neither live nor closed.
+func (i Inspection) ListFailedSources() []SourceStatus {
+	return slices.DeleteFunc(slices.Clone(i.Sources), func(status SourceStatus) bool { return status.State == StateLive || status.State == StateClosed })
 }
 
-func getAgeMs(now, instant time.Time) *int64 {
-	if instant.IsZero() {
+// Check returns an error if a source has failed or an open pair has no price.
+func (i Inspection) Check() error {
+	failedCount, unpricedCount := len(i.ListFailedSources()), len(i.ListUnpricedPairs())
+	if failedCount+unpricedCount == 0 {
 		return nil
 	}
-	return new(now.Sub(instant).Milliseconds())
+	return fmt.Errorf("%d of %d sources are not live, and %d of %d pairs have no price", failedCount, len(i.Sources), unpricedCount, len(i.Pairs))
 }

@@ -4,61 +4,87 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
+// unitPrefixPattern matches the prefixes of 1000SATSUSDT and 1MBABYDOGEUSDT.
+var unitPrefixPattern = regexp.MustCompile(`^(?i)(100+|1M)$`)
+
 // route says how one source prices one pair.
 type route struct {
-	symbol     string
-	isInverted bool
-	convertVia string
+	symbol         string
+	unitMultiplier float64
+	isInverted     bool
+	convertVia     string
 }
 
 // symbolMapping translates pairs to one source's symbols.
 type symbolMapping struct {
-	format         string
-	convertVia     string
-	isIncluded     map[string]bool
-	isExcluded     map[string]bool
-	explicitRoutes map[string]route
+	format string
+	// At most one of impliedBase and impliedQuote is set, if format omits that currency.
+	impliedBase, impliedQuote string
+	convertVia                string
+	isIncluded, isExcluded    map[string]bool
+	explicitRoutes            map[string]route
 }
 
-func newSymbolMapping(config *SourceConfig) (*symbolMapping, error) {
-	mapping := &symbolMapping{format: config.SymbolFormat, explicitRoutes: map[string]route{}}
-	upperCaseFormat := strings.ToUpper(config.SymbolFormat)
-	if !strings.Contains(upperCaseFormat, "{BASE}") || !strings.Contains(upperCaseFormat, "{QUOTE}") ||
-		strings.ContainsAny(mapping.formatSymbol("A-B"), "{}") {
-		return nil, fmt.Errorf("symbol_format is %.50q, expected {BASE} and {QUOTE}, or {base} and {quote}", config.SymbolFormat)
-	}
-	var err error
-	if mapping.isIncluded, err = parsePairSet("pairs", config.Pairs); err != nil {
+// newSymbolMapping takes a policy whose Symbols has normalized keys.
+func newSymbolMapping(format *ResponseFormat, policy *SourcePolicy) (*symbolMapping, error) {
+	mapping := &symbolMapping{format: format.SymbolFormat, explicitRoutes: map[string]route{}}
+	err := mapping.setImpliedCurrency(format.ImpliedCurrency)
+	if err != nil {
 		return nil, err
 	}
-	if mapping.isExcluded, err = parsePairSet("exclude_pairs", config.ExcludePairs); err != nil {
+	if mapping.isIncluded, err = parsePairSet("pairs", policy.Pairs); err != nil {
 		return nil, err
 	}
-	if mapping.convertVia, err = parseOptionalPair("convert_via", config.ConvertVia); err != nil {
+	if mapping.isExcluded, err = parsePairSet("exclude_pairs", policy.ExcludePairs); err != nil {
 		return nil, err
 	}
-	for _, pair := range slices.Sorted(maps.Keys(config.Symbols)) {
-		if err := mapping.addRoute(pair, config.Symbols[pair]); err != nil {
-			return nil, fmt.Errorf("symbols.%.50q: %w", pair, err)
+	if mapping.convertVia, err = parseOptionalPair("convert_via", policy.ConvertVia); err != nil {
+		return nil, err
+	}
+	for _, pair := range slices.Sorted(maps.Keys(policy.Symbols)) {
+		if err := mapping.addRoute(pair, policy.Symbols[pair]); err != nil {
+			return nil, fmt.Errorf("symbols.%q: %w", pair, err)
 		}
 	}
 	return mapping, nil
 }
 
+func (m *symbolMapping) setImpliedCurrency(currency string) error {
+	upperCaseFormat := strings.ToUpper(m.format)
+	hasBase, hasQuote := strings.Contains(upperCaseFormat, "{BASE}"), strings.Contains(upperCaseFormat, "{QUOTE}")
+	currency = strings.ToUpper(strings.TrimSpace(currency))
+	switch _, err := chain.NormalizePair(currency + "-X"); {
+	case !hasBase && !hasQuote || strings.ContainsAny(m.formatSymbol("A-B"), "{}"):
+		return fmt.Errorf("symbol_format is %.50q, expected {BASE} and {QUOTE}, or {base} and {quote}", m.format)
+	case hasBase && hasQuote && currency != "":
+		return fmt.Errorf("implied_currency is set, but symbol_format %.50q has both currencies", m.format)
+	case hasBase && hasQuote:
+	case err != nil:
+		return fmt.Errorf("symbol_format is %.50q, so implied_currency must name the other currency, such as \"USD\"", m.format)
+	case hasBase:
+		m.impliedQuote = currency
+	default:
+		m.impliedBase = currency
+	}
+	return nil
+}
+
 // addRoute accepts a mapping only if its currencies multiply out to those of the pair.
 func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
-	pair, err := chain.NormalizePair(pair)
-	if err != nil {
-		return err
+	if m.isExcluded[pair] {
+		return fmt.Errorf("%s is also in exclude_pairs", pair)
 	}
-	if _, isDuplicate := m.explicitRoutes[pair]; isDuplicate || m.isExcluded[pair] {
-		return fmt.Errorf("%s is already in symbols or exclude_pairs", pair)
+	if !(config.UnitMultiplier >= 0) || math.IsInf(config.UnitMultiplier, 0) {
+		return fmt.Errorf("unit_multiplier is %v, expected a positive number", config.UnitMultiplier)
 	}
 	convertVia, err := parseOptionalPair("convert_via", config.ConvertVia)
 	if err != nil {
@@ -73,25 +99,38 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 		return fmt.Errorf("currency mismatch: convert_via %s cannot convert a third currency to the quote currency of %s", convertVia, pair)
 	}
 	if config.Invert {
-		base, quote := splitPair(expectedMarket)
-		expectedMarket = quote + "-" + base
+		expectedMarket = invertPair(expectedMarket)
 	}
 	expectedSymbol := m.formatSymbol(expectedMarket)
 	symbol := cmp.Or(config.Symbol, expectedSymbol)
+	prefixMultiplier := parseUnitPrefix(symbol, expectedSymbol)
 	switch {
 	case market != "" && market != expectedMarket:
 		return fmt.Errorf("currency mismatch: market is %s, but %s needs %s; check invert and convert_via", market, pair, expectedMarket)
-	case market == "" && !strings.EqualFold(symbol, expectedSymbol):
+	case (market == "" || config.Symbol == "") && !m.canSpell(expectedMarket):
+		return fmt.Errorf("currency mismatch: %s needs the market %s, which does not fit implied_currency; check invert and convert_via", pair, expectedMarket)
+	case market != "" || prefixMultiplier != 0:
+	case !strings.EqualFold(symbol, expectedSymbol):
 		return fmt.Errorf("currency mismatch: symbol is %.50q, but %s needs %q; check invert and convert_via, or state the symbol's currencies in market",
 			symbol, pair, expectedSymbol)
-	case market == "":
+	default:
 		symbol = expectedSymbol
 	}
-	m.explicitRoutes[pair] = route{symbol, config.Invert, convertVia}
+	m.explicitRoutes[pair] = route{symbol, cmp.Or(config.UnitMultiplier, prefixMultiplier, 1), config.Invert, convertVia}
 	return nil
 }
 
-// findRoute returns false if the source must not price pair.
+// parseUnitPrefix returns 0 unless symbol is plainSymbol after a number of units.
+func parseUnitPrefix(symbol, plainSymbol string) float64 {
+	prefix, ok := strings.CutSuffix(strings.ToUpper(symbol), strings.ToUpper(plainSymbol))
+	if !ok || !unitPrefixPattern.MatchString(prefix) {
+		return 0
+	}
+	multiplier, _ := strconv.ParseFloat(strings.Replace(prefix, "M", "e6", 1), 64)
+	return multiplier
+}
+
+// findRoute returns false if the source must not or cannot price pair.
 func (m *symbolMapping) findRoute(pair string) (route, bool) {
 	if explicit, ok := m.explicitRoutes[pair]; ok {
 		return explicit, true
@@ -99,10 +138,15 @@ func (m *symbolMapping) findRoute(pair string) (route, bool) {
 	if m.isExcluded[pair] || len(m.isIncluded) > 0 && !m.isIncluded[pair] {
 		return route{}, false
 	}
-	if market, ok := findMarket(pair, m.convertVia); ok {
-		return route{symbol: m.formatSymbol(market), convertVia: m.convertVia}, true
+	found, market := route{unitMultiplier: 1}, pair
+	if converted, ok := findMarket(pair, m.convertVia); ok {
+		found.convertVia, market = m.convertVia, converted
 	}
-	return route{symbol: m.formatSymbol(pair)}, true
+	if !m.canSpell(market) {
+		found.isInverted, market = true, invertPair(market)
+	}
+	found.symbol = m.formatSymbol(market)
+	return found, m.canSpell(market)
 }
 
 func (m *symbolMapping) listConversionPairs() []string {
@@ -112,6 +156,11 @@ func (m *symbolMapping) listConversionPairs() []string {
 	}
 	slices.Sort(pairs)
 	return slices.DeleteFunc(slices.Compact(pairs), func(pair string) bool { return pair == "" })
+}
+
+func (m *symbolMapping) canSpell(market string) bool {
+	base, quote := splitPair(market)
+	return cmp.Or(m.impliedBase, base) == base && cmp.Or(m.impliedQuote, quote) == quote
 }
 
 func (m *symbolMapping) formatSymbol(market string) string {
@@ -133,6 +182,11 @@ func findMarket(pair, convertVia string) (string, bool) {
 func splitPair(pair string) (base, quote string) {
 	base, quote, _ = strings.Cut(pair, "-")
 	return base, quote
+}
+
+func invertPair(pair string) string {
+	base, quote := splitPair(pair)
+	return quote + "-" + base
 }
 
 func parseOptionalPair(field, pair string) (string, error) {

@@ -1,8 +1,11 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
-	"math"
+	"hash/maphash"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,21 +21,29 @@ const (
 	maxSymbolBytes = 128
 	// maxContainerCount bounds the recursion of gjson.Valid, which has no depth limit.
 	maxContainerCount = 200_000
+	// maxErrorBytes spares large responses the search for the conventional error keys.
+	maxErrorBytes = 4 << 10
+	// maxUnixSeconds is in the year 5138. In milliseconds it is 1973, so the unit of a timestamp is unambiguous.
+	maxUnixSeconds = 1e11
 )
 
-// entry is one quote of a response.
+var (
+	rateLimitPattern = regexp.MustCompile(`(?i)\b429\b|too many requests|rate.?limit`)
+	fingerprintSeed  = maphash.MakeSeed()
+)
+
+// entry is one quote of a response or a stream.
 type entry struct {
-	// symbol aliases the response body.
+	// symbol may alias the response body.
 	symbol string
-	price  chain.Price
-	// timestamp has the vendor's unit and origin: only its order matters.
-	timestamp float64
+	// bid equals ask if the source has a single price. FX brokers also quote a bid slightly above the ask.
+	bid, ask float64
+	// activity is a hash of the sizes or volumes.
+	activity uint64
+	// timestamp is zero if the source has none.
+	timestamp time.Time
 	// dropReason is empty for a valid quote.
 	dropReason State
-}
-
-func (f *ResponseFormat) hasTimestamps() bool {
-	return f.TimestampPath != "" || f.ResponseTimestampPath != ""
 }
 
 // parseEntries appends the quotes in body to entries.
@@ -58,11 +69,15 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 			timestampValue = value.Get(f.TimestampPath)
 		}
 		if name := getText(symbol); name != "" && len(name) <= maxSymbolBytes {
-			entries = append(entries, f.parseEntry(name, getText(selectPath(value, f.PricePath)), getText(timestampValue)))
+			entries = append(entries, f.parseEntry(name, value, getText(timestampValue)))
 		}
 		return len(entries) <= maxEntryCount
 	})
-	switch {
+	switch isError := f.isErrorBody(root, entries); {
+	case isError && rateLimitPattern.MatchString(text[:min(len(text), maxErrorBytes)]):
+		return nil, &pollError{reason: "rate_limited", message: "response reports a rate limit", retryAfter: defaultRetryAfter}
+	case isError:
+		return nil, &pollError{reason: "vendor_error", message: "response reports an error"}
 	case len(entries) == 0:
 		return nil, &pollError{reason: "malformed", message: fmt.Sprintf("response has no entries at quotes_path %q and symbol_path %q", f.QuotesPath, f.SymbolPath)}
 	case len(entries) > maxEntryCount:
@@ -71,39 +86,79 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 	return entries, nil
 }
 
-func (f *ResponseFormat) parseEntry(symbol, priceText, timestampText string) entry {
-	price, err := chain.ParsePrice(priceText)
-	if err != nil {
-		return entry{symbol: symbol, dropReason: classifyInvalidPrice(priceText)}
+// isErrorBody recognizes an error that arrives with status 200. The keys error and code count only
+// in a response without quotes, because vendors also use them for warnings and for success.
+func (f *ResponseFormat) isErrorBody(root gjson.Result, entries []entry) bool {
+	if f.ErrorPath != "" && hasContent(root.Get(f.ErrorPath)) {
+		return true
 	}
-	if !f.hasTimestamps() {
-		return entry{symbol: symbol, price: price}
+	if len(root.Raw) > maxErrorBytes {
+		return false
 	}
-	timestamp, ok := parseTimestamp(timestampText)
-	if !ok {
-		return entry{symbol: symbol, dropReason: StateInvalidTimestamp}
-	}
-	return entry{symbol: symbol, price: price, timestamp: timestamp}
+	hasQuotes := slices.ContainsFunc(entries, func(parsed entry) bool { return parsed.dropReason == "" })
+	return root.Get("status").Str == "error" || !hasQuotes && (hasContent(root.Get("error")) || hasContent(root.Get("code")))
 }
 
-func classifyInvalidPrice(text string) State {
+func hasContent(value gjson.Result) bool {
+	return !slices.Contains([]string{"", "null", "false", "0", `"0"`, `""`, "[]", "{}"}, strings.Join(strings.Fields(value.Raw), ""))
+}
+
+func (f *ResponseFormat) parseEntry(symbol string, value gjson.Result, timestampText string) entry {
+	parsed := entry{symbol: symbol}
+	var bidValue gjson.Result
+	if f.BidPath != "" {
+		bidValue = value.Get(f.BidPath)
+	}
+	if bidValue.Exists() {
+		var askReason State
+		parsed.bid, parsed.dropReason = parseValue(getText(bidValue))
+		parsed.ask, askReason = parseValue(getText(value.Get(f.AskPath)))
+		parsed.dropReason = cmp.Or(parsed.dropReason, askReason)
+	} else {
+		parsed.bid, parsed.dropReason = parseValue(getText(selectPath(value, f.PricePath)))
+		parsed.ask = parsed.bid
+	}
+	for _, path := range f.ActivityPaths {
+		parsed.activity = parsed.activity*31 + maphash.String(fingerprintSeed, value.Get(path).Raw)
+	}
+	if f.TimestampPath != "" || f.ResponseTimestampPath != "" {
+		if parsed.timestamp = parseTimestamp(timestampText); parsed.timestamp.IsZero() {
+			parsed.dropReason = cmp.Or(parsed.dropReason, StateInvalidTimestamp)
+		}
+	}
+	return parsed
+}
+
+// parseValue returns a price, or the reason for dropping it.
+func parseValue(text string) (float64, State) {
+	if price, err := chain.ParsePrice(text); err == nil {
+		return price.Float64(), ""
+	}
 	switch value, err := strconv.ParseFloat(text, 64); {
 	case err == nil && value <= 0:
-		return StateNotPositive
+		return 0, StateNotPositive
 	case value > 0 && (value < minValue || value > maxValue):
-		return StateOutOfRange
+		return 0, StateOutOfRange
 	default:
-		return StateUnparsable
+		return 0, StateUnparsable
 	}
 }
 
-// parseTimestamp accepts a number in any unit, or RFC 3339 text.
-func parseTimestamp(text string) (float64, bool) {
-	if number, err := strconv.ParseFloat(text, 64); err == nil {
-		return number, number > 0 && !math.IsInf(number, 0)
+// parseTimestamp accepts RFC 3339 text, or Unix time in seconds, milliseconds, microseconds or
+// nanoseconds. It returns the zero time for anything else.
+func parseTimestamp(text string) time.Time {
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		instant, _ := time.Parse(time.RFC3339, text)
+		return instant
 	}
-	instant, err := time.Parse(time.RFC3339, text)
-	return float64(instant.UnixMicro()), err == nil
+	if !(seconds > 0 && seconds < maxUnixSeconds*1e9) {
+		return time.Time{}
+	}
+	for seconds >= maxUnixSeconds {
+		seconds /= 1000
+	}
+	return time.UnixMicro(int64(seconds * 1e6))
 }
 
 func selectPath(value gjson.Result, path string) gjson.Result {

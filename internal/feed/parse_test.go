@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pico-markets/oracle/chain"
 )
 
 // Each response has every field that the vendor documents.
 var presetResponses = map[string]string{
-	"binance": `[{"symbol":"ETHBTC","price":"0.03750000"},{"symbol":"BTCUSDT","price":"104321.57000000"}]`,
+	"binance": `[{"symbol":"ETHBTC","bidPrice":"0.03750000","bidQty":"431.00000000","askPrice":"0.03751000","askQty":"9.00000000"},
+		{"symbol":"BTCUSDT","bidPrice":"104320.00000000","bidQty":"2.00000000","askPrice":"104322.10000000","askQty":"1.00000000"}]`,
 	"kraken": `{"error":[],"result":{"BTC/USDT":{"a":["104322.10000","1","1.000"],"b":["104320.00000","2","2.000"],"c":["104321.57000","0.00067643"],
 		"v":["4083.67","4412.73"],"p":["104001.1","103950.2"],"t":[34619,38907],"l":["103000.3","102900.3"],"h":["105000.0","105000.0"],"o":"103500.8"}}}`,
 	"okx": `{"code":"0","msg":"","data":[{"instType":"SPOT","instId":"BTC-USDT","last":"104321.57","lastSz":"0.1","askPx":"104322.1","askSz":"11",
@@ -21,21 +20,26 @@ var presetResponses = map[string]string{
 
 func TestPresetsReadTheVendorsResponses(t *testing.T) {
 	for name, body := range presetResponses {
-		compiled, err := (&Config{Sources: []SourceConfig{{Preset: name}}}).compile()
+		f, err := New(Config{Sources: []SourceConfig{{Preset: name}}}, Options{Period: time.Second})
 		require.NoError(t, err)
-		entries, failure := compiled.sources[0].parseEntries(nil, []byte("\ufeff"+body))
+		entries, failure := f.sources[0].config.parseEntries(nil, []byte("\ufeff"+body))
 		require.Nil(t, failure, name)
-		found, _ := compiled.sources[0].mapping.findRoute("BTC-USDT")
+		found, _ := f.settings.sources[0].mapping.findRoute("BTC-USDT")
 		last := entries[len(entries)-1]
-		require.Equal(t, []string{found.symbol, "104321.57"}, []string{last.symbol, last.price.String()}, name)
+		require.Equal(t, []any{found.symbol, 104320.0, 104322.1}, []any{last.symbol, last.bid, last.ask}, name)
+		require.NotZero(t, last.activity, name)
 	}
 }
 
 func TestErrorBodiesFailThePoll(t *testing.T) {
 	for _, test := range []struct{ preset, body, reason string }{
-		{"binance", `{"code":-1121,"msg":"Invalid symbol."}`, "malformed"},
-		{"kraken", `{"error":["EGeneral:Too many requests"]}`, "malformed"},
-		{"okx", `{"code":"50011","msg":"Too Many Requests","data":[]}`, "malformed"},
+		{"binance", `{"code":-1121,"msg":"Invalid symbol."}`, "vendor_error"},
+		{"kraken", `{"error":["EGeneral:Too many requests"]}`, "rate_limited"},
+		{"kraken", `{"error":["EService:Unavailable"]}`, "vendor_error"},
+		{"", `{"error":["EGeneral:Too many requests"]}`, "rate_limited"},
+		{"", `{"code": 429, "message": "You have run out of API credits", "status": "error"}`, "rate_limited"},
+		{"", `{"code": 401, "status": "error"}`, "vendor_error"},
+		{"okx", `{"code":"50011","msg":"Too Many Requests","data":[]}`, "rate_limited"},
 		{"binance", `[{"symbol":"BTCUSDT","price":"104321.57"},{"symbol":"ETHUSDT","price":"3`, "malformed"},
 		{"binance", ``, "malformed"},
 		{"binance", strings.Repeat("[", maxContainerCount+1), "too_large"},
@@ -45,6 +49,14 @@ func TestErrorBodiesFailThePoll(t *testing.T) {
 		_, failure := format.parseEntries(nil, []byte(test.body))
 		require.NotNil(t, failure, "%.80s", test.body)
 		require.Equal(t, test.reason, failure.reason, "%.80s", test.body)
+	}
+}
+
+func TestErrorPathFailsThePollUnlessItIsEmpty(t *testing.T) {
+	for value, isError := range map[string]bool{`0`: false, `"0"`: false, `null`: false, `[ ]`: false, `false`: false, `1008`: true, `"failed"`: true} {
+		format := ResponseFormat{QuotesPath: "data", ErrorPath: "status.error_code"}
+		_, failure := format.parseEntries(nil, []byte(`{"code": 200, "status": {"error_code": `+value+`}, "data": {"A": 1}}`))
+		require.Equal(t, isError, failure != nil, value)
 	}
 }
 
@@ -69,14 +81,13 @@ func FuzzParseEntries(f *testing.F) {
 		for _, format := range []ResponseFormat{presets["binance"].format, presets["kraken"].format, presets["okx"].format, {}} {
 			entries, failure := format.parseEntries(nil, body)
 			require.Equal(t, failure != nil, len(entries) == 0)
-			table, now := quoteTable{maxUnchanged: time.Minute, quotes: map[string]*quote{}}, time.Now()
+			table, now := quoteTable{quotes: map[string]*quote{}}, time.Now()
 			table.applyResponse(entries, now)
 			table.applyResponse(entries, now.Add(time.Second))
 			for _, parsed := range entries {
-				require.Equal(t, parsed.dropReason == "", parsed.price >= chain.MinPrice && parsed.price <= chain.MaxPrice)
-				current := table.readQuote(parsed.symbol, true)
-				require.NotEqual(t, StateLive, current.getState(now.Add(time.Second)), "a repeated response made a quote live")
+				require.True(t, parsed.dropReason != "" || min(parsed.bid, parsed.ask) >= minValue && max(parsed.bid, parsed.ask) <= maxValue)
 			}
+			require.Zero(t, table.changes.changeCount, "a repeated response counted as a change")
 		}
 	})
 }

@@ -1,67 +1,144 @@
 package feed
 
-import "slices"
+import (
+	"maps"
+	"slices"
+	"time"
+)
 
-// pairPlan lists the quotes whose median is a pair's price.
-type pairPlan struct{ inputs []input }
+// plan resolves the settings for a set of pairs. It is immutable.
+type plan struct {
+	pairs   []*pairPlan
+	indexes map[string]int
+	// conversions are the convert_via pairs, from unconverted quotes only, so that they cannot form a cycle.
+	conversions []*pairPlan
+	// sourceInputs is indexed by source.
+	sourceInputs [][]*input
+	inputCount   int
+	warnings     []string
+}
 
+// pairPlan lists the quotes that vote on a pair's price.
+type pairPlan struct {
+	pair       string
+	inputs     []*input
+	minSources int
+	// maxRatio bounds the ratio of two quotes that agree.
+	maxRatio float64
+	hours    *tradingHours
+}
+
+// input is one source's way to price one pair.
 type input struct {
-	sourceIndex int
-	// symbolIndex is an index of the source's symbols and readings.
-	symbolIndex int
-	isInverted  bool
-	conversion  *pairPlan
+	route
+	// readingIndex is an index of snapshot.readings, and conversionIndex of plan.conversions, or -1.
+	readingIndex, conversionIndex int
+	sourceIndex                   int
+	isStream                      bool
+	vendor                        vendorSet
+	// The mutex of the source's table guards quote.
+	quote *quote
+	// hasPeggedMarket describes the symbol's market, which for a converted pair is not the pair itself.
+	hasPeggedMarket        bool
+	limits                 QuoteLimits
+	pairHours, sourceHours *tradingHours
 }
 
-type plannedSymbol struct {
-	name string
-	// isPegged describes the symbol's market, which for a converted pair is not the pair itself.
-	isPegged bool
+func (i *input) isClosed(now time.Time) bool {
+	return i.pairHours.isClosed(now) || i.sourceHours.isClosed(now)
 }
 
-// SetPairs prepares the symbol mapping of pairs, which must be normalized. Sample does the same,
-// on the caller's time, whenever its pairs differ from the last ones.
+// SetPairs selects the pairs, which must be normalized, and subscribes the streams to them. Sample
+// adds any others that it is asked for.
 func (f *Feed) SetPairs(pairs []string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.planPairs(pairs)
+	if !slices.Equal(pairs, f.plan.listPairs()) {
+		f.planPairs(pairs)
+	}
 }
 
+func (p *plan) listPairs() []string {
+	pairs := make([]string, len(p.pairs))
+	for index, planned := range p.pairs {
+		pairs[index] = planned.pair
+	}
+	return pairs
+}
+
+// planPairs replaces f.plan, and requires f.mutex.
 func (f *Feed) planPairs(pairs []string) {
-	if slices.Equal(pairs, f.pairs) {
-		return
+	p := &plan{indexes: map[string]int{}, sourceInputs: make([][]*input, len(f.sources))}
+	isUsed := map[string]bool{}
+	for _, pair := range pairs {
+		if _, isDuplicate := p.indexes[pair]; !isDuplicate {
+			p.indexes[pair] = len(p.pairs)
+			p.pairs = append(p.pairs, f.planPair(p, pair, true, isUsed))
+		}
 	}
-	for _, polled := range f.sources {
-		polled.symbols = polled.symbols[:0]
+	p.warnings = f.settings.warnings
+	if len(pairs) > 0 {
+		p.warnings = slices.Concat(p.warnings, f.settings.listUnusedEntries(isUsed))
 	}
-	f.pairs, f.plans = slices.Clone(pairs), make([]pairPlan, len(pairs))
-	conversions := map[string]*pairPlan{}
-	for index, pair := range pairs {
-		f.plans[index] = f.planPair(pair, conversions)
+	for _, warning := range p.warnings {
+		if f.plan == nil || !slices.Contains(f.plan.warnings, warning) {
+			f.logger.Warn("price source configuration", "warning", warning)
+		}
 	}
-	for _, polled := range f.sources {
-		polled.updateReadings()
+	for index, planned := range f.sources {
+		planned.attachInputs(p.sourceInputs[index])
 	}
+	f.plan = p
 }
 
-// planPair leaves out converted quotes if conversions is nil, so conversions cannot form a cycle.
-func (f *Feed) planPair(pair string, conversions map[string]*pairPlan) pairPlan {
-	inputs := make([]input, 0, len(f.sources))
-	for index, polled := range f.sources {
-		found, ok := polled.mapping.findRoute(pair)
-		if !ok || found.convertVia != "" && conversions == nil {
+// planPair adds the names that configuration entries may refer to to isUsed.
+func (f *Feed) planPair(p *plan, pair string, canConvert bool, isUsed map[string]bool) *pairPlan {
+	s, policy := f.settings, f.settings.pairs[pair]
+	limits := policy.inherit(s.limits)
+	planned := &pairPlan{pair: pair, minSources: limits.MinSources, maxRatio: 1 + limits.MaxDisagreementBps/1e4, hours: s.schedules[policy.Schedule]}
+	isUsed[pair] = true
+	for index, settings := range s.sources {
+		found, ok := settings.mapping.findRoute(pair)
+		if !ok || found.convertVia != "" && !canConvert {
 			continue
 		}
-		isPegged := f.settings.isPegged[pair]
+		added := &input{
+			route: found, conversionIndex: -1, sourceIndex: index, isStream: f.sources[index].client != nil, vendor: settings.vendor, hasPeggedMarket: s.isPegged[pair],
+			limits: policy.QuoteLimits.inherit(settings.limits).inherit(s.limits.QuoteLimits), pairHours: planned.hours, sourceHours: settings.hours,
+		}
 		if found.convertVia != "" {
-			if conversions[found.convertVia] == nil {
-				conversions[found.convertVia] = new(f.planPair(found.convertVia, nil))
+			added.conversionIndex = slices.IndexFunc(p.conversions, func(conversion *pairPlan) bool { return conversion.pair == found.convertVia })
+			if added.conversionIndex < 0 {
+				added.conversionIndex = len(p.conversions)
+				p.conversions = append(p.conversions, f.planPair(p, found.convertVia, false, isUsed))
 			}
 			market, _ := findMarket(pair, found.convertVia)
-			isPegged = f.settings.isPegged[market] || isPegged && f.settings.isPegged[found.convertVia]
+			added.hasPeggedMarket = s.isPegged[market] || s.isPegged[pair] && s.isPegged[found.convertVia]
 		}
-		inputs = append(inputs, input{index, len(polled.symbols), found.isInverted, conversions[found.convertVia]})
-		polled.symbols = append(polled.symbols, plannedSymbol{found.symbol, isPegged})
+		added.readingIndex = p.inputCount
+		p.inputCount++
+		planned.inputs, p.sourceInputs[index] = append(planned.inputs, added), append(p.sourceInputs[index], added)
 	}
-	return pairPlan{inputs}
+	return planned
+}
+
+// attachInputs binds inputs to the source's quotes, whose history outlives a change of plan.
+func (s *source) attachInputs(inputs []*input) {
+	symbols := make([]string, len(inputs))
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	s.table.planNumber++
+	s.plannedQuotes = s.plannedQuotes[:0]
+	for index, planned := range inputs {
+		planned.quote, symbols[index] = s.table.getQuote(planned.symbol), planned.symbol
+		if planned.quote.planNumber != s.table.planNumber {
+			planned.quote.planNumber, s.plannedQuotes = s.table.planNumber, append(s.plannedQuotes, planned.quote)
+		}
+	}
+	if s.client != nil {
+		maps.DeleteFunc(s.table.quotes, func(_ string, q *quote) bool { return q.planNumber != s.table.planNumber })
+		s.table.listedCount = len(s.table.quotes)
+		slices.Sort(symbols)
+		s.client.SetSymbols(slices.Compact(symbols))
+	}
 }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,119 +9,159 @@ import (
 
 var minValue, maxValue = chain.MinPrice.Float64(), chain.MaxPrice.Float64()
 
-// sampler evaluates plans at one instant, while Feed.mutex is held.
-type sampler struct {
-	feed *Feed
-	now  time.Time
-	// sourceStates is StateLive for each source with a recent, successful last poll.
-	sourceStates     [maxSourceCount]State
-	conversionPrices map[*pairPlan]chain.Price
+// snapshot is every planned quote at one instant. It is immutable, and determines all prices.
+type snapshot struct {
+	plan    *plan
+	takenAt time.Time
+	window  time.Duration
+	// readings is indexed by input.readingIndex, and sources like Feed.sources.
+	readings []reading
+	sources  []SourceStatus
 }
 
-func (f *Feed) newSampler(pairs []string, now time.Time) *sampler {
-	f.planPairs(pairs)
-	s := &sampler{feed: f, now: now, conversionPrices: map[*pairPlan]chain.Price{}}
-	for index, polled := range f.sources {
-		switch {
-		case polled.failure != nil:
-			s.sourceStates[index] = StateFailed
-		case now.Sub(polled.table.polledAt) > f.schedule.getMaxAge(&polled.history):
-			s.sourceStates[index] = StateExpired
-		default:
-			s.sourceStates[index] = StateLive
-		}
-	}
-	return s
-}
-
-// Sample returns the median of the live sources of each pair, or chain.NoPrice for an abstention.
-// It reads memory only.
+// Sample returns the price of each pair, or chain.NoPrice for an abstention. It reads memory only.
 func (f *Feed) Sample(pairs []string) []chain.Price {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
 	f.detectSuspension(now)
-	current := f.newSampler(pairs, now)
-	prices := make([]chain.Price, len(pairs))
-	counts := make([]stateCounts, len(f.sources))
-	for index := range pairs {
-		prices[index] = current.computePrice(&f.plans[index], func(planned *input, _ pairQuote, state State) {
-			counts[planned.sourceIndex].add(state)
-		})
+	if slices.ContainsFunc(pairs, func(pair string) bool { _, isPlanned := f.plan.indexes[pair]; return !isPlanned }) {
+		f.planPairs(slices.Concat(pairs, f.plan.listPairs()))
 	}
-	f.metrics.recordSample(prices, counts)
+	f.lastSample = f.takeSnapshot(now, true)
+	current, totals := f.lastSample.newEvaluator(0), newSampleTotals(len(f.sources))
+	prices := make([]chain.Price, len(pairs))
+	for index, pair := range pairs {
+		planned := f.plan.pairs[f.plan.indexes[pair]]
+		result := current.evaluatePair(planned, planned.minSources)
+		prices[index] = toPrice(result.value)
+		totals.addPair(planned, result, current.votes)
+		recordDissent(planned, current.votes)
+	}
+	f.metrics.recordSample(totals)
 	f.schedule.recordSample(now)
 	f.rescheduleSources()
 	return prices
 }
 
-// pairQuote is a quote in its pair's own currencies. The zero value is no quote.
-type pairQuote struct {
-	value float64
-	// exact is chain.NoPrice after arithmetic. Rounding is deferred because it would be most of a sample's cost.
-	exact chain.Price
-}
-
-func (q pairQuote) toPrice() chain.Price {
-	if q.exact != chain.NoPrice {
-		return q.exact
-	}
-	// The only value out of range is the 0 of no quote, for which the result is chain.NoPrice.
-	price, _ := chain.PriceFromFloat(q.value)
+// toPrice returns chain.NoPrice for 0, which is the only value out of range.
+func toPrice(value float64) chain.Price {
+	price, _ := chain.PriceFromFloat(value)
 	return price
 }
 
-// computePrice calls visit with each input's quote.
-func (s *sampler) computePrice(plan *pairPlan, visit func(*input, pairQuote, State)) chain.Price {
-	live := make([]pairQuote, 0, 8)
-	for index := range plan.inputs {
-		evaluated, state := s.evaluateInput(&plan.inputs[index])
-		visit(&plan.inputs[index], evaluated, state)
-		if state == StateLive {
-			live = append(live, evaluated)
+// takeSnapshot requires f.mutex. Only a sample updates the statistics that assume one snapshot per round.
+func (f *Feed) takeSnapshot(now time.Time, isSample bool) *snapshot {
+	taken := &snapshot{plan: f.plan, takenAt: now, window: f.schedule.window, readings: make([]reading, f.plan.inputCount)}
+	for index, current := range f.sources {
+		reader, status := f.describeSource(current, now)
+		current.table.mutex.Lock()
+		if isSample {
+			reader.detectPartialFreeze(f.plan.sourceInputs[index])
 		}
+		state := reader.getSourceState()
+		closedCount := 0
+		for _, planned := range f.plan.sourceInputs[index] {
+			result := reader.readQuote(planned, state)
+			if taken.readings[planned.readingIndex] = result; result.state == StateClosed {
+				closedCount++
+			}
+		}
+		status.State, status.SymbolCount = state, current.table.listedCount
+		current.table.mutex.Unlock()
+		if closedCount > 0 && closedCount == len(f.plan.sourceInputs[index]) {
+			status.State = StateClosed
+		} else if status.Error != "" {
+			status.State = StateFailed
+		}
+		taken.sources = append(taken.sources, status)
 	}
-	if len(live) < s.feed.settings.minSources {
-		return chain.NoPrice
-	}
-	slices.SortFunc(live, func(first, second pairQuote) int { return cmp.Compare(first.value, second.value) })
-	switch lower, upper := live[(len(live)-1)/2], live[len(live)/2]; {
-	case lower == upper:
-		return lower.toPrice()
-	case upper.value > lower.value*s.feed.settings.maxDisagreement:
-		return chain.NoPrice
-	default:
-		return pairQuote{value: (lower.value + upper.value) / 2}.toPrice()
+	return taken
+}
+
+// recordDissent dates the start of each quote's disagreement with most votes on its pair.
+// Feed.mutex guards quote.dissentingSince.
+func recordDissent(planned *pairPlan, votes []vote) {
+	for index, v := range votes {
+		balance := 0
+		for _, other := range votes {
+			switch {
+			case !v.canVote() || !other.canVote():
+			case max(v.value/other.value, other.value/v.value) > planned.maxRatio:
+				balance++
+			default:
+				balance--
+			}
+		}
+		if q := planned.inputs[index].quote; balance <= 0 {
+			q.dissentingSince = time.Time{}
+		} else if q.dissentingSince.IsZero() {
+			q.dissentingSince = v.changedAfter
+		}
 	}
 }
 
-// evaluateInput also returns a stale quote, for display. Only a live one may be used.
-func (s *sampler) evaluateInput(planned *input) (pairQuote, State) {
-	if state := s.sourceStates[planned.sourceIndex]; state != StateLive {
-		return pairQuote{}, state
-	}
-	current := &s.feed.sources[planned.sourceIndex].readings[planned.symbolIndex]
-	price, state := current.price, current.getState(s.now)
-	if price == chain.NoPrice {
-		return pairQuote{}, state
-	}
-	value := price.Float64()
-	if planned.isInverted {
-		value, price = 1/value, chain.NoPrice
-	}
-	if planned.conversion != nil {
-		rate, isKnown := s.conversionPrices[planned.conversion]
-		if !isKnown {
-			rate = s.computePrice(planned.conversion, func(*input, pairQuote, State) {})
-			s.conversionPrices[planned.conversion] = rate
+// evaluator computes prices from a snapshot, as if some vendors had failed.
+type evaluator struct {
+	*snapshot
+	failedVendors vendorSet
+	// rates is indexed like plan.conversions. The vendors of a rate are those that its users depend on.
+	rates []decision
+	// votes has one element for each input of the last evaluated pair.
+	votes, scratch []vote
+}
+
+func (s *snapshot) newEvaluator(failedVendors vendorSet) *evaluator {
+	e := &evaluator{snapshot: s, failedVendors: failedVendors}
+	for _, conversion := range s.plan.conversions {
+		rate := e.evaluatePair(conversion, conversion.minSources)
+		// A rate with too few vendors is still usable if all that it converts counts as one vote of theirs.
+		if rate.vendors = 0; rate.outcome == OutcomeTooFewVendors {
+			rate = e.evaluatePair(conversion, 1)
 		}
-		if rate == chain.NoPrice {
-			return pairQuote{}, StateNoConversion
+		e.rates = append(e.rates, rate)
+	}
+	return e
+}
+
+func (e *evaluator) evaluatePair(planned *pairPlan, minSources int) decision {
+	e.votes, e.scratch = e.votes[:0], e.scratch[:0]
+	for _, current := range planned.inputs {
+		converted := e.convertReading(current)
+		e.votes = append(e.votes, converted)
+		if converted.getRank() > 0 {
+			e.scratch = append(e.scratch, converted)
 		}
-		value, price = value*rate.Float64(), chain.NoPrice
 	}
-	if value < minValue || value > maxValue {
-		return pairQuote{}, StateOutOfRange
+	if planned.hours.isClosed(e.takenAt) || len(e.votes) > 0 && !slices.ContainsFunc(e.votes, func(v vote) bool { return v.state != StateClosed }) {
+		return decision{outcome: OutcomeClosed}
 	}
-	return pairQuote{value, price}, state
+	return decidePrice(mergeVotes(e.scratch, planned.maxRatio), minSources, planned.maxRatio, e.window)
+}
+
+// convertReading also converts a quote that does not count, for display.
+func (e *evaluator) convertReading(planned *input) vote {
+	v := vote{e.readings[planned.readingIndex], planned.vendor, planned.isStream}
+	if planned.vendor&e.failedVendors != 0 {
+		return vote{reading: reading{state: StateFailed}}
+	}
+	if v.value == 0 {
+		return v
+	}
+	if v.value /= planned.unitMultiplier; planned.isInverted {
+		v.value = 1 / v.value
+	}
+	failure := StateOutOfRange
+	if planned.conversionIndex >= 0 {
+		rate := &e.rates[planned.conversionIndex]
+		if v.value, v.vendors = v.value*rate.value, v.vendors|rate.vendors; rate.outcome != OutcomePriced {
+			failure = StateNoConversion
+		}
+	}
+	if v.value < minValue || v.value > maxValue {
+		if v.value = 0; v.getRank() > 0 {
+			v.state = failure
+		}
+	}
+	return v
 }

@@ -9,23 +9,27 @@ import (
 
 func TestSampleCombinesLiveSources(t *testing.T) {
 	for name, test := range map[string]struct {
-		config   Config
+		limits   Limits
 		quotes   []float64
 		expected float64
 	}{
-		"no source":                   {Config{}, nil, 0},
-		"one source":                  {Config{}, []float64{100}, 100},
-		"two agree":                   {Config{}, []float64{100, 100.8}, 100.4},
-		"two agree across a decade":   {Config{}, []float64{99.98, 100.01}, 99.995},
-		"two disagree":                {Config{}, []float64{100, 101.2}, 0},
-		"two within a wider bound":    {Config{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
-		"outlier among three":         {Config{}, []float64{1e9, 100, 101}, 101},
-		"four split evenly":           {Config{}, []float64{100, 100, 200, 200}, 0},
-		"invalid quote among three":   {Config{}, []float64{-1, 100, 100.2}, 100.1},
-		"fewer than min_sources":      {Config{MinSources: 2}, []float64{0, 100}, 0},
-		"as many as min_sources":      {Config{MinSources: 2}, []float64{100, 100}, 100},
-		"smallest supported decade":   {Config{}, []float64{2e-18}, 2e-18},
-		"above the largest supported": {Config{}, []float64{2e18}, 0},
+		"no source":                   {Limits{}, nil, 0},
+		"one source":                  {Limits{}, []float64{100}, 100},
+		"two agree":                   {Limits{}, []float64{100, 100.7}, 100.35},
+		"two agree across a decade":   {Limits{}, []float64{99.98, 100.01}, 99.995},
+		"two disagree":                {Limits{}, []float64{100, 101.2}, 0},
+		"two within a wider bound":    {Limits{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
+		"outlier among three":         {Limits{}, []float64{1e9, 100, 100.5}, 100.5},
+		"three disagree":              {Limits{}, []float64{100, 101, 102}, 0},
+		"last one left":               {Limits{}, []float64{0, 0, 100}, 0},
+		"last one left, permitted":    {Limits{MinSources: 1}, []float64{0, 0, 100}, 100},
+		"two of five agree":           {Limits{}, []float64{50, 100, 100, 150, 200}, 0},
+		"four split evenly":           {Limits{}, []float64{100, 100, 200, 200}, 0},
+		"invalid quote among three":   {Limits{}, []float64{-1, 100, 100.2}, 100.1},
+		"fewer than min_sources":      {Limits{MinSources: 3}, []float64{0, 100, 100}, 0},
+		"as many as min_sources":      {Limits{MinSources: 2}, []float64{100, 100}, 100},
+		"smallest supported decade":   {Limits{}, []float64{2e-18}, 2e-18},
+		"above the largest supported": {Limits{}, []float64{2e18}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -33,7 +37,7 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 				for index, price := range test.quotes {
 					vendors[fmt.Sprint(index)] = serveBitcoin(price)
 				}
-				prices := SampleNextRound(startMockFeed(t, 2*time.Second, test.config, vendors), "BTC-USD", "ETH-USD")
+				prices := SampleNextRound(startMockFeed(t, 2*time.Second, Config{Rules: Rules{Limits: test.limits}}, vendors), "BTC-USD", "ETH-USD")
 				requirePrice(t, test.expected, prices[0])
 				requirePrice(t, 0, prices[1])
 			})
@@ -44,6 +48,7 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 const conversionConfig = `
 [feed]
 pegged_pairs = ["usdt/usd"]
+min_sources = 1
 
 [[feed.sources]]
 name = "tether"

@@ -16,16 +16,17 @@ const (
 
 // schedule decides when to poll. Each round has up to three polls per source:
 //
-//   - the reference poll, just inside maxUnchanged before the sample, against which changes are detected;
+//   - the reference poll, just inside window before the sample, against which changes are detected;
 //   - the backup poll, whose quotes are used if the final poll is late, if the period has room for it;
 //   - the final poll, timed to complete just before the sample.
 //
 // While a sample is overdue, or none has been announced, polls repeat at the idle interval.
 type schedule struct {
-	period       time.Duration
-	maxUnchanged time.Duration
-	sampledAt    time.Time
-	expectedAt   time.Time
+	period time.Duration
+	// window is the time for which a change is recent. It is under one period.
+	window     time.Duration
+	sampledAt  time.Time
+	expectedAt time.Time
 	// isOverdue is true from the replacement of an estimate that passed without a sample until the next sample.
 	isOverdue bool
 }
@@ -34,6 +35,8 @@ type schedule struct {
 type pollHistory struct {
 	minInterval time.Duration
 	startedAt   time.Time
+	// succeededAt is the start of the last successful poll.
+	succeededAt time.Time
 	retryAt     time.Time
 	// latency is a decaying maximum of the durations of successful polls.
 	latency time.Duration
@@ -43,7 +46,7 @@ type pollHistory struct {
 
 func (s *schedule) getBaseLead() time.Duration { return min(maxBaseLead, s.period/5) }
 
-func (s *schedule) getIdleInterval() time.Duration { return min(s.maxUnchanged, s.period) / 3 }
+func (s *schedule) getIdleInterval() time.Duration { return min(s.window, s.period) / 3 }
 
 func (s *schedule) getQuietEnd() time.Time {
 	return s.sampledAt.Add(min(maxQuietInterval, s.period*3/5))
@@ -102,7 +105,7 @@ func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
 	}
 	// An earlier poll must not make the rate limit or its own response delay the final one.
 	latest := final.Add(-max(spacing, history.latency))
-	candidates := []time.Time{getLater(s.expectedAt.Add(-s.maxUnchanged*9/10), s.getQuietEnd())}
+	candidates := []time.Time{getLater(s.expectedAt.Add(-s.window*9/10), s.getQuietEnd())}
 	if backup := final.Add(-max(backupLead, spacing, 2*history.latency)); backup.Sub(candidates[0]) > backupLead {
 		candidates = append(candidates, backup)
 	}

@@ -133,11 +133,6 @@ func TestMinIntervalIsHonoredAndTheSourceStaysLive(t *testing.T) {
 	})
 }
 
-func TestMinIntervalAboveMaxUnchangedIsAnError(t *testing.T) {
-	_, err := New(Config{Sources: []SourceConfig{{Preset: "kraken"}}}, Options{Period: time.Second})
-	require.ErrorContains(t, err, "feed.sources[0]: min_interval is 1s")
-}
-
 func TestRetryAfterIsHonored(t *testing.T) {
 	serverTime := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	for status, header := range map[int]http.Header{
@@ -166,14 +161,14 @@ func TestRetryAfterIsHonored(t *testing.T) {
 func TestSampleAfterAProcessPauseHasCurrentPrices(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		vendors := mockVendors{"a": addLatency(10*time.Millisecond, switchAfter(2*period, serveBitcoin(100), serveBitcoin(50))), "b": serveHang}
-		f, err := New(Config{Sources: []SourceConfig{newMockSource("a"), newMockSource("b")}}, Options{Period: period, Transport: HandlerTransport{vendors}})
+		f, err := New(Config{Rules: Rules{Limits: Limits{MinSources: 1}}, Sources: []SourceConfig{newMockSource("a"), newMockSource("b")}}, Options{Period: period, Transport: HandlerTransport{vendors}})
 		require.NoError(t, err)
 		// Stopping the pollers without touching their state stands in for SIGSTOP.
 		resumePollers := func() (pause func()) {
 			ctx, cancel := context.WithCancel(t.Context())
 			var pollers sync.WaitGroup
 			for _, polled := range f.sources {
-				pollers.Go(func() { f.runSource(ctx, polled) })
+				pollers.Go(func() { f.runPoller(ctx, polled) })
 			}
 			return func() {
 				cancel()

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/pico-markets/oracle/internal/tomlfile"
 )
+
+// virtualStart is the time at which a synctest bubble begins, a Saturday.
+var virtualStart = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 func runAtEachPeriod(t *testing.T, test func(t *testing.T, period time.Duration)) {
 	for _, period := range TestPeriods {
@@ -18,7 +19,7 @@ func runAtEachPeriod(t *testing.T, test func(t *testing.T, period time.Duration)
 	}
 }
 
-func TestFrozenSourceIsExcludedAndLastOneCausesAbstention(t *testing.T) {
+func TestFrozenSourcesAreExcludedAndTheLastOneCausesAbstention(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		frozen := serveText(`{"BTC-USD": "2473.17"}`)
 		freezeAt := period + period/10
@@ -27,8 +28,7 @@ func TestFrozenSourceIsExcludedAndLastOneCausesAbstention(t *testing.T) {
 			"b": switchAfter(freezeAt, serveBitcoin(2473), switchAfter(freezeAt+period, serveBitcoin(2406), frozen)),
 			"c": switchAfter(freezeAt, serveBitcoin(2473), switchAfter(freezeAt+2*period, serveBitcoin(2408), frozen)),
 		})
-		// Two frozen sources would outvote the live one in the third round.
-		for _, expected := range []float64{2473, 2407, 2408} {
+		for _, expected := range []float64{2473, 2407, 0} {
 			requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
 		}
 		for range 200 {
@@ -39,7 +39,7 @@ func TestFrozenSourceIsExcludedAndLastOneCausesAbstention(t *testing.T) {
 
 func TestQuoteIsNotLiveBeforeItsFirstChange(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		f := startMockFeed(t, period, Config{PeggedPairs: []string{"USDT-USD"}}, mockVendors{
+		f := startMockFeed(t, period, Config{Rules: Rules{PeggedPairs: []string{"USDT-USD"}}}, mockVendors{
 			"a": switchAfter(3*period, serveText(`{"BTC-USD": 5, "USDT-USD": 1}`), serveBitcoin(6)),
 		})
 		for range 20 {
@@ -76,7 +76,7 @@ func TestFrozenQuoteIsNotRevivedByAnInterruption(t *testing.T) {
 func TestPeggedPairFollowsTheVendorsOtherQuotes(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		moving := serveQuotes(func() map[string]any { return map[string]any{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": addJitter(5)} })
-		f := startMockFeed(t, period, Config{PeggedPairs: []string{"USDT-USD"}}, mockVendors{
+		f := startMockFeed(t, period, Config{Rules: Rules{PeggedPairs: []string{"USDT-USD"}}}, mockVendors{
 			"a": switchAfter(5*period, moving, serveText(`{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": 5}`)),
 		})
 		for _, expected := range []float64{1, 1, 1, 1, 1, 0, 0} {
@@ -87,18 +87,7 @@ func TestPeggedPairFollowsTheVendorsOtherQuotes(t *testing.T) {
 	})
 }
 
-func TestLongerMaxUnchangedKeepsAQuietPairLive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startMockFeed(t, 30*time.Second, Config{MaxUnchanged: tomlfile.Duration{Duration: 100 * time.Second}}, mockVendors{
-			"a": switchAfter(30*time.Second, serveBitcoin(100), serveText(`{"BTC-USD": 101}`)),
-		})
-		for _, expected := range []float64{100, 101, 101, 101, 0} {
-			requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
-		}
-	})
-}
-
-func TestTimestampsMustAdvance(t *testing.T) {
+func TestTimestampsMustBeCurrent(t *testing.T) {
 	for name, test := range map[string]struct {
 		formatTimestamp func(pollNumber int) any
 		expected        float64
@@ -108,9 +97,13 @@ func TestTimestampsMustAdvance(t *testing.T) {
 		"RFC 3339":             {func(int) any { return time.Now() }, 100},
 		"clock 15 s behind":    {func(int) any { return time.Now().Add(-15 * time.Second) }, 100},
 		"clock 15 s ahead":     {func(int) any { return time.Now().Add(15 * time.Second) }, 100},
-		"one far-future value": {func(number int) any { return map[bool]int{true: 1e15, false: number}[number == 2] }, 100},
-		"frozen":               {func(number int) any { return min(number, 3) }, 0},
-		"two frozen replicas":  {func(number int) any { return 1 + number%2 }, 0},
+		"nanoseconds":          {func(int) any { return time.Now().UnixNano() }, 100},
+		"one far-future value": {func(number int) any { return map[bool]int64{true: 1e15 * 4, false: time.Now().Unix()}[number == 2] }, 100},
+		"5 minutes old":        {func(int) any { return time.Now().Add(-5 * time.Minute) }, 0},
+		"an hour old":          {func(int) any { return time.Now().Add(-time.Hour).UnixMilli() }, 0},
+		"an hour ahead":        {func(int) any { return time.Now().Add(time.Hour) }, 0},
+		"frozen":               {func(int) any { return virtualStart }, 0},
+		"two frozen replicas":  {func(number int) any { return virtualStart.Unix() + int64(number%2) }, 0},
 		"missing":              {func(int) any { return nil }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

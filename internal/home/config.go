@@ -148,11 +148,7 @@ func ReadConfig(directory string) (*Config, error) {
 	if err := config.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for index := range config.Feed.Sources {
-		if source := &config.Feed.Sources[index]; source.APIKeyFile != "" {
-			source.APIKeyFile = resolvePath(directory, source.APIKeyFile)
-		}
-	}
+	config.Feed.ResolvePaths(func(name string) string { return resolvePath(directory, name) })
 	return config, nil
 }
 

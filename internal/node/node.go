@@ -114,7 +114,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	defer d.inbox.close()
 	registry.MustRegister(&stateCollector{d.status, d.network}, telemetry.NewStoreCollector(d.store, d.options.Now))
 	adminServer, err := admin.Open(admin.Options{
-		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store,
+		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
 		IsConnected:  func(key chain.MemberKey) bool { return key == h.Key.PublicKey() || d.network.IsAnswering(key) },
 		SetApprovals: func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 	})

@@ -1,0 +1,19 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"github.com/pico-markets/oracle/internal/feed"
+)
+
+// GetFeed returns the validator's last sample, for the current and pending pairs.
+func (c *Client) GetFeed(ctx context.Context) (*feed.Inspection, error) {
+	return fetchJSON[feed.Inspection](ctx, c, http.MethodGet, "/v1/feed", nil)
+}
+
+func (s *Server) serveFeed(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(s.options.InspectFeed()) // The client detects a truncated body.
+}

@@ -1,0 +1,129 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/admin"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/home"
+)
+
+const maxNamedPairCount = 5
+
+// SourceView is an inspection and its origin.
+type SourceView struct {
+	// IsRunningNode is false for a probe, which has no history of the quotes.
+	IsRunningNode bool `json:"running_node"`
+	feed.Inspection
+}
+
+// InspectSources returns the running validator's last sample if it covers pairs and mustProbe is false.
+// Otherwise it probes the configured sources for up to timeout. Empty pairs selects the network's.
+func InspectSources(ctx context.Context, h *home.Home, pairs []string, mustProbe bool, timeout time.Duration) (SourceView, error) {
+	if len(h.Config.Feed.Sources) == 0 {
+		return SourceView{}, fmt.Errorf("%s has no [[feed.sources]], so this validator abstains on every pair", home.ConfigFileName)
+	}
+	adminCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	running, err := admin.NewClient(h.Directory).GetFeed(adminCtx)
+	isRunning := err == nil && len(running.Pairs) > 0
+	networkPairs := h.Genesis.Committee.Pairs
+	if isRunning {
+		networkPairs = nil
+		for _, status := range running.Pairs {
+			networkPairs = append(networkPairs, status.Pair)
+		}
+	}
+	if len(pairs) == 0 {
+		pairs = networkPairs
+	}
+	if isRunning && !mustProbe {
+		if selected, isComplete := running.SelectPairs(pairs); isComplete {
+			return SourceView{true, selected}, nil
+		}
+	}
+	ctx, cancel = context.WithTimeout(ctx, timeout)
+	defer cancel()
+	inspection, err := feed.Probe(ctx, h.Config.Feed, feed.Options{Period: h.Genesis.Period()}, pairs, networkPairs)
+	return SourceView{false, inspection}, err
+}
+
+// ListProblems describes the failed sources, the unpriced pairs and the doubtful settings.
+func (v SourceView) ListProblems() (problems []string) {
+	for _, source := range v.ListFailedSources() {
+		problem := fmt.Sprintf("source %s is %s", source.Name, source.State)
+		if source.Error != "" {
+			problem += fmt.Sprintf(" (%s)", FormatSourceError(source))
+		}
+		problems = append(problems, problem)
+	}
+	if unpriced := v.ListUnpricedPairs(); len(unpriced) > 0 {
+		problems = append(problems, fmt.Sprintf("%d of %d pairs have no price: %s", len(unpriced), len(v.Pairs), formatPairs(unpriced)))
+	}
+	return append(problems, v.Warnings...)
+}
+
+// FormatSourceError returns the source's error with its backoff, or "".
+func FormatSourceError(source feed.SourceStatus) string {
+	if source.RetryInMs == 0 {
+		return source.Error
+	}
+	return fmt.Sprintf("%s, next attempt in %s", source.Error, (time.Duration(source.RetryInMs) * time.Millisecond).Round(100*time.Millisecond))
+}
+
+// SummarizeRedundancy counts the priced pairs by the number of vendor failures that they survive.
+func (v SourceView) SummarizeRedundancy() string {
+	pairsBySurvival, closedCount := map[int][]string{}, 0
+	for _, status := range v.Pairs {
+		if status.Outcome == feed.OutcomeClosed {
+			closedCount++
+		} else if status.Price != chain.NoPrice {
+			pairsBySurvival[status.SurvivedFailures] = append(pairsBySurvival[status.SurvivedFailures], status.Pair)
+		}
+	}
+	var parts []string
+	for failureCount := range len(v.Sources) {
+		switch pairs := pairsBySurvival[failureCount]; {
+		case len(pairs) == 0:
+		case failureCount == 0:
+			parts = append(parts, fmt.Sprintf("%d survive no vendor failure (%s)", len(pairs), formatPairs(pairs)))
+		default:
+			parts = append(parts, fmt.Sprintf("%d survive the failure of %d of the vendors", len(pairs), failureCount))
+		}
+	}
+	if closedCount > 0 {
+		parts = append(parts, fmt.Sprintf("%d are closed", closedCount))
+	}
+	if len(parts) == 0 {
+		return "no pair has a price"
+	}
+	return fmt.Sprintf("of %d pairs, %s", len(v.Pairs), strings.Join(parts, ", "))
+}
+
+func formatPairs(pairs []string) string {
+	if len(pairs) > maxNamedPairCount {
+		return fmt.Sprintf("%s and %d more", strings.Join(pairs[:maxNamedPairCount], ", "), len(pairs)-maxNamedPairCount)
+	}
+	return strings.Join(pairs, ", ")
+}
+
+func (e *examination) checkSources(ctx context.Context) Finding {
+	view, err := InspectSources(ctx, e.home, nil, false, e.timeout)
+	if err != nil {
+		return newFinding(SeverityFailure, "%v", err)
+	}
+	problems := view.ListProblems()
+	if len(problems) == 0 {
+		return newFinding(SeverityOK, "%d sources are live; %s", len(view.Sources), view.SummarizeRedundancy())
+	}
+	severity := SeverityWarning
+	if len(view.ListUnpricedPairs()) > 0 && !slices.ContainsFunc(view.Pairs, func(status feed.PairStatus) bool { return status.Price != chain.NoPrice }) {
+		severity = SeverityFailure
+	}
+	return newFinding(severity, "%s; %s: see `oracle feed check`", strings.Join(problems, "; "), view.SummarizeRedundancy())
+}

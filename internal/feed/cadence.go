@@ -1,0 +1,64 @@
+package feed
+
+import "time"
+
+// journal/staleness.md has the measurements behind these constants.
+const (
+	silenceBucketCount = 16
+	silenceBucketWidth = 15 * time.Second
+	// A value is overdue after silenceFactor times its usual silence, plus warmUpFactor times divided by the number of changes.
+	silenceFactor = 4
+	warmUpFactor  = 16
+	// minRobustBucketCount is the history from which the longest silence, which may have been a freeze, is ignored.
+	minRobustBucketCount = 4
+)
+
+// cadence dates the last change of a value, and learns how long the value usually stays constant.
+type cadence struct {
+	// The last change happened between after and seenAt. The observation that revealed it is no lower
+	// bound: the vendor may have frozen long before. Until the first change, seenAt is the first observation.
+	after, seenAt time.Time
+	changeCount   int
+
+	// silences is a ring with the longest silence that ended in each interval of silenceBucketWidth or more.
+	silences     [silenceBucketCount]time.Duration
+	bucketCount  int
+	bucketStart  time.Time
+	usualSilence time.Duration
+}
+
+// recordChange takes the last observation of the old value and the first of the new one.
+func (c *cadence) recordChange(after, seenAt time.Time) {
+	silence := after.Sub(c.seenAt)
+	c.after, c.seenAt = after, seenAt
+	c.changeCount++
+	if seenAt.Sub(c.bucketStart) >= silenceBucketWidth {
+		c.bucketStart = seenAt
+		c.bucketCount++
+	} else if silence <= c.silences[c.bucketCount%silenceBucketCount] {
+		return
+	}
+	c.silences[c.bucketCount%silenceBucketCount] = silence
+	var longest, secondLongest time.Duration
+	for _, recorded := range c.silences {
+		longest, secondLongest = max(longest, recorded), max(secondLongest, min(longest, recorded))
+	}
+	if c.usualSilence = secondLongest; c.bucketCount < minRobustBucketCount {
+		c.usualSilence = longest
+	}
+}
+
+// getRecentUntil returns the end of the window after the last change. A value that no observation has
+// repeated gets two windows, so that one late poll does not cause an abstention.
+func (c *cadence) getRecentUntil(observedAt time.Time, window time.Duration) time.Time {
+	if !observedAt.After(c.seenAt) {
+		window *= 2
+	}
+	return c.after.Add(window)
+}
+
+// getDeadline returns the time from which the value is overdue.
+func (c *cadence) getDeadline(observedAt time.Time, window time.Duration) time.Time {
+	limit := c.usualSilence*silenceFactor + c.usualSilence*warmUpFactor/time.Duration(max(1, c.changeCount))
+	return getLater(c.getRecentUntil(observedAt, window), c.after.Add(min(c.seenAt.Sub(c.after), window)+limit))
+}

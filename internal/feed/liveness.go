@@ -1,0 +1,173 @@
+package feed
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// minGroupSize is the number of quotes whose common silence is no coincidence.
+	minGroupSize = 8
+	// A quote is regular if it is silent in at most maxRegularSilentShare of the last silentShareSampleCount samples.
+	maxRegularSilentShare  = 0.2
+	silentShareSampleCount = 32
+	// minFrozenShare of the regular quotes, beyond the expected number, must be silent in a partial freeze.
+	minFrozenShare = 0.2
+)
+
+// reading is one input's quote at a sample, in the currencies of its market.
+type reading struct {
+	// value is the midpoint, whatever the state, or 0.
+	value float64
+	state State
+	// isPegged means that state does not rest on the quote's own changes.
+	isPegged bool
+	// changedAfter is a lower bound on the time of the last change, or zero.
+	changedAfter    time.Time
+	observedAt      time.Time
+	dissentingSince time.Time
+	// suspectBefore is set if the quote has stopped changing. Other vendors' quotes that last changed before it may share the freeze.
+	suspectBefore time.Time
+}
+
+// sourceReader judges the quotes of one source at one instant. It requires the mutex of table.
+type sourceReader struct {
+	table *quoteTable
+	now   time.Time
+	// window is the time for which a change is recent.
+	window time.Duration
+	// maxObservationAge bounds the time from an observation to its use.
+	maxObservationAge time.Duration
+	// expiredState is StateFailed or StateExpired.
+	expiredState State
+	isStream     bool
+}
+
+// getSourceState returns StateLive if the source answers and some quote has changed about as recently as usual.
+func (r *sourceReader) getSourceState() State {
+	switch table := r.table; {
+	case r.now.Sub(table.observedAt) > r.maxObservationAge:
+		return r.expiredState
+	case table.changes.changeCount == 0:
+		return StateUnchanged
+	case r.now.After(table.changes.getDeadline(table.observedAt, r.window)):
+		return StateFrozen
+	}
+	return StateLive
+}
+
+// getObservedAt relies on a stream to push every change, so that a heartbeat confirms all its quotes.
+func (r *sourceReader) getObservedAt(q *quote) time.Time {
+	if r.isStream && q.dropReason == "" {
+		return getLater(q.observedAt, r.table.observedAt)
+	}
+	return q.observedAt
+}
+
+func (r *sourceReader) isSilent(q *quote) bool {
+	return r.now.After(q.changes.getRecentUntil(r.getObservedAt(q), r.window))
+}
+
+// isPegged is false once a book has shown activity, so that a halt of a pegged market is noticed.
+func (i *input) isPegged() bool { return i.hasPeggedMarket && !i.quote.hasActivity }
+
+// detectPartialFreeze marks every silent quote as frozen if many regular ones are silent at once
+// while others change. The silence of a whole source is judged by the source's own cadence, which allows for a cache.
+func (r *sourceReader) detectPartialFreeze(inputs []*input) {
+	if r.getSourceState() != StateLive || r.now.After(r.table.changes.getRecentUntil(r.table.observedAt, r.window)) {
+		return
+	}
+	var regularCount, excessCount float64
+	var silentQuotes []*quote
+	for _, planned := range inputs {
+		q := planned.quote
+		if q.dropReason != "" || q.isFrozen || planned.isPegged() || planned.isClosed(r.now) {
+			continue
+		}
+		silence := 0.0
+		if r.isSilent(q) {
+			silence, silentQuotes = 1, append(silentQuotes, q)
+		}
+		if q.silentShare <= maxRegularSilentShare {
+			regularCount++
+			excessCount += silence - q.silentShare
+		}
+		q.sampleCount++
+		q.silentShare += (silence - q.silentShare) / float64(min(q.sampleCount+1, silentShareSampleCount))
+	}
+	if excessCount >= max(minGroupSize, minFrozenShare*regularCount) {
+		for _, q := range silentQuotes {
+			q.isFrozen = true
+		}
+	}
+}
+
+func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
+	q := planned.quote
+	result := reading{isPegged: planned.isPegged(), changedAfter: q.changes.after, observedAt: r.getObservedAt(q), dissentingSince: q.dissentingSince}
+	if q.dropReason == "" {
+		result.value = (q.bid + q.ask) / 2
+	}
+	if result.state = r.findExclusion(planned, sourceState, result.observedAt); result.state != "" {
+		return result
+	}
+	// Before the first change, seenAt is the first observation, and an older timestamp shows an earlier start of the silence.
+	silentSince := q.changes.after
+	if q.changes.changeCount == 0 {
+		if silentSince = q.changes.seenAt; !q.timestamp.IsZero() && q.timestamp.Add(maxTimestampOffset).Before(silentSince) {
+			silentSince = q.timestamp
+		}
+	}
+	deadline := q.changes.getDeadline(result.observedAt, r.window)
+	switch isSourceFrozen := sourceState == StateFrozen; {
+	case !result.isPegged && r.now.Sub(silentSince) > max(planned.limits.MaxUnchanged.Duration, 2*r.window):
+		result.state = StateUnchanged
+	case q.isFrozen || isSourceFrozen && (r.table.listedCount >= minGroupSize || result.isPegged || q.changes.changeCount == 0):
+		result.state = StateFrozen
+		result.suspectBefore = r.findSuspectBefore(q.changes.after, q.changes.after.Add(r.window))
+	case result.isPegged:
+		result.state = StateLive
+	case q.changes.changeCount == 0:
+		result.state = StateQuiet
+	case r.now.After(deadline):
+		result.state = StateOverdue
+		result.suspectBefore = r.findSuspectBefore(q.changes.after, deadline)
+	default:
+		result.state = StateLive
+	}
+	return result
+}
+
+// findSuspectBefore holds other vendors to this quote's limit on silence, until one changes after its deadline.
+func (r *sourceReader) findSuspectBefore(changedAfter, deadline time.Time) time.Time {
+	if limitStart := r.now.Add(changedAfter.Sub(deadline)); limitStart.Before(deadline) {
+		return limitStart
+	}
+	return deadline
+}
+
+// findExclusion returns the state of a quote that cannot count whatever its history, or "".
+func (r *sourceReader) findExclusion(planned *input, sourceState State, observedAt time.Time) State {
+	q, maxAge := planned.quote, planned.limits.MaxAge.Duration
+	delay := r.table.delay
+	if q.hasDelay {
+		delay = q.delay
+	}
+	switch age := r.now.Sub(observedAt); {
+	case planned.isClosed(r.now):
+		return StateClosed
+	case sourceState == r.expiredState:
+		return sourceState
+	case q.dropReason != "":
+		return q.dropReason
+	case age > r.maxObservationAge || maxAge > 0 && age > maxAge:
+		return r.expiredState
+	case delay > max(maxTimestampOffset, maxAge) || maxAge > 0 && !q.timestamp.IsZero() && r.now.Sub(q.timestamp) > maxAge:
+		return StateStaleTimestamp
+	case math.Abs(q.ask-q.bid)*2e4 > (q.ask+q.bid)*planned.limits.MaxSpreadBps:
+		return StateWideSpread
+	case sourceState == StateUnchanged:
+		return StateUnchanged
+	}
+	return ""
+}

@@ -1,0 +1,126 @@
+package feed
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The inputs in this file once left a healthy pair without a price, or without a warning.
+
+func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
+	for _, keys := range []string{"", "min_interval = '60s'", "min_interval = '60s'\nmax_age = '150s'"} {
+		for _, period := range []time.Duration{4 * time.Second, 30 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				const freezeAfter = 20 * time.Minute
+				pairs := generatePairs(20)
+				config := parseConfig(t, formatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'\n"+keys))
+				f := startMockFeed(t, period, config, mockVendors{"a": serveQuotes(func() map[string]any {
+					cacheAge, rates := min(time.Since(virtualStart), freezeAfter).Truncate(time.Minute), map[string]any{}
+					for _, pair := range pairs {
+						rates[pair] = 100 + cacheAge.Minutes()/1000
+					}
+					return map[string]any{"time": virtualStart.Add(cacheAge), "rates": rates}
+				})})
+				for elapsed := time.Duration(0); elapsed < freezeAfter+10*time.Minute; {
+					price := SampleNextRound(f, pairs...)[0]
+					switch elapsed = time.Since(virtualStart); {
+					case elapsed > 90*time.Second && elapsed <= freezeAfter:
+						requirePrice(t, 100, price)
+					case elapsed > freezeAfter+5*time.Minute:
+						requirePrice(t, 0, price)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestMaxAgeBoundsTheTimestampOfAQuietQuote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := parseConfig(t, "[feed]\npegged_pairs = ['X-USD']\n"+formatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'"))
+		f := startMockFeed(t, 30*time.Second, config, mockVendors{"a": serveQuotes(func() map[string]any {
+			return map[string]any{"X-USD": map[string]any{"p": 1, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()}}
+		})})
+		requireRounds(t, f, "X-USD", 1, 1, 1, 0)
+		require.Equal(t, []State{StateStaleTimestamp}, listStates(f))
+	})
+}
+
+func TestBackupPollReplacesAFailedFinalPoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period = 30 * time.Second
+		f := startMockFeed(t, period, Config{}, mockVendors{"a": func(writer http.ResponseWriter, request *http.Request) {
+			if isFinalPoll(period) {
+				writer.WriteHeader(http.StatusBadGateway)
+			} else {
+				serveBitcoin(100)(writer, request)
+			}
+		}})
+		requireRounds(t, f, "BTC-USD", 100, 100, 100)
+		require.Equal(t, "HTTP status 502", f.Inspect().Sources[0].Error)
+	})
+}
+
+func TestBackoffIsBoundedAndShown(t *testing.T) {
+	for status, limit := range map[int]time.Duration{http.StatusServiceUnavailable: maxRetryAfter, http.StatusTooManyRequests: maxRateLimitRetryAfter} {
+		synctest.Test(t, func(t *testing.T) {
+			const period = 10 * time.Second
+			f := startMockFeed(t, period, Config{}, mockVendors{"a": switchAfter(time.Second, func(writer http.ResponseWriter, _ *http.Request) {
+				writer.Header().Set("Retry-After", "86400")
+				writer.WriteHeader(status)
+			}, serveBitcoin(100))})
+			requireRounds(t, f, "BTC-USD", 0)
+			expected := SourceStatus{Name: "a", State: StateFailed, Error: fmt.Sprint("HTTP status ", status), RetryInMs: (limit - period).Milliseconds()}
+			require.Equal(t, []SourceStatus{expected}, f.Inspect().Sources)
+			for range limit/period - 1 {
+				requireRounds(t, f, "BTC-USD", 0)
+			}
+			requireRounds(t, f, "BTC-USD", 100)
+		})
+	}
+}
+
+func TestInspectionCountsTheFailuresThatEachPairSurvives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const converted = "\nconvert_via = 'USDT-USD'"
+		config := parseConfig(t, "[feed.pairs.USDT-USD]\nmin_sources = 1\n"+formatSources("a"+converted, "b"+converted, "c"+converted, "rate"))
+		tether := serveMoving(map[string]float64{"BTC-USDT": 100, "ETH-BTC": 0.04})
+		f := startMockFeed(t, time.Second, config, mockVendors{
+			"a": tether, "b": tether, "c": tether, "rate": serveMoving(map[string]float64{"USDT-USD": 1, "ETH-BTC": 0.04}),
+		})
+		f.SetPairs([]string{"BTC-USD", "ETH-BTC"})
+		// The second pair is pending, so it is shown although it is not sampled.
+		SampleNextRound(f, "BTC-USD")
+		inspection := f.Inspect()
+		require.Equal(t, []any{0, []string{"rate"}}, []any{inspection.Pairs[0].SurvivedFailures, inspection.Pairs[0].DependsOn})
+		require.Equal(t, 2, inspection.Pairs[1].SurvivedFailures)
+		require.Contains(t, inspection.Warnings[0], "convert_via USDT-USD depends on rate")
+	})
+}
+
+func TestSymbolFormatMayOmitACurrency(t *testing.T) {
+	for format, rates := range map[string]map[string]float64{"{BASE}": {"EUR": 1.25, "JPY": 0.00625}, "{quote}": {"eur": 0.8, "jpy": 160}} {
+		synctest.Test(t, func(t *testing.T) {
+			config := parseConfig(t, formatSources(fmt.Sprintf("a\nsymbol_format = %q\nimplied_currency = 'usd'", format)))
+			prices := SampleNextRound(startMockFeed(t, time.Second, config, mockVendors{"a": serveMoving(rates)}), "EUR-USD", "USD-JPY", "EUR-JPY")
+			for index, expected := range []float64{1.25, 160, 0} {
+				requirePrice(t, expected, prices[index])
+			}
+		})
+	}
+}
+
+func TestQuietQuoteVotesUntilMaxUnchanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := parseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+formatSources("a", "b"))
+		f := startMockFeed(t, 30*time.Second, config, mockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2)})
+		requireRounds(t, f, "BTC-USD", 100.1, 100.1, 100.1)
+		require.Equal(t, []State{StateLive, StateQuiet}, listStates(f))
+		requireRounds(t, f, "BTC-USD", 0)
+	})
+}

@@ -1,0 +1,168 @@
+package feed
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+// defaultLimits keeps the influence of one of two vendors, half of MaxDisagreementBps, under 50 bps.
+var defaultLimits = Limits{
+	MinSources: 2, MaxDisagreementBps: 80,
+	QuoteLimits: QuoteLimits{MaxSpreadBps: 200, MaxUnchanged: tomlfile.Duration{Duration: 10 * time.Minute}},
+}
+
+// vendorSet has one bit per vendor, at the index of the vendor's first source.
+type vendorSet uint32
+
+// settings merges the configuration and the policy file. It is immutable.
+type settings struct {
+	limits    Limits
+	pairs     map[string]PairPolicy
+	isPegged  map[string]bool
+	schedules map[string]*tradingHours
+	sources   []sourceSettings
+	// warnings are the findings that do not depend on the network's pairs.
+	warnings []string
+}
+
+type sourceSettings struct {
+	name    string
+	vendor  vendorSet
+	limits  QuoteLimits
+	hours   *tradingHours
+	mapping *symbolMapping
+}
+
+func compileSettings(local Rules, sources []SourceConfig, shared *Policy) (*settings, error) {
+	if local.MinSources > max(1, len(sources)) {
+		return nil, fmt.Errorf("feed.min_sources is %d, but %d sources are configured", local.MinSources, len(sources))
+	}
+	s := &settings{limits: defaultLimits, pairs: map[string]PairPolicy{}, isPegged: map[string]bool{}, schedules: map[string]*tradingHours{}}
+	if !slices.ContainsFunc(sources, func(source SourceConfig) bool { return source.Vendor != sources[0].Vendor }) {
+		s.limits.MinSources = 1
+	}
+	if err := s.applyRules(&shared.Rules); err != nil {
+		return nil, err
+	}
+	if err := s.applyRules(&local); err != nil {
+		return nil, fmt.Errorf("feed.%w", err)
+	}
+	for _, pair := range slices.Sorted(maps.Keys(s.pairs)) {
+		if err := s.checkSchedule(s.pairs[pair].Schedule); err != nil {
+			return nil, fmt.Errorf("pairs.%q: %w", pair, err)
+		}
+	}
+	unused := maps.Clone(shared.Sources)
+	for index := range sources {
+		key := sources[index].Name
+		if _, isNamed := shared.Sources[key]; !isNamed {
+			key = sources[index].Vendor
+		}
+		delete(unused, key)
+		if err := s.addSource(sources, index, shared.Sources[key]); err != nil {
+			return nil, fmt.Errorf("feed.sources[%d]: %w", index, err)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(unused)) {
+		s.warnings = append(s.warnings, fmt.Sprintf("policy_file: sources.%.50q matches no source's name or vendor", key))
+	}
+	return s, s.checkConversions()
+}
+
+// applyRules lets rules override those that s has so far.
+func (s *settings) applyRules(rules *Rules) error {
+	if err := rules.validate(); err != nil {
+		return err
+	}
+	s.limits = rules.inherit(s.limits)
+	isPegged, err := parsePairSet("pegged_pairs", rules.PeggedPairs)
+	if err != nil {
+		return err
+	}
+	maps.Copy(s.isPegged, isPegged)
+	pairs, err := normalizeKeys("pairs", rules.Pairs)
+	if err != nil {
+		return err
+	}
+	for pair, policy := range pairs {
+		if err := policy.validate(); err != nil {
+			return fmt.Errorf("pairs.%q: %w", pair, err)
+		}
+		s.pairs[pair] = PairPolicy{policy.inherit(s.pairs[pair].Limits), cmp.Or(policy.Schedule, s.pairs[pair].Schedule)}
+	}
+	for name, config := range rules.Schedules {
+		if s.schedules[name], err = newTradingHours(config); err != nil {
+			return fmt.Errorf("schedules.%.50q: %w", name, err)
+		}
+	}
+	// The empty name stands for no schedule.
+	delete(s.schedules, "")
+	return nil
+}
+
+func (s *settings) checkSchedule(name string) error {
+	if name != "" && s.schedules[name] == nil {
+		return fmt.Errorf("schedule is %.50q, expected one of %q", name, slices.Sorted(maps.Keys(s.schedules)))
+	}
+	return nil
+}
+
+func (s *settings) addSource(sources []SourceConfig, index int, shared SourcePolicy) error {
+	config := &sources[index]
+	policy, err := config.inherit(shared)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(policy.validate(), s.checkSchedule(policy.Schedule)); err != nil {
+		return err
+	}
+	mapping, err := newSymbolMapping(&config.ResponseFormat, &policy)
+	if err != nil {
+		return err
+	}
+	firstIndex := slices.IndexFunc(sources, func(other SourceConfig) bool { return other.Vendor == config.Vendor })
+	if firstIndex != index {
+		s.warnings = append(s.warnings, fmt.Sprintf("sources %q and %q are one vendor and count once; if they are independent, set vendor",
+			sources[firstIndex].Name, config.Name))
+	}
+	s.sources = append(s.sources, sourceSettings{config.Name, 1 << firstIndex, policy.QuoteLimits, s.schedules[policy.Schedule], mapping})
+	return nil
+}
+
+// checkConversions rejects a convert_via pair that no source reads without a conversion of its own.
+func (s *settings) checkConversions() error {
+	for index, source := range s.sources {
+		for _, pair := range source.mapping.listConversionPairs() {
+			if !slices.ContainsFunc(s.sources, func(other sourceSettings) bool {
+				found, ok := other.mapping.findRoute(pair)
+				return ok && found.convertVia == ""
+			}) {
+				return fmt.Errorf("feed.sources[%d]: convert_via %s has 0 sources without a conversion", index, pair)
+			}
+		}
+	}
+	return nil
+}
+
+// listUnusedEntries names the configured pairs that are not in use, which are often misspelled.
+// It skips pegged_pairs, which also lists vendors' markets, and where a mistake shows as an unpriced pair.
+func (s *settings) listUnusedEntries(isUsed map[string]bool) (warnings []string) {
+	checkPairs := func(field string, pairs []string) {
+		if pairs = slices.DeleteFunc(pairs, func(pair string) bool { return isUsed[pair] }); len(pairs) > 0 {
+			warnings = append(warnings, fmt.Sprintf("%s has entries that match no current or pending pair: %s", field, strings.Join(pairs, ", ")))
+		}
+	}
+	checkPairs("pairs", slices.Sorted(maps.Keys(s.pairs)))
+	for _, source := range s.sources {
+		checkPairs(fmt.Sprintf("source %q: pairs", source.name), slices.Sorted(maps.Keys(source.mapping.isIncluded)))
+		checkPairs(fmt.Sprintf("source %q: exclude_pairs", source.name), slices.Sorted(maps.Keys(source.mapping.isExcluded)))
+		checkPairs(fmt.Sprintf("source %q: symbols", source.name), slices.Sorted(maps.Keys(source.mapping.explicitRoutes)))
+	}
+	return warnings
+}
