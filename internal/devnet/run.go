@@ -123,8 +123,16 @@ func (s *state) generateFiles(options Options, keepsConfig bool) (*Network, erro
 	if err != nil {
 		return nil, err
 	}
+	simulator, err := market.New(marketConfig)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", marketFile, err)
+	}
+	pairs := market.Pairs(s.Settings.Pairs)
+	if len(marketConfig.Recordings) > 0 {
+		pairs = simulator.Pairs()
+	}
 	spec := &Spec{KeySeed: s.KeySeed, GenesisTimeMs: s.GenesisTimeMs, Period: s.Settings.Period.Duration, EpochRounds: s.Settings.EpochRounds,
-		Pairs: market.Pairs(s.Settings.Pairs), Nodes: s.listNodes(), AddressSequence: s.AddressSequence, KeepsConfig: keepsConfig,
+		Pairs: pairs, Nodes: s.listNodes(), AddressSequence: s.AddressSequence, KeepsConfig: keepsConfig,
 		MarketURL: "http://" + s.formatMarketAddress()}
 	spec.NewCommand = func(node Node) []string {
 		subcommand := map[home.Role]string{home.RoleValidator: "node", home.RoleGateway: "gateway"}[node.Role]
@@ -132,7 +140,7 @@ func (s *state) generateFiles(options Options, keepsConfig bool) (*Network, erro
 	}
 	spec.Configure = func(id int, config *home.Config) {
 		if config.Role == home.RoleValidator {
-			config.Feed = marketConfig.FeedConfig(spec.MarketURL, id)
+			config.Feed = simulator.FeedConfig(spec.MarketURL, id)
 		}
 	}
 	return Generate(options.Directory, spec)

@@ -108,18 +108,16 @@ func (h *hub) publishStep() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := time.Now()
-	outage, appendPrice := h.market.findOutage(h.vendor, now), appendDecimal
+	outage := h.market.findOutage(h.vendor, now)
 	var variant uint64
 	if outage != nil {
-		if variant = outage.responseCount.Add(1); outage.Mode == ModeGarbage {
-			appendPrice = newInvalidPriceAppender(variant)
-		}
+		variant = outage.responseCount.Add(1)
 	}
 	var updates []update
 	if h.log != nil {
 		updates = h.readLog(now)
 	} else {
-		updates = h.formatUpdates(now, appendPrice)
+		updates = h.formatUpdates(now)
 	}
 	for receiver := range h.subscribers {
 		if h.applyOutage(receiver, outage, variant, now) {
@@ -135,8 +133,16 @@ func (h *hub) readLog(now time.Time) (updates []update) {
 	return updates
 }
 
-func (h *hub) formatUpdates(now time.Time, appendPrice func([]byte, float64) []byte) (updates []update) {
+func (h *hub) selectPriceAppender(now time.Time) func([]byte, float64) []byte {
+	if outage := h.market.findOutage(h.vendor, now); outage != nil && outage.Mode == ModeGarbage {
+		return newInvalidPriceAppender(outage.responseCount.Load())
+	}
+	return appendDecimal
+}
+
+func (h *hub) formatUpdates(now time.Time) (updates []update) {
 	var buffer []byte
+	appendPrice := h.selectPriceAppender(now)
 	for index, quote := range h.view.ComputeQuotes(now) {
 		sent, format := &h.sent[index], &h.dialect.update
 		switch isChanged := quote.revision != sent.revision || quote.Bid != sent.Bid || quote.Ask != sent.Ask; {
@@ -246,7 +252,7 @@ func (h *hub) formatSnapshot(pairIndex int) (messages [][]byte) {
 	case sent.IsListed():
 		current := *sent
 		current.TimestampMs = max(current.TimestampMs, h.view.quotes[pairIndex].TimestampMs)
-		return [][]byte{h.dialect.snapshot.appendEntry(nil, entry{symbol: h.symbols[pairIndex], quote: &current, appendPrice: appendDecimal})}
+		return [][]byte{h.dialect.snapshot.appendEntry(nil, entry{symbol: h.symbols[pairIndex], quote: &current, appendPrice: h.selectPriceAppender(time.Now())})}
 	}
 	return messages
 }

@@ -42,7 +42,7 @@ func startVendorTest(t *testing.T, protocol string, pairCount int, configure fun
 		base, quote, _ := strings.Cut(pair, "-")
 		test.symbols = append(test.symbols, strings.NewReplacer("{BASE}", base, "{QUOTE}", quote).Replace(vendor.SymbolFormat))
 	}
-	test.client, test.recorder = startClient(t, stream.Config{Protocol: protocol, URL: "ws://vendor/vendors/0/ws/" + protocol, MaxMessageRate: 5000}, simulator.NewHandler(), test.symbols)
+	test.client, test.recorder = startClient(t, stream.Config{Protocol: protocol, URL: "ws://vendor/vendors/0/ws/" + protocol, MaxMessageRate: 1000}, simulator.NewHandler(), test.symbols)
 	return test
 }
 
@@ -104,7 +104,7 @@ func TestFaultyStreamIsDroppedCountedAndResumed(t *testing.T) {
 	} {
 		t.Run(mode, func(t *testing.T) {
 			runForEachProtocol(t, func(t *testing.T, protocol string) {
-				duration := map[string]time.Duration{market.ModeOversized: 100 * time.Millisecond, market.ModeFlood: 200 * time.Millisecond}[mode]
+				duration := map[string]time.Duration{market.ModeOversized: 100 * time.Millisecond, market.ModeFlood: 100 * time.Millisecond}[mode]
 				test := startVendorTest(t, protocol, 1, func(config *market.Config) {
 					config.Faults = []market.Fault{newOutage(mode, time.Second, cmp.Or(duration, 12*time.Second))}
 				})

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	// bytesPerWorkUnit makes a long message count as several.
 	bytesPerWorkUnit = 512
 )
+
+var minPrice, maxPrice = decimal(chain.MinPrice.Float64()), decimal(chain.MaxPrice.Float64())
 
 var errRequestRefused = &failure{reason: ReasonRejected, message: "the vendor refused a subscription request"}
 
@@ -101,7 +105,7 @@ func (d *Decoder) acceptUpdate(symbol string, sequence uint64, timestamp time.Ti
 
 func (d *Decoder) deliverQuote(state *symbolState, bid, ask level) {
 	state.isAnswered.Store(true)
-	if !(0 < bid[0] && bid[0] <= ask[0] && bid[1] > 0 && ask[1] > 0) {
+	if !(minPrice <= bid[0] && bid[0] <= ask[0] && ask[0] <= maxPrice && bid[1] > 0 && ask[1] > 0) {
 		d.events.countDrop(ReasonInvalidQuote)
 		d.handler.HandleWithdrawal(state.symbol, ReasonInvalidQuote)
 		return

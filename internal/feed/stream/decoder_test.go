@@ -56,7 +56,7 @@ func TestEachProtocolDecodesItsQuote(t *testing.T) {
 
 func TestInvalidPriceNeverLeavesTheOldQuoteStanding(t *testing.T) {
 	for protocol, format := range quoteFormats {
-		for _, bid := range []string{"0", "-1", "101", "1e999", "NaN", "null", "", "12,5"} {
+		for _, bid := range []string{"0", "-1", "101", "1e999", "1e-40", "NaN", "null", "", "12,5"} {
 			state, err := decodeMessages(t, protocol, fmt.Sprintf(format, "99", "100"), fmt.Sprintf(format, bid, "100"))
 			assert.True(t, err != nil || len(state.quotes) == 0, "%s with bid %q", protocol, bid)
 		}

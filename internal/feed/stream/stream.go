@@ -50,7 +50,7 @@ const (
 	ReasonFlood Reason = "flood"
 	// ReasonOutOfOrder is an update that is older than the previous one.
 	ReasonOutOfOrder Reason = "out_of_order"
-	// ReasonInvalidQuote is a book that is crossed, has an empty side, or has a price that is not positive.
+	// ReasonInvalidQuote is a book that is crossed, has an empty side, or has a price outside the range of chain.Price.
 	ReasonInvalidQuote Reason = "invalid_quote"
 	// ReasonRejected is a subscription that the vendor refused, usually for an unlisted symbol.
 	ReasonRejected Reason = "rejected"

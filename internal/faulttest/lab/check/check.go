@@ -125,7 +125,7 @@ func newChecker(h *history.History) (*checker, error) {
 		c.addFailure("the histories of %d of %d hosts are missing, so no invariant is shown for their nodes", run.HostCount-len(h.Runs), run.HostCount)
 	}
 	c.timeline = newTimeline(plan, h.Processes)
-	c.market, err = market.New(plan.NewMarketConfig(c.genesisTime))
+	c.market, err = plan.NewMarket(c.genesisTime)
 	return c, err
 }
 

@@ -9,20 +9,19 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/examples/liquidator/engine"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
-	"github.com/pico-markets/oracle/internal/market"
 )
 
 const (
 	liquidationToleranceBps = 50
 	// quoteLead bounds how long before sampling a member last polls its vendors.
 	quoteLead = 500 * time.Millisecond
-	// maxUnchangedFraction of a period is the feed's default max_unchanged.
-	maxUnchangedFraction = 0.8
+	// A pair that usually changes every second must have no price after frozenFraction of a period.
+	frozenFraction = 0.8
 )
 
 // measurePrices compares the published prices with the true ones.
 func (c *checker) measurePrices() error {
-	pairs := market.Pairs(c.plan.Network.Pairs)
+	pairs := c.market.Pairs()
 	var book *engine.Book
 	if load := c.plan.Load; load.Accounts > 0 {
 		var err error
@@ -74,10 +73,33 @@ func (c *checker) measurePrices() error {
 		c.report.AvoidableNoPriceFraction = float64(avoidableCount) / float64(resultCount)
 	}
 	c.report.PriceErrorBps = summarize(errorsBps)
+	c.measureQuoteLead()
 	if planned := len(c.plan.Committees) - 1; c.report.Handovers < planned {
 		c.addWarning("%d of %d rotations reached their handover", c.report.Handovers, planned)
 	}
 	return nil
+}
+
+// measureQuoteLead reads the age of the published prices from the market's probe. A move that
+// happens later than that before the sample misses the round.
+func (c *checker) measureQuoteLead() {
+	var leadsMs, totalsMs []float64
+	for _, r := range c.listPlannedRounds() {
+		if r.audit == nil {
+			continue
+		}
+		quotedAt, ok := c.market.FindProbeTime(r.audit.Prices, c.genesisTime.Add(r.sampled))
+		if !ok {
+			continue
+		}
+		quoted := quotedAt.Sub(c.genesisTime)
+		leadsMs = append(leadsMs, toMs(r.sampled-quoted))
+		// Price age counts from the earlier of the two instants.
+		if ages := c.report.Rounds[r.number-1].PriceAgeMs; ages.Count > 0 {
+			totalsMs = append(totalsMs, toMs(min(r.scheduled, r.sampled)-quoted)+ages.P50)
+		}
+	}
+	c.report.QuoteLeadMs, c.report.MoveToRoundMs = summarize(leadsMs), summarize(totalsMs)
 }
 
 // listTruePrices returns the true prices at the sampling instant. A step in them between the last
@@ -92,18 +114,14 @@ func (c *checker) listTruePrices(r *round) [][]chain.Price {
 	return truths
 }
 
-// findFailedVendors returns, by pair, the vendors with an outage or a freeze that isRelevant accepts.
+// findFailedVendors returns, by pair, the vendors with a fault that isRelevant accepts.
 func (c *checker) findFailedVendors(isRelevant func(*scenario.Occurrence) bool) []map[int]bool {
 	failed := make([]map[int]bool, c.plan.Network.Pairs)
 	for index, o := range c.plan.ListMarketOccurrences() {
-		if o.Kind != scenario.VendorOutage && o.Kind != scenario.VendorFreeze || !isRelevant(o) {
+		if !isRelevant(o) {
 			continue
 		}
-		frozenPairs := c.market.FaultPairs(index)
-		for pair := range failed {
-			if _, isFrozen := slices.BinarySearch(frozenPairs, pair); !isFrozen && o.Kind == scenario.VendorFreeze {
-				continue
-			}
+		for _, pair := range c.market.FaultPairs(index) {
 			if failed[pair] == nil {
 				failed[pair] = map[int]bool{}
 			}
@@ -115,21 +133,23 @@ func (c *checker) findFailedVendors(isRelevant func(*scenario.Occurrence) bool) 
 	return failed
 }
 
-// countAvoidable counts the no_price results for which a healthy honest quorum had a live source.
+// countAvoidable counts the no_price results for which a healthy honest quorum had two vendors
+// without a fault, or one if that is all that each member reads.
 func (c *checker) countAvoidable(r *round) (count int) {
 	if !slices.Contains(r.audit.Prices, chain.NoPrice) {
 		return 0
 	}
-	config, vendors := c.plan.NewMarketConfig(c.genesisTime), map[int][]int{}
+	vendors := map[int][]int{}
 	for _, node := range r.committee.Members {
-		vendors[node] = config.ValidatorVendors(node)
+		vendors[node] = c.market.ValidatorVendors(node)
 	}
 	failed := c.findFailedVendors(func(o *scenario.Occurrence) bool {
 		return interval{o.Start, o.End}.overlaps(interval{r.sampled - quoteLead, r.sampled})
 	})
 	for pair, price := range r.audit.Prices {
 		if price == chain.NoPrice && isQuorum(sumWeights(r.committee, func(node int) bool {
-			return r.isHealthy[node] && slices.ContainsFunc(vendors[node], func(vendor int) bool { return !failed[pair][vendor] })
+			correct := slices.DeleteFunc(slices.Clone(vendors[node]), func(vendor int) bool { return failed[pair][vendor] })
+			return r.isHealthy[node] && len(correct) >= min(2, len(vendors[node]))
 		}), r.committee.TotalWeight) {
 			count++
 		}
@@ -137,14 +157,14 @@ func (c *checker) countAvoidable(r *round) (count int) {
 	return count
 }
 
-// countFrozen counts the priced, unpegged pairs that every vendor had frozen for longer than max_unchanged.
+// countFrozen counts the priced, unpegged pairs that every vendor had frozen for longer than frozenFraction of a period.
 func (c *checker) countFrozen(r *round) (count int) {
-	unchanged := interval{r.sampled - time.Duration(maxUnchangedFraction*float64(c.period)), r.sampled}
+	unchanged := interval{r.sampled - time.Duration(frozenFraction*float64(c.period)), r.sampled}
 	failed := c.findFailedVendors(func(o *scenario.Occurrence) bool {
 		return o.Kind == scenario.VendorFreeze && interval{o.Start, o.End}.covers(unchanged)
 	})
 	for pair, price := range r.audit.Prices {
-		if price != chain.NoPrice && len(failed[pair]) == c.plan.Market.Vendors && !c.market.IsPegged(pair) {
+		if price != chain.NoPrice && len(failed[pair]) == c.market.CountVendors() && !c.market.IsPegged(pair) {
 			count++
 		}
 	}

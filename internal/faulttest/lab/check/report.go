@@ -54,6 +54,8 @@ type Report struct {
 	AvoidableNoPriceFraction float64      `json:"avoidable_no_price_fraction"`
 	FrozenPricesPublished    int          `json:"frozen_prices_published"`
 	PriceAgeMs               Distribution `json:"price_age_ms"`
+	QuoteLeadMs              Distribution `json:"quote_lead_ms"`
+	MoveToRoundMs            Distribution `json:"move_to_round_ms"`
 	PriceErrorBps            Distribution `json:"price_error_bps"`
 	SamplingSpreadMs         Distribution `json:"sampling_spread_ms"`
 	WrongfulLiquidations     int          `json:"wrongful_liquidations"`
@@ -186,6 +188,8 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printRow("rounds", "%d published, %d skipped, %d due, %d deadline misses, %d handovers", r.RoundsPublished, r.RoundsSkipped, r.RoundsDue, r.DeadlineMisses, r.Handovers)
 	printRow("price age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms; recovery %.0f ms", r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.PriceAgeMs.Max, r.RecoveryMs)
 	printRow("slowest rounds", "%s", r.formatSlowestRounds())
+	printRow("market move", "p50 %.0f ms before the sample, p99 %.0f ms; p50 %.0f ms until a verified round, p99 %.0f ms",
+		r.QuoteLeadMs.P50, r.QuoteLeadMs.P99, r.MoveToRoundMs.P50, r.MoveToRoundMs.P99)
 	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max, 100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
 	printRow("honest members", "counted weight p50 %.1f%%, min %.1f%%; sampling spread max %.0f ms", 100*r.CountedHonestWeightFraction.P50, 100*r.CountedHonestWeightFraction.Min, r.SamplingSpreadMs.Max)
 	printRow("per validator", "per round p50 %.1f ms CPU, %.0f ms waiting for a core, %.0f kB sent; peak RSS max %.0f MB",

@@ -69,11 +69,10 @@ func loadTruePrices(marketFile string) (func(pairs []string) []chain.Price, erro
 		return nil, err
 	}
 	simulator, err := market.New(config)
-	names := market.Pairs(config.Pairs)
 	return func(pairs []string) []chain.Price {
 		truth, prices := map[string]chain.Price{}, make([]chain.Price, len(pairs))
 		for index, price := range simulator.TruePrices(time.Now()) {
-			truth[names[index]] = price
+			truth[simulator.Pairs()[index]] = price
 		}
 		for index, pair := range pairs {
 			prices[index] = truth[pair]

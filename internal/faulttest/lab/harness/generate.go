@@ -17,7 +17,6 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/membership"
 )
 
@@ -71,9 +70,9 @@ func (h *harness) generateNetwork(marketURL string) (releasePorts func(), err er
 			reservation.Ports = append(reservation.Ports, h.FirstPort+offset)
 		}
 	}
-	marketConfig := h.Plan.NewMarketConfig(h.GenesisTime)
-	spec := h.newSpec(reservation.Ports, marketConfig, marketURL)
-	if h.market, err = market.New(marketConfig); err == nil {
+	var spec *devnet.Spec
+	if h.market, err = h.Plan.NewMarket(h.GenesisTime); err == nil {
+		spec = h.newSpec(reservation.Ports, marketURL)
 		h.network, err = devnet.Generate(h.DataDirectory, spec)
 	}
 	if err == nil {
@@ -85,10 +84,10 @@ func (h *harness) generateNetwork(marketURL string) (releasePorts func(), err er
 	return reservation.Release, err
 }
 
-func (h *harness) newSpec(ports []int, marketConfig market.Config, marketURL string) *devnet.Spec {
+func (h *harness) newSpec(ports []int, marketURL string) *devnet.Spec {
 	network := h.Plan.Network
 	spec := &devnet.Spec{KeySeed: sha256.Sum256(fmt.Appendf(nil, "oracle-lab %d", h.Plan.Seed)), GenesisTimeMs: h.GenesisTime.UnixMilli(),
-		Period: network.Period.Duration, EpochRounds: uint64(network.EpochRounds), Pairs: market.Pairs(network.Pairs), MarketURL: marketURL}
+		Period: network.Period.Duration, EpochRounds: uint64(network.EpochRounds), Pairs: h.market.Pairs(), MarketURL: marketURL}
 	for id := range h.nodes {
 		nodeSpec := devnet.NodeSpec{Role: home.RoleValidator, Weight: h.Plan.Committees[0].Weights[id], Host: devnet.LoopbackHost, IsRemote: h.nodes[id] == nil}
 		if h.Plan.IsGateway(id) {
@@ -117,7 +116,7 @@ func (h *harness) newSpec(ports []int, marketConfig market.Config, marketURL str
 		if own.Role == home.RoleGateway {
 			return
 		}
-		config.Peer.Listen, config.Feed = devnet.JoinAddress(bindHost, own.PeerPort), marketConfig.FeedConfig(marketURL, id)
+		config.Peer.Listen, config.Feed = devnet.JoinAddress(bindHost, own.PeerPort), h.market.FeedConfig(marketURL, id)
 		for _, seed := range h.listSeeds() {
 			if seed != id {
 				config.Peer.Seeds = append(config.Peer.Seeds, filepath.Join("..", formatSeedFileName(seed)))

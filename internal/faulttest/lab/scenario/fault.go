@@ -97,6 +97,7 @@ type Fault struct {
 	Probability  float64 `toml:"probability"`
 	Factor       float64 `toml:"factor"`
 	BiasBps      float64 `toml:"bias_bps"`
+	SpreadBps    float64 `toml:"spread_bps"`
 	Pegged       bool    `toml:"pegged"`
 
 	Stop string `toml:"stop"`
@@ -107,18 +108,13 @@ type keySet struct{ required, optional string }
 var (
 	commonKeys = keySet{"kind round", "offset duration repeat_rounds last_round"}
 	keysByKind = map[string]keySet{
-		Crash:         {"select", "disk rollback_rounds after block"},
-		Pause:         {"select", "after block"},
-		Partition:     {"sides", "one_way bridge"},
-		Link:          {"select", "delay jitter bandwidth_mbit"},
-		ClockSkew:     {"select", "min max"},
-		Byzantine:     {"select behaviors", "skew_bps"},
-		VendorOutage:  {"vendors", "mode"},
-		VendorFreeze:  {"vendors", "timestamps pair_fraction"},
-		VendorOutlier: {"vendors probability factor", ""},
-		VendorBias:    {"vendors bias_bps", ""},
-		PriceJump:     {"factor", "pair_fraction pegged"},
-		Rotate:        {"select", "stop"},
+		Crash:     {"select", "disk rollback_rounds after block"},
+		Pause:     {"select", "after block"},
+		Partition: {"sides", "one_way bridge"},
+		Link:      {"select", "delay jitter bandwidth_mbit"},
+		ClockSkew: {"select", "min max"},
+		Byzantine: {"select behaviors", "skew_bps"},
+		Rotate:    {"select", "stop"},
 	}
 )
 
@@ -178,9 +174,11 @@ func setDefault[T any](table map[string]any, key string, field *T, value T) {
 }
 
 func (f *Fault) checkKeys(table map[string]any) error {
-	keys, isKnown := keysByKind[f.Kind]
+	allKeys := maps.Clone(keysByKind)
+	maps.Copy(allKeys, marketKeysByKind)
+	keys, isKnown := allKeys[f.Kind]
 	if !isKnown {
-		return checkChoice("kind", f.Kind, slices.Sorted(maps.Keys(keysByKind))...)
+		return checkChoice("kind", f.Kind, slices.Sorted(maps.Keys(allKeys))...)
 	}
 	required := strings.Fields(commonKeys.required + " " + keys.required)
 	allowed := slices.Concat(required, strings.Fields(commonKeys.optional+" "+keys.optional))

@@ -2,25 +2,70 @@ package scenario
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pico-markets/oracle/internal/market"
 )
 
+// Market describes the simulated vendors, with the keys of a market file.
+type Market struct {
+	Model               string  `toml:"model"`
+	Streams             bool    `toml:"streams"`
+	Vendors             int     `toml:"vendors"`
+	SourcesPerValidator int     `toml:"sources_per_validator"`
+	NoiseBps            float64 `toml:"noise_bps"`
+	VolatilityBps       float64 `toml:"volatility_bps"`
+	PeggedFraction      float64 `toml:"pegged_fraction"`
+	LagMs               int     `toml:"lag_ms"`
+	Activity            float64 `toml:"activity"`
+	// Recordings start at the genesis time. Their paths are relative to the working directory.
+	Recordings []market.Recording `toml:"recording"`
+}
+
+func newDefaultMarket() Market {
+	defaults := market.DefaultConfig()
+	return Market{Model: defaults.Model, Vendors: defaults.Vendors, SourcesPerValidator: defaults.SourcesPerValidator, NoiseBps: defaults.NoiseBps,
+		VolatilityBps: defaults.VolatilityBps, PeggedFraction: defaults.PeggedFraction, LagMs: defaults.LagMs, Activity: defaults.Activity}
+}
+
+// marketKeysByKind holds the fault kinds that the market simulator applies.
+var marketKeysByKind = map[string]keySet{
+	VendorOutage:            {"vendors", "mode probability"},
+	VendorFreeze:            {"vendors", "timestamps pair_fraction"},
+	VendorOutlier:           {"vendors probability factor", "pair_fraction"},
+	VendorBias:              {"vendors bias_bps", "pair_fraction"},
+	market.KindVendorHalt:   {"vendors", "pair_fraction"},
+	market.KindVendorDelist: {"vendors", "pair_fraction"},
+	market.KindVendorSpread: {"vendors spread_bps", "pair_fraction"},
+	market.KindVendorLag:    {"vendors delay", "timestamps probability"},
+	market.KindVendorCache:  {"vendors delay", "timestamps"},
+	market.KindVendorFlap:   {"vendors delay", "timestamps"},
+	market.KindVendorClock:  {"vendors delay", ""},
+	PriceJump:               {"factor", "pair_fraction pegged"},
+}
+
 // NewMarketConfig returns the simulator's configuration. Its faults are those of ListMarketOccurrences, in order.
 func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
-	config := market.DefaultConfig()
-	config.Seed, config.Pairs, config.Vendors, config.SourcesPerValidator = p.Seed, p.Network.Pairs, p.Market.Vendors, p.Market.SourcesPerValidator
-	config.NoiseBps, config.VolatilityBps, config.PeggedFraction = p.Market.NoiseBps, p.Market.VolatilityBps, p.Market.PeggedFraction
+	config, table := market.DefaultConfig(), &p.Market
+	config.Seed, config.Pairs, config.Probe, config.ReplayStart = p.Seed, p.Network.Pairs, true, genesisTime
+	config.Model, config.Streams, config.Vendors, config.SourcesPerValidator = table.Model, table.Streams, table.Vendors, table.SourcesPerValidator
+	config.NoiseBps, config.VolatilityBps, config.PeggedFraction = table.NoiseBps, table.VolatilityBps, table.PeggedFraction
+	config.LagMs, config.Activity, config.Recordings = table.LagMs, table.Activity, table.Recordings
 	for _, o := range p.ListMarketOccurrences() {
 		fault := market.Fault{Kind: o.Kind, Start: genesisTime.Add(o.Start), Duration: o.Duration, Vendors: o.Vendors,
-			Probability: o.Probability, Factor: o.Factor, BiasBps: o.BiasBps, Pegged: o.Pegged}
-		switch o.Kind {
-		case VendorOutage:
+			Probability: o.Probability, Factor: o.Factor, BiasBps: o.BiasBps, SpreadBps: o.SpreadBps, Delay: o.Delay, Pegged: o.Pegged}
+		// These keys have a default in every fault.
+		optionalKeys := strings.Fields(marketKeysByKind[o.Kind].optional)
+		if slices.Contains(optionalKeys, "mode") {
 			fault.Mode = o.Mode
-		case VendorFreeze:
-			fault.Timestamps, fault.PairFraction = o.Timestamps, o.PairFraction
-		case PriceJump:
+		}
+		if slices.Contains(optionalKeys, "timestamps") {
+			fault.Timestamps = o.Timestamps
+		}
+		if slices.Contains(optionalKeys, "pair_fraction") {
 			fault.PairFraction = o.PairFraction
 		}
 		config.Faults = append(config.Faults, fault)
@@ -28,9 +73,21 @@ func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 	return config
 }
 
+// NewMarket returns the simulator, after reading its recordings.
+func (p *Plan) NewMarket(genesisTime time.Time) (*market.Market, error) {
+	simulator, err := market.New(p.NewMarketConfig(genesisTime))
+	if err != nil {
+		return nil, fmt.Errorf("market.%w", err)
+	}
+	if pairCount := len(simulator.Pairs()); pairCount != p.Network.Pairs {
+		return nil, fmt.Errorf("network.pairs is %d, but the recordings have %d", p.Network.Pairs, pairCount)
+	}
+	return simulator, nil
+}
+
 // ListMarketOccurrences returns the occurrences that the market simulator applies.
 func (p *Plan) ListMarketOccurrences() []*Occurrence {
-	return p.FilterOccurrences(VendorOutage, VendorFreeze, VendorOutlier, VendorBias, PriceJump)
+	return p.FilterOccurrences(slices.Collect(maps.Keys(marketKeysByKind))...)
 }
 
 func (p *Plan) validateMarket() error {

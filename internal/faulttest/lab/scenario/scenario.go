@@ -51,15 +51,6 @@ type Network struct {
 	LossPercent   float64 `toml:"loss_percent"`
 }
 
-// Market describes the simulated vendors.
-type Market struct {
-	Vendors             int     `toml:"vendors"`
-	SourcesPerValidator int     `toml:"sources_per_validator"`
-	NoiseBps            float64 `toml:"noise_bps"`
-	VolatilityBps       float64 `toml:"volatility_bps"`
-	PeggedFraction      float64 `toml:"pegged_fraction"`
-}
-
 // Load describes the clients.
 type Load struct {
 	Subscribers     int     `toml:"subscribers"`
@@ -74,7 +65,7 @@ func Parse(text []byte) (*Plan, error) {
 	s := Scenario{
 		Network: Network{Validators: 120, Gateways: 1, Pairs: 400, Period: tomlfile.Duration{Duration: 30 * time.Second},
 			EpochRounds: 120, Weights: "equal", Topology: topology.LAN.Name},
-		Market: Market{Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05},
+		Market: newDefaultMarket(),
 		Load:   Load{Subscribers: 1, PairZipf: 1.1},
 	}
 	// A second, untyped decoding tells an absent fault key from one that is set to zero.

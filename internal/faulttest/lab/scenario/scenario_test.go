@@ -27,7 +27,7 @@ func TestDefaults(t *testing.T) {
 	plan := mustParse(t, formatFault(Crash, "select = { all = true }"))
 	require.Equal(t, 121, plan.NodeCount())
 	require.Equal(t, 400, plan.Network.Pairs)
-	require.Equal(t, Market{10, 3, 5, 10, 0.05}, plan.Market)
+	require.Equal(t, Market{Model: "noise", Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05, LagMs: 10, Activity: 1}, plan.Market)
 	require.Equal(t, Load{Subscribers: 1, PairZipf: 1.1}, plan.Load)
 	require.Equal(t, 21*30*time.Second, plan.GetEnd())
 	o := plan.Occurrences[0]
