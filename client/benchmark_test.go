@@ -36,7 +36,7 @@ func BenchmarkVerifyRound(b *testing.B) {
 			for number := uint64(1); b.Loop(); number = number%roundCount + 1 {
 				snapshot, err := verify(number)
 				require.NoError(b, err)
-				require.True(b, slices.Equal(network.Rounds[number].Results, snapshot.Results))
+				require.True(b, slices.Equal(network.Rounds[number].Results, snapshot.WireRound().Results))
 			}
 		})
 	}

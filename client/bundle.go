@@ -20,8 +20,8 @@ type Bundle struct {
 	Parent     chain.Header      `json:"parent"`
 	Transcript schema.Transcript `json:"transcript"`
 	// Handovers lead from the genesis committee to the round's, and Committees are their successors.
-	Handovers  []schema.CertifiedHeader `json:"handovers"`
-	Committees []*chain.Committee       `json:"committees"`
+	Handovers  []chain.CertifiedHeader `json:"handovers"`
+	Committees []*chain.Committee      `json:"committees"`
 }
 
 // Audit is a round that was recomputed from its signed commits and their reveals.
@@ -59,7 +59,7 @@ func (c *Client) auditWithParent(ctx context.Context, round uint64) (*Audit, *ch
 
 func recomputeRound(snapshot *Snapshot, parent *chain.Header, transcript *chain.Transcript) (*Audit, error) {
 	tip := chain.Tip{Genesis: snapshot.verifier.genesis, Header: parent, Committee: snapshot.Committee}
-	if err := tip.Audit(snapshot.Round, transcript); err != nil {
+	if err := tip.Audit(snapshot.round, transcript); err != nil {
 		return nil, markUnverifiable(err)
 	}
 	return &Audit{snapshot, transcript}, nil
@@ -72,12 +72,12 @@ func (c *Client) ExportBundle(ctx context.Context, round uint64) (*Bundle, error
 		return nil, err
 	}
 	return tryEndpoints(ctx, c, func(e *endpoint) (*Bundle, error) {
-		bundle := &Bundle{bundleFormatVersion, *schema.NewRound(audit.Round, audit.Committee.Pairs), *parent,
-			*schema.NewTranscript(audit.Transcript), []schema.CertifiedHeader{}, []*chain.Committee{}}
+		bundle := &Bundle{bundleFormatVersion, *schema.NewRound(audit.round, audit.Committee.Pairs), *parent,
+			*schema.NewTranscript(audit.Transcript), []chain.CertifiedHeader{}, []*chain.Committee{}}
 		// A verifier that starts from genesis requests exactly the proofs that an offline audit needs.
-		fresh, err := newVerifier(Options{Genesis: c.genesis})
+		fresh, err := newVerifier(Options{Genesis: c.genesis, TrustExpiredCheckpoint: true})
 		if err == nil {
-			_, err = fresh.findCommittee(ctx, &bundleRecorder{e, bundle}, &audit.Header)
+			_, err = fresh.followHandovers(ctx, &bundleRecorder{e, bundle}, &audit.Header)
 		}
 		return bundle, err
 	})
@@ -93,7 +93,7 @@ func AuditBundle(options Options, bundle *Bundle) (*Audit, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.trust.path = ""
+	v.trust.file.path = ""
 	snapshot, err := v.verifyDecodedRound(context.Background(), bundle, &bundle.Round)
 	if err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func (b *Bundle) getCommittee(_ context.Context, hash chain.Hash) (*chain.Commit
 	return nil, newUnverifiableError("bundle lacks committee %s", hash)
 }
 
-func (b *Bundle) getHandovers(_ context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error) {
+func (b *Bundle) getHandovers(_ context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
 	for index := range b.Handovers {
 		if b.Handovers[index].CommitteeHash == committeeHash {
 			return b.Handovers[index:], nil
@@ -123,21 +123,25 @@ func (b *Bundle) getHandovers(_ context.Context, committeeHash chain.Hash) ([]sc
 	return nil, nil
 }
 
+func (b *Bundle) getFirstRoundFrom(context.Context, uint64) (*chain.Round, error) {
+	return nil, ErrPruned
+}
+
 // bundleRecorder adds to a bundle the proofs that it fetches for the bundle's round.
 type bundleRecorder struct {
-	source proofSource
+	proofSource
 	bundle *Bundle
 }
 
 func (r *bundleRecorder) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
-	committee, err := r.source.getCommittee(ctx, hash)
+	committee, err := r.proofSource.getCommittee(ctx, hash)
 	r.bundle.Committees = append(r.bundle.Committees, committee)
 	return committee, err
 }
 
-func (r *bundleRecorder) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error) {
-	handovers, err := r.source.getHandovers(ctx, committeeHash)
-	handovers = slices.DeleteFunc(handovers, func(handover schema.CertifiedHeader) bool { return handover.Round >= r.bundle.Round.Round })
+func (r *bundleRecorder) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
+	handovers, err := r.proofSource.getHandovers(ctx, committeeHash)
+	handovers = slices.DeleteFunc(handovers, func(handover chain.CertifiedHeader) bool { return handover.Round >= r.bundle.Round.Round })
 	r.bundle.Handovers = append(r.bundle.Handovers, handovers...)
 	return handovers, err
 }

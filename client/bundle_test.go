@@ -35,12 +35,12 @@ func TestBundlesAuditOfflineAndDetectTampering(t *testing.T) {
 		var bundle client.Bundle
 		require.NoError(t, chain.UnmarshalStrict(bundles[number], &bundle))
 		edit(&bundle)
-		return client.AuditBundle(client.Options{Genesis: network.Genesis}, &bundle)
+		return client.AuditBundle(client.Options{Genesis: network.Genesis, Now: network.Now}, &bundle)
 	}
 	for number, round := range network.Rounds {
 		audit, err := auditBundle(number, func(bundle *client.Bundle) { require.Len(t, bundle.Handovers, int(number-1)/4) })
 		require.NoError(t, err)
-		require.Equal(t, round, audit.Round)
+		require.Equal(t, round, audit.WireRound())
 	}
 	for reason, edit := range map[string]func(*client.Bundle){
 		"format_version":           func(b *client.Bundle) { b.FormatVersion = 2 },
@@ -81,8 +81,8 @@ func FuzzAuditBundle(f *testing.F) {
 		if json.Unmarshal(data, &bundle) != nil {
 			return
 		}
-		if audit, err := client.AuditBundle(client.Options{Genesis: network.Genesis}, &bundle); err == nil {
-			require.Equal(t, network.Rounds[audit.Header.Round], audit.Round)
+		if audit, err := client.AuditBundle(client.Options{Genesis: network.Genesis, Now: network.Now}, &bundle); err == nil {
+			require.Equal(t, network.Rounds[audit.Header.Round], audit.WireRound())
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/jsonfile"
 )
 
 func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
@@ -19,9 +21,14 @@ func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
 	ctx, path := newContext(t), filepath.Join(t.TempDir(), "checkpoint.json")
 	network := newNetwork(1)
 	network.HandOver(4, chaintest.NewPairs(3))
-	// The first client is not closed before the others start, as after a crash.
-	_, err := newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, network).URL).GetRounds(ctx, 1, 4)
+	network.AddRounds(2)
+	first := newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, network).URL)
+	_, err := first.GetRounds(ctx, 1, 6)
 	require.NoError(t, err)
+	stored, err := client.LoadCheckpoint(path, network.Genesis, time.Hour, network.Now())
+	require.NoError(t, err)
+	require.Len(t, stored.Terms, 2, "a handover is on disk before Close")
+	require.NoError(t, first.Close())
 
 	// Both forks are signed by the genesis keys. One stays active, and one hands over to other keys.
 	staying, handingOver := newNetwork(9), newNetwork(1)
@@ -30,19 +37,97 @@ func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
 	for _, fork := range []*apitest.Network{staying, handingOver} {
 		url := startNode(t, fork).URL
 		_, err = newClient(t, network, client.Options{}, url).GetLatestRound(ctx)
-		require.NoError(t, err, "without the checkpoint, the fork is valid")
+		require.NoError(t, err, "while the genesis file is recent, its keys are trusted")
 
 		oracle := newClient(t, network, client.Options{CheckpointFile: path}, url)
-		_, err = oracle.GetLatestRound(ctx)
-		require.Error(t, err)
-		for _, number := range []uint64{4, 5} {
-			_, err = oracle.GetPriceAt(ctx, "BTC-USD", number)
-			require.ErrorIs(t, err, client.ErrUnverifiable)
-		}
-		require.Equal(t, network.Rounds[4].Header, oracle.Checkpoint().Header)
+		_, err = oracle.GetPriceAt(ctx, "BTC-USD", 5)
+		require.ErrorIs(t, err, client.ErrUnverifiable)
+		require.Equal(t, network.Rounds[6].Header, oracle.Checkpoint().Header)
 	}
 	_, err = newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, staying).URL).GetLatestRound(ctx)
 	require.ErrorContains(t, err, "not active")
+	require.NotErrorIs(t, err, client.ErrFork)
+}
+
+func TestPendingHandoverRetiresTheCommittee(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(0), newContext(t)
+	pending := network.AddRound(chaintest.Options{Approve: network.NewCommittee(4, 4, chaintest.NewPairs(3))})
+	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
+	_, err := oracle.GetLatestRound(ctx)
+	require.NoError(t, err)
+	for _, round := range []uint64{pending.Header.ActivationRound - 1, pending.Header.ActivationRound} {
+		header, checkpoint := pending.Header, oracle.Checkpoint()
+		header.Height, header.PreviousRound, header.Round = 2*round, round-1, round
+		require.Equal(t, round < header.ActivationRound, checkpoint.CheckHeader(&header) == nil, "round %d", round)
+	}
+}
+
+func TestEveryRootOfTrustExpires(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(2), newContext(t)
+	node := startNode(t, network)
+	idle := newClient(t, network, client.Options{}, node.URL)
+	bundle, err := idle.ExportBundle(ctx, 2)
+	require.NoError(t, err)
+	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 3})
+	node.Sync(t)
+
+	for root, oracle := range map[string]*client.Client{"round 2": idle, "the genesis file": newClient(t, network, client.Options{}, node.URL)} {
+		_, latestErr := oracle.GetPrice(ctx, "BTC-USD")
+		_, historyErr := oracle.GetRounds(ctx, 1, 5)
+		_, streamErr := oracle.Subscribe(ctx, 0).Next(ctx)
+		_, successorErr := oracle.SubscribeAfter(ctx, network.Genesis.Header()).Next(ctx)
+		_, viewErr := oracle.OpenView(ctx).WaitForRound(ctx, 0)
+		for _, err := range []error{latestErr, historyErr, streamErr, successorErr, viewErr} {
+			require.ErrorIs(t, err, client.ErrCheckpointExpired)
+			require.ErrorContains(t, err, root)
+			require.ErrorContains(t, err, "oracle checkpoint")
+		}
+		_, err = oracle.GetStatus(ctx)
+		require.NoError(t, err)
+	}
+	_, err = client.AuditBundle(client.Options{Genesis: network.Genesis, Now: network.Now}, bundle)
+	require.ErrorIs(t, err, client.ErrCheckpointExpired)
+
+	// A read of history leaves a current checkpoint, which needs no opt-out.
+	path := filepath.Join(t.TempDir(), "checkpoint.json")
+	trusting := newClient(t, network, client.Options{CheckpointFile: path, TrustExpiredCheckpoint: true}, node.URL)
+	_, err = trusting.GetPriceAt(ctx, "BTC-USD", 2)
+	require.NoError(t, errors.Join(err, trusting.Close()))
+	_, err = newClient(t, network, client.Options{CheckpointFile: path}, node.URL).GetPrice(ctx, "BTC-USD")
+	require.NoError(t, err)
+	_, err = client.AuditBundle(client.Options{Genesis: network.Genesis, Now: network.Now, CheckpointFile: path}, bundle)
+	require.NoError(t, err)
+}
+
+func TestSharedCheckpointFileNeverRegresses(t *testing.T) {
+	t.Parallel()
+	network, ctx, options := newNetwork(2), newContext(t), client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
+	lagging := newClient(t, network, options, startNode(t, network).URL)
+	network.AddRounds(3)
+	for _, oracle := range []*client.Client{newClient(t, network, options, startNode(t, network).URL), lagging} {
+		_, err := oracle.GetLatestRound(ctx)
+		require.NoError(t, errors.Join(err, oracle.Close()))
+	}
+	stored, err := client.LoadCheckpoint(options.CheckpointFile, network.Genesis, time.Hour, network.Now())
+	require.NoError(t, err)
+	require.Equal(t, network.Rounds[5].Header, stored.Header)
+}
+
+func TestCheckpointOfFormat1IsMigrated(t *testing.T) {
+	t.Parallel()
+	network, path := newNetwork(2), filepath.Join(t.TempDir(), "checkpoint.json")
+	terms := []client.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
+	require.NoError(t, jsonfile.Write(path, map[string]any{"format_version": 1, "header": network.Rounds[2].Header, "terms": terms}, 0o600))
+	network.AddRounds(3)
+	oracle := newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, network).URL)
+	require.EqualValues(t, 2, oracle.Checkpoint().Header.Round)
+	_, err := oracle.GetLatestRound(newContext(t))
+	require.NoError(t, errors.Join(err, oracle.Close()))
+	stored, err := client.LoadCheckpoint(path, network.Genesis, time.Hour, network.Now())
+	require.NoError(t, err)
+	require.Equal(t, &client.Checkpoint{FormatVersion: 2, Header: network.Rounds[5].Header, Certificate: network.Rounds[5].Certificate, Terms: terms}, stored)
 }
 
 func TestCheckpointResumesWithoutOldHandovers(t *testing.T) {
@@ -89,7 +174,7 @@ func TestCheckpointFileIsValidated(t *testing.T) {
 	require.NoError(t, loadCheckpoint("\ufeff"+strings.ReplaceAll(valid, "\n", "\r\n")))
 	for reason, content := range map[string]string{
 		"unexpected EOF":      valid[:len(valid)/2],
-		"format_version is 2": strings.Replace(valid, `"format_version": 1`, `"format_version": 2`, 1),
+		"format_version is 3": strings.Replace(valid, `"format_version": 2`, `"format_version": 3`, 1),
 		"unknown field":       strings.Replace(valid, `"terms"`, `"trems"`, 1),
 		"network_id":          strings.Replace(valid, network.Genesis.NetworkID().String(), strings.Repeat("0", 64), 1),
 		"does not end":        strings.Replace(valid, `"first_round": 5`, `"first_round": 6`, 1),

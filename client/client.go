@@ -6,13 +6,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -24,7 +22,12 @@ const (
 	DefaultMaxCheckpointAge = 14 * 24 * time.Hour
 )
 
-const idleConnectionsPerEndpoint = 64
+const (
+	// maxConcurrentReads bounds the reads other than that of the latest round. Further ones wait.
+	maxConcurrentReads = 32
+	// maxReadConnections adds the read of the latest round and a probe.
+	maxReadConnections = maxConcurrentReads + 2
+)
 
 // Options configure a Client. Only Genesis and Endpoints are required.
 type Options struct {
@@ -32,18 +35,21 @@ type Options struct {
 	// Endpoints are base URLs such as "https://oracle.example.com", in order of preference.
 	Endpoints []string
 	// CheckpointFile keeps the newest verified header and all handovers across restarts. If the
-	// file does not exist, the client starts from Genesis and creates it.
+	// file does not exist, the client starts from Genesis and creates it. Processes may share it.
 	CheckpointFile string
-	// MaxCheckpointAge bounds the age of the loaded checkpoint, because members that have retired
-	// since then could forge its successors.
+	// MaxCheckpointAge bounds the age of the root of trust, which is the newest verified header or
+	// else Genesis, because members that have retired since then could forge its successors.
 	MaxCheckpointAge time.Duration
+	// TrustExpiredCheckpoint lifts that bound. It is safe only with endpoints that you trust.
+	TrustExpiredCheckpoint bool
 	// RequestTimeout bounds one HTTP request to one endpoint.
 	RequestTimeout time.Duration
 	// HedgeDelay is how long a read of the latest value waits for an endpoint before it also asks the next.
 	HedgeDelay time.Duration
 	// HTTPClient must have no Timeout, which would end subscriptions.
 	HTTPClient *http.Client
-	// OnEndpointError observes each failure that causes a failover. It may be called concurrently.
+	// OnEndpointError observes each failure that causes a failover. It may be called concurrently,
+	// and must not read from the client.
 	OnEndpointError func(endpoint string, err error)
 	// Now is the wall clock for the age of values and checkpoints.
 	Now func() time.Time
@@ -52,12 +58,19 @@ type Options struct {
 // Client is safe for concurrent use.
 type Client struct {
 	*verifier
-	options   Options
-	endpoints []*endpoint
-	// preferredIndex is the endpoint that last gave a good answer.
-	preferredIndex atomic.Int64
-	// transport is nil if the caller supplied the HTTP client.
-	transport *http.Transport
+	options Options
+	pool    *endpointPool
+	// readSlots holds one element per running read.
+	readSlots chan struct{}
+	// readClient is nil if the caller supplied the HTTP client.
+	readClient *http.Client
+
+	// roundReads has the key latestRoundKey for the latest round.
+	roundReads sharedReads[uint64, *Snapshot]
+	lastPrices lastPriceCache
+	delistings delistingCache
+	// refreshedAt is when a read of history last tried to advance the checkpoint.
+	refreshedAt atomic.Pointer[time.Time]
 }
 
 // LoadGenesis reads and validates a genesis file.
@@ -78,43 +91,56 @@ func New(options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, errors.New("Options.Endpoints is empty, expected at least one URL")
 	}
+	if min(options.HedgeDelay, options.RequestTimeout) < 0 {
+		return nil, fmt.Errorf("Options.HedgeDelay is %s and Options.RequestTimeout is %s, expected positive durations", options.HedgeDelay, options.RequestTimeout)
+	}
+	options.HedgeDelay, options.RequestTimeout = cmp.Or(options.HedgeDelay, DefaultHedgeDelay), cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	verifier, err := newVerifier(options)
 	if err != nil {
 		return nil, err
 	}
-	if options.HedgeDelay < 0 {
-		return nil, fmt.Errorf("Options.HedgeDelay is %s, expected a positive duration", options.HedgeDelay)
+	// Found later, this would fail every read as if the endpoints were at fault.
+	if err := verifier.trust.file.checkWritable(); err != nil {
+		return nil, err
 	}
-	if path := options.CheckpointFile; path != "" {
-		// Found later, this would fail every read as if the endpoints were at fault.
-		probe, err := renameio.TempFile(filepath.Dir(path), path)
-		if err != nil {
-			return nil, fmt.Errorf("checkpoint file %s is not writable: %w", path, err)
-		}
-		defer probe.Cleanup() //nolint:errcheck // It only removes an empty temporary file.
+	c := &Client{verifier: verifier, options: options, readSlots: make(chan struct{}, maxConcurrentReads)}
+	c.lastPrices.entries = map[string]lastPriceEntry{}
+	streamClient := options.HTTPClient
+	if streamClient == nil {
+		c.readClient, streamClient = newHTTPClient(options.RequestTimeout, maxReadConnections), newHTTPClient(options.RequestTimeout, 0)
 	}
-	c := &Client{verifier: verifier, options: options}
-	httpClient := options.HTTPClient
-	if httpClient == nil {
-		c.transport = &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
-			MaxIdleConnsPerHost: idleConnectionsPerEndpoint, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxErrorBytes}
-		// An untrusted endpoint must not direct requests to other hosts.
-		httpClient = &http.Client{Transport: c.transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	}
-	for _, baseURL := range options.Endpoints {
-		e, err := newEndpoint(baseURL, httpClient, cmp.Or(options.RequestTimeout, DefaultRequestTimeout))
-		if err != nil {
+	endpoints := make([]*endpoint, len(options.Endpoints))
+	for index, baseURL := range options.Endpoints {
+		if endpoints[index], err = newEndpoint(baseURL, cmp.Or(c.readClient, streamClient), streamClient, options.RequestTimeout); err != nil {
 			return nil, err
 		}
-		c.endpoints = append(c.endpoints, e)
 	}
+	c.pool = newEndpointPool(endpoints, c.probeEndpoint)
 	return c, nil
 }
 
-// Close writes the checkpoint file and closes idle connections. Subscriptions are closed separately.
+// newHTTPClient bounds the connections to each host and the idle ones in total by maxConnections.
+// With 0 they are unbounded and never reused, which suits streams.
+func newHTTPClient(timeout time.Duration, maxConnections int) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, MaxResponseHeaderBytes: maxErrorBytes,
+			// A dial or an HTTP/2 connection outlives its request, so each needs its own timeout.
+			DialContext: (&net.Dialer{Timeout: timeout}).DialContext, TLSHandshakeTimeout: timeout,
+			HTTP2:           &http.HTTP2Config{SendPingTimeout: 6 * timeout, PingTimeout: timeout},
+			MaxConnsPerHost: maxConnections, MaxIdleConns: maxConnections, MaxIdleConnsPerHost: maxConnections,
+			IdleConnTimeout: time.Minute, DisableKeepAlives: maxConnections == 0,
+		},
+		// An untrusted endpoint must not direct requests to other hosts.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// Close writes the checkpoint file and closes idle connections. Subscriptions and views are closed separately.
 func (c *Client) Close() error {
-	if c.transport != nil {
-		c.transport.CloseIdleConnections()
+	c.pool.stopProbes()
+	if c.readClient != nil {
+		c.readClient.CloseIdleConnections()
 	}
 	return c.trust.saveCheckpoint()
 }

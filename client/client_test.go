@@ -26,10 +26,10 @@ func TestReadsReturnTheCertifiedValues(t *testing.T) {
 	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL+"/")
 	latest, err := oracle.GetLatestRound(ctx)
 	require.NoError(t, err)
-	require.Equal(t, network.Rounds[3], latest.Round)
+	require.Equal(t, network.Rounds[3], latest.WireRound())
 
 	result := network.Rounds[3].Results[1]
-	expected := &client.Price{Pair: "T1-USD", Round: 3, TimestampMs: network.Genesis.SampleTimeMs(3), Value: result.Price, Low: result.Low, High: result.High, CountedWeight: 4, TotalWeight: 4}
+	expected := &client.Price{Pair: "T1-USD", Round: 3, TimestampMs: network.Genesis.SampleTimeMs(3), Value: result.Price.Value(), Low: result.Low.Value(), High: result.High.Value(), CountedWeight: 4, TotalWeight: 4}
 	for _, getPrice := range []func() (*client.Price, error){
 		func() (*client.Price, error) { return latest.GetPrice("t1/usd") },
 		func() (*client.Price, error) { return oracle.GetPrice(ctx, "t1/usd") },
@@ -44,13 +44,13 @@ func TestReadsReturnTheCertifiedValues(t *testing.T) {
 	snapshots, err := oracle.GetRounds(ctx, 1, 10)
 	require.NoError(t, err)
 	require.Len(t, snapshots, 3)
-	require.Equal(t, network.Rounds[2], snapshots[1].Round)
+	require.Equal(t, network.Rounds[2], snapshots[1].WireRound())
 
 	data, err := json.Marshal(schema.NewRound(network.Rounds[2], network.Genesis.Committee.Pairs))
 	require.NoError(t, err)
 	decoded, err := oracle.VerifyRoundJSON(ctx, data)
 	require.NoError(t, err)
-	require.Equal(t, network.Rounds[2], decoded.Round)
+	require.Equal(t, network.Rounds[2], decoded.WireRound())
 }
 
 func TestMissingValuesHaveTypedErrors(t *testing.T) {
@@ -91,8 +91,8 @@ func TestMissingValuesHaveTypedErrors(t *testing.T) {
 func TestStaleValuesArriveOnlyInsideTheError(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(1), newContext(t)
-	// The endpoint's claim that the value is fresh must not matter.
-	oracle := newClient(t, network, client.Options{}, startEditingNode(t, network, "/v1/prices", func(price *schema.Price) { price.Stale = new(false) }))
+	// This endpoint never flags an answer as stale.
+	oracle := newClient(t, network, client.Options{}, startRoundsNode(t, network, "/v1/rounds/latest", network.Rounds[1]))
 	kept, err := oracle.GetLatestRound(ctx)
 	require.NoError(t, err)
 	network.AdvanceClock(18 * time.Second)
@@ -102,15 +102,51 @@ func TestStaleValuesArriveOnlyInsideTheError(t *testing.T) {
 	snapshot, err := oracle.GetLatestRound(ctx)
 	require.Nil(t, snapshot)
 	require.ErrorAs(t, err, &stale)
-	require.Equal(t, []any{network.Rounds[1], 18 * time.Second}, []any{stale.Snapshot.Round, stale.Age})
-	for _, getPrice := range []func(context.Context, string) (*client.Price, error){oracle.GetPrice, oracle.GetLastPrice} {
+	require.Equal(t, []any{network.Rounds[1], 18 * time.Second}, []any{stale.Snapshot.WireRound(), stale.Age})
+	getKeptPrice := func(_ context.Context, pair string) (*client.Price, error) { return kept.GetPrice(pair) }
+	for _, getPrice := range []func(context.Context, string) (*client.Price, error){oracle.GetPrice, oracle.GetLastPrice, getKeptPrice} {
 		price, err := getPrice(ctx, "BTC-USD")
 		require.Nil(t, price)
 		require.ErrorAs(t, err, &stale)
-		require.Equal(t, network.Rounds[1].Results[0].Price, stale.Price.Value)
+		require.Equal(t, network.Rounds[1].Results[0].Price.Value(), stale.Price.Value)
 	}
+	_, err = oracle.GetRate(ctx, "BTC-T1")
+	require.ErrorIs(t, err, client.ErrStale)
 	_, err = oracle.GetPriceAt(ctx, "BTC-USD", 1)
 	require.NoError(t, err)
+	_, err = kept.GetHistoricalPrice("BTC-USD")
+	require.NoError(t, err)
+}
+
+func TestSlowClockCannotAcceptAnOldPrice(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	network.AddRound(chaintest.Options{Round: 3600})
+	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
+	network.AdvanceClock(-16 * time.Second)
+	_, err := oracle.GetPrice(ctx, "BTC-USD")
+	require.NoError(t, err, "one period plus the skew is tolerated")
+	network.AdvanceClock(-time.Millisecond)
+	for _, getPrice := range []func(context.Context, string) (*client.Price, error){oracle.GetPrice, oracle.GetLastPrice} {
+		_, err = getPrice(ctx, "BTC-USD")
+		require.ErrorIs(t, err, client.ErrFuture)
+		require.ErrorIs(t, err, client.ErrStale)
+	}
+}
+
+// A released validator set can certify an hour-old sample with a current timestamp.
+func TestLateTimestampDoesNotRefreshAnOldRound(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2)
+	round := network.Rounds[2]
+	round.Header.TimestampMs += time.Hour.Milliseconds()
+	round.Certificate = network.Certify(&round.Header, chain.Finalize, 4)
+	network.AdvanceClock(time.Hour)
+	_, err := newClient(t, network, client.Options{}, startRoundsNode(t, network, "/v1/rounds", round)).GetPrice(newContext(t), "BTC-USD")
+	var stale *client.StaleError
+	require.ErrorAs(t, err, &stale)
+	require.Equal(t, time.Hour, stale.Age)
+	require.Equal(t, network.Genesis.SampleTimeMs(2), stale.Price.TimestampMs)
 }
 
 func TestFailoverFindsTheFreshEndpoint(t *testing.T) {

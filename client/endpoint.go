@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -28,30 +30,43 @@ const (
 type endpoint struct {
 	baseURL string
 	// name is baseURL without its password, for errors.
-	name       string
-	httpClient *http.Client
-	timeout    time.Duration
+	name                     string
+	readClient, streamClient *http.Client
+	timeout                  time.Duration
+	// latest is the last answer for the latest round, which the endpoint need not send again.
+	latest atomic.Pointer[latestAnswer]
 }
 
-func newEndpoint(baseURL string, httpClient *http.Client, timeout time.Duration) (*endpoint, error) {
+// latestAnswer is an endpoint's unverified latest round.
+type latestAnswer struct {
+	round     *chain.Round
+	entityTag string
+	// isFlaggedStale is unsigned, so it only makes the client ask the other endpoints too.
+	isFlaggedStale bool
+}
+
+func newEndpoint(baseURL string, readClient, streamClient *http.Client, timeout time.Duration) (*endpoint, error) {
 	parsed, err := url.Parse(strings.TrimRight(baseURL, "/"))
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || strings.ContainsAny(baseURL, "?#") {
 		return nil, fmt.Errorf("endpoint %.200q is not an http or https URL without a query, such as http://127.0.0.1:8080", baseURL)
 	}
-	return &endpoint{parsed.String(), parsed.Redacted(), httpClient, timeout}, nil
+	return &endpoint{baseURL: parsed.String(), name: parsed.Redacted(), readClient: readClient, streamClient: streamClient, timeout: timeout}, nil
 }
 
-// open returns a response with status 200. The caller closes its body.
-func (e *endpoint) open(ctx context.Context, path string) (*http.Response, error) {
+// open returns a response with status 200, or 304 if entityTag is current. The caller closes its body.
+func (e *endpoint) open(ctx context.Context, httpClient *http.Client, path, entityTag string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.baseURL+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := e.httpClient.Do(request)
+	if entityTag != "" {
+		request.Header.Set("If-None-Match", entityTag)
+	}
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, markUnavailable(err)
 	}
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNotModified && entityTag != "" {
 		return response, nil
 	}
 	defer response.Body.Close()
@@ -80,10 +95,10 @@ func getErrorCode(err error) string {
 }
 
 // get passes the response for path to read, within the request timeout.
-func (e *endpoint) get(ctx context.Context, path string, read func(*http.Response) error) error {
+func (e *endpoint) get(ctx context.Context, path, entityTag string, read func(*http.Response) error) error {
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
-	response, err := e.open(ctx, path)
+	response, err := e.open(ctx, e.readClient, path, entityTag)
 	if err != nil {
 		return err
 	}
@@ -93,7 +108,7 @@ func (e *endpoint) get(ctx context.Context, path string, read func(*http.Respons
 
 func getJSON[T any](ctx context.Context, e *endpoint, path string) (*T, error) {
 	value := new(T)
-	return value, e.get(ctx, path, func(response *http.Response) error {
+	return value, e.get(ctx, path, "", func(response *http.Response) error {
 		body, err := io.ReadAll(io.LimitReader(response.Body, maxJSONBytes+1))
 		if err != nil {
 			return markUnavailable(err)
@@ -109,30 +124,60 @@ func (e *endpoint) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Co
 	return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String())
 }
 
-func (e *endpoint) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error) {
+func (e *endpoint) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
 	list, err := getJSON[schema.HandoverList](ctx, e, "/v1/handovers?committee="+committeeHash.String())
 	return list.Handovers, err
 }
 
-// getRounds returns up to limit rounds, and whether the endpoint calls its answer stale.
-func (e *endpoint) getRounds(ctx context.Context, path string, limit int) (rounds []*chain.Round, isFlaggedStale bool, err error) {
-	err = e.get(ctx, path, func(response *http.Response) error {
-		isFlaggedStale = response.Header.Get(schema.StaleHeader) == "true"
-		frames := newFrameReader(response.Body)
-		for {
-			round, err := frames.readRound()
-			switch {
-			case errors.Is(err, io.EOF):
-				return nil
-			case err != nil:
-				return err
-			case len(rounds) == limit:
-				return newUnverifiableError("response to %s has more than %d rounds", path, limit)
-			}
-			rounds = append(rounds, round)
-		}
+func (e *endpoint) getFirstRoundFrom(ctx context.Context, round uint64) (*chain.Round, error) {
+	rounds, err := e.getRounds(ctx, formatRangePath(round, 1), 1)
+	if err != nil {
+		return nil, err
+	}
+	return rounds[0], nil
+}
+
+// getRounds returns 1 to limit rounds.
+func (e *endpoint) getRounds(ctx context.Context, path string, limit int) (rounds []*chain.Round, err error) {
+	err = e.get(ctx, path, "", func(response *http.Response) error {
+		rounds, err = readRounds(response.Body, limit)
+		return err
 	})
-	return rounds, isFlaggedStale, err
+	return rounds, err
+}
+
+func (e *endpoint) getLatestRound(ctx context.Context, minRound uint64) (answer *latestAnswer, err error) {
+	answer = cmp.Or(e.latest.Load(), &latestAnswer{})
+	err = e.get(ctx, fmt.Sprintf("/v1/rounds/latest?format=binary&min_round=%d", minRound), answer.entityTag, func(response *http.Response) error {
+		if response.StatusCode == http.StatusNotModified {
+			return nil
+		}
+		rounds, err := readRounds(response.Body, 1)
+		if err == nil {
+			answer = &latestAnswer{rounds[0], response.Header.Get("ETag"), response.Header.Get(schema.StaleHeader) == "true"}
+		}
+		return err
+	})
+	return answer, err
+}
+
+var errEmptyRange = fmt.Errorf("the round is %w", ErrNotPublished)
+
+func readRounds(body io.Reader, limit int) (rounds []*chain.Round, err error) {
+	for frames := newFrameReader(body); ; {
+		round, err := frames.readRound()
+		switch {
+		case errors.Is(err, io.EOF) && len(rounds) == 0:
+			return nil, errEmptyRange
+		case errors.Is(err, io.EOF):
+			return rounds, nil
+		case err != nil:
+			return nil, err
+		case len(rounds) == limit:
+			return nil, newUnverifiableError("response has more than %d rounds", limit)
+		}
+		rounds = append(rounds, round)
+	}
 }
 
 // frameReader decodes a binary response. Its errors match io.EOF at the end of the response.

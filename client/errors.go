@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 // Errors to test with errors.Is. When every endpoint fails, the error matches each endpoint's cause.
@@ -12,6 +14,9 @@ var (
 	ErrNoPrice = errors.New("no_price")
 	// ErrStale matches a *StaleError.
 	ErrStale = errors.New("stale")
+	// ErrFuture matches a *StaleError whose round lies in the future of the local clock, which
+	// therefore cannot tell the age of any price.
+	ErrFuture = errors.New("the local clock is behind")
 	// ErrSkipped matches a *SkippedError.
 	ErrSkipped = errors.New("skipped")
 	// ErrNotListed means that the round's committee does not list the pair.
@@ -26,8 +31,15 @@ var (
 	ErrPruned = errors.New("pruned")
 	// ErrUnavailable means that an endpoint is unreachable, behind, overloaded or refuses the request.
 	ErrUnavailable = errors.New("unavailable")
-	// ErrCheckpointExpired means that the checkpoint is older than Options.MaxCheckpointAge.
+	// ErrCheckpointExpired means that the root of trust, a checkpoint or the genesis file, is older
+	// than Options.MaxCheckpointAge.
 	ErrCheckpointExpired = errors.New("checkpoint has expired")
+	// ErrFork matches a *ForkError.
+	ErrFork = errors.New("fork")
+	// ErrBeforeFirstRound means that a time precedes the first published round.
+	ErrBeforeFirstRound = errors.New("before the first round")
+	// ErrIncomplete matches a *GapError.
+	ErrIncomplete = errors.New("incomplete")
 )
 
 // NoPriceError is the certified result that too few members priced a pair.
@@ -44,21 +56,67 @@ func (e *NoPriceError) Error() string {
 // Unwrap returns ErrNoPrice.
 func (e *NoPriceError) Unwrap() error { return ErrNoPrice }
 
-// StaleError carries a verified value that is older than two periods plus the tolerated clock skew.
+// StaleError carries a verified value that is older than two periods plus the tolerated clock skew,
+// or that lies more than one period plus that skew in the future.
 type StaleError struct {
 	Round uint64
-	Age   time.Duration
-	// Snapshot is set by the methods that return a snapshot, and Price by those that return a price.
+	// Age is negative for a round in the future.
+	Age time.Duration
+	// Price is set by the methods that return a price, and Snapshot by those that have a whole round.
 	Snapshot *Snapshot
 	Price    *Price
 }
 
 func (e *StaleError) Error() string {
+	if e.Age < 0 {
+		return fmt.Sprintf("round %d lies %s in the future: %s, so the age of its prices is unknown", e.Round, -e.Age, ErrFuture)
+	}
 	return fmt.Sprintf("round %d is stale: its timestamp is %s old", e.Round, e.Age)
 }
 
 // Unwrap returns ErrStale.
 func (e *StaleError) Unwrap() error { return ErrStale }
+
+// Is reports whether target is ErrFuture and the round lies in the future.
+func (e *StaleError) Is(target error) bool { return target == ErrFuture && e.Age < 0 }
+
+// ForkError holds two final rounds that no chain can contain together: more than a third of a
+// committee's weight has signed both. The client cannot tell which branch is right, so it stops.
+type ForkError struct {
+	// Trusted was verified first. Its certificate is zero if it came from a checkpoint file of
+	// format 1 or from the caller of SubscribeAfter.
+	Trusted     chain.CertifiedHeader
+	Conflicting chain.CertifiedHeader
+	// File holds both, if the client has a checkpoint file.
+	File string
+}
+
+func (e *ForkError) Error() string {
+	message := fmt.Sprintf("the network has forked: %v", chain.CheckSameChain(&e.Trusted.Header, &e.Conflicting.Header))
+	if e.File != "" {
+		message += fmt.Sprintf("; both certificates are in %s, and reads fail until that file is moved away", e.File)
+	}
+	return message
+}
+
+// Unwrap returns ErrFork and ErrUnverifiable.
+func (e *ForkError) Unwrap() []error { return []error{ErrFork, ErrUnverifiable} }
+
+// GapError carries an average whose window the pair's prices do not cover entirely.
+type GapError struct{ Average *chain.Average }
+
+func (e *GapError) Error() string {
+	a := e.Average
+	return fmt.Sprintf("the average of %s is incomplete: prices cover %s of %s, and the first of %d gaps is %s",
+		a.Pair, convertMs(a.CoveredMs), convertMs(a.ToMs-a.FromMs), len(a.Gaps), a.Gaps[0].Reason)
+}
+
+// Unwrap returns ErrIncomplete.
+func (e *GapError) Unwrap() error { return ErrIncomplete }
+
+func convertMs(milliseconds int64) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}
 
 // SkippedError means that the certified header of NextRound proves that Round was never published.
 type SkippedError struct{ Round, NextRound uint64 }

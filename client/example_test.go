@@ -68,6 +68,33 @@ func ExampleClient_Subscribe() {
 	// 3 104321.7
 }
 
+func ExampleClient_OpenView() {
+	genesis, url, stop := startExampleNetwork()
+	defer stop()
+
+	oracle, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{url}})
+	if err != nil {
+		log.Panic(err)
+	}
+	defer oracle.Close()
+
+	view := oracle.OpenView(context.Background())
+	defer view.Close()
+	for {
+		if _, err := view.WaitForRound(context.Background(), 0); err == nil {
+			break
+		} else if !errors.Is(err, client.ErrStale) && !errors.Is(err, client.ErrUnavailable) {
+			log.Panic(err)
+		}
+	}
+	// Any goroutine can now read from memory.
+	if price, err := view.GetPrice("BTC-USD"); err == nil {
+		fmt.Println(price.Value, "is below 200000:", price.Value.Cmp(chain.MustParseDecimal("200000")) < 0)
+	}
+	// Output:
+	// 104321.7 is below 200000: true
+}
+
 // exampleReporter stands in for the test that an example lacks.
 type exampleReporter struct{ cleanups []func() }
 

@@ -38,7 +38,7 @@ func newClient(t testing.TB, network *apitest.Network, options client.Options, e
 	return oracle
 }
 
-func newContext(t *testing.T) context.Context {
+func newContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	return ctx
@@ -60,6 +60,10 @@ func startDishonestNode(t *testing.T, network *apitest.Network, prefix string, f
 // startEditingNode changes the JSON answers for the paths that start with prefix.
 func startEditingNode[T any](t *testing.T, network *apitest.Network, prefix string, edit func(*T)) string {
 	return startDishonestNode(t, network, prefix, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Query().Has("format") {
+			honest.ServeHTTP(w, r)
+			return
+		}
 		recorder, value := httptest.NewRecorder(), new(T)
 		honest.ServeHTTP(recorder, r)
 		require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), value))
@@ -70,11 +74,13 @@ func startEditingNode[T any](t *testing.T, network *apitest.Network, prefix stri
 
 // startRoundsNode answers the paths that start with prefix with the given rounds.
 func startRoundsNode(t *testing.T, network *apitest.Network, prefix string, rounds ...*chain.Round) string {
-	return startDishonestNode(t, network, prefix, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		for _, round := range rounds {
-			_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, round.Encode()))
-		}
-	})
+	return startDishonestNode(t, network, prefix, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { writeRounds(w, rounds...) })
+}
+
+func writeRounds(w http.ResponseWriter, rounds ...*chain.Round) {
+	for _, round := range rounds {
+		_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, round.Encode()))
+	}
 }
 
 // startRewritingNode answers the paths that start with prefix as if target had been requested.

@@ -51,60 +51,73 @@ func TestForgedRoundsAreRejected(t *testing.T) {
 	}
 }
 
-func TestForgedPricesAreRejected(t *testing.T) {
+func TestForgedPairHistoriesAreRejected(t *testing.T) {
 	t.Parallel()
-	network, ctx := newNetwork(2), newContext(t)
-	// Round 2 is verified first, so that the forgeries meet the cached certificate.
-	readPrice := func(oracle *client.Client) error {
-		_, err := oracle.GetRound(ctx, 2)
-		require.NoError(t, err)
-		_, err = oracle.GetPrice(ctx, "BTC-USD")
+	network, ctx := newNetwork(3), newContext(t)
+	readHistory := func(oracle *client.Client) error {
+		_, err := oracle.GetPriceHistory(ctx, "BTC-USD", 1, 3)
 		return err
 	}
 	for _, test := range []struct {
 		reason string
-		forge  func(*schema.Price)
+		forge  func(rounds []schema.Round) []schema.Round
 	}{
-		{"results_root", func(p *schema.Price) { p.Price++ }},
-		{"results_root", func(p *schema.Price) { p.PairResult = schema.PairResult{Status: "no_price", MerklePath: p.MerklePath} }},
-		{"status", func(p *schema.Price) { p.Status = "no_price" }},
-		{"too short", func(p *schema.Price) { p.MerklePath = nil }},
-		{"was verified with hash", func(p *schema.Price) { p.TimestampMs++ }},
-		{"hashes to", func(p *schema.Price) { p.HeaderHash[0]++ }},
-		{"invalid signature", func(p *schema.Price) { p.Certificate = network.Rounds[1].Certificate }},
+		{"results_root", func(r []schema.Round) []schema.Round { r[0].Prices[0].Price++; return r }},
+		{"results_root", func(r []schema.Round) []schema.Round {
+			r[1].Prices[0] = schema.PairResult{Status: "no_price", MerklePath: r[1].Prices[0].MerklePath}
+			return r
+		}},
+		{"status", func(r []schema.Round) []schema.Round { r[1].Prices[0].Status = "delisted"; return r }},
+		{"has 0 prices", func(r []schema.Round) []schema.Round { r[1].Prices = nil; return r }},
+		{"too short", func(r []schema.Round) []schema.Round { r[0].Prices[0].MerklePath = nil; return r }},
+		{"round 2", func(r []schema.Round) []schema.Round { r[1].TimestampMs++; return r }},
+		{"does not extend", func(r []schema.Round) []schema.Round { return append(r[:1], r[2]) }},
+		{"not the first", func(r []schema.Round) []schema.Round { return r[1:] }},
+		{"more than 3", func(r []schema.Round) []schema.Round { return append(r, r[2]) }},
+		{"hashes to", func(r []schema.Round) []schema.Round { r[2].HeaderHash[0]++; return r }},
+		{"invalid signature", func(r []schema.Round) []schema.Round { r[2].Certificate = r[1].Certificate; return r }},
 	} {
-		requireRejected(t, network, startEditingNode(t, network, "/v1/prices", test.forge), test.reason, readPrice)
+		url := startEditingNode(t, network, "/v1/rounds", func(list *schema.RoundList) { list.Rounds = test.forge(list.Rounds) })
+		requireRejected(t, network, url, test.reason, readHistory)
 	}
-	requireRejected(t, network, startRewritingNode(t, network, "/v1/prices", "/v1/prices/T1-USD"), "results_root", readPrice)
-	requireRejected(t, network, startRewritingNode(t, network, "/v1/prices", "/v1/prices/BTC-USD?round=1"), "replay", readPrice)
-	requireRejected(t, network, startRewritingNode(t, network, "/v1/prices", "/v1/prices/BTC-USD?round=1"), "expected 2", func(oracle *client.Client) error {
-		_, err := oracle.GetPriceAt(ctx, "BTC-USD", 2)
-		return err
-	})
-	requireRejected(t, network, startRewritingNode(t, network, "/v1/rounds/latest", "/v1/rounds/1?format=binary"), "replay", func(oracle *client.Client) error {
-		_, err := oracle.GetPrice(ctx, "BTC-USD")
-		require.NoError(t, err)
-		_, err = oracle.GetLatestRound(ctx)
-		return err
-	})
+	requireRejected(t, network, startRewritingNode(t, network, "/v1/rounds", "/v1/rounds?from=1&pairs=T1-USD"), "results_root", readHistory)
 }
 
-func TestUnsignedRefusalsCannotHideAPrice(t *testing.T) {
+func TestVerifiedRoundCannotBeReplacedOrReplayed(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(2), newContext(t)
-	for _, code := range []string{"delisted", "unknown_pair", "skipped"} {
-		oracle := newClient(t, network, client.Options{}, startDishonestNode(t, network, "/v1/prices", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	otherResult, otherHeader := cloneRound(t, network.Rounds[2]), cloneRound(t, network.Rounds[2])
+	otherResult.Results[0].Price++
+	otherHeader.Header.TimestampMs++
+	for reason, forged := range map[string]*chain.Round{"results_root": otherResult, "invalid signature": otherHeader, "replay": network.Rounds[1]} {
+		requireRejected(t, network, startRoundsNode(t, network, "/v1/rounds/latest", forged), reason, func(oracle *client.Client) error {
+			_, err := oracle.GetRound(ctx, 2)
+			require.NoError(t, err)
+			_, err = oracle.GetPrice(ctx, "BTC-USD")
+			return err
+		})
+	}
+}
+
+func TestUnsignedRefusalsProveNothing(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(2), newContext(t)
+	for _, code := range []string{"delisted", "unknown_pair", "skipped", "fork", "before_first_round"} {
+		refusing := startDishonestNode(t, network, "/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 			http.Error(w, `{"error": {"code": "`+code+`", "next_round": 2}}`, http.StatusGone)
-		}))
-		price, err := oracle.GetPriceAt(ctx, "BTC-USD", 1)
+		})
+		honest := startNode(t, network).URL
+		price, err := newClient(t, network, client.Options{}, refusing, honest).GetPriceAt(ctx, "BTC-USD", 1)
 		require.NoError(t, err)
-		require.Equal(t, network.Rounds[1].Results[0].Price, price.Value)
+		require.Equal(t, network.Rounds[1].Results[0].Price.Value(), price.Value)
+		_, err = newClient(t, network, client.Options{}, refusing, honest).GetPrice(ctx, "BTC-USD")
+		require.NoError(t, err)
 	}
 }
 
 func TestRangesWithGapsOrForksAreRejected(t *testing.T) {
 	t.Parallel()
-	network, fork, ctx := newNetwork(4), newNetwork(1), newContext(t)
+	network, ctx := newNetwork(4), newContext(t)
 	rounds := network.Rounds
 	badCertificate := cloneRound(t, rounds[3])
 	badCertificate.Certificate = rounds[2].Certificate
@@ -124,9 +137,6 @@ func TestRangesWithGapsOrForksAreRejected(t *testing.T) {
 			return err
 		})
 	}
-	url := startRoundsNode(t, network, "/v1/rounds", fork.AddRound(newConstantPrices(chain.MinPrice)), rounds[3])
-	_, err := newClient(t, network, client.Options{}, url).GetRounds(ctx, 2, 2)
-	require.ErrorContains(t, err, "does not extend")
 }
 
 func TestForgedHandoversAreRejected(t *testing.T) {
@@ -161,7 +171,7 @@ func TestOversizedAndRedirectedAnswersAreRefused(t *testing.T) {
 		}
 	})
 	oracle := newClient(t, network, client.Options{}, endless)
-	_, err := oracle.GetPrice(ctx, "BTC-USD")
+	_, err := oracle.GetPriceHistory(ctx, "BTC-USD", 1, 1)
 	require.ErrorContains(t, err, "exceeds")
 	_, err = oracle.GetLatestRound(ctx)
 	require.ErrorContains(t, err, "at most")

@@ -1,73 +1,30 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
-// priceOutcome is a verified answer for one pair: a price, or the reason that there is none.
-type priceOutcome struct {
-	header *chain.Header
-	price  *Price
-	reason error
-}
-
-// GetPrice returns the price of pair in the newest round, never one older than the client has
-// seen. It fails with a *NoPriceError, a *StaleError, ErrDelisted or ErrNotListed.
+// GetPrice returns the price of pair in the newest round, never one older than the client had seen
+// before the call. It fails with a *NoPriceError, a *StaleError, ErrDelisted or ErrNotListed.
 func (c *Client) GetPrice(ctx context.Context, pair string) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := findLatest(ctx, c, func(ctx context.Context, e *endpoint, minRound uint64) (latestAnswer[priceOutcome], error) {
-		return c.fetchLatestPrice(ctx, e, pair, minRound)
-	})
+	snapshot, err := c.readLatestRound(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.checkPriceAge(outcome)
-}
-
-func (c *Client) fetchLatestPrice(ctx context.Context, e *endpoint, pair string, minRound uint64) (latestAnswer[priceOutcome], error) {
-	answer, err := c.fetchPrice(ctx, e, pair, fmt.Sprintf("min_round=%d", minRound))
-	if err == nil {
-		return answer, checkMinRound(answer.header, minRound)
-	}
-	code := getErrorCode(err)
-	if code != schema.CodeDelisted && code != schema.CodeUnknownPair {
-		return answer, err
-	}
-	round, err := c.fetchLatestRound(ctx, e, minRound)
-	if err != nil {
-		return answer, err
-	}
-	return latestAnswer[priceOutcome]{proveRefusal(round.value, pair, code), round.header, round.isFlaggedStale}, nil
-}
-
-// GetLastPrice returns the newest priced result of pair, under its own round and timestamp, or a
-// *StaleError that carries it. The result is certified, but nothing proves that no newer one exists.
-func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) {
-	pair, err := chain.NormalizePair(pair)
-	if err != nil {
-		return nil, err
-	}
-	outcome, err := findLatest(ctx, c, func(ctx context.Context, e *endpoint, minRound uint64) (latestAnswer[priceOutcome], error) {
-		answer, err := c.fetchPrice(ctx, e, pair, fmt.Sprintf("last_priced=true&min_round=%d", minRound))
-		switch code := getErrorCode(err); {
-		case code == schema.CodeDelisted || code == schema.CodeUnknownPair || code == schema.CodeNeverPriced:
-			return c.fetchLatestPrice(ctx, e, pair, minRound)
-		case err == nil && answer.value.price == nil:
-			return answer, newUnverifiableError("last_priced result of round %d is no_price", answer.header.Round)
-		}
-		return answer, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return c.checkPriceAge(outcome)
+	c.findDelisting(ctx, snapshot, pair)
+	return snapshot.GetPrice(pair)
 }
 
 // GetPriceAt returns the price of pair in a past round, whatever its age. It fails with a
@@ -77,72 +34,127 @@ func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Pr
 	if err != nil {
 		return nil, err
 	}
-	if err := checkRoundNumber("round", round); err != nil {
-		return nil, err
-	}
-	outcome, err := tryEndpoints(ctx, c, func(e *endpoint) (priceOutcome, error) { return c.fetchPastPrice(ctx, e, pair, round) })
+	snapshot, err := c.GetRound(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	return outcome.price, outcome.reason
+	c.findDelisting(ctx, snapshot, pair)
+	return snapshot.GetHistoricalPrice(pair)
 }
 
-func (c *Client) fetchPastPrice(ctx context.Context, e *endpoint, pair string, round uint64) (priceOutcome, error) {
-	answer, err := c.fetchPrice(ctx, e, pair, fmt.Sprintf("round=%d", round))
-	if err == nil && answer.header.Round != round {
-		return priceOutcome{}, newUnverifiableError("answer is for round %d, expected %d", answer.header.Round, round)
-	}
-	code := getErrorCode(err)
-	if code != schema.CodeDelisted && code != schema.CodeUnknownPair && code != schema.CodeSkipped {
-		return answer.value, err
-	}
-	snapshots, err := c.fetchRounds(ctx, e, round, 1)
+// GetRate returns the rate of pair in the newest round. It fails as Snapshot.GetRate does.
+func (c *Client) GetRate(ctx context.Context, pair string) (*Rate, error) {
+	pair, err := chain.NormalizePair(pair)
 	if err != nil {
-		return priceOutcome{}, err
+		return nil, err
 	}
-	if next := snapshots[0].Header.Round; next != round {
-		return priceOutcome{reason: &SkippedError{round, next}}, nil
+	snapshot, err := c.readLatestRound(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return proveRefusal(snapshots[0], pair, code), nil
+	return snapshot.GetRate(pair)
 }
 
-// proveRefusal answers from the whole round, because the refusal is unsigned. Its code only
-// refines a proven ErrNotListed to ErrDelisted.
-func proveRefusal(snapshot *Snapshot, pair, code string) priceOutcome {
-	price, reason := snapshot.GetPrice(pair)
-	if code == schema.CodeDelisted && snapshot.Committee.FindPair(pair) < 0 {
-		reason = newNotListedError(pair, snapshot.Header.Round, true)
-	}
-	return priceOutcome{&snapshot.Header, price, reason}
+// lastPriceCache holds, for each pair that GetLastPrice has found a price of, the newest one.
+type lastPriceCache struct {
+	searches sharedReads[lastPriceKey, *Price]
+	mutex    sync.Mutex
+	entries  map[string]lastPriceEntry
 }
 
-func (c *Client) fetchPrice(ctx context.Context, e *endpoint, pair, query string) (answer latestAnswer[priceOutcome], err error) {
-	decoded, err := getJSON[schema.Price](ctx, e, "/v1/prices/"+pair+"?"+query)
-	if err != nil {
-		return answer, err
-	}
-	committee, err := c.findCommittee(ctx, e, &decoded.Header)
-	if err != nil {
-		return answer, err
-	}
-	result, err := decoded.ToResult()
-	if err == nil {
-		err = decoded.VerifyResult(committee, pair, result, decoded.MerklePath)
-	}
-	if err != nil {
-		return answer, markUnverifiable(err)
-	}
-	if err := c.verifyHeader(committee, &decoded.CertifiedHeader); err != nil {
-		return answer, err
-	}
-	price, reason := newPrice(&decoded.Header, committee, pair, result)
-	return latestAnswer[priceOutcome]{priceOutcome{&decoded.Header, price, reason}, &decoded.Header, decoded.Stale != nil && *decoded.Stale}, nil
+type lastPriceKey struct {
+	pair        string
+	latestRound uint64
 }
 
-func (c *Client) checkPriceAge(outcome priceOutcome) (*Price, error) {
-	if stale := c.checkAge(outcome.header); stale != nil && outcome.price != nil {
-		stale.Price = outcome.price
+// lastPriceEntry is the result for the rounds up to latestRound.
+type lastPriceEntry struct {
+	price       *Price
+	latestRound uint64
+}
+
+// update merges price, which may be nil, as the result for the rounds up to latestRound, which may be 0.
+func (l *lastPriceCache) update(pair string, price *Price, latestRound uint64) lastPriceEntry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entry := l.entries[pair]
+	if entry.price == nil || price != nil && price.Round > entry.price.Round {
+		entry.price = price
+	}
+	if entry.price != nil {
+		entry.latestRound = max(entry.latestRound, latestRound)
+		l.entries[pair] = entry
+	}
+	return entry
+}
+
+// GetLastPrice returns the newest priced result of pair under its own round and timestamp, also
+// after a delisting. A fresh result is proven to be the newest up to the latest round. A stale one
+// comes inside a *StaleError, and is only known not to precede an earlier result of this method.
+func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) {
+	pair, err := chain.NormalizePair(pair)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := c.readLatestRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if stale := latest.CheckAge(); errors.Is(stale, ErrFuture) {
+		// On this clock an older price could pass as fresh.
+		return latest.GetPrice(pair)
+	}
+	price, _ := latest.GetHistoricalPrice(pair)
+	if price == nil && c.lastPrices.update(pair, nil, 0).latestRound < latest.Header.Round {
+		price, err = c.lastPrices.searches.share(ctx, lastPriceKey{pair, latest.Header.Round}, func(ctx context.Context) (*Price, error) {
+			return tryEndpoints(ctx, c, func(e *endpoint) (*Price, error) { return c.searchLastPrice(ctx, e, pair, latest.Header.Round) })
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if price = c.lastPrices.update(pair, price, latest.Header.Round).price; price == nil {
+		c.findDelisting(ctx, latest, pair)
+		return latest.GetPrice(pair)
+	}
+	price = new(*price)
+	if stale := c.checkAge(price.Round, price.TimestampMs, c.now().UnixMilli()); stale != nil {
+		stale.Price = price
 		return nil, stale
 	}
-	return outcome.price, outcome.reason
+	return price, nil
+}
+
+// searchLastPrice returns nil if e finds no price. It verifies every round that may still be fresh,
+// and takes the endpoint's word only for the older ones.
+func (c *Client) searchLastPrice(ctx context.Context, e *endpoint, pair string, latestRound uint64) (*Price, error) {
+	var newest *Price
+	for from := max(1, c.genesis.RoundAt(c.now().UnixMilli()-c.genesis.MaxPriceAgeMs())); from < latestRound; {
+		results, err := c.fetchPairRange(ctx, e, pair, from, int(min(latestRound-from, MaxRangeRounds)))
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range results {
+			price, _ := c.getPairPrice(pair, result)
+			newest, from = cmp.Or(price, newest), result.header.Round+1
+		}
+	}
+	if newest != nil {
+		return newest, nil
+	}
+	decoded, err := getJSON[schema.Price](ctx, e, fmt.Sprintf("/v1/prices/%s?last_priced=true&min_round=%d", pair, latestRound))
+	if slices.Contains([]string{schema.CodeDelisted, schema.CodeUnknownPair, schema.CodeNeverPriced}, getErrorCode(err)) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	results, err := c.verifyPairRange(ctx, e, pair, []schema.Round{{CertifiedHeader: decoded.CertifiedHeader, Prices: []schema.PairResult{decoded.PairResult}}})
+	if err != nil {
+		return nil, err
+	}
+	price, reason := c.getPairPrice(pair, results[0])
+	if reason != nil {
+		return nil, newUnverifiableError("last_priced result has no price: %s", reason.Error())
+	}
+	return price, nil
 }

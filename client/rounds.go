@@ -4,20 +4,28 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
-// MaxRangeRounds is the most rounds that GetRounds returns.
+// MaxRangeRounds is the most rounds that GetRounds and GetPriceHistory return.
 const MaxRangeRounds = 1000
 
-// GetLatestRound returns the newest round, never one older than the client has seen. If no
-// endpoint has a fresh round, a *StaleError carries the newest one.
+const (
+	latestRoundKey = 0
+	// rootRefreshInterval spaces the attempts of history reads to advance a stale checkpoint.
+	rootRefreshInterval = time.Minute
+)
+
+// GetLatestRound returns the newest round, never one older than the client had seen before the
+// call. If no endpoint has a fresh round, a *StaleError carries the newest one.
 func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
-	snapshot, err := findLatest(ctx, c, c.fetchLatestRound)
+	snapshot, err := c.readLatestRound(ctx)
 	if err == nil {
 		err = snapshot.CheckAge()
 	}
@@ -27,52 +35,88 @@ func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
 	return snapshot, nil
 }
 
-// latestAnswer is a verified answer to a request for the latest value.
-type latestAnswer[T any] struct {
-	value  T
-	header *chain.Header
-	// isFlaggedStale is unsigned, so it only makes the client ask the other endpoints too.
-	isFlaggedStale bool
+// readLatestRound returns the latest round, whatever its age. All concurrent callers share one
+// request, so the load on the endpoints does not depend on the rate of reads.
+func (c *Client) readLatestRound(ctx context.Context) (*Snapshot, error) {
+	for minRound := c.trust.current.Load().Header.Round; ; {
+		snapshot, err := c.roundReads.share(ctx, latestRoundKey, c.findLatestRound)
+		// A request that began before this call may have asked for less.
+		if err != nil || snapshot.Header.Round >= minRound {
+			return snapshot, err
+		}
+	}
 }
 
-// findLatest returns the first fresh answer, or else the newest stale one.
-func findLatest[T any](ctx context.Context, c *Client, fetch func(ctx context.Context, e *endpoint, minRound uint64) (latestAnswer[T], error)) (T, error) {
-	var newest latestAnswer[T]
+// findLatestRound returns the first fresh answer, or else the newest stale one.
+func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
+	if err := c.trust.checkRoot(nil); err != nil {
+		return nil, err
+	}
+	var newest *Snapshot
 	var newestMutex sync.Mutex
-	value, err := hedgeEndpoints(ctx, c, cmp.Or(c.options.HedgeDelay, DefaultHedgeDelay), func(ctx context.Context, e *endpoint) (T, error) {
-		answer, err := fetch(ctx, e, c.trust.current.Load().Header.Round)
+	_, err := hedgeEndpoints(ctx, c, c.options.HedgeDelay, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
+		snapshot, isFresh, err := c.fetchLatestRound(ctx, e)
 		if err != nil {
-			return answer.value, err
+			return nil, err
 		}
 		newestMutex.Lock()
 		defer newestMutex.Unlock()
-		if newest.header == nil || answer.header.Round > newest.header.Round {
-			newest = answer
+		if newest == nil || snapshot.Header.Round > newest.Header.Round {
+			newest = snapshot
 		}
-		if answer.isFlaggedStale || c.checkAge(answer.header) != nil {
-			return answer.value, fmt.Errorf("round %d is %w", answer.header.Round, ErrStale)
+		if !isFresh {
+			return nil, fmt.Errorf("round %d is %w", snapshot.Header.Round, ErrStale)
 		}
-		return newest.value, nil
+		return snapshot, nil
 	})
-	if err != nil && newest.header != nil {
-		return newest.value, nil
+	if fork := c.trust.getFork(); fork != nil {
+		return nil, fork
 	}
-	return value, err
+	if newest == nil {
+		return nil, err
+	}
+	return newest, nil
 }
 
-func (c *Client) fetchLatestRound(ctx context.Context, e *endpoint, minRound uint64) (answer latestAnswer[*Snapshot], err error) {
-	rounds, isFlaggedStale, err := e.getRounds(ctx, fmt.Sprintf("/v1/rounds/latest?format=binary&min_round=%d", minRound), 1)
+func (c *Client) fetchLatestRound(ctx context.Context, e *endpoint) (snapshot *Snapshot, isFresh bool, err error) {
+	minRound := c.trust.current.Load().Header.Round
+	answer, err := e.getLatestRound(ctx, minRound)
 	if err != nil {
-		return answer, err
+		return nil, false, c.findHiddenFork(ctx, e, err)
 	}
-	if len(rounds) == 0 {
-		return answer, newUnverifiableError("response has no round")
+	if err := checkMinRound(&answer.round.Header, minRound); err != nil {
+		return nil, false, cmp.Or(c.findFork(ctx, e, new(chain.NewCertifiedHeader(answer.round))), err)
 	}
-	if err := checkMinRound(&rounds[0].Header, minRound); err != nil {
-		return answer, err
+	if snapshot, err = c.verifyRound(ctx, e, answer.round); err != nil {
+		return nil, false, err
 	}
-	snapshot, err := c.verifyRound(ctx, e, rounds[0])
-	return latestAnswer[*Snapshot]{snapshot, &rounds[0].Header, isFlaggedStale}, err
+	e.latest.Store(answer)
+	return snapshot, !answer.isFlaggedStale && !c.isStale(&snapshot.Header), nil
+}
+
+// probeEndpoint reports whether e is fit to be asked first again.
+func (c *Client) probeEndpoint(ctx context.Context, e *endpoint) bool {
+	start := time.Now()
+	_, isFresh, _ := c.fetchLatestRound(ctx, e)
+	return isFresh && time.Since(start) < c.options.HedgeDelay
+}
+
+// prepareHistoryRead advances a stale root of trust to the latest round. Otherwise a client that
+// reads only history would keep an old checkpoint, which then expires.
+func (c *Client) prepareHistoryRead(ctx context.Context) error {
+	if err := c.trust.checkRoot(nil); err != nil {
+		return err
+	}
+	last, now := c.refreshedAt.Load(), c.now()
+	if !c.isStale(&c.trust.current.Load().Header) || last != nil && now.Sub(*last) < rootRefreshInterval {
+		return nil
+	}
+	// The read of history may succeed where this one fails.
+	if _, err := c.readLatestRound(ctx); errors.Is(err, ErrFork) || ctx.Err() != nil {
+		return err
+	}
+	c.refreshedAt.Store(&now)
+	return nil
 }
 
 func checkMinRound(header *chain.Header, minRound uint64) error {
@@ -84,37 +128,51 @@ func checkMinRound(header *chain.Header, minRound uint64) error {
 
 // GetRound returns a past round, whatever its age. It fails with a *SkippedError or ErrNotPublished.
 func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) {
-	snapshots, err := c.GetRounds(ctx, round, 1)
-	if err != nil {
+	if err := checkRoundNumber("round", round); err != nil {
 		return nil, err
 	}
-	if next := snapshots[0].Header.Round; next != round {
-		return nil, &SkippedError{round, next}
+	if snapshot, ok := c.snapshots.Get(round); ok && c.trust.getFork() == nil {
+		return snapshot, nil
 	}
-	return snapshots[0], nil
+	return c.roundReads.share(ctx, round, func(ctx context.Context) (*Snapshot, error) {
+		snapshots, err := c.GetRounds(ctx, round, 1)
+		if err != nil {
+			return nil, err
+		}
+		if next := snapshots[0].Header.Round; next != round {
+			return nil, &SkippedError{round, next}
+		}
+		return snapshots[0], nil
+	})
 }
 
 // GetRounds returns 1 to limit consecutive published rounds from round from on, or ErrNotPublished.
 // An endpoint may return fewer than it has.
 func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snapshot, error) {
-	if err := checkRoundNumber("round", from); err != nil {
+	if err := checkRange(from, limit); err != nil {
 		return nil, err
 	}
-	if limit < 1 || limit > MaxRangeRounds {
-		return nil, fmt.Errorf("limit is %d, expected 1 to %d", limit, MaxRangeRounds)
-	}
-	return tryEndpoints(ctx, c, func(e *endpoint) ([]*Snapshot, error) { return c.fetchRounds(ctx, e, from, limit) })
+	return readHistory(ctx, c, func(e *endpoint) ([]*Snapshot, error) {
+		rounds, err := e.getRounds(ctx, formatRangePath(from, limit), limit)
+		if err != nil {
+			return nil, fmt.Errorf("round %d: %w", from, err)
+		}
+		return c.verifyRange(ctx, e, from, rounds)
+	})
 }
 
-func (c *Client) fetchRounds(ctx context.Context, e *endpoint, from uint64, limit int) ([]*Snapshot, error) {
-	rounds, _, err := e.getRounds(ctx, formatRangePath(from, limit), limit)
-	if err != nil {
-		return nil, err
+func readHistory[T any](ctx context.Context, c *Client, attempt func(*endpoint) (T, error)) (value T, err error) {
+	if err := c.prepareHistoryRead(ctx); err != nil {
+		return value, err
 	}
-	if len(rounds) == 0 {
-		return nil, fmt.Errorf("round %d is %w", from, ErrNotPublished)
+	return tryEndpoints(ctx, c, attempt)
+}
+
+func checkRange(from uint64, limit int) error {
+	if limit < 1 || limit > MaxRangeRounds {
+		return fmt.Errorf("limit is %d, expected 1 to %d", limit, MaxRangeRounds)
 	}
-	return c.verifyRange(ctx, e, from, rounds)
+	return checkRoundNumber("round", from)
 }
 
 func formatRangePath(from uint64, limit int) string {

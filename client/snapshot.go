@@ -2,66 +2,147 @@ package client
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
 // Snapshot is one verified round. It must not be modified.
 type Snapshot struct {
-	// Round holds Header, Certificate, and Results in the order of Committee.Pairs.
-	*chain.Round
-	Committee *chain.Committee
+	Header      chain.Header
+	Certificate chain.Certificate
+	Committee   *chain.Committee
 
+	round    *chain.Round
+	hash     chain.Hash
 	verifier *verifier
 }
 
 // Price is one pair's verified price.
 type Price struct {
-	Pair        string `json:"pair"`
+	Pair  string `json:"pair"`
+	Round uint64 `json:"round"`
+	// TimestampMs is the header's timestamp, or the round's sample time if that is earlier.
+	TimestampMs int64 `json:"timestamp_ms"`
+	// Value is the weighted median. Low and High also lie within the honest members' reports.
+	Value         chain.Decimal `json:"price"`
+	Low           chain.Decimal `json:"low"`
+	High          chain.Decimal `json:"high"`
+	CountedWeight uint64        `json:"counted_weight"`
+	TotalWeight   uint64        `json:"total_weight"`
+}
+
+// Rate is a price that is derived from one or two pairs of one round.
+type Rate struct {
+	chain.Rate
 	Round       uint64 `json:"round"`
 	TimestampMs int64  `json:"timestamp_ms"`
-	// Value is the weighted median. Low and High also lie within the honest members' reports.
-	Value         chain.Price `json:"price"`
-	Low           chain.Price `json:"low"`
-	High          chain.Price `json:"high"`
-	CountedWeight uint64      `json:"counted_weight"`
-	TotalWeight   uint64      `json:"total_weight"`
 }
 
-// GetPrice returns the price of pair in this round, whatever its age. It fails with a
-// *NoPriceError, ErrNotListed, or ErrDelisted if the client has seen the pair in an earlier committee.
-func (s *Snapshot) GetPrice(pair string) (*Price, error) {
-	pair, err := chain.NormalizePair(pair)
-	if err != nil {
-		return nil, err
-	}
-	index := s.Committee.FindPair(pair)
-	if index < 0 {
-		return nil, newNotListedError(pair, s.Header.Round, s.verifier.wasListedBefore(pair, s.Header.Round))
-	}
-	return newPrice(&s.Header, s.Committee, pair, s.Results[index])
+func (v *verifier) newSnapshot(round *chain.Round, hash chain.Hash, committee *chain.Committee) *Snapshot {
+	return &Snapshot{round.Header, round.Certificate, committee, round, hash, v}
 }
 
-// CheckAge returns a *StaleError if the snapshot is stale by now. Call it before acting on a
-// snapshot that was kept for a while.
-func (s *Snapshot) CheckAge() error {
-	if stale := s.verifier.checkAge(&s.Header); stale != nil {
-		stale.Snapshot = s
+// WireRound returns the round as nodes store and send it. Its results hold wire codes, not numbers.
+func (s *Snapshot) WireRound() *chain.Round { return s.round }
+
+// TimestampMs returns the timestamp of the round's prices.
+func (s *Snapshot) TimestampMs() int64 { return s.verifier.genesis.QuoteTimeMs(&s.Header) }
+
+// CheckAge returns a *StaleError if the snapshot is stale by now, and a *ForkError if the client has
+// seen a fork since.
+func (s *Snapshot) CheckAge() error { return s.checkAge(nil) }
+
+func (s *Snapshot) checkAge(price *Price) error {
+	if fork := s.verifier.trust.getFork(); fork != nil {
+		return fork
+	}
+	if stale := s.verifier.checkAge(s.Header.Round, s.TimestampMs(), s.verifier.now().UnixMilli()); stale != nil {
+		stale.Snapshot, stale.Price = s, price
 		return stale
 	}
 	return nil
 }
 
-func newPrice(header *chain.Header, committee *chain.Committee, pair string, result chain.Result) (*Price, error) {
-	if !result.IsPriced() {
-		return nil, &NoPriceError{pair, header.Round, header.TimestampMs}
+// GetPrice returns the current price of pair. It fails as GetHistoricalPrice and CheckAge do.
+func (s *Snapshot) GetPrice(pair string) (*Price, error) {
+	price, err := s.GetHistoricalPrice(pair)
+	if err == nil {
+		err = s.checkAge(price)
 	}
-	return &Price{pair, header.Round, header.TimestampMs, result.Price, result.Low, result.High, result.CountedWeight, committee.TotalWeight()}, nil
+	if err != nil {
+		return nil, err
+	}
+	return price, nil
 }
 
-func newNotListedError(pair string, round uint64, isDelisted bool) error {
+// GetHistoricalPrice returns the price of pair in this round, whatever its age. It fails with a
+// *NoPriceError, ErrNotListed, or ErrDelisted if the client has seen the pair in an earlier committee.
+func (s *Snapshot) GetHistoricalPrice(pair string) (*Price, error) {
+	// The canonical spelling needs no normalization, which would take longer than the rest.
+	index := s.Committee.FindPair(pair)
+	if index < 0 {
+		var err error
+		if pair, err = chain.NormalizePair(pair); err != nil {
+			return nil, err
+		}
+		if index = s.Committee.FindPair(pair); index < 0 {
+			return nil, s.verifier.newNotListedError(pair, s.Header.Round)
+		}
+	}
+	return s.verifier.newPrice(&s.Header, s.Committee, pair, s.round.Results[index])
+}
+
+// HistoricalPrices yields the priced pairs in the committee's order, whatever the round's age.
+func (s *Snapshot) HistoricalPrices() iter.Seq[*Price] {
+	return func(yield func(*Price) bool) {
+		for _, pair := range s.Committee.Pairs {
+			if price, err := s.GetHistoricalPrice(pair); err == nil && !yield(price) {
+				return
+			}
+		}
+	}
+}
+
+// GetRate returns the current rate of pair. It fails as GetHistoricalRate and CheckAge do.
+func (s *Snapshot) GetRate(pair string) (*Rate, error) {
+	rate, err := s.GetHistoricalRate(pair)
+	if err == nil {
+		err = s.CheckAge()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rate, nil
+}
+
+// GetHistoricalRate returns the rate of pair, such as ETH-BTC from ETH-USD and BTC-USD, whatever the
+// round's age. It fails with the *NoPriceError of a leg, or ErrNotListed if there is no route.
+func (s *Snapshot) GetHistoricalRate(pair string) (*Rate, error) {
+	pair, err := chain.NormalizePair(pair)
+	if err != nil {
+		return nil, err
+	}
+	switch rate, unpricedPair := s.Committee.ComputeRate(s.round.Results, pair); {
+	case rate != nil:
+		return &Rate{*rate, s.Header.Round, s.TimestampMs()}, nil
+	case unpricedPair != "":
+		return nil, &NoPriceError{unpricedPair, s.Header.Round, s.TimestampMs()}
+	}
+	return nil, fmt.Errorf("pair %s is %w in round %d, and no one or two listed pairs connect its assets", pair, ErrNotListed, s.Header.Round)
+}
+
+func (v *verifier) newPrice(header *chain.Header, committee *chain.Committee, pair string, result chain.Result) (*Price, error) {
+	timestampMs := v.genesis.QuoteTimeMs(header)
+	if !result.IsPriced() {
+		return nil, &NoPriceError{pair, header.Round, timestampMs}
+	}
+	return &Price{pair, header.Round, timestampMs, result.Price.Value(), result.Low.Value(), result.High.Value(), result.CountedWeight, committee.TotalWeight()}, nil
+}
+
+func (v *verifier) newNotListedError(pair string, round uint64) error {
 	cause := ErrNotListed
-	if isDelisted {
+	if v.wasListedBefore(pair, round) {
 		cause = ErrDelisted
 	}
 	return fmt.Errorf("pair %s is %w in round %d", pair, cause, round)

@@ -81,7 +81,7 @@ func (c *Client) GetEvidence(ctx context.Context, filters ...func(*chain.Evidenc
 // verifyEvidence requires a committee that has been active, because anyone can invent another.
 func (c *Client) verifyEvidence(ctx context.Context, e *endpoint, evidence *chain.Evidence) error {
 	if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
-		if _, err := c.fetchLatestRound(ctx, e, 0); err != nil {
+		if _, _, err := c.fetchLatestRound(ctx, e); err != nil {
 			return err
 		}
 		if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {

@@ -1,10 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -17,30 +18,40 @@ const (
 	// A round is overdue half a period after its sample time, within these bounds.
 	minOverdueDelay = time.Second
 	maxOverdueDelay = 3 * time.Second
-	minRetryDelay   = 25 * time.Millisecond
-	maxRetryDelay   = time.Second
+	// The delay before a subscription returns to a preferred endpoint doubles each time, because an
+	// endpoint that passes its probes may still fail as a stream.
+	minReturnDelay = time.Second
+	maxReturnDelay = 10 * time.Minute
 )
 
 var (
 	errSilent  = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
 	errLagging = fmt.Errorf("%w: the stream is stale and is not catching up", ErrUnavailable)
+	// errReturning ends a healthy stream.
+	errReturning = errors.New("a preferred endpoint has recovered")
 )
 
 // Subscription delivers each published round once and in order, across reconnects and failover.
-// It retries until it is closed. Only one goroutine may receive from it.
+// It retries until it is closed, a fork is proven or the root of trust expires.
+// Only one goroutine may receive from it.
 type Subscription struct {
 	client  *Client
 	ctx     context.Context
 	cancel  context.CancelFunc
 	batches chan []*Snapshot
 	pending []*Snapshot
+	// err is why the subscription has ended. It is set before batches is closed.
+	err error
+	// lastFailure is that of the last endpoint, for a view that has no round yet.
+	lastFailure atomic.Pointer[error]
 
 	// The remaining fields belong to the goroutine that follows the endpoints. The stream starts
 	// after parent if there is one, and else at from.
 	parent *chain.Header
 	from   uint64
 	// extraDelay grows while no endpoint delivers, so that a slow link is not abandoned forever.
-	extraDelay time.Duration
+	extraDelay  time.Duration
+	returnDelay time.Duration
 }
 
 // Subscribe streams the rounds from round from on, or from the newest round if from is 0, until
@@ -52,18 +63,24 @@ func (c *Client) Subscribe(ctx context.Context, from uint64) *Subscription {
 // SubscribeAfter streams the successors of parent, which the caller trusts: Genesis.Header(), or
 // the newest header of its own store.
 func (c *Client) SubscribeAfter(ctx context.Context, parent *chain.Header) *Subscription {
+	c.trust.addTrustedHeader(parent)
 	return c.startSubscription(ctx, &Subscription{parent: parent})
 }
 
 func (c *Client) startSubscription(ctx context.Context, s *Subscription) *Subscription {
 	s.client, s.batches = c, make(chan []*Snapshot)
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	go s.followEndpoints()
+	go func() {
+		defer close(s.batches)
+		defer context.AfterFunc(c.trust.forked, s.cancel)()
+		s.err = s.followEndpoints()
+	}()
 	return s
 }
 
 // Next waits for the next round. A stale round is consumed and returned inside a *StaleError.
-// Any other error is that of ctx, or of the subscription's context once it has ended.
+// Any other error is that of ctx, or is permanent: a *ForkError, ErrCheckpointExpired, or the error
+// of the subscription's context.
 func (s *Subscription) Next(ctx context.Context) (*Snapshot, error) {
 	batch, err := s.NextBatch(ctx)
 	if err != nil {
@@ -78,6 +95,9 @@ func (s *Subscription) Next(ctx context.Context) (*Snapshot, error) {
 
 // NextBatch waits for one or more next rounds, whatever their age.
 func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
+	if fork := s.client.trust.getFork(); fork != nil {
+		return nil, fork
+	}
 	if batch := s.pending; len(batch) > 0 {
 		s.pending = nil
 		return batch, nil
@@ -85,7 +105,7 @@ func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
 	select {
 	case batch, isOpen := <-s.batches:
 		if !isOpen {
-			return nil, s.ctx.Err()
+			return nil, s.err
 		}
 		return batch, nil
 	case <-ctx.Done():
@@ -100,36 +120,52 @@ func (s *Subscription) Close() {
 	}
 }
 
-func (s *Subscription) followEndpoints() {
-	defer close(s.batches)
-	endpoints, retryDelay, failureCount := s.client.endpoints, minRetryDelay, 0
-	for index := int(s.client.preferredIndex.Load()); ; index = (index + 1) % len(endpoints) {
-		previous := s.parent
-		err := s.followStream(endpoints[index], index)
-		if s.ctx.Err() != nil {
-			return
+// followEndpoints returns why the subscription has ended.
+func (s *Subscription) followEndpoints() error {
+	s.returnDelay = minReturnDelay
+	for retryDelay := minRetryDelay; ; {
+		if err := cmp.Or(s.client.trust.checkRoot(s.parent), s.ctx.Err()); err != nil {
+			return err
 		}
-		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.
-		if !errors.Is(err, errSilent) || s.client.genesis.RoundAt(s.client.now().Add(-maxOverdueDelay).UnixMilli()) > 0 {
-			_ = s.client.reportFailure(endpoints[index], err) // The subscription retries instead of returning it.
-		}
-		if failureCount++; s.parent != previous {
-			retryDelay, failureCount = minRetryDelay, 0
-		}
-		if failureCount == 0 || failureCount%len(endpoints) != 0 {
+		if s.followEachEndpoint() {
+			retryDelay = minRetryDelay
 			continue
 		}
-		s.extraDelay = min(s.extraDelay+maxRetryDelay, endpoints[index].timeout)
+		s.extraDelay = min(s.extraDelay+maxRetryDelay, s.client.options.RequestTimeout)
 		// The jitter spreads the reconnects of a restarted gateway's subscribers.
-		if !ctxtime.Sleep(s.ctx, retryDelay/2+rand.N(retryDelay/2)) {
-			return
-		}
+		ctxtime.Sleep(s.ctx, addJitter(retryDelay))
 		retryDelay = min(2*retryDelay, maxRetryDelay)
 	}
 }
 
+// followEachEndpoint returns after the first stream that has delivered a round, or false if none has.
+func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
+	endpoints, _ := s.client.pool.orderEndpoints()
+	for _, e := range endpoints {
+		previous, start := s.parent, time.Now()
+		err := s.client.findHiddenFork(s.ctx, e, s.followStream(e))
+		if time.Since(start) > maxReturnDelay {
+			s.returnDelay = minReturnDelay
+		}
+		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.
+		isBeforeGenesis := errors.Is(err, errSilent) && s.client.genesis.RoundAt(s.client.now().Add(-maxOverdueDelay).UnixMilli()) == 0
+		switch {
+		case s.ctx.Err() != nil && !errors.Is(err, ErrFork):
+			return false
+		case errors.Is(err, errReturning):
+			s.returnDelay = min(2*s.returnDelay, maxReturnDelay)
+		case !isBeforeGenesis:
+			s.lastFailure.Store(new(s.client.reportFailure(e, err)))
+		}
+		if s.parent != previous {
+			return true
+		}
+	}
+	return false
+}
+
 // followStream delivers the rounds of one connection, and returns why it ended.
-func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
+func (s *Subscription) followStream(e *endpoint) error {
 	from, minRound := s.from, uint64(0)
 	if s.parent != nil {
 		from = s.parent.Round + 1
@@ -150,6 +186,7 @@ func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
 		for range rounds { //nolint:revive // The channel closes when readStream returns.
 		}
 	}()
+	returnTime := time.Now().Add(addJitter(s.returnDelay))
 	for lag := (lagMonitor{window: e.timeout}); ; {
 		waitStart := time.Now()
 		batch := receiveBatch(rounds, s.computeSilenceTimeout(from))
@@ -164,9 +201,9 @@ func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
 		}
 		s.parent, s.extraDelay = &batch[len(batch)-1].Header, 0
 		from = s.parent.Round + 1
-		isStale := s.client.checkAge(s.parent) != nil
+		isStale := s.client.isStale(s.parent)
 		if !isStale {
-			s.client.preferredIndex.Store(int64(endpointIndex))
+			s.client.pool.recordSuccess(e)
 		}
 		select {
 		case s.batches <- snapshots:
@@ -175,6 +212,10 @@ func (s *Subscription) followStream(e *endpoint, endpointIndex int) error {
 		}
 		if lag.recordBatch(isStale, waitTime, time.Duration(len(batch))*s.client.genesis.Period()) {
 			return errLagging
+		}
+		// Right after a round, the next one is furthest away.
+		if !isStale && time.Now().After(returnTime) && s.client.pool.hasBetterEndpoint(e) {
+			return errReturning
 		}
 	}
 }
@@ -199,7 +240,7 @@ func (s *Subscription) verifyBatch(e *endpoint, minRound uint64, batch []*chain.
 		return s.client.verifySuccessors(s.ctx, e, s.parent, batch)
 	}
 	if err := checkMinRound(&batch[0].Header, minRound); err != nil {
-		return nil, err
+		return nil, cmp.Or(s.client.findFork(s.ctx, e, new(chain.NewCertifiedHeader(batch[0]))), err)
 	}
 	return s.client.verifyRange(s.ctx, e, s.from, batch)
 }
@@ -214,7 +255,7 @@ func (s *Subscription) computeSilenceTimeout(round uint64) time.Duration {
 }
 
 func readStream(ctx context.Context, e *endpoint, path string, rounds chan<- *chain.Round) error {
-	response, err := e.open(ctx, path)
+	response, err := e.open(ctx, e.streamClient, path, "")
 	if err != nil {
 		return err
 	}

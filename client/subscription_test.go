@@ -26,7 +26,7 @@ func requireRoundsFrom(t *testing.T, network *apitest.Network, subscription *cli
 			for network.Rounds[from] == nil {
 				from++
 			}
-			require.Equal(t, network.Rounds[from], snapshot.Round)
+			require.Equal(t, network.Rounds[from], snapshot.WireRound())
 			require.Equal(t, snapshot.Header.CommitteeHash, snapshot.Committee.Hash())
 			from++
 		}
@@ -170,10 +170,10 @@ func TestNextReportsStaleRoundsAndContinues(t *testing.T) {
 	var stale *client.StaleError
 	_, err := subscription.Next(ctx)
 	require.ErrorAs(t, err, &stale)
-	require.Equal(t, network.Rounds[1], stale.Snapshot.Round)
+	require.Equal(t, network.Rounds[1], stale.Snapshot.WireRound())
 	snapshot, err := subscription.Next(ctx)
 	require.NoError(t, err)
-	require.Equal(t, network.Rounds[100], snapshot.Round)
+	require.Equal(t, network.Rounds[100], snapshot.WireRound())
 
 	expired, cancel := context.WithTimeout(ctx, time.Millisecond)
 	defer cancel()

@@ -48,13 +48,18 @@ func (c *Client) GetTranscripts(ctx context.Context, headers []*chain.Header) ([
 
 // fetchTranscripts fills transcripts with those that e has for the consecutive headers.
 func (c *Client) fetchTranscripts(ctx context.Context, e *endpoint, headers []*chain.Header, transcripts []*chain.Transcript) error {
-	return e.get(ctx, formatRangePath(headers[0].Round, len(headers))+"&transcripts=true", func(response *http.Response) error {
+	// A request while the response is open would need a second connection.
+	committees := make([]*chain.Committee, len(headers))
+	for index, header := range headers {
+		var err error
+		if committees[index], err = c.loadCommittee(ctx, e, header.CommitteeHash); err != nil {
+			return err
+		}
+	}
+	return e.get(ctx, formatRangePath(headers[0].Round, len(headers))+"&transcripts=true", "", func(response *http.Response) error {
 		frames := newFrameReader(response.Body)
 		for index, header := range headers {
-			committee, err := c.loadCommittee(ctx, e, header.CommitteeHash)
-			if err != nil {
-				return err
-			}
+			committee := committees[index]
 			if _, err := frames.readRound(); errors.Is(err, io.EOF) {
 				return markUnavailable(fmt.Errorf("round %d is %w", header.Round, ErrNotPublished))
 			} else if err != nil {

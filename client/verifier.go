@@ -5,24 +5,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
-const cachedCommitteeCount = 16
+const (
+	cachedCommitteeCount = 16
+	cachedRoundCount     = 64
+)
 
 // proofSource supplies the unverified documents that link a header to the root of trust.
 type proofSource interface {
 	getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error)
 	// getHandovers returns the first few handovers, from the one that the given committee signed on.
-	getHandovers(ctx context.Context, committeeHash chain.Hash) ([]schema.CertifiedHeader, error)
+	getHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error)
+	getFirstRoundFrom(ctx context.Context, round uint64) (*chain.Round, error)
 }
 
 // verifier checks answers against the root of trust, and advances it.
@@ -32,8 +33,10 @@ type verifier struct {
 	now        func() time.Time
 	trust      *trustStore
 	committees *lru.Cache[chain.Hash, *chain.Committee]
-	// lastVerified avoids repeating the pairing check when many pairs of one round are read.
-	lastVerified atomic.Pointer[schema.CertifiedHeader]
+	// snapshots holds recently verified rounds by number. Whoever verifies a round holds its element
+	// of roundMutexes, so that all subscriptions of a client share one pairing check.
+	snapshots    *lru.Cache[uint64, *Snapshot]
+	roundMutexes [cachedRoundCount]sync.Mutex
 
 	listingMutex sync.Mutex
 	// listedRounds maps a pair to the lowest round known to list it.
@@ -44,14 +47,16 @@ func newVerifier(options Options) (*verifier, error) {
 	if options.Genesis == nil {
 		return nil, errors.New("Options.Genesis is nil")
 	}
-	v := &verifier{genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now, listedRounds: map[string]uint64{}}
-	if v.now == nil {
-		v.now = time.Now
+	if options.Now == nil {
+		options.Now = time.Now
 	}
-	v.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount) // Fails only for a size below 1.
-	v.recordListing(v.genesis.Committee, 1)
+	v := &verifier{genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now, listedRounds: map[string]uint64{}}
+	// These fail only for a size below 1.
+	v.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount)
+	v.snapshots, _ = lru.New[uint64, *Snapshot](cachedRoundCount)
+	v.recordListing(1, v.genesis.Committee.Pairs...)
 	var err error
-	v.trust, err = newTrustStore(v.genesis, options.CheckpointFile, cmp.Or(options.MaxCheckpointAge, DefaultMaxCheckpointAge), v.now())
+	v.trust, err = newTrustStore(options)
 	return v, err
 }
 
@@ -73,16 +78,16 @@ func (v *verifier) loadCommittee(ctx context.Context, source proofSource, hash c
 	v.committees.Add(hash, committee)
 	for _, term := range v.trust.current.Load().Terms {
 		if term.CommitteeHash == hash {
-			v.recordListing(committee, term.FirstRound)
+			v.recordListing(term.FirstRound, committee.Pairs...)
 		}
 	}
 	return committee, nil
 }
 
-func (v *verifier) recordListing(committee *chain.Committee, round uint64) {
+func (v *verifier) recordListing(round uint64, pairs ...string) {
 	v.listingMutex.Lock()
 	defer v.listingMutex.Unlock()
-	for _, pair := range committee.Pairs {
+	for _, pair := range pairs {
 		v.listedRounds[pair] = min(round, cmp.Or(v.listedRounds[pair], round))
 	}
 }
@@ -94,11 +99,42 @@ func (v *verifier) wasListedBefore(pair string, round uint64) bool {
 	return ok && listedRound < round
 }
 
-// findCommittee follows handovers until it reaches the committee of header, which must be active.
+// findCommittee returns the committee that must have certified header.
 func (v *verifier) findCommittee(ctx context.Context, source proofSource, header *chain.Header) (*chain.Committee, error) {
+	checkpoint := v.trust.current.Load()
+	if err := v.trust.checkRoot(&checkpoint.Header); err != nil {
+		return nil, err
+	}
+	if trusted := &checkpoint.Header; trusted.Height > 0 && header.Height > trusted.Height && header.CheckParent(trusted) != nil {
+		if err := v.checkBranch(ctx, source, trusted); err != nil {
+			return nil, err
+		}
+	}
+	return v.followHandovers(ctx, source, header)
+}
+
+// checkBranch requires source to hold trusted. A branch that has outgrown the checkpoint's does not
+// contradict it by its newest header alone.
+func (v *verifier) checkBranch(ctx context.Context, source proofSource, trusted *chain.Header) error {
+	round, err := source.getFirstRoundFrom(ctx, trusted.Round)
+	if errors.Is(err, ErrPruned) || err == nil && round.Header.Hash() == trusted.Hash() {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	header := chain.NewCertifiedHeader(round)
+	committee, err := v.followHandovers(ctx, source, &header.Header)
+	if err == nil && chain.CheckSameChain(trusted, &header.Header) != nil {
+		err = v.verifyHeader(committee, &header)
+	}
+	return cmp.Or(err, newUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, trusted.Round))
+}
+
+// followHandovers verifies handovers until it reaches the committee of header, which must be active.
+func (v *verifier) followHandovers(ctx context.Context, source proofSource, header *chain.Header) (*chain.Committee, error) {
 	for {
 		checkpoint := v.trust.current.Load()
-		if err := checkpoint.CheckHeader(header); err != nil {
+		if err := checkpoint.checkCommittee(header); err != nil {
 			return nil, markUnverifiable(err)
 		}
 		if checkpoint.findTerm(header.Round).CommitteeHash == header.CommitteeHash {
@@ -120,7 +156,7 @@ func (v *verifier) findCommittee(ctx context.Context, source proofSource, header
 }
 
 // verifyHandover ignores a handover in or after targetRound, so that a walk ends at the round that caused it.
-func (v *verifier) verifyHandover(ctx context.Context, source proofSource, handover *schema.CertifiedHeader, targetRound uint64) error {
+func (v *verifier) verifyHandover(ctx context.Context, source proofSource, handover *chain.CertifiedHeader, targetRound uint64) error {
 	if handover.Round >= targetRound {
 		return nil
 	}
@@ -132,95 +168,44 @@ func (v *verifier) verifyHandover(ctx context.Context, source proofSource, hando
 }
 
 // verifyHeader checks the certificate under a committee from findCommittee, and records the header.
-func (v *verifier) verifyHeader(committee *chain.Committee, header *schema.CertifiedHeader) error {
-	if !reflect.DeepEqual(v.lastVerified.Load(), header) {
+func (v *verifier) verifyHeader(committee *chain.Committee, header *chain.CertifiedHeader) error {
+	if !v.trust.hasVerified(header) {
 		if err := errors.Join(header.CheckHash(), header.Verify(v.networkID, committee, &header.Certificate)); err != nil {
 			return markUnverifiable(err)
 		}
-		v.lastVerified.Store(new(*header))
 	}
-	return v.trust.acceptHeader(&header.Header)
+	return v.trust.acceptHeader(header)
 }
 
-func (v *verifier) verifyRound(ctx context.Context, source proofSource, round *chain.Round) (*Snapshot, error) {
-	committee, err := v.findCommittee(ctx, source, &round.Header)
-	if err != nil {
-		return nil, err
-	}
-	if err := round.CheckResults(committee); err != nil {
-		return nil, markUnverifiable(err)
-	}
-	if err := v.verifyHeader(committee, new(schema.NewCertifiedHeader(round))); err != nil {
-		return nil, err
-	}
-	return &Snapshot{round, committee, v}, nil
-}
-
-func (v *verifier) verifyDecodedRound(ctx context.Context, source proofSource, decoded *schema.Round) (*Snapshot, error) {
-	committee, err := v.findCommittee(ctx, source, &decoded.Header)
-	if err != nil {
-		return nil, err
-	}
-	round, err := decoded.ToRound(committee.Pairs)
-	if err != nil {
-		return nil, markUnverifiable(err)
-	}
-	return v.verifyRound(ctx, source, round)
-}
-
-// verifyRange checks that rounds are the consecutive published rounds from round from on. With
-// from 0, they may start anywhere.
-func (v *verifier) verifyRange(ctx context.Context, source proofSource, from uint64, rounds []*chain.Round) ([]*Snapshot, error) {
-	header := &rounds[0].Header
-	if from != 0 && (header.Round < from || header.PreviousRound >= from) {
-		return nil, newUnverifiableError("round %d, which follows round %d, is not the first from round %d on", header.Round, header.PreviousRound, from)
-	}
-	first, err := v.verifyRound(ctx, source, rounds[0])
-	if err != nil {
-		return nil, err
-	}
-	rest, err := v.verifySuccessors(ctx, source, header, rounds[1:])
-	if err != nil {
-		return nil, err
-	}
-	return append([]*Snapshot{first}, rest...), nil
-}
-
-// verifySuccessors checks that rounds extend the trusted header parent.
-func (v *verifier) verifySuccessors(ctx context.Context, source proofSource, parent *chain.Header, rounds []*chain.Round) ([]*Snapshot, error) {
-	snapshots := make([]*Snapshot, 0, len(rounds))
-	for len(rounds) > 0 {
-		committee, err := v.loadCommittee(ctx, source, parent.NextCommitteeHash)
-		if err != nil {
-			return nil, err
+// findFork verifies headers that are suspected to contradict each other or an earlier one, and
+// returns the *ForkError, or nil if they prove none.
+func (v *verifier) findFork(ctx context.Context, source proofSource, headers ...*chain.CertifiedHeader) error {
+	for _, header := range headers {
+		committee, err := v.findCommittee(ctx, source, &header.Header)
+		if err == nil {
+			err = v.verifyHeader(committee, header)
 		}
-		// One term at a time: the next committee is fetched only after its handover is verified.
-		count := 1
-		for count < len(rounds) && rounds[count-1].Header.NextCommitteeHash == committee.Hash() {
-			count++
+		if errors.Is(err, ErrFork) {
+			return err
 		}
-		getCommittee := func(chain.Hash) (*chain.Committee, error) { return committee, nil }
-		if err := chain.VerifyChain(chain.StandardVerifier{}, parent, rounds[:count], getCommittee); err != nil {
-			return nil, markUnverifiable(err)
-		}
-		for _, round := range rounds[:count] {
-			if err := v.trust.acceptHeader(&round.Header); err != nil {
-				return nil, err
-			}
-			snapshots = append(snapshots, &Snapshot{round, committee, v})
-		}
-		parent, rounds = &rounds[count-1].Header, rounds[count:]
 	}
-	return snapshots, nil
+	return nil
 }
 
-// checkAge returns an error without a value if header is stale, or nil.
-func (v *verifier) checkAge(header *chain.Header) *StaleError {
-	nowMs := v.now().UnixMilli()
-	if !v.genesis.IsStale(header.TimestampMs, nowMs) {
-		return nil
+// checkAge returns an error without a value if round, with the given quote time, is stale or in
+// the future at nowMs, or nil.
+func (v *verifier) checkAge(round uint64, quoteTimeMs, nowMs int64) *StaleError {
+	if leadMs := v.genesis.SampleTimeMs(round) - nowMs; leadMs > v.genesis.PeriodMs+v.genesis.MaxClockSkewMs {
+		return &StaleError{Round: round, Age: convertMs(-leadMs)}
 	}
-	return &StaleError{Round: header.Round, Age: time.Duration(nowMs-header.TimestampMs) * time.Millisecond}
+	if v.genesis.IsStale(quoteTimeMs, nowMs) {
+		return &StaleError{Round: round, Age: convertMs(nowMs - quoteTimeMs)}
+	}
+	return nil
+}
+
+func (v *verifier) isStale(header *chain.Header) bool {
+	return v.checkAge(header.Round, v.genesis.QuoteTimeMs(header), v.now().UnixMilli()) != nil
 }
 
 func checkRoundNumber(name string, round uint64) error {

@@ -172,7 +172,7 @@ func (c *cluster) requireProgress(ids ...int) (latest *client.Snapshot) {
 					return false
 				}
 			}
-			return snapshot.Header.Round >= firstRound && snapshot.Results[0].IsPriced()
+			return snapshot.Header.Round >= firstRound && snapshot.WireRound().Results[0].IsPriced()
 		})
 	}
 	return latest

@@ -11,12 +11,10 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/examples/liquidator/engine"
 )
@@ -24,63 +22,76 @@ import (
 func main() {
 	urls := flag.String("url", "", "comma-separated URLs of gateways or validators (required)")
 	genesisPath := flag.String("genesis", "", "the network's genesis file (required)")
+	options := client.Options{OnEndpointError: func(endpoint string, err error) { fmt.Fprintf(os.Stderr, "%s: %v\n", endpoint, err) }}
+	flag.StringVar(&options.CheckpointFile, "checkpoint", "", "file that keeps what was verified between runs (default: one per network in $XDG_STATE_HOME/oracle)")
+	hasNoCheckpoint := flag.Bool("no-checkpoint", false, "start from the genesis file, and keep nothing")
+	flag.BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false, "accept a checkpoint or genesis file of any age; safe only if you trust every URL")
 	var config engine.BookConfig
 	flag.IntVar(&config.AccountCount, "accounts", 2_000_000, "number of accounts to generate")
 	flag.Float64Var(&config.PairZipf, "zipf", 1.1, "exponent of the pairs' popularity")
 	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the generated accounts")
 	flag.Parse()
-	if *urls == "" || *genesisPath == "" || flag.NArg() > 0 {
+	if *urls == "" || *genesisPath == "" || flag.NArg() > 0 || *hasNoCheckpoint && options.CheckpointFile != "" {
 		flag.Usage()
 		os.Exit(2)
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runLiquidator(ctx, strings.Split(*urls, ","), *genesisPath, config)
-	stop()
-	if !errors.Is(err, context.Canceled) {
+	options.Endpoints = strings.Split(*urls, ",")
+	var err error
+	if options.Genesis, err = client.LoadGenesis(*genesisPath); err == nil && options.CheckpointFile == "" && !*hasNoCheckpoint {
+		options.CheckpointFile, err = client.PrepareDefaultCheckpointFile(options.Genesis)
+	}
+	if err == nil {
+		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+		err = (&liquidator{config: config, output: os.Stdout, log: os.Stderr}).run(ctx, options)
+		stop()
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "liquidator:", err)
 		os.Exit(1)
 	}
 }
 
-func runLiquidator(ctx context.Context, urls []string, genesisPath string, config engine.BookConfig) error {
-	genesis, err := client.LoadGenesis(genesisPath)
-	if err != nil {
-		return err
-	}
-	oracle, err := client.New(client.Options{
-		Genesis:         genesis,
-		Endpoints:       urls,
-		OnEndpointError: func(endpoint string, err error) { fmt.Fprintf(os.Stderr, "%s: %v\n", endpoint, err) },
-	})
-	if err != nil {
-		return err
-	}
-	defer oracle.Close()
-	subscription := oracle.Subscribe(ctx, 0)
-	defer subscription.Close()
-	current := liquidator{config: config, output: os.Stdout}
-	for {
-		snapshots, err := subscription.NextBatch(ctx)
-		if err != nil {
-			return err
-		}
-		// After a backlog, only the newest prices say who is insolvent now.
-		newest := snapshots[len(snapshots)-1]
-		round := engine.Round{Number: newest.Header.Round, IsStale: newest.CheckAge() != nil, Pairs: newest.Committee.Pairs}
-		for _, result := range newest.Results {
-			round.Prices = append(round.Prices, result.Price)
-		}
-		if err := current.processRound(round); err != nil {
-			return err
-		}
-	}
-}
-
 type liquidator struct {
-	config engine.BookConfig
-	output io.Writer
+	config      engine.BookConfig
+	output, log io.Writer
 	// book is nil until the first fresh round with a price, at which the accounts are opened.
 	book *engine.Book
+}
+
+// run returns nil when ctx ends, and an error if no later price can be trusted.
+func (l *liquidator) run(ctx context.Context, options client.Options) (err error) {
+	oracle, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, oracle.Close()) }()
+	view := oracle.OpenView(ctx)
+	defer view.Close()
+	for lastRound := uint64(0); err == nil; {
+		// After a backlog, only the newest prices say who is insolvent now, so rounds may be skipped.
+		snapshot, waitErr := view.WaitForRound(ctx, lastRound)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case waitErr == nil:
+			lastRound, err = snapshot.Header.Round, l.processRound(convertSnapshot(snapshot))
+		case errors.Is(waitErr, client.ErrStale), errors.Is(waitErr, client.ErrUnavailable):
+			fmt.Fprintf(l.log, "halted, no liquidations: %v\n", waitErr)
+		default:
+			err = waitErr
+		}
+	}
+	return err
+}
+
+// convertSnapshot takes all prices from one round, so that no account is valued at a mixture of two.
+func convertSnapshot(snapshot *client.Snapshot) engine.Round {
+	round := engine.Round{Number: snapshot.Header.Round}
+	for price := range snapshot.HistoricalPrices() {
+		round.Pairs, round.Prices = append(round.Pairs, price.Pair), append(round.Prices, price.Value)
+	}
+	round.IsStale = snapshot.CheckAge() != nil
+	return round
 }
 
 func (l *liquidator) processRound(round engine.Round) (err error) {
@@ -95,7 +106,7 @@ func (l *liquidator) processRound(round engine.Round) (err error) {
 		}
 		fmt.Fprintf(l.output, "round %d: %d liquidated, %d open, %d of them without a price, in %s\n",
 			round.Number, len(result.Liquidated), result.OpenCount, result.UnpricedCount, time.Since(startedAt).Round(100*time.Microsecond))
-	case !slices.ContainsFunc(round.Prices, func(price chain.Price) bool { return price != chain.NoPrice }):
+	case len(round.Prices) == 0:
 		fmt.Fprintf(l.output, "round %d: no prices to open accounts at\n", round.Number)
 	default:
 		l.config.Pairs, l.config.OpeningPrices = round.Pairs, round.Prices

@@ -1,33 +1,54 @@
 package main
 
 import (
+	"bufio"
+	"context"
+	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/examples/liquidator/engine"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/chaintest"
 )
 
 func TestCrashLiquidatesOnlyInAFreshPricedRound(t *testing.T) {
-	var output strings.Builder
+	network := apitest.NewNetwork(4, 1, time.Now())
+	node := network.StartNode(t, apitest.NodeOptions{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	reader, writer := io.Pipe()
 	// Of every three accounts on a single pair, two are long.
-	current := liquidator{config: engine.BookConfig{AccountCount: 300}, output: &output}
+	current := liquidator{config: engine.BookConfig{AccountCount: 300}, output: writer, log: writer}
+	go func() {
+		writer.CloseWithError(current.run(ctx, client.Options{Genesis: network.Genesis, Endpoints: []string{node.URL}, Now: network.Now}))
+	}()
+	lines := bufio.NewScanner(reader)
 	for index, step := range []struct {
 		price    chain.Price
-		isStale  bool
+		age      time.Duration
 		expected string
 	}{
-		{chain.NoPrice, false, "no prices to open accounts at"},
-		{chain.MaxPrice, false, "opened 300 accounts"},
-		{chain.MinPrice, true, "stale, no liquidations"},
-		{chain.NoPrice, false, ": 0 liquidated, 300 open, 300 of them without a price"},
-		{chain.MinPrice, false, ": 200 liquidated, 100 open, 0 of them without a price"},
+		{chain.NoPrice, 0, "no prices to open accounts at"},
+		{chain.MaxPrice, 0, "opened 300 accounts"},
+		{chain.MinPrice, time.Minute, "halted, no liquidations: round 300 is stale"},
+		{chain.NoPrice, 0, ": 0 liquidated, 300 open, 300 of them without a price"},
+		{chain.MinPrice, 0, ": 200 liquidated, 100 open, 0 of them without a price"},
 	} {
-		output.Reset()
-		round := engine.Round{Number: uint64(index + 1), IsStale: step.isStale, Pairs: []string{"BTC-USD"}, Prices: []chain.Price{step.price}}
-		require.NoError(t, current.processRound(round))
-		require.Contains(t, output.String(), step.expected)
+		network.AddRound(chaintest.Options{Round: 100 * uint64(index+1), Price: func(int, int) chain.Price { return step.price }})
+		network.AdvanceClock(step.age)
+		node.Sync(t)
+		for lines.Scan() && !strings.Contains(lines.Text(), step.expected) {
+			require.Contains(t, lines.Text(), "halted")
+		}
+		require.Contains(t, lines.Text(), step.expected)
 	}
+	cancel()
+	_, err := io.Copy(io.Discard, reader)
+	require.NoError(t, err)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/jsonfile"
@@ -78,7 +77,7 @@ func auditBundleFile(reader *readerFlags, path string, round uint64) (*client.Au
 
 func printAudit(output io.Writer, audit *client.Audit, pair string) error {
 	header, committee, pricedCount := &audit.Header, audit.Committee, 0
-	for _, result := range audit.Results {
+	for _, result := range audit.WireRound().Results {
 		if result.IsPriced() {
 			pricedCount++
 		}
@@ -94,7 +93,7 @@ func printAudit(output io.Writer, audit *client.Audit, pair string) error {
 	fmt.Fprintf(table, "Certificate:\t%s in view %d, weight %d of %d\n", audit.Certificate.Kind, audit.Certificate.View,
 		committee.SumWeights(audit.Certificate.Signers), committee.TotalWeight())
 	fmt.Fprintf(table, "Members:\t%d sealed and %d counted of %d\n", header.Sealed.Count(), header.Counted.Count(), len(committee.Members))
-	fmt.Fprintf(table, "Pairs:\t%d priced, %d no_price\n", pricedCount, len(audit.Results)-pricedCount)
+	fmt.Fprintf(table, "Pairs:\t%d priced, %d no_price\n", pricedCount, len(audit.WireRound().Results)-pricedCount)
 	return table.Flush()
 }
 
@@ -107,7 +106,7 @@ func printReveals(table io.Writer, audit *client.Audit, pair string) error {
 	if pairIndex < 0 {
 		return fmt.Errorf("--pair %s is not listed in round %d", pair, audit.Header.Round)
 	}
-	result, reports := audit.Results[pairIndex], map[int]chain.Price{}
+	result, reports := audit.WireRound().Results[pairIndex], map[int]chain.Price{}
 	for _, reveal := range audit.Transcript.Reveals {
 		reports[reveal.Member] = reveal.Prices[pairIndex]
 	}
@@ -126,6 +125,6 @@ func printReveals(table io.Writer, audit *client.Audit, pair string) error {
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", member.Name, member.Weight, report, deviation)
 	}
-	fmt.Fprintf(table, "\n%s\n\n", formatResult(new(schema.NewPairResult(pair, result))))
+	fmt.Fprintf(table, "\n%s\n\n", formatResult(getPairOutput(audit.Snapshot, pair)))
 	return nil
 }

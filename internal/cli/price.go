@@ -1,113 +1,117 @@
 package cli
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 )
 
+// pairOutput is one pair's result in the output of the reading commands.
+type pairOutput struct {
+	Pair          string        `json:"pair"`
+	Status        string        `json:"status"`
+	Price         chain.Decimal `json:"price,omitzero"`
+	Low           chain.Decimal `json:"low,omitzero"`
+	High          chain.Decimal `json:"high,omitzero"`
+	CountedWeight uint64        `json:"counted_weight,omitzero"`
+}
+
 // priceOutput is the JSON output of oracle price. A stale price has both a result and an error.
 type priceOutput struct {
-	*schema.PairResult
-	Round       uint64        `json:"round,omitzero"`
-	TimestampMs int64         `json:"timestamp_ms,omitzero"`
-	TotalWeight uint64        `json:"total_weight,omitzero"`
-	Stale       *bool         `json:"stale,omitempty"`
-	Error       *schema.Error `json:"error,omitempty"`
+	*pairOutput
+	Round       uint64     `json:"round,omitzero"`
+	TimestampMs int64      `json:"timestamp_ms,omitzero"`
+	TotalWeight uint64     `json:"total_weight,omitzero"`
+	Stale       *bool      `json:"stale,omitempty"`
+	Error       *readError `json:"error,omitempty"`
 }
 
 func newPriceCommand() *cobra.Command {
 	var reader readerFlags
 	var round uint64
+	var at timeFlag
 	var isLastPriced, isJSON bool
 	command := &cobra.Command{
 		Use:   "price PAIR",
 		Short: "Print one verified price",
 		Long: "Print one pair's price, verified from the genesis file. The exit status is 0 only for a price that is\n" +
-			"fresh or was requested by --round. A stale price is printed, with status 1.",
-		Example: "  oracle price BTC-USD --url http://127.0.0.1:8080 --genesis genesis.json",
-		Args:    withUsage(cobra.ExactArgs(1)),
+			"fresh, was fresh at the time --at, or was requested by --round. A stale price is printed, with status 1.",
+		Example: "  oracle price BTC-USD --url http://127.0.0.1:8080 --genesis genesis.json\n" +
+			"  oracle price BTC-USD --at 2027-01-08T09:30:00Z --url http://127.0.0.1:8080 --genesis genesis.json",
+		Args: withUsage(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, args []string) error {
-			getPrice, isHistorical := (*client.Client).GetPrice, command.Flags().Changed("round")
-			if isLastPriced {
-				getPrice = (*client.Client).GetLastPrice
-			} else if isHistorical {
-				getPrice = func(oracle *client.Client, ctx context.Context, pair string) (*client.Price, error) {
-					return oracle.GetPriceAt(ctx, pair, round)
-				}
-			}
-			return reader.runWithClient(func(oracle *client.Client) error {
-				price, err := getPrice(oracle, command.Context(), args[0])
-				output := newPriceOutput(price, err, isHistorical)
-				if isJSON {
-					return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(output))
-				}
-				if output.PairResult != nil && output.Status == schema.StatusPriced {
-					fmt.Fprintf(command.OutOrStdout(), "%s  weight %d/%d  %s\n", formatResult(output.PairResult),
-						output.CountedWeight, output.TotalWeight, formatRound(output.Round, output.TimestampMs, err != nil))
+			ctx, hasRound := command.Context(), command.Flags().Changed("round")
+			var price *client.Price
+			err := reader.runWithClient(func(oracle *client.Client) (err error) {
+				switch {
+				case isLastPriced:
+					price, err = oracle.GetLastPrice(ctx, args[0])
+				case hasRound:
+					price, err = oracle.GetPriceAt(ctx, args[0], round)
+				case command.Flags().Changed("at"):
+					price, err = oracle.GetPriceAtTime(ctx, args[0], at.Time)
+				default:
+					price, err = oracle.GetPrice(ctx, args[0])
 				}
 				return err
 			})
+			output := newPriceOutput(price, err, hasRound)
+			if isJSON {
+				return printJSON(command.OutOrStdout(), output, err)
+			}
+			if output.pairOutput != nil && output.Status == schema.StatusPriced {
+				fmt.Fprintf(command.OutOrStdout(), "%s  weight %d/%d  %s\n", formatResult(output.pairOutput),
+					output.CountedWeight, output.TotalWeight, formatRound(output.Round, output.TimestampMs, errors.Is(err, client.ErrStale)))
+			}
+			return err
 		},
 	}
 	reader.register(command)
 	command.Flags().Uint64Var(&round, "round", 0, "a past round instead of the latest")
-	command.Flags().BoolVar(&isLastPriced, "last-priced", false, "if the latest result is no_price, print the newest priced one")
+	command.Flags().Var(&at, "at", "the newest round at this time, such as 2027-01-08T09:30:00Z")
+	command.Flags().BoolVar(&isLastPriced, "last-priced", false, "if the pair is no_price or delisted, print its newest price")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, also for an error")
-	command.MarkFlagsMutuallyExclusive("round", "last-priced")
+	command.MarkFlagsMutuallyExclusive("round", "at", "last-priced")
 	return command
 }
 
-func newPriceOutput(price *client.Price, err error, isHistorical bool) (output priceOutput) {
-	if stale, ok := errors.AsType[*client.StaleError](err); ok {
+func newPriceOutput(price *client.Price, err error, hasRound bool) (output priceOutput) {
+	stale, isStale := errors.AsType[*client.StaleError](err)
+	if isStale {
 		price = stale.Price
 	}
-	if price != nil {
-		output = priceOutput{PairResult: newPricedResult(price), Round: price.Round, TimestampMs: price.TimestampMs, TotalWeight: price.TotalWeight}
-		if !isHistorical {
-			output.Stale = new(err != nil)
+	if price != nil && !errors.Is(err, client.ErrFork) {
+		output = priceOutput{pairOutput: newPairOutput(price.Pair, price, nil), Round: price.Round, TimestampMs: price.TimestampMs, TotalWeight: price.TotalWeight}
+		if !hasRound {
+			output.Stale = &isStale
 		}
 	}
 	if noPrice, ok := errors.AsType[*client.NoPriceError](err); ok {
-		output = priceOutput{PairResult: &schema.PairResult{Pair: noPrice.Pair, Status: schema.StatusNoPrice}, Round: noPrice.Round, TimestampMs: noPrice.TimestampMs}
+		output = priceOutput{pairOutput: newPairOutput(noPrice.Pair, nil, noPrice), Round: noPrice.Round, TimestampMs: noPrice.TimestampMs}
 	}
-	if err != nil {
-		output.Error = &schema.Error{Code: classifyReadError(err), Message: err.Error()}
-	}
-	if skipped, ok := errors.AsType[*client.SkippedError](err); ok {
-		output.Error.NextRound = skipped.NextRound
-	}
+	output.Error = newReadError(err)
 	return output
 }
 
-func newPricedResult(price *client.Price) *schema.PairResult {
-	return &schema.PairResult{Pair: price.Pair, Status: schema.StatusPriced, Price: price.Value, Low: price.Low, High: price.High, CountedWeight: price.CountedWeight}
-}
-
-// classifyReadError returns the code of the most specific SDK error that err matches.
-func classifyReadError(err error) string {
-	for _, class := range []struct {
-		cause error
-		code  string
-	}{
-		{client.ErrStale, schema.CodeStale}, {client.ErrNoPrice, schema.StatusNoPrice}, {client.ErrSkipped, schema.CodeSkipped},
-		{client.ErrDelisted, schema.CodeDelisted}, {client.ErrNotListed, schema.CodeUnknownPair}, {client.ErrUnverifiable, "unverifiable"},
-		{client.ErrNotPublished, schema.CodeNotPublished}, {client.ErrPruned, schema.CodePruned}, {client.ErrUnavailable, schema.CodeUnavailable},
-	} {
-		if errors.Is(err, class.cause) {
-			return class.code
-		}
+// newPairOutput takes a price, or the reason that there is none.
+func newPairOutput(pair string, price *client.Price, reason error) *pairOutput {
+	if reason != nil {
+		return &pairOutput{Pair: pair, Status: classifyReadError(reason)}
 	}
-	return "error"
+	return &pairOutput{pair, schema.StatusPriced, price.Value, price.Low, price.High, price.CountedWeight}
 }
 
-func formatResult(result *schema.PairResult) string {
+func getPairOutput(snapshot *client.Snapshot, pair string) *pairOutput {
+	price, reason := snapshot.GetHistoricalPrice(pair)
+	return newPairOutput(pair, price, reason)
+}
+
+func formatResult(result *pairOutput) string {
 	if result.Status != schema.StatusPriced {
 		return result.Pair + " " + result.Status
 	}
@@ -120,4 +124,12 @@ func formatRound(round uint64, timestampMs int64, isStale bool) string {
 		text += "  STALE"
 	}
 	return text
+}
+
+// formatSkippedRounds returns a line about the rounds between previousRound and round, or "".
+func formatSkippedRounds(previousRound, round uint64) string {
+	if round <= previousRound+1 {
+		return ""
+	}
+	return fmt.Sprintf("rounds %d to %d skipped\n", previousRound+1, round-1)
 }

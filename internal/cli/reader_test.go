@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,16 +26,21 @@ type readerFixture struct {
 	t           *testing.T
 	node        *apitest.Node
 	genesisFile string
+	network     *apitest.Network
 }
 
 func newReaderFixture(t *testing.T, genesisTime time.Time) *readerFixture {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	network := apitest.NewNetwork(4, 3, genesisTime)
+	// On a loaded machine a round must not become stale during a test.
+	network.Genesis.MaxClockSkewMs = 10 * time.Minute.Milliseconds()
+	network.Tip.Header = network.Genesis.Header()
 	network.HandOver(4, chaintest.NewPairs(2))
 	network.AddRound(chaintest.Options{Round: 7, Withheld: chain.Bitmap{1}, Price: func(member, pair int) chain.Price {
 		price, _ := chain.PriceFromFloat(float64((1 - pair) * (98 + member)))
 		return price
 	}})
-	return &readerFixture{t, network.StartNode(t, apitest.NodeOptions{}), network.WriteGenesis(t)}
+	return &readerFixture{t, network.StartNode(t, apitest.NodeOptions{}), network.WriteGenesis(t), network}
 }
 
 func (f *readerFixture) runOffline(arguments ...string) (string, error) {
@@ -64,7 +70,7 @@ func (f *readerFixture) requireOutput(commandLine string, expectedErr error, exp
 }
 
 func TestPriceCommand(t *testing.T) {
-	f := newReaderFixture(t, time.Now().Add(time.Hour))
+	f := newReaderFixture(t, time.Now())
 	f.requireOutput("price btc/usd", nil, "BTC-USD 100 low 100 high 100 weight 3/4 round 7")
 	f.requireOutput("price BTC-USD --json", nil, `{"pair":"BTC-USD","status":"priced","price":"100",`, `"round":7,`, `"stale":false}`)
 	f.requireOutput("price T1-USD --json", client.ErrNoPrice, `{"pair":"T1-USD","status":"no_price","round":7,`, `"code":"no_price"`)
@@ -96,7 +102,7 @@ func TestReadersReportStaleValuesAndOtherNetworks(t *testing.T) {
 }
 
 func TestWatchCommand(t *testing.T) {
-	f := newReaderFixture(t, time.Now().Add(time.Hour))
+	f := newReaderFixture(t, time.Now())
 	f.requireOutput("watch t2/usd T1-USD --from 4 --count 2", nil, "T2-USD 1", "rounds 5 to 6 skipped round 7", "T2-USD delisted", "T1-USD no_price")
 	f.requireOutput("watch NOPE-USD", client.ErrNotListed)
 	output, err := f.runOnline("watch", "--json", "--from", "1", "--count", "5")
@@ -143,4 +149,56 @@ func TestMembersCommand(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.requireOutput("members --from 5", nil, "Rounds 5 to 7: 1 published", "MAX BPS member-4 1 1 0 1 - - - 0.00 0.00", "member-5 1 1 0 0 50.0% 0.0% 0.0% 100.00 100.00")
 	f.requireOutput("members --to 4 --json", nil, `{"from":1,"to":4,"round_count":4,`)
+}
+
+func TestTimeAndDerivedPriceCommands(t *testing.T) {
+	start := time.Now().Truncate(time.Minute)
+	f := newReaderFixture(t, start)
+	formatTime := func(offset time.Duration) string { return start.Add(offset).UTC().Format(time.RFC3339Nano) }
+	for _, spelling := range []string{formatTime(2500 * time.Millisecond), fmt.Sprint(start.Unix() + 2), fmt.Sprint(start.UnixMilli() + 2999),
+		start.Add(2 * time.Second).In(time.FixedZone("", 3600)).Format(" 2006-01-02 15:04:05 -0700"), start.Add(2 * time.Second).UTC().Format("2006-01-02 15:04:05 UTC")} {
+		output, err := f.runOnline("price", "BTC-USD", "--at", spelling)
+		require.NoError(t, err)
+		require.Contains(t, output, "round 2 ", spelling)
+	}
+	for _, ambiguous := range []string{"2027-01-08 09:30:00", "2027-01-08", "20270108", "12"} {
+		_, err := f.runOnline("price", "BTC-USD", "--at", ambiguous)
+		require.ErrorContains(t, err, "with its zone")
+	}
+	f.requireOutput("price BTC-USD --json --at "+formatTime(0), client.ErrBeforeFirstRound, `"code":"before_first_round"`)
+	f.requireOutput("price T2-USD --last-priced", nil, "T2-USD", "round 4")
+
+	f.requireOutput("rate usd/btc", nil, "USD-BTC 0.01 low 0.01 high 0.01 round 7", "= 1 / 100 (BTC-USD)")
+	f.requireOutput("rate T1-BTC --json", client.ErrNoPrice, `{"error":{"code":"no_price"`)
+	f.requireOutput("rate T1-BTC --json --round 1", nil, `{"pair":"T1-BTC","rate":"0.99041407308624631"`, `"inverse":true`, `"round":1,`)
+
+	f.requireOutput("average BTC-USD --window 2s --from "+formatTime(time.Second), nil, "BTC-USD 104321.685 rounds 1 to 2", "covers 2s of 2s")
+	f.requireOutput("average BTC-USD --window 3s", client.ErrIncomplete, "covers 1s of 3s gap", "skipped")
+	f.requireOutput("average BTC-USD --json --window 3s --to "+formatTime(7*time.Second), client.ErrIncomplete, `"covered_ms":1000`, `"code":"incomplete"`)
+
+	f.requireOutput("history T2-USD --from 4", nil, "round 4", "T2-USD 1", "rounds 5 to 6 skipped round 7", "T2-USD delisted")
+	f.requireOutput("history T1-USD --from 7 --json", nil, `{"pair":"T1-USD","status":"no_price","round":7,`)
+	f.requireOutput("history NOPE-USD", client.ErrNotListed)
+	f.requireOutput("pairs", nil, "ROUND 7 BTC-USD listed T1-USD listed T2-USD delisted after round 4")
+}
+
+func TestDefaultCheckpointDetectsAFork(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.requireOutput("price BTC-USD", nil)
+	f.network.Tip.Header, f.network.Rounds[7] = &f.network.Rounds[4].Header, nil
+	f.network.AddRound(chaintest.Options{Round: 9})
+	f.node = f.network.StartNode(t, apitest.NodeOptions{})
+	f.requireOutput("price BTC-USD --json", client.ErrFork, `{"error":{"code":"fork"`, `"trusted":{`, `"conflicting":{`, ".json.fork")
+	f.requireOutput("watch", client.ErrFork)
+	f.requireOutput("price BTC-USD --no-checkpoint", nil, "round 9")
+}
+
+func TestOldGenesisFileNeedsAnExplicitOptOutOnce(t *testing.T) {
+	f := newReaderFixture(t, time.Now().Add(-30*24*time.Hour))
+	f.network.AddRound(chaintest.Options{Round: f.network.Genesis.RoundAt(time.Now().UnixMilli())})
+	f.node.Sync(t)
+	f.requireOutput("price BTC-USD --json", client.ErrCheckpointExpired, `"code":"checkpoint_expired"`, "--trust-expired-checkpoint")
+	f.requireOutput("price BTC-USD --round 2 --trust-expired-checkpoint", nil, "round 2")
+	f.requireOutput("price BTC-USD", nil, "BTC-USD")
+	f.requireOutput("checkpoint", nil, "Committee: "+f.network.Tip.Committee.Hash().String())
 }

@@ -18,7 +18,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newMarketCommand(), newFeedCommand())
 	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
 	root.AddCommand(newNodeCommand(), newGatewayCommand())
-	root.AddCommand(newPriceCommand(), newWatchCommand(), newAuditCommand(), newExportCommand(), newMembersCommand())
+	root.AddCommand(newReaderCommands()...)
 	return root
 }
 

@@ -17,12 +17,12 @@ import (
 
 // watchOutput is one line of oracle watch --json.
 type watchOutput struct {
-	Round         uint64               `json:"round"`
-	PreviousRound uint64               `json:"previous_round"`
-	Hash          chain.Hash           `json:"hash"`
-	TimestampMs   int64                `json:"timestamp_ms"`
-	Stale         bool                 `json:"stale"`
-	Prices        []*schema.PairResult `json:"prices"`
+	Round         uint64        `json:"round"`
+	PreviousRound uint64        `json:"previous_round"`
+	Hash          chain.Hash    `json:"hash"`
+	TimestampMs   int64         `json:"timestamp_ms"`
+	Stale         bool          `json:"stale"`
+	Prices        []*pairOutput `json:"prices"`
 }
 
 type watchOptions struct {
@@ -73,11 +73,14 @@ func (o *watchOptions) watchRounds(ctx context.Context, oracle *client.Client, o
 		stale, isStale := errors.AsType[*client.StaleError](err)
 		if isStale {
 			snapshot = stale.Snapshot
-		} else if err != nil {
-			return nil //nolint:nilerr // Only the interrupt that ends ctx fails a subscription.
+		}
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // An interrupt is the normal end.
+		} else if snapshot == nil {
+			return err
 		}
 		for _, pair := range o.pairs {
-			if _, err := snapshot.GetPrice(pair); index == 0 && o.from == 0 && errors.Is(err, client.ErrNotListed) {
+			if _, err := snapshot.GetHistoricalPrice(pair); index == 0 && o.from == 0 && errors.Is(err, client.ErrNotListed) {
 				return err
 			}
 		}
@@ -93,23 +96,18 @@ func (o *watchOptions) printRound(output io.Writer, snapshot *client.Snapshot, i
 	if pairs == nil {
 		pairs = snapshot.Committee.Pairs
 	}
-	results, pricedCount := make([]*schema.PairResult, len(pairs)), 0
+	results, pricedCount := make([]*pairOutput, len(pairs)), 0
 	for index, pair := range pairs {
-		if price, err := snapshot.GetPrice(pair); err != nil {
-			results[index] = &schema.PairResult{Pair: pair, Status: classifyReadError(err)}
-		} else {
-			results[index] = newPricedResult(price)
+		if results[index] = getPairOutput(snapshot, pair); results[index].Status == schema.StatusPriced {
 			pricedCount++
 		}
 	}
 	if o.isJSON {
-		return json.NewEncoder(output).Encode(watchOutput{header.Round, header.PreviousRound, header.Hash(), header.TimestampMs, isStale, results})
+		return json.NewEncoder(output).Encode(watchOutput{header.Round, header.PreviousRound, header.Hash(), snapshot.TimestampMs(), isStale, results})
 	}
 	var text strings.Builder
-	if header.Round > header.PreviousRound+1 {
-		fmt.Fprintf(&text, "rounds %d to %d skipped\n", header.PreviousRound+1, header.Round-1)
-	}
-	prefix := formatRound(header.Round, header.TimestampMs, isStale)
+	text.WriteString(formatSkippedRounds(header.PreviousRound, header.Round))
+	prefix := formatRound(header.Round, snapshot.TimestampMs(), isStale)
 	if o.pairs == nil {
 		fmt.Fprintf(&text, "%s  %d/%d pairs priced  %d/%d members counted\n", prefix, pricedCount, len(pairs), header.Counted.Count(), len(snapshot.Committee.Members))
 	}

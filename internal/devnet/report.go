@@ -121,17 +121,17 @@ func describeRounds(ctx context.Context, subscription *client.Subscription, line
 
 func describeRound(snapshot *client.Snapshot) string {
 	header, pricedCount, shownPrice := &snapshot.Header, 0, "no_price"
-	for _, result := range snapshot.Results {
+	for _, result := range snapshot.WireRound().Results {
 		if result.IsPriced() {
 			pricedCount++
 		}
 	}
 	shownIndex := max(0, snapshot.Committee.FindPair(shownPair))
-	if result := snapshot.Results[shownIndex]; result.IsPriced() {
+	if result := snapshot.WireRound().Results[shownIndex]; result.IsPriced() {
 		shownPrice = result.Price.String()
 	}
 	line := fmt.Sprintf("round %d verified: %s %s, %d/%d pairs priced, %d/%d members counted, age %s", header.Round,
-		snapshot.Committee.Pairs[shownIndex], shownPrice, pricedCount, len(snapshot.Results), header.Counted.Count(), len(snapshot.Committee.Members),
+		snapshot.Committee.Pairs[shownIndex], shownPrice, pricedCount, len(snapshot.WireRound().Results), header.Counted.Count(), len(snapshot.Committee.Members),
 		time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Millisecond))
 	if header.IsHandover() {
 		line += fmt.Sprintf(", handover to committee %.12s", header.NextCommitteeHash)

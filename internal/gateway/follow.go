@@ -199,7 +199,7 @@ func (g *gateway) fetchMissingCommittees(ctx context.Context, source *client.Cli
 func extractRounds(snapshots []*client.Snapshot) []*chain.Round {
 	rounds := make([]*chain.Round, len(snapshots))
 	for index, snapshot := range snapshots {
-		rounds[index] = snapshot.Round
+		rounds[index] = snapshot.WireRound()
 	}
 	return rounds
 }

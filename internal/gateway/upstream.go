@@ -27,7 +27,7 @@ type upstream struct {
 }
 
 func (g *gateway) createClients(urls []string, dial func(context.Context, string, string) (net.Conn, error)) (err error) {
-	options := client.Options{Genesis: g.genesis, Now: g.now}
+	options := client.Options{Genesis: g.genesis, Now: g.now, TrustExpiredCheckpoint: true}
 	if dial != nil {
 		options.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: dial}}
 	}

@@ -123,7 +123,7 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrDelisted)
 	delisted, err := gateway.newClient().GetPriceAt(t.Context(), "ETH-USD", firstRound.Header.Round)
 	require.NoError(t, err)
-	require.Equal(t, firstRound.Results[1].Price, delisted.Value)
+	require.Equal(t, firstRound.WireRound().Results[1].Price.Value(), delisted.Value)
 
 	checkAlertMetrics(t, bob.fetchMetrics()+gateway.fetchMetrics())
 }

@@ -120,7 +120,7 @@ func (o *operator) waitForFullRound(committeeHash chain.Hash) (snapshot *client.
 		require.GreaterOrEqual(collect, snapshot.Header.Round, firstRound)
 		require.Equal(collect, committeeHash, snapshot.Header.CommitteeHash)
 		require.Equal(collect, len(snapshot.Committee.Members), snapshot.Header.Counted.Count())
-		require.NotContains(collect, snapshot.Results, chain.Result{})
+		require.NotContains(collect, snapshot.WireRound().Results, chain.Result{})
 	})
 	return snapshot
 }

@@ -42,8 +42,8 @@ type BookConfig struct {
 	PairZipf float64
 	Pairs    []string
 	// OpeningPrices has one element per pair. Every account is solvent at these prices, and a pair
-	// with chain.NoPrice gets no accounts.
-	OpeningPrices []chain.Price
+	// with price 0 gets no accounts.
+	OpeningPrices []chain.Decimal
 }
 
 // GenerateBook returns equal numbers of long positions, short positions and loans of one asset against another.
@@ -60,7 +60,7 @@ func GenerateBook(config BookConfig) (*Book, error) {
 	var cumulativeWeights []float64
 	totalWeight := 0.0
 	for index, price := range config.OpeningPrices {
-		if price != chain.NoPrice {
+		if !price.IsZero() {
 			totalWeight += math.Pow(float64(index+1), -config.PairZipf)
 			pricedPairs, cumulativeWeights = append(pricedPairs, uint16(index)), append(cumulativeWeights, totalWeight)
 		}
@@ -96,14 +96,18 @@ func GenerateBook(config BookConfig) (*Book, error) {
 
 // convertPrices returns the prices in the book's pair order, followed by cash. Matching by name
 // survives a committee change that reorders the pairs. An absent or unpriced pair is NaN.
-func (b *Book) convertPrices(pairs []string, prices []chain.Price) []float64 {
-	pricesByPair := make(map[string]chain.Price, len(pairs))
+func (b *Book) convertPrices(pairs []string, prices []chain.Decimal) []float64 {
+	pricesByPair := make(map[string]chain.Decimal, len(pairs))
 	for index, pair := range pairs {
 		pricesByPair[pair] = prices[index]
 	}
 	values := make([]float64, 0, len(b.pairs)+1)
 	for _, pair := range b.pairs {
-		values = append(values, pricesByPair[pair].Float64())
+		value := math.NaN()
+		if price := pricesByPair[pair]; !price.IsZero() {
+			value = price.Float64()
+		}
+		values = append(values, value)
 	}
 	return append(values, 1)
 }

@@ -11,15 +11,11 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-func newRound(t testing.TB, number uint64, values ...float64) Round {
-	round := Round{Number: number, Prices: make([]chain.Price, len(values))}
+func newRound(number uint64, values ...float64) Round {
+	round := Round{Number: number, Prices: make([]chain.Decimal, len(values))}
 	for index, value := range values {
 		round.Pairs = append(round.Pairs, fmt.Sprintf("T%d-USD", index))
-		if value != 0 {
-			var err error
-			round.Prices[index], err = chain.PriceFromFloat(value)
-			require.NoError(t, err)
-		}
+		round.Prices[index] = chain.MustParseDecimal(fmt.Sprint(value))
 	}
 	return round
 }
@@ -48,7 +44,7 @@ func TestRemarginClosesExactlyTheInsolventAccounts(t *testing.T) {
 		"nothing is priced": {[]float64{0, 0}, Result{OpenCount: 3, UnpricedCount: 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			result, err := newSmallBook().Remargin(newRound(t, 1, test.prices...))
+			result, err := newSmallBook().Remargin(newRound(1, test.prices...))
 			require.NoError(t, err)
 			assert.Equal(t, test.expected, result)
 		})
@@ -56,7 +52,7 @@ func TestRemarginClosesExactlyTheInsolventAccounts(t *testing.T) {
 }
 
 func TestRemarginMatchesPairsByName(t *testing.T) {
-	round := newRound(t, 1, 100, 10)
+	round := newRound(1, 100, 10)
 	slices.Reverse(round.Pairs)
 	slices.Reverse(round.Prices)
 	result, err := newSmallBook().Remargin(round)
@@ -66,18 +62,18 @@ func TestRemarginMatchesPairsByName(t *testing.T) {
 
 func TestRemarginRejectsStaleAndRepeatedRounds(t *testing.T) {
 	book := newSmallBook()
-	stale := newRound(t, 5, 1, 10)
+	stale := newRound(5, 1, 10)
 	stale.IsStale = true
 	_, err := book.Remargin(stale)
 	require.ErrorIs(t, err, ErrStaleRound)
 
-	result, err := book.Remargin(newRound(t, 6, 70, 10))
+	result, err := book.Remargin(newRound(6, 70, 10))
 	require.NoError(t, err)
 	assert.Equal(t, []int{0}, result.Liquidated)
-	_, err = book.Remargin(newRound(t, 6, 1, 10))
+	_, err = book.Remargin(newRound(6, 1, 10))
 	require.ErrorIs(t, err, ErrStaleRound)
 
-	result, err = book.Remargin(newRound(t, 7, 70, 10))
+	result, err = book.Remargin(newRound(7, 70, 10))
 	require.NoError(t, err)
 	assert.Equal(t, Result{OpenCount: 2}, result)
 }
@@ -96,12 +92,12 @@ func TestAuditCountsErrorsBeyondTheTolerance(t *testing.T) {
 		"jump while sampling":       {100, []float64{100, 1}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			book, round := newSmallBook(), newRound(t, 1, test.published, 10)
+			book, round := newSmallBook(), newRound(1, test.published, 10)
 			result, err := book.Remargin(round)
 			require.NoError(t, err)
-			var truePrices [][]chain.Price
+			var truePrices [][]chain.Decimal
 			for _, truth := range test.truths {
-				truePrices = append(truePrices, newRound(t, 1, truth, 10).Prices)
+				truePrices = append(truePrices, newRound(1, truth, 10).Prices)
 			}
 			wrongful, missed := book.Audit(round, result, 50, truePrices...)
 			assert.Equal(t, []int{test.wrongful, test.missed}, []int{wrongful, missed})
@@ -116,7 +112,7 @@ func generateTestBook(t testing.TB, accountCount int, opening Round) *Book {
 }
 
 func TestGeneratedBookIsSolventUnevenAndReproducible(t *testing.T) {
-	opening := newRound(t, 1, append(slices.Repeat([]float64{1e-9, 3, 1e9}, 133), 0)...)
+	opening := newRound(1, append(slices.Repeat([]float64{1e-9, 3, 1e9}, 133), 0)...)
 	book := generateTestBook(t, 100_000, opening)
 	assert.Equal(t, generateTestBook(t, 100_000, opening), book)
 	positionCounts := make([]int, 401)
@@ -134,8 +130,8 @@ func TestGeneratedBookIsSolventUnevenAndReproducible(t *testing.T) {
 func BenchmarkRemargin(b *testing.B) {
 	for name, price := range map[string]float64{"quiet": 99.9, "crash": 1} {
 		b.Run(name, func(b *testing.B) {
-			opening := generateTestBook(b, 2_000_000, newRound(b, 1, slices.Repeat([]float64{100}, 400)...))
-			round := newRound(b, 2, slices.Repeat([]float64{price}, 400)...)
+			opening := generateTestBook(b, 2_000_000, newRound(1, slices.Repeat([]float64{100}, 400)...))
+			round := newRound(2, slices.Repeat([]float64{price}, 400)...)
 			for b.Loop() {
 				b.StopTimer()
 				book := &Book{pairs: opening.pairs, accounts: slices.Clone(opening.accounts)}

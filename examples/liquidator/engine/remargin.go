@@ -17,8 +17,8 @@ type Round struct {
 	Number  uint64
 	IsStale bool
 	Pairs   []string
-	// Prices has one element per pair, and chain.NoPrice for no_price.
-	Prices []chain.Price
+	// Prices has one element per pair. A pair without a price is absent or has 0.
+	Prices []chain.Decimal
 }
 
 // Result is the outcome of one round.
@@ -81,7 +81,7 @@ func (b *Book) remarginRange(start, end int, values []float64) (result Result) {
 // account is wrongful if it was solvent by more than toleranceBps at every one of truePrices, and
 // an open, priced account is missed if it was insolvent by as much at every one. Each element of
 // truePrices is indexed like round.Pairs; several describe a sampling interval.
-func (b *Book) Audit(round Round, result Result, toleranceBps float64, truePrices ...[]chain.Price) (wrongfulCount, missedCount int) {
+func (b *Book) Audit(round Round, result Result, toleranceBps float64, truePrices ...[]chain.Decimal) (wrongfulCount, missedCount int) {
 	published := b.convertPrices(round.Pairs, round.Prices)
 	trueValues := make([][]float64, len(truePrices))
 	for index, prices := range truePrices {

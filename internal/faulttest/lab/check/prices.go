@@ -19,6 +19,14 @@ const (
 	frozenFraction = 0.8
 )
 
+func convertPrices(prices []chain.Price) []chain.Decimal {
+	values := make([]chain.Decimal, len(prices))
+	for index, price := range prices {
+		values[index] = price.Value()
+	}
+	return values
+}
+
 // measurePrices compares the published prices with the true ones.
 func (c *checker) measurePrices() error {
 	pairs := c.market.Pairs()
@@ -26,7 +34,7 @@ func (c *checker) measurePrices() error {
 	if load := c.plan.Load; load.Accounts > 0 {
 		var err error
 		if book, err = engine.GenerateBook(engine.BookConfig{Seed: uint64(c.plan.Seed), AccountCount: load.Accounts, PairZipf: load.PairZipf,
-			Pairs: pairs, OpeningPrices: c.market.TruePrices(c.genesisTime)}); err != nil {
+			Pairs: pairs, OpeningPrices: convertPrices(c.market.TruePrices(c.genesisTime))}); err != nil {
 			return err
 		}
 	}
@@ -58,10 +66,14 @@ func (c *checker) measurePrices() error {
 		if book == nil {
 			continue
 		}
-		input := engine.Round{Number: r.number, Pairs: pairs, Prices: r.audit.Prices,
+		input := engine.Round{Number: r.number, Pairs: pairs, Prices: convertPrices(r.audit.Prices),
 			IsStale: staleness.IsStale(r.audit.Header.TimestampMs, c.genesisTime.Add(min(r.firstServed, c.end)).UnixMilli())}
 		if result, err := book.Remargin(input); err == nil {
-			wrongfulCount, missedCount := book.Audit(input, result, liquidationToleranceBps, truths...)
+			var trueValues [][]chain.Decimal
+			for _, truth := range truths {
+				trueValues = append(trueValues, convertPrices(truth))
+			}
+			wrongfulCount, missedCount := book.Audit(input, result, liquidationToleranceBps, trueValues...)
 			c.report.WrongfulLiquidations += wrongfulCount
 			c.report.MissedLiquidations += missedCount
 		} else if !errors.Is(err, engine.ErrStaleRound) {

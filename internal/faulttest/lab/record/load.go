@@ -120,7 +120,8 @@ func (r *Recorder) readPrice(ctx context.Context, sdk *client.Client, read *hist
 		price, err = &client.Price{Round: missing.Round}, nil
 	}
 	if read.Error = formatError(err); err == nil {
-		read.Round, read.Price = price.Round, price.Value
+		read.Round = price.Round
+		read.Price, _ = chain.ParsePrice(price.Value.String()) // The 0 of no_price gives NoPrice.
 		r.markServed(price.Round, chain.Hash{})
 	}
 	r.Writer.Write(history.Event{Read: read})

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+)
+
+// PairListing is the state of one pair: listed, pending_listing, pending_delisting or delisted.
+type PairListing = schema.PairListing
+
+// PairList holds the pairs as of one round, in byte order.
+type PairList struct {
+	Round uint64        `json:"round"`
+	Pairs []PairListing `json:"pairs"`
+}
+
+// delistingCache holds the delisted pairs as of one committee.
+type delistingCache struct {
+	fetches sharedReads[chain.Hash, []PairListing]
+	newest  atomic.Pointer[delistings]
+}
+
+type delistings struct {
+	committeeHash chain.Hash
+	pairs         []PairListing
+}
+
+// GetPairs returns the pairs as of the latest round, whatever its age. Every entry is verified, but
+// an endpoint can leave out a delisted pair.
+func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
+	latest, err := c.readLatestRound(ctx)
+	if err != nil {
+		return nil, err
+	}
+	header, current := &latest.Header, latest.Committee
+	upcomingHash, effectiveRound := cmp.Or(header.PendingCommitteeHash, header.CommitteeHash), header.ActivationRound
+	if header.IsHandover() {
+		upcomingHash, effectiveRound = header.NextCommitteeHash, header.Round+1
+	}
+	upcoming, err := c.GetCommittee(ctx, upcomingHash)
+	if err != nil {
+		return nil, err
+	}
+	delisted, err := c.getDelistings(ctx, header)
+	if err != nil {
+		return nil, err
+	}
+	list := &PairList{Round: header.Round}
+	for _, pair := range current.Pairs {
+		listing := PairListing{Pair: pair, Status: schema.StatusListed}
+		if upcoming.FindPair(pair) < 0 {
+			listing.Status, listing.EffectiveRound = schema.StatusPendingDelisting, effectiveRound
+		}
+		list.Pairs = append(list.Pairs, listing)
+	}
+	for _, pair := range upcoming.Pairs {
+		if current.FindPair(pair) < 0 {
+			list.Pairs = append(list.Pairs, PairListing{Pair: pair, Status: schema.StatusPendingListing, EffectiveRound: effectiveRound})
+		}
+	}
+	for _, listing := range delisted {
+		if current.FindPair(listing.Pair) < 0 && upcoming.FindPair(listing.Pair) < 0 {
+			list.Pairs = append(list.Pairs, listing)
+		}
+	}
+	slices.SortFunc(list.Pairs, func(a, b PairListing) int { return strings.Compare(a.Pair, b.Pair) })
+	list.Pairs = slices.CompactFunc(list.Pairs, func(a, b PairListing) bool { return a.Pair == b.Pair })
+	return list, nil
+}
+
+// findDelisting lets snapshot tell ErrDelisted from ErrNotListed for pair, if an endpoint can prove
+// it. The answer is right without it, so a failure is ignored.
+func (c *Client) findDelisting(ctx context.Context, snapshot *Snapshot, pair string) {
+	if snapshot.Committee.FindPair(pair) < 0 && !c.wasListedBefore(pair, snapshot.Header.Round) {
+		_, _ = c.getDelistings(ctx, &c.trust.current.Load().Header)
+	}
+}
+
+// getDelistings returns pairs that were delisted before the verified header.
+func (c *Client) getDelistings(ctx context.Context, header *chain.Header) ([]PairListing, error) {
+	if header.CommitteeHash == c.genesis.Committee.Hash() {
+		return nil, nil
+	}
+	if cached := c.delistings.newest.Load(); cached != nil && cached.committeeHash == header.CommitteeHash {
+		return cached.pairs, nil
+	}
+	return c.delistings.fetches.share(ctx, header.CommitteeHash, func(ctx context.Context) ([]PairListing, error) {
+		pairs, err := tryEndpoints(ctx, c, func(e *endpoint) ([]PairListing, error) { return c.fetchDelistings(ctx, e, header.Round) })
+		if err == nil {
+			c.delistings.newest.Store(&delistings{header.CommitteeHash, pairs})
+		}
+		return pairs, err
+	})
+}
+
+// fetchDelistings checks each delisting before round against the committees on both sides of its handover.
+func (c *Client) fetchDelistings(ctx context.Context, e *endpoint, round uint64) (pairs []PairListing, err error) {
+	list, err := getJSON[schema.PairList](ctx, e, fmt.Sprintf("/v1/pairs?min_round=%d", round))
+	if err != nil {
+		return nil, err
+	}
+	// In this order each committee is fetched once, whatever the size of the cache.
+	slices.SortFunc(list.Pairs, func(a, b PairListing) int { return cmp.Compare(a.LastListedRound, b.LastListedRound) })
+	checkpoint := c.trust.current.Load()
+	for _, claim := range list.Pairs {
+		if claim.Status != schema.CodeDelisted || claim.LastListedRound >= round {
+			continue
+		}
+		lastTerm := checkpoint.findTerm(claim.LastListedRound)
+		last, err := c.loadCommittee(ctx, e, lastTerm.CommitteeHash)
+		if err != nil {
+			return nil, err
+		}
+		next, err := c.loadCommittee(ctx, e, checkpoint.findTerm(claim.LastListedRound+1).CommitteeHash)
+		if err != nil {
+			return nil, err
+		}
+		if last.FindPair(claim.Pair) < 0 || next.FindPair(claim.Pair) >= 0 {
+			return nil, newUnverifiableError("pair %.50q was not delisted after round %d", claim.Pair, claim.LastListedRound)
+		}
+		c.recordListing(lastTerm.FirstRound, claim.Pair)
+		pairs = append(pairs, PairListing{Pair: claim.Pair, Status: schema.CodeDelisted, LastListedRound: claim.LastListedRound})
+	}
+	return pairs, nil
+}

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+)
+
+// sharedReads lets concurrent reads of one key share one fetch. Unlike singleflight, it cancels a
+// fetch for which nobody waits any more, so that abandoned reads do not queue up.
+type sharedReads[K comparable, V any] struct {
+	mutex   sync.Mutex
+	running map[K]*sharedRead[V]
+}
+
+type sharedRead[V any] struct {
+	waiterCount int
+	cancel      context.CancelFunc
+	// done is closed once value and err are set.
+	done  chan struct{}
+	value V
+	err   error
+}
+
+// share returns the result of the running fetch of key, or starts one.
+func (s *sharedReads[K, V]) share(ctx context.Context, key K, fetch func(context.Context) (V, error)) (value V, err error) {
+	if err := ctx.Err(); err != nil {
+		return value, err
+	}
+	read := s.join(ctx, key, fetch)
+	select {
+	case <-read.done:
+		return read.value, read.err
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	read.waiterCount--
+	isAbandoned := read.waiterCount == 0
+	s.mutex.Unlock()
+	if !isAbandoned {
+		return value, ctx.Err()
+	}
+	read.cancel()
+	<-read.done
+	if read.err == nil {
+		return read.value, nil
+	}
+	return value, errors.Join(ctx.Err(), read.err)
+}
+
+func (s *sharedReads[K, V]) join(ctx context.Context, key K, fetch func(context.Context) (V, error)) *sharedRead[V] {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if read := s.running[key]; read != nil && read.waiterCount > 0 {
+		read.waiterCount++
+		return read
+	}
+	if s.running == nil {
+		s.running = map[K]*sharedRead[V]{}
+	}
+	read := &sharedRead[V]{waiterCount: 1, done: make(chan struct{})}
+	ctx, read.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	s.running[key] = read
+	go func() {
+		read.value, read.err = fetch(ctx)
+		read.cancel()
+		s.mutex.Lock()
+		if s.running[key] == read {
+			delete(s.running, key)
+		}
+		s.mutex.Unlock()
+		close(read.done)
+	}()
+	return read
+}

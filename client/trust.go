@@ -1,0 +1,202 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// checkpointSaveInterval keeps a synced write off the path of most rounds.
+	checkpointSaveInterval = time.Minute
+	// keptHeaderCount bounds the verified headers, other than handovers, that new ones are compared with.
+	keptHeaderCount = 1024
+)
+
+// trustStore holds what one client has verified: its checkpoint, which only advances, and recent
+// headers, any of which can become one half of the proof of a fork.
+type trustStore struct {
+	genesis          *chain.Genesis
+	now              func() time.Time
+	maxAge           time.Duration
+	isExpiredTrusted bool
+
+	current atomic.Pointer[Checkpoint]
+	// fork is set once, and forked then ends.
+	fork       atomic.Pointer[ForkError]
+	forked     context.Context
+	markForked context.CancelFunc
+
+	mutex sync.Mutex
+	file  checkpointFile
+	// headers are in order of height.
+	headers []*chain.CertifiedHeader
+	saved   *Checkpoint
+	savedAt time.Time
+}
+
+func newTrustStore(options Options) (*trustStore, error) {
+	t := &trustStore{genesis: options.Genesis, now: options.Now, maxAge: cmp.Or(options.MaxCheckpointAge, DefaultMaxCheckpointAge),
+		isExpiredTrusted: options.TrustExpiredCheckpoint, file: checkpointFile{options.CheckpointFile, options.Genesis}}
+	t.forked, t.markForked = context.WithCancel(context.Background())
+	loaded, fork, err := t.file.load()
+	if err != nil {
+		return nil, err
+	}
+	t.saved = cmp.Or(loaded, &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *t.genesis.Header(), Terms: []Term{{1, t.genesis.Committee.Hash()}}})
+	t.current.Store(t.saved)
+	if loaded != nil {
+		// An old genesis file fails only the verified reads, so that such a client can still ask for a status.
+		if err := t.checkRoot(nil); err != nil {
+			return nil, fmt.Errorf("checkpoint file %s: %w", t.file.path, err)
+		}
+		t.insertHeader(loaded.getCertifiedHeader())
+	}
+	t.fork.Store(fork)
+	return t, nil
+}
+
+// getFork returns the *ForkError that has stopped the client, or nil.
+func (t *trustStore) getFork() error {
+	if fork := t.fork.Load(); fork != nil {
+		return fork
+	}
+	return nil
+}
+
+// checkRoot returns why no further header can be verified from the checkpoint, or from the trusted
+// header parent if that is newer. parent may be nil.
+func (t *trustStore) checkRoot(parent *chain.Header) error {
+	if fork := t.getFork(); fork != nil || t.isExpiredTrusted {
+		return fork
+	}
+	root := &t.current.Load().Header
+	if parent != nil && parent.Round > root.Round {
+		root = parent
+	}
+	return CheckRootAge(t.genesis, root, t.maxAge, t.now())
+}
+
+// acceptHeader records a header whose certificate is valid, unless it contradicts an earlier one.
+// A handover is on disk before the caller can act on it.
+func (t *trustStore) acceptHeader(header *chain.CertifiedHeader) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.current.Load()
+	if err := cmp.Or(t.getFork(), markUnverifiable(current.checkCommittee(&header.Header))); err != nil {
+		return err
+	}
+	if trusted := t.findContradiction(&header.Header); trusted != nil {
+		return t.recordFork(trusted, header)
+	}
+	if err := current.CheckHeader(&header.Header); err != nil {
+		return markUnverifiable(err)
+	}
+	t.insertHeader(header)
+	if header.Round > current.Header.Round && header.CommitteeHash == current.Header.NextCommitteeHash {
+		current = &Checkpoint{checkpointFormatVersion, header.Header, header.Certificate, current.Terms}
+		if header.IsHandover() {
+			current.Terms = append(slices.Clip(current.Terms), Term{header.Round + 1, header.NextCommitteeHash})
+		}
+		t.current.Store(current)
+	}
+	if len(current.Terms) > len(t.saved.Terms) || time.Since(t.savedAt) >= checkpointSaveInterval {
+		return t.writeFile()
+	}
+	return nil
+}
+
+// addTrustedHeader keeps a header for which the caller vouches, and which has no certificate.
+func (t *trustStore) addTrustedHeader(header *chain.Header) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if header.Height > 0 && t.findContradiction(header) == nil {
+		t.insertHeader(&chain.CertifiedHeader{Header: *header, HeaderHash: header.Hash()})
+	}
+}
+
+// hasVerified reports whether this very header and certificate were accepted before.
+func (t *trustStore) hasVerified(header *chain.CertifiedHeader) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index, isKept := t.findHeight(header.Height)
+	return isKept && len(header.Certificate.Signers) > 0 && reflect.DeepEqual(t.headers[index], header)
+}
+
+// isContradicted reports whether header would prove a fork if its certificate were valid.
+func (t *trustStore) isContradicted(header *chain.Header) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.findContradiction(header) != nil
+}
+
+func (t *trustStore) findHeight(height uint64) (index int, isKept bool) {
+	return slices.BinarySearchFunc(t.headers, height, func(kept *chain.CertifiedHeader, height uint64) int { return cmp.Compare(kept.Height, height) })
+}
+
+// findContradiction compares header with its neighbors only, because the kept headers agree with each other.
+func (t *trustStore) findContradiction(header *chain.Header) *chain.CertifiedHeader {
+	index, _ := t.findHeight(header.Height)
+	for _, kept := range t.headers[max(index-1, 0):min(index+1, len(t.headers))] {
+		if chain.CheckSameChain(&kept.Header, header) != nil {
+			return kept
+		}
+	}
+	return nil
+}
+
+func (t *trustStore) insertHeader(header *chain.CertifiedHeader) {
+	if _, isKept := t.findHeight(header.Height); isKept {
+		return
+	}
+	if len(t.headers) >= keptHeaderCount+len(t.current.Load().Terms) {
+		index := max(0, slices.IndexFunc(t.headers, func(kept *chain.CertifiedHeader) bool { return !kept.IsHandover() }))
+		t.headers = slices.Delete(t.headers, index, index+1)
+	}
+	index, _ := t.findHeight(header.Height)
+	// A copy, because header may point into a large response.
+	t.headers = slices.Insert(t.headers, index, new(*header))
+}
+
+// recordFork stops the client, unless a committee that retired more than maxAge ago signed one of
+// the headers: nobody relies on those keys any more, so they must not be able to stop it.
+func (t *trustStore) recordFork(trusted, conflicting *chain.CertifiedHeader) error {
+	fork := &ForkError{Trusted: *trusted, Conflicting: *conflicting}
+	oldestTrustedTerm := t.current.Load().findTerm(t.genesis.RoundAt(t.now().Add(-t.maxAge).UnixMilli()))
+	if min(trusted.Round, conflicting.Round) < oldestTrustedTerm.FirstRound {
+		return fork
+	}
+	err := t.file.saveFork(fork)
+	t.fork.Store(fork)
+	t.markForked()
+	return errors.Join(fork, err)
+}
+
+func (t *trustStore) saveCheckpoint() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.writeFile()
+}
+
+func (t *trustStore) writeFile() error {
+	current := t.current.Load()
+	if current == t.saved || t.getFork() != nil {
+		return nil
+	}
+	contradicting, err := t.file.save(current)
+	if contradicting != nil {
+		return t.recordFork(contradicting.getCertifiedHeader(), current.getCertifiedHeader())
+	}
+	if err == nil {
+		t.saved, t.savedAt = current, time.Now()
+	}
+	return err
+}

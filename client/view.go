@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// maxHaltReportInterval bounds the time for which WaitForRound blocks during a halt.
+const maxHaltReportInterval = 5 * time.Second
+
+var errNoRoundYet = fmt.Errorf("%w: the view has no round yet", ErrUnavailable)
+
+// View keeps the newest verified round of one subscription in memory. Its reads make no request,
+// take no lock, and apply the staleness rules at the time of each call. It is safe for concurrent use.
+type View struct {
+	subscription *Subscription
+	state        atomic.Pointer[viewState]
+	done         chan struct{}
+}
+
+// viewState is immutable.
+type viewState struct {
+	// snapshot is nil before the first round and after the end of the subscription, which sets endErr.
+	snapshot *Snapshot
+	endErr   error
+	// replaced is closed when the next state is stored.
+	replaced chan struct{}
+}
+
+// OpenView follows the network until ctx ends or Close is called. It returns at once; WaitForRound
+// waits for the first round.
+func (c *Client) OpenView(ctx context.Context) *View {
+	v := &View{subscription: c.Subscribe(ctx, 0), done: make(chan struct{})}
+	v.state.Store(&viewState{replaced: make(chan struct{})})
+	go func() {
+		defer close(v.done)
+		for batch := range v.subscription.batches {
+			v.storeState(batch[len(batch)-1], nil)
+		}
+		v.storeState(nil, v.subscription.err)
+	}()
+	return v
+}
+
+func (v *View) storeState(snapshot *Snapshot, endErr error) {
+	close(v.state.Swap(&viewState{snapshot, endErr, make(chan struct{})}).replaced)
+}
+
+// Close ends the subscription. Later reads fail with context.Canceled.
+func (v *View) Close() {
+	v.subscription.cancel()
+	<-v.done
+}
+
+// getSnapshot returns the snapshot of state whatever its age, or why there is none.
+func (v *View) getSnapshot(state *viewState) (*Snapshot, error) {
+	if state.snapshot != nil || state.endErr != nil {
+		return state.snapshot, state.endErr
+	}
+	if failure := v.subscription.lastFailure.Load(); failure != nil {
+		return nil, fmt.Errorf("%w: %w", errNoRoundYet, *failure)
+	}
+	return nil, errNoRoundYet
+}
+
+// GetLatestRound returns the newest round, for reads that must all come from one round. It fails
+// with a *StaleError, with ErrUnavailable before the first round, or as WaitForRound does permanently.
+func (v *View) GetLatestRound() (*Snapshot, error) { return v.getFreshSnapshot(v.state.Load()) }
+
+func (v *View) getFreshSnapshot(state *viewState) (*Snapshot, error) {
+	snapshot, err := v.getSnapshot(state)
+	if err == nil {
+		err = snapshot.CheckAge()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+// GetPrice returns the price of pair in the newest round. It fails as GetLatestRound and Snapshot.GetPrice do.
+func (v *View) GetPrice(pair string) (*Price, error) {
+	snapshot, err := v.getSnapshot(v.state.Load())
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.GetPrice(pair)
+}
+
+// GetRate returns the rate of pair in the newest round. It fails as GetLatestRound and Snapshot.GetRate do.
+func (v *View) GetRate(pair string) (*Rate, error) {
+	snapshot, err := v.getSnapshot(v.state.Load())
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.GetRate(pair)
+}
+
+// WaitForRound returns the newest round once it is fresh and above round after. A slow caller skips rounds.
+//
+// It never blocks silently. It returns a *StaleError when the newest round becomes stale, or
+// ErrUnavailable if there is none, and while that lasts, after each period or 5 s; call it again.
+// A *ForkError, ErrCheckpointExpired and the error of the view's context are permanent.
+func (v *View) WaitForRound(ctx context.Context, after uint64) (*Snapshot, error) {
+	c := v.subscription.client
+	for isReportDue := false; ; {
+		state, timeout := v.state.Load(), min(c.genesis.Period(), maxHaltReportInterval)
+		snapshot, err := v.getFreshSnapshot(state)
+		switch {
+		case err == nil && snapshot.Header.Round > after:
+			return snapshot, nil
+		case err == nil:
+			// The timeout also covers a step of the wall clock.
+			timeout = min(timeout, time.UnixMilli(snapshot.TimestampMs()+c.genesis.MaxPriceAgeMs()+1).Sub(c.now()))
+		case isReportDue || state.endErr != nil || errors.Is(err, ErrFork):
+			return nil, err
+		}
+		select {
+		case <-state.replaced:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		isReportDue = true
+	}
+}

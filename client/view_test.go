@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+// waitForRound ignores the reports of a halt, which a loaded machine can cause.
+func waitForRound(t testing.TB, view *client.View, after uint64) *client.Snapshot {
+	t.Helper()
+	for ctx := newContext(t); ; {
+		snapshot, err := view.WaitForRound(ctx, after)
+		if !errors.Is(err, client.ErrStale) && !errors.Is(err, client.ErrUnavailable) {
+			require.NoError(t, err)
+			return snapshot
+		}
+	}
+}
+
+func TestViewReportsAHaltAndResumes(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(2), newContext(t)
+	node := startNode(t, network)
+	view := newClient(t, network, client.Options{}, node.URL).OpenView(ctx)
+	require.EqualValues(t, 2, waitForRound(t, view, 0).Header.Round)
+	price, err := view.GetPrice("t1/usd")
+	require.NoError(t, err)
+	require.Equal(t, network.Rounds[2].Results[1].Price.Value(), price.Value)
+
+	network.AdvanceClock(17 * time.Second)
+	_, err = view.GetRate("T1-BTC")
+	require.NoError(t, err)
+	time.AfterFunc(20*time.Millisecond, func() { network.AdvanceClock(time.Millisecond) })
+	_, waitErr := view.WaitForRound(ctx, 2)
+	_, priceErr := view.GetPrice("T1-USD")
+	_, rateErr := view.GetRate("T1-BTC")
+	_, roundErr := view.GetLatestRound()
+	for _, err := range []error{waitErr, priceErr, rateErr, roundErr} {
+		require.ErrorIs(t, err, client.ErrStale)
+	}
+
+	network.AddRound(chaintest.Options{Round: 30})
+	network.HandOver(4, chaintest.NewPairs(1))
+	network.AddRounds(1)
+	node.Sync(t)
+	waitForRound(t, view, network.Tip.Header.Round-1)
+	_, err = view.GetPrice("T1-USD")
+	require.ErrorIs(t, err, client.ErrDelisted)
+
+	view.Close()
+	_, err = view.GetPrice("BTC-USD")
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = view.WaitForRound(ctx, 0)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestViewWithoutARoundNamesTheCause(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(1), newContext(t)
+	node := startNode(t, network)
+	node.Stop()
+	view := newClient(t, network, client.Options{}, node.URL).OpenView(ctx)
+	defer view.Close()
+	_, err := view.WaitForRound(ctx, 0)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := view.GetPrice("BTC-USD")
+		require.ErrorContains(collect, err, node.URL)
+	}, time.Minute, time.Millisecond)
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+)
+
+// averageOutput is the JSON output of oracle average. An incomplete average has both a result and an error.
+type averageOutput struct {
+	*chain.Average
+	Error *readError `json:"error,omitempty"`
+}
+
+func newAverageCommand() *cobra.Command {
+	var reader readerFlags
+	var from, to timeFlag
+	var window time.Duration
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "average PAIR",
+		Short: "Print a time-weighted average of verified prices",
+		Long: "Print the time-weighted average of one pair over the window that ends at --to or at the latest round, or\n" +
+			"that starts at --from. If prices do not cover the window, the average of the covered part and each gap are\n" +
+			"printed, with status 1.",
+		Example: "  oracle average BTC-USD --window 1h --url http://127.0.0.1:8080 --genesis genesis.json",
+		Args:    withUsage(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, args []string) error {
+			flags := command.Flags()
+			hasFrom, hasTo, hasWindow := flags.Changed("from"), flags.Changed("to"), flags.Changed("window")
+			switch {
+			case hasFrom && hasTo == hasWindow:
+				return errors.New("--from needs either --to or --window")
+			case hasFrom && hasWindow:
+				to.Time = from.Add(window)
+			case hasTo && !hasFrom:
+				from.Time = to.Add(-window)
+			}
+			var average *chain.Average
+			err := reader.runWithClient(func(oracle *client.Client) (err error) {
+				if hasFrom || hasTo {
+					average, err = oracle.GetAverage(command.Context(), args[0], from.Time, to.Time)
+				} else {
+					average, err = oracle.GetRecentAverage(command.Context(), args[0], window)
+				}
+				return err
+			})
+			if incomplete, ok := errors.AsType[*client.GapError](err); ok {
+				average = incomplete.Average
+			}
+			if isJSON {
+				return printJSON(command.OutOrStdout(), averageOutput{average, newReadError(err)}, err)
+			}
+			if average != nil {
+				printAverage(command.OutOrStdout(), average)
+			}
+			return err
+		},
+	}
+	reader.register(command)
+	command.Flags().DurationVar(&window, "window", time.Hour, "the length of the window")
+	command.Flags().Var(&from, "from", "the start of the window, such as 2027-01-08T09:30:00Z")
+	command.Flags().Var(&to, "to", "the end of the window, exclusive (default: the latest round's timestamp)")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, also for an error")
+	return command
+}
+
+func printAverage(output io.Writer, average *chain.Average) {
+	value := chain.NoPrice.String()
+	if average.CoveredMs > 0 {
+		value = fmt.Sprintf("%s  rounds %d to %d", average.Value, average.FirstRound, average.LastRound)
+	}
+	fmt.Fprintf(output, "%s %s  %s to %s  covers %s of %s\n", average.Pair, value, formatTimestamp(average.FromMs), formatTimestamp(average.ToMs),
+		time.Duration(average.CoveredMs)*time.Millisecond, time.Duration(average.ToMs-average.FromMs)*time.Millisecond)
+	for _, gap := range average.Gaps {
+		fmt.Fprintf(output, "gap  %s to %s  %s\n", formatTimestamp(gap.FromMs), formatTimestamp(gap.ToMs), gap.Reason)
+	}
+}

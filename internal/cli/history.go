@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+)
+
+const defaultHistoryRounds = 100
+
+type historyOptions struct {
+	pair     string
+	from, to uint64
+	isJSON   bool
+}
+
+func newHistoryCommand() *cobra.Command {
+	var reader readerFlags
+	var options historyOptions
+	command := &cobra.Command{
+		Use:     "history PAIR",
+		Short:   "Print one pair's verified result in each round of a range",
+		Example: "  oracle history BTC-USD --from 100 --to 200 --url http://127.0.0.1:8080 --genesis genesis.json",
+		Args:    withUsage(cobra.ExactArgs(1)),
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if options.pair, err = chain.NormalizePair(args[0]); err != nil {
+				return err
+			}
+			if options.to != 0 && options.from > options.to {
+				return fmt.Errorf("--from is %d, expected at most --to, which is %d", options.from, options.to)
+			}
+			output := bufio.NewWriter(command.OutOrStdout())
+			err = reader.runWithClient(func(oracle *client.Client) error { return options.printHistory(command.Context(), oracle, output) })
+			return errors.Join(err, output.Flush())
+		},
+	}
+	reader.register(command)
+	command.Flags().Uint64Var(&options.from, "from", 0, "the first round (default: 99 before the last)")
+	command.Flags().Uint64Var(&options.to, "to", 0, "the last round (default: the latest)")
+	command.Flags().BoolVar(&options.isJSON, "json", false, "print one JSON object per line")
+	return command
+}
+
+func (o historyOptions) printHistory(ctx context.Context, oracle *client.Client, output io.Writer) error {
+	if o.to == 0 {
+		if _, err := oracle.GetLatestRound(ctx); err != nil && !errors.Is(err, client.ErrStale) {
+			return err
+		}
+		o.to = max(oracle.Checkpoint().Header.Round, o.from)
+	}
+	if o.from == 0 {
+		o.from = max(o.to, defaultHistoryRounds) - defaultHistoryRounds + 1
+	}
+	var notListed error
+	isListed := false
+	for from := o.from; from <= o.to; {
+		entries, err := oracle.GetPriceHistory(ctx, o.pair, from, int(min(o.to-from, client.MaxRangeRounds-1))+1)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if !o.isJSON && from <= o.to {
+				fmt.Fprint(output, formatSkippedRounds(from-1, min(entry.Round, o.to+1)))
+			}
+			if from = entry.Round + 1; entry.Round > o.to {
+				break
+			}
+			if errors.Is(entry.Reason, client.ErrNotListed) {
+				notListed = entry.Reason
+			} else {
+				isListed = true
+			}
+			result := newPairOutput(o.pair, entry.Price, entry.Reason)
+			if !o.isJSON {
+				fmt.Fprintf(output, "%s  %s\n", formatRound(entry.Round, entry.TimestampMs, false), formatResult(result))
+			} else if err := printJSON(output, priceOutput{pairOutput: result, Round: entry.Round, TimestampMs: entry.TimestampMs}, nil); err != nil {
+				return err
+			}
+		}
+	}
+	if isListed {
+		return nil
+	}
+	return notListed
+}
