@@ -116,7 +116,7 @@ func (s *state) generateFiles(options Options, keepsConfig bool) (*Network, erro
 	marketFile := filepath.Join(options.Directory, marketFileName)
 	marketConfig, err := market.ReadConfig(marketFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		marketConfig = market.DefaultConfig()
+		marketConfig = market.NewStreamingConfig()
 		marketConfig.Pairs = s.Settings.Pairs
 		err = marketConfig.WriteFile(marketFile)
 	}

@@ -47,19 +47,25 @@ func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 	}
 	for _, index := range m.ValidatorVendors(validatorIndex) {
 		described := &m.vendors[index]
-		source := m.newPolledSource(&shapes[described.shapeIndex], validatorIndex)
+		vendorURL := fmt.Sprintf("%s/vendors/%d", strings.TrimSuffix(marketURL, "/"), index)
+		source := m.newPolledSource(&shapes[described.shapeIndex], vendorURL, validatorIndex)
+		if m.config.Streams && described.protocol != "" {
+			source = feed.SourceConfig{Stream: described.protocol, URL: strings.Replace(vendorURL, "http", "ws", 1) + "/ws/" + described.protocol}
+		}
 		source.Name, source.Pairs = described.name, described.pairs
-		source.URL = fmt.Sprintf("%s/vendors/%d%s", strings.TrimSuffix(marketURL, "/"), index, source.URL)
 		config.Sources = append(config.Sources, source)
 	}
 	return config
 }
 
-// newPolledSource returns a source whose URL is relative to its vendor.
-func (m *Market) newPolledSource(polled *shape, validatorIndex int) feed.SourceConfig {
-	source := feed.SourceConfig{Preset: polled.preset, URL: fmt.Sprintf("%s?node=%d", polled.tradePath, validatorIndex)}
+func (m *Market) newPolledSource(polled *shape, vendorURL string, validatorIndex int) feed.SourceConfig {
+	path, generic := polled.tradePath, feed.ResponseFormat{QuotesPath: "quotes", SymbolPath: "symbol", PricePath: "price", TimestampPath: "timestamp_ms"}
+	if m.config.hasBooks() {
+		path, generic.BidPath, generic.AskPath, generic.ActivityPaths = polled.bookPath, "bid", "ask", []string{"bid_size", "ask_size"}
+	}
+	source := feed.SourceConfig{Preset: polled.preset, URL: fmt.Sprintf("%s%s?node=%d", vendorURL, path, validatorIndex)}
 	if polled.preset == "" {
-		source.ResponseFormat = feed.ResponseFormat{QuotesPath: "quotes", SymbolPath: "symbol", PricePath: "price", TimestampPath: "timestamp_ms"}
+		source.ResponseFormat = generic
 	}
 	// The simulator has no rate limit, and the exchanges' limits would not suit short periods.
 	source.MinInterval.Duration = tickMs * time.Millisecond
