@@ -2,4 +2,7 @@
 // ORACLE_BENCH_SERVER_CPUS (default 0-7) with taskset, so run the benchmark itself on others:
 //
 //	taskset -c 8-31 go test ./bench -run '^$' -bench . -benchtime 1x
+//
+// BenchmarkHistoryQueries serves from its own process, and needs 9 GB of temporary files.
+// Command load, in this directory, measures a running network through the SDK.
 package bench

@@ -26,6 +26,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 const (
@@ -61,8 +62,7 @@ func startGateway(b *testing.B) *gatewayFixture {
 	b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
 	directory := b.TempDir()
 	binary := filepath.Join(directory, "oracle")
-	output, err := exec.Command("go", "build", "-o", binary, "../cmd/oracle").CombinedOutput()
-	require.NoError(b, err, string(output))
+	require.NoError(b, testbuild.BuildPrograms(directory, "cmd/oracle"))
 
 	// Rounds from the future are never stale, so that the expected bytes are known in advance.
 	f := &gatewayFixture{network: apitest.NewNetwork(memberCount, pairCount, time.Now().Add(time.Hour))}
@@ -104,9 +104,8 @@ func (f *gatewayFixture) stop() {
 func (f *gatewayFixture) reportUsage(b *testing.B) time.Duration {
 	oracle, err := client.New(client.Options{Genesis: f.network.Genesis, Endpoints: []string{"http://" + f.address}})
 	require.NoError(b, err)
-	price, err := oracle.GetPrice(context.Background(), "BTC-USD")
+	_, err = oracle.GetPriceAt(context.Background(), "BTC-USD", roundCount)
 	require.NoError(b, err)
-	require.EqualValues(b, roundCount, price.Round)
 	// The child's rusage would include this process's memory from before the exec.
 	process, err := procfs.NewProc(f.process.Process.Pid)
 	require.NoError(b, err)
@@ -158,9 +157,9 @@ func newPairPopularity(seed int) *rand.Zipf {
 	return rand.NewZipf(rand.New(rand.NewPCG(uint64(seed), 0)), zipfExponent, 1, pairCount-1)
 }
 
-func reportLatencies(b *testing.B, latencies []time.Duration) {
+func reportLatencies(b *testing.B, prefix string, latencies []time.Duration) {
 	slices.Sort(latencies)
 	for unit, quantile := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
-		b.ReportMetric(latencies[int(quantile*float64(len(latencies)-1))].Seconds()*1000, unit)
+		b.ReportMetric(latencies[int(quantile*float64(len(latencies)-1))].Seconds()*1000, prefix+unit)
 	}
 }

@@ -43,7 +43,7 @@ func BenchmarkPairReads(b *testing.B) {
 			elapsed, all := time.Since(start), slices.Concat(latencies...)
 			b.ReportMetric(float64(len(all))/elapsed.Seconds(), "reads/s")
 			b.ReportMetric(float64(f.reportUsage(b).Microseconds())/float64(len(all)), "server-CPU-µs/read")
-			reportLatencies(b, all)
+			reportLatencies(b, "", all)
 		})
 	}
 }

@@ -51,7 +51,7 @@ func BenchmarkSubscribers(b *testing.B) {
 		}
 	}
 	b.ReportMetric(f.reportUsage(b).Seconds()*1000/roundCount, "server-CPU-ms/round")
-	reportLatencies(b, lastDelays[2:])
+	reportLatencies(b, "", lastDelays[2:])
 }
 
 func (f *gatewayFixture) openStream(b *testing.B, path string) *bufio.Reader {

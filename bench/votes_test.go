@@ -99,7 +99,7 @@ func measureVoteDelay(b *testing.B, limits string, clientCount int) {
 	}
 	b.ReportMetric(float64(answerCount.Load())/time.Since(start).Seconds(), "answers/s")
 	b.ReportMetric(0, "ns/op")
-	reportLatencies(b, delays)
+	reportLatencies(b, "", delays)
 }
 
 // floodAPI repeats one kind of request without a pause.

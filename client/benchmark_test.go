@@ -2,26 +2,32 @@ package client_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
 )
 
-// BenchmarkVerifyRound decodes and verifies rounds of 120 members and 400 pairs. Consecutive
-// iterations use different rounds, so each one pays for a pairing check.
+// BenchmarkVerifyRound decodes and verifies rounds of 120 members and 400 pairs. A new client
+// reads each pass over the rounds, so that every iteration pays for a pairing check.
 func BenchmarkVerifyRound(b *testing.B) {
 	const roundCount = 8
 	network := apitest.NewNetwork(120, 400, genesisTime)
 	network.AddRounds(roundCount)
-	oracle := newClient(b, network, client.Options{}, network.StartNode(b, apitest.NodeOptions{}).URL)
+	url := startNode(b, network).URL
+	var oracle *client.Client
 	bodies := map[uint64][]byte{}
 	for number, round := range network.Rounds {
 		bodies[number], _ = json.Marshal(schema.NewRound(round, network.Genesis.Committee.Pairs))
@@ -34,6 +40,9 @@ func BenchmarkVerifyRound(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for number := uint64(1); b.Loop(); number = number%roundCount + 1 {
+				if number == 1 {
+					oracle = newClient(b, network, client.Options{HTTPClient: http.DefaultClient}, url)
+				}
 				snapshot, err := verify(number)
 				require.NoError(b, err)
 				require.True(b, slices.Equal(network.Rounds[number].Results, snapshot.WireRound().Results))
@@ -82,4 +91,43 @@ func BenchmarkDelivery(b *testing.B) {
 	b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(delays[len(delays)-1].Seconds()*1000, "max-ms")
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkViewReads reads Zipf-distributed pairs from the local view on the real clock, and checks
+// every answer. Run it with -cpu 1 for the rate per core.
+func BenchmarkViewReads(b *testing.B) {
+	for _, pairCount := range []int{400, 4000} {
+		network := apitest.NewNetwork(4, pairCount, time.Now())
+		// The round must stay fresh for any -benchtime.
+		network.Genesis.MaxClockSkewMs = time.Hour.Milliseconds()
+		network.Tip.Header = network.Genesis.Header()
+		round, pairs := network.AddRound(chaintest.Options{}), network.Genesis.Committee.Pairs
+		oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: []string{startNode(b, network).URL}})
+		require.NoError(b, err)
+		view := oracle.OpenView(b.Context())
+		waitForRound(b, view, 0)
+		for spelling, respell := range map[string]func(string) string{"canonical": strings.Clone, "lower_case": strings.ToLower} {
+			type query struct {
+				pair     string
+				expected chain.Decimal
+			}
+			queries, popularity := make([]query, 1<<16), rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.1, 1, uint64(pairCount-1))
+			for index := range queries {
+				pair := popularity.Uint64()
+				queries[index] = query{respell(pairs[pair]), round.Results[pair].Price.Value()}
+			}
+			b.Run(fmt.Sprintf("pairs=%d/%s", pairCount, spelling), func(b *testing.B) {
+				b.RunParallel(func(pb *testing.PB) {
+					for index := uint16(0); pb.Next(); index++ {
+						if price, err := view.GetPrice(queries[index].pair); err != nil || price.Value != queries[index].expected {
+							b.Errorf("%s is %v with error %v, expected %s", queries[index].pair, price, err, queries[index].expected)
+							return
+						}
+					}
+				})
+				b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "reads/s")
+			})
+		}
+		view.Close()
+	}
 }
