@@ -36,3 +36,12 @@ func TestOpenAPIListsExactlyTheRoutesAndParameters(t *testing.T) {
 		require.ElementsMatch(t, route.parameters, names, route.pattern)
 	}
 }
+
+func TestConnectionLimitLeavesFilesForTheNode(t *testing.T) {
+	for fileLimit, expected := range map[int]int{256: 64, 4096: 3088, 20_000: 18_992, 1 << 20: 20_000} {
+		limits := NewGatewayLimits()
+		require.Equal(t, expected < 20_000, limits.fitOpenFileLimit(fileLimit, 120))
+		require.Equal(t, expected, limits.MaxConnections)
+		require.Less(t, limits.MaxSubscribers, limits.MaxConnections)
+	}
+}

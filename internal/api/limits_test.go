@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
@@ -31,6 +32,9 @@ func TestSubscriberLimitLeavesReadsAvailable(t *testing.T) {
 	refused := getResponse(t, node.URL+"/v1/stream")
 	refused.requireError(t, http.StatusServiceUnavailable, "overloaded")
 	require.Equal(t, "1", refused.header.Get("Retry-After"))
+	event := getResponse(t, node.URL+"/v1/stream", "Accept", "text/event-stream")
+	require.Equal(t, []any{http.StatusOK, "text/event-stream"}, []any{event.status, event.header.Get("Content-Type")})
+	require.Regexp(t, `^retry: [23]\d{3}\n: \{.*"overloaded".*\}\n\n$`, string(event.body))
 	require.Equal(t, http.StatusOK, getResponse(t, node.URL+"/v1/rounds/latest").status)
 	require.NoError(t, first.close())
 	waitForMetric(t, node, "oracle_api_subscribers 0")
@@ -73,6 +77,21 @@ func TestBulkLimitLeavesLatestValuesAvailable(t *testing.T) {
 	require.Equal(t, http.StatusOK, getResponse(t, node.URL+"/v1/members/stats").status)
 }
 
+func TestRangesThatAreNotReadDoNotBlockAudits(t *testing.T) {
+	t.Parallel()
+	network := apitest.NewNetwork(4, 400, time.Now())
+	network.AddRounds(1)
+	limits := api.NewValidatorLimits()
+	limits.MaxBulkRequests, limits.WorkerDutyPercent = 2, 100
+	node := network.StartNode(t, apitest.NodeOptions{API: api.Options{Limits: limits}})
+	require.NoError(t, node.Store.Append(network.ExtendWithoutTranscripts(200)...))
+	for range limits.MaxBulkRequests {
+		defer openResponse(t, http.MethodGet, node.URL+"/v1/rounds?limit=1000", nil).Body.Close()
+	}
+	// Without preemption, the slots are held for longer than waitTimeout.
+	require.Eventually(t, func() bool { return getResponse(t, node.URL+"/v1/rounds/1/reveals").status == http.StatusOK }, waitTimeout, time.Millisecond)
+}
+
 func TestRequestRateIsPacedNotRefused(t *testing.T) {
 	t.Parallel()
 	node := startLimitedNode(t, api.Options{}, func(limits *api.Limits) { limits.RequestsPerSecond = 50 })
@@ -89,7 +108,15 @@ func TestRequestShapeIsLimited(t *testing.T) {
 	url := node.URL + "/v1/status"
 	sendRequest(t, http.MethodPost, url, nil).requireError(t, http.StatusMethodNotAllowed, "method_not_allowed")
 	sendRequest(t, http.MethodGet, url, strings.NewReader("body")).requireError(t, http.StatusRequestEntityTooLarge, "bad_request")
-	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, getResponse(t, url, "Padding", strings.Repeat("x", 32<<10)).status)
+	require.Equal(t, http.StatusOK, getResponse(t, url, "Padding", strings.Repeat("x", 16_000)).status)
+	for _, size := range []int{20_000, 40_000} {
+		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, getResponse(t, url, "Padding", strings.Repeat("x", size)).status)
+	}
+	longestPairs := make([]string, 512)
+	for index := range longestPairs {
+		longestPairs[index] = fmt.Sprintf("%020d%%2F%020d", index, index)
+	}
+	require.Len(t, getJSON[schema.Round](t, node.URL+"/v1/rounds/latest?pairs="+strings.Join(longestPairs, "%2C")).Prices, 512)
 	preflight := sendRequest(t, http.MethodOptions, url, nil, "Origin", "https://example.com", "Access-Control-Request-Headers", "last-event-id")
 	require.Equal(t, []any{204, "*"}, []any{preflight.status, preflight.header.Get("Access-Control-Allow-Headers")})
 	require.Contains(t, string(getResponse(t, node.URL+"/").body), "<title>Price oracle</title>")
@@ -97,7 +124,8 @@ func TestRequestShapeIsLimited(t *testing.T) {
 }
 
 func FuzzRequest(f *testing.F) {
-	for _, target := range []string{"/v1/rounds?from=3&limit=2&pairs=A-B", "/v1/prices/t1/usd?last_priced=true&round=9", "/v1/members/stats?from=0&to=6", "/v1/rounds/4/reveals"} {
+	for _, target := range []string{"/v1/rounds?from=3&limit=2&pairs=A-B", "/v1/prices/t1/usd?last_priced=true&round=9", "/v1/members/stats?from=0&to=6", "/v1/rounds/4/reveals",
+		"/v1/rounds?from_ms=1800000002000&to_ms=1800000008000", "/v1/averages/T4-USD?from_ms=0&to_ms=1800000009000", "/v1/rates/T1-BTC?time_ms=1800000002000"} {
 		f.Add(target)
 	}
 	network := newEventfulNetwork()

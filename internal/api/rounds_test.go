@@ -219,7 +219,9 @@ func TestCachingHeaders(t *testing.T) {
 	url := node.URL + "/v1/prices/BTC-USD"
 	for _, change := range []func(){func() { network.AddRounds(1); node.Sync(t) }, func() { network.AdvanceClock(time.Hour) }} {
 		tag := getResponse(t, url).header.Get("ETag")
-		require.Equal(t, http.StatusNotModified, getResponse(t, url, "If-None-Match", tag).status)
+		for _, condition := range []string{tag, "*", strings.TrimPrefix(tag, "W/"), `"other", ` + tag} {
+			require.Equal(t, http.StatusNotModified, getResponse(t, url, "If-None-Match", condition).status, condition)
+		}
 		change()
 		require.Equal(t, http.StatusOK, getResponse(t, url, "If-None-Match", tag).status)
 	}

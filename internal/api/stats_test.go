@@ -63,3 +63,31 @@ func TestMemberStatsFollowKeysAcrossAHandover(t *testing.T) {
 	require.EqualValues(t, 2, getJSON[schema.StatsReport](t, node.URL+"/v1/members/stats").From, "the default range fits the limit")
 	require.Contains(t, getResponse(t, node.URL+"/v1/members/stats?from=1").requireError(t, http.StatusBadRequest, "bad_request").Message, "span 9 rounds")
 }
+
+func TestMemberStatsIncludeTranscriptsThatArriveLater(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	addPricedRound(network, 1, "9.9")
+	network.HandOver(1, []string{"T4-USD", "NEW-USD", "BTC-USD"})
+	for range 70 {
+		network.AddRound(chaintest.Options{Price: func(member, _ int) chain.Price {
+			price, _ := chain.ParsePrice([]string{"10", "10", "10", "9.9"}[member])
+			return price
+		}})
+	}
+	complete, late := network.StartNode(t, apitest.NodeOptions{}), network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})
+	for parity := range uint64(2) {
+		getJSON[schema.StatsReport](t, late.URL+"/v1/members/stats")
+		for number, transcript := range network.Transcripts {
+			if number%2 == parity {
+				require.NoError(t, late.Store.PutTranscript(transcript))
+			}
+		}
+	}
+	expected := getJSON[schema.StatsReport](t, complete.URL+"/v1/members/stats")
+	require.Equal(t, 69*3, expected.Members[4].UnchangedPrices)
+	require.InDelta(t, 100, expected.Members[4].MeanDeviationBps, 1e-6, "9.9 and 10 have different exponents")
+	for range 2 {
+		require.Equal(t, expected, getJSON[schema.StatsReport](t, late.URL+"/v1/members/stats"))
+	}
+}

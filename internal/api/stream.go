@@ -46,7 +46,8 @@ type subscriber struct {
 	isLive bool
 }
 
-// serveStream turns a 503 into an event for an EventSource, which would never reconnect after that status.
+// serveStream turns a 503 into a comment for an EventSource, which would never reconnect after that
+// status. A client may take any data line for a round.
 func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 	err := s.runStream(w, r)
 	if err == nil || !strings.Contains(r.Header.Get("Accept"), eventStreamType) {
@@ -56,7 +57,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 	if refusal.status != http.StatusServiceUnavailable {
 		return refusal
 	}
-	writeBody(w, contentEvents, cacheNever, fmt.Appendf(nil, "retry: %d\nevent: refusal\ndata: %s\n", minReconnectDelayMs+rand.N(minReconnectDelayMs), refusal.encodeBody()))
+	writeBody(w, contentEvents, cacheNever, fmt.Appendf(nil, "retry: %d\n: %s\n", minReconnectDelayMs+rand.N(minReconnectDelayMs), refusal.encodeBody()))
 	return nil
 }
 

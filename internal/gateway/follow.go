@@ -23,7 +23,8 @@ const (
 	maxLeaseDuration = 1500 * time.Millisecond
 	// idleCheckInterval is how often a silent subscription checks whether the store has moved on.
 	idleCheckInterval = 2 * time.Second
-	retryInterval     = time.Second
+	// resubscribeDelay follows a verified round that the gateway had to reject. The client retries all other failures.
+	resubscribeDelay = time.Second
 )
 
 // errStoreWrite stops the gateway: it must not serve a round that is not durable.
@@ -57,7 +58,10 @@ func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 			return err
 		} else if err != nil && ctx.Err() == nil {
 			g.reportUpstreamError(u, err)
-			ctxtime.Sleep(ctx, retryInterval)
+			ctxtime.Sleep(ctx, resubscribeDelay)
+			if err := u.resetClient(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -66,7 +70,7 @@ func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 // followSubscription returns nil once the subscription is redundant or far behind the store.
 func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
 	position := g.getTrustedHeader()
-	subscription := u.client.SubscribeAfter(ctx, position)
+	subscription := u.getClient().SubscribeAfter(ctx, position)
 	defer subscription.Close()
 	for g.getLeaseWait(u) == 0 && position.Height+2*bulkRoundCount > g.store.LatestHeight() {
 		waitCtx, cancel := context.WithTimeout(ctx, idleCheckInterval)
@@ -75,8 +79,10 @@ func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err != nil {
+		if errors.Is(err, context.DeadlineExceeded) {
 			continue
+		} else if err != nil {
+			return err
 		}
 		if err := g.storeBatch(ctx, u, snapshots); err != nil {
 			return err
@@ -95,7 +101,7 @@ func (g *gateway) prefetchCommittee(ctx context.Context, u *upstream, hash chain
 	if hash.IsZero() {
 		return nil
 	}
-	if committee, err := u.client.GetCommittee(ctx, hash); err == nil {
+	if committee, err := u.getClient().GetCommittee(ctx, hash); err == nil {
 		if err := g.store.PutCommittee(committee); err != nil {
 			return fmt.Errorf("%w: %w", errStoreWrite, err)
 		}
@@ -117,14 +123,17 @@ func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*clie
 	if err := checkpoint.CheckRounds(g.checkpoint, rounds...); err != nil {
 		return err
 	}
-	committees, err := g.fetchMissingCommittees(ctx, u.client, rounds)
+	committees, err := g.fetchMissingCommittees(ctx, u.getClient(), rounds)
 	if err != nil {
 		return err
 	}
 	err = g.appendRounds(u, rounds, committees)
 	if errors.Is(err, store.ErrConflict) {
-		g.metrics.conflicts.Inc()
-		g.logger.Error("an upstream sent a certified round that contradicts the stored chain", "upstream", u.label, "error", err)
+		for _, round := range rounds {
+			if errors.Is(g.store.RecordFork(round), store.ErrFork) {
+				break
+			}
+		}
 		return fmt.Errorf("%w: %w", client.ErrUnverifiable, err)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errStoreWrite, err)
@@ -157,6 +166,9 @@ func (g *gateway) appendRounds(u *upstream, rounds []*chain.Round, committees []
 	if len(rounds) > 0 {
 		// Readers that the append wakes must already see the delivery.
 		g.recordDelivery(u, len(rounds))
+	}
+	if len(rounds) > 1 {
+		defer g.historyChanged.notify()
 	}
 	return g.store.Append(rounds...)
 }

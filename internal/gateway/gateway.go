@@ -32,6 +32,8 @@ type Options struct {
 	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
 	// at its successor instead of genesis, and no round may contradict it.
 	CheckpointFile string
+	// TrustExpiredCheckpoint lets the gateway start from a genesis file or a stored chain of any age.
+	TrustExpiredCheckpoint bool
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
 	// Now replaces the wall clock. Timers stay on the monotonic clock.
@@ -52,9 +54,9 @@ type gateway struct {
 	metrics    *metrics
 
 	upstreams []*upstream
-	// anyUpstream fails over among all upstreams, for requests that are not urgent.
-	anyUpstream   *client.Client
-	repairWarning rate.Sometimes
+	// historyChanged wakes fillHistory.
+	historyChanged              signal
+	repairWarning, storeWarning rate.Sometimes
 
 	// appendMutex orders the upstreams' batches, and serializes the writers of lastDelivery.
 	appendMutex  sync.Mutex
@@ -69,7 +71,8 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err := h.RequireRole(home.RoleGateway); err != nil {
 		return err
 	}
-	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, repairWarning: rate.Sometimes{Interval: warningInterval}}
+	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, historyChanged: newSignal()}
+	g.repairWarning.Interval, g.storeWarning.Interval = warningInterval, warningInterval
 	g.lastDelivery.Store(new(delivery))
 	if g.now == nil {
 		g.now = time.Now
@@ -87,11 +90,28 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 			return err
 		}
 	}
-	if err := g.createClients(h.Config.Gateway.Upstreams, options.Dial); err != nil {
+	if err := g.checkRootAge(); err != nil && !options.TrustExpiredCheckpoint {
 		return err
 	}
-	defer func() { err = errors.Join(err, g.closeClients()) }()
+	httpClient := newHTTPClient(options.Dial)
+	defer httpClient.CloseIdleConnections()
+	if err := g.createUpstreams(h.Config.Gateway.Upstreams, httpClient); err != nil {
+		return err
+	}
 	return g.serve(ctx, h.Config, options.WrapHandler)
+}
+
+// checkRootAge applies the SDK's age limit to the newest of the stored chain, the checkpoint and
+// the genesis file, because members that have retired since then could forge its successors.
+func (g *gateway) checkRootAge() error {
+	root := g.store.LatestHeader()
+	if g.checkpoint != nil && g.checkpoint.Header.Height > root.Height {
+		root = &g.checkpoint.Header
+	}
+	if err := client.CheckRootAge(g.genesis, root, client.DefaultMaxCheckpointAge, g.now()); err != nil {
+		return fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if you trust every upstream", err)
+	}
+	return nil
 }
 
 func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler func(http.Handler) http.Handler) error {
@@ -108,7 +128,7 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	registry := telemetry.NewRegistry()
 	g.metrics = newMetrics(registry, g.store, g.now)
 	server, err := api.New(api.Options{
-		Genesis: g.genesis, Store: g.store, Status: g.getStatus, AwaitTranscript: g.awaitTranscript,
+		Genesis: g.genesis, Store: g.store, Status: g.getStatus, Describe: g.describeNode, AwaitTranscript: g.awaitTranscript,
 		Now: g.now, Registry: registry, IsRegistryPublic: true, Limits: config.NewAPILimits(), Logger: g.logger,
 	})
 	if err != nil {
@@ -126,10 +146,9 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	group.Go(func() error { return telemetry.Serve(ctx, metricsListener, registry) })
 	for _, u := range g.upstreams {
 		group.Go(func() error { return g.followUpstream(ctx, u) })
+		group.Go(func() error { g.monitorUpstream(ctx, u); return nil })
 	}
-	for _, task := range []func(context.Context){
-		g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.backfillTranscripts, g.collectEvidence, g.repairHistory,
-	} {
+	for _, task := range []func(context.Context){g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.fillHistory} {
 		group.Go(func() error { task(ctx); return nil })
 	}
 	if err := group.Wait(); err != nil {
@@ -143,5 +162,5 @@ func (g *gateway) getStatus() replica.Status {
 	if g.isRecovered.Load() {
 		return replica.Status{State: replica.StateObserver, IsRecovered: true}
 	}
-	return replica.Status{State: replica.StateSyncing, IsFetching: !g.canServeLatest.Load()}
+	return replica.Status{State: replica.StateSyncing, IsFetching: !g.canServeLatest.Load(), WaitReason: "no upstream has delivered a current round since this gateway started"}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
@@ -80,6 +81,8 @@ func TestPausedLyingAndStoppedUpstreamsAreBypassed(t *testing.T) {
 	network := newNetwork(3)
 	first, second := network.StartNode(t, apitest.NodeOptions{}), network.StartNode(t, apitest.NodeOptions{})
 	next := network.AddRound(chaintest.Options{})
+	// Round 4 is not due yet, so round 3 is current.
+	network.AdvanceClock(-time.Millisecond)
 	gateway := newGateway(t, network, startLyingUpstream(t, next), startPausedUpstream(t), first.URL, second.URL).start()
 	gateway.waitForResponse("/v1/rounds/latest", http.StatusOK, `"stale":false`)
 	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_gateway_upstream_errors_total{reason="unverifiable",upstream="0"}`)
@@ -125,6 +128,45 @@ func TestWipedGatewayServesNoLatestRoundUntilItHasCaughtUp(t *testing.T) {
 	close(isReleased)
 	gateway.requireHistory(1)
 	gateway.waitForResponse("/v1/status", http.StatusOK, `"state":"observer"`)
+}
+
+func TestWipedGatewayServesALaggingUpstreamAsStale(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(4)
+	lagging := network.StartNode(t, apitest.NodeOptions{})
+	network.AddRounds(12)
+	gateway := newGateway(t, network, lagging.URL).start()
+	gateway.waitForResponse("/v1/rounds/latest?min_round=4", http.StatusOK, "")
+	_, body := gateway.get("/v1/rounds/latest")
+	require.Contains(t, body, `"stale":true`)
+	gateway.waitForResponse("/v1/rounds/16", http.StatusServiceUnavailable, "syncing")
+	lagging.Sync(t)
+	gateway.waitForTip()
+}
+
+func TestOldRootOfTrustNeedsACheckpointOrTheOptOut(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 100})
+	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL)
+	require.ErrorIs(t, Run(t.Context(), gateway.home, gateway.options), client.ErrCheckpointExpired)
+	gateway.options.TrustExpiredCheckpoint = true
+	gateway.start().waitForTip()
+	gateway.stop()
+	gateway.options.TrustExpiredCheckpoint = false
+	gateway.start().waitForTip()
+}
+
+func TestOverdueRoundShowsTheMembersThatAnUpstreamMisses(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	validator := network.StartNode(t, apitest.NodeOptions{API: api.Options{Describe: func() api.Description {
+		return api.Description{PublicKey: chaintest.NewKey(0).PublicKey(), Peers: map[chain.MemberKey]api.Peer{chaintest.NewKey(2).PublicKey(): {IsConnected: true}}}
+	}}})
+	gateway := newGateway(t, network, validator.URL).start()
+	gateway.waitForResponse("/v1/status", http.StatusOK, `"needed_weight":0,"missing_members":[]`)
+	network.AdvanceClock(5 * time.Second)
+	gateway.waitForResponse("/v1/status", http.StatusOK, `"needed_weight":1,"missing_members":["member-1","member-3"]`)
 }
 
 func TestRestartWithoutARecoveredUpstreamServesStale(t *testing.T) {
@@ -194,21 +236,6 @@ func TestCollectsOnlyValidEvidence(t *testing.T) {
 	require.Equal(t, []*chain.Evidence{newEvidence(1, 1)}, stored)
 }
 
-func TestConflictingCertifiedRoundIsReportedAndNotServed(t *testing.T) {
-	t.Parallel()
-	network, isReleased := newNetwork(0), make(chan struct{})
-	fork := apitest.NewNetwork(4, 3, network.Now())
-	fork.AddRound(chaintest.Options{Round: 2})
-	forked := fork.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("/v1/stream", isReleased)})
-	network.AddRounds(1)
-	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL, forked.URL).start()
-	gateway.waitForResponse("/v1/rounds/1", http.StatusOK, "")
-	close(isReleased)
-	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_gateway_upstream_errors_total{reason="unverifiable",upstream="1"}`)
-	gateway.waitForResponse("/metrics", http.StatusOK, "oracle_gateway_conflicts_total 1")
-	gateway.waitForResponse("/v1/rounds/2", http.StatusNotFound, "not_published")
-}
-
 // writeCheckpoint returns the file that a client writes after it has verified the newest round of node.
 func writeCheckpoint(t *testing.T, network *apitest.Network, node *apitest.Node) string {
 	path := filepath.Join(t.TempDir(), "checkpoint.json")
@@ -233,10 +260,11 @@ func TestStartsAfterACheckpoint(t *testing.T) {
 	validator.Sync(t)
 	gateway.start().requireHistory(checkpointRound + 1)
 	gateway.waitForResponse(fmt.Sprint("/v1/rounds/", checkpointRound), http.StatusGone, "pruned")
-	gateway.stop()
 
 	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 100})
 	validator.Sync(t)
+	gateway.waitForTip()
+	gateway.stop()
 	gateway.start().requireHistory(checkpointRound + 1)
 	gateway.stop()
 	require.NoError(t, os.RemoveAll(gateway.home.DataDirectory))

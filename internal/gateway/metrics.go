@@ -12,12 +12,14 @@ import (
 
 type metrics struct {
 	rounds, upstreamErrors *prometheus.CounterVec
-	transcripts, conflicts prometheus.Counter
+	transcripts            prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, rounds *store.Store, now func() time.Time) *metrics {
 	registry.MustRegister(telemetry.NewStoreCollector(rounds, now))
 	factory := promauto.With(registry)
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "oracle_gateway_conflicts_total",
+		Help: "Certified rounds that contradict the stored chain. Any value above 0 is a fork."}, func() float64 { return float64(len(rounds.Forks())) })
 	return &metrics{
 		rounds: factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_gateway_rounds_total",
 			Help: "Rounds stored, by the upstream that delivered them first."}, []string{"upstream"}),
@@ -25,7 +27,5 @@ func newMetrics(registry prometheus.Registerer, rounds *store.Store, now func() 
 			Help: "Failed requests to upstreams. The reason is unverifiable or unavailable."}, []string{"upstream", "reason"}),
 		transcripts: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_gateway_transcripts_total",
 			Help: "Transcripts fetched and stored."}),
-		conflicts: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_gateway_conflicts_total",
-			Help: "Certified rounds that contradict the stored chain. Any value above 0 is a fork."}),
 	}
 }

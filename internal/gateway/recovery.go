@@ -20,9 +20,16 @@ const (
 
 // recoverFromUpstreams decides when the latest round may be served after a start, so that clients
 // see no regression after a lost or old disk: once the store holds the newest round of every
-// upstream that answers. It is stale until one of these upstreams has itself recovered.
+// upstream that answers. It is stale until one of these upstreams has itself recovered, and until
+// the store holds the round that was scheduled last before the start. Nothing later can have been
+// served before, whereas the upstreams that answer may all lag.
 func (g *gateway) recoverFromUpstreams(ctx context.Context) {
-	for startedAt := time.Now(); ctx.Err() == nil; ctxtime.Sleep(ctx, statusPollInterval) {
+	scheduledRound := g.genesis.RoundAt(g.now().UnixMilli())
+	for startedAt := time.Now(); ctx.Err() == nil; {
+		changed, pollInterval := g.store.Changed(), statusPollInterval
+		if g.canServeLatest.Load() {
+			pollInterval = statusTimeout
+		}
 		startHeight := g.store.LatestHeight()
 		statuses := g.waitForClaimedRounds(ctx)
 		if g.store.LatestHeight() >= startHeight+2*bulkRoundCount {
@@ -31,7 +38,7 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 		}
 		latestRound := g.store.LatestHeader().Round
 		for _, status := range statuses {
-			if status.State != string(replica.StateSyncing) && status.LatestRound <= latestRound {
+			if status.State != string(replica.StateSyncing) && status.LatestRound <= latestRound && latestRound >= scheduledRound {
 				g.isRecovered.Store(true)
 				g.canServeLatest.Store(true)
 				g.logger.Info("caught up with the upstreams", "latest_round", latestRound)
@@ -39,7 +46,12 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 			}
 		}
 		if time.Since(startedAt) >= recoveryTimeout && !g.canServeLatest.Swap(true) {
-			g.logger.Warn("no upstream is reachable and recovered, the latest round is served as stale", "latest_round", latestRound)
+			g.logger.Warn("no recovered upstream has a current round, the latest round is served as stale", "latest_round", latestRound)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(pollInterval):
 		}
 	}
 }
@@ -64,7 +76,7 @@ func (g *gateway) pollStatuses(ctx context.Context) (statuses []*client.Status) 
 	var mutex sync.Mutex
 	for _, u := range g.upstreams {
 		requests.Go(func() {
-			if status, err := u.client.GetStatus(ctx); err == nil {
+			if status, err := u.getClient().GetStatus(ctx); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses = append(statuses, status)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,56 +17,93 @@ import (
 	"github.com/pico-markets/oracle/client"
 )
 
-// warningInterval limits the log lines about one recurring failure.
-const warningInterval = 30 * time.Second
+const (
+	// warningInterval limits the log lines about one recurring failure.
+	warningInterval = 30 * time.Second
+	// upstreamConnectionCount covers the stream and one request of each task.
+	upstreamConnectionCount = 6
+	maxResponseHeaderBytes  = 64 << 10
+)
 
-// upstream is one followed node.
+// upstream is one followed node. Each has its own client, so that none can mislead another's.
 type upstream struct {
 	// label is its index in gateway.upstreams. Metrics are public, so they hold no URL.
-	label  string
-	client *client.Client
+	label   string
+	options client.Options
+	client  atomic.Pointer[client.Client]
+	report  atomic.Pointer[statusReport]
+	// failed wakes monitorUpstream.
+	failed signal
 	// Unverifiable answers have their own warning rate limit, so that timeouts cannot hide them.
 	unavailableWarning, unverifiableWarning rate.Sometimes
 }
 
-func (g *gateway) createClients(urls []string, dial func(context.Context, string, string) (net.Conn, error)) (err error) {
-	options := client.Options{Genesis: g.genesis, Now: g.now, TrustExpiredCheckpoint: true}
-	if dial != nil {
-		options.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: dial}}
+func (u *upstream) getClient() *client.Client { return u.client.Load() }
+
+// resetClient replaces a client that has seen a fork, which refuses all further rounds. The store
+// decides what is a fork, and the upstream may return to the stored chain.
+func (u *upstream) resetClient() error {
+	replacement, err := client.New(u.options)
+	if err == nil {
+		u.client.Store(replacement)
 	}
+	return err
+}
+
+// fetchUnverified bypasses the client, which rejects the rounds of another branch.
+func (u *upstream) fetchUnverified(ctx context.Context, path string, read func(io.Reader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, client.DefaultRequestTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(u.options.Endpoints[0], "/")+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := u.options.HTTPClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s has status %d", path, response.StatusCode)
+	}
+	return read(response.Body)
+}
+
+func newHTTPClient(dial func(context.Context, string, string) (net.Conn, error)) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, ForceAttemptHTTP2: true,
+			MaxIdleConnsPerHost: upstreamConnectionCount, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseHeaderBytes},
+		// An untrusted upstream must not direct requests to other hosts.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+func (g *gateway) createUpstreams(urls []string, httpClient *http.Client) error {
 	for index, url := range urls {
-		u := &upstream{label: strconv.Itoa(index)}
+		u := &upstream{label: strconv.Itoa(index), failed: newSignal()}
 		u.unavailableWarning.Interval, u.unverifiableWarning.Interval = warningInterval, warningInterval
-		options.Endpoints = []string{url}
-		options.OnEndpointError = func(endpoint string, err error) { g.reportUpstreamError(u, fmt.Errorf("%s: %w", endpoint, err)) }
-		if u.client, err = client.New(options); err != nil {
+		// The root of trust is the stored chain or the checkpoint, whose age Run has checked.
+		u.options = client.Options{Genesis: g.genesis, Now: g.now, Endpoints: []string{url}, HTTPClient: httpClient, TrustExpiredCheckpoint: true}
+		u.options.OnEndpointError = func(endpoint string, err error) { g.reportUpstreamError(u, fmt.Errorf("%s: %w", endpoint, err)) }
+		if err := u.resetClient(); err != nil {
 			return fmt.Errorf("gateway.upstreams[%d]: %w", index, err)
 		}
 		g.upstreams = append(g.upstreams, u)
 	}
-	options.Endpoints = urls
-	options.OnEndpointError = func(endpoint string, err error) {
-		g.logger.Debug("background request failed", "endpoint", endpoint, "error", err)
-	}
-	g.anyUpstream, err = client.New(options)
-	return err
-}
-
-func (g *gateway) closeClients() error {
-	err := g.anyUpstream.Close()
-	for _, u := range g.upstreams {
-		err = errors.Join(err, u.client.Close())
-	}
-	return err
+	return nil
 }
 
 func (g *gateway) reportUpstreamError(u *upstream, err error) {
+	if fork, ok := errors.AsType[*client.ForkError](err); ok {
+		g.recordFork(fork.Trusted, fork.Conflicting)
+	}
 	reason, warning := "unavailable", &u.unavailableWarning
 	if errors.Is(err, client.ErrUnverifiable) {
 		reason, warning = "unverifiable", &u.unverifiableWarning
 	} else if errors.Is(err, client.ErrPruned) {
 		return
 	}
+	u.failed.notify()
 	g.metrics.upstreamErrors.WithLabelValues(u.label, reason).Inc()
 	warning.Do(func() { g.logger.Warn("upstream is "+reason, "upstream", u.label, "error", err) })
 }

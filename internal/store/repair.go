@@ -50,7 +50,7 @@ func (s *Store) reportDamage(index uint64, cause error) {
 	}
 }
 
-// DamageFound holds a signal, for one receiver, once DamagedHeights has a new round.
+// DamageFound holds a signal, for one receiver, once DamagedHeights or TakeDamagedTranscripts has a new round.
 func (s *Store) DamageFound() <-chan struct{} { return s.damageFound }
 
 // DamagedHeights returns, in increasing order, the first height of each run of damaged rounds that
@@ -63,6 +63,16 @@ func (s *Store) DamagedHeights() (heights []uint64) {
 		for ; start > max(firstIndex, previous+1); start-- {
 			if _, err := s.segments.readRecord(start - 1); !errors.Is(err, ErrDamaged) {
 				break
+			}
+		}
+		// Moving the entry to the start of its run keeps the next call from reading the run again.
+		// Repair reports the rest of the run.
+		if start < index {
+			if _, err := s.segments.readRecord(index); errors.Is(err, ErrDamaged) {
+				s.damage.remove(index)
+				if previous == 0 || start > previous+1 {
+					s.damage.add(start)
+				}
 			}
 		}
 		if previous == 0 || start > previous+1 {

@@ -23,25 +23,29 @@ const (
 // scrubHistory reads all rounds with their committees, and then all transcripts, so that damage is
 // found before a client asks.
 func (s *Store) scrubHistory(ctx context.Context) error {
-	var child *chain.Header
+	var child *chain.Round
 	committeeErrors := map[chain.Hash]error{s.options.Genesis.Committee.Hash(): nil}
-	err := s.scrubRounds(ctx, func(header *chain.Header) int {
-		hashes := ListCommitteeHashes(header)
+	err := s.scrubRounds(ctx, func(round *chain.Round) int {
+		// Files that were restored from two branches are each intact.
+		if child != nil && chain.CheckSameChain(&round.Header, &child.Header) != nil {
+			_ = s.saveFork(round, child) // It logs the fork.
+		}
+		hashes := ListCommitteeHashes(&round.Header)
 		for _, hash := range hashes {
 			if _, isChecked := committeeErrors[hash]; !isChecked {
 				_, committeeErrors[hash] = s.loadCommittee(hash)
 			}
 		}
 		s.reportLostCommittees(child, hashes, committeeErrors)
-		child = header
+		child = round
 		return 0
 	})
 	if err != nil {
 		return err
 	}
 	s.reportLostCommittees(child, nil, committeeErrors)
-	return s.scrubRounds(ctx, func(header *chain.Header) int {
-		transcript, err := s.readTranscript(header)
+	return s.scrubRounds(ctx, func(round *chain.Round) int {
+		transcript, err := s.readTranscript(&round.Header)
 		if err != nil || len(transcript.Reveals) == 0 {
 			return 0
 		}
@@ -51,24 +55,24 @@ func (s *Store) scrubHistory(ctx context.Context) error {
 
 // reportLostCommittees reports the round that hands over to a lost committee, because peers send
 // the document with that round.
-func (s *Store) reportLostCommittees(header *chain.Header, parentHashes []chain.Hash, committeeErrors map[chain.Hash]error) {
-	if header == nil {
+func (s *Store) reportLostCommittees(round *chain.Round, parentHashes []chain.Hash, committeeErrors map[chain.Hash]error) {
+	if round == nil {
 		return
 	}
-	for _, hash := range ListCommitteeHashes(header) {
+	for _, hash := range ListCommitteeHashes(&round.Header) {
 		if err := committeeErrors[hash]; isLost(err) && !slices.Contains(parentHashes, hash) {
-			s.reportDamage(header.Height/2, err)
+			s.reportDamage(round.Header.Height/2, err)
 		}
 	}
 }
 
 // scrubRounds visits the intact rounds, newest first. visit returns the number of bytes that it read.
-func (s *Store) scrubRounds(ctx context.Context, visit func(*chain.Header) int) error {
+func (s *Store) scrubRounds(ctx context.Context, visit func(*chain.Round) int) error {
 	current, byteCount := s.tip.Load(), 0
 	for index := current.header.Height / 2; index >= current.checkpoint.firstIndex() && ctx.Err() == nil; index-- {
 		stored, err := s.readRecord(index)
 		if err == nil {
-			byteCount += visit(&stored.round.Header)
+			byteCount += visit(stored.round)
 		} else if !errors.Is(err, ErrDamaged) {
 			return err
 		}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+// newBranch returns another chain of the same network, which shares its first round.
+func newBranch(network *apitest.Network) *apitest.Network {
+	branch := apitest.NewNetwork(4, 3, time.UnixMilli(network.Genesis.GenesisTimeMs))
+	branch.AddRounds(1)
+	return branch
+}
+
+func TestAnyOtherBranchRaisesTheAlarmDurablyAndDownstream(t *testing.T) {
+	t.Parallel()
+	for name, extend := range map[string]func(*apitest.Network){
+		"behind":                        func(branch *apitest.Network) { branch.AddRound(chaintest.Options{Round: 3}) },
+		"later round at a lower height": func(branch *apitest.Network) { branch.AddRound(chaintest.Options{Round: 30}) },
+		"ahead":                         func(branch *apitest.Network) { branch.AddRound(chaintest.Options{Round: 3}); branch.AddRounds(20) },
+		"under another committee":       func(branch *apitest.Network) { branch.HandOver(7, chaintest.NewPairs(3)); branch.AddRounds(20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, isReleased := newNetwork(12), make(chan struct{})
+			branch := newBranch(network)
+			extend(branch)
+			forked := branch.StartNode(t, apitest.NodeOptions{Wrap: delayRequests("/v1/", isReleased)})
+			gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL, forked.URL).start()
+			downstream := newGateway(t, network, gateway.url).start()
+			downstream.waitForTip()
+			close(isReleased)
+			for _, alarmed := range []*testGateway{gateway, downstream} {
+				alarmed.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+				alarmed.waitForResponse("/metrics", http.StatusOK, "\noracle_gateway_conflicts_total 1\n")
+			}
+			forked.Stop()
+			gateway.stop()
+			gateway.start().waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+			gateway.waitForResponse("/v1/rounds/12", http.StatusOK, network.Tip.Header.Hash().String())
+		})
+	}
+}
+
+func TestClaimedForkWithoutACertificateRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	network, isAsked := newNetwork(3), make(chan struct{}, 100)
+	forged := *newBranch(network).AddRound(chaintest.Options{Round: 3})
+	forged.Certificate = network.Rounds[3].Certificate
+	lying := startServer(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/status":
+			fmt.Fprintf(w, `{"state":"active","latest_round":3,"fork_round":3,"network_id":%q}`, forged.Header.NetworkID)
+		case "/v1/forks":
+			header := chain.NewCertifiedHeader(&forged)
+			_ = json.NewEncoder(w).Encode(schema.ForkList{Forks: []schema.Fork{{Stored: header, Conflicting: header}}})
+		case "/v1/evidence":
+			isAsked <- struct{}{}
+		default:
+			_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, forged.Encode()))
+		}
+	})
+	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL, lying).start()
+	gateway.waitForTip()
+	// Evidence is the last request of an inspection, and the second one from now began after the tip was stored.
+	for range len(isAsked) + 2 {
+		<-isAsked
+	}
+	status, body := gateway.get("/v1/rounds/latest")
+	require.Equal(t, http.StatusOK, status, body)
+}

@@ -1,0 +1,205 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/ctxtime"
+)
+
+const (
+	// transcriptGracePeriod is how long after a round a request waits for its transcript.
+	transcriptGracePeriod  = 4 * time.Second
+	transcriptPollInterval = 5 * time.Millisecond
+	// transcriptBatchSize bounds the transcripts in memory.
+	transcriptBatchSize = 16
+	backfillWindowSize  = 256
+	repairBatchSize     = 256
+	// fullScanInterval separates the searches for transcripts that were deleted from the disk.
+	fullScanInterval = 6 * time.Hour
+)
+
+// fetchFromUpstreams is the one path to history. It calls fetch for one upstream at a time until
+// that succeeds. The upstream that delivered the newest round comes first, because it is known to be running.
+func (g *gateway) fetchFromUpstreams(ctx context.Context, fetch func(*client.Client) error) (err error) {
+	firstIndex := max(0, slices.Index(g.upstreams, g.lastDelivery.Load().upstream))
+	for offset := range g.upstreams {
+		fetchErr := fetch(g.upstreams[(firstIndex+offset)%len(g.upstreams)].getClient())
+		if fetchErr == nil || ctx.Err() != nil {
+			return fetchErr
+		}
+		err = errors.Join(err, fetchErr)
+	}
+	return err
+}
+
+// awaitTranscript waits for a transcript that is probably on its way.
+func (g *gateway) awaitTranscript(ctx context.Context, round uint64) {
+	deadline, latest := g.lastDelivery.Load().storedAt.Add(transcriptGracePeriod), g.store.LatestHeader().Round
+	for round <= latest && round+bulkRoundCount > latest && !g.store.HasTranscript(round) && time.Now().Before(deadline) {
+		if !ctxtime.Sleep(ctx, transcriptPollInterval) {
+			return
+		}
+	}
+}
+
+// followTranscripts fetches the transcripts of the newest rounds as they arrive. It runs beside
+// fillHistory, so that a long backfill does not delay an audit of a new round.
+func (g *gateway) followTranscripts(ctx context.Context) {
+	runWithRetries(ctx, g.store.Changed, func() bool {
+		g.waitForCatchUp(ctx)
+		latestHeight := g.store.LatestHeight()
+		return len(g.fetchTranscripts(ctx, g.findMissingTranscripts(subtractRounds(latestHeight+2, bulkRoundCount), latestHeight))) == 0
+	})
+}
+
+// fillHistory repairs damaged rounds and fetches older transcripts, after a start, a catch-up or damage.
+func (g *gateway) fillHistory(ctx context.Context) {
+	go g.forwardDamage(ctx)
+	// Every retained round below nextHeight has its transcript.
+	var nextHeight uint64
+	fullScanAt := time.Now().Add(fullScanInterval)
+	runWithRetries(ctx, g.historyChanged.getChannel, func() bool {
+		g.waitForCatchUp(ctx)
+		if time.Now().After(fullScanAt) {
+			nextHeight, fullScanAt = 0, time.Now().Add(fullScanInterval)
+		}
+		nextHeight = slices.Min(append(g.store.TakeDamagedTranscripts(), nextHeight))
+		// A damaged round hides whether it has a transcript, so its repair also restarts the search there.
+		nextHeight = slices.Min(append(g.store.DamagedHeights(), nextHeight))
+		isRepaired, latestHeight := g.repairRounds(ctx), g.store.LatestHeight()
+		nextHeight = g.backfillTranscripts(ctx, max(nextHeight, g.store.FirstHeight()), latestHeight)
+		return isRepaired && nextHeight > latestHeight
+	})
+}
+
+func (g *gateway) forwardDamage(ctx context.Context) {
+	for {
+		select {
+		case <-g.store.DamageFound():
+			g.historyChanged.notify()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// waitForCatchUp gives rounds priority over transcripts.
+func (g *gateway) waitForCatchUp(ctx context.Context) {
+	for wait := g.getLeaseWait(nil); wait > 0 && ctxtime.Sleep(ctx, wait); {
+		wait = g.getLeaseWait(nil)
+	}
+}
+
+// backfillTranscripts works in windows, newest first. After a window of which no upstream has
+// anything, usually because they have pruned it, it asks for one transcript per window until one
+// arrives. It returns the lowest height that is still missing, or the one after highHeight.
+func (g *gateway) backfillTranscripts(ctx context.Context, lowHeight, highHeight uint64) uint64 {
+	missingHeight, storedCount, isProbing := highHeight+2, 0, false
+	for ; highHeight >= lowHeight && ctx.Err() == nil; highHeight = subtractRounds(highHeight, backfillWindowSize) {
+		missing := g.findMissingTranscripts(max(lowHeight, subtractRounds(highHeight+2, backfillWindowSize)), highHeight)
+		if len(missing) == 0 {
+			continue
+		}
+		remaining := missing
+		if !isProbing || len(g.fetchTranscripts(ctx, missing[len(missing)-1:])) == 0 {
+			remaining = g.fetchTranscripts(ctx, missing)
+			// A backfill can take hours, and damage makes reads fail.
+			g.repairRounds(ctx)
+		}
+		if len(remaining) > 0 {
+			missingHeight = remaining[0].Height
+		}
+		storedCount, isProbing = storedCount+len(missing)-len(remaining), len(remaining) == len(missing)
+	}
+	if storedCount > 0 {
+		g.logger.Info("backfilled transcripts", "count", storedCount)
+	}
+	return missingHeight
+}
+
+// findMissingTranscripts returns, in increasing order, the readable headers that lack a transcript within retention.
+func (g *gateway) findMissingTranscripts(lowHeight, highHeight uint64) (headers []*chain.Header) {
+	for height := max(lowHeight, g.store.FirstHeight()); height <= highHeight; height += 2 {
+		round, err := g.store.RoundAtHeight(height)
+		if err == nil && round.Header.Round >= g.store.FirstRetainedRound() && !g.store.HasTranscript(round.Header.Round) {
+			headers = append(headers, new(round.Header))
+		}
+	}
+	return headers
+}
+
+// fetchTranscripts returns the headers whose transcripts it could not store. The client verifies
+// transcripts and reports its failures.
+func (g *gateway) fetchTranscripts(ctx context.Context, headers []*chain.Header) (remaining []*chain.Header) {
+	for batch := range slices.Chunk(headers, transcriptBatchSize) {
+		_ = g.fetchFromUpstreams(ctx, func(source *client.Client) error {
+			transcripts, err := source.GetTranscripts(ctx, batch)
+			var missing []*chain.Header
+			for index, transcript := range transcripts {
+				if transcript == nil || !g.storeTranscript(transcript) {
+					missing = append(missing, batch[index])
+				}
+			}
+			batch = missing
+			return err
+		})
+		remaining = append(remaining, batch...)
+	}
+	return remaining
+}
+
+func (g *gateway) storeTranscript(transcript *chain.Transcript) (isStored bool) {
+	if err := g.store.PutTranscript(transcript); err != nil {
+		g.storeWarning.Do(func() { g.logger.Error("cannot store a transcript", "error", err) })
+		return false
+	}
+	g.metrics.transcripts.Inc()
+	return true
+}
+
+// repairRounds refetches what reads and the scrub have found damaged.
+func (g *gateway) repairRounds(ctx context.Context) (isComplete bool) {
+	for previous := []uint64(nil); ; {
+		heights := g.store.DamagedHeights()
+		if len(heights) == 0 || slices.Equal(heights, previous) {
+			return len(heights) == 0
+		}
+		for _, height := range heights {
+			if err := g.repairFrom(ctx, height); err != nil && ctx.Err() == nil {
+				g.repairWarning.Do(func() { g.logger.Warn("cannot repair damaged history, retrying", "height", height, "error", err) })
+			}
+		}
+		previous = heights
+	}
+}
+
+func (g *gateway) repairFrom(ctx context.Context, height uint64) error {
+	firstRound := g.store.FirstRound()
+	if height > g.store.FirstHeight() {
+		parent, err := g.store.RoundAtHeight(height - 2)
+		if err != nil {
+			return err
+		}
+		firstRound = parent.Header.Round + 1
+	}
+	return g.fetchFromUpstreams(ctx, func(source *client.Client) error {
+		snapshots, err := source.GetRounds(ctx, firstRound, repairBatchSize)
+		if err != nil {
+			return err
+		}
+		rounds := extractRounds(snapshots)
+		committees, err := g.fetchMissingCommittees(ctx, source, rounds)
+		if err != nil {
+			return err
+		}
+		return g.store.Repair(rounds, committees...)
+	})
+}
+
+// subtractRounds returns the height roundCount published rounds below height, or 0.
+func subtractRounds(height, roundCount uint64) uint64 { return height - min(height, 2*roundCount) }

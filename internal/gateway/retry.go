@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	minRetryDelay = 25 * time.Millisecond
+	// maxRetryDelay is also the interval of a task that succeeds and is not woken.
+	maxRetryDelay = time.Minute
+	// An attempt that keeps failing takes at most 1/retryDutyDivisor of the time. Data that no
+	// upstream has is missing forever, and a search for it can read a year of rounds.
+	retryDutyDivisor = 50
+	maxDutyDelay     = 6 * time.Hour
+)
+
+// runWithRetries is the gateway's one retry policy. It calls attempt until ctx ends: at once when
+// the channel from getWakeSignal is ready, and otherwise after a delay that doubles with each failure.
+func runWithRetries(ctx context.Context, getWakeSignal func() <-chan struct{}, attempt func() (isComplete bool)) {
+	for retryDelay := time.Duration(0); ctx.Err() == nil; {
+		wake, startedAt, delay := getWakeSignal(), time.Now(), maxRetryDelay
+		if attempt() {
+			retryDelay = 0
+		} else {
+			retryDelay = min(max(minRetryDelay, 2*retryDelay), max(maxRetryDelay, min(retryDutyDivisor*time.Since(startedAt), maxDutyDelay)))
+			delay = retryDelay
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		case <-wake:
+			retryDelay = 0
+		}
+	}
+}
+
+// signal wakes one receiver. Notifications that it has not received yet count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) getChannel() <-chan struct{} { return s }

@@ -1,0 +1,179 @@
+package httpserver
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const waitTimeout = 30 * time.Second
+
+func TestWorkersKeepTheirDutyCycle(t *testing.T) {
+	for _, stepTime := range []time.Duration{200 * time.Microsecond, 10 * time.Millisecond} {
+		for dutyPercent, factor := range map[int]time.Duration{25: 4, 100: 1} {
+			synctest.Test(t, func(t *testing.T) {
+				workers, start := NewWorkers(1, dutyPercent), time.Now()
+				for range 1000 {
+					require.NoError(t, workers.RunStep(t.Context(), func() error { time.Sleep(stepTime); return nil }))
+				}
+				require.InDelta(t, 1.09, float64(time.Since(start))/float64(1000*factor*stepTime), 0.1)
+
+				ctx, cancel := context.WithCancel(t.Context())
+				require.ErrorIs(t, workers.RunStep(ctx, func() error { cancel(); return workers.RunStep(ctx, nil) }), context.Canceled)
+			})
+		}
+	}
+}
+
+// pipeListener accepts in-memory connections, on which the fake clock of synctest advances.
+type pipeListener struct {
+	net.Listener
+	accepted  chan net.Conn
+	closeOnce sync.Once
+	// eventCounts is indexed by Event.
+	eventCounts [ConnectionAborted + 1]atomic.Int64
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	if connection, isOpen := <-l.accepted; isOpen {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l *pipeListener) Close() error {
+	l.closeOnce.Do(func() { close(l.accepted) })
+	return nil
+}
+
+// startPipeServer answers /N with N bytes, while it holds one of slots if there are any.
+func startPipeServer(t *testing.T, options Options, slots *Slots) *pipeListener {
+	listener, body := &pipeListener{accepted: make(chan net.Conn, 2*maxBlockedWrites)}, make([]byte, 1<<20)
+	options.Logger, options.OnEvent = slog.Default(), func(event Event) { listener.eventCounts[event].Add(1) }
+	options.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slots != nil {
+			release, err := slots.Acquire(r.Context(), 1)
+			assert.NoError(t, err)
+			defer release()
+		}
+		var size int
+		_, _ = fmt.Sscanf(r.URL.Path, "/%d", &size)
+		_, _ = w.Write(body[:size])
+	})
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(t, Serve(t.Context(), listener, options)) })
+	t.Cleanup(func() {
+		running.Wait()
+		// Handlers that are pausing must end before the test's clock stops.
+		time.Sleep(waitTimeout)
+	})
+	return listener
+}
+
+func (l *pipeListener) connect() net.Conn {
+	client, server := net.Pipe()
+	l.accepted <- server
+	return client
+}
+
+func sendRequest(connection net.Conn, target string) {
+	fmt.Fprintf(connection, "GET /%s HTTP/1.1\r\nHost: node\r\n\r\n", target)
+}
+
+func fetchBody(connection net.Conn, target string) (int64, error) {
+	sendRequest(connection, target)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	return io.Copy(io.Discard, response.Body)
+}
+
+func (l *pipeListener) startPollers(t *testing.T, count int, target string) (answerCount *atomic.Int64) {
+	answerCount = new(atomic.Int64)
+	for range count {
+		go func(connection net.Conn) {
+			for _, err := fetchBody(connection, target); err == nil && t.Context().Err() == nil; _, err = fetchBody(connection, target) {
+				answerCount.Add(1)
+			}
+		}(l.connect())
+	}
+	return answerCount
+}
+
+func TestNewConnectionsDoNotEachWaitBehindAllPollers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t, Options{MaxConnections: 256, RequestsPerSecond: 1000, Workers: NewWorkers(1, 25)}, nil)
+		listener.startPollers(t, 120, "10")
+		time.Sleep(time.Second)
+		var clients sync.WaitGroup
+		start := time.Now()
+		for range 60 {
+			clients.Go(func() {
+				_, err := fetchBody(listener.connect(), "10")
+				assert.NoError(t, err)
+			})
+		}
+		clients.Wait()
+		require.Less(t, time.Since(start), 300*time.Millisecond)
+	})
+}
+
+func TestLargeRequestsAndResponsesAreChargedAndDelayNoSmallOne(t *testing.T) {
+	// Each costs about 1 ms, and the workers have 250 ms a second.
+	for _, target := range []string{"700000", fmt.Sprintf("10?%020000d", 0)} {
+		synctest.Test(t, func(t *testing.T) {
+			listener := startPipeServer(t, Options{MaxConnections: 256, RequestsPerSecond: 1000, Workers: NewWorkers(1, 25)}, nil)
+			answerCount := listener.startPollers(t, 20, target)
+			time.Sleep(time.Second)
+			require.InDelta(t, 230, answerCount.Load(), 50)
+			start := time.Now()
+			_, err := fetchBody(listener.connect(), "9000")
+			require.NoError(t, err)
+			require.Less(t, time.Since(start), 10*time.Millisecond)
+		})
+	}
+}
+
+func TestSlotIsTakenOnlyFromAClientThatDoesNotReadWhileAnotherWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t, Options{MaxConnections: 8, Workers: NewWorkers(1, 100)}, NewSlots(1))
+		sendRequest(listener.connect(), "100000")
+		time.Sleep(20 * time.Second)
+		require.Zero(t, listener.eventCounts[ConnectionAborted].Load())
+		start := time.Now()
+		size, err := fetchBody(listener.connect(), "100000")
+		require.NoError(t, err)
+		require.EqualValues(t, 100_000, size)
+		require.LessOrEqual(t, time.Since(start), preemptionInterval)
+		require.EqualValues(t, 1, listener.eventCounts[ConnectionAborted].Load())
+	})
+}
+
+func TestBlockedWritesAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const excessCount = 50
+		listener := startPipeServer(t, Options{MaxConnections: 2 * maxBlockedWrites, Workers: NewWorkers(1, 100)}, nil)
+		for range maxBlockedWrites + excessCount {
+			sendRequest(listener.connect(), "100000")
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(t, excessCount, listener.eventCounts[ConnectionAborted].Load())
+		require.EqualValues(t, excessCount, listener.eventCounts[ConnectionClosed].Load())
+		_, err := fetchBody(listener.connect(), "100000")
+		require.NoError(t, err)
+	})
+}
