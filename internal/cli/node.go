@@ -14,7 +14,8 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run a validator",
 		Long: "Run the validator of a home directory until SIGINT or SIGTERM. A key outside the committee\n" +
-			"follows the chain as an observer. The node exits with an error if a write to its disk fails.",
+			"follows the chain as an observer. The node exits with an error if a write to its disk fails.\n" +
+			"SIGHUP reloads log_level and the feed's policy file.",
 		Example: "  oracle node --home /var/lib/oracle",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -22,6 +23,7 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.Logger, options.Reloads = watchReloads(command, loaded)
 			return node.Run(command.Context(), loaded, options)
 		},
 	}

@@ -17,7 +17,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newMarketCommand(), newFeedCommand())
 	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
-	root.AddCommand(newNodeCommand(), newGatewayCommand())
+	root.AddCommand(newNodeCommand(), newGatewayCommand(), newRestoreCommand(), newOverrideCommand())
 	root.AddCommand(newReaderCommands()...)
 	return root
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/restore"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/wal"
 )
@@ -63,6 +64,11 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 	}
 	if config.IsLogLost = recovery.IsLost; recovery.IsLost {
 		d.logger.Warn("the write-ahead log is lost: this member sits out until its earlier votes cannot matter", "reason", recovery.Reason)
+	}
+	if config.IsVoteLossOverridden, err = restore.ConsumeOverride(h.DataDirectory); err != nil {
+		return err
+	} else if config.IsVoteLossOverridden {
+		d.logger.Warn("the operator has overridden lost votes for this start, which can fork the chain", "latest_round", d.store.LatestHeader().Round)
 	}
 	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
 		return err
@@ -163,6 +169,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 	}
 	d.status.refresh(d.machine)
 	d.storeAuditData(output)
+	d.storeForks(output.Forks)
 	for _, job := range output.SyncJobs {
 		d.syncer.enqueue(job)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
@@ -123,49 +122,5 @@ func (m *metrics) observeRounds(rounds []*chain.Round, now time.Time) {
 	// A batch is history from catch-up.
 	if len(rounds) == 1 {
 		m.observePhase("price", "published", newest.Header.Round, now)
-	}
-}
-
-// stateCollector reads the replica's status and the network's counters at each scrape.
-type stateCollector struct {
-	status  *statusTracker
-	network *p2p.Network
-}
-
-// Describe implements prometheus.Collector for an unchecked collector.
-func (c *stateCollector) Describe(chan<- *prometheus.Desc) {}
-
-// Collect implements prometheus.Collector.
-func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
-	emit := func(valueType prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
-		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), valueType, value)
-	}
-	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value, nil) }
-	status, stats := c.status.get(), c.network.GetStats()
-	totalWeight := status.Committee.TotalWeight()
-	for _, state := range []replica.State{replica.StateSyncing, replica.StateActive, replica.StateObserver, replica.StateRetired} {
-		var value float64
-		if state == status.State {
-			value = 1
-		}
-		emit(prometheus.GaugeValue, "oracle_state", "1 for the node's current state.", value, prometheus.Labels{"state": string(state)})
-	}
-	emitGauge("oracle_height", "The height in progress.", float64(status.Height))
-	emitGauge("oracle_view", "The view in progress.", float64(status.View))
-	emitGauge("oracle_connected_weight", "Weight of the connected members, this one included.", float64(status.ConnectedWeight))
-	emitGauge("oracle_total_weight", "Weight of the committee.", float64(totalWeight))
-	emitGauge("oracle_quorum_margin_ratio", "Share of the total weight that can disconnect before the quorum is lost; negative without a quorum.",
-		(float64(status.ConnectedWeight)-float64(status.Committee.QuorumWeight()))/float64(totalWeight))
-	emitGauge("oracle_clock_offset_seconds", "The local wall clock minus the weighted median of the members' clocks.", status.ClockOffset.Seconds())
-	emitGauge("oracle_quorum_round_trip_seconds", "The unit of all timeouts: the round trip within which a quorum answers.", status.RoundTrip.Seconds())
-	emitGauge("oracle_p2p_mesh_peers", "Peers that this node keeps dialing.", float64(stats.MeshSize))
-	emitGauge("oracle_p2p_connected_members", "Connected peers of the mesh.", float64(stats.ConnectedMembers))
-	emitGauge("oracle_p2p_connected_outsiders", "Connected peers outside the mesh.", float64(stats.ConnectedOutsiders))
-	emit(prometheus.CounterValue, "oracle_p2p_sent_messages_total", "Messages sent to peers.", float64(stats.SentMessages), nil)
-	emit(prometheus.CounterValue, "oracle_p2p_received_messages_total", "Messages received from peers.", float64(stats.ReceivedMessages), nil)
-	emit(prometheus.CounterValue, "oracle_p2p_sent_bytes_total", "Bytes sent to peers, without TLS and TCP overhead.", float64(stats.SentBytes), nil)
-	emit(prometheus.CounterValue, "oracle_p2p_received_bytes_total", "Bytes received from peers, without TLS and TCP overhead.", float64(stats.ReceivedBytes), nil)
-	for reason, count := range stats.Failures {
-		emit(prometheus.CounterValue, "oracle_p2p_connection_failures_total", "Peer connections refused or closed, by reason.", float64(count), prometheus.Labels{"reason": reason})
 	}
 }

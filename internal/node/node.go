@@ -94,9 +94,10 @@ func (o *Options) applyDefaults(h *home.Home) {
 
 // serve runs the protocol loop and everything around it, until ctx ends or one of them fails.
 func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, registry *prometheus.Registry) error {
+	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status}
 	apiServer, err := api.New(api.Options{
 		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
-		Limits: h.Config.NewAPILimits(), AwaitTranscript: d.awaitTranscript,
+		Limits: h.Config.NewAPILimits(), AwaitTranscript: d.awaitTranscript, Describe: monitor.describeNode,
 	})
 	if err != nil {
 		return err
@@ -111,11 +112,12 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		return err
 	}
 	defer d.network.Close()
+	monitor.network = d.network
 	defer d.inbox.close()
-	registry.MustRegister(&stateCollector{d.status, d.network}, telemetry.NewStoreCollector(d.store, d.options.Now))
+	registry.MustRegister(&stateCollector{monitor}, telemetry.NewStoreCollector(d.store, d.options.Now))
 	adminServer, err := admin.Open(admin.Options{
 		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
-		IsConnected:  func(key chain.MemberKey) bool { return key == h.Key.PublicKey() || d.network.IsAnswering(key) },
+		IsConnected:  monitor.isConnected,
 		SetApprovals: func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 	})
 	if err != nil {
@@ -126,6 +128,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		"peer", listeners.peer.Addr(), "api", listeners.api.Addr(), "metrics", listeners.metrics.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.feed.Run(ctx); return nil })
+	group.Go(func() error { monitor.run(ctx); return nil })
 	group.Go(func() error { repairer.run(ctx, d.network); return nil })
 	group.Go(func() error { return d.syncer.members.serve(ctx, d.store, d.network) })
 	group.Go(func() error { return d.syncer.outsiders.serve(ctx, d.store, d.network) })

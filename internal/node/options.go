@@ -21,6 +21,8 @@ type Options struct {
 	CheckpointFile string
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
+	// Reloads signals that the files which can change at run time should be read again.
+	Reloads <-chan struct{}
 	// Now replaces the wall clock. Timers stay on the monotonic clock.
 	Now func() time.Time
 	// NewMachine replaces replica.New.

@@ -17,6 +17,7 @@ const (
 	// recoveryTimeout is how long a restarted node waits for a quorum before it serves its newest round as stale.
 	recoveryTimeout  = 3 * time.Second
 	progressInterval = 5 * time.Second
+	waitLogInterval  = time.Minute
 )
 
 // snapshot is the replica's status as other goroutines may see it.
@@ -26,17 +27,20 @@ type snapshot struct {
 	canServeLatest bool
 }
 
-// statusTracker publishes the replica's status and logs its changes. All but the getters belong to the protocol loop.
+// statusTracker publishes the replica's status and logs its changes. All but the getters and markDuplicate belong to the protocol loop.
 type statusTracker struct {
 	store  *store.Store
 	logger *slog.Logger
 
 	startedAt, refreshedAt, progressLoggedAt time.Time
-	hadQuorum                                bool
-	loggedHeight                             uint64
+	// waitLogAt is when to log Status.WaitReason. It is zero while the member votes.
+	waitLogAt    time.Time
+	loggedHeight uint64
 
 	mutex   sync.Mutex
 	current snapshot
+	// duplicateReason overrides the replica's status, which knows nothing of a second process.
+	duplicateReason string
 }
 
 func newStatusTracker(rounds *store.Store, logger *slog.Logger, status replica.Status) *statusTracker {
@@ -47,7 +51,23 @@ func newStatusTracker(rounds *store.Store, logger *slog.Logger, status replica.S
 func (t *statusTracker) get() snapshot {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.current
+	current := t.current
+	if t.duplicateReason != "" {
+		current.State, current.IsRecovered, current.WaitReason = replica.StateSyncing, false, t.duplicateReason
+	}
+	return current
+}
+
+func (t *statusTracker) markDuplicate(reason string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.duplicateReason = reason
+}
+
+func (t *statusTracker) isDuplicate() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.duplicateReason != ""
 }
 
 // getAPIStatus reports IsFetching, on which the API refuses latest values, for as long as the node may not serve them.
@@ -83,24 +103,26 @@ func (t *statusTracker) logChanges(previous, next *replica.Status) {
 	if next.Committee.Hash() != previous.Committee.Hash() {
 		t.logger.Info("committee changed", "committee", next.Committee.Hash(), "latest_round", header.Round, "is_member", next.MemberIndex >= 0)
 	}
-	weights := func() slog.Attr {
-		return slog.Group("", "connected_weight", next.ConnectedWeight, "total_weight", next.Committee.TotalWeight())
-	}
-	if hasQuorum := next.Committee.IsQuorum(next.ConnectedWeight); hasQuorum != t.hadQuorum {
-		if t.hadQuorum = hasQuorum; hasQuorum {
-			t.logger.Info("connected to a quorum", weights())
-		} else {
-			t.logger.Warn("lost the connection to a quorum", weights())
-		}
-	}
+	t.logWait(t.get().WaitReason, next, header.Round)
 	if t.refreshedAt.Sub(t.progressLoggedAt) < progressInterval {
 		return
 	}
 	if next.State == replica.StateSyncing && header.Height > t.loggedHeight {
 		t.logger.Info("catching up", "latest_round", header.Round, "behind", time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Second),
 			"rounds_per_second", int(float64(header.Height-t.loggedHeight)/2/t.refreshedAt.Sub(t.progressLoggedAt).Seconds()))
-	} else if next.State == replica.StateSyncing {
-		t.logger.Info("waiting for answers from a quorum", "latest_round", header.Round, weights())
 	}
 	t.progressLoggedAt, t.loggedHeight = t.refreshedAt, header.Height
+}
+
+// logWait leaves out the short wait of an ordinary start, and a catch-up that makes progress.
+func (t *statusTracker) logWait(reason string, status *replica.Status, latestRound uint64) {
+	switch {
+	case reason == "" || status.MemberIndex < 0:
+		t.waitLogAt = time.Time{}
+	case t.waitLogAt.IsZero() || t.store.LatestHeight() > t.loggedHeight:
+		t.waitLogAt = t.refreshedAt.Add(progressInterval)
+	case t.refreshedAt.After(t.waitLogAt):
+		t.waitLogAt = t.refreshedAt.Add(waitLogInterval)
+		t.logger.Error("this member is not voting", "reason", reason, "height", status.Height, "latest_round", latestRound)
+	}
 }

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/restore"
+)
+
+const overrideWarning = `THIS CAN FORK THE CHAIN. A validator that has lost its votes waits, because it may have helped to
+certify a round that it no longer has. With the override it votes anyway. If anyone holds a later round
+than this node, the network then certifies a second, contradicting one.
+Use it only if the network is halted, no lost disk can be recovered, and every operator has fetched the
+newest round of every gateway with "oracle restore". It applies to the next start only.`
+
+func newRestoreCommand() *cobra.Command {
+	var directory string
+	var urls []string
+	command := &cobra.Command{
+		Use:   "restore",
+		Short: "Fetch missing rounds from gateways into a stopped validator",
+		Long: "Verify and store the rounds that follow the validator's newest one, from each --url in turn. It is needed\n" +
+			"only if no other validator has them. It signs nothing and leaves the log of votes alone, so it cannot fork the chain.",
+		Example: "  oracle restore --home /var/lib/oracle --url https://gateway.example.com",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			loaded, err := home.Load(directory)
+			if err != nil {
+				return err
+			}
+			header, err := restore.FetchRounds(command.Context(), loaded, urls, newLogger(command, loaded.Config.LogLevel.Level))
+			if header != nil {
+				fmt.Fprintf(command.OutOrStdout(), "Newest round: %d (height %d, hash %s)\n", header.Round, header.Height, header.Hash())
+			}
+			return err
+		},
+	}
+	registerHomeFlag(command, &directory)
+	command.Flags().StringSliceVar(&urls, "url", nil, "API URL of a gateway or validator (repeatable)")
+	cobra.CheckErr(command.MarkFlagRequired("url"))
+	return command
+}
+
+func newOverrideCommand() *cobra.Command {
+	const roundFlag = "accept-fork-after-round"
+	var directory string
+	command := &cobra.Command{
+		Use:   "override-lost-votes",
+		Short: "CAN FORK THE CHAIN: let a stopped validator vote although it has lost its votes",
+		Long:  overrideWarning,
+		Args:  cobra.NoArgs,
+	}
+	registerHomeFlag(command, &directory)
+	latestRound := command.Flags().Uint64(roundFlag, 0, "the newest `round` that the operators have found anywhere; it must be this node's newest")
+	command.RunE = func(*cobra.Command, []string) error {
+		fmt.Fprintln(command.OutOrStdout(), overrideWarning)
+		loaded, err := home.Load(directory)
+		if err != nil {
+			return err
+		}
+		logger := newLogger(command, loaded.Config.LogLevel.Level)
+		if !command.Flags().Changed(roundFlag) {
+			header, err := restore.ReadLatestHeader(loaded, logger)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "\nNewest round: %d (height %d, hash %s)\n", header.Round, header.Height, header.Hash())
+			return errors.New("nothing was changed: compare that round with the other operators, and confirm it with --" + roundFlag)
+		}
+		if err := restore.OverrideLostVotes(loaded, *latestRound, logger); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "\nThe next start of this node continues the chain after round %d.\n", *latestRound)
+		return nil
+	}
+	return command
+}

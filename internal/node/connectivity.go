@@ -1,0 +1,117 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/version"
+)
+
+// connectivityInterval collects the connections of a start-up into few scans of the committee.
+const connectivityInterval = 100 * time.Millisecond
+
+// connectivity sums the transport's view of a committee.
+type connectivity struct {
+	// connectedWeight includes this member, and neededWeight is what it lacks of a quorum.
+	connectedWeight, neededWeight uint64
+	missingMembers                []*chain.Member
+	// duplicateAddress is set if another process runs with this node's key, and isDuplicate if the
+	// peers have kept that one. Both need reports of over a third of the weight, so one of them is honest.
+	duplicateAddress string
+	isDuplicate      bool
+}
+
+func measureConnectivity(committee *chain.Committee, self chain.MemberKey, peers map[chain.MemberKey]p2p.PeerStatus) (c connectivity) {
+	var reportingWeight, refusingWeight uint64
+	var address string
+	addressWeights := map[string]uint64{}
+	for index := range committee.Members {
+		member := &committee.Members[index]
+		peer := peers[member.PublicKey]
+		if peer.IsAnswering || member.PublicKey == self {
+			c.connectedWeight += member.Weight
+		} else {
+			c.missingMembers = append(c.missingMembers, member)
+		}
+		if report := peer.Duplicate; report != nil {
+			if reportingWeight += member.Weight; report.IsRefused {
+				refusingWeight += member.Weight
+			}
+			if addressWeights[report.Address] += member.Weight; addressWeights[report.Address] > addressWeights[address] {
+				address = report.Address
+			}
+		}
+	}
+	if c.isDuplicate = committee.ExceedsThird(refusingWeight); committee.ExceedsThird(reportingWeight) {
+		c.duplicateAddress = address
+	}
+	c.neededWeight = committee.QuorumWeight() - min(c.connectedWeight, committee.QuorumWeight())
+	return c
+}
+
+func (c *connectivity) listMissingNames() []string {
+	names := make([]string, len(c.missingMembers))
+	for index, member := range c.missingMembers {
+		names[index] = member.Name
+	}
+	return names
+}
+
+// peerMonitor reports the connections to operators, off the protocol loop.
+type peerMonitor struct {
+	self    chain.MemberKey
+	network *p2p.Network
+	status  *statusTracker
+}
+
+func (m *peerMonitor) measureConnectivity() connectivity {
+	return measureConnectivity(m.status.get().Committee, m.self, m.network.GetPeers())
+}
+
+func (m *peerMonitor) isConnected(key chain.MemberKey) bool {
+	return key == m.self || m.network.IsAnswering(key)
+}
+
+func (m *peerMonitor) describeNode() api.Description {
+	description := api.Description{Release: version.GetRelease(), PublicKey: m.self, Peers: map[chain.MemberKey]api.Peer{}}
+	for key, status := range m.network.GetPeers() {
+		description.Peers[key] = api.Peer{
+			IsConnected: status.IsAnswering, LastAnswerMs: max(0, status.LastAnswerAt.UnixMilli()), Release: status.Release, RefusedVersion: status.RefusedVersion,
+		}
+	}
+	return description
+}
+
+// run logs each change. It disconnects a duplicate for the life of the process, which would
+// otherwise take over with its old log as soon as the original restarts.
+func (m *peerMonitor) run(ctx context.Context) {
+	logger := m.status.logger
+	for previous := (connectivity{neededWeight: 1}); ctxtime.Sleep(ctx, connectivityInterval); {
+		current := m.measureConnectivity()
+		switch {
+		case current.isDuplicate:
+			reason := fmt.Sprintf("another process runs with this key, at %s: this copy signs nothing until it is restarted. Stop one of the two", current.duplicateAddress)
+			logger.Error(reason)
+			m.status.markDuplicate(reason)
+			m.network.Close()
+			return
+		case current.duplicateAddress != "" && previous.duplicateAddress == "":
+			logger.Error("the peers have refused a second process with this key. If it is not yours, the key has leaked", "address", current.duplicateAddress)
+		}
+		if current.neededWeight == 0 && previous.neededWeight > 0 {
+			logger.Info("connected to a quorum", "connected_weight", current.connectedWeight)
+		} else if current.neededWeight > 0 && previous.neededWeight == 0 {
+			logger.Warn("lost the connection to a quorum", "needed_weight", current.neededWeight, "missing_members", current.listMissingNames())
+		}
+		previous = current
+		select {
+		case <-m.network.PeersChanged():
+		case <-ctx.Done():
+		}
+	}
+}
