@@ -13,36 +13,57 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/risk"
 )
 
 func newMembersCommand() *cobra.Command {
 	var reader readerFlags
 	var from, to uint64
+	var riskRoundCount uint64
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "members",
-		Short: "Show which members are absent, lazy or far from the median",
+		Short: "Show which members are absent, lazy, far from the median or share a failing vendor",
 		Long: "Show one node's statistics, which are not certified, with the most absent and then the most deviating\n" +
 			"members first. MISSED and WITHHELD count rounds without a commit and without a reveal. REPEATS are\n" +
-			"prices equal to the previous published one, and UNCHANGED are equal to the member's own previous report.",
+			"prices equal to the previous published one, and UNCHANGED are equal to the member's own previous report.\n" +
+			"Then show, from the verified reveals of the last rounds, the pairs with the least spare weight and the\n" +
+			"members that abstain or freeze together.",
 		Example: "  oracle members --url http://127.0.0.1:8080 --genesis genesis.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if riskRoundCount > maxRiskRoundCount {
+				return fmt.Errorf("--risk-rounds is %d, expected 0 to %d", riskRoundCount, maxRiskRoundCount)
+			}
 			return reader.runWithClient(func(oracle *client.Client) error {
 				report, err := oracle.GetMemberStats(command.Context(), from, to)
 				if err != nil {
 					return err
 				}
-				if isJSON {
-					return json.NewEncoder(command.OutOrStdout()).Encode(report)
+				var risks *risk.Report
+				if riskRoundCount > 0 {
+					// The statistics need neither reveals nor a current root of trust, so they are shown in any case.
+					if risks, err = fetchRisk(command.Context(), oracle, max(report.From, report.To+1-min(report.To, riskRoundCount)), report.To); err != nil {
+						fmt.Fprintln(command.ErrOrStderr(), "oracle: cannot analyze the reveals:", err)
+					}
 				}
-				return printMemberStats(command.OutOrStdout(), report)
+				if isJSON {
+					return json.NewEncoder(command.OutOrStdout()).Encode(struct {
+						*client.StatsReport
+						Risk *risk.Report `json:"risk,omitempty"`
+					}{report, risks})
+				}
+				if err := printMemberStats(command.OutOrStdout(), report); err != nil || risks == nil {
+					return err
+				}
+				return printRisk(command.OutOrStdout(), risks)
 			})
 		},
 	}
 	reader.register(command)
 	command.Flags().Uint64Var(&from, "from", 0, "the first round (default: 99 before the last)")
 	command.Flags().Uint64Var(&to, "to", 0, "the last round (default: the latest)")
+	command.Flags().Uint64Var(&riskRoundCount, "risk-rounds", defaultRiskRoundCount, "how many of the last rounds to search for correlated failures; 0 skips the search")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }
