@@ -28,7 +28,30 @@ builds:
 archives:
   - formats: [tar.gz]
     wrap_in_directory: true
-    files: [LICENSE, README.md, CHANGELOG.md, docs/**, deploy/*.service, deploy/alerts.yml]
+    files: [LICENSE, README.md, CHANGELOG.md, docs/**, deploy/*.service, deploy/alerts.yml, deploy/grafana.json]
+
+nfpms:
+  - package_name: pico-oracle
+    formats: [deb]
+    file_name_template: "{{ .ConventionalFileName }}"
+    description: Validator, gateway and client of a commit-reveal price oracle network
+    homepage: https://github.com/pico-markets/oracle
+    maintainer: Pico Markets oracle maintainers
+    license: Apache-2.0
+    section: net
+    dependencies: [systemd, ca-certificates, procps]
+    contents:
+      - {src: deploy/oracle.service, dst: /usr/lib/systemd/system/oracle.service}
+      - {src: deploy/debian/oracle.sysusers, dst: /usr/lib/sysusers.d/oracle.conf}
+      - {src: deploy/debian/oracle.tmpfiles, dst: /usr/lib/tmpfiles.d/oracle.conf}
+      - {src: deploy/alerts.yml, dst: /usr/share/pico-oracle/alerts.yml}
+      - {src: deploy/grafana.json, dst: /usr/share/pico-oracle/grafana.json}
+      - {src: LICENSE, dst: /usr/share/doc/pico-oracle/copyright}
+      - {src: CHANGELOG.md, dst: /usr/share/doc/pico-oracle/CHANGELOG.md}
+      - {src: docs/*.md, dst: /usr/share/doc/pico-oracle/}
+    scripts:
+      postinstall: deploy/debian/postinst.sh
+      preremove: deploy/debian/prerm.sh
 
 release:
   github: {owner: pico-markets, name: oracle}

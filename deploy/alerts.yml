@@ -22,7 +22,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The node is connected to two thirds of the weight or less.
+          summary: Two thirds of the weight or less has answered this node recently.
+          description: >-
+            Needed weight:{{ range printf "oracle_needed_weight{instance=%q}" $labels.instance | query }} {{ .Value }}{{ end }}.
+            Missing:{{ range printf "oracle_missing_member_weight{instance=%q}" $labels.instance | query | sortByLabel "member" }} {{ .Labels.member }}{{ end }}.
 
       - alert: OracleQuorumMarginLow
         expr: oracle_quorum_margin_ratio >= 0 < 0.1
@@ -30,6 +33,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The loss of another tenth of the weight would halt the network.
+
+      - alert: OraclePairMarginLow
+        expr: oracle_pair_spare_weight_min_ratio < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A pair loses its price if another tenth of the weight stops reporting it. Run oracle members.
+
+      - alert: OraclePairsUnpriced
+        expr: oracle_no_price_pairs - oracle_feed_closed_pairs > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Pairs whose market is open have no price. Run oracle members.
+
+      - alert: OracleNotVoting
+        expr: oracle_not_voting == 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: This member does not vote. oracle doctor says why.
 
       - alert: OracleOwnRevealNotCounted
         # A ratio also catches a member that misses every other round.
@@ -43,8 +67,8 @@ groups:
 
       - alert: OracleSourceDead
         expr: |
-          oracle_feed_quotes{state="live"} == 0
-            and ignoring (state) sum without (state) (oracle_feed_quotes) > 0
+          sum without (state) (oracle_feed_quotes{state=~"live|quiet"}) == 0
+            and sum without (state) (oracle_feed_quotes{state!="closed"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -56,6 +80,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: This member reports no price for some pairs. Run oracle feed check.
+
+      - alert: OracleSourcePolicyInvalid
+        expr: oracle_feed_policy_reload_failed == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The last reload of the policy file failed. The node keeps the old policy, and would not restart.
 
       - alert: OracleClockOffset
         expr: abs(oracle_clock_offset_seconds) > 1
@@ -71,8 +101,35 @@ groups:
         annotations:
           summary: Stored rounds are corrupt, and no peer has supplied them yet. Check the disk.
 
-      - alert: OracleFork
-        expr: oracle_gateway_conflicts_total > 0
+      - alert: OracleDiskSpaceLow
+        # A gateway writes 0.6 GB a day.
+        expr: oracle_disk_free_bytes < 5 * 2^30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Less than 5 GiB is free in the data directory. The node exits when a write fails.
+
+      - alert: OracleOpenFilesHigh
+        expr: process_open_fds{job="oracle"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node uses over 80% of its open-file limit. Raise LimitNOFILE.
+
+      - alert: OracleEquivocation
+        expr: oracle_evidence_proofs > min_over_time(oracle_evidence_proofs[6h])
         labels: {severity: critical}
         annotations:
-          summary: A gateway received a certified round that contradicts its chain. Stop the consumers.
+          summary: A member has signed conflicting messages. /v1/evidence has the proof.
+
+      - alert: OracleDuplicateKey
+        expr: oracle_duplicate_key == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A second process has run with this node's key. oracle doctor gives its address.
+
+      - alert: OracleFork
+        expr: oracle_forks > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The node holds two certified rounds that contradict each other. Stop the consumers.

@@ -25,8 +25,42 @@ tests:
       - {series: 'oracle_clock_offset_seconds{instance="bad"}', values: -4x30}
       - {series: 'oracle_damaged_history_runs{instance="good"}', values: 0x30}
       - {series: 'oracle_damaged_history_runs{instance="bad"}', values: 1x30}
-      - {series: 'oracle_gateway_conflicts_total{instance="good"}', values: 0x30}
-      - {series: 'oracle_gateway_conflicts_total{instance="bad"}', values: 1x30}
+      - {series: 'oracle_forks{instance="good"}', values: 0x30}
+      - {series: 'oracle_forks{instance="bad"}', values: 1x30}
+      - {series: 'oracle_pair_spare_weight_min_ratio{instance="good"}', values: 0.3x30}
+      - {series: 'oracle_pair_spare_weight_min_ratio{instance="bad"}', values: 0.05x30}
+      - {series: 'oracle_no_price_pairs{instance="good"}', values: 80x30}
+      - {series: 'oracle_no_price_pairs{instance="bad"}', values: 81x30}
+      - {series: 'oracle_feed_closed_pairs{instance="good"}', values: 80x30}
+      - {series: 'oracle_feed_closed_pairs{instance="bad"}', values: 80x30}
+      - {series: 'oracle_not_voting{instance="good"}', values: 0x17 1x2 0x10}
+      - {series: 'oracle_not_voting{instance="bad"}', values: 1x30}
+      - {series: 'oracle_feed_policy_reload_failed{instance="good"}', values: 0x30}
+      - {series: 'oracle_feed_policy_reload_failed{instance="bad"}', values: 1x30}
+      - {series: 'oracle_disk_free_bytes{instance="good"}', values: 6e9x30}
+      - {series: 'oracle_disk_free_bytes{instance="bad"}', values: 5e9x30}
+      - {series: 'oracle_evidence_proofs{instance="good"}', values: 3x30}
+      - {series: 'oracle_evidence_proofs{instance="bad"}', values: 3x10 4x20}
+      - {series: 'oracle_duplicate_key{instance="good"}', values: 0x30}
+      - {series: 'oracle_duplicate_key{instance="bad"}', values: 0x18 1x10}
+      - {series: 'process_open_fds{instance="good", job="oracle"}', values: 700x30}
+      - {series: 'process_open_fds{instance="bad", job="oracle"}', values: 900x30}
+      - {series: 'process_max_fds{instance="good", job="oracle"}', values: 1024x30}
+      - {series: 'process_max_fds{instance="bad", job="oracle"}', values: 1024x30}
+      - {series: 'oracle_needed_weight{instance="bad"}', values: 7x30}
+      - {series: 'oracle_missing_member_weight{instance="bad", member="dave"}', values: 10x30}
+      - {series: 'oracle_missing_member_weight{instance="bad", member="carol"}', values: 10x30}
+      - {series: 'oracle_missing_member_weight{instance="good", member="erin"}', values: 10x30}
+      - {series: 'oracle_feed_quotes{instance="weekend", source="a", state="live"}', values: 0x30}
+      - {series: 'oracle_feed_quotes{instance="weekend", source="a", state="closed"}', values: 80x30}
+    alert_rule_test:
+      - alertname: OracleQuorumLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: critical}
+            exp_annotations:
+              summary: Two thirds of the weight or less has answered this node recently.
+              description: "Needed weight: 7. Missing: carol dave."
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -41,3 +75,11 @@ tests:
           - {labels: '{alertname="OracleClockOffset", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleHistoryDamaged", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleFork", instance="bad"}', value: 1}
+          - {labels: '{alertname="OraclePairMarginLow", instance="bad"}', value: 1}
+          - {labels: '{alertname="OraclePairsUnpriced", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleNotVoting", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleSourcePolicyInvalid", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleDiskSpaceLow", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleOpenFilesHigh", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleEquivocation", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleDuplicateKey", instance="bad"}', value: 1}
