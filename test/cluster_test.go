@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 const (
@@ -46,8 +46,8 @@ func buildAndRun(m *testing.M) error {
 	}
 	defer os.RemoveAll(directory)
 	executable = filepath.Join(directory, "oracle")
-	if output, err := exec.Command("go", "build", "-o", executable, "../cmd/oracle").CombinedOutput(); err != nil {
-		return fmt.Errorf("build the oracle binary: %w\n%s", err, output)
+	if err := testbuild.BuildPrograms(directory, "cmd/oracle"); err != nil {
+		return err
 	}
 	m.Run()
 	return nil

@@ -39,7 +39,7 @@ func (f *fixture) startWithEmptyStore() {
 	rounds, err := store.Open(f.t.TempDir(), store.Options{Genesis: f.builder.Tip.Genesis})
 	require.NoError(f.t, err)
 	isConnected := func(key chain.MemberKey) bool { return f.builder.Tip.Genesis.Committee.FindMember(key) < 2 }
-	server, err := Open(Options{HomeDirectory: f.homeDirectory, Genesis: f.builder.Tip.Genesis, Store: rounds, IsConnected: isConnected, SetApprovals: func(documents []*chain.Committee) {
+	server, err := Open(Options{HomeDirectory: f.homeDirectory, Genesis: f.builder.Tip.Genesis, Store: rounds, IsConnected: isConnected, FindDuplicate: func() string { return "" }, SetApprovals: func(documents []*chain.Committee) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.approved = nil

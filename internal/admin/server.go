@@ -42,6 +42,8 @@ type Options struct {
 	SetApprovals func(documents []*chain.Committee)
 	// IsConnected reports whether key is this node's, or that of a peer that answers.
 	IsConnected func(key chain.MemberKey) bool
+	// FindDuplicate returns Status.DuplicateAddress.
+	FindDuplicate func() string
 }
 
 // Server answers Client.

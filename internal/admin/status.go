@@ -36,6 +36,8 @@ type Status struct {
 	PendingHash     chain.Hash `json:"pending_committee_hash,omitzero"`
 	ActivationRound uint64     `json:"activation_round,omitzero"`
 	Approvals       []Approval `json:"approvals"`
+	// DuplicateAddress is advertised by a second process with this node's key, which the peers have recently seen.
+	DuplicateAddress string `json:"duplicate_address,omitempty"`
 }
 
 // Approval is one document that this node's operator approves.
@@ -97,7 +99,7 @@ func (s *Server) readStatus() (*Status, error) {
 		}
 	}
 	status := &Status{LatestRound: header.Round, Committee: committee, CommitteeHash: committee.Hash(),
-		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound, Approvals: []Approval{}}
+		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound, Approvals: []Approval{}, DuplicateAddress: s.options.FindDuplicate()}
 	transcript, transcriptErr := store.Transcript(header.Round)
 	for _, document := range s.documents {
 		approval := Approval{Hash: document.Hash(), ExpiryRound: document.ExpiryRound}

@@ -16,7 +16,7 @@ func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check a node's configuration, key, disk, clock, sources and peers",
-		Long:  "Check a home directory and its surroundings, whether or not the node is running.\nThe exit status is 1 if a check fails; warnings do not change it.",
+		Long:  "Check a home directory and its surroundings, whether or not the node is running.\nThe exit status is 1 if a check fails, as it does whenever a validator would not be counted. Warnings do not change it.",
 		Args:  cobra.NoArgs,
 	}
 	registerHomeFlag(command, &directory)

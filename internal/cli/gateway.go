@@ -22,6 +22,7 @@ func newGatewayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.Logger, _ = watchReloads(command, loaded)
 			return gateway.Run(command.Context(), loaded, options)
 		},
 	}

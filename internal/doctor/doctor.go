@@ -43,6 +43,8 @@ type examination struct {
 	status *client.Status
 	// committee is the running validator's current one, or the genesis committee.
 	committee *chain.Committee
+	// duplicateAddress is that of a second process with the running validator's key.
+	duplicateAddress string
 }
 
 type check struct {
@@ -65,11 +67,14 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 		adminCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if status, err := admin.NewClient(loaded.Directory).GetStatus(adminCtx); err == nil {
-			e.committee = status.Committee
+			e.committee, e.duplicateAddress = status.Committee, status.DuplicateAddress
 		} else {
 			e.status = nil // Whatever answers on api.listen is not this home's node.
 		}
 		checks = append(checks, check{"key", e.checkKey}, check{"sources", e.checkSources}, check{"peers", e.checkPeers})
+		if e.status != nil {
+			checks = append(checks, check{"releases", e.checkReleases})
+		}
 	}
 	findings := make([]Finding, len(checks))
 	var running sync.WaitGroup
@@ -105,25 +110,6 @@ func (e *examination) describeHome(context.Context) Finding {
 	return newFinding(SeverityOK, "valid %s home of network %s (%s)", e.home.Config.Role, e.home.Genesis.NetworkName, e.home.Genesis.NetworkID())
 }
 
-func (e *examination) hasLaunched() bool { return e.home.Genesis.RoundAt(time.Now().UnixMilli()) > 1 }
-
-func (e *examination) checkNode(context.Context) Finding {
-	switch status := e.status; {
-	case status != nil && status.Stale && e.hasLaunched():
-		return newFinding(SeverityFailure, "running, state %s, but its newest round %d is stale", status.State, status.LatestRound)
-	case status != nil:
-		return newFinding(SeverityOK, "running, state %s, round %d", status.State, status.LatestRound)
-	}
-	for _, configured := range e.home.Config.ListListeners() {
-		listener, err := net.Listen("tcp", configured.Address)
-		if err != nil {
-			return newFinding(SeverityFailure, "not running, and %s is unavailable: %v", configured.Key, err)
-		}
-		_ = listener.Close()
-	}
-	return newFinding(SeverityOK, "not running; its listen addresses are free")
-}
-
 func (e *examination) nameCommittee() string {
 	if e.status == nil {
 		return "the genesis committee"
@@ -134,7 +120,12 @@ func (e *examination) nameCommittee() string {
 func (e *examination) checkKey(context.Context) Finding {
 	publicKey := e.home.Key.PublicKey()
 	index := e.committee.FindMember(publicKey)
-	if index < 0 {
+	switch {
+	case e.duplicateAddress != "":
+		return newFinding(SeverityFailure, "the peers have seen a second process with %s, at %s, in the last 10 minutes", publicKey, e.duplicateAddress)
+	case index < 0 && e.status != nil:
+		return newFinding(SeverityFailure, "%s is not in the current committee, so this node is not counted", publicKey)
+	case index < 0:
 		return newFinding(SeverityWarning, "%s is not in %s", publicKey, e.nameCommittee())
 	}
 	member := e.committee.Members[index]

@@ -54,8 +54,8 @@ func TestChecksReportEachFault(t *testing.T) {
 	require.NoError(t, err)
 	defer otherListener.Close()
 	member := examineHome(t, nodes[0].HomeDirectory)
-	require.Regexp(t, "^FAIL not running, and peer.listen is unavailable", member["node"])
 	require.Regexp(t, `^FAIL (source \S+ is failed \(HTTP status 404\); ){3}1 of 1 pairs have no price: BTC-USD`, member["sources"])
+	require.Regexp(t, "^FAIL not running or not answering, and peer.listen is unavailable", member["node"])
 	require.Regexp(t, "^warn 1 of 4 members .* validator-1: .*refused", member["peers"])
 	require.Regexp(t, "^ok member validator-0", member["key"])
 	require.Contains(t, member["disk"], "a synced write takes")
@@ -65,6 +65,7 @@ func TestChecksReportEachFault(t *testing.T) {
 	require.Regexp(t, "^warn .* is not in the genesis committee", standby["key"])
 	require.Regexp(t, "^warn .* is missing", standby["disk"])
 	require.Regexp(t, "^FAIL .* has no", standby["sources"])
+	require.Regexp(t, "^FAIL not running, although the network has launched", standby["node"])
 	require.NoDirExists(t, nodes[4].DataDirectory)
 
 	require.Regexp(t, "^FAIL 0 of 5 upstreams", examineHome(t, nodes[5].HomeDirectory)["upstreams"])

@@ -64,15 +64,16 @@ func (e *examination) collectAddresses() map[chain.MemberKey]chain.AddressRecord
 	return addresses
 }
 
-// checkPeers only opens TCP connections: a handshake with the node's key would replace the
-// running node's own connections.
+// checkPeers only opens TCP connections: the peers would take a handshake with the node's key for a
+// duplicate. An open port proves little, so a running node's status decides.
 func (e *examination) checkPeers(ctx context.Context) Finding {
 	members, addresses := e.committee.Members, e.collectAddresses()
 	errs := runProbes(len(members), func(index int) error {
 		member := members[index]
 		record, isKnown := addresses[member.PublicKey]
+		isSelf := member.PublicKey == e.home.Key.PublicKey()
 		switch {
-		case member.PublicKey == e.home.Key.PublicKey() && e.status == nil:
+		case isSelf && e.status == nil, !isSelf && e.status != nil && !slices.Contains(e.status.MissingMembers, member.Name):
 			return nil
 		case !isKnown:
 			return fmt.Errorf("%s: no address is known", member.Name)
@@ -81,20 +82,26 @@ func (e *examination) checkPeers(ctx context.Context) Finding {
 		if err != nil {
 			return fmt.Errorf("%s: %w", member.Name, err)
 		}
-		return conn.Close()
+		_ = conn.Close()
+		if !isSelf && e.status != nil {
+			return fmt.Errorf("%s: %s is open, but the member does not answer there", member.Name, record.Address)
+		}
+		return nil
 	})
 	failureCount, failures := summarizeFailures(errs)
-	severity, connected := SeverityOK, ""
+	severity := SeverityOK
 	if failureCount > 0 {
 		severity = SeverityWarning
 	}
-	if e.status != nil {
-		connected = fmt.Sprintf(", connected weight is %d of %d", e.status.ConnectedWeight, e.committee.TotalWeight())
-		if !e.committee.IsQuorum(e.status.ConnectedWeight) && e.hasLaunched() {
-			severity, connected = SeverityFailure, connected+", which is no quorum"
-		}
+	status := e.status
+	if status == nil {
+		return newFinding(severity, "%d of %d members of %s are reachable%s", len(members)-failureCount, len(members), e.nameCommittee(), failures)
 	}
-	return newFinding(severity, "%d of %d members of %s are reachable%s%s", len(members)-failureCount, len(members), e.nameCommittee(), connected, failures)
+	if status.NeededWeight > 0 && e.hasLaunched() {
+		severity = SeverityFailure
+	}
+	return newFinding(severity, "%d of %d members of %s answer, connected weight is %d of %d%s%s", len(members)-len(status.MissingMembers), len(members),
+		e.nameCommittee(), status.ConnectedWeight, status.TotalWeight, describeMissingMembers(status), failures)
 }
 
 func (e *examination) checkUpstreams(ctx context.Context) Finding {

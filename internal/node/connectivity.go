@@ -78,7 +78,7 @@ func (m *peerMonitor) isConnected(key chain.MemberKey) bool {
 }
 
 func (m *peerMonitor) describeNode() api.Description {
-	description := api.Description{Release: version.GetRelease(), PublicKey: m.self, Peers: map[chain.MemberKey]api.Peer{}}
+	description := api.Description{Release: version.GetRelease(), ProtocolVersion: p2p.ProtocolVersion, PublicKey: m.self, Peers: map[chain.MemberKey]api.Peer{}}
 	for key, status := range m.network.GetPeers() {
 		description.Peers[key] = api.Peer{
 			IsConnected: status.IsAnswering, LastAnswerMs: max(0, status.LastAnswerAt.UnixMilli()), Release: status.Release, RefusedVersion: status.RefusedVersion,

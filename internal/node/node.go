@@ -117,7 +117,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	registry.MustRegister(&stateCollector{monitor}, telemetry.NewStoreCollector(d.store, d.options.Now))
 	adminServer, err := admin.Open(admin.Options{
 		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
-		IsConnected:  monitor.isConnected,
+		IsConnected: monitor.isConnected, FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },
 		SetApprovals: func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 	})
 	if err != nil {
@@ -128,6 +128,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		"peer", listeners.peer.Addr(), "api", listeners.api.Addr(), "metrics", listeners.metrics.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.feed.Run(ctx); return nil })
+	group.Go(func() error { d.reloadFeed(ctx); return nil })
 	group.Go(func() error { monitor.run(ctx); return nil })
 	group.Go(func() error { repairer.run(ctx, d.network); return nil })
 	group.Go(func() error { return d.syncer.members.serve(ctx, d.store, d.network) })
@@ -141,6 +142,17 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	}
 	d.logger.Info("validator stopped", "latest_round", d.store.LatestHeader().Round)
 	return nil
+}
+
+func (d *driver) reloadFeed(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.options.Reloads:
+			_ = d.feed.Reload() // The feed logs the outcome, and keeps its policy after an error.
+		}
+	}
 }
 
 func (d *driver) startNetwork(h *home.Home, listener net.Listener, handler p2p.Handler) (*p2p.Network, error) {

@@ -224,14 +224,14 @@ func TestMetricsDescribeTheRound(t *testing.T) {
 	withheld := chain.NewBitmap(4)
 	withheld.Set(0)
 	round, _ := f.builder.Extend(chaintest.Options{Round: 3, Withheld: withheld})
-	f.machine.update(func() { f.machine.status.ConnectedWeight = 4 })
 	f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: round}}, Events: []replica.Event{
 		{Kind: replica.EventFreeze, Height: 2, Round: 3, Detail: "grace"}, {Kind: replica.EventNullification, Height: 1, Round: 3},
 	}})
 	for _, line := range []string{
 		"oracle_latest_round 3", "oracle_rounds_skipped_total 2", "oracle_own_reveal_counted 0", `oracle_member_rounds_total{result="reveal_missed"} 1`,
-		`oracle_freezes_total{block="price",reason="grace"} 1`, `oracle_failed_views_total{block="seal"} 1`, "oracle_quorum_margin_ratio 0.25",
-		`oracle_round_phase_seconds_count{block="price",step="published"} 1`, "oracle_p2p_connected_members 1",
+		`oracle_freezes_total{block="price",reason="grace"} 1`, `oracle_failed_views_total{block="seal"} 1`, "oracle_quorum_margin_ratio -0.25",
+		`oracle_round_phase_seconds_count{block="price",step="published"} 1`, "oracle_p2p_connected_members 1", "oracle_needed_weight 1",
+		"oracle_pair_spare_weight_min_ratio 0", "oracle_evidence_proofs 0",
 	} {
 		f.waitForMetric(line)
 	}

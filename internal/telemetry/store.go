@@ -22,6 +22,7 @@ func NewStoreCollector(rounds *store.Store, now func() time.Time) prometheus.Col
 		metrics <- prometheus.MustNewConstMetric(damagedRunsDescription, prometheus.GaugeValue, float64(len(rounds.DamagedHeights())))
 		metrics <- prometheus.MustNewConstMetric(latestRoundDescription, prometheus.GaugeValue, float64(header.Round))
 		metrics <- prometheus.MustNewConstMetric(forksDescription, prometheus.GaugeValue, float64(len(rounds.Forks())))
+		collectHealth(rounds, metrics)
 		if header.Round > 0 {
 			metrics <- prometheus.MustNewConstMetric(roundAgeDescription, prometheus.GaugeValue, now().Sub(time.UnixMilli(header.TimestampMs)).Seconds())
 		}

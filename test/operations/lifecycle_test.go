@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
@@ -37,7 +38,7 @@ func (n *network) launchMembers(members ...*operator) {
 		require.Contains(t, output, n.genesis.NetworkID().String())
 		member.editConfig()
 	}
-	require.Regexp(t, `(?s)ok +node +not running.*ok +sources.*warn +peers +1 of 4`, members[0].runBlock("Launch", 2))
+	members[0].waitForDoctorFailure(`(?s)FAIL +node +not running, although.*ok +sources.*warn +peers +1 of 4`)
 	for _, member := range members {
 		member.startNode()
 	}
@@ -49,12 +50,14 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	alice, bob, carol, dave := n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave")
 	n.launchMembers(alice, bob, carol, dave)
 	firstRound := bob.waitForFullRound(n.genesis.Committee.Hash())
-	require.Regexp(t, `(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4`, bob.runBlock("Launch", 2))
+	bob.waitForDoctorSuccess(`(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4.*ok +releases +\S+ has weight 40`)
+	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +\d+.*No members abstain`, bob.runBlock("Choose vendors", 0))
 	require.Contains(t, bob.runBlock("Upgrade", 0), "protocol 2")
 
 	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")
 	erin := n.newOperator("erin")
 	erin.joinNetwork(bob)
+	erin.waitForDoctorFailure(`FAIL +key .* is not in the current committee`)
 	hash := bob.proposeChange("Join", 1)
 	bob.collectApprovals(hash, alice, bob)
 	alice.stopNode()
@@ -107,34 +110,32 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	erin.expectFailure(getBlock(t, "Join", "sh", 0), "initialized only once")
 	erin.startNode()
 	erin.waitForFullRound(hash)
-	// doctor reads the learned addresses from a file that the node saves after a delay.
-	erin.waitForScriptOutput(getBlock(t, "Launch", "sh", 2), `ok +peers +4 of 4 members of the current committee`)
+	erin.waitForDoctorSuccess(`ok +peers +4 of 4 members of the current committee`)
 
 	t.Log("Run a gateway, which follows all four handovers from genesis.")
-	gateway := n.newOperator("gateway")
-	gateway.environment = append(gateway.environment, "UPSTREAM_URL=http://"+bob.apiAddress)
-	bob.sendFile(home.GenesisFileName, gateway, "")
-	gateway.runBlock("Run a gateway", 0)
-	gateway.editConfig()
-	gateway.startScript(getBlock(t, "Run a gateway", "sh", 1))
+	gateway := n.createGateway(bob)
 	gateway.waitForFullRound(hash)
-	require.Regexp(t, `ok +upstreams +1 of 1`, gateway.runBlock("Launch", 2))
+	gateway.waitForDoctorSuccess(`ok +upstreams +1 of 1`)
 	_, err := gateway.newClient().GetPrice(t.Context(), "ETH-USD")
 	require.ErrorIs(t, err, client.ErrDelisted)
 	delisted, err := gateway.newClient().GetPriceAt(t.Context(), "ETH-USD", firstRound.Header.Round)
 	require.NoError(t, err)
 	require.Equal(t, firstRound.WireRound().Results[1].Price.Value(), delisted.Value)
 
+	bob.waitForScriptOutput(`oracle committee status --home "$ORACLE_HOME"`, `(?s) activated\n.* active\n`)
+
+	erin.stopNode()
+	bob.waitForMetric(`oracle_missing_member_weight\{member="erin"\} 10`)
 	checkAlertMetrics(t, bob.fetchMetrics()+gateway.fetchMetrics())
 }
 
-// checkAlertMetrics checks that the nodes export every metric and label value that the alert rules and the manual name.
+// checkAlertMetrics checks that the nodes export every metric and label value that the alert rules, the dashboard and the manual name.
 func checkAlertMetrics(t *testing.T, exported string) {
-	text := readFile(t, repositoryRoot, "deploy/alerts.yml") + readFile(t, repositoryRoot, "docs/operations.md")
-	selectors := regexp.MustCompile(`(oracle_\w+)(?:\{(\w+)!?=("\w+")\})?`).FindAllStringSubmatch(text, -1)
+	text := readFile(t, repositoryRoot, "deploy/alerts.yml") + readFile(t, repositoryRoot, "deploy/grafana.json") + readFile(t, repositoryRoot, "docs/operations.md")
+	selectors := regexp.MustCompile(`((?:oracle|process)_\w+)(?:\{(\w+)!?=("\w+")\})?`).FindAllStringSubmatch(text, -1)
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
-		require.Contains(t, exported, "# TYPE "+selector[1]+" ")
+		assert.True(t, strings.Contains(exported, "# TYPE "+strings.TrimSuffix(selector[1], "_bucket")+" "), selector[1])
 		if selector[2] != "" {
 			require.Regexp(t, selector[1]+`\{[^}]*`+selector[2]+"="+selector[3], exported)
 		}
@@ -154,6 +155,8 @@ func TestLaunchCommandsReportMistakes(t *testing.T) {
 	writeFile(t, filepath.Join(alice.directory, "network.toml"), getBlock(t, "Launch", "toml", 0))
 	require.Contains(t, alice.runScript("oracle genesis assemble --help"), getBlock(t, "Launch", "toml", 0))
 	alice.runBlock("Launch", 1)
+	alice.editConfig()
+	alice.waitForDoctorSuccess(`ok +node +not running; its listen addresses are free`)
 	alice.expectFailure(getBlock(t, "Launch", "sh", 1), "genesis.json: file already exists")
 	alice.expectFailure("oracle genesis verify genesis.json --network-id "+strings.Repeat("0", 64), "expected 0000")
 	alice.expectFailure("oracle genesis verfy genesis.json", `unknown command "verfy"`)

@@ -1,7 +1,8 @@
-// Package operations_test runs the commands of docs/operations.md with the real binary.
+// Package operations_test runs the commands of docs/operations.md and docs/recovery.md with the real binary.
 package operations_test
 
 import (
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 const (
@@ -29,10 +31,10 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(directory)
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", directory, repositoryRoot+"/cmd/oracle").CombinedOutput(); err != nil {
-		log.Panicf("build the binary: %v\n%s", err, output)
+	if err := testbuild.BuildPrograms(directory, "cmd/oracle"); err != nil {
+		log.Panic(err)
 	}
-	if err := os.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH")); err != nil {
+	if err := errors.Join(os.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH")), os.Setenv("XDG_STATE_HOME", directory)); err != nil {
 		log.Panic(err)
 	}
 	m.Run()
@@ -51,7 +53,8 @@ func writeFile(t *testing.T, path, content string) {
 
 // getBlock returns the code block with the given language and index under a heading of the manual.
 func getBlock(t *testing.T, heading, language string, index int) string {
-	_, section, _ := strings.Cut(readFile(t, repositoryRoot, "docs/operations.md"), "\n## "+heading+"\n")
+	manual := readFile(t, repositoryRoot, "docs/operations.md") + "\n## " + readFile(t, repositoryRoot, "docs/recovery.md")
+	_, section, _ := strings.Cut(manual, "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)\n```").FindAllStringSubmatch(section, -1)
 	require.Greater(t, len(blocks), index, "%s blocks under %q", language, heading)
@@ -101,6 +104,15 @@ func (s *shell) waitForScriptOutput(script, pattern string) {
 	waitUntil(s.t, func(collect *assert.CollectT) {
 		output, err := s.tryScript(script)
 		require.NoError(collect, err, output)
+		require.Regexp(collect, pattern, output)
+	})
+}
+
+func (s *shell) waitForFailure(script, pattern string) {
+	s.t.Helper()
+	waitUntil(s.t, func(collect *assert.CollectT) {
+		output, err := s.tryScript(script)
+		require.Error(collect, err, output)
 		require.Regexp(collect, pattern, output)
 	})
 }

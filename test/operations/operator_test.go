@@ -55,6 +55,7 @@ type operator struct {
 	network                                 *network
 	name, homeDirectory                     string
 	peerAddress, apiAddress, metricsAddress string
+	logFile                                 string
 	process                                 *devnet.Process
 }
 
@@ -62,7 +63,7 @@ func (n *network) newOperator(name string) *operator {
 	o := &operator{shell: shell{t: n.t, directory: n.t.TempDir()}, network: n, name: name,
 		peerAddress: n.takeAddress(), apiAddress: n.takeAddress(), metricsAddress: n.takeAddress()}
 	o.homeDirectory = filepath.Join(o.directory, "home")
-	o.environment = []string{"ORACLE_HOME=" + o.homeDirectory, "NAME=" + name, "ADDRESS=" + o.peerAddress}
+	o.environment = []string{"ORACLE_HOME=" + o.homeDirectory, "NAME=" + name, "ADDRESS=" + o.peerAddress, "NODE_URL=http://" + o.apiAddress}
 	return o
 }
 
@@ -83,7 +84,39 @@ func (o *operator) editConfig() {
 	require.NoError(o.t, home.WriteConfig(o.homeDirectory, config))
 }
 
-func (o *operator) startNode() { o.process, _ = o.startScript(getBlock(o.t, "Launch", "sh", 3)) }
+func (o *operator) startNode() {
+	o.process, o.logFile = o.startScript(getBlock(o.t, "Launch", "sh", 3))
+}
+
+// createGateway follows "Run a gateway".
+func (n *network) createGateway(upstream *operator) *operator {
+	gateway := n.newOperator("gateway")
+	gateway.environment = append(gateway.environment, "UPSTREAM_URL=http://"+upstream.apiAddress)
+	upstream.sendFile(home.GenesisFileName, gateway, "")
+	gateway.runBlock("Run a gateway", 0)
+	gateway.editConfig()
+	gateway.startGateway()
+	return gateway
+}
+
+func (o *operator) startGateway() {
+	o.process, o.logFile = o.startScript(getBlock(o.t, "Run a gateway", "sh", 1))
+}
+
+func (o *operator) waitForDoctorSuccess(pattern string) {
+	o.t.Helper()
+	o.waitForScriptOutput(getBlock(o.t, "Launch", "sh", 2), pattern)
+}
+
+func (o *operator) waitForDoctorFailure(pattern string) {
+	o.t.Helper()
+	o.waitForFailure(getBlock(o.t, "Launch", "sh", 2), pattern)
+}
+
+func (o *operator) waitForMetric(pattern string) {
+	o.t.Helper()
+	waitUntil(o.t, func(collect *assert.CollectT) { require.Regexp(collect, "(?m)^"+pattern+"$", o.fetchMetrics()) })
+}
 
 func (o *operator) stopNode() {
 	require.NoError(o.t, o.process.Signal(syscall.SIGTERM))

@@ -1,0 +1,92 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/internal/p2p"
+)
+
+func (e *examination) hasLaunched() bool { return e.home.Genesis.RoundAt(time.Now().UnixMilli()) > 1 }
+
+// checkNode reports the most specific reason why the node is not doing its job.
+func (e *examination) checkNode(context.Context) Finding {
+	status := e.status
+	if status == nil {
+		return e.checkStoppedNode()
+	}
+	summary := fmt.Sprintf("running, state %s, round %d", status.State, status.LatestRound)
+	switch {
+	case status.ForkRound != 0:
+		return newFinding(SeverityFailure, "%s; it holds proof of a FORK at round %d: see /v1/forks and \"Fork alarm\" in docs/recovery.md", summary, status.ForkRound)
+	case !e.hasLaunched():
+	case status.MemberName != "" && status.WaitReason != "":
+		return newFinding(SeverityFailure, "%s; it does not vote: %s", summary, status.WaitReason)
+	case status.Stale && status.NeededWeight > 0:
+		return newFinding(SeverityFailure, "%s, which is stale%s", summary, describeMissingMembers(status))
+	case status.Stale:
+		return newFinding(SeverityFailure, "%s, which is stale", summary)
+	case status.Counted != nil && !*status.Counted:
+		return newFinding(SeverityFailure, "%s, in which its report was not counted", summary)
+	}
+	return newFinding(SeverityOK, "%s", summary)
+}
+
+func (e *examination) checkStoppedNode() Finding {
+	for _, configured := range e.home.Config.ListListeners() {
+		listener, err := net.Listen("tcp", configured.Address)
+		if err != nil {
+			return newFinding(SeverityFailure, "not running or not answering, and %s is unavailable: %v", configured.Key, err)
+		}
+		_ = listener.Close()
+	}
+	if e.hasLaunched() {
+		return newFinding(SeverityFailure, "not running, although the network has launched; its listen addresses are free")
+	}
+	return newFinding(SeverityOK, "not running; its listen addresses are free")
+}
+
+// describeMissingMembers returns a suffix that names all of them.
+func describeMissingMembers(status *schema.Status) (suffix string) {
+	if status.NeededWeight > 0 {
+		suffix = fmt.Sprintf("; a quorum needs weight %d more", status.NeededWeight)
+	}
+	if len(status.MissingMembers) > 0 {
+		suffix += "; missing: " + strings.Join(status.MissingMembers, ", ")
+	}
+	return suffix
+}
+
+// checkReleases shows the progress of an upgrade.
+func (e *examination) checkReleases(context.Context) Finding {
+	weights, names := map[string]uint64{}, map[string][]string{}
+	var refusedWeight uint64
+	for _, member := range e.status.Members {
+		release := member.Release
+		if member.RefusedVersion != 0 {
+			release, refusedWeight = fmt.Sprintf("protocol %d (refused)", member.RefusedVersion), refusedWeight+member.Weight
+		} else if member.Connection == schema.ConnectionDisconnected {
+			continue
+		}
+		weights[release], names[release] = weights[release]+member.Weight, append(names[release], member.Name)
+	}
+	var parts []string
+	for _, release := range slices.Sorted(maps.Keys(weights)) {
+		part := fmt.Sprintf("%s has weight %d", release, weights[release])
+		// The members of the majority's release are all the others.
+		if 2*weights[release] <= e.status.TotalWeight {
+			part += " (" + strings.Join(names[release], ", ") + ")"
+		}
+		parts = append(parts, part)
+	}
+	if refusedWeight == 0 {
+		return newFinding(SeverityOK, "%s", strings.Join(parts, "; "))
+	}
+	return newFinding(SeverityWarning, "%s; protocol %d runs on weight %d, and needs %d", strings.Join(parts, "; "), p2p.ProtocolVersion, e.status.ConnectedWeight, e.status.QuorumWeight)
+}
