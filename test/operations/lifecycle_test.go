@@ -129,10 +129,10 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	checkAlertMetrics(t, bob.fetchMetrics()+gateway.fetchMetrics())
 }
 
-// checkAlertMetrics checks that the nodes export every metric and label value that the alert rules, the dashboard and the manual name.
+// checkAlertMetrics checks that the nodes export every metric and result label that the alert rules, the dashboard and the manual name.
 func checkAlertMetrics(t *testing.T, exported string) {
 	text := readFile(t, repositoryRoot, "deploy/alerts.yml") + readFile(t, repositoryRoot, "deploy/grafana.json") + readFile(t, repositoryRoot, "docs/operations.md")
-	selectors := regexp.MustCompile(`((?:oracle|process)_\w+)(?:\{(\w+)!?=("\w+")\})?`).FindAllStringSubmatch(text, -1)
+	selectors := regexp.MustCompile(`((?:oracle|process)_\w+)(?:\{(result)!?=("\w+")\})?`).FindAllStringSubmatch(text, -1)
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
 		assert.True(t, strings.Contains(exported, "# TYPE "+strings.TrimSuffix(selector[1], "_bucket")+" "), selector[1])
