@@ -51,6 +51,7 @@ func newMetrics(registry prometheus.Registerer, genesis *chain.Genesis, rounds *
 		}),
 	}
 	m.ownRevealCounted.Set(1)
+	m.drops.WithLabelValues(wire.DropMalformed)
 	for _, result := range []string{resultCounted, resultUnsealed, resultUnrevealed} {
 		m.ownRounds.WithLabelValues(result)
 	}

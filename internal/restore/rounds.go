@@ -58,7 +58,7 @@ func fetchRoundsFrom(ctx context.Context, genesis *chain.Genesis, rounds *store.
 func storeBatch(ctx context.Context, source *client.Client, rounds *store.Store, snapshots []*client.Snapshot) error {
 	batch := make([]*chain.Round, len(snapshots))
 	for index, snapshot := range snapshots {
-		batch[index] = snapshot.Round
+		batch[index] = snapshot.WireRound()
 		for _, hash := range store.ListCommitteeHashes(&snapshot.Header) {
 			if _, err := rounds.Committee(hash); err == nil {
 				continue

@@ -126,7 +126,10 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 
 	erin.stopNode()
 	bob.waitForMetric(`oracle_missing_member_weight\{member="erin"\} 10`)
-	checkAlertMetrics(t, bob.fetchMetrics()+gateway.fetchMetrics())
+	validatorMetrics := bob.fetchMetrics()
+	bob.stopNode()
+	gateway.waitForMetric("oracle_gateway_upstream_errors_total.*")
+	checkAlertMetrics(t, validatorMetrics+gateway.fetchMetrics())
 }
 
 // checkAlertMetrics checks that the nodes export every metric and result label that the alert rules, the dashboard and the manual name.
