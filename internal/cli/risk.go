@@ -47,7 +47,7 @@ func fetchRisk(ctx context.Context, oracle *client.Client, from, to uint64) (*ri
 	var rounds []risk.Round
 	for index, transcript := range transcripts {
 		if transcript != nil {
-			rounds = append(rounds, risk.Round{Number: headers[index].Round, Results: snapshots[index].Results, Reveals: transcript.Reveals})
+			rounds = append(rounds, risk.Round{Number: headers[index].Round, Results: snapshots[index].WireRound().Results, Reveals: transcript.Reveals})
 		}
 	}
 	if len(rounds) == 0 {

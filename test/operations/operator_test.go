@@ -169,9 +169,13 @@ func (o *operator) joinNetwork(member *operator) {
 }
 
 // proposeChange runs a block that writes a proposal, and returns the proposal's hash.
-func (o *operator) proposeChange(heading string, index int) (hash chain.Hash) {
+func (o *operator) proposeChange(heading string, index int) chain.Hash {
+	return o.runProposal(getBlock(o.t, heading, "sh", index))
+}
+
+func (o *operator) runProposal(script string) (hash chain.Hash) {
 	o.runScript("rm -f proposal.json")
-	match := regexp.MustCompile(`Hash: +(\w+)`).FindStringSubmatch(o.runBlock(heading, index))
+	match := regexp.MustCompile(`Hash: +(\w+)`).FindStringSubmatch(o.runScript(script))
 	require.NoError(o.t, hash.UnmarshalText([]byte(match[1])))
 	return hash
 }

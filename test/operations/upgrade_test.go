@@ -1,0 +1,129 @@
+package operations_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/wal"
+)
+
+var previousBinary = flag.String("previous-binary", "", "absolute path of an oracle binary of peer protocol 1, for TestUpgradeFromProtocol1")
+
+// oldNetwork is a devnet of the previous release. Its gateway, market and homes stay as that release made them.
+type oldNetwork struct {
+	*shell
+	manifest *devnet.Manifest
+	// logFile holds the rounds that the previous release's client has verified.
+	logFile string
+}
+
+func startOldNetwork(t *testing.T) *oldNetwork {
+	n := &oldNetwork{shell: &shell{t: t, directory: t.TempDir(), environment: []string{"PREVIOUS=" + *previousBinary}}}
+	_, n.logFile = n.startScript(`exec "$PREVIOUS" devnet --validators 4 --period 1s --dir devnet`)
+	waitForOutput(t, n.logFile, `(?s)4/4 members.*4/4 members`)
+	var err error
+	n.manifest, err = devnet.ReadManifest(filepath.Join(n.directory, "devnet"))
+	require.NoError(t, err)
+	return n
+}
+
+// killAfterLogWrites kills all validators once the first has written its log writeCount times in a round.
+func (n *oldNetwork) killAfterLogWrites(writeCount int) {
+	time.Sleep(time.Duration(n.manifest.PeriodMs*3/2-(time.Now().UnixMilli()-n.manifest.GenesisTimeMs)%n.manifest.PeriodMs) * time.Millisecond)
+	path := filepath.Join(n.manifest.Nodes[0].DataDirectory, "wal", "watermark")
+	for previous, deadline := []byte(nil), time.Now().Add(waitTimeout); writeCount >= 0; time.Sleep(20 * time.Microsecond) {
+		current, err := os.ReadFile(path)
+		require.NoError(n.t, err)
+		require.True(n.t, time.Now().Before(deadline), "the log is not written")
+		if !bytes.Equal(current, previous) {
+			previous, writeCount = current, writeCount-1
+		}
+	}
+	for _, node := range n.manifest.Nodes[:4] {
+		require.NoError(n.t, syscall.Kill(node.PID, syscall.SIGKILL))
+	}
+	waitForOutput(n.t, n.logFile, `(?s)(exited.*){4}`)
+}
+
+func (n *oldNetwork) countLoggedVotes() (voteCount int) {
+	for _, node := range n.manifest.Nodes[:4] {
+		log, recovery, err := wal.Open(node.DataDirectory)
+		require.NoError(n.t, err)
+		require.NoError(n.t, log.Close())
+		for _, encoded := range recovery.Records {
+			record := new(wire.Record)
+			require.NoError(n.t, proto.Unmarshal(encoded, record))
+			if record.GetVote() != nil {
+				voteCount++
+			}
+		}
+	}
+	return voteCount
+}
+
+func (n *oldNetwork) startValidator(binary string, id int) *devnet.Process {
+	process, _ := n.startScript(fmt.Sprintf(`exec %s node --home devnet/validator-%d`, binary, id))
+	return process
+}
+
+// waitForNewRound waits until the old client has verified, through the old gateway, a round that is sampled from now on.
+func (n *oldNetwork) waitForNewRound(countedCount int) {
+	n.t.Helper()
+	offset := len(readFile(n.t, n.logFile))
+	waitUntil(n.t, func(collect *assert.CollectT) {
+		require.Regexp(collect, fmt.Sprintf(`(?s)verified.*verified: BTC-USD [\d.]+, \d+/400 pairs priced, %d/4 members`, countedCount), readFile(collect, n.logFile)[offset:])
+	})
+}
+
+func TestUpgradeFromProtocol1(t *testing.T) {
+	if *previousBinary == "" {
+		t.Skip("it needs -previous-binary")
+	}
+	// A round writes the commit, then the votes of each of its two heights, and then resets the log.
+	for writeCount := 1; writeCount <= 5; writeCount++ {
+		t.Run(fmt.Sprint("log_writes=", writeCount), func(t *testing.T) {
+			t.Parallel()
+			n := startOldNetwork(t)
+			n.killAfterLogWrites(writeCount)
+			t.Logf("the logs hold %d votes of the round in progress", n.countLoggedVotes())
+
+			old := []*devnet.Process{n.startValidator(`"$PREVIOUS"`, 2), n.startValidator(`"$PREVIOUS"`, 3)}
+			n.startValidator("oracle", 0)
+			n.startValidator("oracle", 1)
+			const doctorScript = "oracle doctor --home devnet/validator-0"
+			n.waitForFailure(doctorScript, `protocol 1 \(refused\) has weight 2 \(validator-2, validator-3\).*protocol 2 runs on weight 2, and needs 3`)
+			for index, process := range old {
+				require.NoError(t, process.Signal(syscall.SIGKILL))
+				<-process.Done()
+				n.startValidator("oracle", 2+index)
+				n.waitForNewRound(3 + index)
+			}
+			n.waitForScriptOutput(doctorScript, `ok +releases +\S+ has weight 4\n`)
+
+			genesis, err := client.LoadGenesis(n.manifest.GenesisFile)
+			require.NoError(t, err)
+			for _, node := range n.manifest.Nodes[:4] {
+				reader, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{node.APIURL}})
+				require.NoError(t, err)
+				evidence, err := reader.GetEvidence(t.Context())
+				require.NoError(t, err)
+				require.Empty(t, evidence)
+				require.NoError(t, reader.Close())
+				n.runScript(`"$PREVIOUS" price BTC-USD --genesis devnet/genesis.json --checkpoint checkpoint.json --url ` + node.APIURL)
+			}
+		})
+	}
+}
