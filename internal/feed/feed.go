@@ -151,7 +151,9 @@ func (f *Feed) ExpectSample(at time.Time) {
 func (f *Feed) rescheduleSources() {
 	now := time.Now()
 	for _, polled := range f.sources {
-		if polled.client == nil && f.schedule.findNextPoll(&polled.history, now).Before(polled.dueAt) {
+		if polled.client != nil {
+			polled.client.ExpectSample(f.schedule.expectedAt)
+		} else if f.schedule.findNextPoll(&polled.history, now).Before(polled.dueAt) {
 			select {
 			case polled.reschedule <- struct{}{}:
 			default:

@@ -56,6 +56,7 @@ type Client struct {
 	handler     Handler
 	httpClient  *http.Client
 	dialLimiter *rate.Limiter
+	pacer       pacer
 
 	messageCount, connectCount atomic.Uint64
 	dropCounts                 map[Reason]*atomic.Uint64
@@ -97,11 +98,12 @@ func New(config Config, handler Handler) (*Client, error) {
 		return nil, fmt.Errorf("message limits are %d bytes and %d per second, expected positive numbers", config.MaxMessageBytes, config.MaxMessageRate)
 	}
 	c := &Client{
-		config: config, protocol: selected, handler: handler, httpClient: newHTTPClient(config.Transport),
+		config: config, protocol: selected, handler: handler,
 		dialLimiter:    rate.NewLimiter(rate.Every(selected.dialInterval), dialBurst),
 		dropCounts:     map[Reason]*atomic.Uint64{},
 		symbolsChanged: newSignal(), connections: map[*connection]bool{},
 	}
+	c.httpClient = newHTTPClient(config.Transport, &c.pacer)
 	for _, reason := range DropReasons {
 		c.dropCounts[reason] = new(atomic.Uint64)
 	}
@@ -116,6 +118,9 @@ func (c *Client) SetSymbols(symbols []string) {
 	c.symbols = slices.Clone(symbols)
 	c.symbolsChanged.notify()
 }
+
+// ExpectSample announces when the quotes are next used. Until shortly before, they may be 50 ms behind the socket.
+func (c *Client) ExpectSample(at time.Time) { c.pacer.sampleAt.Store(&at) }
 
 // Run connects and reconnects until ctx ends. It may be called once.
 func (c *Client) Run(ctx context.Context) {

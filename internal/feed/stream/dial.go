@@ -20,9 +20,9 @@ const (
 )
 
 // newHTTPClient returns a client that follows no redirect.
-func newHTTPClient(transport http.RoundTripper) *http.Client {
+func newHTTPClient(transport http.RoundTripper, reads *pacer) *http.Client {
 	if transport == nil {
-		transport = &http.Transport{Proxy: http.ProxyFromEnvironment, MaxResponseHeaderBytes: maxHeaderBytes, DisableKeepAlives: true}
+		transport = &http.Transport{DialContext: reads.dial, Proxy: http.ProxyFromEnvironment, MaxResponseHeaderBytes: maxHeaderBytes, DisableKeepAlives: true}
 	}
 	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
