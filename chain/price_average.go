@@ -110,7 +110,7 @@ func (a *Averager) addGap(fromMs, toMs int64, reason GapReason) {
 	case last >= 0 && gaps[last].Reason == reason && gaps[last].ToMs == gap.FromMs:
 		gaps[last].ToMs = gap.ToMs
 	default:
-		a.average.Gaps = append(gaps, gap)
+		a.average.Gaps = append(a.average.Gaps, gap)
 	}
 }
 

@@ -120,7 +120,7 @@ func BenchmarkViewReads(b *testing.B) {
 				b.RunParallel(func(pb *testing.PB) {
 					for index := uint16(0); pb.Next(); index++ {
 						if price, err := view.GetPrice(queries[index].pair); err != nil || price.Value != queries[index].expected {
-							b.Errorf("%s is %v with error %v, expected %s", queries[index].pair, price, err, queries[index].expected)
+							b.Errorf("%s has another price or the error %v, expected %s", queries[index].pair, err, queries[index].expected)
 							return
 						}
 					}

@@ -27,7 +27,7 @@ func newBranch(rounds ...uint64) *apitest.Network {
 }
 
 // requireFork checks that err holds a proof that anyone can verify.
-func requireFork(t *testing.T, network *apitest.Network, err error) *client.ForkError {
+func requireFork(t *testing.T, network *apitest.Network, err error) client.ForkError {
 	t.Helper()
 	var fork *client.ForkError
 	require.ErrorAs(t, err, &fork)
@@ -36,7 +36,7 @@ func requireFork(t *testing.T, network *apitest.Network, err error) *client.Fork
 	for _, header := range []chain.CertifiedHeader{fork.Trusted, fork.Conflicting} {
 		require.NoError(t, header.Verify(network.Genesis.NetworkID(), network.Committees[header.CommitteeHash], &header.Certificate))
 	}
-	return fork
+	return *fork
 }
 
 func TestCheckpointDetectsEveryOtherBranch(t *testing.T) {

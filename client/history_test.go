@@ -31,13 +31,13 @@ func newHistory() *apitest.Network {
 	return network
 }
 
-func getTime(offsetMs time.Duration) time.Time { return genesisTime.Add(offsetMs * time.Millisecond) }
+func getTime(offsetMs int64) time.Time { return time.UnixMilli(genesisTime.UnixMilli() + offsetMs) }
 
 func TestPriceAtTimeIsThatOfTheNewestRound(t *testing.T) {
 	t.Parallel()
 	network, ctx := newHistory(), newContext(t)
 	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
-	for offsetMs, expected := range map[time.Duration]any{
+	for offsetMs, expected := range map[int64]any{
 		-2e12: client.ErrBeforeFirstRound, 999: client.ErrBeforeFirstRound, 1000: "10", 1999: "10", 2000: "20", 3500: client.ErrNoPrice,
 		21_000: "40", 21_001: client.ErrStale, 50_000: "50", 51_000: "60", 51_001: client.ErrNotPublished,
 	} {

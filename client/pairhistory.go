@@ -45,10 +45,11 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 }
 
 func (v *verifier) getPairPrice(pair string, result pairResult) (*Price, error) {
-	if result.committee.FindPair(pair) < 0 {
+	index := result.committee.FindPair(pair)
+	if index < 0 {
 		return nil, v.newNotListedError(pair, result.header.Round)
 	}
-	return v.newPrice(result.header, result.committee, pair, result.result)
+	return v.fillPrice(new(Price), result.header, result.committee, index, result.result)
 }
 
 func (c *Client) fetchPairRange(ctx context.Context, e *endpoint, pair string, from uint64, limit int) ([]pairResult, error) {

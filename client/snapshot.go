@@ -1,8 +1,10 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -51,46 +53,71 @@ func (s *Snapshot) TimestampMs() int64 { return s.verifier.genesis.QuoteTimeMs(&
 
 // CheckAge returns a *StaleError if the snapshot is stale by now, and a *ForkError if the client has
 // seen a fork since.
-func (s *Snapshot) CheckAge() error { return s.checkAge(nil) }
-
-func (s *Snapshot) checkAge(price *Price) error {
+func (s *Snapshot) CheckAge() error {
 	if fork := s.verifier.trust.getFork(); fork != nil {
 		return fork
 	}
 	if stale := s.verifier.checkAge(s.Header.Round, s.TimestampMs(), s.verifier.now().UnixMilli()); stale != nil {
-		stale.Snapshot, stale.Price = s, price
+		stale.Snapshot = s
 		return stale
 	}
 	return nil
 }
 
 // GetPrice returns the current price of pair. It fails as GetHistoricalPrice and CheckAge do.
-func (s *Snapshot) GetPrice(pair string) (*Price, error) {
-	price, err := s.GetHistoricalPrice(pair)
-	if err == nil {
-		err = s.checkAge(price)
+func (s *Snapshot) GetPrice(pair string) (*Price, error) { return s.readFreshPrice(pair, new(Price)) }
+
+// GetHistoricalPrice returns the price of pair in this round, whatever its age. It fails with a
+// *NoPriceError, ErrNotListed, or ErrDelisted if the client has seen the pair in an earlier committee.
+func (s *Snapshot) GetHistoricalPrice(pair string) (*Price, error) {
+	return s.readPrice(pair, new(Price))
+}
+
+func (s *Snapshot) readFreshPrice(pair string, price *Price) (*Price, error) {
+	if _, err := s.readPrice(pair, price); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	if err := s.CheckAge(); err != nil {
+		if stale, ok := errors.AsType[*StaleError](err); ok {
+			stale.Price = new(*price)
+		}
 		return nil, err
 	}
 	return price, nil
 }
 
-// GetHistoricalPrice returns the price of pair in this round, whatever its age. It fails with a
-// *NoPriceError, ErrNotListed, or ErrDelisted if the client has seen the pair in an earlier committee.
-func (s *Snapshot) GetHistoricalPrice(pair string) (*Price, error) {
-	// The canonical spelling needs no normalization, which would take longer than the rest.
+// readPrice fills and returns price. The exported methods allocate it and are small enough to be
+// inlined, so it stays on their caller's stack, which saves a third of the time of a read.
+func (s *Snapshot) readPrice(pair string, price *Price) (*Price, error) {
 	index := s.Committee.FindPair(pair)
 	if index < 0 {
 		var err error
-		if pair, err = chain.NormalizePair(pair); err != nil {
+		if index, err = s.findRespelledPair(pair); err != nil {
 			return nil, err
 		}
-		if index = s.Committee.FindPair(pair); index < 0 {
-			return nil, s.verifier.newNotListedError(pair, s.Header.Round)
+	}
+	return s.verifier.fillPrice(price, &s.Header, s.Committee, index, s.round.Results[index])
+}
+
+// findRespelledPair caches the spellings of listed pairs, because normalizing one takes longer than the rest of a read.
+func (s *Snapshot) findRespelledPair(spelling string) (int, error) {
+	if pair, ok := s.verifier.spellings.Load(spelling); ok {
+		if index := s.Committee.FindPair(pair.(string)); index >= 0 {
+			return index, nil
 		}
 	}
-	return s.verifier.newPrice(&s.Header, s.Committee, pair, s.round.Results[index])
+	pair, err := chain.NormalizePair(spelling)
+	if err != nil {
+		return 0, err
+	}
+	index := s.Committee.FindPair(pair)
+	if index < 0 {
+		return 0, s.verifier.newNotListedError(pair, s.Header.Round)
+	}
+	if len(spelling) == len(pair) && s.verifier.spellingCount.Add(1) <= maxCachedSpellings {
+		s.verifier.spellings.Store(strings.Clone(spelling), pair)
+	}
+	return index, nil
 }
 
 // HistoricalPrices yields the priced pairs in the committee's order, whatever the round's age.
@@ -132,12 +159,13 @@ func (s *Snapshot) GetHistoricalRate(pair string) (*Rate, error) {
 	return nil, fmt.Errorf("pair %s is %w in round %d, and no one or two listed pairs connect its assets", pair, ErrNotListed, s.Header.Round)
 }
 
-func (v *verifier) newPrice(header *chain.Header, committee *chain.Committee, pair string, result chain.Result) (*Price, error) {
-	timestampMs := v.genesis.QuoteTimeMs(header)
+func (v *verifier) fillPrice(price *Price, header *chain.Header, committee *chain.Committee, pairIndex int, result chain.Result) (*Price, error) {
+	pair, timestampMs := committee.Pairs[pairIndex], v.genesis.QuoteTimeMs(header)
 	if !result.IsPriced() {
 		return nil, &NoPriceError{pair, header.Round, timestampMs}
 	}
-	return &Price{pair, header.Round, timestampMs, result.Price.Value(), result.Low.Value(), result.High.Value(), result.CountedWeight, committee.TotalWeight()}, nil
+	*price = Price{pair, header.Round, timestampMs, result.Price.Value(), result.Low.Value(), result.High.Value(), result.CountedWeight, committee.TotalWeight()}
+	return price, nil
 }
 
 func (v *verifier) newNotListedError(pair string, round uint64) error {

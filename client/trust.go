@@ -188,7 +188,7 @@ func (t *trustStore) saveCheckpoint() error {
 
 func (t *trustStore) writeFile() error {
 	current := t.current.Load()
-	if current == t.saved || t.getFork() != nil {
+	if current == t.saved || t.fork.Load() != nil {
 		return nil
 	}
 	contradicting, err := t.file.save(current)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -16,6 +17,7 @@ import (
 const (
 	cachedCommitteeCount = 16
 	cachedRoundCount     = 64
+	maxCachedSpellings   = 4 * chain.MaxPairs
 )
 
 // proofSource supplies the unverified documents that link a header to the root of trust.
@@ -37,6 +39,10 @@ type verifier struct {
 	// of roundMutexes, so that all subscriptions of a client share one pairing check.
 	snapshots    *lru.Cache[uint64, *Snapshot]
 	roundMutexes [cachedRoundCount]sync.Mutex
+
+	// spellings maps spellings such as btc/usd to their pair.
+	spellings     sync.Map
+	spellingCount atomic.Int64
 
 	listingMutex sync.Mutex
 	// listedRounds maps a pair to the lowest round known to list it.

@@ -82,12 +82,14 @@ func (v *View) getFreshSnapshot(state *viewState) (*Snapshot, error) {
 }
 
 // GetPrice returns the price of pair in the newest round. It fails as GetLatestRound and Snapshot.GetPrice do.
-func (v *View) GetPrice(pair string) (*Price, error) {
+func (v *View) GetPrice(pair string) (*Price, error) { return v.readPrice(pair, new(Price)) }
+
+func (v *View) readPrice(pair string, price *Price) (*Price, error) {
 	snapshot, err := v.getSnapshot(v.state.Load())
 	if err != nil {
 		return nil, err
 	}
-	return snapshot.GetPrice(pair)
+	return snapshot.readFreshPrice(pair, price)
 }
 
 // GetRate returns the rate of pair in the newest round. It fails as GetLatestRound and Snapshot.GetRate do.
