@@ -31,11 +31,12 @@ func (s *Server) serveCommittee(w http.ResponseWriter, r *request) error {
 			}
 			return err
 		})
-		if errors.Is(err, store.ErrNotFound) && !r.wasRecovered {
+		switch {
+		case errors.Is(err, store.ErrNotFound) && !r.wasRecovered:
 			return errSyncing
-		} else if errors.Is(err, store.ErrNotFound) {
+		case errors.Is(err, store.ErrNotFound):
 			return newError(http.StatusNotFound, schema.CodeNotFound, "this node has no committee %s", hash)
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 	}

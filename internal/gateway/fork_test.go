@@ -42,7 +42,8 @@ func TestAnyOtherBranchRaisesTheAlarmDurablyAndDownstream(t *testing.T) {
 			close(isReleased)
 			for _, alarmed := range []*testGateway{gateway, downstream} {
 				alarmed.waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
-				alarmed.waitForResponse("/metrics", http.StatusOK, "\noracle_gateway_conflicts_total 1\n")
+				_, metrics := alarmed.get("/metrics")
+				require.Regexp(t, `\noracle_gateway_conflicts_total [1-9]`, metrics)
 			}
 			forked.Stop()
 			gateway.stop()

@@ -56,6 +56,7 @@ type gateway struct {
 	upstreams []*upstream
 	// historyChanged wakes fillHistory.
 	historyChanged              signal
+	transcriptMutex             sync.Mutex
 	repairWarning, storeWarning rate.Sometimes
 
 	// appendMutex orders the upstreams' batches, and serializes the writers of lastDelivery.

@@ -153,7 +153,13 @@ func (g *gateway) fetchTranscripts(ctx context.Context, headers []*chain.Header)
 	return remaining
 }
 
+// storeTranscript keeps a transcript that the other task has stored meanwhile.
 func (g *gateway) storeTranscript(transcript *chain.Transcript) (isStored bool) {
+	g.transcriptMutex.Lock()
+	defer g.transcriptMutex.Unlock()
+	if g.store.HasTranscript(transcript.Seal.Round) {
+		return true
+	}
 	if err := g.store.PutTranscript(transcript); err != nil {
 		g.storeWarning.Do(func() { g.logger.Error("cannot store a transcript", "error", err) })
 		return false

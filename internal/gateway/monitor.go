@@ -65,12 +65,13 @@ func (g *gateway) searchFork(ctx context.Context, u *upstream, status *client.St
 		if err == nil {
 			err = g.store.RecordFork(round)
 		}
-		if errors.Is(err, store.ErrConflict) {
+		switch {
+		case errors.Is(err, store.ErrConflict):
 			high = number - 1
-		} else if err == nil || round == nil && number < high {
+		case err == nil || round == nil && number < high:
 			// The chains agree up to here, or the upstream starts at a later checkpoint.
 			low = number + 1
-		} else {
+		default:
 			return
 		}
 	}

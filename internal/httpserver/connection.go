@@ -111,5 +111,5 @@ func (c *Connection) abort() {
 	if socket, ok := c.Conn.(*net.TCPConn); ok {
 		_ = socket.SetLinger(0)
 	}
-	c.Conn.Close()
+	c.Close()
 }
