@@ -7,7 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"os"
+	"net/http"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -18,6 +18,9 @@ const FileName = "deployment.json"
 
 // DataArchiveName is the name, in a generated home, of the archive of its initial data directory.
 const DataArchiveName = "data.zip"
+
+// UpgradedConfigName is the name, in a home of the old release, of the configuration for the new one.
+const UpgradedConfigName = "upgraded.toml"
 
 // RegionCount is the number of regions. Host i is in region i mod RegionCount.
 const RegionCount = 5
@@ -83,7 +86,10 @@ func (h Host) getPort(networkIndex int, listener Listener) string {
 // Deployment describes networks that share their hosts, and so see the same faults.
 type Deployment struct {
 	GenesisTimeMs int64 `json:"genesis_time_ms"`
-	PairCount     int   `json:"pair_count"`
+	// EndMs is the time, from the genesis time, at which the recorders must be stopped.
+	EndMs int64 `json:"end_ms"`
+	// HasOldRelease means that the nodes run an old release until their upgrade.
+	HasOldRelease bool `json:"has_old_release,omitzero"`
 	// Networks holds each network's period, which is also the name of its directory.
 	Networks []string `json:"networks"`
 	Hosts    []Host   `json:"hosts"`
@@ -98,10 +104,16 @@ func RunCommand(ctx context.Context, program string, arguments ...string) error 
 	return nil
 }
 
-func writeJSON(path string, value any) error {
-	content, err := json.MarshalIndent(value, "", " ")
+// FetchJSON decodes the answer to a GET request into value.
+func FetchJSON(ctx context.Context, url string, value any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, content, 0o644)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return json.NewDecoder(response.Body).Decode(value)
 }

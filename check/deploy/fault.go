@@ -1,61 +1,83 @@
 package deploy
 
-import "github.com/pico-markets/oracle/check/verify"
+import (
+	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+)
 
 // Kind says what a fault does.
 type Kind string
 
 // Kinds that each host injects into itself.
 const (
-	Pause       Kind = "pause"        // SIGSTOP, then SIGCONT.
-	Crash       Kind = "crash"        // SIGKILL, then a start.
-	Restart     Kind = "restart"      // SIGTERM, then a start.
-	Wipe        Kind = "wipe"         // A crash that deletes the data directory.
-	Damage      Kind = "damage"       // A crash that corrupts every file of the data directory.
-	Byzantine   Kind = "byzantine"    // A member runs every Byzantine behavior.
-	Outsider    Kind = "outsider"     // A standby does.
-	ClockAhead  Kind = "clock_ahead"  // The machine's clock is ClockStepMs ahead.
-	ClockBehind Kind = "clock_behind" // It is ClockStepMs behind.
-	FullDisk    Kind = "full_disk"    // A file takes all free space.
-	Rotation    Kind = "rotation"     // Members approve that the standbys replace the departing ones.
-	Probe       Kind = "probe"        // The host tests promises that need access to the machine.
+	Pause        Kind = scenario.Pause     // SIGSTOP, then SIGCONT.
+	Starvation   Kind = "starvation"       // The node runs only briefly, between short pauses.
+	Crash        Kind = scenario.Crash     // SIGKILL, then a start.
+	Restart      Kind = "restart"          // SIGTERM, then a start.
+	Upgrade      Kind = "upgrade"          // A restart from the old release into the new one.
+	Wipe         Kind = "wipe"             // A crash that deletes the data directory.
+	Damage       Kind = "damage"           // A crash that corrupts every file of the data directory.
+	Byzantine    Kind = scenario.Byzantine // A member runs Byzantine behaviors.
+	Outsider     Kind = "outsider"         // A standby does.
+	DuplicateKey Kind = "duplicate_key"    // A second process runs a copy of the home.
+	ClockStep    Kind = scenario.ClockSkew // The machine's clock is wrong.
+	FullDisk     Kind = "full_disk"        // A file takes all free space.
+	Rotation     Kind = scenario.Rotate    // Members approve that the standbys replace the departing ones.
+	Probe        Kind = "probe"            // The host tests promises that need access to the machine.
 
 	SlowSubscriber Kind = "slow_subscriber" // A subscriber stops reading.
 	Overload       Kind = "overload"        // A client exceeds the connection and rate limits.
 	TrustProbe     Kind = "trust_probe"     // A node of another network dials, and a client is offered a round of retired keys.
 )
 
-// Kinds that the market file injects.
-const (
-	VendorFreeze Kind = "vendor_freeze"
-	VendorOutage Kind = "vendor_outage"
-	PriceJump    Kind = "price_jump"
+// MixedReleases lasts while only some nodes are upgraded, and neither release may have a quorum.
+const MixedReleases Kind = "mixed_releases"
+
+type traits struct {
+	// keys are those of the kind in a schedule. Without any, a schedule cannot name it, unless it is the market's.
+	keys   scenario.KeySet
+	effect verify.Effect
+	// affectsClients marks a fault that can delay or drop a recorder's requests to healthy nodes.
+	affectsClients bool
+}
+
+var (
+	selectorKeys = scenario.KeySet{Required: "select", Optional: "network"}
+	regionKeys   = scenario.KeySet{Required: "regions"}
 )
 
-// Kinds that whoever controls the machines must inject and log.
-const (
-	PowerLoss       Kind = "power_loss"
-	Replacement     Kind = "replacement"
-	SlowDisk        Kind = "slow_disk"
-	SlowLink        Kind = "slow_link"
-	PacketLoss      Kind = "packet_loss"
-	Reordering      Kind = "reordering"
-	Duplication     Kind = "duplication"
-	Partition       Kind = "partition"
-	OneWayPartition Kind = "one_way_partition"
-)
+var kinds = map[Kind]traits{
+	Pause:          {keys: selectorKeys, effect: verify.Down},
+	Starvation:     {keys: selectorKeys, effect: verify.Degraded},
+	Crash:          {keys: scenario.KeySet{Required: "select", Optional: "network disk"}, effect: verify.Down},
+	Restart:        {keys: regionKeys, effect: verify.Down},
+	Upgrade:        {keys: regionKeys, effect: verify.Down},
+	MixedReleases:  {effect: verify.Degraded},
+	Wipe:           {effect: verify.Wiped},
+	Damage:         {effect: verify.Wiped},
+	Byzantine:      {keys: scenario.KeySet{Required: "select behaviors", Optional: "network"}, effect: verify.Byzantine},
+	Outsider:       {keys: scenario.KeySet{Required: "behaviors"}, effect: verify.Byzantine},
+	DuplicateKey:   {keys: selectorKeys, effect: verify.Byzantine},
+	ClockStep:      {keys: scenario.KeySet{Required: "select min max"}, effect: verify.Clock},
+	FullDisk:       {keys: scenario.KeySet{Required: "select"}, effect: verify.Degraded},
+	Rotation:       {keys: scenario.KeySet{Required: "select"}},
+	Probe:          {keys: selectorKeys},
+	SlowSubscriber: {keys: selectorKeys},
+	Overload:       {keys: selectorKeys, affectsClients: true},
+	TrustProbe:     {keys: selectorKeys},
 
-// ClockStepMs is the size of a clock step.
-const ClockStepMs = 15_000
+	scenario.VendorOutage: {effect: verify.NoSources},
 
-// effects lacks the kinds that excuse nothing.
-var effects = map[Kind]verify.Effect{
-	Pause: verify.Down, Crash: verify.Down, Restart: verify.Down, PowerLoss: verify.Down,
-	Wipe: verify.Wiped, Damage: verify.Wiped, Replacement: verify.Wiped,
-	Byzantine: verify.Byzantine, Outsider: verify.Byzantine,
-	ClockAhead: verify.Clock, ClockBehind: verify.Clock,
-	FullDisk: verify.Degraded, SlowDisk: verify.Degraded, SlowLink: verify.Degraded, OneWayPartition: verify.Degraded,
-	Partition: verify.Partition, VendorOutage: verify.NoSources,
+	// Whoever controls the machines must inject and log these.
+	"power_loss":        {keys: regionKeys, effect: verify.Down},
+	"replacement":       {keys: scenario.KeySet{Required: "select"}, effect: verify.Wiped},
+	"slow_disk":         {keys: regionKeys, effect: verify.Degraded},
+	"slow_link":         {keys: regionKeys, effect: verify.Degraded, affectsClients: true},
+	"packet_loss":       {keys: regionKeys, affectsClients: true},
+	"reordering":        {keys: regionKeys},
+	"duplication":       {keys: regionKeys},
+	"partition":         {keys: regionKeys, effect: verify.Partition, affectsClients: true},
+	"one_way_partition": {keys: regionKeys, effect: verify.Degraded, affectsClients: true},
 }
 
 // Fault is one scheduled fault. Its times count from the genesis time.
@@ -66,9 +88,13 @@ type Fault struct {
 	EndMs   int64  `json:"end_ms"`
 	// Hosts holds indexes of Deployment.Hosts.
 	Hosts []int `json:"hosts"`
+	// Network, if set, restricts the fault to the nodes of that network.
+	Network       string   `json:"network,omitzero"`
+	Behaviors     []string `json:"behaviors,omitzero"`
+	ClockOffsetMs int64    `json:"clock_offset_ms,omitzero"`
+	// IsUnlogged marks a fault that no injector logs, because it takes effect exactly on schedule.
+	IsUnlogged bool `json:"is_unlogged,omitzero"`
 }
 
-// GetClockOffsetMs returns what a fault of this kind adds to its hosts' clocks.
-func (k Kind) GetClockOffsetMs() int64 {
-	return map[Kind]int64{ClockAhead: ClockStepMs, ClockBehind: -ClockStepMs}[k]
-}
+// AppliesTo reports whether the fault hits the nodes of network.
+func (f *Fault) AppliesTo(network string) bool { return f.Network == "" || f.Network == network }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -16,13 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/check/record"
-)
-
-const (
-	// With 120 validators, this exponent leaves the last two regions just under a third of the weight.
-	weightZipfExponent = 0.9
-	// With fewer validators, the heaviest would hold a third of the weight.
-	minValidatorCount = 9
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/market"
 )
 
 // Options configures Generate.
@@ -35,62 +30,73 @@ type Options struct {
 	Periods                    []time.Duration
 	GenesisTime                time.Time
 	Seed                       uint64
-	OracleProgram              string
+	// Schedule is "short", "full" or the path of a file.
+	Schedule string
+	// OracleProgram creates the homes. If HasOldRelease is set, it is of that release.
+	OracleProgram string
+	HasOldRelease bool
 }
 
 // Generate creates directory, with the deployment file and, for each network, genesis.json, nodes.json and every home.
 func Generate(ctx context.Context, options Options, directory string) (*Deployment, error) {
-	deployment, err := buildDeployment(options)
+	deployment, plan, err := buildDeployment(options)
 	if err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return nil, err
 	}
-	pairs, err := deployment.fetchPairs(ctx, options.OracleProgram, directory)
-	if err != nil {
+	simulator, err := plan.NewMarket(options.GenesisTime)
+	if err := errors.Join(err, plan.NewMarketConfig(options.GenesisTime.UTC()).WriteFile(filepath.Join(directory, "market.toml"))); err != nil {
 		return nil, err
 	}
 	for index, name := range deployment.Networks {
-		generator := networkGenerator{Deployment: deployment, options: options, pairs: pairs, networkIndex: index, directory: filepath.Join(directory, name)}
+		generator := networkGenerator{Deployment: deployment, options: options, market: simulator, networkIndex: index, directory: filepath.Join(directory, name)}
 		if err := generator.generate(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return deployment, writeJSON(filepath.Join(directory, FileName), deployment)
+	return deployment, jsonfile.Write(filepath.Join(directory, FileName), deployment, 0o644)
 }
 
 func (o Options) countValidators() int { return len(o.Addresses) - o.StandbyCount - o.GatewayCount }
 
-func buildDeployment(options Options) (*Deployment, error) {
-	validatorCount := options.countValidators()
-	if validatorCount < max(minValidatorCount, 3*options.StandbyCount) || min(options.StandbyCount, options.GatewayCount, options.RecorderCount) < 1 {
-		return nil, fmt.Errorf("got %d validators, %d standbys, %d gateways and %d recorders, expected at least %d validators, 3 per standby, and 1 of each other kind",
-			validatorCount, options.StandbyCount, options.GatewayCount, options.RecorderCount, minValidatorCount)
+func buildDeployment(options Options) (*Deployment, *scenario.Plan, error) {
+	if min(options.StandbyCount, options.GatewayCount, options.RecorderCount) < 1 {
+		return nil, nil, fmt.Errorf("got %d standbys, %d gateways and %d recorders, expected at least 1 of each", options.StandbyCount, options.GatewayCount, options.RecorderCount)
 	}
-	deployment := &Deployment{GenesisTimeMs: options.GenesisTime.UnixMilli(), PairCount: options.PairCount}
+	plan, err := planSchedule(options)
+	if err != nil {
+		return nil, nil, err
+	}
+	deployment := &Deployment{GenesisTimeMs: options.GenesisTime.UnixMilli(), EndMs: plan.GetSampleTime(plan.Rounds).Milliseconds(), HasOldRelease: options.HasOldRelease}
 	for _, period := range options.Periods {
 		deployment.Networks = append(deployment.Networks, period.String())
 	}
+	first, last := plan.Committees[0].Weights, plan.Committees[len(plan.Committees)-1].Weights
 	for index, address := range options.Addresses {
-		host := Host{Role: Gateway, Address: address, FirstPort: options.FirstPort + index*(1+int(listenerCount)*len(options.Periods))}
-		if standbyIndex := index - validatorCount; standbyIndex < 0 {
-			host.Role, host.Weight = Validator, int64(1e6/math.Pow(float64(index+1), weightZipfExponent))
-		} else if standbyIndex < options.StandbyCount {
-			predecessor := &deployment.Hosts[3*standbyIndex+2]
-			host.Role, host.Weight, predecessor.IsDeparting = Standby, predecessor.Weight, true
+		host := Host{Role: Standby, Address: address, FirstPort: options.FirstPort + index*(1+int(listenerCount)*len(options.Periods)),
+			Weight: int64(max(first[index], last[index])), IsDeparting: first[index] > 0 && last[index] == 0}
+		if plan.IsGateway(index) {
+			host.Role = Gateway
+		} else if first[index] > 0 {
+			host.Role = Validator
 		}
 		host.Name = fmt.Sprintf("%s-%d", host.Role, index)
 		deployment.Hosts = append(deployment.Hosts, host)
 	}
-	deployment.Faults = buildSchedule(deployment.Hosts, options.Seed)
-	return deployment, nil
+	for _, o := range plan.Occurrences {
+		if deployment.addOccurrence(plan, o); o.Min != o.Max || o.Disk == scenario.DiskRollback || o.Disk == scenario.DiskTorn {
+			return nil, nil, fmt.Errorf("schedule %s: fault[%d]: expected min equal to max, and disk keep, wipe or corrupt", options.Schedule, o.FaultIndex)
+		}
+	}
+	return deployment, plan, nil
 }
 
 type networkGenerator struct {
 	*Deployment
 	options      Options
-	pairs        marketPairs
+	market       *market.Market
 	networkIndex int
 	directory    string
 }
@@ -114,17 +120,30 @@ func (g *networkGenerator) generate(ctx context.Context) error {
 		// A recorder follows adjacent regions, so that it is on their side of the partition without a quorum.
 		recorderIndex := (2*(index%RegionCount) + 1) * g.options.RecorderCount / (2 * RegionCount)
 		nodes = append(nodes, record.Node{Name: host.Name, URL: host.GetURL(g.networkIndex), IsGateway: host.Role == Gateway, Recorder: recorderIndex})
+		for _, upstream := range g.listUpstreams(index) {
+			nodes[index].Upstreams = append(nodes[index].Upstreams, upstream.Name)
+		}
 	}
 	network := map[string]any{
 		"format_version": 1, "network_name": "check", "genesis_time": time.UnixMilli(g.GenesisTimeMs).UTC(),
-		"period": g.Networks[g.networkIndex], "pairs": g.pairs.all, "weights": weights,
+		"period": g.Networks[g.networkIndex], "pairs": g.market.Pairs(), "weights": weights,
 		// The shortest epochs leave new members the least time to connect.
 		"epoch_rounds": 2,
 	}
-	if err := errors.Join(group.Wait(), writeTOML(networkFile, network), writeJSON(filepath.Join(g.directory, "nodes.json"), nodes)); err != nil {
+	if err := errors.Join(group.Wait(), writeTOML(networkFile, network), jsonfile.Write(filepath.Join(g.directory, "nodes.json"), nodes, 0o644)); err != nil {
 		return err
 	}
 	return RunCommand(ctx, g.options.OracleProgram, assembleArguments...)
+}
+
+// listUpstreams returns two validators in the region of a gateway and two in others, or nil for another host.
+func (g *networkGenerator) listUpstreams(hostIndex int) (upstreams []Host) {
+	for _, offset := range []int{0, RegionCount, RegionCount + 1, RegionCount + 2} {
+		if g.Hosts[hostIndex].Role == Gateway {
+			upstreams = append(upstreams, g.Hosts[(hostIndex%RegionCount+offset)%g.options.countValidators()])
+		}
+	}
+	return upstreams
 }
 
 func (g *networkGenerator) createHome(ctx context.Context, hostIndex int) error {
@@ -135,9 +154,7 @@ func (g *networkGenerator) createHome(ctx context.Context, hostIndex int) error 
 		"--metrics-listen", host.GetLoopbackAddress(g.networkIndex, MetricsListener),
 	}
 	if host.Role == Gateway {
-		// Two upstreams are in the gateway's region, and two in others.
-		for _, offset := range []int{0, RegionCount, RegionCount + 1, RegionCount + 2} {
-			upstream := g.Hosts[(hostIndex%RegionCount+offset)%g.options.countValidators()]
+		for _, upstream := range g.listUpstreams(hostIndex) {
 			arguments = append(arguments, "--upstream", upstream.GetURL(g.networkIndex))
 		}
 		return RunCommand(ctx, g.options.OracleProgram, arguments...)
@@ -147,13 +164,33 @@ func (g *networkGenerator) createHome(ctx context.Context, hostIndex int) error 
 		return err
 	}
 	configFile := filepath.Join(home, "config.toml")
-	content, err := os.ReadFile(configFile)
+	feed := g.market.FeedConfig("http://"+host.GetMarketAddress(), hostIndex)
+	setFeed := func(name string, table any) error {
+		return EditConfig(configFile, filepath.Join(home, name), func(config map[string]any) { config["feed"] = table })
+	}
+	if !g.HasOldRelease {
+		return errors.Join(setFeed("config.toml", feed), archiveData(home))
+	}
+	// An old release polls the vendors, and would reject the keys that were added since.
+	var sources []map[string]string
+	for _, vendor := range g.market.ValidatorVendors(hostIndex) {
+		sources = append(sources, map[string]string{
+			"name": fmt.Sprintf("vendor-%d", vendor), "url": fmt.Sprintf("http://%s/vendors/%d/quotes?node=%d", host.GetMarketAddress(), vendor, hostIndex),
+			"quotes_path": "quotes", "symbol_path": "symbol", "price_path": "price", "timestamp_path": "timestamp_ms",
+		})
+	}
+	return errors.Join(setFeed(UpgradedConfigName, feed), setFeed("config.toml", map[string]any{"pegged_pairs": feed.PeggedPairs, "sources": sources}), archiveData(home))
+}
+
+// EditConfig writes the TOML file source to destination, as changed by edit.
+func EditConfig(source, destination string, edit func(config map[string]any)) error {
+	content, err := os.ReadFile(source)
 	var config map[string]any
 	if err := errors.Join(err, toml.Unmarshal(content, &config)); err != nil {
 		return err
 	}
-	config["feed"] = buildFeed(host, hostIndex, g.options.Seed, g.pairs)
-	return errors.Join(writeTOML(configFile, config), archiveData(home))
+	edit(config)
+	return writeTOML(destination, config)
 }
 
 // archiveData compresses the preallocated log that init creates, because every host gets a copy of every home.

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,23 +9,30 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func buildFullDeployment(t *testing.T, seed uint64) *Deployment {
-	t.Helper()
-	deployment, err := buildDeployment(Options{
-		Addresses: make([]string, 165), StandbyCount: 40, GatewayCount: 5, RecorderCount: 3,
+func newOptions(schedule string, seed uint64) Options {
+	return Options{
+		Addresses: make([]string, 165), StandbyCount: 40, GatewayCount: 5, RecorderCount: 3, PairCount: 400, Schedule: schedule, HasOldRelease: true,
 		Periods: []time.Duration{30 * time.Second, 3 * time.Second}, GenesisTime: time.UnixMilli(1_000_000), Seed: seed,
-	})
+	}
+}
+
+func buildFullDeployment(t *testing.T, schedule string, seed uint64) *Deployment {
+	t.Helper()
+	deployment, _, err := buildDeployment(newOptions(schedule, seed))
 	require.NoError(t, err)
 	return deployment
 }
 
-// sumShare returns the share of the genesis weight that faults of the kinds hit at timeMs.
-func sumShare(deployment *Deployment, timeMs int64, kinds ...Kind) float64 {
+// sumShare returns the share of the weight, before or after the handover, that faults of the kinds hit in network at timeMs.
+func sumShare(deployment *Deployment, isAfterHandover bool, network string, timeMs int64, kinds ...Kind) float64 {
 	var weight, totalWeight int64
-	for index, host := range deployment.Hosts[:120] {
+	for index, host := range deployment.Hosts {
+		if isAfterHandover && host.IsDeparting || !isAfterHandover && host.Role != Validator {
+			continue
+		}
 		totalWeight += host.Weight
 		if slices.ContainsFunc(deployment.Faults, func(fault Fault) bool {
-			return slices.Contains(kinds, fault.Kind) && fault.BeginMs <= timeMs && timeMs <= fault.EndMs && slices.Contains(fault.Hosts, index)
+			return fault.BeginMs <= timeMs && timeMs <= fault.EndMs && slices.Contains(kinds, fault.Kind) && fault.AppliesTo(network) && slices.Contains(fault.Hosts, index)
 		}) {
 			weight += host.Weight
 		}
@@ -32,51 +40,38 @@ func sumShare(deployment *Deployment, timeMs int64, kinds ...Kind) float64 {
 	return float64(weight) / float64(totalWeight)
 }
 
-func TestByzantineMembersOverlapWipesAndRotationBelowAThird(t *testing.T) {
-	for seed := range uint64(10) {
-		deployment, overlapCount := buildFullDeployment(t, seed), 0
+func TestScheduledWeights(t *testing.T) {
+	for seed := range uint64(3) {
+		deployment := buildFullDeployment(t, "short", seed)
+		require.Less(t, deployment.EndMs, 10*time.Minute.Milliseconds())
 		for _, fault := range deployment.Faults {
-			if fault.Kind == Wipe || fault.Kind == Rotation {
-				overlapCount++
-				require.Greater(t, sumShare(deployment, fault.BeginMs, Byzantine), 0.24, "seed %d, %s", seed, fault.Name)
-				require.Less(t, sumShare(deployment, fault.BeginMs, Byzantine, Wipe, Replacement), 1.0/3, "seed %d, %s", seed, fault.Name)
+			switch {
+			case fault.Network != "":
+				for _, isAfterHandover := range []bool{false, true} {
+					require.Greater(t, sumShare(deployment, isAfterHandover, fault.Network, fault.BeginMs, Byzantine), 0.19, fault.Name)
+					require.Less(t, sumShare(deployment, isAfterHandover, fault.Network, fault.BeginMs, Byzantine, Pause, Starvation), 1.0/3, fault.Name)
+				}
+			case fault.Kind == Wipe:
+				require.Greater(t, sumShare(deployment, true, "3s", fault.BeginMs, Byzantine, Wipe), 1.0/3, fault.Name)
 			}
 		}
-		require.Equal(t, 3, overlapCount)
+		require.Greater(t, sumShare(deployment, true, "3s", deployment.EndMs, ClockStep), 2.0/3)
 	}
 }
 
-func TestRandomMixHasEveryKindUnderAUniqueName(t *testing.T) {
-	for seed := range uint64(10) {
-		var kinds []Kind
-		var names []string
-		for _, fault := range buildFullDeployment(t, seed).Faults {
-			require.NotContains(t, names, fault.Name)
-			names = append(names, fault.Name)
-			if fault.BeginMs >= 1000*mixBegin {
-				kinds = append(kinds, fault.Kind)
-			}
-		}
-		require.Subset(t, kinds, []Kind{PacketLoss, Reordering, Duplication, PowerLoss, Partition, OneWayPartition, SlowLink, Pause, Crash}, "seed %d", seed)
+func TestFullScheduleHasEveryKindUnderAUniqueName(t *testing.T) {
+	missing, names := maps.Clone(kinds), map[string]bool{}
+	for _, fault := range buildFullDeployment(t, "full", 1).Faults {
+		require.NotContains(t, names, fault.Name)
+		names[fault.Name] = true
+		delete(missing, fault.Kind)
 	}
-}
-
-func TestLastFaultStepsTheClocksOfAQuorum(t *testing.T) {
-	deployment := buildFullDeployment(t, 1)
-	step := deployment.Faults[len(deployment.Faults)-1]
-	var steppedWeight, otherWeight int64
-	for index, host := range deployment.Hosts {
-		if slices.Contains(step.Hosts, index) {
-			steppedWeight += host.Weight
-		} else if !host.IsDeparting {
-			otherWeight += host.Weight
-		}
-	}
-	require.Equal(t, ClockAhead, step.Kind)
-	require.Greater(t, steppedWeight, 2*otherWeight)
+	require.Empty(t, missing)
 }
 
 func TestTooFewValidatorsAreRefused(t *testing.T) {
-	_, err := buildDeployment(Options{Addresses: make([]string, 10), StandbyCount: 1, GatewayCount: 1, RecorderCount: 1})
-	require.ErrorContains(t, err, "got 8 validators")
+	options := newOptions("short", 1)
+	options.Addresses = options.Addresses[:48]
+	_, _, err := buildDeployment(options)
+	require.ErrorContains(t, err, "network.validators is 3")
 }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,11 +50,12 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 	}
 	for _, fault := range d.Faults {
 		begin, end := begins[fault.Name], ends[fault.Name]
-		if marketFaults[fault.Kind] != nil {
+		if fault.IsUnlogged {
 			beginMs, endMs := d.GenesisTimeMs+fault.BeginMs, d.GenesisTimeMs+fault.EndMs
 			begin, end = verify.Interval{beginMs, beginMs}, verify.Interval{endMs, endMs}
 		}
 		switch {
+		case !fault.AppliesTo(network):
 		case begin[0] == 0 && end[0] == 0:
 			omitted = append(omitted, fault.Name)
 		case begin[0] == 0 || end[0] == 0:
@@ -75,14 +77,15 @@ func mergeIntervals(a, b verify.Interval) verify.Interval {
 
 func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end verify.Interval) {
 	result := verify.Fault{
-		Name: fault.Name, Effect: verify.Tolerated, ClockOffsetMs: fault.Kind.GetClockOffsetMs(),
+		Name: fault.Name, Effect: cmp.Or(kinds[fault.Kind].effect, verify.Tolerated), ClockOffsetMs: fault.ClockOffsetMs, AffectsClients: kinds[fault.Kind].affectsClients,
 		Possible: verify.Interval{begin[0] - clockToleranceMs, end[1] + clockToleranceMs},
 	}
-	if effect, hasEffect := effects[fault.Kind]; hasEffect {
-		result.Effect = effect
+	// A short pause leaves the connections open, and the node has only its backlog to process.
+	if fault.Kind == Pause || fault.Kind == Starvation {
+		result.SettleMs = min(settleMs, (fault.EndMs-fault.BeginMs)/3)
 	}
-	// No round can show that an outsider's fault took effect.
-	if certain := (verify.Interval{begin[1] + clockToleranceMs, end[0] - clockToleranceMs}); certain[0] < certain[1] && fault.Kind != Outsider {
+	// No round need show that an outsider or a duplicate ran.
+	if certain := (verify.Interval{begin[1] + clockToleranceMs, end[0] - clockToleranceMs}); certain[0] < certain[1] && fault.Kind != Outsider && fault.Kind != DuplicateKey {
 		result.Certain = certain
 	}
 	for _, index := range fault.Hosts {

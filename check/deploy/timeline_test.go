@@ -12,8 +12,8 @@ var smallDeployment = Deployment{
 	GenesisTimeMs: 1000, Networks: []string{"30s", "3s"}, Hosts: []Host{{Name: "a"}, {Name: "b"}},
 	Faults: []Fault{
 		{Name: "pause", Kind: Pause, Hosts: []int{0, 1}},
-		{Name: "partition", Kind: Partition, Hosts: []int{0}},
-		{Name: "outage", Kind: VendorOutage, BeginMs: 20_000, EndMs: 30_000},
+		{Name: "partition", Kind: "partition", Hosts: []int{0}},
+		{Name: "outage", Kind: "vendor_outage", BeginMs: 20_000, EndMs: 30_000, IsUnlogged: true},
 	},
 }
 

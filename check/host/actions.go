@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,15 +20,14 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
 )
 
-// allBehaviors lists every behavior that `oracle-lab byzantine` accepts.
-const allBehaviors = "skew,extreme,abstain,copy_commit,late_commit,copy_previous,bad_reveal,withhold_reveal,selective_send," +
-	"equivocate,silent_leader,slow_leader,censor,bad_signature,lie_clock,lie_sync,flood,non_member,lie_api"
+// A starved node answers after up to starvationPause.
+const starvationPause, starvationRun = 500 * time.Millisecond, 50 * time.Millisecond
 
 type nodeAction func(*node) error
 
 // getActions returns what applies and undoes a fault, or nil if this host does not inject it.
 func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) error, undo func() error) {
-	if offsetMs := fault.Kind.GetClockOffsetMs(); offsetMs != 0 && r.IsDedicated {
+	if offsetMs := fault.ClockOffsetMs; offsetMs != 0 && r.IsDedicated {
 		return func(context.Context) error { return stepClock(offsetMs) }, func() error { return stepClock(-offsetMs) }
 	}
 	if fault.Kind == deploy.FullDisk && r.IsDedicated {
@@ -34,21 +35,24 @@ func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) err
 	}
 	if task := map[deploy.Kind]func(context.Context, *node) error{
 		deploy.Rotation:       r.approveRotation,
+		deploy.Starvation:     starveNode,
+		deploy.DuplicateKey:   r.runDuplicate,
 		deploy.Probe:          r.runProbes,
 		deploy.SlowSubscriber: r.runSubscriberProbe,
 		deploy.Overload:       r.runOverloadProbes,
 		deploy.TrustProbe:     r.runTrustProbes,
 	}[fault.Kind]; task != nil {
 		return func(ctx context.Context) error {
-			return r.applyToNodes(func(current *node) error { return task(ctx, current) })
+			return r.applyToNodes(&fault, func(current *node) error { return task(ctx, current) })
 		}, func() error { return nil }
 	}
-	byzantineActions := [2]nodeAction{r.restartWith(func(current *node) error { return r.setByzantineCommand(current, fault.Hosts) }),
+	byzantineActions := [2]nodeAction{r.restartWith(func(current *node) error { return r.setByzantineCommand(current, fault) }),
 		r.restartWith(func(current *node) error { current.byzantineCommand = nil; return nil })}
 	actions, isInjected := map[deploy.Kind][2]nodeAction{
 		deploy.Pause:     {(*node).Pause, (*node).Resume},
 		deploy.Crash:     {crashWith(nil), (*node).Start},
 		deploy.Restart:   {r.terminateWith(nil), (*node).Start},
+		deploy.Upgrade:   {r.terminateWith(upgradeNode), (*node).Start},
 		deploy.Wipe:      {crashWith(os.RemoveAll), (*node).Start},
 		deploy.Damage:    {crashWith(r.corruptDisk), (*node).Start},
 		deploy.Byzantine: byzantineActions,
@@ -57,15 +61,36 @@ func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) err
 	if !isInjected {
 		return nil, nil
 	}
-	return func(context.Context) error { return r.applyToNodes(actions[0]) }, func() error { return r.applyToNodes(actions[1]) }
+	return func(context.Context) error { return r.applyToNodes(&fault, actions[0]) }, func() error { return r.applyToNodes(&fault, actions[1]) }
 }
 
-func (r *runner) applyToNodes(action nodeAction) error {
+// applyToNodes applies action to the nodes that fault hits, or to all if it is nil.
+func (r *runner) applyToNodes(fault *deploy.Fault, action nodeAction) error {
 	var group errgroup.Group
 	for _, current := range r.nodes {
-		group.Go(func() error { return action(current) })
+		if fault == nil || fault.AppliesTo(current.network) {
+			group.Go(func() error { return action(current) })
+		}
 	}
 	return group.Wait()
+}
+
+func starveNode(ctx context.Context, current *node) (err error) {
+	for isActive := true; isActive && err == nil; isActive = ctxtime.Sleep(ctx, starvationRun) {
+		err = current.Pause()
+		ctxtime.Sleep(ctx, starvationPause)
+		err = errors.Join(err, current.Resume())
+	}
+	return err
+}
+
+// upgradeNode switches a stopped node to the new release, and a validator to that release's sources.
+func upgradeNode(current *node) error {
+	current.runsOldRelease = false
+	if err := copyFile(filepath.Join(current.home, deploy.UpgradedConfigName), filepath.Join(current.home, "config.toml")); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // crashWith kills a node, and then applies damage, if not nil, to its data directory.
@@ -107,12 +132,16 @@ func (r *runner) getCommand(current *node) []string {
 	if r.host.Role == deploy.Gateway {
 		subcommand = "gateway"
 	}
-	return []string{r.getProgram("oracle"), subcommand, "--home", current.home}
+	program := r.getProgram("oracle")
+	if current.runsOldRelease {
+		program = r.OldProgram
+	}
+	return []string{program, subcommand, "--home", current.home}
 }
 
-func (r *runner) setByzantineCommand(current *node, colluderIndexes []int) error {
-	command := []string{r.getProgram("oracle-lab"), "byzantine", "--home", current.home, "--behaviors", allBehaviors, "--market-config", r.getMarketFile()}
-	for _, index := range colluderIndexes {
+func (r *runner) setByzantineCommand(current *node, fault deploy.Fault) error {
+	command := []string{r.getProgram("oracle-lab"), "byzantine", "--home", current.home, "--behaviors", strings.Join(fault.Behaviors, ","), "--market-config", r.getMarketFile()}
+	for _, index := range fault.Hosts {
 		var member proof.Member
 		if err := readJSON(r.getMemberFile(current, r.deployment.Hosts[index]), &member); err != nil {
 			return err

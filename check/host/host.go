@@ -36,6 +36,8 @@ type Options struct {
 	// ProgramDirectory holds oracle and oracle-lab.
 	ProgramDirectory                                    string
 	DeploymentDirectory, DataDirectory, OutputDirectory string
+	// OldProgram is the oracle binary of the old release, for a deployment that has one.
+	OldProgram string
 	// IsDedicated allows the faults that hit the whole machine: clock steps and a full disk.
 	IsDedicated bool
 }
@@ -46,8 +48,9 @@ type node struct {
 	network, home, url, metricsURL, logPath string
 	networkIndex                            int
 	genesis                                 proof.Genesis
-	// byzantineCommand, if set, replaces the node's program. It changes only while the node is stopped.
+	// byzantineCommand, if set, replaces the node's program. It and runsOldRelease change only while the node is stopped.
 	byzantineCommand []string
+	runsOldRelease   bool
 }
 
 type runner struct {
@@ -68,6 +71,9 @@ type runner struct {
 func Run(ctx context.Context, deployment *deploy.Deployment, options Options) error {
 	if options.Index < 0 || options.Index >= len(deployment.Hosts) {
 		return fmt.Errorf("index is %d, expected 0 to %d", options.Index, len(deployment.Hosts)-1)
+	}
+	if deployment.HasOldRelease && options.OldProgram == "" {
+		return errors.New("the deployment starts on an old release, so --old-oracle is required")
 	}
 	r := &runner{Options: options, deployment: deployment, host: deployment.Hosts[options.Index]}
 	r.scheduler = inject.NewScheduler(ctx, time.UnixMilli(deployment.GenesisTimeMs))
@@ -90,20 +96,25 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	market := r.newService(r.getOutputPath("market.log"), r.addError, func() []string {
 		return []string{r.getProgram("oracle"), "market", "--config", r.getMarketFile(), "--listen", r.host.GetMarketAddress()}
 	})
-	r.addError(errors.Join(market.Start(), r.applyToNodes((*node).Start)))
+	r.addError(errors.Join(market.Start(), r.applyToNodes(nil, (*node).Start)))
 	for _, current := range r.nodes {
 		r.scheduler.Go(func(ctx context.Context) error { r.collectOutput(ctx, current); return nil })
 	}
 	for _, fault := range deployment.Faults {
-		if slices.Contains(fault.Hosts, r.Index) && toDuration(fault.EndMs) > r.scheduler.GetElapsed() {
+		if r.isPending(fault) {
 			r.scheduleFault(fault)
 		}
 	}
 	r.addError(r.scheduler.Wait())
-	r.addError(errors.Join(r.applyToNodes(r.terminateWith(nil)), market.Stop(kill)))
+	r.addError(errors.Join(r.applyToNodes(nil, r.terminateWith(nil)), market.Stop(kill)))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.err
+}
+
+// isPending reports whether fault hits this host, and has not ended.
+func (r *runner) isPending(fault deploy.Fault) bool {
+	return slices.Contains(fault.Hosts, r.Index) && toDuration(fault.EndMs) > r.scheduler.GetElapsed()
 }
 
 func (r *runner) newService(logPath string, onExit func(error), getCommand func() []string) *inject.Service {
@@ -126,6 +137,9 @@ func (r *runner) installNodes() error {
 		err = errors.Join(err, os.MkdirAll(current.home, 0o700), readJSON(r.getGenesisFile(current), &current.genesis))
 		for _, source := range append(sources, r.getGenesisFile(current)) {
 			err = errors.Join(err, copyFile(source, filepath.Join(current.home, filepath.Base(source))))
+		}
+		if current.runsOldRelease = slices.ContainsFunc(r.deployment.Faults, func(fault deploy.Fault) bool { return fault.Kind == deploy.Upgrade && r.isPending(fault) }); !current.runsOldRelease {
+			err = errors.Join(err, upgradeNode(current))
 		}
 		// A machine that starts later must not get an old log of votes.
 		if r.host.Role != deploy.Gateway && r.scheduler.GetElapsed() < 0 {

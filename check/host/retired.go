@@ -49,7 +49,7 @@ func (r *runner) probeRetiredKeys(ctx context.Context, current *node) error {
 	}))
 	defer server.Close()
 	// This control shows that the round has no other defect than its signers.
-	if err := readPrice(server.URL); err != nil {
+	if err := readPrice(server.URL, "--checkpoint="+filepath.Join(current.home, "control-checkpoint.json")); err != nil {
 		return fmt.Errorf("a client that has seen no handover rejected round %d: %w", forged.Round, err)
 	}
 	if err := readPrice(server.URL, checkpointFlag); err == nil || !strings.Contains(err.Error(), `"unverifiable"`) {

@@ -32,24 +32,31 @@ func (s samples) findQuantile(direction int, total, divisor int64) int64 {
 
 func (s samples) findMedian() int64 { return s.findQuantile(1, s.sumWeight(), 2) }
 
+// computeMedianTimeMs returns the weighted median of the sampling times, or the round's sample time without a quorum of reveals.
+func (t *Transcript) computeMedianTimeMs(genesis *Genesis, committee *Committee) int64 {
+	var sampleTimes samples
+	for _, reveal := range t.Reveals {
+		sampleTimes = append(sampleTimes, sample{reveal.SampledAtMs, committee.Members[reveal.MemberIndex].Weight})
+	}
+	if !committee.IsQuorum(sampleTimes.sumWeight()) {
+		return genesis.SampleTimeMs(t.Seal.Round)
+	}
+	return sampleTimes.findMedian()
+}
+
 // Recompute returns the header and results that a verified transcript yields after parent.
 func (t *Transcript) Recompute(genesis *Genesis, committee *Committee, parent *Header) (*Header, []Result) {
 	memberCount := len(committee.Members)
 	header := &Header{
 		FormatVersion: 1, NetworkID: parent.NetworkID, Height: parent.Height + 2, Round: t.Seal.Round,
-		PreviousRound: parent.Round, PreviousHash: parent.ComputeHash(), TimestampMs: genesis.SampleTimeMs(t.Seal.Round),
+		PreviousRound: parent.Round, PreviousHash: parent.ComputeHash(),
 		CommitteeHash: parent.NextCommitteeHash, NextCommitteeHash: parent.NextCommitteeHash, SealHash: t.Seal.computeHash(),
 		Sealed: NewBitmap(memberCount), Counted: NewBitmap(memberCount), Suspected: NewBitmap(memberCount),
 	}
-	var sampleTimes samples
 	for _, reveal := range t.Reveals {
 		header.Counted.SetBit(reveal.MemberIndex)
-		sampleTimes = append(sampleTimes, sample{reveal.SampledAtMs, committee.Members[reveal.MemberIndex].Weight})
 	}
-	if committee.IsQuorum(sampleTimes.sumWeight()) {
-		header.TimestampMs = sampleTimes.findMedian()
-	}
-	header.TimestampMs = max(header.TimestampMs, parent.TimestampMs+1)
+	header.TimestampMs = max(t.computeMedianTimeMs(genesis, committee), parent.TimestampMs+1)
 	for _, commit := range t.Seal.Commits {
 		if commit.Round == t.Seal.Round {
 			header.Sealed.SetBit(commit.MemberIndex)

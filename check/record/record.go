@@ -22,6 +22,8 @@ type Node struct {
 	Name      string `json:"name"`
 	URL       string `json:"url"`
 	IsGateway bool   `json:"is_gateway"`
+	// Upstreams names the nodes that a gateway follows, if they are known.
+	Upstreams []string `json:"upstreams,omitzero"`
 	// Recorder is the index of the recorder that follows the node.
 	Recorder int `json:"recorder"`
 }
@@ -49,6 +51,7 @@ const (
 	Truth      Kind = "truth"      // The market's true prices for a round.
 	Watch      Kind = "watch"      // An output line of `oracle watch --json`.
 	Liquidator Kind = "liquidator" // An output line of the liquidator.
+	SDKRead    Kind = "sdk_read"   // An output line of `oracle-lab load`.
 	End        Kind = "end"        // The end of the load.
 )
 

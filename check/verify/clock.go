@@ -2,6 +2,9 @@ package verify
 
 import "slices"
 
+// maxPublicationMs is the time from the samples to the first client of a round without other faults.
+const maxPublicationMs = 1500
+
 // findQuorumStep returns the first fault that steps the clocks of a quorum forward, or nil.
 // The network then follows those clocks.
 func (v *verifier) findQuorumStep() *Fault {
@@ -46,13 +49,13 @@ func (v *verifier) checkClockStep(promise *Promise) {
 	if limitMs >= min(v.endMs, v.genesis.SampleTimeMs(number)) {
 		return
 	}
+	number = max(number, v.getRoundAt(step.Possible[0]+step.ClockOffsetMs))
 	round := v.findNextRound(number)
-	if round == nil {
-		promise.expect(false, "no round from %d on was published after %s", number, step.Name)
+	if !promise.expect(round != nil, "no round from %d on was published after %s", number, step.Name) {
 		return
 	}
-	sampledMs := round.TimestampMs - step.ClockOffsetMs
-	promise.expect(Interval{step.Possible[0], limitMs}.contains(Interval{sampledMs, sampledMs}),
-		"round %d was sampled %d ms after %s", round.Round, sampledMs-step.Certain[0], step.Name)
-	v.addFigure("ms from the step of a quorum's clocks to the next sample", sampledMs-step.Certain[0])
+	bounds := v.boundSampleTime(round, round.TimestampMs, step.ClockOffsetMs)
+	promise.expect(bounds[0] <= limitMs && Interval{step.Possible[0], limitMs + maxPublicationMs}.contains(Interval{bounds[1], bounds[1]}),
+		"round %d was sampled between %d and %d ms after %s", round.Round, bounds[0]-step.Certain[0], bounds[1]-step.Certain[0], step.Name)
+	v.addFigure("ms from the step of a quorum's clocks to the next round", round.firstReceivedMs-step.Certain[0])
 }

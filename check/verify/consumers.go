@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/record"
 )
 
@@ -63,4 +64,46 @@ func (v *verifier) verifyLiquidatorLine(event *record.Event, lastRound int64) (i
 		return number, fmt.Errorf("%q uses a stale or unpriced round", event.Body)
 	}
 	return number, nil
+}
+
+// sdkRead is an output line of `oracle-lab load`. Round is 0 after an error.
+type sdkRead struct {
+	LatencyMs int64       `json:"latency_ms"`
+	Pair      string      `json:"pair"`
+	Round     int64       `json:"round"`
+	Price     proof.Price `json:"price"`
+	Error     string      `json:"error"`
+}
+
+// checkSDKReads requires the certified price, no regression, and no error while a gateway must answer.
+func (v *verifier) checkSDKReads(promise *Promise) {
+	var latencies []float64
+	for _, current := range v.records {
+		// servedMs holds the time at which the client first returned each round.
+		servedMs := map[int64]int64{}
+		for _, event := range current.Events {
+			var read sdkRead
+			if event.Kind != record.SDKRead || !promise.expect(json.Unmarshal([]byte(event.Body), &read) == nil, "%s: %s%s", describe{event}, event.Error, event.Body) {
+				continue
+			}
+			interval := Interval{event.ReceivedMs - read.LatencyMs, event.ReceivedMs}
+			if read.Error != "" {
+				isDue := slices.ContainsFunc(v.nodes, func(node record.Node) bool { return node.IsGateway && v.isReadDue(node, interval) })
+				promise.expect(!isDue, "%s: %s", describe{event}, read.Error)
+				continue
+			}
+			round := v.rounds[read.Round]
+			promise.expect(round != nil && slices.ContainsFunc(round.Prices, func(result pairResult) bool { return result.Pair == read.Pair && result.Price == read.Price }),
+				"%s: %s is not a certified result", describe{event}, event.Body)
+			if next := v.findNextRound(read.Round + 1); next != nil && servedMs[next.Round] != 0 {
+				promise.expect(servedMs[next.Round]+clockMarginMs > interval[0], "%s: round %d after round %d", describe{event}, read.Round, next.Round)
+			}
+			// A round that the client never returned counts from the first later one.
+			for number := read.Round; number > 0 && servedMs[number] == 0; number-- {
+				servedMs[number] = event.ReceivedMs
+			}
+			latencies = append(latencies, float64(read.LatencyMs))
+		}
+	}
+	v.addFigure("ms per read through the SDK", formatDistribution(latencies))
 }

@@ -76,6 +76,7 @@ func signCommit(name string, parent *proof.Header, commit proof.Commit) proof.Co
 type defects struct {
 	editReveal  func(round int64, reveal *proof.Reveal)
 	editResults func(round int64, results []proof.Result)
+	editHeader  func(header *proof.Header)
 	// withholder names a member that never reveals.
 	withholder string
 }
@@ -106,7 +107,7 @@ func buildFixture(defects defects) *fixture {
 	nextCommittee := buildCommittee(committee.ComputeHash(), "a", "b", "c", "e")
 	f := &fixture{bodies: map[int64]*roundBody{}, timeline: Timeline{FormatVersion: 1, Departing: []string{"d"}, Joining: []string{"e"}}}
 	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
-	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
+	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}, {Name: "gateway", IsGateway: true}}
 	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(13, 0), getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
 	step := Interval{getTime(roundCount-1, 300), getTime(roundCount+2, 0)}
 	f.timeline.Faults = []Fault{
@@ -153,6 +154,9 @@ func buildFixture(defects defects) *fixture {
 			defects.editResults(round, results)
 			header.ResultsRoot = proof.ComputeRoot(committee.Pairs, results)
 		}
+		if defects.editHeader != nil {
+			defects.editHeader(header)
+		}
 		f.addRound(committee, header, results[0], transcript)
 		parent = header
 	}
@@ -176,7 +180,10 @@ func (f *fixture) addRound(committee *proof.Committee, header *proof.Header, res
 			SentMs: getTime(round, offsetMs), ReceivedMs: getTime(round, offsetMs+1),
 		})
 	}
-	add(record.Stream, "a", header.PreviousRound, 100, encode(body))
+	for _, node := range f.Nodes {
+		add(record.Stream, node.Name, header.PreviousRound, 100, encode(body))
+	}
+	add(record.SDKRead, "", 0, 300, encode(sdkRead{Pair: "BTC-USD", Round: round, Price: result.Price}))
 	add(record.Latest, "a", 0, 200, encode(body))
 	add(record.Numbered, "b", round, 200, encode(body))
 	add(record.Reveals, "a", round, 200, encode(transcript))

@@ -13,6 +13,13 @@ const clockMarginMs = 500
 // isDue reports whether an honest quorum was connected from the round's sample time until it was
 // published or its deadline passed.
 func (v *verifier) isDue(number int64) bool {
+	if _, isKnown := v.dueRounds[number]; !isKnown {
+		v.dueRounds[number] = v.computeIsDue(number)
+	}
+	return v.dueRounds[number]
+}
+
+func (v *verifier) computeIsDue(number int64) bool {
 	sampleMs := v.getSampleTimeMs(number)
 	if sampleMs == v.getSampleTimeMs(number+1) {
 		return false // A quorum's clocks stepped past the whole round.
@@ -24,23 +31,55 @@ func (v *verifier) isDue(number int64) bool {
 	return interval[1] <= v.endMs && v.hasHealthyQuorum(v.getCommittee(number), interval)
 }
 
-// checkDeadlines requires that a client receives each due round r by the sample time of round r+1.
+// checkDeadlines requires that every healthy node serves each due round r by the sample time of round r+1.
 func (v *verifier) checkDeadlines(promise *Promise) {
+	answers := map[string][]answer{}
+	for _, answer := range v.answers {
+		answers[answer.Node] = append(answers[answer.Node], answer)
+	}
 	for number := int64(1); number <= v.countScheduledRounds(v.endMs); number++ {
-		if !v.isDue(number) {
+		round, sampleMs := v.rounds[number], v.getSampleTimeMs(number)
+		if !v.isDue(number) || !promise.expect(round != nil, "round %d was due and was not published", number) {
 			continue
 		}
-		if round := v.rounds[number]; round == nil {
-			promise.expect(false, "round %d was due and was not published", number)
-		} else {
-			delayMs := round.firstReceivedMs - v.getSampleTimeMs(number)
-			promise.expect(delayMs <= v.genesis.PeriodMs, "round %d was first received %d ms after its sample time", number, delayMs)
+		window := Interval{sampleMs, sampleMs + v.genesis.PeriodMs}
+		isOnTime := promise.expect(round.firstReceivedMs <= window[1], "round %d was first received %d ms after its sample time", number, round.firstReceivedMs-sampleMs)
+		if !isOnTime || window[1] > v.endMs || !v.hasHealthyQuorum(round.committee, window) {
+			continue
+		}
+		// If a fault may have delayed the recorder, only an older round in a later answer shows that the node was late.
+		areClientsAffected := v.areClientsAffected(window)
+		for _, node := range v.nodes {
+			hasServed := slices.ContainsFunc(answers[node.Name], func(item answer) bool { return item.ReceivedMs <= window[1] && item.body.Round >= number })
+			isExcused := !hasServed && areClientsAffected && !slices.ContainsFunc(answers[node.Name], func(item answer) bool {
+				return item.Kind == record.Latest && item.SentMs > window[1] && item.body.Round < number && !v.isAffected(node.Name, getInterval(item.Event), Wiped, Byzantine)
+			})
+			if !isExcused && v.mustServe(node, round.committee, window) {
+				promise.expect(hasServed, "%s did not serve round %d by its deadline", node.Name, number)
+			}
 		}
 	}
 }
 
-// checkInclusion requires a price for every pair of a due round, unless the round marks a Byzantine
-// member as a suspect: docs/simulation.md excepts that.
+// checkAvailability requires that a node answers reads of the latest value while it and a quorum are healthy.
+func (v *verifier) checkAvailability(promise *Promise) {
+	for _, event := range v.events[record.Latest] {
+		index := slices.IndexFunc(v.nodes, func(node record.Node) bool { return node.Name == event.Node })
+		if isSuccess(event) || index >= 0 && v.isReadDue(v.nodes[index], getInterval(event)) {
+			promise.expect(isSuccess(event), "%s: status %d %s%.200s", describe{event}, event.StatusCode, event.Error, event.Body)
+		}
+	}
+}
+
+// isReadDue reports whether no fault explains a failed read. A restarted node refuses reads until a quorum has answered it.
+func (v *verifier) isReadDue(node record.Node, interval Interval) bool {
+	interval[0] -= v.timeline.SettleMs
+	committee := v.getCommittee(v.getRoundAt(interval[1]) + 1)
+	hasRound := len(v.chain) > 0 && v.chain[0].firstReceivedMs < interval[0]
+	return hasRound && !v.areClientsAffected(interval) && v.mustServe(node, committee, interval) && v.hasHealthyQuorum(committee, interval)
+}
+
+// checkInclusion requires a price for every pair of a due round.
 func (v *verifier) checkInclusion(promise *Promise) {
 	for _, round := range v.chain {
 		lifetime := v.getLifetime(round)
@@ -48,11 +87,8 @@ func (v *verifier) checkInclusion(promise *Promise) {
 		if !v.isDue(round.Round) || v.isAffected("", Interval{lifetime[0] - v.genesis.PeriodMs, lifetime[1]}, NoSources) {
 			continue
 		}
-		hasByzantineSuspect := 0 < round.committee.SumWeight(func(index int) bool {
-			return round.Suspected.HasBit(index) && v.isAffected(round.committee.Members[index].Name, lifetime, Byzantine)
-		})
 		index := slices.IndexFunc(round.Prices, func(result pairResult) bool { return result.Price == 0 })
-		promise.expect(index < 0 || hasByzantineSuspect, "round %d has no price at pair index %d; counted %x, suspected %x",
+		promise.expect(index < 0, "round %d has no price at pair index %d; counted %x, suspected %x",
 			round.Round, index, round.Counted, round.Suspected)
 	}
 }

@@ -1,14 +1,16 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/pico-markets/oracle/check/record"
 )
 
-const maxListedViolations = 10
+const maxListedViolations, slowestRoundCount = 10, 5
 
 // Promise is the result of one check.
 type Promise struct {
@@ -39,6 +41,16 @@ type Report struct {
 func (r *Report) ListViolated() (names []string) {
 	for _, promise := range r.Promises {
 		if promise.ViolationCount > 0 {
+			names = append(names, promise.Name)
+		}
+	}
+	return names
+}
+
+// ListNotShown returns the names of the promises without a case, except optionalNames.
+func (r *Report) ListNotShown(optionalNames []string) (names []string) {
+	for _, promise := range r.Promises {
+		if promise.CaseCount == 0 && !slices.Contains(optionalNames, promise.Name) {
 			names = append(names, promise.Name)
 		}
 	}
@@ -78,10 +90,14 @@ func formatDistribution(values []float64) string {
 
 func (v *verifier) measure() {
 	var ages, latencies []float64
+	slowest := map[int64]answer{}
 	for _, answer := range v.answers {
 		sampleMs := v.getSampleTimeMs(answer.body.Round)
 		isLive := answer.Kind == record.Stream && answer.SentMs < sampleMs
 		if isLive && v.isDue(answer.body.Round) && v.isHealthy(answer.Node, Interval{sampleMs, answer.ReceivedMs}) {
+			if other, isKnown := slowest[answer.body.Round]; !isKnown || answer.ReceivedMs > other.ReceivedMs {
+				slowest[answer.body.Round] = answer
+			}
 			ages = append(ages, float64(answer.ReceivedMs-min(sampleMs, answer.body.TimestampMs)))
 		}
 	}
@@ -100,8 +116,29 @@ func (v *verifier) measure() {
 	v.addFigure("ms from the sample to the stream event of a healthy node, in due rounds", formatDistribution(ages))
 	v.addFigure("ms per read of the latest value at healthy nodes", formatDistribution(latencies))
 	v.addFigure("failed reads of the latest value at healthy nodes, and across partitions", errorCount)
+	v.listSlowestRounds(slices.Collect(maps.Values(slowest)))
 	for _, fault := range v.timeline.Faults {
-		v.addFigure("fault "+fault.Name, v.summarizeFault(&fault))
+		// The pauses that recur in every round would fill the report.
+		if fault.SettleMs == 0 || fault.Possible[1]-fault.Possible[0] > v.timeline.SettleMs {
+			v.addFigure("fault "+fault.Name, v.summarizeFault(&fault))
+		}
+	}
+}
+
+// listSlowestRounds takes the last stream event of a healthy node in each due round.
+func (v *verifier) listSlowestRounds(lastEvents []answer) {
+	getAgeMs := func(item answer) int64 { return item.ReceivedMs - v.getSampleTimeMs(item.body.Round) }
+	slices.SortFunc(lastEvents, func(a, b answer) int {
+		return cmp.Or(cmp.Compare(getAgeMs(b), getAgeMs(a)), cmp.Compare(a.body.Round, b.body.Round))
+	})
+	for _, last := range lastEvents[:min(len(lastEvents), slowestRoundCount)] {
+		round, sampleMs := v.rounds[last.body.Round], v.getSampleTimeMs(last.body.Round)
+		var names []string
+		for _, fault := range v.listFaults(Interval{sampleMs, last.ReceivedMs}) {
+			names = append(names, fault.Name)
+		}
+		v.addFigure(fmt.Sprintf("slow round %d", round.Round), fmt.Sprintf("%d ms to the first client, %d ms to one of %s, under the faults %v",
+			round.firstReceivedMs-sampleMs, getAgeMs(last), last.Node, names))
 	}
 }
 

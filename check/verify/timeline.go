@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -42,6 +43,10 @@ type Fault struct {
 	Certain Interval `json:"certain_ms"`
 	// ClockOffsetMs is what a Clock fault adds to the clocks of its Nodes, if that is known.
 	ClockOffsetMs int64 `json:"clock_offset_ms,omitzero"`
+	// SettleMs, if set, replaces that of the timeline.
+	SettleMs int64 `json:"settle_ms,omitzero"`
+	// AffectsClients marks a fault that can delay or drop a recorder's requests to any node.
+	AffectsClients bool `json:"affects_clients,omitzero"`
 }
 
 // Timeline lists what was done to a network from outside.
@@ -82,16 +87,35 @@ func (t *Timeline) validate(nodes []record.Node) error {
 	return nil
 }
 
+// getSpan returns the interval in which fault excuses its nodes.
+func (v *verifier) getSpan(fault *Fault) Interval {
+	span := Interval{fault.Possible[0], fault.Possible[1] + cmp.Or(fault.SettleMs, v.timeline.SettleMs)}
+	if fault.Effect == Wiped {
+		span[1] += 2 * v.genesis.PeriodMs
+	}
+	return span
+}
+
+// listFaults returns the faults whose spans overlap interval.
+func (v *verifier) listFaults(interval Interval) (faults []*Fault) {
+	for index := range v.timeline.Faults {
+		if fault := &v.timeline.Faults[index]; v.getSpan(fault).overlaps(interval) {
+			faults = append(faults, fault)
+		}
+	}
+	return faults
+}
+
+func (v *verifier) areClientsAffected(interval Interval) bool {
+	return slices.ContainsFunc(v.listFaults(interval), func(fault *Fault) bool { return fault.AffectsClients || fault.Effect == Partition })
+}
+
 // findFault returns a fault with one of the effects that may have hit the node during interval, or nil.
 // An empty name matches every fault.
 func (v *verifier) findFault(name string, interval Interval, effects ...Effect) *Fault {
 	for index := range v.timeline.Faults {
 		fault := &v.timeline.Faults[index]
-		possible := Interval{fault.Possible[0], fault.Possible[1] + v.timeline.SettleMs}
-		if fault.Effect == Wiped {
-			possible[1] += 2 * v.genesis.PeriodMs
-		}
-		if possible.overlaps(interval) && slices.Contains(effects, fault.Effect) && (name == "" || slices.Contains(fault.Nodes, name)) {
+		if v.getSpan(fault).overlaps(interval) && slices.Contains(effects, fault.Effect) && (name == "" || slices.Contains(fault.Nodes, name)) {
 			return fault
 		}
 	}
@@ -111,9 +135,24 @@ func (v *verifier) isHealthy(name string, interval Interval) bool {
 	return v.findExcuse(name, interval) == nil
 }
 
-// hasHealthyQuorum reports whether an honest quorum was certainly connected throughout interval.
+// mustServe reports whether node is a healthy member of committee, or a healthy gateway with a healthy upstream.
+func (v *verifier) mustServe(node record.Node, committee *proof.Committee, interval Interval) bool {
+	isHealthyMember := func(name string) bool {
+		return slices.ContainsFunc(committee.Members, func(member proof.Member) bool { return member.Name == name }) && v.isHealthy(name, interval)
+	}
+	if node.IsGateway {
+		return v.isHealthy(node.Name, interval) && (node.Upstreams == nil || slices.ContainsFunc(node.Upstreams, isHealthyMember))
+	}
+	return isHealthyMember(node.Name)
+}
+
+// hasHealthyQuorum reports whether some honest quorum was certainly connected at each instant of interval.
 func (v *verifier) hasHealthyQuorum(committee *proof.Committee, interval Interval) bool {
-	return committee.IsQuorum(committee.SumWeight(func(index int) bool { return v.isHealthy(committee.Members[index].Name, interval) }))
+	// The healthy weight falls only when a fault begins.
+	return !slices.ContainsFunc(v.listFaults(interval), func(fault *Fault) bool {
+		atMs := max(interval[0], fault.Possible[0])
+		return !committee.IsQuorum(committee.SumWeight(func(index int) bool { return v.isHealthy(committee.Members[index].Name, Interval{atMs, atMs}) }))
+	})
 }
 
 func (f *Fault) sumWeight(committee *proof.Committee) int64 {

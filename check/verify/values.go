@@ -89,6 +89,27 @@ func (v *verifier) checkHonestRange(promise *Promise) {
 	}
 }
 
+// checkTimestamps requires that a priced round looks no newer than the honest samples behind it.
+func (v *verifier) checkTimestamps(promise *Promise) {
+	for _, round := range v.chain {
+		if round.transcript == nil || !slices.ContainsFunc(round.Prices, func(result pairResult) bool { return result.Price != 0 }) {
+			continue
+		}
+		// Timestamps must increase, also after the clocks have stepped back.
+		limitMs, lifetime := round.parent.TimestampMs+1, v.getLifetime(round)
+		for _, reveal := range round.transcript.Reveals {
+			name, sampledMs := round.committee.Members[reveal.MemberIndex].Name, reveal.SampledAtMs
+			if !v.isAffected(name, lifetime, Clock) {
+				sampledMs = min(sampledMs, round.firstReceivedMs+clockMarginMs)
+			}
+			if !v.isAffected(name, lifetime, Byzantine) {
+				limitMs = max(limitMs, sampledMs)
+			}
+		}
+		promise.expect(round.TimestampMs <= limitMs, "round %d has a timestamp %d ms after its newest honest sample", round.Round, round.TimestampMs-limitMs)
+	}
+}
+
 // checkNoGuess requires no_price without a quorum of reports, and while every vendor fails.
 func (v *verifier) checkNoGuess(promise *Promise) {
 	for _, round := range v.chain {

@@ -36,13 +36,14 @@ type verifier struct {
 	chain      []*publishedRound
 	rounds     map[int64]*publishedRound
 	quorumStep *Fault
+	dueRounds  map[int64]bool
 }
 
 // Run checks the records of all recorders of one network.
 func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 	v := &verifier{
 		records: records, timeline: timeline, genesis: &records[0].Genesis, genesisHeader: records[0].Genesis.BuildHeader(),
-		nodes: records[0].Nodes, events: map[record.Kind][]*record.Event{}, rounds: map[int64]*publishedRound{},
+		nodes: records[0].Nodes, events: map[record.Kind][]*record.Event{}, rounds: map[int64]*publishedRound{}, dueRounds: map[int64]bool{},
 	}
 	if err := errors.Join(timeline.validate(v.nodes), v.indexEvents()); err != nil {
 		return nil, err
@@ -61,15 +62,18 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"durability", v.checkDurability},
 		{"recovery", v.checkNoRegression},
 		{"deadline", v.checkDeadlines},
+		{"availability", v.checkAvailability},
 		{"inclusion", v.checkInclusion},
 		{"halt", v.checkHalt},
 		{"last-value", v.checkLastValue},
 		{"staleness", v.checkStaleness},
 		{"freshness", v.checkFreshness},
+		{"timestamp", v.checkTimestamps},
 		{"accuracy", v.checkAccuracy},
 		{"rotation", v.checkRotation},
 		{"evidence", v.checkEvidence},
 		{"consumers", v.checkConsumers},
+		{"sdk", v.checkSDKReads},
 		{"sampling", v.checkSampling},
 		{"clock-step", v.checkClockStep},
 		{"secrecy", v.checkSecrecy},

@@ -58,9 +58,11 @@ func delaySample(delayMs int64) defects {
 	}}
 }
 
-func stepClock(f *fixture) {
-	addFault(f, Clock, Interval{getTime(1, 400), getTime(2, 500)}, "b")
-	f.timeline.Faults[len(f.timeline.Faults)-1].ClockOffsetMs = 15_000
+func stepClock(offsetMs int64) func(*fixture) {
+	return func(f *fixture) {
+		addFault(f, Clock, Interval{getTime(1, 400), getTime(2, 500)}, "b")
+		f.timeline.Faults[len(f.timeline.Faults)-1].ClockOffsetMs = offsetMs
+	}
 }
 
 var leakedSalt = deriveSalt("b", 2)
@@ -101,6 +103,23 @@ func delayRound(f *fixture, round int64) {
 	for _, event := range f.Events {
 		if event.ReceivedMs > getTime(round, 0) && event.ReceivedMs < getTime(round+1, 0) {
 			event.ReceivedMs = getTime(round+1, 1)
+		}
+	}
+}
+
+// delayStream makes the recorder's stream of node deliver round 2 just after its deadline.
+func delayStream(f *fixture, node string) {
+	for _, event := range f.Events {
+		if event.Kind == record.Stream && event.Node == node && event.Path == "2" {
+			event.ReceivedMs = getTime(3, 1)
+		}
+	}
+}
+
+func shiftTimestamp(round, offsetMs int64) func(*proof.Header) {
+	return func(header *proof.Header) {
+		if header.Round == round {
+			header.TimestampMs += offsetMs
 		}
 	}
 }
@@ -165,6 +184,26 @@ var mutatedRecords = []struct {
 		addFault(f, Down, Interval{getTime(2, 0), getTime(3, 0)}, "d")
 	}},
 	{promise: "deadline", name: "skipped rounds without a fault", mutate: func(f *fixture) { f.timeline.Faults = f.timeline.Faults[1:] }},
+	{promise: "deadline", name: "one late member", mutate: func(f *fixture) { delayStream(f, "c") }},
+	{promise: "deadline", name: "late gateway", mutate: func(f *fixture) { delayStream(f, "gateway") }},
+	{promise: "deadline", name: "late round while the faulty member changes", mutate: func(f *fixture) {
+		delayRound(f, 2)
+		addFault(f, Degraded, Interval{getTime(2, 0), getTime(2, 500)}, "c")
+		addFault(f, Degraded, Interval{getTime(2, 600), getTime(3, 0)}, "d")
+	}},
+	{promise: "deadline", name: "older round after the deadline, under packet loss", mutate: func(f *fixture) {
+		delayStream(f, "c")
+		f.timeline.Faults = append(f.timeline.Faults, Fault{Effect: Tolerated, Possible: Interval{0, getTime(3, 0)}, AffectsClients: true})
+		late := *f.find(record.Latest, 1)
+		late.Node, late.SentMs, late.ReceivedMs = "c", getTime(3, 1), getTime(3, 2)
+		f.add(late)
+	}},
+	{promise: "availability", name: "refusal without a fault", mutate: func(f *fixture) { refuse(f.find(record.Latest, 2), http.StatusInternalServerError, "{}") }},
+	{promise: "timestamp", name: "timestamp after every sample", defects: defects{editHeader: shiftTimestamp(2, 1)}},
+	{promise: "median", name: "timestamp that is not the median", defects: defects{editHeader: shiftTimestamp(2, -1)}},
+	{promise: "sdk", name: "another price", mutate: func(f *fixture) { replaceText(f.find(record.SDKRead, 2), `"100.00001"`, `"101"`) }},
+	{promise: "sdk", name: "error without a fault", mutate: func(f *fixture) { f.find(record.SDKRead, 2).Body = `{"error": "timeout"}` }},
+	{promise: "sdk", name: "regression", mutate: func(f *fixture) { f.find(record.SDKRead, 3).Body = f.find(record.SDKRead, 1).Body }},
 	{promise: "inclusion", name: "no price with live sources", defects: editReports(2, 0)},
 	{promise: "halt", name: "round during a partition", mutate: func(f *fixture) { addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d") }},
 	{promise: "last-value", name: "refusal during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
@@ -183,8 +222,8 @@ var mutatedRecords = []struct {
 	{promise: "consumers", name: "watch prints another price", mutate: func(f *fixture) { replaceText(f.find(record.Watch, 2), `"100.00001"`, `"101"`) }},
 	{promise: "consumers", name: "liquidator stalls", mutate: func(f *fixture) { f.remove(f.find(record.Liquidator, roundCount)) }},
 	{promise: "consumers", name: "liquidation without a price", mutate: func(f *fixture) { replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ") }},
-	{promise: "sampling", name: "late sample", defects: delaySample(maxSamplingSpreadMs + 1)},
-	{promise: "sampling", name: "member follows its stepped clock", mutate: stepClock},
+	{promise: "sampling", name: "late sample", defects: delaySample(maxSamplingSpreadMs + 102)},
+	{promise: "sampling", name: "member follows its stepped clock", mutate: stepClock(-15_000)},
 	{promise: "clock-step", name: "step is noticed only at the next round", defects: defects{editReveal: func(round int64, reveal *proof.Reveal) {
 		if round == roundCount {
 			reveal.SampledAtMs += clockStepMs
@@ -238,9 +277,30 @@ func TestMutatedRecordsAreRejected(t *testing.T) {
 	}
 }
 
+func TestSamplingTimesThatMembersCapAreValid(t *testing.T) {
+	f := buildFixture(defects{})
+	stepClock(15_000)(f)
+	require.NotContains(t, verifyFixture(t, f).ListViolated(), "sampling")
+}
+
+func TestLateNodeWithAFaultIsExcused(t *testing.T) {
+	f := buildFixture(defects{})
+	delayStream(f, "c")
+	addFault(f, Degraded, Interval{getTime(2, 500), getTime(2, 600)}, "c")
+	require.Empty(t, verifyFixture(t, f).ListViolated())
+}
+
+func TestRowWithoutCasesIsNotShown(t *testing.T) {
+	f := buildFixture(defects{})
+	f.timeline.Outputs = nil
+	report := verifyFixture(t, f)
+	require.Equal(t, []string{"secrecy"}, report.ListNotShown(nil))
+	require.Empty(t, report.ListNotShown([]string{"secrecy"}))
+}
+
 func TestSamplingTimesAreCorrectedForAClockStep(t *testing.T) {
 	f := buildFixture(delaySample(15_000))
-	stepClock(f)
+	stepClock(15_000)(f)
 	require.NotContains(t, verifyFixture(t, f).ListViolated(), "sampling")
 }
 

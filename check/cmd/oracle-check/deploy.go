@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -14,18 +15,22 @@ import (
 	"github.com/pico-markets/oracle/check/host"
 )
 
-const programsUsage = "directory of oracle and oracle-lab (default: search PATH)"
+const (
+	programsUsage   = "directory of oracle and oracle-lab (default: search PATH)"
+	oldProgramUsage = "oracle binary of an earlier release, on which the nodes run until their upgrade"
+)
 
 func newGenerateCommand() *cobra.Command {
 	var options deploy.Options
-	var programDirectory string
+	var programDirectory, oldProgram string
 	var genesisDelay time.Duration
 	command := &cobra.Command{
 		Use:   "generate DEPLOYMENT_DIRECTORY HOST...",
 		Short: "Create homes, genesis files and a fault schedule; the hosts are validators, then standbys, then gateways",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Addresses, options.OracleProgram = arguments[1:], filepath.Join(programDirectory, "oracle")
+			options.Addresses, options.OracleProgram = arguments[1:], cmp.Or(oldProgram, filepath.Join(programDirectory, "oracle"))
+			options.HasOldRelease = oldProgram != ""
 			options.GenesisTime = time.Now().Add(genesisDelay).Truncate(time.Second)
 			_, err := deploy.Generate(command.Context(), options, arguments[0])
 			return err
@@ -39,7 +44,9 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.FirstPort, "first-port", 9000, "the lowest port; no two hosts use the same one")
 	flags.DurationSliceVar(&options.Periods, "periods", []time.Duration{30 * time.Second, 3 * time.Second}, "the period of each network")
 	flags.DurationVar(&genesisDelay, "genesis-delay", time.Minute, "time from now until the genesis time")
-	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the vendors, the faults' hosts and the random mix")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the market and of the faults' hosts")
+	flags.StringVar(&options.Schedule, "schedule", "full", "full (19 minutes), short (10 minutes) or a schedule file")
+	flags.StringVar(&oldProgram, "old-oracle", "", oldProgramUsage)
 	flags.StringVar(&programDirectory, "programs", "", programsUsage)
 	return command
 }
@@ -62,6 +69,7 @@ func newHostCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.Index, "index", 0, "this host's index among the hosts given to generate")
 	flags.StringVar(&options.ProgramDirectory, "programs", "", programsUsage)
+	flags.StringVar(&options.OldProgram, "old-oracle", "", oldProgramUsage)
 	flags.BoolVar(&options.IsDedicated, "dedicated", false, "also step this machine's clock, and fill the file system of DATA_DIRECTORY")
 	return command
 }

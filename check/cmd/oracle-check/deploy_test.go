@@ -46,9 +46,12 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	const hostCount = 11
 	directory := t.TempDir()
 	require.NoError(t, testbuild.BuildPrograms(directory, "cmd/oracle", "cmd/oracle-lab"))
+	// The new release stands in for an old one.
+	oldProgram := filepath.Join(directory, "oracle")
 	deploymentDirectory := filepath.Join(directory, "deployment")
 	_, err := runCommand(t.Context(), append([]string{
 		"generate", "--programs", directory, "--standbys=1", "--gateways=1", "--pairs=21", "--periods=1s", "--genesis-delay=2s",
+		"--schedule=testdata/schedule.toml", "--old-oracle", oldProgram,
 		fmt.Sprintf("--first-port=%d", findFreePorts(7*hostCount)), deploymentDirectory,
 	}, slices.Repeat([]string{"127.0.0.1"}, hostCount)...)...)
 	require.NoError(t, err)
@@ -56,14 +59,13 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	var deployment deploy.Deployment
 	deploymentFile := filepath.Join(deploymentDirectory, deploy.FileName)
 	require.NoError(t, readStrictJSON(deploymentFile, &deployment))
-	beginMs := time.Now().UnixMilli() - deployment.GenesisTimeMs + 4000
-	deployment.Faults = []deploy.Fault{
-		{Name: "rotation", Kind: deploy.Rotation, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0, 1, 2, 3, 4}},
-		{Name: "probe", Kind: deploy.Probe, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0}},
-		{Name: "trust", Kind: deploy.TrustProbe, BeginMs: beginMs, EndMs: time.Hour.Milliseconds(), Hosts: []int{0}},
-	}
-	for index, kind := range map[int]deploy.Kind{3: deploy.Pause, 4: deploy.Byzantine, 6: deploy.Wipe, 7: deploy.Damage, 8: deploy.Crash, 10: deploy.Restart} {
-		deployment.Faults = append(deployment.Faults, deploy.Fault{Name: string(kind), Kind: kind, BeginMs: beginMs, EndMs: beginMs + 1000, Hosts: []int{index}})
+	// A loaded machine may have taken long to generate the homes.
+	delayMs, beginCount := time.Now().UnixMilli()-deployment.GenesisTimeMs, 0
+	for index := range deployment.Faults {
+		fault := &deployment.Faults[index]
+		if fault.BeginMs, fault.EndMs = fault.BeginMs+delayMs, fault.EndMs+delayMs; !fault.IsUnlogged {
+			beginCount += len(fault.Hosts)
+		}
 	}
 	writeJSON(t, deploymentFile, deployment)
 
@@ -72,7 +74,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	defer func() { stopHosts(); _ = hosts.Wait() }()
 	for index := range hostCount {
 		hosts.Go(func() error {
-			_, err := runCommand(ctx, "host", deploymentDirectory, directory, directory, "--programs", directory, fmt.Sprintf("--index=%d", index))
+			_, err := runCommand(ctx, "host", deploymentDirectory, directory, directory, "--programs", directory, "--old-oracle", oldProgram, fmt.Sprintf("--index=%d", index))
 			return err
 		})
 	}
@@ -87,7 +89,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		entries, _ := readLogs(logFiles)
-		return len(slices.DeleteFunc(entries, func(entry deploy.LogEntry) bool { return entry.Begin[0] == 0 })) == 13
+		return len(slices.DeleteFunc(entries, func(entry deploy.LogEntry) bool { return entry.Begin[0] == 0 })) == beginCount
 	}, waitTimeout, 50*time.Millisecond, "not every host has begun its faults")
 	stopHosts()
 	require.NoError(t, hosts.Wait())

@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 
 func newRecordCommand() *cobra.Command {
 	options := recorder.Options{Consumers: map[record.Kind]string{}}
-	var watchCommand, liquidatorCommand string
+	var watchCommand, liquidatorCommand, sdkCommand string
 	command := &cobra.Command{
 		Use:   "record GENESIS_FILE NODES_FILE RECORD_FILE",
 		Short: "Put the network under load until SIGINT or SIGTERM, then read each node's history",
@@ -53,7 +53,7 @@ func newRecordCommand() *cobra.Command {
 			if err := errors.Join(readStrictJSON(paths[1], &options.Nodes), validateOptions(&options)); err != nil {
 				return err
 			}
-			for kind, consumer := range map[record.Kind]string{record.Watch: watchCommand, record.Liquidator: liquidatorCommand} {
+			for kind, consumer := range map[record.Kind]string{record.Watch: watchCommand, record.Liquidator: liquidatorCommand, record.SDKRead: sdkCommand} {
 				if consumer != "" {
 					options.Consumers[kind] = consumer
 				}
@@ -73,6 +73,7 @@ func newRecordCommand() *cobra.Command {
 	flags.IntVar(&options.SubscriberCount, "subscribers", 10, "streams that fail over between the gateways")
 	flags.StringVar(&watchCommand, "watch", "", "shell command that runs oracle watch --json")
 	flags.StringVar(&liquidatorCommand, "liquidator", "", "shell command that runs the liquidator")
+	flags.StringVar(&sdkCommand, "sdk-load", "", "shell command that runs oracle-lab load")
 	return command
 }
 
@@ -93,9 +94,10 @@ func validateOptions(options *recorder.Options) error {
 }
 
 func newVerifyCommand() *cobra.Command {
-	return &cobra.Command{
+	var optionalNames []string
+	command := &cobra.Command{
 		Use:   "verify TIMELINE_FILE RECORD_FILE...",
-		Short: "Check the records of one network; exit 0 only if no promise was violated",
+		Short: "Check the records of one network; exit 0 only if every promise held",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, paths []string) error {
 			var timeline verify.Timeline
@@ -122,9 +124,14 @@ func newVerifyCommand() *cobra.Command {
 			if names := report.ListViolated(); names != nil {
 				return fmt.Errorf("violated: %v", names)
 			}
+			if names := report.ListNotShown(optionalNames); names != nil {
+				return fmt.Errorf("not shown: %v; name with --optional the rows that this run cannot show", names)
+			}
 			return nil
 		},
 	}
+	command.Flags().StringSliceVar(&optionalNames, "optional", nil, "rows that may have no case")
+	return command
 }
 
 func readStrictJSON(path string, value any) error {

@@ -25,10 +25,10 @@ const (
 	waitTimeout = time.Minute
 )
 
-// Only package host, which judges no round, shares code with the product: it supervises processes.
+// Packages deploy and host, which schedule faults and supervise processes, share code with the lab.
 func TestJudgesImportNothingElseFromTheModule(t *testing.T) {
 	arguments := []string{"list", "-deps", "-test"}
-	for _, name := range []string{"deploy", "proof", "record", "recorder", "verify"} {
+	for _, name := range []string{"proof", "record", "recorder", "verify"} {
 		arguments = append(arguments, modulePath+"check/"+name)
 	}
 	output, err := exec.Command("go", arguments...).Output()
@@ -95,7 +95,8 @@ func waitForRounds(t *testing.T, nodes []record.Node, count int64) {
 // TestRehearsalOnADevnet runs both commands against real processes, with a crash and a pause of the quorum.
 func TestRehearsalOnADevnet(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, testbuild.BuildPrograms(directory, "cmd/oracle", "examples/liquidator"))
+	t.Setenv("XDG_STATE_HOME", directory)
+	require.NoError(t, testbuild.BuildPrograms(directory, "cmd/oracle", "cmd/oracle-lab", "examples/liquidator"))
 	oracle := filepath.Join(directory, "oracle")
 	startProcess(t, oracle, "devnet", "--validators=4", "--pairs=21", "--period=1s", "--dir", filepath.Join(directory, "devnet"))
 	var devnet manifest
@@ -116,6 +117,7 @@ func TestRehearsalOnADevnet(t *testing.T) {
 		"record", devnet.GenesisFile, writeJSON(t, filepath.Join(directory, "nodes.json"), nodes), recordFile,
 		"--market", devnet.MarketURL, "--reads-per-second=50", "--subscribers=2",
 		"--watch", fmt.Sprintf("%s watch --json --genesis %s --url %s", oracle, devnet.GenesisFile, gatewayURL),
+		"--sdk-load", fmt.Sprintf("%s/oracle-lab load --reads-per-second 20 --genesis %s --url %s", directory, devnet.GenesisFile, gatewayURL),
 		"--liquidator", fmt.Sprintf("%s/liquidator -accounts 1000 -genesis %s -url %s", directory, devnet.GenesisFile, gatewayURL),
 	})
 	ctx, stopRecorder := context.WithCancel(t.Context())
@@ -145,8 +147,8 @@ func TestRehearsalOnADevnet(t *testing.T) {
 	verifyCommand := newRootCommand()
 	verifyCommand.SetOut(&report)
 	verifyCommand.SetArgs([]string{"verify", writeJSON(t, filepath.Join(directory, "timeline.json"), timeline), recordFile})
-	require.NoError(t, verifyCommand.Execute(), "%s", &report)
-	for _, promise := range []string{"certificate", "agreement", "order", "eligibility", "median", "validity", "durability", "recovery", "halt", "last-value", "accuracy", "consumers", "injection"} {
+	require.ErrorContains(t, verifyCommand.Execute(), "not shown: [no-guess deadline ", "%s", &report)
+	for _, promise := range []string{"certificate", "agreement", "order", "eligibility", "median", "validity", "durability", "recovery", "halt", "last-value", "accuracy", "consumers", "sdk", "timestamp", "injection"} {
 		require.Contains(t, report.String(), "| "+promise+" | held |")
 	}
 }

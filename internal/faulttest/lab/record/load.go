@@ -13,6 +13,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 )
 
 const maxReadsInFlight = 4096
@@ -42,7 +43,11 @@ func (r *Recorder) RunLoad(ctx context.Context) (err error) {
 		group.Go(func() { r.holdStream(ctx, r.Plan.ListEndpoints(index)[0]) })
 	}
 	if r.Plan.Load.ReadsPerSecond > 0 {
-		r.issueReads(ctx, clients, &group)
+		select {
+		case <-r.firstRound:
+			IssueReads(ctx, r.Genesis, r.Plan.Load, r.Plan.Seed, clients, r.recordRead)
+		case <-ctx.Done():
+		}
 	}
 	group.Wait()
 	return nil
@@ -77,42 +82,41 @@ func (r *Recorder) holdStream(ctx context.Context, node int) {
 	}
 }
 
-// issueReads starts reads on schedule, whatever became of earlier ones, from the first round on.
-func (r *Recorder) issueReads(ctx context.Context, clients []*client.Client, group *sync.WaitGroup) {
-	select {
-	case <-r.firstRound:
-	case <-ctx.Done():
-	}
-	cumulative, total := make([]float64, r.Plan.Network.Pairs), 0.0
+// IssueReads starts reads on schedule until ctx ends, whatever became of earlier ones. It calls report concurrently.
+func IssueReads(ctx context.Context, genesis *chain.Genesis, load scenario.Load, seed int64, clients []*client.Client, report func(*history.Read)) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	genesisTime := time.UnixMilli(genesis.GenesisTimeMs)
+	cumulative, total := make([]float64, len(genesis.Committee.Pairs)), 0.0
 	for pair := range cumulative {
-		total += math.Pow(float64(pair+1), -r.Plan.Load.PairZipf)
+		total += math.Pow(float64(pair+1), -load.PairZipf)
 		cumulative[pair] = total
 	}
-	random, slots := rand.New(rand.NewPCG(uint64(r.Plan.Seed), 0)), make(chan struct{}, maxReadsInFlight)
-	start := history.NewStamp(history.UnknownNode, r.genesisTime)
+	random, slots := rand.New(rand.NewPCG(uint64(seed), 0)), make(chan struct{}, maxReadsInFlight)
+	start := history.NewStamp(history.UnknownNode, genesisTime)
 	for index := 0; ; index++ {
 		read := &history.Read{Stamp: start, Reader: index%len(clients) + 1}
-		read.At += time.Duration(float64(index) / r.Plan.Load.ReadsPerSecond * float64(time.Second))
+		read.At += time.Duration(float64(index) / load.ReadsPerSecond * float64(time.Second))
 		read.Pair, _ = slices.BinarySearch(cumulative, random.Float64()*total)
-		if wait := read.At - time.Since(r.genesisTime); ctx.Err() != nil || wait > 0 && !ctxtime.Sleep(ctx, wait) {
+		if wait := read.At - time.Since(genesisTime); ctx.Err() != nil || wait > 0 && !ctxtime.Sleep(ctx, wait) {
 			return
 		}
 		// A wait for a slot counts as latency, because that runs from the scheduled start.
 		slots <- struct{}{}
 		group.Go(func() {
-			r.readPrice(ctx, clients[read.Reader-1], read)
+			readPrice(ctx, genesis, clients[read.Reader-1], read, report)
 			<-slots
 		})
 	}
 }
 
-// readPrice records a verified no_price or stale value as an answer, not as an error.
-func (r *Recorder) readPrice(ctx context.Context, sdk *client.Client, read *history.Read) {
-	price, err := sdk.GetPrice(ctx, r.Genesis.Committee.Pairs[read.Pair])
+// readPrice reports a verified no_price or stale value as an answer, not as an error.
+func readPrice(ctx context.Context, genesis *chain.Genesis, sdk *client.Client, read *history.Read, report func(*history.Read)) {
+	price, err := sdk.GetPrice(ctx, genesis.Committee.Pairs[read.Pair])
 	if ctx.Err() != nil {
 		return
 	}
-	read.Latency = time.Since(r.genesisTime) - read.At
+	read.Latency = time.Since(time.UnixMilli(genesis.GenesisTimeMs)) - read.At
 	if stale, ok := errors.AsType[*client.StaleError](err); ok {
 		price, err = stale.Price, nil
 	}
@@ -122,7 +126,13 @@ func (r *Recorder) readPrice(ctx context.Context, sdk *client.Client, read *hist
 	if read.Error = formatError(err); err == nil {
 		read.Round = price.Round
 		read.Price, _ = chain.ParsePrice(price.Value.String()) // The 0 of no_price gives NoPrice.
-		r.markServed(price.Round, chain.Hash{})
+	}
+	report(read)
+}
+
+func (r *Recorder) recordRead(read *history.Read) {
+	if read.Error == "" {
+		r.markServed(read.Round, chain.Hash{})
 	}
 	r.Writer.Write(history.Event{Read: read})
 }
@@ -133,6 +143,6 @@ func (r *Recorder) ReadFromGenesis(ctx context.Context, nodes []int) error {
 	if err != nil {
 		return err
 	}
-	r.readPrice(ctx, sdk, &history.Read{Stamp: history.NewStamp(history.UnknownNode, r.genesisTime), IsFromGenesis: true})
+	readPrice(ctx, r.Genesis, sdk, &history.Read{Stamp: history.NewStamp(history.UnknownNode, r.genesisTime), IsFromGenesis: true}, r.recordRead)
 	return sdk.Close()
 }

@@ -101,13 +101,18 @@ type Fault struct {
 	Pegged       bool    `toml:"pegged"`
 
 	Stop string `toml:"stop"`
+
+	// Only the kinds of another Dialect have these.
+	Regions []int  `toml:"regions"`
+	Network string `toml:"network"`
 }
 
-type keySet struct{ required, optional string }
+// KeySet lists the keys of a kind of fault, separated by spaces.
+type KeySet struct{ Required, Optional string }
 
 var (
-	commonKeys = keySet{"kind round", "offset duration repeat_rounds last_round"}
-	keysByKind = map[string]keySet{
+	commonKeys = KeySet{"kind round", "offset duration repeat_rounds last_round"}
+	keysByKind = map[string]KeySet{
 		Crash:     {"select", "disk rollback_rounds after block"},
 		Pause:     {"select", "after block"},
 		Partition: {"sides", "one_way bridge"},
@@ -124,8 +129,8 @@ func (f *Fault) LosesDisk() bool {
 }
 
 // applyDefaultsAndValidate fills in the defaults of the keys that table lacks, and validates the fault.
-func (f *Fault) applyDefaultsAndValidate(s *Scenario, table map[string]any) error {
-	if err := f.checkKeys(table); err != nil {
+func (f *Fault) applyDefaultsAndValidate(s *Scenario, table map[string]any, kinds map[string]KeySet) error {
+	if err := f.checkKeys(table, kinds); err != nil {
 		return err
 	}
 	setDefault(table, "disk", &f.Disk, DiskKeep)
@@ -173,15 +178,15 @@ func setDefault[T any](table map[string]any, key string, field *T, value T) {
 	}
 }
 
-func (f *Fault) checkKeys(table map[string]any) error {
-	allKeys := maps.Clone(keysByKind)
+func (f *Fault) checkKeys(table map[string]any, kinds map[string]KeySet) error {
+	allKeys := maps.Clone(kinds)
 	maps.Copy(allKeys, marketKeysByKind)
 	keys, isKnown := allKeys[f.Kind]
 	if !isKnown {
 		return checkChoice("kind", f.Kind, slices.Sorted(maps.Keys(allKeys))...)
 	}
-	required := strings.Fields(commonKeys.required + " " + keys.required)
-	allowed := slices.Concat(required, strings.Fields(commonKeys.optional+" "+keys.optional))
+	required := strings.Fields(commonKeys.Required + " " + keys.Required)
+	allowed := slices.Concat(required, strings.Fields(commonKeys.Optional+" "+keys.Optional))
 	for _, key := range slices.Sorted(maps.Keys(table)) {
 		if !slices.Contains(allowed, key) {
 			return fmt.Errorf("key %q does not apply to kind %q, which takes %s", key, f.Kind, strings.Join(allowed, ", "))

@@ -32,7 +32,7 @@ func newDefaultMarket() Market {
 }
 
 // marketKeysByKind holds the fault kinds that the market simulator applies.
-var marketKeysByKind = map[string]keySet{
+var marketKeysByKind = map[string]KeySet{
 	VendorOutage:            {"vendors", "mode probability"},
 	VendorFreeze:            {"vendors", "timestamps pair_fraction"},
 	VendorOutlier:           {"vendors probability factor", "pair_fraction"},
@@ -58,7 +58,7 @@ func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 		fault := market.Fault{Kind: o.Kind, Start: genesisTime.Add(o.Start), Duration: o.Duration, Vendors: o.Vendors,
 			Probability: o.Probability, Factor: o.Factor, BiasBps: o.BiasBps, SpreadBps: o.SpreadBps, Delay: o.Delay, Pegged: o.Pegged}
 		// These keys have a default in every fault.
-		optionalKeys := strings.Fields(marketKeysByKind[o.Kind].optional)
+		optionalKeys := strings.Fields(marketKeysByKind[o.Kind].Optional)
 		if slices.Contains(optionalKeys, "mode") {
 			fault.Mode = o.Mode
 		}

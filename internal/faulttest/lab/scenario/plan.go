@@ -196,7 +196,9 @@ func (p *Plan) resolveSelectors(o *Occurrence) (err error) {
 	}
 	switch o.Kind {
 	case Partition:
-		return resolveSides(o, c)
+		if o.Sides != nil {
+			return resolveSides(o, c)
+		}
 	case Rotate:
 		return p.planRotation(o, c.committee)
 	case ClockSkew:

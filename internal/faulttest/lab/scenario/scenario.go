@@ -60,8 +60,19 @@ type Load struct {
 	Accounts        int     `toml:"accounts"`
 }
 
+// Dialect adapts scenario files to another injector than the lab.
+type Dialect struct {
+	// Keys holds the kinds of fault that the injector knows, besides the market's.
+	Keys map[string]KeySet
+	// Adjust, if not nil, changes the decoded file before it is validated.
+	Adjust func(*Scenario)
+}
+
+// Parse decodes and validates a scenario file of the lab, and expands it into its plan.
+func Parse(text []byte) (*Plan, error) { return Dialect{Keys: keysByKind}.Parse(text) }
+
 // Parse decodes and validates a scenario file, and expands it into its plan.
-func Parse(text []byte) (*Plan, error) {
+func (d Dialect) Parse(text []byte) (*Plan, error) {
 	s := Scenario{
 		Network: Network{Validators: 120, Gateways: 1, Pairs: 400, Period: tomlfile.Duration{Duration: 30 * time.Second},
 			EpochRounds: 120, Weights: "equal", Topology: topology.LAN.Name},
@@ -76,6 +87,9 @@ func Parse(text []byte) (*Plan, error) {
 	if err := tomlfile.Decode(text, &untyped); err != nil {
 		return nil, err
 	}
+	if d.Adjust != nil {
+		d.Adjust(&s)
+	}
 	if err := s.validate(); err != nil {
 		return nil, err
 	}
@@ -85,7 +99,7 @@ func Parse(text []byte) (*Plan, error) {
 	}
 	for index, table := range faultTables {
 		keys, _ := table.(map[string]any)
-		if err := s.Faults[index].applyDefaultsAndValidate(&s, keys); err != nil {
+		if err := s.Faults[index].applyDefaultsAndValidate(&s, keys, d.Keys); err != nil {
 			return nil, fmt.Errorf("fault[%d]: %w", index, err)
 		}
 	}
