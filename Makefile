@@ -1,10 +1,17 @@
-.PHONY: build test lint model mutate typescript generate clean
+.PHONY: build test race lab lint model mutate typescript generate clean
 
 build:
-	go build -o bin/ ./cmd/... ./examples/liquidator
+	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
 
 test:
 	go test ./...
+
+race:
+	go test -race ./...
+
+# Runs the small scenarios on real processes.
+lab:
+	go run ./cmd/oracle-lab suite scenarios/small-*.toml --parallel 3 --out out/lab
 
 lint:
 	golangci-lint run ./...

@@ -95,7 +95,7 @@ func waitForRounds(t *testing.T, nodes []record.Node, count int64) {
 // TestRehearsalOnADevnet runs both commands against real processes, with a crash and a pause of the quorum.
 func TestRehearsalOnADevnet(t *testing.T) {
 	directory := t.TempDir()
-	t.Setenv("XDG_STATE_HOME", directory)
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	require.NoError(t, testbuild.BuildPrograms(directory, "cmd/oracle", "cmd/oracle-lab", "examples/liquidator"))
 	oracle := filepath.Join(directory, "oracle")
 	startProcess(t, oracle, "devnet", "--validators=4", "--pairs=21", "--period=1s", "--dir", filepath.Join(directory, "devnet"))
