@@ -9,10 +9,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 func TestProbesFailIfNothingIsRefused(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"hash": "%s", "prices": [{"pair": "BTC-USD", "status": "no_price"}]}`, new(chain.Header).Hash())
+	}))
 	defer server.Close()
 	require.ErrorContains(t, probeLimits(t.Context(), server.URL), "has status 200")
 	require.ErrorContains(t, probeConnectionLimit(t.Context(), server.Listener.Addr().String(), 4), "none of 5 connections was refused")

@@ -5,25 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
 
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/proof"
 )
-
-// priceAnswer is the API's answer for one pair.
-type priceAnswer struct {
-	proof.Header
-	proof.Result
-	Hash        proof.Hash        `json:"hash"`
-	Certificate proof.Certificate `json:"certificate"`
-	Pair        string            `json:"pair"`
-	Status      string            `json:"status"`
-	MerklePath  []proof.Hash      `json:"merkle_path"`
-}
 
 // probeRetiredKeys offers `oracle price` a round after the handover that the whole genesis committee has signed.
 func (r *runner) probeRetiredKeys(ctx context.Context, current *node) error {
@@ -35,30 +27,31 @@ func (r *runner) probeRetiredKeys(ctx context.Context, current *node) error {
 	if err := readPrice(current.url, checkpointFlag); err != nil {
 		return err
 	}
-	forged, err := r.forgeNextRound(ctx, current, pair)
+	forged, err := r.forgeNextRound(ctx, current)
 	if err != nil {
 		return err
 	}
+	// The client reports a failed write.
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		var answer any = forged
 		if request.URL.Path == "/v1/handovers" {
-			answer = map[string][]any{"handovers": {}}
+			_, _ = io.WriteString(writer, `{"handovers": []}`)
+			return
 		}
-		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(answer) // The client reports a failed write.
+		writer.Header().Set("Content-Type", schema.FramesContentType)
+		_, _ = writer.Write(schema.AppendFrame(nil, schema.FrameRound, forged.Encode()))
 	}))
 	defer server.Close()
 	// This control shows that the round has no other defect than its signers.
 	if err := readPrice(server.URL, "--checkpoint="+filepath.Join(current.home, "control-checkpoint.json")); err != nil {
-		return fmt.Errorf("a client that has seen no handover rejected round %d: %w", forged.Round, err)
+		return fmt.Errorf("a client that has seen no handover rejected round %d: %w", forged.Header.Round, err)
 	}
 	if err := readPrice(server.URL, checkpointFlag); err == nil || !strings.Contains(err.Error(), `"unverifiable"`) {
-		return errors.Join(fmt.Errorf("round %d of the retired committee was not rejected as unverifiable", forged.Round), err)
+		return errors.Join(fmt.Errorf("round %d of the retired committee was not rejected as unverifiable", forged.Header.Round), err)
 	}
 	return nil
 }
 
-func (r *runner) forgeNextRound(ctx context.Context, current *node, pair string) (*priceAnswer, error) {
+func (r *runner) forgeNextRound(ctx context.Context, current *node) (*chain.Round, error) {
 	committee := &current.genesis.Committee
 	var seeds []proof.Hash
 	for _, member := range committee.Members {
@@ -68,13 +61,27 @@ func (r *runner) forgeNextRound(ctx context.Context, current *node, pair string)
 		}
 		seeds = append(seeds, key.Seed)
 	}
-	var answer priceAnswer
-	if err := deploy.FetchJSON(ctx, current.url+"/v1/prices/"+pair, &answer); err != nil {
+	var answer schema.Round
+	if err := deploy.FetchJSON(ctx, current.url+"/v1/rounds/latest", &answer); err != nil {
 		return nil, err
 	}
-	answer.PreviousRound, answer.PreviousHash = answer.Round, answer.Hash
-	answer.Round, answer.Height, answer.TimestampMs = answer.Round+1, answer.Height+2, answer.TimestampMs+1
-	answer.CommitteeHash, answer.NextCommitteeHash = committee.ComputeHash(), committee.ComputeHash()
-	answer.Hash, answer.Certificate = answer.ComputeHash(), proof.Certify(committee, &answer.Header, seeds)
-	return &answer, nil
+	round, err := answer.ToRound(committee.Pairs)
+	if err != nil {
+		return nil, err
+	}
+	header := &round.Header
+	header.PreviousRound, header.PreviousHash = header.Round, header.Hash()
+	header.Round, header.Height, header.TimestampMs = header.Round+1, header.Height+2, header.TimestampMs+1
+	header.CommitteeHash = chain.Hash(committee.ComputeHash())
+	header.NextCommitteeHash = header.CommitteeHash
+	var signed proof.Header
+	if err := convertJSON(header, &signed); err != nil {
+		return nil, err
+	}
+	return round, convertJSON(proof.Certify(committee, &signed, seeds), &round.Certificate)
+}
+
+func convertJSON(source, destination any) error {
+	content, err := json.Marshal(source)
+	return errors.Join(err, json.Unmarshal(content, destination))
 }

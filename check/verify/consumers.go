@@ -41,7 +41,9 @@ func (v *verifier) verifyWatchLine(event *record.Event, lastRound int64) (int64,
 		return lastRound, err
 	}
 	round := v.rounds[line.Round]
-	if round == nil || round.Hash != line.Hash || round.TimestampMs != line.TimestampMs || !slices.Equal(round.Prices, line.Prices) {
+	// The SDK caps the timestamp at the sample time. Its first release did not.
+	hasTimestamp := round != nil && (line.TimestampMs == round.TimestampMs || line.TimestampMs == min(round.TimestampMs, v.genesis.SampleTimeMs(line.Round)))
+	if !hasTimestamp || round.Hash != line.Hash || !slices.Equal(round.Prices, line.Prices) {
 		return line.Round, fmt.Errorf("round %d differs from the certified one", line.Round)
 	}
 	if lastRound != 0 && round.PreviousRound != lastRound {
