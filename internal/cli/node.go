@@ -30,5 +30,7 @@ func newNodeCommand() *cobra.Command {
 	registerHomeFlag(command, &directory)
 	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
 		"trusted checkpoint `file`: an empty node starts at it instead of at genesis, and no round may contradict it")
+	command.Flags().BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
+		"start from a genesis file or stored history of any age; safe only if no retired member since then has kept its key")
 	return command
 }

@@ -19,6 +19,7 @@ newest round of every gateway with "oracle restore". It applies to the next star
 func newRestoreCommand() *cobra.Command {
 	var directory string
 	var urls []string
+	var isExpiredTrusted bool
 	command := &cobra.Command{
 		Use:   "restore",
 		Short: "Fetch missing rounds from gateways into a stopped validator",
@@ -31,7 +32,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			header, err := restore.FetchRounds(command.Context(), loaded, urls, newLogger(command, loaded.Config.LogLevel.Level))
+			header, err := restore.FetchRounds(command.Context(), loaded, urls, isExpiredTrusted, newLogger(command, loaded.Config.LogLevel.Level))
 			if header != nil {
 				fmt.Fprintf(command.OutOrStdout(), "Newest round: %d (height %d, hash %s)\n", header.Round, header.Height, header.Hash())
 			}
@@ -40,6 +41,8 @@ func newRestoreCommand() *cobra.Command {
 	}
 	registerHomeFlag(command, &directory)
 	command.Flags().StringSliceVar(&urls, "url", nil, "API URL of a gateway or validator (repeatable)")
+	command.Flags().BoolVar(&isExpiredTrusted, "trust-expired-checkpoint", false,
+		"continue a genesis file or stored history of any age; safe only if you trust every --url")
 	cobra.CheckErr(command.MarkFlagRequired("url"))
 	return command
 }

@@ -37,6 +37,10 @@ func (f *fixture) runInBackground(options Options) func() {
 	}
 }
 
+func refuseDial(context.Context, chain.MemberKey, string) (net.Conn, error) {
+	return nil, syscall.ECONNREFUSED
+}
+
 // BenchmarkCatchUp times an empty validator from its start until it serves the newest round. Its
 // peers are validators in the same process, so their work is included.
 func BenchmarkCatchUp(b *testing.B) {
@@ -49,9 +53,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	segments, err := filepath.Glob(filepath.Join(directory, "rounds", "*"))
 	require.NoError(b, err)
 	// The peers do not connect to each other, so the chain stays at its tip.
-	peerOptions := Options{Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, chain.MemberKey, string) (net.Conn, error) {
-		return nil, syscall.ECONNREFUSED
-	}}
+	peerOptions := Options{Logger: slog.New(slog.DiscardHandler), Dial: refuseDial}
 	var seeds []chain.AddressRecord
 	for id := 1; id <= *catchUpPeerCount; id++ {
 		peer := newMemberFixture(b, builder, id)

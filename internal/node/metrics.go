@@ -51,7 +51,10 @@ func newMetrics(registry prometheus.Registerer, genesis *chain.Genesis, rounds *
 		}),
 	}
 	m.ownRevealCounted.Set(1)
+	// A counter that appears with its first event shows no increase.
 	m.drops.WithLabelValues(wire.DropMalformed)
+	m.failedViews.WithLabelValues("seal")
+	m.failedViews.WithLabelValues("price")
 	for _, result := range []string{resultCounted, resultUnsealed, resultUnrevealed} {
 		m.ownRounds.WithLabelValues(result)
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/checkpoint"
@@ -63,6 +64,14 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 				return err
 			}
 		}
+	}
+	// Members that have retired since the root of trust could forge its successors.
+	root := rounds.LatestHeader()
+	if d.checkpoint != nil && d.checkpoint.Header.Height > root.Height {
+		root = &d.checkpoint.Header
+	}
+	if err := client.CheckRootAge(h.Genesis, root, client.DefaultMaxCheckpointAge, options.Now()); err != nil && !options.TrustExpiredCheckpoint {
+		return fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if that root's committee is still trusted", err)
 	}
 	listeners, err := openListeners(h.Config)
 	defer listeners.close()

@@ -19,6 +19,8 @@ type Options struct {
 	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
 	// at its round instead of genesis, and a round that contradicts it stops the node.
 	CheckpointFile string
+	// TrustExpiredCheckpoint lifts the age limit of the genesis file and the stored history.
+	TrustExpiredCheckpoint bool
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
 	// Reloads signals that the files which can change at run time should be read again.

@@ -15,24 +15,26 @@ import (
 
 // FetchRounds stores the verified rounds that each of urls has beyond the newest stored one, and
 // returns the newest header. If some of urls fail, it returns both the header and their errors.
-func FetchRounds(ctx context.Context, h *home.Home, urls []string, logger *slog.Logger) (*chain.Header, error) {
+// isExpiredTrusted lifts the age limit of the newest stored round, or of the genesis file.
+func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrusted bool, logger *slog.Logger) (*chain.Header, error) {
 	rounds, err := openStore(h, logger)
 	if err != nil {
 		return nil, err
 	}
 	for _, url := range urls {
-		if fetchErr := fetchRoundsFrom(ctx, h.Genesis, rounds, url); fetchErr != nil {
+		if fetchErr := fetchRoundsFrom(ctx, rounds, client.Options{Genesis: h.Genesis, Endpoints: []string{url}, TrustExpiredCheckpoint: isExpiredTrusted}); fetchErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", url, fetchErr))
 		}
 	}
 	return rounds.LatestHeader(), errors.Join(err, rounds.Close())
 }
 
-func fetchRoundsFrom(ctx context.Context, genesis *chain.Genesis, rounds *store.Store, url string) error {
+func fetchRoundsFrom(ctx context.Context, rounds *store.Store, options client.Options) error {
 	// A subscription would retry forever, so the first failure ends it.
 	streamCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	source, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{url}, OnEndpointError: func(_ string, err error) { cancel(err) }})
+	options.OnEndpointError = func(_ string, err error) { cancel(err) }
+	source, err := client.New(options)
 	if err != nil {
 		return err
 	}
