@@ -188,8 +188,8 @@ func (t *trustStore) saveCheckpoint() error {
 
 func (t *trustStore) writeFile() error {
 	current := t.current.Load()
-	if current == t.saved || t.fork.Load() != nil {
-		return nil
+	if current == t.saved || t.getFork() != nil {
+		return nil //nolint:nilerr // The reads have reported the fork.
 	}
 	contradicting, err := t.file.save(current)
 	if contradicting != nil {

@@ -121,7 +121,7 @@ func (r *record) checkAnswers(ctx context.Context, options client.Options, outpu
 	defer oracle.Close()
 	firstRound, lastRound := uint64(math.MaxUint64), uint64(0)
 	for _, price := range slices.SortedFunc(maps.Keys(r.prices), func(a, b client.Price) int { return cmp.Compare(a.Round, b.Round) }) {
-		if expected, err := oracle.GetPriceAt(ctx, price.Pair, price.Round); err != nil {
+		if expected, err := acceptNoPrice(oracle.GetPriceAt(ctx, price.Pair, price.Round)); err != nil {
 			return err
 		} else if price != *expected {
 			return fmt.Errorf("an answer was %+v, expected %+v", price, *expected)

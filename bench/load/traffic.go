@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -18,6 +19,14 @@ const (
 	burstFactor     = 10
 	maxStalledPairs = 512
 )
+
+// acceptNoPrice turns a certified no_price into an answer with the value 0, which is checked like any other.
+func acceptNoPrice(price *client.Price, err error) (*client.Price, error) {
+	if noPrice, ok := errors.AsType[*client.NoPriceError](err); ok {
+		return &client.Price{Pair: noPrice.Pair, Round: noPrice.Round}, nil
+	}
+	return price, err
+}
 
 // issueOnSchedule starts each read on time, whatever became of the earlier ones, so that a stall
 // cannot hide its queue. It waits for all of them.
@@ -43,7 +52,7 @@ func (c *config) issueReads(ctx context.Context, clients []*client.Client, recor
 	}
 	c.issueOnSchedule(record.start, getRate, func(index int, pair string, scheduledAt time.Time) {
 		minRound := record.raiseNewestRound(index%len(clients), 0)
-		price, err := clients[index%len(clients)].GetPrice(ctx, pair)
+		price, err := acceptNoPrice(clients[index%len(clients)].GetPrice(ctx, pair))
 		if err == nil && (price.Pair != pair || price.Round < minRound) {
 			err = fmt.Errorf("answer is %s in round %d, expected %s from round %d on", price.Pair, price.Round, pair, minRound)
 		}
@@ -82,7 +91,7 @@ func followRounds(ctx context.Context, oracle *client.Client, record *record) {
 			record.add("delivery", time.Now(), err)
 			return
 		}
-		price, err := snapshot.GetPrice(snapshot.Committee.Pairs[rand.N(len(snapshot.Committee.Pairs))])
+		price, err := acceptNoPrice(snapshot.GetPrice(snapshot.Committee.Pairs[rand.N(len(snapshot.Committee.Pairs))]))
 		if previousRound != 0 {
 			if snapshot.Header.PreviousRound != previousRound {
 				err = fmt.Errorf("round %d was delivered after round %d", snapshot.Header.Round, previousRound)
