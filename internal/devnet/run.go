@@ -12,8 +12,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/market"
 )
 
 const (
@@ -28,6 +26,8 @@ type Options struct {
 	IsFlagSet func(name string) bool
 	// Directory is created or resumed. If it is empty, a temporary one is used and removed.
 	Directory string
+	// MarketFile, if not empty, is the market of a new devnet, and sets its pairs.
+	MarketFile string
 	// Executable is the absolute path of the oracle binary.
 	Executable string
 	Output     io.Writer
@@ -110,26 +110,9 @@ func (s *state) generateFiles(options Options, keepsConfig bool) (*Network, erro
 	if err := os.Remove(filepath.Join(options.Directory, manifestFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := jsonfile.Write(filepath.Join(options.Directory, stateFileName), s, 0o600); err != nil {
-		return nil, err
-	}
-	marketFile := filepath.Join(options.Directory, marketFileName)
-	marketConfig, err := market.ReadConfig(marketFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		marketConfig = market.NewStreamingConfig()
-		marketConfig.Pairs = s.Settings.Pairs
-		err = marketConfig.WriteFile(marketFile)
-	}
+	simulator, pairs, err := s.saveState(options)
 	if err != nil {
 		return nil, err
-	}
-	simulator, err := market.New(marketConfig)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", marketFile, err)
-	}
-	pairs := market.Pairs(s.Settings.Pairs)
-	if len(marketConfig.Recordings) > 0 {
-		pairs = simulator.Pairs()
 	}
 	spec := &Spec{KeySeed: s.KeySeed, GenesisTimeMs: s.GenesisTimeMs, Period: s.Settings.Period.Duration, EpochRounds: s.Settings.EpochRounds,
 		Pairs: pairs, Nodes: s.listNodes(), AddressSequence: s.AddressSequence, KeepsConfig: keepsConfig,

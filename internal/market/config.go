@@ -89,6 +89,10 @@ func NewStreamingConfig() Config {
 // and the path of a recording is relative to the file.
 func ReadConfig(path string) (Config, error) {
 	config := DefaultConfig()
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Config{}, err
+	}
 	if err := tomlfile.Read(path, &config); err != nil {
 		return Config{}, err
 	}
@@ -99,7 +103,7 @@ func ReadConfig(path string) (Config, error) {
 	for index, recorded := range config.Recordings {
 		instants[fmt.Sprintf("recording[%d]: from", index)] = recorded.From
 		if recorded.Path != "" && !filepath.IsAbs(recorded.Path) {
-			config.Recordings[index].Path = filepath.Join(filepath.Dir(path), recorded.Path)
+			config.Recordings[index].Path = filepath.Join(directory, recorded.Path)
 		}
 	}
 	for name, instant := range instants {
