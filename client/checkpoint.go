@@ -66,7 +66,7 @@ func CheckRootAge(genesis *chain.Genesis, root *chain.Header, maxAge time.Durati
 		name = "the genesis file"
 	}
 	return fmt.Errorf("%w: the root of trust, %s, is %s old and the limit is %s; copy a recent checkpoint file from a client that you trust, "+
-		"or create one from a node that you trust with `oracle checkpoint --trust-expired-checkpoint --url URL --genesis FILE --checkpoint FILE`",
+		"or create one from a node that you trust with `oracle checkpoint --trust-expired-checkpoint --url URL --genesis FILE [--checkpoint FILE]`",
 		ErrCheckpointExpired, name, age.Round(time.Second), maxAge)
 }
 

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,10 @@ type endpoint struct {
 	timeout                  time.Duration
 	// latest is the last answer for the latest round, which the endpoint need not send again.
 	latest atomic.Pointer[latestAnswer]
+	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
+	committeeReads sharedReads[chain.Hash, *chain.Committee]
+	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]
+	roundReads     sharedReads[uint64, *chain.Round]
 }
 
 // latestAnswer is an endpoint's unverified latest round.
@@ -121,20 +126,27 @@ func getJSON[T any](ctx context.Context, e *endpoint, path string) (*T, error) {
 }
 
 func (e *endpoint) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
-	return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String())
+	return e.committeeReads.share(ctx, hash, func(ctx context.Context) (*chain.Committee, error) {
+		return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String())
+	})
 }
 
 func (e *endpoint) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
-	list, err := getJSON[schema.HandoverList](ctx, e, "/v1/handovers?committee="+committeeHash.String())
-	return list.Handovers, err
+	handovers, err := e.handoverReads.share(ctx, committeeHash, func(ctx context.Context) ([]chain.CertifiedHeader, error) {
+		list, err := getJSON[schema.HandoverList](ctx, e, "/v1/handovers?committee="+committeeHash.String())
+		return list.Handovers, err
+	})
+	return slices.Clone(handovers), err
 }
 
 func (e *endpoint) getFirstRoundFrom(ctx context.Context, round uint64) (*chain.Round, error) {
-	rounds, err := e.getRounds(ctx, formatRangePath(round, 1), 1)
-	if err != nil {
-		return nil, err
-	}
-	return rounds[0], nil
+	return e.roundReads.share(ctx, round, func(ctx context.Context) (*chain.Round, error) {
+		rounds, err := e.getRounds(ctx, formatRangePath(round, 1), 1)
+		if err != nil {
+			return nil, err
+		}
+		return rounds[0], nil
+	})
 }
 
 // getRounds returns 1 to limit rounds.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
@@ -26,7 +28,8 @@ const roundTrip = 170 * time.Millisecond
 
 // fakeHosts serves rounds in memory, in the virtual time of synctest. A host is healthy unless faults names it.
 type fakeHosts struct {
-	network *apitest.Network
+	network               *apitest.Network
+	committeeRequestCount atomic.Int64
 
 	mutex               sync.Mutex
 	faults              map[string]fault
@@ -77,7 +80,12 @@ func (h *fakeHosts) RoundTrip(request *http.Request) (*http.Response, error) {
 		number = from
 	}
 	recorder := httptest.NewRecorder()
-	writeRounds(recorder, h.network.Rounds[number])
+	if strings.HasPrefix(request.URL.Path, "/v1/committees/") {
+		h.committeeRequestCount.Add(1)
+		_ = json.NewEncoder(recorder).Encode(h.network.Tip.Committee)
+	} else if round := h.network.Rounds[number]; round != nil {
+		writeRounds(recorder, round)
+	}
 	return recorder.Result(), nil
 }
 
@@ -237,4 +245,26 @@ func TestSubscriptionReturnsToThePreferredEndpoint(t *testing.T) {
 		fallback.Sync(t)
 		requireRoundsFrom(t, network, subscription, network.Tip.Header.Round)
 	}
+}
+
+func TestSubscriptionsShareTheCommitteeOfAHandover(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	handover := network.HandOver(4, chaintest.NewPairs(3))
+	next := network.AddRound(chaintest.Options{})
+	synctest.Test(t, func(t *testing.T) {
+		hosts, oracle := startFakeHosts(t, network)
+		var subscribers sync.WaitGroup
+		for range 200 {
+			subscribers.Go(func() {
+				subscription := oracle.SubscribeAfter(t.Context(), &handover.Header)
+				defer subscription.Close()
+				if snapshot, err := subscription.Next(t.Context()); assert.NoError(t, err) {
+					assert.Equal(t, next.Header, snapshot.Header)
+				}
+			})
+		}
+		subscribers.Wait()
+		require.EqualValues(t, 1, hosts.committeeRequestCount.Load())
+	})
 }
