@@ -23,13 +23,12 @@ type encodedRound struct {
 	// getHeaderJSON and getWholeJSON return objects without their closing brace.
 	getHeaderJSON func() []byte
 	getWholeJSON  func() []byte
-	getProofs     func() *proofTable
-	listingsJSON  atomic.Pointer[[]byte]
-}
-
-type proofTable struct {
-	tree      *chain.ResultTree
-	fragments []atomic.Pointer[[]byte]
+	getTree       func() *chain.ResultTree
+	// getPairTable returns the slots of getPairJSON.
+	getPairTable func() []atomic.Pointer[[]byte]
+	listingsJSON atomic.Pointer[[]byte]
+	// findIndexedPath is nil for a round that many requests share, whose whole tree is cheaper.
+	findIndexedPath func(pairIndex int) []chain.Hash
 }
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
@@ -42,23 +41,27 @@ func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRou
 		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
 		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewCertifiedHeader(round)) }),
 		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
-		getProofs: sync.OnceValue(func() *proofTable {
-			return &proofTable{chain.NewResultTree(committee.Pairs, round.Results), make([]atomic.Pointer[[]byte], len(committee.Pairs))}
-		}),
+		getTree:       sync.OnceValue(func() *chain.ResultTree { return chain.NewResultTree(committee.Pairs, round.Results) }),
+		getPairTable:  sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
 	}
 }
 
 // getPairJSON returns a pair's result with its Merkle path, as a JSON object. Concurrent first
 // calls may each encode it, with equal results.
 func (e *encodedRound) getPairJSON(pairIndex int) []byte {
-	proofs := e.getProofs()
-	if fragment := proofs.fragments[pairIndex].Load(); fragment != nil {
+	slot := &e.getPairTable()[pairIndex]
+	if fragment := slot.Load(); fragment != nil {
 		return *fragment
 	}
 	result := schema.NewPairResult(e.committee.Pairs[pairIndex], e.Results[pairIndex])
-	result.MerklePath = proofs.tree.Path(pairIndex)
+	if e.findIndexedPath != nil {
+		result.MerklePath = e.findIndexedPath(pairIndex)
+	}
+	if result.MerklePath == nil {
+		result.MerklePath = e.getTree().Path(pairIndex)
+	}
 	fragment := encodeJSON(&result)
-	proofs.fragments[pairIndex].Store(&fragment)
+	slot.Store(&fragment)
 	return fragment
 }
 
@@ -120,13 +123,27 @@ func (c *roundCache) loadAtOrAfter(number uint64) (*encodedRound, error) {
 	return c.addRound(round)
 }
 
-// readAtHeight does not add the round to the cache.
-func (c *roundCache) readAtHeight(height uint64) (*encodedRound, error) {
-	round, err := c.store.RoundAtHeight(height)
+// readAtHeight bypasses the cache, which a range would flush, and encodes the selected parts.
+func (c *roundCache) readAtHeight(height uint64, selected representation) (*encodedRound, error) {
+	round, committee, err := c.readRound(height)
 	if err != nil {
 		return nil, err
 	}
-	return c.encodeRound(round)
+	encoded := newEncodedRound(round, committee)
+	if selected.isSmallSelection() {
+		encoded.findIndexedPath = func(pairIndex int) []chain.Hash { return c.store.FindMerklePath(round, committee, pairIndex) }
+	}
+	encoded.encodeParts(selected)
+	return encoded, nil
+}
+
+func (c *roundCache) readRound(height uint64) (*chain.Round, *chain.Committee, error) {
+	round, err := c.store.RoundAtHeight(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	committee, err := c.store.Committee(round.Header.CommitteeHash)
+	return round, committee, err
 }
 
 // encodeRound returns the cached encoding of round, or a new one.

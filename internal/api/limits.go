@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/internal/httpserver"
@@ -86,6 +87,11 @@ func (l *Limits) fitOpenFileLimit(fileLimit, memberCount int) bool {
 // Serve answers the connections of listener with handler, which is s or wraps it. When ctx ends it
 // closes listener and all connections, and returns nil.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { s.precomputeStats(ctx, uint64(s.roundStatsCapacity)) })
 	limits := s.options.Limits
 	return httpserver.Serve(ctx, listener, httpserver.Options{
 		Handler: handler, MaxConnections: limits.MaxConnections, RequestsPerSecond: limits.RequestsPerSecond, Workers: s.workers,

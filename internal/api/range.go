@@ -15,9 +15,7 @@ import (
 const (
 	// maxParallelChunks bounds the workers, and the memory, that one request uses.
 	maxParallelChunks = 8
-	// A selection of up to maxParallelPairs is small, and costs mainly the Merkle tree of each round.
-	maxParallelPairs = 8
-	// chunkResultCount results are hashed in about a millisecond.
+	// chunkResultCount results are read and encoded in about a millisecond.
 	chunkResultCount = 16 * referencePairCount
 )
 
@@ -145,11 +143,10 @@ func (s *Server) writeRange(ctx context.Context, w http.ResponseWriter, span hei
 		prefix, suffix = "", ""
 	}
 	chunkSize, parallelism := uint64(1), 1
-	isSmallSelection := selected.pairs != nil && len(selected.pairs) <= maxParallelPairs
-	if span.count > 0 && (isSmallSelection || selected.isBinary && !selected.withTranscripts) {
+	if span.count > 0 && (selected.isSmallSelection() || selected.isBinary && !selected.withTranscripts) {
 		chunkSize = uint64(max(1, chunkResultCount/max(referencePairCount, len(s.store.Latest().Results))))
 	}
-	if isSmallSelection {
+	if selected.isSmallSelection() {
 		parallelism = s.options.Limits.Workers
 	}
 	_, _ = w.Write([]byte(prefix)) // A failure repeats in the next write.
@@ -162,15 +159,14 @@ func (s *Server) writeRange(ctx context.Context, w http.ResponseWriter, span hei
 	return err
 }
 
-// encodeChunk bypasses the cache, which a range would flush. With transcripts, chunk is one round.
+// encodeChunk requires a chunk of one round if transcripts are selected.
 func (s *Server) encodeChunk(ctx context.Context, chunk heightSpan, rangeStartHeight uint64, selected representation) ([]byte, error) {
 	rounds := make([]*encodedRound, chunk.count)
 	err := s.workers.RunStep(ctx, func() (err error) {
 		for index := range chunk.count {
-			if rounds[index], err = s.rounds.readAtHeight(chunk.getHeight(index)); err != nil {
+			if rounds[index], err = s.rounds.readAtHeight(chunk.getHeight(index), selected); err != nil {
 				return err
 			}
-			rounds[index].encodeParts(selected)
 		}
 		return nil
 	})
@@ -221,11 +217,11 @@ func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 	averager, wasListed := chain.NewAverager(s.options.Genesis, pair, fromMs, toMs), false
 	for index := range span.count {
 		err := s.workers.RunStep(r.Context(), func() error {
-			round, err := s.rounds.readAtHeight(span.getHeight(index))
+			round, committee, err := s.rounds.readRound(span.getHeight(index))
 			if err != nil {
 				return err
 			}
-			price, pairIndex := chain.NoPrice, round.committee.FindPair(pair)
+			price, pairIndex := chain.NoPrice, committee.FindPair(pair)
 			if pairIndex >= 0 {
 				price, wasListed = round.Results[pairIndex].Price, true
 			}

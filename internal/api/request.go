@@ -129,6 +129,13 @@ type representation struct {
 	pairs []string
 }
 
+// maxSmallSelection pairs are cheaper to prove one by one than from a round's whole tree.
+const maxSmallSelection = 8
+
+func (r representation) isSmallSelection() bool {
+	return r.pairs != nil && len(r.pairs) <= maxSmallSelection
+}
+
 func (r *request) getRepresentation() representation {
 	selected := representation{isBinary: r.getSwitch("format", "json", "binary"), withTranscripts: r.getSwitch("transcripts", "false", "true")}
 	if r.query.Has("pairs") {

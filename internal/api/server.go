@@ -62,7 +62,8 @@ type Server struct {
 	// committeeBodies holds JSON responses.
 	committeeBodies *lru.Cache[chain.Hash, []byte]
 	// roundStats is keyed by height.
-	roundStats *lru.Cache[uint64, *roundStats]
+	roundStats         *lru.Cache[uint64, *roundStats]
+	roundStatsCapacity int
 
 	workers         *httpserver.Workers
 	bulkSlots       *httpserver.Slots
@@ -96,11 +97,12 @@ func New(options Options) (*Server, error) {
 		options.Logger.Warn("lowered api.max_connections to fit the open-file limit", "max_connections", options.Limits.MaxConnections, "open_file_limit", fileLimit)
 	}
 	limits := options.Limits
+	statsCapacity := 1 + limits.MaxStatsRounds*referenceMemberCount/max(memberCount, referenceMemberCount)
 	s := &Server{
 		options: options, store: options.Store, networkID: options.Genesis.NetworkID(),
 		rounds:          &roundCache{store: options.Store, capacity: limits.CachedRounds, recent: newLRU[uint64, *encodedRound](limits.CachedRounds)},
 		committeeBodies: newLRU[chain.Hash, []byte](4),
-		roundStats:      newLRU[uint64, *roundStats](1 + limits.MaxStatsRounds*referenceMemberCount/max(memberCount, referenceMemberCount)),
+		roundStats:      newLRU[uint64, *roundStats](statsCapacity), roundStatsCapacity: statsCapacity,
 		workers:         httpserver.NewWorkers(limits.Workers, limits.WorkerDutyPercent),
 		bulkSlots:       httpserver.NewSlots(limits.MaxBulkRequests),
 		subscriberSlots: semaphore.NewWeighted(int64(limits.MaxSubscribers)),

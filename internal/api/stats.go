@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// statsChunkRounds makes the parent round, which each chunk also reads, a small part of its work.
-const statsChunkRounds = 64
+const (
+	// statsChunkRounds makes the parent round, which each chunk also reads, a small part of its work.
+	statsChunkRounds   = 64
+	precomputeInterval = time.Minute
+)
 
 func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	from, to := r.getInteger("from", 0, maxRoundParameter, 0), r.getInteger("to", 1, maxRoundParameter, 0)
@@ -55,6 +60,17 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 		writeBody(w, contentJSON, cacheNever, body)
 	}
 	return err
+}
+
+// precomputeStats keeps the newest rounds in the cache, because a validator's worker needs seconds
+// to read 1,000 transcripts. That takes under a millisecond of CPU per round of 48,000 prices.
+func (s *Server) precomputeStats(ctx context.Context, roundCount uint64) {
+	for nextHeight := uint64(0); ctxtime.Sleep(ctx, precomputeInterval); {
+		latestHeight := s.store.LatestHeight()
+		firstHeight := max(nextHeight, s.store.FirstHeight(), latestHeight+2-min(latestHeight, 2*roundCount))
+		_, _ = s.loadRoundStats(ctx, newHeightSpan(firstHeight, latestHeight)) // A request reports the error.
+		nextHeight = latestHeight + 2
+	}
 }
 
 // findRoundSpan returns the stored rounds with a number from from to to, which is published or skipped.
@@ -108,14 +124,14 @@ func (s *Server) loadRoundStats(ctx context.Context, span heightSpan) ([]*roundS
 }
 
 func (s *Server) loadReports(height uint64) (*roundReports, error) {
-	round, err := s.rounds.readAtHeight(height)
+	round, committee, err := s.rounds.readRound(height)
 	if err != nil {
 		return nil, err
 	}
-	loaded := &roundReports{Round: round.Round, committee: round.committee}
+	loaded := &roundReports{Round: round, committee: committee}
 	transcript, err := s.findTranscript(round.Header.Round)
 	if transcript != nil {
-		loaded.reports = make([][]chain.Price, len(round.committee.Members))
+		loaded.reports = make([][]chain.Price, len(committee.Members))
 		for _, reveal := range transcript.Reveals {
 			loaded.reports[reveal.Member] = reveal.Prices
 		}

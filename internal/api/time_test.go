@@ -76,7 +76,9 @@ func TestLongRangeOfOnePairIsOrderedAndProved(t *testing.T) {
 	network := newNetwork(0)
 	node := network.StartNode(t, apitest.NodeOptions{})
 	rounds := network.ExtendWithoutTranscripts(150)
-	require.NoError(t, node.Store.Append(rounds...))
+	require.NoError(t, node.Store.Append(rounds[:100]...))
+	require.NoError(t, node.Store.IndexProofs(t.Context()))
+	require.NoError(t, node.Store.Append(rounds[100:]...))
 	list := getJSON[schema.RoundList](t, node.URL+"/v1/rounds?pairs=T3-USD&limit=1000")
 	require.Len(t, list.Rounds, len(rounds))
 	for index, round := range rounds {

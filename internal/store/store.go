@@ -51,6 +51,7 @@ type Store struct {
 	lock      *flock.Flock
 	segments  *segmentSet
 	files     *fileWriter
+	proofs    proofIndex
 
 	// appendMutex serializes the writers of tip.
 	appendMutex sync.Mutex
@@ -96,6 +97,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	s.startPeriodicTask(ctx, "sync files", 0, func(ctx context.Context) error { return s.files.syncAfterWrite(ctx, options.Genesis.Period()) })
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
+	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
 	return s, nil
 }
 
@@ -106,6 +108,7 @@ func (s *Store) Directory() string { return s.directory }
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
+	s.proofs.file.Close()
 	return errors.Join(s.files.syncPending(), s.lock.Close())
 }
 
@@ -134,7 +137,10 @@ func (s *Store) load() error {
 	if err := s.loadTip(); err != nil {
 		return err
 	}
-	return errors.Join(s.loadEvidence(), s.loadForks())
+	if err := errors.Join(s.loadEvidence(), s.loadForks()); err != nil {
+		return err
+	}
+	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
 }
 
 // loadTip selects the newest round that is readable together with its committees. Later records
