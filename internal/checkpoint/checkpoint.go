@@ -1,4 +1,4 @@
-// Package checkpoint loads the --checkpoint file of a validator or a gateway.
+// Package checkpoint loads the root of trust of a validator or a gateway.
 package checkpoint
 
 import (
@@ -12,13 +12,32 @@ import (
 	"github.com/pico-markets/oracle/internal/store"
 )
 
-// Load reads the SDK checkpoint at path, and fails if the stored chain contradicts it. Its age
-// matters only while the store is behind it, so a service can keep the flag.
-func Load(path string, genesis *chain.Genesis, rounds *store.Store, now time.Time) (*client.Checkpoint, error) {
-	trusted, err := client.LoadCheckpoint(path, genesis, math.MaxInt64, now)
-	if err == nil && rounds.LatestHeight() < trusted.Header.Height {
-		trusted, err = client.LoadCheckpoint(path, genesis, client.DefaultMaxCheckpointAge, now)
+// LoadRoot loads the checkpoint at path, or none if path is empty, and applies the SDK's age limit
+// to the newest of that checkpoint, the stored chain and the genesis file. So a service can keep the flag.
+func LoadRoot(path string, genesis *chain.Genesis, rounds *store.Store, now time.Time, isExpiredTrusted bool) (trusted *client.Checkpoint, err error) {
+	root := rounds.LatestHeader()
+	if path != "" {
+		if trusted, err = loadFile(path, genesis, rounds, now); err != nil {
+			return nil, err
+		}
+		if trusted.Header.Height > root.Height {
+			root = &trusted.Header
+		}
 	}
+	if err := client.CheckRootAge(genesis, root, client.DefaultMaxCheckpointAge, now); err != nil && !isExpiredTrusted {
+		return nil, fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if you trust the nodes that this one follows", err)
+	}
+	return trusted, nil
+}
+
+// Load is LoadRoot without the opt-out.
+func Load(path string, genesis *chain.Genesis, rounds *store.Store, now time.Time) (*client.Checkpoint, error) {
+	return LoadRoot(path, genesis, rounds, now, false)
+}
+
+// loadFile fails if the stored chain contradicts the checkpoint at path.
+func loadFile(path string, genesis *chain.Genesis, rounds *store.Store, now time.Time) (*client.Checkpoint, error) {
+	trusted, err := client.LoadCheckpoint(path, genesis, math.MaxInt64, now)
 	if err != nil {
 		return nil, err
 	}
