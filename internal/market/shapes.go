@@ -67,7 +67,7 @@ func (e *endpoint) appendResponse(body []byte, quotes []Quote, omitsHalted bool,
 	body = append(body, e.start...)
 	separator := ""
 	for index := range quotes {
-		if quote := &quotes[index]; quote.IsListed() && !(omitsHalted && quote.IsHalted) {
+		if quote := &quotes[index]; quote.IsListed() && (!omitsHalted || !quote.IsHalted) {
 			body = e.entry.appendEntry(append(body, separator...), entry{symbol: e.symbols[index], quote: quote, appendPrice: appendPrice})
 			separator = ","
 		}

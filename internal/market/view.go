@@ -140,13 +140,13 @@ func (v *View) applyFault(fault *scheduledFault, at time.Time, delay time.Durati
 		case KindVendorBias:
 			quote.scale(1 + fault.BiasBps/1e4)
 		case KindVendorOutlier:
-			draw := fault.random.derive(uint64(v.vendor)).derive(v.node).derive(quote.revision).derive(uint64(index)).toUniform()
-			if draw >= fault.Probability {
-				continue
-			} else if draw < fault.Probability/2 {
+			switch draw := fault.random.derive(uint64(v.vendor)).derive(v.node).derive(quote.revision).derive(uint64(index)).toUniform(); {
+			case draw < fault.Probability/2:
 				quote.scale(fault.Factor)
-			} else {
+			case draw < fault.Probability:
 				quote.scale(1 / fault.Factor)
+			default:
+				continue
 			}
 		case KindVendorSpread:
 			ratio, middle := 1+fault.SpreadBps/1e4, (quote.Bid+quote.Ask)/2

@@ -1,0 +1,128 @@
+package market
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+func newBookMarket(t testing.TB, faults ...Fault) *Market {
+	config := NewStreamingConfig()
+	config.Faults = faults
+	m, err := New(config)
+	require.NoError(t, err)
+	return m
+}
+
+func TestEventClockHasItsMeanRate(t *testing.T) {
+	clock, eventCount := newEventClock(key(1), 2), 0
+	for atMs := testTime.UnixMilli(); atMs > testTime.Add(-10*time.Hour).UnixMilli(); eventCount++ {
+		eventMs, untilMs := clock.findLastEvent(atMs)
+		lastMs, _ := clock.findLastEvent(untilMs - 1)
+		require.True(t, eventMs <= atMs && atMs < untilMs && lastMs == eventMs)
+		atMs = eventMs - 1
+	}
+	assert.InEpsilon(t, 2*36_000, eventCount, 0.1)
+}
+
+func TestBooksAreOftenUnchangedAndEncloseTheTruth(t *testing.T) {
+	m := newBookMarket(t)
+	var updateCounts, constantCounts [3]int
+	for vendor := range updateCounts {
+		view := m.NewView(vendor, 0)
+		previous := slices.Clone(view.ComputeQuotes(testTime))
+		for step := range 100 {
+			at := testTime.Add(time.Duration(step+1) * time.Second)
+			quotes, truths := view.ComputeQuotes(at), m.computeTruePrices(at.Add(-m.vendors[vendor].lag))
+			for index, quote := range quotes {
+				require.True(t, quote.Bid < quote.Ask && quote.Ask < 1.01*quote.Bid && quote.Bid <= truths[index] && truths[index] <= quote.Ask, "%+v, %v", quote, truths[index])
+				if quote.revision != previous[index].revision {
+					updateCounts[vendor]++
+				}
+				if quote.Bid == previous[index].Bid {
+					constantCounts[vendor]++
+				}
+			}
+			copy(previous, quotes)
+		}
+		assert.Greater(t, constantCounts[vendor], 100*400*3/4)
+		// A view's memory must not change its result.
+		assert.Equal(t, m.NewView(vendor, 0).ComputeQuotes(testTime), view.ComputeQuotes(testTime))
+	}
+	assert.IsDecreasing(t, updateCounts[:])
+}
+
+func TestEachFaultAltersTheQuoteAsDocumented(t *testing.T) {
+	minute, at := tomlfile.Duration{Duration: time.Minute}, testTime.Add(90*time.Second)
+	getQuote := func(m *Market, at time.Time) Quote {
+		quote := m.NewView(0, 0).ComputeQuotes(at)[0]
+		quote.sequence = 0
+		return quote
+	}
+	healthy := newBookMarket(t)
+	alter := func(at time.Time, change func(*Quote)) Quote {
+		quote := getQuote(healthy, at)
+		change(&quote)
+		return quote
+	}
+	current := getQuote(healthy, at)
+	for _, test := range []struct {
+		fault    Fault
+		expected Quote
+	}{
+		{Fault{Kind: KindVendorDelist, Pairs: []string{"btc-usd"}}, Quote{}},
+		{Fault{Kind: KindVendorDelist, Pairs: []string{"ETH-USD"}}, current},
+		{Fault{Kind: KindVendorHalt}, alter(testTime, func(q *Quote) { q.IsHalted = true })},
+		{Fault{Kind: KindVendorFreeze, Timestamps: TimestampsFresh}, alter(testTime, func(q *Quote) { q.TimestampMs, q.revision = current.TimestampMs, current.revision })},
+		{Fault{Kind: KindVendorLag, Delay: minute}, getQuote(healthy, at.Add(-time.Minute))},
+		{Fault{Kind: KindVendorLag, Delay: minute, Timestamps: TimestampsFresh}, alter(at.Add(-time.Minute), func(q *Quote) { q.TimestampMs = current.TimestampMs })},
+		{Fault{Kind: KindVendorCache, Delay: minute}, getQuote(healthy, testTime.Add(time.Minute))},
+		{Fault{Kind: KindVendorClock, Delay: minute}, alter(at, func(q *Quote) { q.TimestampMs -= 60_000 })},
+	} {
+		test.fault.Start, test.fault.Vendors = testTime, []int{0}
+		assert.Equal(t, test.expected, getQuote(newBookMarket(t, test.fault), at), "%+v", test.fault)
+	}
+
+	wide := getQuote(newBookMarket(t, Fault{Kind: KindVendorSpread, Start: testTime, Vendors: []int{0}, SpreadBps: 1160}), at)
+	assert.InEpsilonSlice(t, []float64{1.116, current.Bid + current.Ask}, []float64{wide.Ask / wide.Bid, wide.Bid + wide.Ask}, 1e-12)
+
+	flapping, seen := newBookMarket(t, Fault{Kind: KindVendorFlap, Start: testTime, Vendors: []int{0}, Delay: minute}), map[Quote]bool{}
+	for step := range 20 {
+		seen[getQuote(flapping, at.Add(time.Duration(step)*time.Second))] = true
+	}
+	assert.Equal(t, map[Quote]bool{getQuote(healthy, testTime): true, getQuote(healthy, testTime.Add(-time.Minute)): true}, seen)
+}
+
+func TestProbeDatesAPriceOnBothSlopes(t *testing.T) {
+	config := DefaultConfig()
+	config.Probe = true
+	m, err := New(config)
+	require.NoError(t, err)
+	for _, sampledAt := range []time.Time{testTime.Add(time.Minute), testTime.Add(61 * time.Minute)} {
+		quotedAt, ok := m.FindProbeTime(m.TruePrices(sampledAt.Add(-17*time.Millisecond)), sampledAt)
+		require.True(t, ok)
+		assert.Equal(t, 17*time.Millisecond, sampledAt.Sub(quotedAt))
+		_, ok = m.FindProbeTime(newTestMarket(t).TruePrices(sampledAt), sampledAt)
+		assert.False(t, ok)
+	}
+}
+
+// BenchmarkBookStep is the cost of one step of one vendor's stream.
+func BenchmarkBookStep(b *testing.B) {
+	view, updateCount := newBookMarket(b).NewView(0, 0), 0
+	previous := slices.Clone(view.ComputeQuotes(testTime))
+	for at := testTime; b.Loop(); at = at.Add(10 * time.Millisecond) {
+		for index, quote := range view.ComputeQuotes(at) {
+			if quote.revision != previous[index].revision {
+				updateCount, previous[index] = updateCount+1, quote
+			}
+		}
+	}
+	b.ReportMetric(math.Round(100*float64(updateCount)/float64(b.N)), "updates/s")
+}
