@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -29,22 +30,27 @@ func (r *runner) runDuplicate(ctx context.Context, current *node) error {
 	if err != nil {
 		return err
 	}
-	duplicate := r.newService(r.getOutputPath(current.network+"-duplicate.log"), func(error) {}, func() []string {
+	logPath := r.getOutputPath(current.network + "-duplicate.log")
+	duplicate := r.newService(logPath, func(error) {}, func() []string {
 		return []string{r.getProgram("oracle"), "node", "--home", home}
 	})
 	if err = duplicate.Start(); err == nil {
 		// A duplicate that never reached a peer would test nothing.
-		err = retry(ctx, func() error { return r.checkDuplicateConnected(ctx, current) })
+		err = retry(ctx, func() error { return r.checkDuplicateReachedPeer(ctx, current, logPath) })
 		<-ctx.Done()
 	}
 	return errors.Join(err, duplicate.Stop(kill), os.RemoveAll(home))
 }
 
-func (r *runner) checkDuplicateConnected(ctx context.Context, current *node) error {
+// checkDuplicateReachedPeer requires that a peer has refused the duplicate, or has accepted it.
+func (r *runner) checkDuplicateReachedPeer(ctx context.Context, current *node, logPath string) error {
+	if content, err := os.ReadFile(logPath); err != nil || bytes.Contains(content, []byte("duplicate_key")) {
+		return err
+	}
 	var status nodeStatus
 	err := deploy.FetchJSON(ctx, "http://"+r.host.GetLoopbackAddress(current.networkIndex, deploy.ForeignAPIListener)+"/v1/status", &status)
 	if err == nil && status.ConnectedWeight <= r.host.Weight {
-		return errors.New("the duplicate connected to no other member")
+		return errors.New("the duplicate reached no other member")
 	}
 	return err
 }

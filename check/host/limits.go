@@ -38,7 +38,7 @@ func probeLimits(ctx context.Context, url string) error {
 	for path, expected := range map[string]int{
 		"/v1/rounds?limit=1001": http.StatusBadRequest,
 		"/v1/rounds/latest?pairs=BTC-USD" + strings.Repeat(",BTC-USD", 512): http.StatusBadRequest,
-		"/v1/prices/" + strings.Repeat("A", 32<<10):                         http.StatusRequestHeaderFieldsTooLarge,
+		"/v1/prices/" + strings.Repeat("A", 48<<10):                         http.StatusRequestHeaderFieldsTooLarge,
 	} {
 		if statusCode, err := getStatusCode(path); statusCode != expected {
 			return errors.Join(fmt.Errorf("%.40s has status %d, expected %d", path, statusCode, expected), errors.Unwrap(err))

@@ -45,7 +45,10 @@ func (r *runner) runOverloadProbes(ctx context.Context, current *node) error {
 }
 
 func (r *runner) runTrustProbes(ctx context.Context, current *node) error {
-	r.logProbe(current, verify.ForeignNetworkProbe, r.probeForeignNode(ctx, current))
+	// The foreign node takes this one's signed address from the genesis file.
+	if r.host.Role == deploy.Validator {
+		r.logProbe(current, verify.ForeignNetworkProbe, r.probeForeignNode(ctx, current))
+	}
 	err := retry(ctx, func() error {
 		header, err := fetchLatestHeader(ctx, current)
 		if err == nil && header.CommitteeHash == current.genesis.Committee.ComputeHash() {
