@@ -1,66 +1,102 @@
 import { decodeFrames } from "./decode.js";
 
 /**
- * @import { Result, Reveals, Round } from "./decode.js"
+ * @import { Reveals, Round } from "./decode.js"
  * @typedef {object} Status
  * @property {string} state
+ * @property {string} role
+ * @property {string} [member_name]
+ * @property {string} [wait_reason]
+ * @property {number} [fork_round]
  * @property {boolean} stale
  * @property {number} latest_round
+ * @property {number} latest_timestamp_ms
  * @property {number} connected_weight
+ * @property {number} needed_weight
  * @property {number} total_weight
+ * @property {string[]} missing_members
  * @property {number} time_ms
+ * @property {number} clock_offset_ms
+ * @property {number} genesis_time_ms
  * @property {number} period_ms
  * @property {number} max_clock_skew_ms
  * @property {string} network_id
  * @property {string} network_name
  * @typedef {{members: {name: string, weight: number}[], pairs: string[]}} Committee
  * @typedef {Round & {committee: Committee, reveals: Reveals | undefined, byteCount: number}} Snapshot
- * @typedef {Pick<Round, "round" | "timestampMs" | "committeeHash" | "counted"> & {result: Result}} Point
- * @typedef {object} JsonRound
- * @property {number} round
- * @property {number} timestamp_ms
- * @property {string} committee_hash
- * @property {string} counted
- * @property {[NonNullable<Result> & {status: string}]} prices
+ * @typedef {{price: string, low: string, high: string}} Quote
+ * @typedef {Pick<Round, "round" | "timestampMs" | "committeeHash" | "counted"> & {result: Quote | undefined}} Point
+ * @typedef {{round: number, timestamp_ms: number, committee_hash: string, counted: string, prices: [Quote & {status: string}]}} JsonRound
  */
 
-const STATUS_TIMEOUT_MS = 5000;
-const DATA_TIMEOUT_MS = 30_000;
+const TIMEOUT_MS = 5000;
+const LARGE_RESPONSE_TIMEOUT_MS = 20_000;
 
-/** @param {string} path @param {number} timeoutMs */
-async function fetchResponse(path, timeoutMs = DATA_TIMEOUT_MS) {
+/** @type {Map<string, Committee>} */
+const committees = new Map();
+
+/** @param {string} path @param {AbortSignal} signal */
+async function fetchResponse(path, signal, timeoutMs = TIMEOUT_MS) {
   // Rounds are cacheable forever, but a new devnet can reuse the origin of an old one.
-  const response = await fetch(`v1/${path}`, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
-  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-  return response;
+  const response = await fetch(`v1/${path}`, {
+    cache: "no-store",
+    signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMs)]),
+  });
+  if (response.ok) return response;
+  /** @type {unknown} */
+  const body = await response.json().catch(() => ({}));
+  throw new Error(/** @type {{error?: {message: string}}} */ (body).error?.message ?? `HTTP status ${response.status}`);
 }
 
-/** @param {string} path @param {number} [timeoutMs] @returns {Promise<unknown>} */
-const fetchJson = async (path, timeoutMs) => (await fetchResponse(path, timeoutMs)).json();
+/** @param {string} path @param {AbortSignal} signal @param {number} [timeoutMs] @returns {Promise<unknown>} */
+const fetchJson = async (path, signal, timeoutMs) => (await fetchResponse(path, signal, timeoutMs)).json();
 
-export const fetchStatus = async () => /** @type {Status} */ (await fetchJson("status", STATUS_TIMEOUT_MS));
+/** @param {AbortSignal} signal */
+export const fetchStatus = async (signal) => /** @type {Status} */ (await fetchJson("status", signal));
 
-/**
- * @param {number} roundNumber A published round.
- * @param {boolean} includeReveals
- * @param {Snapshot | undefined} previous Supplies the committee if it is unchanged.
- * @returns {Promise<Snapshot>}
- */
-export async function fetchSnapshot(roundNumber, includeReveals, previous) {
-  const path = includeReveals ? `rounds?from=${roundNumber}&limit=1&transcripts=true&` : `rounds/${roundNumber}?`;
-  const buffer = await (await fetchResponse(`${path}format=binary`)).arrayBuffer();
-  const round = decodeFrames(buffer, includeReveals);
+/** @param {string} path @param {AbortSignal} signal @returns {Promise<Snapshot>} */
+async function fetchSnapshot(path, signal, hasTranscript = false) {
+  const response = await fetchResponse(`${path}format=binary`, signal, hasTranscript ? LARGE_RESPONSE_TIMEOUT_MS : TIMEOUT_MS);
+  const buffer = await response.arrayBuffer();
+  if (buffer.byteLength === 0) throw new Error("it is not published yet");
+  const round = decodeFrames(buffer, hasTranscript);
   const committee =
-    previous?.committeeHash === round.committeeHash
-      ? previous.committee
-      : /** @type {Committee} */ (await fetchJson(`committees/${round.committeeHash}`));
+    committees.get(round.committeeHash) ??
+    /** @type {Committee} */ (await fetchJson(`committees/${round.committeeHash}`, signal));
+  committees.set(round.committeeHash, committee);
   return { ...round, committee, byteCount: buffer.byteLength };
 }
 
-/** Omits the rounds that do not list `pair`. @param {string} pair @param {number} from @param {number} to Inclusive. @returns {Promise<Point[]>} */
-export async function fetchHistory(pair, from, to) {
+/** Unlike a range, it needs none of the node's few slots for large responses. @param {number} round A published one. @param {AbortSignal} signal */
+export const fetchRound = (round, signal) => fetchSnapshot(`rounds/${round}?`, signal);
+
+/** Returns the first published round from round `round` on. @param {number} round @param {AbortSignal} signal */
+export const fetchRoundFrom = (round, signal) => fetchSnapshot(`rounds?from=${round}&limit=1&`, signal);
+
+/** Returns round `round`, or the last one before it if it was skipped and one exists. @param {number} round @param {AbortSignal} signal */
+export async function fetchRoundInForce(round, signal) {
+  const next = await fetchRoundFrom(round, signal);
+  return next.round > round && next.previousRound > 0 ? fetchRound(next.previousRound, signal) : next;
+}
+
+/** Returns the newest round at `timeMs`, or the first one if `timeMs` precedes it. @param {number} timeMs @param {AbortSignal} signal */
+export const fetchRoundAtTime = (timeMs, signal) => fetchSnapshot(`rounds?from_ms=${timeMs}&limit=1&`, signal);
+
+/** @param {number} round A published one. @param {AbortSignal} signal */
+export async function fetchReveals(round, signal) {
+  const snapshot = await fetchSnapshot(`rounds?from=${round}&limit=1&transcripts=true&`, signal, true);
+  if (snapshot.reveals === undefined) throw new Error(`this node does not hold those of round ${round}`);
+  return snapshot;
+}
+
+/**
+ * Omits the rounds that do not list `pair`.
+ * @param {string} pair @param {number} from @param {number} to Inclusive. @param {AbortSignal} signal
+ * @returns {Promise<Point[]>}
+ */
+export async function fetchPoints(pair, from, to, signal) {
   const path = `rounds?from=${from}&limit=${to - from + 1}&pairs=${encodeURIComponent(pair)}`;
-  const { rounds } = /** @type {{rounds: JsonRound[]}} */ (await fetchJson(path));
+  const { rounds } = /** @type {{rounds: JsonRound[]}} */ (await fetchJson(path, signal, LARGE_RESPONSE_TIMEOUT_MS));
   return rounds
     .filter(({ round, prices: [{ status }] }) => round <= to && (status === "priced" || status === "no_price"))
     .map(({ round, timestamp_ms, committee_hash, counted, prices: [{ status, price, low, high }] }) => ({
@@ -72,5 +108,5 @@ export async function fetchHistory(pair, from, to) {
     }));
 }
 
-/** @param {Snapshot | undefined} snapshot @param {string} pair */
-export const findResult = (snapshot, pair) => snapshot?.results[snapshot.committee.pairs.indexOf(pair)];
+/** @param {Snapshot} snapshot @param {string} pair */
+export const findResult = (snapshot, pair) => snapshot.results[snapshot.committee.pairs.indexOf(pair)];

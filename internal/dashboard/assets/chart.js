@@ -1,4 +1,6 @@
-import { formatInteger, formatPrice, formatTime, getElement, setText } from "./dom.js";
+import { getElement, setText } from "./dom.js";
+import { formatDateTime, formatInteger, formatPrice } from "./format.js";
+import { holdRound } from "./selection.js";
 
 /**
  * @import { Point } from "./api.js"
@@ -8,10 +10,13 @@ import { formatInteger, formatPrice, formatTime, getElement, setText } from "./d
 const TOP_MARGIN = 10;
 const BOTTOM_MARGIN = 22;
 const LABEL_CHARACTER_WIDTH = 7;
+/** How far each key moves the cursor, in points. */
+const KEY_STEPS = new Map(
+  Object.entries({ ArrowLeft: -1, ArrowRight: 1, PageUp: -20, PageDown: 20, Home: -Infinity, End: Infinity }),
+);
 
 /** @param {number} tick */
-const formatTick = (tick) =>
-  tick.toLocaleString("en-US", { maximumSignificantDigits: 10, notation: tick > 0 && tick < 1e-4 ? "scientific" : "standard" });
+const formatTick = (tick) => formatPrice(String(Number(tick.toPrecision(10))));
 
 /** Returns 3 to 7 round values that enclose the range. @param {number} min @param {number} max */
 function computeTicks(min, max) {
@@ -42,34 +47,69 @@ function describePoint({ round, timestampMs, result }) {
   const value = result
     ? `${formatPrice(result.price)} (low ${formatPrice(result.low)}, high ${formatPrice(result.high)})`
     : "no price";
-  return `Round ${formatInteger(round)} · ${formatTime(timestampMs)} UTC · ${value}`;
+  return `Round ${formatInteger(round)} · ${formatDateTime(timestampMs)} · ${value}`;
 }
 
-/** The history chart of the selected pair. */
+/** The history chart of the selected pair. A pointer or the keys move a cursor, and a click, a tap or Enter holds its round. */
 export class Chart {
   #svg = getElement("chart", SVGSVGElement);
   /** @type {Point[]} */
   #points = [];
-  #message = "";
+  #shownRound = 0;
   /** @type {number | undefined} */
-  #pointerX;
+  #cursorRound;
+  /** @type {(point: Point) => number} */
+  #getX = () => 0;
 
   constructor() {
     new ResizeObserver(this.#draw).observe(this.#svg);
-    for (const type of /** @type {const} */ (["pointerdown", "pointermove", "pointerleave"])) {
-      this.#svg.addEventListener(type, (event) => {
-        this.#pointerX = type === "pointerleave" ? undefined : event.clientX - this.#svg.getBoundingClientRect().left;
-        this.#draw();
-      });
-    }
+    this.#svg.addEventListener("pointermove", (event) => {
+      this.#moveCursor(this.#findNearestRound(event));
+    });
+    for (const type of ["pointerleave", "blur"]) this.#svg.addEventListener(type, this.#moveCursor.bind(this, undefined));
+    this.#svg.addEventListener("click", (event) => {
+      const round = this.#findNearestRound(event);
+      if (round !== undefined) holdRound(round);
+    });
+    this.#svg.addEventListener("keydown", this.#handleKey);
   }
 
-  /** @param {Point[]} points @param {string} message Replaces the readout if not empty. */
-  render(points, message) {
-    this.#points = points;
-    this.#message = message;
+  /** @param {Point[]} points @param {number} shownRound */
+  render(points, shownRound) {
+    if (points === this.#points && shownRound === this.#shownRound) return;
+    [this.#points, this.#shownRound] = [points, shownRound];
     this.#draw();
   }
+
+  get #cursorIndex() {
+    return Math.max(
+      0,
+      this.#points.findLastIndex(({ round }) => round <= (this.#cursorRound ?? this.#shownRound)),
+    );
+  }
+
+  /** @param {number | undefined} round */
+  #moveCursor(round) {
+    this.#cursorRound = round;
+    this.#draw();
+  }
+
+  /** @param {MouseEvent} event */
+  #findNearestRound({ clientX }) {
+    const pointerX = clientX - this.#svg.getBoundingClientRect().left;
+    const distances = this.#points.map((point) => Math.abs(this.#getX(point) - pointerX));
+    return this.#points[distances.indexOf(Math.min(...distances))]?.round;
+  }
+
+  /** @param {KeyboardEvent} event */
+  #handleKey = (event) => {
+    const step = event.key === "Enter" ? 0 : KEY_STEPS.get(event.key);
+    const point = this.#points[Math.min(Math.max(this.#cursorIndex + (step ?? 0), 0), this.#points.length - 1)];
+    if (step === undefined || point === undefined || event.altKey || event.metaKey || event.ctrlKey) return;
+    event.preventDefault();
+    if (event.key === "Enter") holdRound(point.round);
+    this.#moveCursor(event.key === "Enter" ? undefined : point.round);
+  };
 
   /** @param {string} tag @param {Record<string, string | number>} attributes @param {string} text */
   #appendShape(tag, attributes, text = "") {
@@ -80,12 +120,13 @@ export class Chart {
 
   #draw = () => {
     const points = this.#points;
-    const [first, last] = [points[0], points.at(-1)];
+    const [first, last, cursor] = [points[0], points.at(-1), points[this.#cursorIndex]];
     this.#svg.replaceChildren();
-    if (first === undefined || last === undefined) {
-      setText("chart-readout", this.#message);
-      return;
-    }
+    const readout = cursor ? describePoint(cursor) : "";
+    setText("chart-readout", readout);
+    if (first === undefined || last === undefined || cursor === undefined) return;
+    const [ariaValueMin, ariaValueMax, ariaValueNow] = [first, last, cursor].map(({ round }) => String(round));
+    Object.assign(this.#svg, { ariaValueMin, ariaValueMax, ariaValueNow, ariaValueText: readout });
     const values = points.flatMap(({ result }) => (result ? [Number(result.low), Number(result.high)] : []));
     const ticks = values.length === 0 ? [] : computeTicks(Math.min(...values), Math.max(...values));
     const [minValue = 0, maxValue = 1] = [ticks[0], ticks.at(-1)];
@@ -95,6 +136,7 @@ export class Chart {
     const durationMs = last.timestampMs - first.timestampMs;
     /** @param {Point} point */
     const getX = (point) => (durationMs === 0 ? width : 3 + ((width - 3) * (point.timestampMs - first.timestampMs)) / durationMs);
+    this.#getX = getX;
     /** @param {number} value */
     const getY = (value) => bottom - ((bottom - TOP_MARGIN) * (value - minValue)) / (maxValue - minValue);
 
@@ -102,10 +144,10 @@ export class Chart {
       this.#appendShape("line", { class: "gridline", x1: 0, x2: width, y1: getY(tick), y2: getY(tick) });
       this.#appendShape("text", { x: width + 8, y: getY(tick) + 4 }, formatTick(tick));
     }
-    for (const [index, anchor] of ["start", "middle", "end"].entries()) {
-      const label = formatTime(first.timestampMs + (durationMs * index) / 2) + (anchor === "end" ? " UTC" : "");
-      this.#appendShape("text", { x: (width * index) / 2, y: bottom + 18, "text-anchor": anchor }, label);
-    }
+    const [startLabel, endLabel] = [formatDateTime(first.timestampMs), formatDateTime(last.timestampMs)];
+    const isSameDate = startLabel.slice(0, 10) === endLabel.slice(0, 10);
+    this.#appendShape("text", { x: 0, y: bottom + 18 }, startLabel.replace(" UTC", ""));
+    this.#appendShape("text", { x: width, y: bottom + 18, "text-anchor": "end" }, isSameDate ? endLabel.slice(11) : endLabel);
     for (const segment of splitSegments(points, getX)) {
       /** @param {"price" | "low" | "high"} field */
       const listCoordinates = (field) => segment.map((vertex) => `${vertex.x},${getY(vertex[field])}`);
@@ -122,15 +164,7 @@ export class Chart {
       const [left, right] = [Math.max(0, getX(point) - roundWidth / 2), Math.min(width, getX(point) + roundWidth / 2)];
       this.#appendShape("rect", { class: "no-price", x: left, y: TOP_MARGIN, width: right - left, height: bottom - TOP_MARGIN });
     }
-
-    const pointerX = this.#pointerX;
-    let focusedPoint = last;
-    if (pointerX !== undefined) {
-      focusedPoint = points.reduce((best, point) =>
-        Math.abs(getX(point) - pointerX) < Math.abs(getX(best) - pointerX) ? point : best,
-      );
-      this.#appendShape("line", { class: "cursor", x1: getX(focusedPoint), x2: getX(focusedPoint), y1: TOP_MARGIN, y2: bottom });
-    }
-    setText("chart-readout", this.#message || describePoint(focusedPoint));
+    this.#appendShape("line", { class: "cursor", x1: getX(cursor), x2: getX(cursor), y1: TOP_MARGIN, y2: bottom });
+    if (cursor.result) this.#appendShape("circle", { cx: getX(cursor), cy: getY(Number(cursor.result.price)), r: 4 });
   };
 }

@@ -1,7 +1,7 @@
 // Decodes the API's binary frames, which are a sixth of the size of JSON and cost the node no formatting.
 
 /**
- * @typedef {{price: string, low: string, high: string} | undefined} Result Undefined for no_price.
+ * @typedef {{price: string, low: string, high: string, countedWeight: number} | undefined} Result Undefined for no_price.
  * @typedef {object} Round
  * @property {number} round
  * @property {number} previousRound
@@ -87,8 +87,9 @@ function readRound(reader) {
   reader.skipBytes(reader.readU16());
   const results = Array.from({ length: reader.readU16() }, () => {
     const [price, low, high] = [reader.readU32(), reader.readU32(), reader.readU32()];
-    reader.skipBytes(8); // counted_weight
-    return price === 0 ? undefined : { price: formatPriceCode(price), low: formatPriceCode(low), high: formatPriceCode(high) };
+    const countedWeight = reader.readU64();
+    if (price === 0) return undefined;
+    return { price: formatPriceCode(price), low: formatPriceCode(low), high: formatPriceCode(high), countedWeight };
   });
   return { round, previousRound, timestampMs, committeeHash, activationRound, sealed, counted, results };
 }

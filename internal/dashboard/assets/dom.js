@@ -25,27 +25,7 @@ export function setCell(row, index, text, className = "") {
   return cell;
 }
 
-/** @param {number} value */
-export const formatInteger = (value) => value.toLocaleString("en-US");
-
-/** Groups the integer digits without a conversion to a float. @param {string} text */
-export const formatPrice = (text) => text.replace(/^\d+/, (integer) => integer.replace(/\B(?=(\d{3})+$)/g, ","));
-
-/** @param {number} value @param {number} fractionDigits */
-export function formatSigned(value, fractionDigits) {
-  const magnitude = Math.abs(value).toFixed(fractionDigits);
-  return Number(magnitude) === 0 ? magnitude : (value > 0 ? "+" : "−") + magnitude;
+/** Shows why a panel's request failed, or nothing if `problem` is empty. @param {string} id @param {string} subject @param {string} problem */
+export function setFailureNote(id, subject, problem) {
+  setText(id, problem && `${subject} did not load: ${problem}.`);
 }
-
-/** @param {number} timestampMs */
-export const formatTime = (timestampMs) => new Date(timestampMs).toISOString().slice(11, 19);
-
-/** @param {number} durationMs */
-export function formatDuration(durationMs) {
-  const seconds = Math.max(0, Math.floor(durationMs / 1000));
-  if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
-}
-
-/** @param {string} price @param {string} reference @returns {number} The difference in basis points. */
-export const computeDeviationBps = (price, reference) => (Number(price) / Number(reference) - 1) * 10_000;

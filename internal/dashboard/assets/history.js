@@ -1,43 +1,58 @@
-import { fetchHistory, findResult } from "./api.js";
+import { fetchPoints, fetchRoundInForce, findResult } from "./api.js";
+import { computeRatio } from "./format.js";
 
-/** @import { Point, Snapshot } from "./api.js" */
+/**
+ * @import { Point, Snapshot } from "./api.js"
+ * @typedef {{from: number, to: number}} Range Inclusive round numbers.
+ * @typedef {Range & {points: Point[]}} History Has every round of the range that lists the pair.
+ * @typedef {{baseRound: number, baseTimestampMs: number, ratios: Map<string, number>}} Changes
+ */
 
-const RETRY_INTERVAL_MS = 10_000;
-
-/** The last rounds of one pair. It is loaded once, and then extended from the rounds that the page has anyway. */
-export class PairHistory {
-  /** @type {Point[]} */
-  points = [];
-  /** Explains missing points. */
-  message = "Loading history…";
-  /** `points` has every round of the window that lists the pair, up to this one. */
-  #completeRound = 0;
-  #nextFetchTimeMs = 0;
-
-  /** @param {string} pair @param {number} roundCount */
-  constructor(pair, roundCount) {
-    this.pair = pair;
-    this.roundCount = roundCount;
+/**
+ * Ends the chart at the latest round, or centers it on a held one.
+ * @param {number} roundCount @param {number} latestRound @param {number | undefined} heldRound
+ * @param {Range | undefined} previous Is kept while it fits, so that a step or a tap does not move the chart.
+ * @returns {Range}
+ */
+export function selectRange(roundCount, latestRound, heldRound, previous) {
+  let to = latestRound;
+  if (heldRound !== undefined) {
+    const isInRange = previous !== undefined && heldRound <= previous.to && heldRound > previous.to - roundCount;
+    const centeredEnd = Math.min(latestRound, Math.max(roundCount, heldRound + Math.floor(roundCount / 2)));
+    to = isInRange ? previous.to : Math.max(heldRound, centeredEnd);
   }
+  return { from: Math.max(1, to - roundCount + 1), to };
+}
 
-  /** Extends the history to `snapshot`, with at most one request in flight. @param {Snapshot} snapshot */
-  async extendTo(snapshot) {
-    const { round, previousRound, timestampMs, committeeHash, counted } = snapshot;
-    if (round <= this.#completeRound || performance.now() < this.#nextFetchTimeMs) return;
-    const firstRound = Math.max(1, round - this.roundCount + 1);
-    const from = Math.max(firstRound, this.#completeRound + 1);
-    this.#nextFetchTimeMs = Infinity;
-    try {
-      const missingPoints = from <= previousRound ? await fetchHistory(this.pair, from, previousRound) : [];
-      const point = { round, timestampMs, committeeHash, counted, result: findResult(snapshot, this.pair) };
-      if (snapshot.committee.pairs.includes(this.pair)) missingPoints.push(point);
-      this.points = [...this.points, ...missingPoints].filter((candidate) => candidate.round >= firstRound);
-      this.#completeRound = round;
-      this.#nextFetchTimeMs = 0;
-      this.message = "";
-    } catch (error) {
-      this.#nextFetchTimeMs = performance.now() + RETRY_INTERVAL_MS;
-      this.message = `History is unavailable (${String(error)})`;
-    }
+/**
+ * Requests only the rounds that neither `previous` nor `latest` has, so that a live chart costs one request.
+ * @param {string} pair @param {Range} range @param {History | undefined} previous @param {Snapshot} latest @param {AbortSignal} signal
+ * @returns {Promise<History>}
+ */
+export async function fetchHistory(pair, { from, to }, previous, latest, signal) {
+  const reusable = previous !== undefined && previous.from <= from ? previous : { to: 0, points: [] };
+  const points = reusable.points.filter(({ round }) => round >= from && round <= to);
+  const [firstMissing, lastMissing] = [Math.max(from, reusable.to + 1), Math.min(to, latest.previousRound)];
+  if (firstMissing <= lastMissing) points.push(...(await fetchPoints(pair, firstMissing, lastMissing, signal)));
+  const { round, timestampMs, committeeHash, counted, committee } = latest;
+  if (round >= firstMissing && round <= to && committee.pairs.includes(pair))
+    points.push({ round, timestampMs, committeeHash, counted, result: findResult(latest, pair) });
+  return { from, to, points };
+}
+
+/**
+ * Compares each price of `snapshot` with that of `roundCount` rounds before, or of the first round.
+ * @param {Snapshot} snapshot @param {number} roundCount @param {AbortSignal} signal
+ * @returns {Promise<Changes>}
+ */
+export async function fetchChanges(snapshot, roundCount, signal) {
+  const base = await fetchRoundInForce(Math.max(1, snapshot.round - roundCount), signal);
+  const basePrices = new Map(base.committee.pairs.map((pair, index) => [pair, base.results[index]?.price]));
+  /** @type {Changes["ratios"]} */
+  const ratios = new Map();
+  for (const [index, pair] of snapshot.committee.pairs.entries()) {
+    const [price, basePrice] = [snapshot.results[index]?.price, basePrices.get(pair)];
+    if (price !== undefined && basePrice !== undefined) ratios.set(pair, computeRatio(price, basePrice));
   }
+  return { baseRound: base.round, baseTimestampMs: base.timestampMs, ratios };
 }

@@ -1,115 +1,188 @@
-import { fetchSnapshot, fetchStatus, findResult } from "./api.js";
+import { fetchReveals, fetchRound, fetchRoundAtTime, fetchRoundFrom, fetchStatus, findResult } from "./api.js";
 import { Chart } from "./chart.js";
-import { formatPrice, getElement, setText } from "./dom.js";
-import { PairHistory } from "./history.js";
+import { getElement, setFailureNote, setText } from "./dom.js";
+import { formatDateTime, formatInteger, formatPrice } from "./format.js";
+import { listAlerts } from "./health.js";
+import { fetchChanges, fetchHistory, selectRange } from "./history.js";
 import { renderMembers } from "./members.js";
+import { RoundNavigation } from "./navigation.js";
 import { PriceTable } from "./prices.js";
-import { renderHealth, renderSummary } from "./summary.js";
+import { Resource } from "./resource.js";
+import { isValidPair, parseTarget, readSelection, resolvePair, updateSelection } from "./selection.js";
+import { renderHealth, renderIdentity, renderSummary } from "./summary.js";
 
-/** @import { Snapshot, Status } from "./api.js" */
+/**
+ * @import { Snapshot, Status } from "./api.js"
+ * @import { Alert } from "./health.js"
+ * @import { Changes, History, Range } from "./history.js"
+ * @import { Target } from "./selection.js"
+ */
 
 // Polling takes none of a validator's few subscriber slots, and a hidden tab sends no request.
 const POLL_INTERVAL_MS = 1000;
+const PANEL_RETRY_INTERVAL_MS = 2000;
+/** After a longer gap between polls, the tab was hidden or the device asleep. */
+const MAX_POLL_GAP_MS = 3000;
 /** Transcripts grow with members times pairs, so their refresh rate is bounded by size: 25 KB/s. */
 const TRANSCRIPT_BYTES_PER_MS = 25;
 
-/** @type {Status | undefined} */
-let status;
-/** The node's clock minus the browser's. */
-let clockOffsetMs = 0;
-let isReachable = true;
-/** @type {Snapshot | undefined} */
-let snapshot;
-/** @type {Snapshot | undefined} */
-let previousSnapshot;
-/** @type {Snapshot | undefined} */
-let revealSnapshot;
-let nextTranscriptTimeMs = 0;
-let isLoadingSnapshot = false;
-/** @type {PairHistory | undefined} */
-let pairHistory;
+/** @type {Resource<Status>} */
+const status = new Resource(updatePage, 0.5 * POLL_INTERVAL_MS);
+/** The health is judged on the latest round, also while a past one is held. @type {Resource<Snapshot>} */
+const latest = new Resource(updatePage, 0.5 * POLL_INTERVAL_MS);
+/** @type {Resource<Snapshot>} */
+const held = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
+/** @type {Resource<Snapshot>} */
+const reveals = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
+/** @type {Resource<Changes>} */
+const changes = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
+/** @type {Resource<History>} */
+const history = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
 
-const historyLength = getElement("history-length", HTMLSelectElement);
 const chart = new Chart();
-const priceTable = new PriceTable((pair) => {
-  location.hash = pair;
-  getElement("history", HTMLElement).scrollIntoView({ block: "nearest", behavior: "smooth" });
-}, renderRound);
+const navigation = new RoundNavigation();
+const priceTable = new PriceTable(updatePage);
+/** @type {Range | undefined} */
+let chartRange;
+/** @type {string | undefined} */
+let networkId;
+let pollTimeMs = Date.now();
 
-function renderRound() {
-  if (snapshot === undefined || pairHistory === undefined) return;
-  const { pair, points, message } = pairHistory;
-  const result = findResult(snapshot, pair);
-  renderSummary(snapshot);
-  priceTable.render(snapshot, previousSnapshot, pair);
+/** Shows the fragment's value in the list `name`, or the list's default. @param {"change" | "history"} name @param {URLSearchParams} parameters */
+function syncList(name, parameters) {
+  const list = getElement(`${name}-length`, HTMLSelectElement);
+  const options = [...list.options];
+  const option = options.find(({ value }) => value === parameters.get(name)) ?? options.find((item) => item.defaultSelected);
+  if (option && !option.selected) option.selected = true;
+  return Number(list.value);
+}
+
+/** @param {Target | undefined} target @param {number} latestRound @returns {Snapshot | undefined} The round to show. */
+function refreshShownRound(target, latestRound) {
+  if (target === undefined || "error" in target) {
+    held.reset();
+    return target ? undefined : latest.value;
+  }
+  if ("round" in target) {
+    held.refresh(`round ${target.round}`, "", (signal) => fetchRoundFrom(target.round, signal));
+  } else {
+    // The round at a time is final only once a later round exists.
+    const isFinal = target.timeMs < (status.value?.latest_timestamp_ms ?? 0);
+    held.refresh(`time ${target.timeMs}`, isFinal ? "" : latestRound, (signal) => fetchRoundAtTime(target.timeMs, signal));
+  }
+  return held.value;
+}
+
+/** @param {Snapshot} shown @param {Snapshot} latestSnapshot @param {string} pair @param {boolean} isHeld @param {URLSearchParams} parameters */
+function refreshPanels(shown, latestSnapshot, pair, isHeld, parameters) {
+  const scope = isHeld ? `round ${shown.round}` : "latest";
+  reveals.refresh(scope, shown.round, async (signal) => {
+    const snapshot = await fetchReveals(shown.round, signal);
+    reveals.delayNextRequest(snapshot.byteCount / TRANSCRIPT_BYTES_PER_MS);
+    return snapshot;
+  });
+
+  const windowSeconds = syncList("change", parameters);
+  if (status.value !== undefined) {
+    const roundCount = Math.max(1, Math.round((1000 * windowSeconds) / status.value.period_ms));
+    changes.refresh(`${scope} ${roundCount}`, shown.round, (signal) => fetchChanges(shown, roundCount, signal));
+  }
+
+  const range = selectRange(syncList("history", parameters), latestSnapshot.round, isHeld ? shown.round : undefined, chartRange);
+  chartRange = range;
+  const previous = history.value;
+  if (previous && (shown.round < previous.from || (isHeld && shown.round > previous.to))) history.reset();
+  if (!isValidPair(pair)) history.reset();
+  else
+    history.refresh(pair, `${range.from} ${range.to}`, (signal) =>
+      fetchHistory(pair, range, history.value, latestSnapshot, signal),
+    );
+}
+
+/** @param {Snapshot} shown @param {string} pair @param {boolean} isHeld @param {string} sortKey */
+function renderPanels(shown, pair, isHeld, sortKey) {
+  const result = findResult(shown, pair);
+  const points = history.value?.points ?? [];
+  renderSummary(shown, status.currentValue?.time_ms);
+  priceTable.render(shown, changes.currentValue, pair, sortKey);
   setText("pair-name", pair);
   if (result) setText("pair-price", formatPrice(result.price), "figure");
-  else setText("pair-price", snapshot.committee.pairs.includes(pair) ? "No price" : "Not listed", "figure warning");
-  chart.render(points, message);
-  renderMembers(revealSnapshot ?? snapshot, pair, points);
+  else setText("pair-price", shown.committee.pairs.includes(pair) ? "No price" : "Not listed", "figure warning");
+  chart.render(points, shown.round);
+  renderMembers(reveals.currentValue ?? shown, pair, points, (isHeld ? undefined : status.currentValue?.missing_members) ?? []);
+  setFailureNote("change-note", "Changes", changes.problem);
+  setFailureNote("history-note", "History", history.problem);
+  setFailureNote("reveal-note", "Reveals", reveals.problem);
 }
 
-function renderStatus() {
-  if (status !== undefined || !isReachable) renderHealth(status, snapshot, Date.now() + clockOffsetMs, isReachable);
-}
-
-/** Shows the pair that the URL fragment names, or else the first one. */
-async function updateSelection() {
-  if (snapshot === undefined) return;
-  const fragmentPair = /^#([A-Z0-9]{1,20}-[A-Z0-9]{1,20})$/.exec(location.hash.toUpperCase().replace("/", "-"))?.[1];
-  const pair = fragmentPair ?? snapshot.committee.pairs[0] ?? "";
-  const roundCount = Number(historyLength.value);
-  if (pairHistory?.pair !== pair || pairHistory.roundCount !== roundCount) pairHistory = new PairHistory(pair, roundCount);
-  const update = pairHistory.extendTo(snapshot);
-  renderRound();
-  await update;
-  renderRound();
-}
-
-/** Loads round `round` and its reveals, unless they are loaded or not yet due. @param {number} round */
-async function updateSnapshot(round) {
-  const isNewRound = round > (snapshot?.round ?? 0);
-  const lacksReveals = isNewRound || (round === snapshot?.round && snapshot.reveals === undefined);
-  const includeReveals = lacksReveals && performance.now() >= nextTranscriptTimeMs;
-  if (isLoadingSnapshot || !(isNewRound || includeReveals)) return;
-  isLoadingSnapshot = true;
-  // After a failure, the next polls get prices only: the node limits concurrent transcript requests.
-  if (includeReveals) nextTranscriptTimeMs = performance.now() + 5 * POLL_INTERVAL_MS;
-  try {
-    const loadedSnapshot = await fetchSnapshot(round, includeReveals, snapshot);
-    if (isNewRound) previousSnapshot = snapshot;
-    snapshot = loadedSnapshot;
-    if (includeReveals) revealSnapshot = snapshot;
-    if (snapshot.reveals) nextTranscriptTimeMs = performance.now() + snapshot.byteCount / TRANSCRIPT_BYTES_PER_MS;
-  } catch (error) {
-    console.warn(`round ${round} failed to load`, error); // The next poll retries, and the age of the shown round raises the banner.
-  } finally {
-    isLoadingSnapshot = false;
+/** @param {boolean} isHeld @returns {boolean} Whether the latest round on the page may be outdated. */
+function updateHealth(isHeld) {
+  const [node, snapshot] = [status.currentValue, latest.value];
+  // After a gap between polls, the round on the page is older than the node's until it has loaded.
+  const isUpdating = node === undefined || snapshot === undefined || snapshot.round < node.latest_round - 1;
+  /** @type {Alert[]} */
+  const alerts = node ? listAlerts(node, isUpdating ? undefined : snapshot, isHeld ? undefined : reveals.currentValue) : [];
+  const problem = status.problem || latest.problem;
+  if (problem) {
+    const [label, title] = status.problem
+      ? ["Unreachable", "This node is unreachable"]
+      : ["Not live", "The latest round did not load"];
+    const detail = snapshot
+      ? `The last one loaded is ${formatInteger(snapshot.round)}, of ${formatDateTime(snapshot.timestampMs)}.`
+      : "";
+    alerts.unshift({ severity: "bad", label, title: `${title}: ${problem}.`, detail, isOutdated: true });
   }
+  renderHealth(alerts, isUpdating);
+  return isUpdating || alerts.some((alert) => alert.isOutdated);
 }
 
-/** @param {Status} receivedStatus */
-async function applyStatus(receivedStatus) {
-  if (status !== undefined && status.network_id !== receivedStatus.network_id) location.reload();
-  status = receivedStatus;
-  clockOffsetMs = status.time_ms - Date.now();
-  await updateSnapshot(status.latest_round);
-  renderStatus();
-  await updateSelection();
-}
-
-async function pollStatus() {
-  if (!document.hidden) {
-    const receivedStatus = await fetchStatus().catch(() => undefined);
-    isReachable = receivedStatus !== undefined;
-    // Not awaited, so that a slow download cannot delay the detection of an unreachable node.
-    if (receivedStatus !== undefined) void applyStatus(receivedStatus);
-    else renderStatus();
+/** Requests what the selection lacks, and renders what has arrived. */
+function updatePage() {
+  const node = status.value;
+  if (node !== undefined) {
+    networkId ??= node.network_id;
+    if (networkId !== node.network_id) location.reload();
+    if (node.latest_round > 0) latest.refresh("", node.latest_round, (signal) => fetchRound(node.latest_round, signal));
+    renderIdentity(node);
   }
-  setTimeout(() => void pollStatus(), POLL_INTERVAL_MS);
+  const { pairText, parameters } = readSelection();
+  const targetText = parameters.get("round") ?? parameters.get("time");
+  const target = targetText === null ? undefined : parseTarget(targetText);
+  const isHeld = target !== undefined;
+  const latestRound = latest.value?.round ?? 0;
+  const shown = refreshShownRound(target, latestRound);
+  navigation.render(target, shown, held.problem, latestRound);
+  if (shown !== undefined) {
+    const pair = resolvePair(pairText, shown.committee.pairs);
+    refreshPanels(shown, latest.value ?? shown, pair, isHeld, parameters);
+    renderPanels(shown, pair, isHeld, parameters.get("sort") ?? "");
+  }
+  const isOutdated = updateHealth(isHeld);
+  document.body.classList.toggle("outdated", isOutdated && !isHeld);
+  document.body.classList.toggle("held", isHeld);
+  // The panels must not show one round under the name of another.
+  document.body.classList.toggle("empty", shown === undefined);
 }
 
-window.addEventListener("hashchange", () => void updateSelection());
-historyLength.addEventListener("change", () => void updateSelection());
-document.addEventListener("visibilitychange", renderStatus);
-void pollStatus();
+function pollStatus() {
+  if (document.hidden) {
+    updateHealth(true);
+    return;
+  }
+  if (Date.now() - pollTimeMs > MAX_POLL_GAP_MS) for (const resource of [status, reveals, changes]) resource.reset();
+  pollTimeMs = Date.now();
+  status.refresh("", performance.now(), fetchStatus);
+  updatePage();
+}
+
+for (const name of ["change", "history"]) {
+  const list = getElement(`${name}-length`, HTMLSelectElement);
+  list.addEventListener("change", () => {
+    updateSelection({ [name]: list.value });
+  });
+}
+getElement("member-search", HTMLInputElement).addEventListener("input", updatePage);
+window.addEventListener("hashchange", updatePage);
+document.addEventListener("visibilitychange", pollStatus);
+setInterval(pollStatus, POLL_INTERVAL_MS);
+pollStatus();
