@@ -33,7 +33,9 @@ const latest = new Resource(updatePage, 0.5 * POLL_INTERVAL_MS);
 /** @type {Resource<Snapshot>} */
 const held = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
 /** @type {Resource<Snapshot>} */
-const reveals = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
+const heldReveals = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
+/** @type {Resource<Snapshot>} */
+const latestReveals = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
 /** @type {Resource<Changes>} */
 const changes = new Resource(updatePage, PANEL_RETRY_INTERVAL_MS);
 /** @type {Resource<History>} */
@@ -57,10 +59,21 @@ function syncList(name, parameters) {
   return Number(list.value);
 }
 
+/** @param {number} round */
+function refreshLatestRound(round) {
+  latest.refresh("", round, (signal) => fetchRound(round, signal));
+  latestReveals.refresh("", round, async (signal) => {
+    const snapshot = await fetchReveals(round, signal);
+    latestReveals.delayNextRequest(snapshot.byteCount / TRANSCRIPT_BYTES_PER_MS);
+    return snapshot;
+  });
+}
+
 /** @param {Target | undefined} target @param {number} latestRound @returns {Snapshot | undefined} The round to show. */
 function refreshShownRound(target, latestRound) {
   if (target === undefined || "error" in target) {
     held.reset();
+    heldReveals.reset();
     return target ? undefined : latest.value;
   }
   if ("round" in target) {
@@ -76,11 +89,7 @@ function refreshShownRound(target, latestRound) {
 /** @param {Snapshot} shown @param {Snapshot} latestSnapshot @param {string} pair @param {boolean} isHeld @param {URLSearchParams} parameters */
 function refreshPanels(shown, latestSnapshot, pair, isHeld, parameters) {
   const scope = isHeld ? `round ${shown.round}` : "latest";
-  reveals.refresh(scope, shown.round, async (signal) => {
-    const snapshot = await fetchReveals(shown.round, signal);
-    reveals.delayNextRequest(snapshot.byteCount / TRANSCRIPT_BYTES_PER_MS);
-    return snapshot;
-  });
+  if (isHeld) heldReveals.refresh(scope, "", (signal) => fetchReveals(shown.round, signal));
 
   const windowSeconds = syncList("change", parameters);
   if (status.value !== undefined) {
@@ -102,6 +111,7 @@ function refreshPanels(shown, latestSnapshot, pair, isHeld, parameters) {
 /** @param {Snapshot} shown @param {string} pair @param {boolean} isHeld @param {string} sortKey */
 function renderPanels(shown, pair, isHeld, sortKey) {
   const result = findResult(shown, pair);
+  const reveals = isHeld ? heldReveals : latestReveals;
   const points = history.value?.points ?? [];
   renderSummary(shown, status.currentValue?.time_ms);
   priceTable.render(shown, changes.currentValue, pair, sortKey);
@@ -115,13 +125,13 @@ function renderPanels(shown, pair, isHeld, sortKey) {
   setFailureNote("reveal-note", "Reveals", reveals.problem);
 }
 
-/** @param {boolean} isHeld @returns {boolean} Whether the latest round on the page may be outdated. */
-function updateHealth(isHeld) {
+/** @returns {boolean} Whether the latest round on the page may be outdated. */
+function updateHealth() {
   const [node, snapshot] = [status.currentValue, latest.value];
   // After a gap between polls, the round on the page is older than the node's until it has loaded.
   const isUpdating = node === undefined || snapshot === undefined || snapshot.round < node.latest_round - 1;
   /** @type {Alert[]} */
-  const alerts = node ? listAlerts(node, isUpdating ? undefined : snapshot, isHeld ? undefined : reveals.currentValue) : [];
+  const alerts = node ? listAlerts(node, isUpdating ? undefined : snapshot, latestReveals.currentValue) : [];
   const problem = status.problem || latest.problem;
   if (problem) {
     const [label, title] = status.problem
@@ -142,7 +152,7 @@ function updatePage() {
   if (node !== undefined) {
     networkId ??= node.network_id;
     if (networkId !== node.network_id) location.reload();
-    if (node.latest_round > 0) latest.refresh("", node.latest_round, (signal) => fetchRound(node.latest_round, signal));
+    if (node.latest_round > 0) refreshLatestRound(node.latest_round);
     renderIdentity(node);
   }
   const { pairText, parameters } = readSelection();
@@ -157,7 +167,7 @@ function updatePage() {
     refreshPanels(shown, latest.value ?? shown, pair, isHeld, parameters);
     renderPanels(shown, pair, isHeld, parameters.get("sort") ?? "");
   }
-  const isOutdated = updateHealth(isHeld);
+  const isOutdated = updateHealth();
   document.body.classList.toggle("outdated", isOutdated && !isHeld);
   document.body.classList.toggle("held", isHeld);
   // The panels must not show one round under the name of another.
@@ -166,10 +176,10 @@ function updatePage() {
 
 function pollStatus() {
   if (document.hidden) {
-    updateHealth(true);
+    updateHealth();
     return;
   }
-  if (Date.now() - pollTimeMs > MAX_POLL_GAP_MS) for (const resource of [status, reveals, changes]) resource.reset();
+  if (Date.now() - pollTimeMs > MAX_POLL_GAP_MS) for (const resource of [status, latestReveals, changes]) resource.reset();
   pollTimeMs = Date.now();
   status.refresh("", performance.now(), fetchStatus);
   updatePage();

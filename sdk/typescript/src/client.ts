@@ -1,97 +1,76 @@
+import type { Average } from "./average.js";
 import { Endpoint } from "./endpoint.js";
-import { CheckpointExpiredError, SkippedError, UnverifiableError } from "./errors.js";
-import { type EndpointErrorHandler, EndpointPool } from "./failover.js";
+import { BeforeFirstRoundError, GapError, StaleError, UnverifiableError } from "./errors.js";
+import { EndpointPool } from "./failover.js";
 import { Genesis } from "./genesis.js";
-import { readLatestRound, readRound } from "./reads.js";
+import {
+  checkInteger,
+  type ClientOptions,
+  MAX_TIME_MS,
+  parsePairs,
+  parseTime,
+  type ReadOptions,
+  type RoundOptions,
+  type SubscribeOptions,
+} from "./options.js";
+import { type PairListing, readPairs } from "./pairs.js";
+import { MAX_RANGE_ROUNDS, readAverage, readRoundAtTime, readRounds } from "./ranges.js";
+import type { Rate } from "./rate.js";
+import { Reader } from "./reader.js";
+import { readLastPricedRound, readLatestRound } from "./reads.js";
 import { checkpointSchema, MAX_ROUND, parseDocument, parsePair } from "./schema.js";
 import type { Price, Snapshot } from "./snapshot.js";
 import { Subscription } from "./subscription.js";
+import { TrustState } from "./trust.js";
 import { Verifier } from "./verifier.js";
+import { LocalView } from "./view.js";
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
+const DEFAULT_HEDGE_DELAY_MS = 500;
 const DEFAULT_MAX_CHECKPOINT_AGE_MS = 14 * 86_400_000;
-const MAX_PAIR_COUNT = 512;
+const MAX_TIMER_MS = 2 ** 31 - 1;
 
-export interface ClientOptions {
-  /** The text of the genesis file, from a source that you trust. */
-  genesis: string;
-  /** The ID that `oracle genesis verify` printed. It pins the genesis file, and saves the slow check of its keys. */
-  networkId?: string;
-  /** Base URLs of gateways or validators, in order of preference. They need not be trusted. */
-  endpoints: readonly string[];
-  /** The text that `exportCheckpoint` returned, or that of a checkpoint file of the Go SDK. */
-  checkpoint?: string | undefined;
-  /** Default: 14 days. */
-  maxCheckpointAgeMs?: number;
-  /** The timeout of each HTTP request. Default: 5 s. */
-  requestTimeoutMs?: number;
-  /** Observes the failures that a failover hides. */
-  onEndpointError?: EndpointErrorHandler;
-  /** The clock for staleness checks, in Unix milliseconds. Default: `Date.now`. */
-  now?: () => number;
+function createTrustState(options: ClientOptions): TrustState {
+  const { now = Date.now, maxCheckpointAgeMs = DEFAULT_MAX_CHECKPOINT_AGE_MS, trustExpiredCheckpoint = false } = options;
+  checkInteger("maxCheckpointAgeMs", maxCheckpointAgeMs, Number.MAX_SAFE_INTEGER);
+  if (typeof options.genesis !== "string")
+    throw new TypeError(`genesis has type ${typeof options.genesis}, expected the text of the file`);
+  const checkpoint =
+    options.checkpoint === undefined ? undefined : parseDocument(checkpointSchema, options.checkpoint, "checkpoint");
+  const genesis = new Genesis(options.genesis);
+  if (options.networkId !== undefined && options.networkId !== genesis.networkId) {
+    throw new UnverifiableError(`genesis has network ID ${genesis.networkId}, expected networkId ${options.networkId}`);
+  }
+  const trust = new TrustState(genesis, checkpoint, { now, maxCheckpointAgeMs, trustExpiredCheckpoint });
+  trust.checkUsable();
+  // The network ID covers the keys, and both options name the ID of a genesis file that was verified before.
+  if (options.networkId === undefined && checkpoint === undefined) genesis.committee.verifyKeys();
+  return trust;
 }
 
-export interface ReadOptions {
-  /** Aborts the call, which then throws the signal's reason. */
-  signal?: AbortSignal;
-}
-
-export interface RoundOptions extends ReadOptions {
-  /** Restricts the snapshot to at most 512 pairs, each verified by its Merkle path. Default: all pairs. */
-  pairs?: readonly string[];
-}
-
-export interface SubscribeOptions extends RoundOptions {
-  /** Starts at the first published round from this one on. Default: the latest round, once it is fresh. */
-  from?: number;
-}
-
-function checkInteger(name: string, value: number, max: number): number {
-  if (!Number.isInteger(value) || value < 1 || value > max)
-    throw new RangeError(`${name} is ${value}, expected an integer from 1 to ${max}`);
-  return value;
-}
-
-function parsePairs(pairs: readonly string[] | undefined): string[] | undefined {
-  if (pairs === undefined) return undefined;
-  const uniquePairs = [...new Set(pairs.map(parsePair))];
-  checkInteger("pairs.length", uniquePairs.length, MAX_PAIR_COUNT);
-  return uniquePairs;
-}
-
-/** Reads from untrusted nodes, and returns only what it has verified from the genesis file. */
+/** Reads from untrusted nodes, and returns only what it has verified. Any read can throw ForkError or CheckpointExpiredError. */
 export class OracleClient {
   readonly #verifier: Verifier;
   readonly #pool: EndpointPool;
+  readonly #reader: Reader;
+  readonly #requestTimeoutMs: number;
 
-  /** Throws UnverifiableError for an invalid genesis file or checkpoint, and CheckpointExpiredError. */
+  /** Throws UnverifiableError for an invalid genesis file or checkpoint, and CheckpointExpiredError if the newer of them is too old. */
   constructor(options: ClientOptions) {
-    const {
-      now = Date.now,
-      requestTimeoutMs = DEFAULT_REQUEST_TIMEOUT_MS,
-      maxCheckpointAgeMs = DEFAULT_MAX_CHECKPOINT_AGE_MS,
-    } = options;
-    checkInteger("requestTimeoutMs", requestTimeoutMs, 2 ** 31 - 1);
-    checkInteger("maxCheckpointAgeMs", maxCheckpointAgeMs, Number.MAX_SAFE_INTEGER);
+    const { requestTimeoutMs = DEFAULT_REQUEST_TIMEOUT_MS, hedgeDelayMs = DEFAULT_HEDGE_DELAY_MS, onEndpointError } = options;
+    this.#requestTimeoutMs = checkInteger("requestTimeoutMs", requestTimeoutMs, MAX_TIMER_MS);
+    checkInteger("hedgeDelayMs", hedgeDelayMs, MAX_TIMER_MS);
     if (options.endpoints.length === 0) throw new RangeError("endpoints is empty, expected at least one URL");
-    if (typeof options.genesis !== "string")
-      throw new TypeError(`genesis has type ${typeof options.genesis}, expected the text of the file`);
     const endpoints = options.endpoints.map((url) => new Endpoint(url, requestTimeoutMs));
-    const checkpoint =
-      options.checkpoint === undefined ? undefined : parseDocument(checkpointSchema, options.checkpoint, "checkpoint");
-    this.#pool = new EndpointPool(endpoints, options.onEndpointError);
-    const genesis = new Genesis(options.genesis);
-    if (options.networkId !== undefined && options.networkId !== genesis.networkId) {
-      throw new UnverifiableError(`genesis has network ID ${genesis.networkId}, expected networkId ${options.networkId}`);
-    }
-    // The network ID covers the keys, and both options name the ID of a genesis file that was verified before.
-    if (options.networkId === undefined && checkpoint === undefined) genesis.committee.verifyKeys();
-    this.#verifier = new Verifier(genesis, checkpoint, now);
-    if (checkpoint !== undefined && checkpoint.header.round > 0) {
-      const ageMs = now() - checkpoint.header.timestamp_ms;
-      if (ageMs > maxCheckpointAgeMs)
-        throw new CheckpointExpiredError(`checkpoint age ${ageMs} ms exceeds maxCheckpointAgeMs ${maxCheckpointAgeMs}`);
-    }
+    const verifier = new Verifier(createTrustState(options));
+    this.#verifier = verifier;
+    this.#pool = new EndpointPool(endpoints, {
+      hedgeDelayMs,
+      onEndpointError,
+      probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
+      verifyForks: (source) => verifier.verifyForks(source),
+    });
+    this.#reader = new Reader(verifier, this.#pool);
   }
 
   get networkId(): string {
@@ -100,40 +79,130 @@ export class OracleClient {
 
   /** Returns the newest verified header and the verified handovers as JSON, for `ClientOptions.checkpoint`. */
   exportCheckpoint(): string {
-    return JSON.stringify(this.#verifier.getCheckpoint());
+    return JSON.stringify(this.#verifier.trust.getCheckpoint());
+  }
+
+  /** Starts to keep the newest round in memory, for synchronous reads. Close the view after use. */
+  openView(options: Pick<RoundOptions, "pairs"> = {}): LocalView {
+    return new LocalView(this.#verifier, this.#pool, parsePairs(options.pairs), this.#requestTimeoutMs);
+  }
+
+  /**
+   * Yields each published round once and in order, across reconnects and failovers, until the loop exits or
+   * `signal` aborts. It yields stale rounds while it catches up, and nothing during a halt.
+   */
+  subscribe(options: SubscribeOptions = {}): AsyncGenerator<Snapshot, never> {
+    const from = options.from === undefined ? undefined : checkInteger("from", options.from, MAX_ROUND);
+    return new Subscription(this.#verifier, this.#pool, { from, pairs: parsePairs(options.pairs) }).readSnapshots(options.signal);
   }
 
   /** Returns the newest round, never older than one verified before the call. Throws StaleError if no endpoint has a fresh one. */
   async getLatestRound(options: RoundOptions = {}): Promise<Snapshot> {
-    const pairs = parsePairs(options.pairs);
-    return this.#pool.readWithFailover(options.signal, (source) => readLatestRound(this.#verifier, source, pairs));
+    return this.#getSelectedRound("latest", options);
   }
 
   /** Returns a round whatever its age. Throws SkippedError if it was never published. */
   async getRound(round: number, options: RoundOptions = {}): Promise<Snapshot> {
-    checkInteger("round", round, MAX_ROUND);
+    return this.#getSelectedRound(checkInteger("round", round, MAX_ROUND), options);
+  }
+
+  /** Returns 1 to `limit` (at most 1,000) consecutive published rounds from round `from` on. Throws NotPublishedError. */
+  async getRounds(from: number, limit: number, options: RoundOptions = {}): Promise<Snapshot[]> {
+    checkInteger("from", from, MAX_ROUND);
+    checkInteger("limit", limit, MAX_RANGE_ROUNDS);
     const pairs = parsePairs(options.pairs);
-    const result = await this.#pool.readWithFailover(options.signal, (source) => readRound(this.#verifier, source, round, pairs));
-    if (result instanceof SkippedError) throw result;
+    return this.#reader.runRead("history", options.signal, (source) => readRounds(this.#verifier, source, from, limit, pairs));
+  }
+
+  /**
+   * Returns the newest round at `time`, in Unix milliseconds, with proof that no later round precedes it. Throws
+   * NotPublishedError until that proof exists, BeforeFirstRoundError, and StaleError if the round was stale at `time`.
+   */
+  async getRoundAtTime(time: Date | number, options: RoundOptions = {}): Promise<Snapshot> {
+    const [timeMs, pairs] = [parseTime("time", time), parsePairs(options.pairs)];
+    const result = await this.#reader.runRead("history", options.signal, (source) =>
+      readRoundAtTime(this.#verifier, source, timeMs, pairs),
+    );
+    if (result instanceof BeforeFirstRoundError) throw result;
+    const ageMs = timeMs - result.timestampMs;
+    if (ageMs > this.#verifier.genesis.maxAgeMs) throw new StaleError(result, ageMs);
     return result;
   }
 
   /** Returns one pair of the newest round. Throws StaleError, NoPriceError, DelistedError or NotListedError. */
   async getPrice(pair: string, options: ReadOptions = {}): Promise<Price> {
-    return (await this.getLatestRound({ ...options, pairs: [pair] })).getPrice(pair);
+    return (await this.#reader.getRound("latest", [parsePair(pair)], options.signal)).getPrice(pair);
   }
 
   /** Returns one pair of a past round. Throws SkippedError, NoPriceError, DelistedError or NotListedError. */
   async getPriceAt(pair: string, round: number, options: ReadOptions = {}): Promise<Price> {
-    return (await this.getRound(round, { ...options, pairs: [pair] })).getHistoricalPrice(pair);
+    checkInteger("round", round, MAX_ROUND);
+    return (await this.#reader.getRound(round, [parsePair(pair)], options.signal)).getHistoricalPrice(pair);
+  }
+
+  /** Returns one pair of `getRoundAtTime(time)`. */
+  async getPriceAtTime(pair: string, time: Date | number, options: ReadOptions = {}): Promise<Price> {
+    return (await this.getRoundAtTime(time, { ...options, pairs: [pair] })).getHistoricalPrice(pair);
+  }
+
+  /** Returns the newest priced result under its own round, also of a delisted pair. If it is stale, a StaleError carries its round. */
+  async getLastPrice(pairText: string, { signal }: ReadOptions = {}): Promise<Price> {
+    const pair = parsePair(pairText);
+    let snapshot = await this.#reader.getRound("latest", [pair], signal).catch((error: unknown) => {
+      if (error instanceof StaleError) return error.snapshot;
+      throw error;
+    });
+    if (snapshot.findHistoricalPrice(pair) === undefined) {
+      const latest = snapshot;
+      snapshot = await this.#reader.runRead("history", signal, (source) =>
+        readLastPricedRound(this.#verifier, source, pair, latest),
+      );
+    }
+    const price = snapshot.getHistoricalPrice(pair);
+    snapshot.checkAge();
+    return price;
+  }
+
+  /** Returns a cross rate such as `ETH-JPY` from the newest round. Throws as `Snapshot.getRate` does. */
+  async getRate(pairText: string, options: ReadOptions = {}): Promise<Rate> {
+    const pair = parsePair(pairText);
+    return (await this.#reader.getRound("latest", undefined, options.signal)).getRate(pair);
   }
 
   /**
-   * Yields each published round once and in order, across reconnects and failovers, until the loop exits or
-   * `signal` aborts. It yields stale rounds while it catches up, and nothing during a partition.
+   * Returns the time-weighted average from `from` up to but excluding `to`. Throws NotPublishedError until a round at or
+   * after `to` exists, and GapError, with the average of the rest, if the pair had no price in part of the window.
    */
-  subscribe(options: SubscribeOptions = {}): AsyncGenerator<Snapshot, never> {
-    const from = options.from === undefined ? undefined : checkInteger("from", options.from, MAX_ROUND);
-    return new Subscription(this.#verifier, this.#pool, from, parsePairs(options.pairs)).readSnapshots(options.signal);
+  async getAverage(
+    pairText: string,
+    from: Date | number,
+    to: Date | number,
+    options: ReadOptions = {},
+  ): Promise<Average & { value: string }> {
+    const [pair, fromMs, toMs] = [parsePair(pairText), parseTime("from", from), parseTime("to", to)];
+    if (fromMs >= toMs) throw new RangeError(`from is ${fromMs}, expected less than to, which is ${toMs}`);
+    const average = await this.#reader.runRead("history", options.signal, (source) =>
+      readAverage(this.#verifier, source, pair, fromMs, toMs),
+    );
+    if (average.value === undefined || average.gaps.length > 0) throw new GapError(average);
+    return { ...average, value: average.value };
+  }
+
+  /** Returns the average over the `windowMs` before the newest round. Throws StaleError or GapError. */
+  async getRecentAverage(pair: string, windowMs: number, options: ReadOptions = {}): Promise<Average & { value: string }> {
+    checkInteger("windowMs", windowMs, MAX_TIME_MS);
+    const { timestamp_ms: toMs } = (await this.#reader.getRound("latest", [parsePair(pair)], options.signal)).header;
+    return this.getAverage(pair, toMs - windowMs, toMs, options);
+  }
+
+  /** Returns the pairs of the newest round, with pending listings and delistings, and the delisted pairs. Throws StaleError. */
+  async getPairs(options: ReadOptions = {}): Promise<PairListing[]> {
+    return this.#reader.runRead("latest", options.signal, (source) => readPairs(this.#verifier, source));
+  }
+
+  async #getSelectedRound(round: number | "latest", options: RoundOptions): Promise<Snapshot> {
+    const pairs = parsePairs(options.pairs);
+    const snapshot = await this.#reader.getRound(round, pairs, options.signal);
+    return pairs === undefined ? snapshot : snapshot.selectPairs(pairs);
   }
 }

@@ -1,12 +1,22 @@
 import { createParser } from "eventsource-parser";
 import type * as v from "valibot";
+import { RequestScope } from "./cancellation.js";
 import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
 import { apiErrorSchema, parseDocument, quoteText } from "./schema.js";
 
 /** Bounds one response or stream event, in characters. A round of 16,384 pairs needs about 2 Mi. */
-const MAX_JSON_LENGTH = 4 * 1024 * 1024;
+export const MAX_JSON_LENGTH = 4 * 1024 * 1024;
 
 export type Query = Record<string, number | string[] | string | undefined>;
+
+/** Where one attempt gets its answer, and the handovers and committees that the answer depends on. */
+export interface Source {
+  endpoint: Endpoint;
+  signal: AbortSignal | undefined;
+}
+
+export const hasApiCode = (error: unknown, ...codes: string[]) =>
+  error instanceof UnavailableError && error.apiCode !== undefined && codes.includes(error.apiCode);
 
 function convertApiError(status: number, body: string): EndpointError {
   let code: string, message: string;
@@ -46,46 +56,13 @@ async function* readChunks(response: Response, signal: AbortSignal): AsyncGenera
   }
 }
 
-async function readBody(response: Response, signal: AbortSignal): Promise<string> {
+async function readBody(response: Response, signal: AbortSignal, maxLength = MAX_JSON_LENGTH): Promise<string> {
   let body = "";
   for await (const chunk of readChunks(response, signal)) {
     body += chunk;
-    if (body.length > MAX_JSON_LENGTH) throw new UnverifiableError(`response exceeds ${MAX_JSON_LENGTH} characters`);
+    if (body.length > maxLength) throw new UnverifiableError(`response exceeds ${maxLength} characters`);
   }
   return body;
-}
-
-/** One HTTP request's lifetime: it ends on the caller's signal, on a timeout or on `close`. */
-export class RequestScope {
-  readonly #controller = new AbortController();
-  readonly #parentSignal: AbortSignal | undefined;
-  #timer: ReturnType<typeof setTimeout> | undefined;
-
-  constructor(parentSignal: AbortSignal | undefined) {
-    parentSignal?.throwIfAborted();
-    this.#parentSignal = parentSignal;
-    parentSignal?.addEventListener("abort", this.close);
-  }
-
-  get signal(): AbortSignal {
-    return this.#controller.signal;
-  }
-
-  startTimeout(timeoutMs: number): void {
-    this.#timer = setTimeout(() => {
-      this.#controller.abort(new Error(`timeout after ${Math.round(timeoutMs)} ms`));
-    }, timeoutMs);
-  }
-
-  stopTimeout(): void {
-    clearTimeout(this.#timer);
-  }
-
-  readonly close = (): void => {
-    this.stopTimeout();
-    this.#parentSignal?.removeEventListener("abort", this.close);
-    this.#controller.abort();
-  };
 }
 
 /** The HTTP transport to one untrusted node. Every failure is an EndpointError. */
@@ -107,11 +84,12 @@ export class Endpoint {
     path: string,
     query: Query,
     signal: AbortSignal | undefined,
+    maxLength = MAX_JSON_LENGTH,
   ): Promise<v.InferOutput<Schema>> {
     const scope = new RequestScope(signal);
     scope.startTimeout(this.requestTimeoutMs);
     try {
-      const body = await readBody(await this.#sendRequest(path, query, scope.signal), scope.signal);
+      const body = await readBody(await this.#sendRequest(path, query, scope.signal), scope.signal, maxLength);
       return parseDocument(schema, body, `response to /v1/${path}`);
     } finally {
       scope.close();
@@ -123,7 +101,10 @@ export class Endpoint {
     const events: string[] = [];
     const parser = createParser({
       maxBufferSize: MAX_JSON_LENGTH,
-      onEvent: (event) => events.push(event.data),
+      onEvent: ({ event, data }) => {
+        if (event === "overloaded") throw new UnavailableError("the endpoint has reached its subscriber limit");
+        if (event === undefined) events.push(data);
+      },
       onError: (cause) => {
         throw new UnverifiableError(`invalid event stream: ${quoteText(cause.message)}`, { cause });
       },

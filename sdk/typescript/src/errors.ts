@@ -1,3 +1,5 @@
+import type { Average } from "./average.js";
+import type { TrustedHeader } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
 
 /** Base class of every failure that the network or an endpoint causes. Invalid arguments throw TypeError or RangeError. */
@@ -5,7 +7,11 @@ export abstract class OracleError extends Error {
   abstract readonly code:
     | "no_price"
     | "stale"
+    | "future"
     | "skipped"
+    | "before_first_round"
+    | "incomplete"
+    | "fork"
     | "unknown_pair"
     | "delisted"
     | "unverifiable"
@@ -29,12 +35,49 @@ export class NoPriceError extends OracleError {
 
 /** Certified, but older than two periods plus the tolerated clock skew. `snapshot` holds the stale round. */
 export class StaleError extends OracleError {
-  readonly code = "stale";
+  readonly code: "stale" | "future" = "stale";
   constructor(
     readonly snapshot: Snapshot,
     readonly ageMs: number,
+    message = `round ${snapshot.round} is stale: its age is ${ageMs} ms`,
   ) {
-    super(`round ${snapshot.round} is stale: its age is ${ageMs} ms`);
+    super(message);
+  }
+}
+
+/** A StaleError with a negative age: the local clock is too slow to tell whether the round is fresh. */
+export class FutureError extends StaleError {
+  override readonly code = "future";
+  constructor(snapshot: Snapshot, ageMs: number) {
+    super(snapshot, ageMs, `round ${snapshot.round} is in the future, with an age of ${ageMs} ms: check the local clock`);
+  }
+}
+
+/** Certified: the first round is later than the requested time. */
+export class BeforeFirstRoundError extends OracleError {
+  readonly code = "before_first_round";
+}
+
+/** Certified: the pair had no price in part of the window. `average` covers the rest, and lists the gaps. */
+export class GapError extends OracleError {
+  readonly code = "incomplete";
+  constructor(readonly average: Average) {
+    super(`pair ${average.pair} has a price for ${average.coveredMs} ms of the window of ${average.toMs - average.fromMs} ms`);
+  }
+}
+
+/** Two certified headers contradict each other. Store both as evidence: the client fails every later read. */
+export class ForkError extends OracleError {
+  readonly code = "fork";
+  constructor(
+    readonly trusted: TrustedHeader,
+    readonly conflicting: TrustedHeader,
+    reason: string,
+  ) {
+    super(
+      `fork: round ${conflicting.round} at height ${conflicting.height} contradicts ` +
+        `verified round ${trusted.round} at height ${trusted.height}: ${reason}`,
+    );
   }
 }
 
@@ -65,7 +108,7 @@ export class DelistedError extends NotListedError {
   override readonly code = "delisted";
 }
 
-/** The stored checkpoint is older than `maxCheckpointAgeMs`. */
+/** The root of trust (the newest verified round, or else the genesis file) is older than `maxCheckpointAgeMs`. */
 export class CheckpointExpiredError extends OracleError {
   readonly code = "checkpoint_expired";
 }

@@ -1,6 +1,9 @@
-import type { Endpoint } from "./endpoint.js";
+import { addJitter, RequestScope, sleep } from "./cancellation.js";
+import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, PrunedError, StaleError, UnavailableError, UnverifiableError } from "./errors.js";
-import type { Source } from "./verifier.js";
+
+const MIN_BACKOFF_MS = 25;
+const MAX_BACKOFF_MS = 1000;
 
 export type EndpointErrorHandler = (endpoint: string, error: EndpointError | StaleError) => void;
 
@@ -9,8 +12,20 @@ export interface Failure {
   error: EndpointError | StaleError;
 }
 
-export const hasApiCode = (error: unknown, ...codes: string[]) =>
-  error instanceof UnavailableError && error.apiCode !== undefined && codes.includes(error.apiCode);
+export interface PoolOptions {
+  hedgeDelayMs: number;
+  onEndpointError: EndpointErrorHandler | undefined;
+  /** Resolves if the endpoint has a fresh, verified round. */
+  probeEndpoint: (source: Source) => Promise<unknown>;
+  /** Throws ForkError if an endpoint that reports a fork can prove it. */
+  verifyForks: (source: Source) => Promise<void>;
+}
+
+interface Backoff {
+  durationMs: number;
+  /** On the monotonic clock. */
+  endTimeMs: number;
+}
 
 /** Returns the newest stale value if there is one, and otherwise the most specific class among `failures`. */
 export function combineFailures(failures: Failure[]): EndpointError | StaleError {
@@ -25,39 +40,133 @@ export function combineFailures(failures: Failure[]): EndpointError | StaleError
   return new (ErrorClass ?? UnavailableError)(`every endpoint failed: ${details}`, { cause: new AggregateError(errors) });
 }
 
-/** The endpoints, in the order in which to try them. */
+/** Chooses among the endpoints: those that work in the configured order, and then those that have failed. */
 export class EndpointPool {
-  #preferredIndex = 0;
+  /** Has an entry for each failing endpoint. */
+  readonly #backoffs = new Map<Endpoint, Backoff>();
+  readonly #probedEndpoints = new Set<Endpoint>();
 
   constructor(
     private readonly endpoints: Endpoint[],
-    private readonly onEndpointError: EndpointErrorHandler | undefined,
+    private readonly options: PoolOptions,
   ) {}
 
-  /** Returns every endpoint once, from the last good one on. */
+  /** Also starts the probes that are due. Only use of the client does, so an idle one holds no timer. */
   listEndpoints(): Endpoint[] {
-    return [...this.endpoints.slice(this.#preferredIndex), ...this.endpoints.slice(0, this.#preferredIndex)];
+    const workingEndpoints = this.endpoints.filter((endpoint) => !this.#backoffs.has(endpoint));
+    for (const [endpoint, { endTimeMs }] of this.#backoffs) {
+      const isDue = workingEndpoints.length > 0 && performance.now() >= endTimeMs;
+      if (isDue && !this.#probedEndpoints.has(endpoint)) void this.#runProbe(endpoint);
+    }
+    // A map is in insertion order, so the endpoint that failed last is tried last.
+    return [...workingEndpoints, ...this.#backoffs.keys()];
   }
 
-  /** Reports a failure that permits a failover, and rethrows an abort or any other error. */
-  recordFailure({ endpoint, signal }: Source, error: unknown): Failure {
+  /** Reports whether a working endpoint precedes `endpoint` in the configured order. */
+  hasPreferredEndpoint(endpoint: Endpoint): boolean {
+    const [first = endpoint] = this.listEndpoints();
+    return this.endpoints.indexOf(first) < this.endpoints.indexOf(endpoint);
+  }
+
+  recordSuccess(endpoint: Endpoint): void {
+    this.#backoffs.delete(endpoint);
+  }
+
+  /** Reports a failure that permits a failover, and rethrows an abort, a fork or any other error. */
+  async recordFailure(source: Source, error: unknown, isLatestRead: boolean): Promise<Failure> {
+    const { endpoint, signal } = source;
+    if (hasApiCode(error, "fork")) {
+      await this.options.verifyForks(source).catch((forkError: unknown) => {
+        if (!(forkError instanceof EndpointError)) throw forkError;
+      });
+    }
     signal?.throwIfAborted();
     if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
-    this.onEndpointError?.(endpoint.url, error);
+    // A working endpoint can lack a round, and the last price of a pair can be stale everywhere.
+    if (isLatestRead || error instanceof UnavailableError || error instanceof UnverifiableError) this.#extendBackoff(endpoint);
+    this.options.onEndpointError?.(endpoint.url, error);
     return { endpoint, error };
   }
 
-  async readWithFailover<Value>(signal: AbortSignal | undefined, read: (source: Source) => Promise<Value>): Promise<Value> {
+  /**
+   * Returns the first successful attempt, and tries each endpoint at most once. A read of the latest value is hedged:
+   * it adds the next endpoint after each `hedgeDelayMs` without an answer. History can be large, so it is not.
+   */
+  async readWithFailover<Value>(
+    kind: "latest" | "history",
+    signal: AbortSignal | undefined,
+    read: (source: Source) => Promise<Value>,
+  ): Promise<Value> {
+    await this.#waitForBackoff(signal);
+    const remainingEndpoints = this.listEndpoints();
+    const attempts = new Map<Endpoint, Promise<Failure | { endpoint: Endpoint; value: Value }>>();
     const failures: Failure[] = [];
-    for (const endpoint of this.listEndpoints()) {
-      try {
-        const value = await read({ endpoint, signal });
-        this.#preferredIndex = this.endpoints.indexOf(endpoint);
-        return value;
-      } catch (error) {
-        failures.push(this.recordFailure({ endpoint, signal }, error));
+    const scope = new RequestScope(signal);
+    try {
+      while (failures.length < this.endpoints.length) {
+        const endpoint = remainingEndpoints.shift();
+        if (endpoint !== undefined) {
+          const source = { endpoint, signal: scope.signal };
+          const attempt = read(source).then(
+            (value) => ({ endpoint, value }),
+            (error: unknown) => this.recordFailure(source, error, kind === "latest"),
+          );
+          attempts.set(endpoint, attempt);
+        }
+        const canHedge = kind === "latest" && remainingEndpoints.length > 0;
+        const hedgeTimers = canHedge ? [sleep(this.options.hedgeDelayMs, scope.signal)] : [];
+        const outcome = await Promise.race([...attempts.values(), ...hedgeTimers]);
+        if (outcome === undefined) continue;
+        if ("value" in outcome) {
+          this.#recordWinner(outcome.endpoint, [...attempts.keys()]);
+          return outcome.value;
+        }
+        attempts.delete(outcome.endpoint);
+        failures.push(outcome);
       }
+      throw combineFailures(failures);
+    } catch (error) {
+      if (signal?.aborted !== true) throw error;
+      // With a caller's timeout below the request timeout, the next read must not wait for the same hung endpoints.
+      for (const endpoint of attempts.keys()) this.#extendBackoff(endpoint);
+      throw signal.reason;
+    } finally {
+      scope.close();
     }
-    throw combineFailures(failures);
+  }
+
+  #recordWinner(winner: Endpoint, activeEndpoints: Endpoint[]): void {
+    this.recordSuccess(winner);
+    for (const endpoint of activeEndpoints.slice(0, activeEndpoints.indexOf(winner))) {
+      this.#extendBackoff(endpoint);
+      this.options.onEndpointError?.(endpoint.url, new UnavailableError("no answer before that of the next endpoint"));
+    }
+  }
+
+  #extendBackoff(endpoint: Endpoint): void {
+    const durationMs = Math.min(2 * (this.#backoffs.get(endpoint)?.durationMs ?? MIN_BACKOFF_MS / 2), MAX_BACKOFF_MS);
+    this.#backoffs.delete(endpoint);
+    this.#backoffs.set(endpoint, { durationMs, endTimeMs: performance.now() + addJitter(durationMs) });
+  }
+
+  /** Bounds the rate of retries while every endpoint is failing. */
+  async #waitForBackoff(signal: AbortSignal | undefined): Promise<void> {
+    const endTimeMs = Math.min(...this.endpoints.map((endpoint) => this.#backoffs.get(endpoint)?.endTimeMs ?? 0));
+    if (endTimeMs > performance.now()) await sleep(endTimeMs - performance.now(), signal);
+  }
+
+  async #runProbe(endpoint: Endpoint): Promise<void> {
+    const scope = new RequestScope(undefined);
+    scope.startTimeout(this.options.hedgeDelayMs);
+    this.#probedEndpoints.add(endpoint);
+    try {
+      await this.options.probeEndpoint({ endpoint, signal: scope.signal });
+      this.recordSuccess(endpoint);
+    } catch {
+      this.#extendBackoff(endpoint);
+    } finally {
+      this.#probedEndpoints.delete(endpoint);
+      scope.close();
+    }
   }
 }

@@ -11,6 +11,8 @@ export class Genesis {
   readonly periodMs: number;
   /** A price with a greater age is stale. */
   readonly maxAgeMs: number;
+  /** A round whose sample time is further ahead of the local clock is in the future. */
+  readonly maxLeadMs: number;
   /** The parent of the first round. */
   readonly header: Header;
   readonly #document: GenesisDocument;
@@ -24,6 +26,7 @@ export class Genesis {
     this.committee = new Committee(document.committee);
     this.periodMs = document.period_ms;
     this.maxAgeMs = 2 * document.period_ms + document.max_clock_skew_ms;
+    this.maxLeadMs = document.period_ms + document.max_clock_skew_ms;
     const parameters = [document.genesis_time_ms, document.period_ms, document.epoch_rounds, document.max_clock_skew_ms];
     this.networkId = bytesToHex(
       hashBytes(
@@ -55,5 +58,10 @@ export class Genesis {
 
   getSampleTimeMs(round: number): number {
     return this.#document.genesis_time_ms + round * this.periodMs;
+  }
+
+  /** Returns the time from which a round's age counts. Faulty members can move `timestamp_ms` past the samples behind the prices. */
+  getQuoteTimeMs(header: Header): number {
+    return Math.min(header.timestamp_ms, this.getSampleTimeMs(header.round));
   }
 }

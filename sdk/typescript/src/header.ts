@@ -1,9 +1,9 @@
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { SIGNATURE_TAG, verifyAggregate } from "./bls.js";
 import type { Committee } from "./committee.js";
-import { encodeBytes, encodeTag, encodeU16, encodeU32, encodeU64, encodeU8, hashBytes } from "./encoding.js";
+import { encodeBytes, encodeTag, encodeU16, encodeU32, encodeU64, encodeU8, hashBytes, ZERO_HASH } from "./encoding.js";
 import { UnverifiableError } from "./errors.js";
-import type { CertifiedHeader, Header } from "./schema.js";
+import type { CertifiedHeader, Header, TrustedHeader } from "./schema.js";
 
 const VOTE_KINDS = { notarize: 1, nullify: 2, finalize: 3 };
 
@@ -54,14 +54,47 @@ export function verifyCertificate(header: CertifiedHeader, committee: Committee)
   }
 }
 
-export function checkExtends(header: Header, parent: Header): void {
-  const extendsParent =
+export function checkHash(header: CertifiedHeader): void {
+  const hash = hashHeader(header);
+  if (hash !== header.hash) throw new UnverifiableError(`round ${header.round} has hash ${header.hash}, expected ${hash}`);
+}
+
+export const isHandover = (header: Header) => header.next_committee_hash !== header.committee_hash;
+
+function isChildOf(header: Header, parent: TrustedHeader): boolean {
+  return (
     header.height === parent.height + 2 &&
     header.previous_round === parent.round &&
     header.round > parent.round &&
-    header.previous_hash === hashHeader(parent) &&
-    header.committee_hash === parent.next_committee_hash;
-  if (!extendsParent) throw new UnverifiableError(`round ${header.round} does not extend round ${parent.round}`);
+    header.previous_hash === parent.hash &&
+    header.committee_hash === parent.next_committee_hash
+  );
+}
+
+export function checkExtends(header: Header, parent: TrustedHeader): void {
+  if (!isChildOf(header, parent)) throw new UnverifiableError(`round ${header.round} does not extend round ${parent.round}`);
+}
+
+/**
+ * Reports whether `earlier` proves that its own committee, which `later` names, had handed over before `later`.
+ * A pending handover happens in the first published round from `activation_round - 1` on.
+ */
+export function provesRetirement(earlier: Header, later: Header): boolean {
+  const isPendingDue = earlier.pending_committee_hash !== ZERO_HASH && later.previous_round + 1 >= earlier.activation_round;
+  return later.round > earlier.round && later.committee_hash === earlier.committee_hash && (isHandover(earlier) || isPendingDue);
+}
+
+/** Returns why no chain can hold both headers. Undefined proves ancestry only if their heights are equal or adjacent. */
+export function findContradiction(first: TrustedHeader, second: TrustedHeader): string | undefined {
+  const [lower, higher] = first.height <= second.height ? [first, second] : [second, first];
+  const heightGap = higher.height - lower.height;
+  if (heightGap === 0) return lower.hash === higher.hash ? undefined : `their hashes are ${first.hash} and ${second.hash}`;
+  if (heightGap <= 2) return isChildOf(higher, lower) ? undefined : "the higher one does not extend the lower one";
+  if (higher.round <= higher.previous_round || higher.previous_round <= lower.round)
+    return `the higher one follows round ${higher.previous_round}`;
+  if (higher.previous_round - lower.round < Math.floor(heightGap / 2) - 1)
+    return "there are more heights than rounds between them";
+  return provesRetirement(lower, higher) ? `committee ${higher.committee_hash} had handed over` : undefined;
 }
 
 /** Checks that `header` is the first published round from round `from` on. */

@@ -1,9 +1,16 @@
-import { NotPublishedError, SkippedError, UnverifiableError } from "./errors.js";
-import { hasApiCode } from "./failover.js";
+import type { Committee } from "./committee.js";
+import { hasApiCode, type Query, type Source } from "./endpoint.js";
+import { SkippedError, UnverifiableError } from "./errors.js";
 import { checkFirstFrom } from "./header.js";
-import { pairAnswerSchema, rangeSchema, type Round, roundSchema } from "./schema.js";
+import { readRounds } from "./ranges.js";
+import { type CertifiedHeader, pairAnswerSchema, type Round, roundSchema } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
-import type { Source, Verifier } from "./verifier.js";
+import type { Verifier } from "./verifier.js";
+
+async function fetchPair({ endpoint, signal }: Source, pair: string, query: Query): Promise<Round> {
+  const answer = await endpoint.getJson(pairAnswerSchema, `prices/${pair}`, query, signal);
+  return { ...answer, prices: [answer] };
+}
 
 /** Gets round `query.round` or the latest one. A single pair uses the smaller, cached price endpoint. */
 async function fetchRound(
@@ -14,8 +21,7 @@ async function fetchRound(
   const { endpoint, signal } = source;
   if (pairs?.length === 1) {
     try {
-      const answer = await endpoint.getJson(pairAnswerSchema, `prices/${pairs.join()}`, query, signal);
-      return { ...answer, prices: [answer] };
+      return await fetchPair(source, pairs.join(), query);
     } catch (error) {
       // These errors are unsigned. The round below proves whether its committee lists the pair.
       if (!hasApiCode(error, "unknown_pair", "delisted")) throw error;
@@ -26,6 +32,20 @@ async function fetchRound(
     : endpoint.getJson(roundSchema, "rounds/latest", { ...query, pairs }, signal);
 }
 
+/** Verifies the header of an answer for the latest value, which must not be older than `minRound`. */
+export async function verifyLatestHeader(
+  verifier: Verifier,
+  source: Source,
+  header: CertifiedHeader,
+  minRound: number,
+): Promise<Committee> {
+  // An older round of another branch is a fork, not a replay, so the certificate comes first.
+  const committee = await verifier.verifyHeader(header, source);
+  if (header.round < minRound)
+    throw new UnverifiableError(`replayed round ${header.round} is older than verified round ${minRound}`);
+  return committee;
+}
+
 /** Verifies an answer for the latest round: it is fresh, and not older than `minRound`. */
 export async function verifyLatestRound(
   verifier: Verifier,
@@ -34,16 +54,23 @@ export async function verifyLatestRound(
   pairs: string[] | undefined,
   minRound: number,
 ): Promise<Snapshot> {
-  if (round.round < minRound)
-    throw new UnverifiableError(`replayed round ${round.round} is older than verified round ${minRound}`);
+  await verifyLatestHeader(verifier, source, round, minRound);
   const snapshot = await verifier.verifyRound(round, pairs, source);
   snapshot.checkAge();
   return snapshot;
 }
 
-export async function readLatestRound(verifier: Verifier, source: Source, pairs: string[] | undefined): Promise<Snapshot> {
+/** `known` is a verified snapshot of `pairs`, which is returned again while it is the latest. */
+export async function readLatestRound(
+  verifier: Verifier,
+  source: Source,
+  pairs: string[] | undefined,
+  known?: Snapshot,
+): Promise<Snapshot> {
   const minRound = Math.max(verifier.newestRound, 1);
-  return verifyLatestRound(verifier, source, await fetchRound(source, pairs, { min_round: minRound }), pairs, minRound);
+  const round = await fetchRound(source, pairs, { min_round: minRound });
+  if (round.hash === known?.hash && known.round >= minRound && !known.isStale) return known;
+  return verifyLatestRound(verifier, source, round, pairs, minRound);
 }
 
 /** Returns the round, or the certified proof that it was skipped. */
@@ -53,18 +80,43 @@ export async function readRound(
   roundNumber: number,
   pairs: string[] | undefined,
 ): Promise<Snapshot | SkippedError> {
-  const round = await fetchRound(source, pairs, { round: roundNumber }).catch(async (error: unknown) => {
+  let snapshot: Snapshot;
+  try {
+    const round = await fetchRound(source, pairs, { round: roundNumber });
+    checkFirstFrom(round, roundNumber);
+    snapshot = await verifier.verifyRound(round, pairs, source);
+  } catch (error) {
     if (!hasApiCode(error, "skipped")) throw error;
-    const { rounds } = await source.endpoint.getJson(
-      rangeSchema,
-      "rounds",
-      { from: roundNumber, limit: 1, pairs },
-      source.signal,
-    );
-    if (rounds[0] === undefined) throw new NotPublishedError(`no later round proves that round ${roundNumber} was skipped`);
-    return rounds[0];
-  });
-  checkFirstFrom(round, roundNumber);
-  const snapshot = await verifier.verifyRound(round, pairs, source);
+    [snapshot] = (await readRounds(verifier, source, roundNumber, 1, pairs)) as [Snapshot];
+  }
   return snapshot.round === roundNumber ? snapshot : new SkippedError(roundNumber, snapshot.round);
+}
+
+/**
+ * Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if the endpoint knows none.
+ * A fresh result is proven by the rounds after it. A stale one is thrown in a StaleError, and is only known to be no
+ * older than any priced round verified before.
+ */
+export async function readLastPricedRound(verifier: Verifier, source: Source, pair: string, latest: Snapshot): Promise<Snapshot> {
+  const minPricedRound = verifier.getNewestPricedRound(pair);
+  let round: Round;
+  try {
+    round = await fetchPair(source, pair, { last_priced: "true", min_round: latest.round });
+  } catch (error) {
+    if (minPricedRound === 0 && hasApiCode(error, "never_priced", "unknown_pair", "delisted")) return latest;
+    throw error;
+  }
+  let snapshot = await verifier.verifyRound(round, [pair], source);
+  const isPriced = (candidate: Snapshot) => candidate.findHistoricalPrice(pair) !== undefined;
+  if (!isPriced(snapshot)) throw new UnverifiableError(`last_priced round ${round.round} has no price for pair ${pair}`);
+  if (!snapshot.isStale && round.round < latest.previousRound) {
+    const laterRounds = await readRounds(verifier, source, round.round + 1, latest.previousRound - round.round, [pair]);
+    if ((laterRounds.at(-1)?.round ?? 0) < latest.previousRound)
+      throw new UnverifiableError(`range after round ${round.round} ends before round ${latest.previousRound}`);
+    snapshot = laterRounds.findLast(isPriced) ?? snapshot;
+  }
+  if (snapshot.round < minPricedRound)
+    throw new UnverifiableError(`last_priced round ${snapshot.round} is older than priced round ${minPricedRound}`);
+  snapshot.checkAge();
+  return snapshot;
 }

@@ -73,19 +73,18 @@ export const headerSchema = v.object({
   results_root: hashSchema,
 });
 
-const certifiedHeaderSchema = v.object({
-  ...headerSchema.entries,
-  hash: hashSchema,
-  certificate: v.object({
-    kind: v.picklist(["notarize", "nullify", "finalize"]),
-    view: defineInteger(0, 2 ** 32 - 1),
-    signature: defineHex(48),
-    signers: bitmapSchema,
-  }),
+const certificateSchema = v.object({
+  kind: v.picklist(["notarize", "nullify", "finalize"]),
+  view: defineInteger(0, 2 ** 32 - 1),
+  signature: defineHex(48),
+  signers: bitmapSchema,
 });
 
+export const certifiedHeaderSchema = v.object({ ...headerSchema.entries, hash: hashSchema, certificate: certificateSchema });
+
+const pairSchema = v.pipe(v.string(), v.regex(PAIR_PATTERN));
 const resultSchema = v.object({
-  pair: v.pipe(v.string(), v.regex(PAIR_PATTERN)),
+  pair: pairSchema,
   status: v.picklist(["priced", "no_price", "delisted", "unknown_pair"]),
   price: priceSchema,
   low: priceSchema,
@@ -98,11 +97,21 @@ export const roundSchema = v.object({ ...certifiedHeaderSchema.entries, prices: 
 export const pairAnswerSchema = v.object({ ...certifiedHeaderSchema.entries, ...resultSchema.entries });
 export const rangeSchema = v.object({ rounds: v.array(roundSchema) });
 export const handoversSchema = v.object({ handovers: v.array(certifiedHeaderSchema) });
+export const forksSchema = v.object({
+  forks: v.array(v.object({ stored: certifiedHeaderSchema, conflicting: certifiedHeaderSchema })),
+});
+export const pairListSchema = v.object({
+  ...certifiedHeaderSchema.entries,
+  pairs: v.array(
+    v.object({ pair: pairSchema, status: v.string(), last_listed_round: v.optional(defineInteger(0, MAX_ROUND), 0) }),
+  ),
+});
 export const apiErrorSchema = v.object({ error: v.object({ code: v.string(), message: v.string() }) });
 
 export const checkpointSchema = v.strictObject({
-  format_version: v.literal(1),
+  format_version: v.picklist([1, 2]),
   header: headerSchema,
+  certificate: v.optional(certificateSchema),
   terms: v.array(v.strictObject({ first_round: defineInteger(1), committee_hash: hashSchema })),
 });
 
@@ -110,6 +119,8 @@ export type CommitteeDocument = v.InferOutput<typeof committeeSchema>;
 export type GenesisDocument = v.InferOutput<typeof genesisSchema>;
 export type Header = v.InferOutput<typeof headerSchema>;
 export type CertifiedHeader = v.InferOutput<typeof certifiedHeaderSchema>;
+/** A verified header. It lacks its certificate only if it comes from a checkpoint without one. */
+export type TrustedHeader = Header & { hash: string; certificate?: CertifiedHeader["certificate"] | undefined };
 export type Result = v.InferOutput<typeof resultSchema>;
 export type Round = v.InferOutput<typeof roundSchema>;
 export type Checkpoint = v.InferOutput<typeof checkpointSchema>;
@@ -122,6 +133,9 @@ export const quoteText = (text: string) => JSON.stringify(text.slice(0, MAX_MESS
 // JSON.parse would round an expiry_round above 2^53, and so change the committee hash.
 const parseNumber = (text: string) => (isSafeNumber(text) || !/^\d{1,20}$/.test(text) ? Number(text) : BigInt(text));
 
+/** These need exact numbers or the rejection of duplicate keys. The others take the faster JSON.parse. */
+const LOSSLESS_SCHEMAS: unknown[] = [committeeSchema, genesisSchema, checkpointSchema];
+
 /** Parses JSON `text` against `schema`. `subject` names the document in the UnverifiableError. */
 export function parseDocument<Schema extends v.GenericSchema>(
   schema: Schema,
@@ -130,7 +144,9 @@ export function parseDocument<Schema extends v.GenericSchema>(
 ): v.InferOutput<Schema> {
   let value: unknown;
   try {
-    value = parseLosslessJson(text.replace(/^\uFEFF/, ""), null, parseNumber);
+    value = LOSSLESS_SCHEMAS.includes(schema)
+      ? parseLosslessJson(text.replace(/^\uFEFF/, ""), null, parseNumber)
+      : JSON.parse(text);
   } catch (cause) {
     throw new UnverifiableError(`${subject} is not JSON: ${quoteText(String(cause))}`, { cause });
   }

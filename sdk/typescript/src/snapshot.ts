@@ -1,6 +1,8 @@
 import type { Committee } from "./committee.js";
-import { DelistedError, NoPriceError, NotListedError, StaleError } from "./errors.js";
-import { parsePair, type Result, type Round } from "./schema.js";
+import { DelistedError, FutureError, NoPriceError, NotListedError, StaleError } from "./errors.js";
+import { computeRate, findRoute, type Rate } from "./rate.js";
+import { type Header, parsePair, type Result } from "./schema.js";
+import type { TrustState } from "./trust.js";
 
 /** A certified price. The amounts are exact decimal strings. */
 export interface Price {
@@ -17,8 +19,7 @@ export interface Price {
 
 export interface SnapshotContext {
   committee: Committee;
-  maxAgeMs: number;
-  now: () => number;
+  trust: TrustState;
   wasListed: (pair: string) => boolean;
 }
 
@@ -27,59 +28,106 @@ export class Snapshot {
   readonly round: number;
   /** The rounds strictly between `previousRound` and `round` were skipped. */
   readonly previousRound: number;
+  /** The time from which the age counts: the header's `timestamp_ms`, or the round's sample time if that is earlier. */
   readonly timestampMs: number;
   readonly hash: string;
   readonly committeeHash: string;
+  readonly header: Readonly<Header & { hash: string }>;
   /** The listed pairs that this snapshot has a result for. */
   readonly pairs: readonly string[];
   readonly #results: Map<string, Result>;
+  readonly #prices = new Map<string, Price>();
   readonly #context: SnapshotContext;
 
-  constructor(verifiedRound: Round, context: SnapshotContext) {
-    this.round = verifiedRound.round;
-    this.previousRound = verifiedRound.previous_round;
-    this.timestampMs = verifiedRound.timestamp_ms;
-    this.hash = verifiedRound.hash;
-    this.committeeHash = verifiedRound.committee_hash;
-    this.#results = new Map(verifiedRound.prices.map((result) => [result.pair, result]));
+  constructor(header: Header & { hash: string }, verifiedResults: Result[], context: SnapshotContext) {
+    const { round } = header;
+    const timestampMs = context.trust.genesis.getQuoteTimeMs(header);
+    this.round = round;
+    this.previousRound = header.previous_round;
+    this.timestampMs = timestampMs;
+    this.hash = header.hash;
+    this.committeeHash = header.committee_hash;
+    this.header = Object.freeze(header);
+    this.#results = new Map(verifiedResults.map((result) => [result.pair, result]));
     this.#context = context;
-    this.pairs = [...this.#results.keys()].filter((pair) => context.committee.pairIndexes.has(pair));
+    // Callers share a snapshot, so none may change it.
+    this.pairs = Object.freeze([...this.#results.keys()].filter((pair) => context.committee.pairIndexes.has(pair)));
+    for (const { pair, status, price = "", low = "", high = "", counted_weight: countedWeight = 0 } of verifiedResults) {
+      if (status === "priced")
+        this.#prices.set(pair, Object.freeze({ pair, value: price, low, high, countedWeight, round, timestampMs }));
+    }
   }
 
   /** The age on the local clock, at the time of the access. */
   get ageMs(): number {
-    return this.#context.now() - this.timestampMs;
+    return this.#context.trust.options.now() - this.timestampMs;
   }
 
+  /** Also true if the round is in the future of the local clock. */
   get isStale(): boolean {
-    return this.ageMs > this.#context.maxAgeMs;
+    const { genesis, options } = this.#context.trust;
+    const nowMs = options.now();
+    return nowMs - this.timestampMs > genesis.maxAgeMs || genesis.getSampleTimeMs(this.round) - nowMs > genesis.maxLeadMs;
   }
 
-  /** Throws StaleError if the round is stale now. */
+  /** Throws StaleError, or its subclass FutureError, if the round is stale now. */
   checkAge(): void {
-    if (this.isStale) throw new StaleError(this, this.ageMs);
+    if (!this.isStale) return;
+    const { ageMs } = this;
+    throw ageMs > this.#context.trust.genesis.maxAgeMs ? new StaleError(this, ageMs) : new FutureError(this, ageMs);
   }
 
-  /** Returns a current price. Throws StaleError, NoPriceError, DelistedError or NotListedError. */
+  /** Reports whether the round's committee lists `pair`. */
+  isListed(pair: string): boolean {
+    const { pairIndexes } = this.#context.committee;
+    return pairIndexes.has(pair) || pairIndexes.has(parsePair(pair));
+  }
+
+  /** Returns a current price. Throws StaleError, NoPriceError, DelistedError, NotListedError or ForkError. */
   getPrice(pair: string): Price {
+    this.#context.trust.checkNotForked();
     this.checkAge();
     return this.getHistoricalPrice(pair);
   }
 
+  /** Returns the price of this round whatever its age, or undefined if this snapshot has none. */
+  findHistoricalPrice(pair: string): Price | undefined {
+    return this.#prices.get(pair) ?? this.#prices.get(parsePair(pair));
+  }
+
   /** Returns the price of this round whatever its age. Throws NoPriceError, DelistedError or NotListedError. */
   getHistoricalPrice(pairText: string): Price {
+    const price = this.findHistoricalPrice(pairText);
+    if (price !== undefined) return price;
     const pair = parsePair(pairText);
-    const { round, timestampMs } = this;
     const result = this.#results.get(pair);
-    if (!this.#context.committee.pairIndexes.has(pair)) {
+    if (!this.isListed(pair)) {
       const isDelisted = result?.status === "delisted" || this.#context.wasListed(pair);
-      throw isDelisted ? new DelistedError(pair, round) : new NotListedError(pair, round);
+      throw isDelisted ? new DelistedError(pair, this.round) : new NotListedError(pair, this.round);
     }
     if (result === undefined) throw new RangeError(`pair ${pair} is not among the pairs requested for this snapshot`);
-    const { price, low, high, counted_weight } = result;
-    if (price === undefined || low === undefined || high === undefined || counted_weight === undefined) {
-      throw new NoPriceError(pair, round, timestampMs);
-    }
-    return { pair, value: price, low, high, countedWeight: counted_weight, round, timestampMs };
+    throw new NoPriceError(pair, this.round, this.timestampMs);
+  }
+
+  /** Returns a current cross rate. Throws as `getPrice` does: NoPriceError names the leg, and NotListedError means no route. */
+  getRate(pair: string): Rate {
+    this.#context.trust.checkNotForked();
+    this.checkAge();
+    return this.getHistoricalRate(pair);
+  }
+
+  /** Returns the cross rate of this round whatever its age. */
+  getHistoricalRate(pairText: string): Rate {
+    const pair = parsePair(pairText);
+    const route = findRoute(this.#context.committee, pair);
+    if (route === undefined) throw new NotListedError(pair, this.round);
+    const legs = route.map((leg) => ({ ...leg, price: this.getHistoricalPrice(leg.pair) }));
+    return { pair, ...computeRate(legs), legs, round: this.round, timestampMs: this.timestampMs };
+  }
+
+  /** Returns a snapshot with only those of its results that are for the canonical names `pairs`. */
+  selectPairs(pairs: readonly string[]): Snapshot {
+    const results = pairs.flatMap((pair) => this.#results.get(pair) ?? []);
+    return new Snapshot(this.header, results, this.#context);
   }
 }

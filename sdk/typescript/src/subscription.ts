@@ -1,84 +1,116 @@
-import { RequestScope } from "./endpoint.js";
+import { addJitter, RequestScope, sleep } from "./cancellation.js";
+import { hasApiCode, type Source } from "./endpoint.js";
 import { UnavailableError, UnverifiableError } from "./errors.js";
-import { combineFailures, type EndpointPool, type Failure, hasApiCode } from "./failover.js";
+import { combineFailures, type EndpointPool, type Failure } from "./failover.js";
 import { checkExtends, checkFirstFrom } from "./header.js";
 import { readLatestRound, verifyLatestRound } from "./reads.js";
-import { type Header, parseDocument, roundSchema } from "./schema.js";
+import { parseDocument, type Round, roundSchema, type TrustedHeader } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
-import type { Source, Verifier } from "./verifier.js";
+import type { Verifier } from "./verifier.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2000;
+/** The interval between returns to a preferred endpoint doubles within these bounds, because its probe can pass while its stream fails. */
+const MIN_RETURN_INTERVAL_MS = 1000;
+const MAX_RETURN_INTERVAL_MS = 600_000;
 /** Keeps the timeout for a distant future round within the range of setTimeout. */
 const MAX_WAIT_MS = 3_600_000;
 
-async function sleep(durationMs: number, signal: AbortSignal | undefined): Promise<void> {
-  const scope = new RequestScope(signal);
-  scope.startTimeout(durationMs);
-  await new Promise((resolve) => {
-    scope.signal.addEventListener("abort", resolve);
-  });
-  scope.close();
+export interface SubscriptionOptions {
+  from?: number | undefined;
+  pairs: string[] | undefined;
+  /** After a stale round, starts again at the latest one instead of catching up. */
+  skipsBacklog?: boolean;
+  onFailure?: (failure: Failure) => void;
 }
 
 /** The position of one subscriber in the chain, kept across connections. */
 export class Subscription {
-  #lastHeader: Header | undefined;
+  #lastHeader: TrustedHeader | undefined;
+  #yieldedCount = 0;
+  #returnIntervalMs = MIN_RETURN_INTERVAL_MS;
+  #nextReturnTimeMs = 0;
 
   constructor(
     private readonly verifier: Verifier,
     private readonly pool: EndpointPool,
-    private readonly from: number | undefined,
-    private readonly pairs: string[] | undefined,
+    private readonly options: SubscriptionOptions,
   ) {}
 
   async *readSnapshots(signal: AbortSignal | undefined): AsyncGenerator<Snapshot, never> {
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const startHeader = this.#lastHeader;
+      const startCount = this.#yieldedCount;
       const failures: Failure[] = [];
       for (const endpoint of this.pool.listEndpoints()) {
+        this.verifier.trust.checkUsable();
         try {
           yield* this.#readConnection({ endpoint, signal });
+          break;
         } catch (error) {
-          failures.push(this.pool.recordFailure({ endpoint, signal }, error));
+          const failure = await this.pool.recordFailure({ endpoint, signal }, error, true);
+          failures.push(failure);
+          this.options.onFailure?.(failure);
         }
       }
-      if (this.#lastHeader === undefined) await this.#checkConfiguration(failures, signal);
-      if (this.#lastHeader !== startHeader) backoffMs = MIN_BACKOFF_MS;
-      await sleep(backoffMs * (0.5 + Math.random() / 2), signal);
+      if (this.#yieldedCount === 0) await this.#checkConfiguration(failures, signal);
+      if (this.#yieldedCount > startCount) backoffMs = MIN_BACKOFF_MS;
+      await sleep(addJitter(backoffMs), signal);
     }
   }
 
   /** Throws if `failures` before the first round show a wrong genesis file or pair, which no retry corrects. */
   async #checkConfiguration(failures: Failure[], signal: AbortSignal | undefined): Promise<void> {
     if (failures.every(({ error }) => error instanceof UnverifiableError)) throw combineFailures(failures);
+    const { pairs = [] } = this.options;
     for (const { endpoint } of failures.filter(({ error }) => hasApiCode(error, "unknown_pair"))) {
-      const snapshot = await readLatestRound(this.verifier, { endpoint, signal }, this.pairs).catch((error: unknown) => {
-        this.pool.recordFailure({ endpoint, signal }, error);
-      });
+      const snapshot = await readLatestRound(this.verifier, { endpoint, signal }, this.options.pairs).catch(
+        async (error: unknown) => {
+          await this.pool.recordFailure({ endpoint, signal }, error, true);
+        },
+      );
       // Throws the certified NotListedError.
-      for (const pair of this.pairs ?? []) if (snapshot?.pairs.includes(pair) === false) snapshot.getHistoricalPrice(pair);
+      for (const pair of pairs) if (snapshot?.isListed(pair) === false) snapshot.getHistoricalPrice(pair);
     }
   }
 
   get #nextRound(): number | undefined {
-    return this.#lastHeader === undefined ? this.from : this.#lastHeader.round + 1;
+    return this.#lastHeader === undefined ? this.options.from : this.#lastHeader.round + 1;
   }
 
   /** Returns the time until the next round is overdue. A partitioned node sends heartbeats, so silence is no criterion. */
   #getRoundTimeoutMs(): number {
-    const { genesis, now } = this.verifier;
-    const untilSampleMs = genesis.getSampleTimeMs(this.#nextRound ?? 1) - now();
+    const { genesis, options } = this.verifier.trust;
+    const untilSampleMs = genesis.getSampleTimeMs(this.#nextRound ?? 1) - options.now();
     const graceMs = Math.min(Math.max(genesis.periodMs / 2, 1000), 3000);
     return Math.min(Math.max(untilSampleMs, 0), MAX_WAIT_MS) + graceMs;
   }
 
-  async *#readConnection(source: Source): AsyncGenerator<Snapshot, never> {
-    const { verifier, pairs } = this;
-    const minRound = Math.max(verifier.newestRound, 1);
+  async #verifyEvent(round: Round, source: Source, minRound: number): Promise<Snapshot> {
+    const { from, pairs } = this.options;
+    if (this.#nextRound === undefined) return verifyLatestRound(this.verifier, source, round, pairs, minRound);
+    // A certified round that does not extend the last one can be a fork, so the certificate comes first.
+    const snapshot = await this.verifier.verifyRound(round, pairs, source);
+    if (this.#lastHeader !== undefined) checkExtends(round, this.#lastHeader);
+    else if (from !== undefined) checkFirstFrom(round, from);
+    return snapshot;
+  }
+
+  #claimReturnToPreferred({ endpoint }: Source): boolean {
+    if (performance.now() < this.#nextReturnTimeMs || !this.pool.hasPreferredEndpoint(endpoint)) return false;
+    // An endpoint that has worked for long starts again at the shortest interval.
+    if (performance.now() > this.#nextReturnTimeMs + MAX_RETURN_INTERVAL_MS) this.#returnIntervalMs = MIN_RETURN_INTERVAL_MS;
+    this.#nextReturnTimeMs = performance.now() + this.#returnIntervalMs;
+    this.#returnIntervalMs = Math.min(2 * this.#returnIntervalMs, MAX_RETURN_INTERVAL_MS);
+    return true;
+  }
+
+  /** Returns, right after a round, if the subscription should connect anew although the endpoint has not failed. */
+  async *#readConnection(source: Source): AsyncGenerator<Snapshot, void> {
+    const { genesis } = this.verifier;
+    const minRound = Math.max(this.verifier.newestRound, 1);
     const start = this.#nextRound === undefined ? { min_round: minRound } : { from: this.#nextRound };
     const scope = new RequestScope(source.signal);
-    const events = source.endpoint.readEvents({ ...start, pairs }, scope.signal);
+    const events = source.endpoint.readEvents({ ...start, pairs: this.options.pairs }, scope.signal);
     try {
       for (let isFirstEvent = true; ; isFirstEvent = false) {
         const waitStartMs = performance.now();
@@ -87,18 +119,16 @@ export class Subscription {
         scope.stopTimeout();
         const waitMs = performance.now() - waitStartMs;
 
-        const round = parseDocument(roundSchema, data, "stream event");
-        if (this.#lastHeader !== undefined) checkExtends(round, this.#lastHeader);
-        else if (this.from !== undefined) checkFirstFrom(round, this.from);
-        const snapshot = await (this.#nextRound === undefined
-          ? verifyLatestRound(verifier, source, round, pairs, minRound)
-          : verifier.verifyRound(round, pairs, source));
-        this.#lastHeader = round;
-        const isTooSlow = snapshot.isStale && !isFirstEvent && waitMs > verifier.genesis.periodMs / 2;
+        const snapshot = await this.#verifyEvent(parseDocument(roundSchema, data, "stream event"), source, minRound);
+        const isOld = snapshot.ageMs > genesis.maxAgeMs;
+        this.#lastHeader = isOld && this.options.skipsBacklog ? undefined : snapshot.header;
+        this.#yieldedCount++;
+        if (!isOld) this.pool.recordSuccess(source.endpoint);
         yield snapshot;
         source.signal?.throwIfAborted();
-        if (isTooSlow)
-          throw new UnavailableError(`stale round ${round.round} took ${Math.round(waitMs)} ms, too slow to catch up`);
+        if (isOld && !isFirstEvent && waitMs > genesis.periodMs / 2)
+          throw new UnavailableError(`stale round ${snapshot.round} took ${Math.round(waitMs)} ms, too slow to catch up`);
+        if (this.#lastHeader === undefined || (!isOld && this.#claimReturnToPreferred(source))) return;
       }
     } finally {
       scope.close();

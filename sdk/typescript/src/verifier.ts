@@ -1,112 +1,164 @@
 import * as v from "valibot";
 import { Committee } from "./committee.js";
-import type { Endpoint } from "./endpoint.js";
-import { UnverifiableError } from "./errors.js";
+import type { Source } from "./endpoint.js";
+import { PrunedError, UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { hashHeader, verifyCertificate } from "./header.js";
+import { checkExtends, checkFirstFrom, checkHash, isHandover, verifyCertificate } from "./header.js";
 import { verifyResults } from "./results.js";
 import {
   type CertifiedHeader,
-  type Checkpoint,
   committeeSchema,
+  forksSchema,
   handoversSchema,
   type Header,
   headerSchema,
+  rangeSchema,
+  type Result,
   type Round,
 } from "./schema.js";
 import { Snapshot } from "./snapshot.js";
+import type { TrustState } from "./trust.js";
 
-/** The source of the handovers and committees that an answer depends on. */
-export interface Source {
-  endpoint: Endpoint;
-  signal: AbortSignal | undefined;
-}
-
-function validateCheckpoint({ header, terms }: Checkpoint, genesis: Genesis): void {
-  if (header.network_id !== genesis.networkId) {
-    throw new UnverifiableError(`checkpoint has network_id ${header.network_id}, expected ${genesis.networkId}`);
-  }
-  const isConsistent =
-    terms[0]?.first_round === 1 &&
-    terms[0].committee_hash === genesis.committee.hash &&
-    terms.at(-1)?.committee_hash === header.next_committee_hash &&
-    terms.every((term, index) => term.first_round > (terms[index - 1]?.first_round ?? 0) && term.first_round <= header.round + 1);
-  if (!isConsistent)
-    throw new UnverifiableError(`checkpoint terms do not lead from the genesis committee to round ${header.round}`);
-}
-
-/**
- * The trusted state: the newest verified header, and the term of each committee up to it.
- * Invariant: the last term's committee is `next_committee_hash` of the newest header.
- */
+/** Verifies answers against the trusted state, and fetches the handovers and committees that they depend on. */
 export class Verifier {
-  #newestHeader: Header;
-  readonly #terms: Checkpoint["terms"];
+  readonly genesis: Genesis;
   readonly #committees = new Map<string, Committee>();
+  readonly #newestPricedRounds = new Map<string, number>();
 
-  constructor(
-    readonly genesis: Genesis,
-    checkpoint: Checkpoint | undefined,
-    readonly now: () => number,
-  ) {
-    if (checkpoint !== undefined) validateCheckpoint(checkpoint, genesis);
-    this.#newestHeader = checkpoint?.header ?? genesis.header;
-    this.#terms = checkpoint?.terms ?? [{ first_round: 1, committee_hash: genesis.committee.hash }];
-    this.#committees.set(genesis.committee.hash, genesis.committee);
+  constructor(readonly trust: TrustState) {
+    this.genesis = trust.genesis;
+    this.#committees.set(this.genesis.committee.hash, this.genesis.committee);
   }
 
   get newestRound(): number {
-    return this.#newestHeader.round;
+    return this.trust.newestHeader.round;
   }
 
-  getCheckpoint(): Checkpoint {
-    return { format_version: 1, header: this.#newestHeader, terms: this.#terms };
+  get maxPairCount(): number {
+    return Math.max(...Array.from(this.#committees.values(), (committee) => committee.pairs.length));
+  }
+
+  /** Any one pair, which keeps an answer small if only its header matters. */
+  get probePairs(): string[] {
+    return this.genesis.committee.pairs.slice(0, 1);
+  }
+
+  /** Returns the newest verified round that prices `pair`, or 0. */
+  getNewestPricedRound(pair: string): number {
+    return this.#newestPricedRounds.get(pair) ?? 0;
+  }
+
+  /** Returns the committee of the header. */
+  async verifyHeader(header: CertifiedHeader, source: Source): Promise<Committee> {
+    this.#checkNetwork(header);
+    await this.#checkBranch(header, source);
+    return this.#verifyAcrossHandovers(header, source);
   }
 
   async verifyRound(round: Round, requestedPairs: string[] | undefined, source: Source): Promise<Snapshot> {
-    await this.#followHandovers(round, source);
-    const committee = await this.#verifyHeader(round, source);
-    verifyResults(round, committee, requestedPairs);
-    const wasListed = (pair: string) =>
-      this.#terms.some(
-        (term) => term.first_round <= round.round && this.#committees.get(term.committee_hash)?.pairIndexes.has(pair),
-      );
-    return new Snapshot(round, { committee, maxAgeMs: this.genesis.maxAgeMs, now: this.now, wasListed });
+    return this.#verifyResults(round, await this.verifyHeader(round, source), requestedPairs);
   }
 
-  /** Verifies handovers until a term has the committee that `header` names. */
-  async #followHandovers(header: Header, source: Source): Promise<void> {
-    this.#checkNetwork(header);
-    while (header.round > this.newestRound && !this.#terms.some((term) => term.committee_hash === header.committee_hash)) {
-      const termCount = this.#terms.length;
-      const query = { committee: this.#newestHeader.next_committee_hash };
+  /** Verifies consecutive rounds with one certificate per term: the hash links prove the rounds before it. */
+  async verifyRange(rounds: Round[], requestedPairs: string[] | undefined, source: Source): Promise<Snapshot[]> {
+    for (const [index, round] of rounds.entries()) {
+      checkHash(round);
+      const parent = rounds[index - 1];
+      if (parent === undefined) {
+        this.#checkNetwork(round);
+        await this.#checkBranch(round, source);
+      } else checkExtends(round, parent);
+      const isLastOfTerm = isHandover(round) || index === rounds.length - 1;
+      // The certificate of a conflicting round is the proof of a fork.
+      if (isLastOfTerm || this.trust.findConflict(round) !== undefined) await this.#verifyAcrossHandovers(round, source);
+    }
+    const snapshots: Snapshot[] = [];
+    for (const round of rounds)
+      snapshots.push(this.#verifyResults(round, await this.getCommittee(round.committee_hash, source), requestedPairs));
+    return snapshots;
+  }
+
+  /** Throws ForkError if the first fork that the endpoint lists is real. */
+  async verifyForks(source: Source): Promise<void> {
+    const [fork] = (await source.endpoint.getJson(forksSchema, "forks", {}, source.signal)).forks;
+    for (const header of fork ? [fork.stored, fork.conflicting] : []) await this.#verifyAcrossHandovers(header, source);
+  }
+
+  /** `hash` must come from a verified header. */
+  async getCommittee(hash: string, { endpoint, signal }: Source): Promise<Committee> {
+    let committee = this.#committees.get(hash);
+    if (committee === undefined) {
+      committee = new Committee(await endpoint.getJson(committeeSchema, `committees/${hash}`, {}, signal));
+      if (committee.hash !== hash) throw new UnverifiableError(`committee document has hash ${committee.hash}, expected ${hash}`);
+      this.#committees.set(hash, committee);
+    }
+    return committee;
+  }
+
+  /** Takes a verified header and verified results. */
+  createSnapshot(header: CertifiedHeader, committee: Committee, results: Result[] = []): Snapshot {
+    const wasListed = (pair: string) =>
+      this.trust.terms.some(
+        (term) => term.first_round <= header.round && this.#committees.get(term.committee_hash)?.pairIndexes.has(pair),
+      );
+    // The certificate is dropped, because that of a known or linked header was not verified.
+    return new Snapshot({ ...v.parse(headerSchema, header), hash: header.hash }, results, {
+      committee,
+      trust: this.trust,
+      wasListed,
+    });
+  }
+
+  #verifyResults(round: Round, committee: Committee, requestedPairs: string[] | undefined): Snapshot {
+    verifyResults(round, committee, requestedPairs);
+    for (const { pair, status } of round.prices)
+      if (status === "priced" && round.round > this.getNewestPricedRound(pair)) this.#newestPricedRounds.set(pair, round.round);
+    return this.createSnapshot(round, committee, round.prices);
+  }
+
+  /** A header far ahead of the newest verified one cannot show a fork by itself, so the endpoint's version of that round must. */
+  async #checkBranch(header: Header, source: Source): Promise<void> {
+    const from = this.newestRound;
+    if (from === 0 || header.previous_round <= from) return;
+    try {
+      const query = { from, limit: 1, pairs: this.probePairs };
+      const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal)).rounds;
+      if (round === undefined)
+        throw new UnverifiableError(`the endpoint has round ${header.round}, but none from round ${from} on`);
+      checkFirstFrom(round, from);
+      await this.#verifyAcrossHandovers(round, source);
+    } catch (error) {
+      if (!(error instanceof PrunedError)) throw error;
+    }
+  }
+
+  /** Verifies handovers until a term has the committee that `header` names, and then `header`. */
+  async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {
+    const { trust } = this;
+    while (header.round > this.newestRound && !trust.terms.some((term) => term.committee_hash === header.committee_hash)) {
+      const termCount = trust.terms.length;
+      const query = { committee: trust.newestHeader.next_committee_hash };
       const { handovers } = await source.endpoint.getJson(handoversSchema, "handovers", query, source.signal);
-      for (const handover of handovers) await this.#verifyHeader(handover, source);
-      if (this.#terms.length === termCount) {
+      for (const handover of handovers) await this.#verifyInTerm(handover, source);
+      if (trust.terms.length === termCount) {
         throw new UnverifiableError(`no handover leads to committee ${header.committee_hash} of round ${header.round}`);
       }
     }
+    return this.#verifyInTerm(header, source);
   }
 
-  async #verifyHeader(header: CertifiedHeader, source: Source): Promise<Committee> {
+  async #verifyInTerm(header: CertifiedHeader, source: Source): Promise<Committee> {
+    const { trust } = this;
     this.#checkNetwork(header);
-    this.#checkTerm(header);
-    const committee = await this.#getCommittee(header.committee_hash, source);
-    // A concurrent read may have added a term during the await. The rest of this method is atomic.
-    this.#checkTerm(header);
-    const hash = hashHeader(header);
-    const isVerified = header.round > 0 && hash === hashHeader(this.#newestHeader);
+    trust.checkTerm(header);
+    const committee = await this.getCommittee(header.committee_hash, source);
+    // A concurrent read may have added a term or found a fork during the await. The rest of this method is atomic.
+    trust.checkUsable();
+    trust.checkTerm(header);
+    const isVerified = trust.hasVerified(header.hash);
     if (!isVerified) verifyCertificate(header, committee);
-    if (hash !== header.hash) throw new UnverifiableError(`round ${header.round} has hash ${header.hash}, expected ${hash}`);
-    if (header.round === this.newestRound && !isVerified) {
-      throw new UnverifiableError(`round ${header.round} conflicts with the verified header of that round`);
-    }
-    if (header.round > this.newestRound) {
-      this.#newestHeader = v.parse(headerSchema, header); // Drops the certificate and the results.
-      if (header.next_committee_hash !== header.committee_hash) {
-        this.#terms.push({ first_round: header.round + 1, committee_hash: header.next_committee_hash });
-      }
-    }
+    checkHash(header);
+    if (!isVerified) trust.addHeader(header);
     return committee;
   }
 
@@ -116,29 +168,5 @@ export class Verifier {
         `round ${header.round} has network_id ${header.network_id}, expected ${this.genesis.networkId}`,
       );
     }
-  }
-
-  /** Restricts each committee to its term, so that retired keys cannot certify a later round or another handover. */
-  #checkTerm({ round, committee_hash, next_committee_hash }: Header): void {
-    const findCommitteeHash = (termRound: number) =>
-      this.#terms.findLast((term) => term.first_round <= termRound)?.committee_hash;
-    if (committee_hash !== findCommitteeHash(round)) {
-      throw new UnverifiableError(`round ${round} is outside the term of committee ${committee_hash}`);
-    }
-    if (round <= this.newestRound && next_committee_hash !== findCommitteeHash(round + 1)) {
-      throw new UnverifiableError(
-        `next_committee_hash ${next_committee_hash} of round ${round} contradicts the verified handovers`,
-      );
-    }
-  }
-
-  async #getCommittee(hash: string, { endpoint, signal }: Source): Promise<Committee> {
-    let committee = this.#committees.get(hash);
-    if (committee === undefined) {
-      committee = new Committee(await endpoint.getJson(committeeSchema, `committees/${hash}`, {}, signal));
-      if (committee.hash !== hash) throw new UnverifiableError(`committee document has hash ${committee.hash}, expected ${hash}`);
-      this.#committees.set(hash, committee);
-    }
-    return committee;
   }
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { test } from "node:test";
-import { CheckpointExpiredError, DelistedError, NoPriceError, StaleError } from "../src/index.js";
+import { CheckpointExpiredError, DelistedError, ForkError, NoPriceError, StaleError } from "../src/index.js";
 import type { Round } from "../src/schema.js";
 import * as chain from "./support/chain.js";
 import { createClient, sendError, startMockNode, startServer } from "./support/mock-node.js";
@@ -135,13 +135,10 @@ test("a checkpoint rejects replays, forks and retired keys", async (context) => 
 
   assert.equal((await (await resumeClient(round8)).getLatestRound()).round, 8);
   await assert.rejects((await resumeClient(round7)).getLatestRound(), /replayed round 7/);
-  await assert.rejects(
-    (await resumeClient(signRound(round7, 8, thirdCommittee, thirdCommittee, "9"))).getLatestRound(),
-    /conflicts/,
-  );
+  await assert.rejects((await resumeClient(signRound(round7, 8, thirdCommittee, { price: "9" }))).getLatestRound(), ForkError);
   await assert.rejects((await resumeClient(signRound(round8, 9, firstCommittee))).getLatestRound(), /outside the term/);
   await assert.rejects(
-    (await resumeClient(signRound(round1, 2, firstCommittee, foreignCommittee))).getRound(2),
+    (await resumeClient(signRound(round1, 2, firstCommittee, { next: foreignCommittee }))).getRound(2),
     /contradicts the verified handovers/,
   );
 

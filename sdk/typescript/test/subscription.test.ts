@@ -4,9 +4,21 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import type { OracleClient, SubscribeOptions } from "../src/index.js";
 import type { Round } from "../src/schema.js";
-import { forgePrices, genesisText, round1, round2, round3, round6, round8, validChain } from "./support/chain.js";
+import {
+  extendChain,
+  forgePrices,
+  genesis,
+  genesisText,
+  thirdCommittee,
+  round1,
+  round2,
+  round3,
+  round6,
+  round8,
+  validChain,
+} from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
-import { createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const allRounds = validChain.map(({ round }) => round);
@@ -41,6 +53,12 @@ const faultyStreams: [string, Round[], MockOptions, RegExp][] = [
     { sendEvents: (_, response) => response.write(`data: ${"x".repeat(5 * 1024 * 1024)}`) },
     /invalid event stream/,
   ],
+  [
+    "subscriber limit",
+    [],
+    { sendEvents: (_, response) => response.end("retry: 1\nevent: overloaded\ndata: {}\n\n") },
+    /subscriber limit/,
+  ],
   ["stale rounds slower than the period", validChain, { sendEvents: sendSlowly }, /too slow/],
 ];
 
@@ -67,13 +85,38 @@ test("subscription from a skipped round starts at the next published one", async
 });
 
 test("subscription to the latest round rejects a stale or replayed start", async (context) => {
-  const { client, errors } = createClient([await startMockNode(context, [round1]), await startMockNode(context, validChain)]);
-  assert.deepEqual(await collectRounds(client, {}), [8]);
-  assert.deepEqual(await collectRounds(client, {}), [8]);
-  assert.deepEqual(
-    errors.map(({ code }) => code),
-    ["stale", "unverifiable"],
-  );
+  const endpoints = [await startMockNode(context, [round1]), await startMockNode(context, validChain)];
+  const first = createClient(endpoints);
+  assert.deepEqual(await collectRounds(first.client, {}), [8]);
+  assert.equal(getItem(first.errors, 0).code, "stale");
+  const second = createClient(endpoints, { checkpoint: first.client.exportCheckpoint() });
+  assert.deepEqual(await collectRounds(second.client, {}), [8]);
+  assert.match(getItem(second.errors, 0).message, /replayed round 1/);
+});
+
+test("subscription returns to the preferred endpoint once that works again", async (context) => {
+  const rounds = [round8, ...extendChain(round8, thirdCommittee, [[9], [10]])];
+  const streams: string[] = [];
+  const startNode = (name: string, isDown: () => boolean) =>
+    startMockNode(context, rounds, {
+      intercept: (_, response) => isDown() && sendError(response, 503, "overloaded"),
+      sendEvents: async (events, response) => {
+        streams.push(name);
+        response.write(events[0]);
+        for (const event of events.slice(1)) response.write(await setTimeout(400, event));
+      },
+    });
+  const endpoints = [await startNode("preferred", () => streams.length === 0), await startNode("other", () => false)];
+  const checkpoint = await createCheckpoint(context, validChain);
+  const { client } = createClient(endpoints, { checkpoint, now: () => genesis.getSampleTimeMs(9), hedgeDelayMs: 10_000 });
+  const deliveredRounds: number[] = [];
+  for await (const { round } of client.subscribe({ from: 8 })) {
+    deliveredRounds.push(round);
+    if (round === 10) break;
+    await setTimeout(100); // Outlasts the first backoff.
+  }
+  assert.deepEqual(deliveredRounds, [8, 9, 10]);
+  assert.deepEqual(streams, ["other", "preferred"]);
 });
 
 test("subscription throws for a wrong genesis file or an unlisted pair", async (context) => {

@@ -77,7 +77,16 @@ test("the valid chain verifies through a subscription", async (context) => {
 });
 
 // The other messages contain the text of the Go implementation.
-const expectedMessages: Record<string, string> = { "format_version 2": "format_version", "its parent names": "does not extend" };
+const expectedMessages: Record<string, string> = { "format_version 2": "format_version", "its parent names": "outside the term" };
+// These have a valid certificate of the active committee, and contradict their parent.
+const forkNames = ["other parent", "repeated round", "skipped height"];
+
+function getExpectedError({ name, error }: { name: string; error: string }) {
+  if (forkNames.includes(name)) return { code: "fork" };
+  // Its previous_round is past the activation of the parent's pending committee.
+  if (name === "other previous round") return { code: "unverifiable", message: /outside the term/ };
+  return { code: "unverifiable", message: new RegExp(expectedMessages[error] ?? error) };
+}
 
 for (const vector of vectors.invalid_rounds) {
   test(`invalid round is rejected: ${vector.name}`, async (context) => {
@@ -90,12 +99,9 @@ for (const vector of vectors.invalid_rounds) {
     };
     const { client } = createClient([endpoint], { genesis: genesisText, onEndpointError });
     const hashes: string[] = [];
-    await assert.rejects(
-      async () => {
-        for await (const snapshot of client.subscribe({ from: 1, signal: controller.signal })) hashes.push(snapshot.hash);
-      },
-      { code: "unverifiable", message: new RegExp(expectedMessages[vector.error] ?? vector.error) },
-    );
+    await assert.rejects(async () => {
+      for await (const snapshot of client.subscribe({ from: 1, signal: controller.signal })) hashes.push(snapshot.hash);
+    }, getExpectedError(vector));
     assert.equal(hashes.length, vector.index);
   });
 }

@@ -2,20 +2,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Round } from "../../src/schema.js";
-import { launchBrowser, startDevnet } from "../support/devnet.js";
-
-const waitForText = (page: Page, selector: string, hasText: string | RegExp) =>
-  page.locator(selector, { hasText }).first().waitFor();
-
-/** Returns the cell texts of the rows that match `selector`, without digit grouping. */
-async function readRows(page: Page, selector: string): Promise<string[][]> {
-  return (await page.locator(selector).allInnerTexts()).map((row) => row.replaceAll(",", "").split("\t"));
-}
+import { launchBrowser, readRows, waitForText } from "../support/browser.js";
+import { startDevnet } from "../support/devnet.js";
 
 test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context) => {
   const devnet = await startDevnet(context, "--validators 4 --pairs 400 --epoch-rounds 4 --period 1s");
   const gateway = devnet.getNode("gateway-0");
-  const browser = await launchBrowser(context);
+  const browser = await launchBrowser();
   const openPage = async (url: string, prepare?: (page: Page) => Promise<unknown>) => {
     const newPage = await browser.newPage({ viewport: { width: 1280, height: 860 } });
     newPage.setDefaultTimeout(90_000);

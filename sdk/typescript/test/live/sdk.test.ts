@@ -7,8 +7,9 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 import { OracleClient } from "../../src/index.js";
+import { launchBrowser } from "../support/browser.js";
 import { collectUntil } from "../support/collect.js";
-import { launchBrowser, startDevnet } from "../support/devnet.js";
+import { startDevnet } from "../support/devnet.js";
 import { startServer } from "../support/mock-node.js";
 import { getItem } from "../support/vectors.js";
 
@@ -110,7 +111,7 @@ test("the SDK follows a live devnet", { timeout: 600_000 }, async (context) => {
       write: false,
       globalName: "oracle",
     });
-    const page = await (await launchBrowser(browserContext)).newPage();
+    const page = await (await launchBrowser()).newPage();
     await page.goto(await startServer(browserContext, (_, response) => response.end("SDK test")));
     await page.addScriptTag({ content: getItem(bundle.outputFiles, 0).text });
     const result: unknown = await page.evaluate(`(async () => {

@@ -54,16 +54,20 @@ export const genesisText = JSON.stringify({
 });
 export const genesis = new Genesis(genesisText);
 
-/** Signs the child of `parent`. Its default price is the round number. */
-export function signRound(
-  parent: Header,
-  round: number,
-  committee: TestCommittee,
-  next = committee,
-  price = String(round),
-): Round {
+export interface RoundOverrides {
+  next?: TestCommittee;
+  /** Default: the round number. Null is no_price. */
+  price?: string | null;
+  header?: Partial<Header>;
+}
+
+/** Signs the child of `parent`. */
+export function signRound(parent: Header, round: number, committee: TestCommittee, overrides: RoundOverrides = {}): Round {
+  const { next = committee, price = String(round) } = overrides;
   const prices = committee.document.pairs.map((pair, index): Result =>
-    index === 0 ? { pair, status: "no_price" } : { pair, status: "priced", price, low: price, high: price, counted_weight: 4 },
+    index === 0 || price === null
+      ? { pair, status: "no_price" }
+      : { pair, status: "priced", price, low: price, high: price, counted_weight: 4 },
   );
   const header: Header = {
     ...genesis.header,
@@ -78,6 +82,7 @@ export function signRound(
     counted: "0f",
     suspected: "00",
     results_root: computeResultsRoot(prices),
+    ...overrides.header,
   };
   const vote = { kind: "finalize" as const, view: 0 };
   const signature = signMessage(encodeVoteMessage(header, vote), committee.aggregateSecret, SIGNATURE_TAG);
@@ -85,13 +90,20 @@ export function signRound(
 }
 
 export const round1 = signRound(genesis.header, 1, firstCommittee);
-export const round2 = signRound(round1, 2, firstCommittee, secondCommittee);
+export const round2 = signRound(round1, 2, firstCommittee, { next: secondCommittee });
 export const round3 = signRound(round2, 3, secondCommittee);
-export const round6 = signRound(round3, 6, secondCommittee, thirdCommittee);
+export const round6 = signRound(round3, 6, secondCommittee, { next: thirdCommittee });
 export const round7 = signRound(round6, 7, thirdCommittee);
 export const round8 = signRound(round7, 8, thirdCommittee);
 /** Has handovers in rounds 2 and 6, and skips rounds 4 and 5. */
 export const validChain = [round1, round2, round3, round6, round7, round8];
+
+/** Signs the rounds after `parent` that `entries` number. */
+export function extendChain(parent: Header, committee: TestCommittee, entries: [number, RoundOverrides?][]): Round[] {
+  const rounds: Round[] = [];
+  for (const [round, overrides] of entries) rounds.push(signRound(rounds.at(-1) ?? parent, round, committee, overrides));
+  return rounds;
+}
 
 /** Returns `round` with other prices under the original certificate. */
 export const forgePrices = (round: Round): Round => ({

@@ -1,14 +1,12 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { delimiter, join } from "node:path";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestContext } from "node:test";
 import { promisify } from "node:util";
-import { type Browser, chromium } from "playwright-core";
 
 export interface DevnetNode {
   name: string;
@@ -61,14 +59,4 @@ export async function startDevnet(context: TestContext, flags: string): Promise<
       await runCommand("committee", "approve", proposalFile, "--home", getNode(`validator-${id}`).home_directory);
   };
   return { directory, genesisFile: manifest.genesis_file, getNode, runCommand, approveChange };
-}
-
-/** Launches the browser that CHROMIUM names, or `chromium` on PATH. */
-export async function launchBrowser(context: TestContext): Promise<Browser> {
-  const candidates = (process.env.PATH ?? "").split(delimiter).map((directory) => join(directory, "chromium"));
-  const executablePath =
-    process.env.CHROMIUM ?? candidates.find(existsSync) ?? assert.fail("chromium is not on PATH, and CHROMIUM is unset");
-  const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-  context.after(() => browser.close());
-  return browser;
 }

@@ -25,7 +25,19 @@ function selectPairs(round: Round, pairs: string[] | undefined): Round {
   return pairs === undefined ? round : { ...round, prices: pairs.map(selectResult) };
 }
 
+function selectRounds(rounds: Round[], requestedRound: number, query: URLSearchParams, name: string | undefined): Round[] {
+  if (query.has("last_priced"))
+    return rounds.filter(({ prices }) => prices.some(({ pair, status }) => pair === name && status === "priced")).slice(-1);
+  const fromMs = query.get("from_ms");
+  if (fromMs === null && Number.isNaN(requestedRound)) return rounds.slice(-1);
+  const from = fromMs === null ? requestedRound : (rounds.findLast((round) => round.timestamp_ms <= Number(fromMs))?.round ?? 0);
+  const to = rounds.find((round) => round.timestamp_ms > Number(query.get("to_ms") ?? Infinity))?.round ?? Infinity;
+  return rounds.filter(({ round }) => round >= from && round <= to);
+}
+
 export interface MockOptions {
+  /** The entries of `/v1/pairs`. */
+  listings?: object[];
   committees?: { hash: string; document: CommitteeDocument }[];
   /** Handles a request instead of the mock if it returns true. */
   intercept?: (url: URL, response: ServerResponse) => boolean;
@@ -55,18 +67,18 @@ export function startMockNode(context: TestContext, rounds: Round[], options: Mo
         handovers: rounds.filter((round) => round.committee_hash === hash && round.next_committee_hash !== hash),
       });
     }
+    if (resource === "pairs") return sendJson({ ...rounds.at(-1), prices: undefined, pairs: options.listings ?? [] });
     const pairs = resource === "prices" ? [name ?? ""] : query.get("pairs")?.split(",");
     const requestedRound = Number(query.get("from") ?? query.get("round") ?? name);
-    const matches = Number.isNaN(requestedRound) ? rounds.slice(-1) : rounds.filter(({ round }) => round >= requestedRound);
-    const selected = matches.map((round) => selectPairs(round, pairs));
+    const selected = selectRounds(rounds, requestedRound, query, name).map((round) => selectPairs(round, pairs));
     if (resource === "stream")
       return sendEvents(
         selected.map((round) => `id: ${round.round}\ndata: ${JSON.stringify(round)}\n\n`),
         response,
       );
-    if (name === undefined) return sendJson({ rounds: selected.slice(0, 1) });
+    if (name === undefined) return sendJson({ rounds: selected.slice(0, Number(query.get("limit"))) });
     const [round] = selected;
-    if (round === undefined) return sendError(response, 404, "not_published");
+    if (round === undefined) return sendError(response, 404, query.has("last_priced") ? "never_priced" : "not_published");
     if (round.round > requestedRound) return sendError(response, 410, "skipped");
     if (resource === "rounds") return sendJson(round);
     if (round.prices[0]?.status === "unknown_pair") return sendError(response, 404, "unknown_pair");
@@ -86,4 +98,13 @@ export function createClient(endpoints: string[], options: Partial<ClientOptions
     ...options,
   });
   return { client, errors };
+}
+
+/** Returns the checkpoint of a client that has verified the last of `rounds`. */
+export async function createCheckpoint(context: TestContext, rounds: Round[], options: MockOptions = {}): Promise<string> {
+  const { client } = createClient([await startMockNode(context, rounds, options)], {
+    now: () => rounds.at(-1)?.timestamp_ms ?? 0,
+  });
+  await client.getLatestRound();
+  return client.exportCheckpoint();
 }

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { decodeFrames, formatPriceCode } from "../../../internal/dashboard/assets/decode.js";
-import { encodeU32, encodeU8 } from "../src/encoding.js";
-import { vectors } from "./support/vectors.js";
+import { decodeFrames, formatPriceCode } from "../../../../internal/dashboard/assets/decode.js";
+import { encodeU32, encodeU8 } from "../../src/encoding.js";
+import { vectors } from "../support/vectors.js";
 
 const encodeFrame = (kind: number, hex: string) => concatBytes(encodeU8(kind), encodeU32(hex.length / 2), hexToBytes(hex));
 
@@ -23,7 +23,9 @@ test("the dashboard decodes each round and transcript, and rejects every truncat
       activationRound: header.activation_round,
       sealed: header.sealed,
       counted: header.counted,
-      results: results.map(({ price, low, high }) => (price === null ? undefined : { price, low, high })),
+      results: results.map(({ price, low, high, counted_weight }) =>
+        price === null ? undefined : { price, low, high, countedWeight: counted_weight },
+      ),
     });
     assert.deepEqual(
       [...(reveals ?? [])].map(([index, codes]) => [

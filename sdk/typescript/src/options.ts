@@ -1,0 +1,61 @@
+import type { EndpointErrorHandler } from "./failover.js";
+import { parsePair } from "./schema.js";
+
+/** The greatest time of a Date. */
+export const MAX_TIME_MS = 8.64e15;
+const MAX_PAIR_COUNT = 512;
+
+export interface ClientOptions {
+  /** The text of the genesis file, from a source that you trust. */
+  genesis: string;
+  /** The ID that `oracle genesis verify` printed. It pins the genesis file, and saves the slow check of its keys. */
+  networkId?: string;
+  /** Base URLs of gateways or validators, in order of preference. They need not be trusted. */
+  endpoints: readonly string[];
+  /** The text that `exportCheckpoint` returned, or that of a checkpoint file of the Go SDK. */
+  checkpoint?: string | undefined;
+  /** The age limit of the root of trust: the newest verified round, or else the genesis file. Default: 14 days. */
+  maxCheckpointAgeMs?: number;
+  /** Lifts that limit, so that the keys of retired members can mislead the client. Use it only with nodes that you run. */
+  trustExpiredCheckpoint?: boolean;
+  /** How long a read of the latest value waits before it also asks the next endpoint. Default: 500 ms. */
+  hedgeDelayMs?: number;
+  /** The timeout of each HTTP request. Default: 5 s. */
+  requestTimeoutMs?: number;
+  /** Observes the failures that a failover hides. */
+  onEndpointError?: EndpointErrorHandler;
+  /** The clock for staleness checks, in Unix milliseconds. Default: `Date.now`. */
+  now?: () => number;
+}
+
+export interface ReadOptions {
+  /** Aborts the call, which then throws the signal's reason. */
+  signal?: AbortSignal;
+}
+
+export interface RoundOptions extends ReadOptions {
+  /** Restricts the snapshot to at most 512 pairs, each verified by its Merkle path. Default: all pairs. */
+  pairs?: readonly string[];
+}
+
+export interface SubscribeOptions extends RoundOptions {
+  /** Starts at the first published round from this one on. Default: the latest round, once it is fresh. */
+  from?: number;
+}
+
+export function checkInteger(name: string, value: number, max: number): number {
+  if (!Number.isInteger(value) || value < 1 || value > max)
+    throw new RangeError(`${name} is ${value}, expected an integer from 1 to ${max}`);
+  return value;
+}
+
+export function parsePairs(pairs: readonly string[] | undefined): string[] | undefined {
+  if (pairs === undefined) return undefined;
+  const uniquePairs = [...new Set(pairs.map(parsePair))];
+  checkInteger("pairs.length", uniquePairs.length, MAX_PAIR_COUNT);
+  return uniquePairs;
+}
+
+export function parseTime(name: string, time: Date | number): number {
+  return checkInteger(name, time instanceof Date ? time.getTime() : time, MAX_TIME_MS);
+}

@@ -1,0 +1,99 @@
+import { type Average, Averager } from "./average.js";
+import { MAX_JSON_LENGTH, type Source } from "./endpoint.js";
+import { BeforeFirstRoundError, NotPublishedError, UnverifiableError } from "./errors.js";
+import { checkExtends, checkFirstFrom } from "./header.js";
+import { type Header, rangeSchema, type Round } from "./schema.js";
+import type { Snapshot } from "./snapshot.js";
+import type { Verifier } from "./verifier.js";
+
+export const MAX_RANGE_ROUNDS = 1000;
+// Typical lengths in JSON, which size a page to about MAX_JSON_LENGTH.
+const HEADER_LENGTH = 1500;
+const RESULT_LENGTH = 150;
+const PROVEN_RESULT_LENGTH = 1000;
+const MAX_PAGE_LENGTH = 8 * MAX_JSON_LENGTH;
+
+/** At most `limit` rounds from a number on, or those from the round in force at `fromMs` to the first with a timestamp of `toMs` or more. */
+type Range = { from: number; limit: number } | { fromMs: number; toMs: number };
+
+function checkRangeStart(first: Round, second: Header | undefined, range: Range): void {
+  if ("from" in range) {
+    checkFirstFrom(first, range.from);
+    return;
+  }
+  const isTooLate = first.timestamp_ms > range.fromMs && first.previous_round > 0;
+  if (isTooLate || (second !== undefined && second.timestamp_ms <= range.fromMs))
+    throw new UnverifiableError(`round ${first.round} is not the newest at time ${range.fromMs}`);
+}
+
+/** Yields consecutive verified rounds, from as many pages as it takes. Throws NotPublishedError if a time range is not final. */
+async function* readRange(
+  verifier: Verifier,
+  source: Source,
+  range: Range,
+  pairs: string[] | undefined,
+): AsyncGenerator<Snapshot> {
+  const toMs = "toMs" in range ? range.toMs : Infinity;
+  let remainingCount = "limit" in range ? range.limit : Infinity;
+  let last: Round | undefined;
+  while (remainingCount > 0 && (last?.timestamp_ms ?? -1) < toMs) {
+    const roundLength = HEADER_LENGTH + (pairs ? pairs.length * PROVEN_RESULT_LENGTH : verifier.maxPairCount * RESULT_LENGTH);
+    const limit = Math.min(remainingCount, MAX_RANGE_ROUNDS, Math.ceil(MAX_JSON_LENGTH / roundLength));
+    const start = last ? { from: last.round + 1 } : "from" in range ? { from: range.from } : { from_ms: range.fromMs };
+    const query = { ...start, to_ms: "toMs" in range ? Math.max(toMs - 1, range.fromMs) : undefined, limit, pairs };
+    const { rounds } = await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal, MAX_PAGE_LENGTH);
+    if (rounds.length > limit) throw new UnverifiableError(`range has ${rounds.length} rounds, expected at most ${limit}`);
+    const [first, second] = rounds;
+    if (first === undefined) break;
+    if (last === undefined) checkRangeStart(first, second, range);
+    else checkExtends(first, last);
+    yield* await verifier.verifyRange(rounds, pairs, source);
+    last = rounds.at(-1);
+    remainingCount -= rounds.length;
+    if (rounds.length < limit) break;
+  }
+  if ("from" in range && last === undefined) throw new NotPublishedError(`round ${range.from} is not published`);
+  if ("toMs" in range && (last?.timestamp_ms ?? -1) < toMs)
+    throw new NotPublishedError(`no round with a timestamp of ${toMs} or more is published, so the answer is not final`);
+}
+
+/** Returns 1 to `limit` consecutive rounds from round `from` on. */
+export async function readRounds(
+  verifier: Verifier,
+  source: Source,
+  from: number,
+  limit: number,
+  pairs: string[] | undefined,
+): Promise<Snapshot[]> {
+  const snapshots: Snapshot[] = [];
+  for await (const snapshot of readRange(verifier, source, { from, limit }, pairs)) snapshots.push(snapshot);
+  return snapshots;
+}
+
+/** Returns the newest round with a timestamp of at most `timeMs`, or the certified proof that there is none. */
+export async function readRoundAtTime(
+  verifier: Verifier,
+  source: Source,
+  timeMs: number,
+  pairs: string[] | undefined,
+): Promise<Snapshot | BeforeFirstRoundError> {
+  let newest: Snapshot | undefined;
+  for await (const snapshot of readRange(verifier, source, { fromMs: timeMs, toMs: timeMs }, pairs))
+    if (snapshot.header.timestamp_ms <= timeMs) newest = snapshot;
+  return newest ?? new BeforeFirstRoundError(`time ${timeMs} precedes the first round`);
+}
+
+export async function readAverage(
+  verifier: Verifier,
+  source: Source,
+  pair: string,
+  fromMs: number,
+  toMs: number,
+): Promise<Average> {
+  const averager = new Averager(verifier.genesis, pair, fromMs, toMs);
+  for await (const snapshot of readRange(verifier, source, { fromMs, toMs }, [pair])) {
+    const price = snapshot.findHistoricalPrice(pair)?.value;
+    averager.addRound({ header: snapshot.header, price, isListed: snapshot.isListed(pair) });
+  }
+  return averager.computeAverage();
+}

@@ -1,0 +1,99 @@
+import pLimit from "p-limit";
+import { setBounded } from "./bounded-map.js";
+import { raceSignal } from "./cancellation.js";
+import type { Source } from "./endpoint.js";
+import { EndpointError, SkippedError, StaleError } from "./errors.js";
+import type { EndpointPool } from "./failover.js";
+import { readLatestRound, readRound } from "./reads.js";
+import { SharedRequests } from "./shared-requests.js";
+import type { Snapshot } from "./snapshot.js";
+import type { Verifier } from "./verifier.js";
+
+const MAX_CONCURRENT_LATEST_READS = 8;
+const MAX_CONCURRENT_HISTORY_READS = 32;
+const MAX_CACHED_ROUND_COUNT = 64;
+const CHECKPOINT_REFRESH_INTERVAL_MS = 60_000;
+
+type RoundSelector = number | "latest";
+
+/** Bounds the requests that any number of concurrent reads cause. */
+export class Reader {
+  readonly #requests = new SharedRequests<Snapshot>();
+  /** The rounds for which a request for some of their pairs is in flight. */
+  readonly #partialRequests = new Set<RoundSelector>();
+  // History has a queue of its own, so that it cannot delay the latest value.
+  readonly #queues = { latest: pLimit(MAX_CONCURRENT_LATEST_READS), history: pLimit(MAX_CONCURRENT_HISTORY_READS) };
+  /** Whole rounds, by number. */
+  readonly #cachedRounds = new Map<number, Snapshot>();
+  #nextRefreshTimeMs = 0;
+
+  constructor(
+    private readonly verifier: Verifier,
+    private readonly pool: EndpointPool,
+  ) {}
+
+  /** Runs `read` on one endpoint after another, once a slot is free. */
+  async runRead<Value>(
+    kind: "latest" | "history",
+    signal: AbortSignal | undefined,
+    read: (source: Source) => Promise<Value>,
+  ): Promise<Value> {
+    const { trust } = this.verifier;
+    trust.checkUsable();
+    if (kind === "history") await this.#refreshCheckpoint(signal);
+    const value = await raceSignal(
+      this.#queues[kind](() => this.pool.readWithFailover(kind, signal, read)),
+      signal,
+    );
+    trust.checkNotForked();
+    return value;
+  }
+
+  /** Returns a round with at least `pairs`. The latest is fresh, and not older than any round verified before the call. */
+  async getRound(round: RoundSelector, pairs: string[] | undefined, signal: AbortSignal | undefined): Promise<Snapshot> {
+    const minRound = round === "latest" ? this.verifier.newestRound : 0;
+    for (;;) {
+      // A request that was in flight before the call can return an older round.
+      const snapshot = await this.#getSharedRound(round, pairs, signal);
+      if (snapshot.round >= minRound) return snapshot;
+    }
+  }
+
+  /** A lone read transfers only its pairs. Concurrent reads of one round share the whole round instead. */
+  async #getSharedRound(round: RoundSelector, pairs: string[] | undefined, signal: AbortSignal | undefined): Promise<Snapshot> {
+    const isCached = round !== "latest" && this.#cachedRounds.has(round);
+    if (pairs !== undefined && !isCached && !this.#partialRequests.has(round) && !this.#requests.has(String(round))) {
+      this.#partialRequests.add(round);
+      return this.#requestRound(round, pairs, signal).finally(() => this.#partialRequests.delete(round));
+    }
+    signal?.throwIfAborted();
+    this.verifier.trust.checkUsable();
+    const snapshot =
+      (isCached ? this.#cachedRounds.get(round) : undefined) ?? (await this.#requestRound(round, undefined, signal));
+    // Only an answer for the pair says whether it is delisted or unknown.
+    return (pairs ?? []).every((pair) => snapshot.isListed(pair)) ? snapshot : this.#requestRound(round, pairs, signal);
+  }
+
+  #requestRound(round: RoundSelector, pairs: string[] | undefined, callerSignal: AbortSignal | undefined): Promise<Snapshot> {
+    const { verifier } = this;
+    return this.#requests.join(pairs ? `${round} ${pairs.join()}` : String(round), callerSignal, async (signal) => {
+      const known = pairs ? undefined : this.#cachedRounds.get(verifier.newestRound);
+      const result = await (round === "latest"
+        ? this.runRead("latest", signal, (source) => readLatestRound(verifier, source, pairs, known))
+        : this.runRead("history", signal, (source) => readRound(verifier, source, round, pairs)));
+      if (result instanceof SkippedError) throw result;
+      if (pairs === undefined) setBounded(this.#cachedRounds, result.round, result, MAX_CACHED_ROUND_COUNT);
+      return result;
+    });
+  }
+
+  /** Reads the latest round if it can, so that a client which reads only history does not keep an old checkpoint. */
+  async #refreshCheckpoint(signal: AbortSignal | undefined): Promise<void> {
+    const { trust, genesis, probePairs } = this.verifier;
+    if (trust.ageMs <= genesis.maxAgeMs || performance.now() < this.#nextRefreshTimeMs) return;
+    this.#nextRefreshTimeMs = performance.now() + CHECKPOINT_REFRESH_INTERVAL_MS;
+    await this.#requestRound("latest", probePairs, signal).catch((error: unknown) => {
+      if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
+    });
+  }
+}

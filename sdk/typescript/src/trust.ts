@@ -1,0 +1,145 @@
+import * as v from "valibot";
+import { setBounded } from "./bounded-map.js";
+import { CheckpointExpiredError, ForkError, UnverifiableError } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import { findContradiction, hashHeader, isHandover, provesRetirement } from "./header.js";
+import {
+  type CertifiedHeader,
+  certifiedHeaderSchema,
+  type Checkpoint,
+  type Header,
+  headerSchema,
+  type TrustedHeader,
+} from "./schema.js";
+
+const MAX_RECENT_HEADER_COUNT = 1024;
+
+export interface TrustOptions {
+  maxCheckpointAgeMs: number;
+  trustExpiredCheckpoint: boolean;
+  now: () => number;
+}
+
+function validateCheckpoint({ header, terms }: Checkpoint, genesis: Genesis): void {
+  if (header.network_id !== genesis.networkId) {
+    throw new UnverifiableError(`checkpoint has network_id ${header.network_id}, expected ${genesis.networkId}`);
+  }
+  const isConsistent =
+    terms[0]?.first_round === 1 &&
+    terms[0].committee_hash === genesis.committee.hash &&
+    terms.at(-1)?.committee_hash === header.next_committee_hash &&
+    terms.every((term, index) => term.first_round > (terms[index - 1]?.first_round ?? 0) && term.first_round <= header.round + 1);
+  if (!isConsistent)
+    throw new UnverifiableError(`checkpoint terms do not lead from the genesis committee to round ${header.round}`);
+}
+
+/**
+ * What the client has verified: the newest header, the term of each committee up to it, and recent headers.
+ * Invariant: the last term's committee is `next_committee_hash` of the newest header.
+ */
+export class TrustState {
+  #newestHeader: TrustedHeader;
+  readonly #terms: Checkpoint["terms"];
+  /** The headers whose certificates were verified last, by hash, the oldest entry first. */
+  readonly #recentHeaders = new Map<string, CertifiedHeader>();
+  #fork: ForkError | undefined;
+
+  constructor(
+    readonly genesis: Genesis,
+    checkpoint: Checkpoint | undefined,
+    readonly options: TrustOptions,
+  ) {
+    if (checkpoint !== undefined) validateCheckpoint(checkpoint, genesis);
+    const header = checkpoint?.header ?? genesis.header;
+    this.#newestHeader = { ...header, hash: hashHeader(header), certificate: checkpoint?.certificate };
+    this.#terms = checkpoint?.terms ?? [{ first_round: 1, committee_hash: genesis.committee.hash }];
+  }
+
+  get newestHeader(): TrustedHeader {
+    return this.#newestHeader;
+  }
+
+  get terms(): Readonly<Checkpoint["terms"]> {
+    return this.#terms;
+  }
+
+  /** The age of the newest header, or of the genesis file before the first. */
+  get ageMs(): number {
+    const { genesis, newestHeader } = this;
+    return this.options.now() - (newestHeader.round > 0 ? genesis.getQuoteTimeMs(newestHeader) : genesis.getSampleTimeMs(0));
+  }
+
+  getCheckpoint(): Checkpoint {
+    const header = this.#newestHeader;
+    return { format_version: 2, header: v.parse(headerSchema, header), certificate: header.certificate, terms: this.#terms };
+  }
+
+  checkNotForked(): void {
+    if (this.#fork !== undefined) throw this.#fork;
+  }
+
+  /** Throws after a fork, and if the root of trust is so old that its keys may have retired and leaked. */
+  checkUsable(): void {
+    this.checkNotForked();
+    const { maxCheckpointAgeMs, trustExpiredCheckpoint } = this.options;
+    if (this.ageMs <= maxCheckpointAgeMs || trustExpiredCheckpoint) return;
+    const root = this.#newestHeader.round > 0 ? `the checkpoint of round ${this.#newestHeader.round}` : "the genesis file";
+    throw new CheckpointExpiredError(
+      `${root} is ${this.ageMs} ms old, above maxCheckpointAgeMs ${maxCheckpointAgeMs}: pass as checkpoint the text of ` +
+        "exportCheckpoint() or the checkpoint file of a client that you trust, or set trustExpiredCheckpoint and use only your own nodes",
+    );
+  }
+
+  findCommitteeHash(round: number): string | undefined {
+    return this.#terms.findLast((term) => term.first_round <= round)?.committee_hash;
+  }
+
+  /** Restricts each committee to its term, so that retired keys cannot certify a later round. */
+  checkTerm(header: Header): void {
+    if (header.committee_hash !== this.findCommitteeHash(header.round) || provesRetirement(this.#newestHeader, header)) {
+      throw new UnverifiableError(`round ${header.round} is outside the term of committee ${header.committee_hash}`);
+    }
+  }
+
+  hasVerified(hash: string): boolean {
+    return this.#recentHeaders.has(hash);
+  }
+
+  /** Returns a verified header that no chain can hold together with `header`, and why. */
+  findConflict(header: TrustedHeader): { trusted: TrustedHeader; reason: string } | undefined {
+    for (const trusted of [...this.#recentHeaders.values(), this.#newestHeader]) {
+      const reason = trusted.round > 0 ? findContradiction(trusted, header) : undefined;
+      if (reason !== undefined) return { trusted, reason };
+    }
+    return undefined;
+  }
+
+  /** Takes a header whose hash and certificate are valid under the committee of its term. */
+  addHeader(verifiedHeader: CertifiedHeader): void {
+    const header = v.parse(certifiedHeaderSchema, verifiedHeader); // Drops the results.
+    const conflict = this.findConflict(header);
+    if (conflict !== undefined) {
+      const fork = new ForkError(conflict.trusted, header, conflict.reason);
+      // Otherwise anybody with the leaked keys of an old committee could stop every client.
+      if (this.#hasExpiredKeys(header) || this.#hasExpiredKeys(conflict.trusted))
+        throw new UnverifiableError(fork.message, { cause: fork });
+      throw (this.#fork ??= fork);
+    }
+    const isNewer = header.round > this.#newestHeader.round;
+    if (!isNewer && header.next_committee_hash !== this.findCommitteeHash(header.round + 1)) {
+      throw new UnverifiableError(
+        `next_committee_hash ${header.next_committee_hash} of round ${header.round} contradicts the verified handovers`,
+      );
+    }
+    if (isNewer && isHandover(header))
+      this.#terms.push({ first_round: header.round + 1, committee_hash: header.next_committee_hash });
+    if (header.round >= this.#newestHeader.round) this.#newestHeader = header;
+    setBounded(this.#recentHeaders, header.hash, header, MAX_RECENT_HEADER_COUNT);
+  }
+
+  #hasExpiredKeys({ round }: Header): boolean {
+    const nextTerm = this.#terms.find((term) => term.first_round > round);
+    const { now, maxCheckpointAgeMs } = this.options;
+    return nextTerm !== undefined && now() - this.genesis.getSampleTimeMs(nextTerm.first_round) > maxCheckpointAgeMs;
+  }
+}

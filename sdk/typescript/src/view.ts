@@ -1,0 +1,114 @@
+import { sleep } from "./cancellation.js";
+import { StaleError, UnavailableError } from "./errors.js";
+import type { EndpointPool, Failure } from "./failover.js";
+import type { Rate } from "./rate.js";
+import type { Price, Snapshot } from "./snapshot.js";
+import { Subscription } from "./subscription.js";
+import type { Verifier } from "./verifier.js";
+
+const MAX_HALT_REPORT_INTERVAL_MS = 5000;
+
+/** Keeps the newest verified round in memory, through one subscription. Its reads are synchronous and send no request. */
+export class LocalView {
+  readonly #verifier: Verifier;
+  readonly #requestTimeoutMs: number;
+  readonly #controller = new AbortController();
+  #snapshot: Snapshot | undefined;
+  #lastFailure: Failure | undefined;
+  /** Why the view has ended. */
+  #error: Error | undefined;
+  #nextUpdate: Promise<void> | undefined;
+  #resolveNextUpdate: (() => void) | undefined;
+
+  constructor(verifier: Verifier, pool: EndpointPool, pairs: string[] | undefined, requestTimeoutMs: number) {
+    this.#verifier = verifier;
+    this.#requestTimeoutMs = requestTimeoutMs;
+    const onFailure = (failure: Failure) => {
+      this.#lastFailure = failure;
+      // A view that is opened during a halt reports the halt, not a lack of endpoints.
+      if (failure.error instanceof StaleError) this.#storeSnapshot(failure.error.snapshot);
+    };
+    void this.#followRounds(new Subscription(verifier, pool, { pairs, skipsBacklog: true, onFailure }));
+  }
+
+  /** Returns the newest round. Throws StaleError, ForkError, or UnavailableError before the first round and after `close`. */
+  getSnapshot(): Snapshot {
+    const snapshot = this.#getHeldSnapshot();
+    snapshot.checkAge();
+    return snapshot;
+  }
+
+  /** Throws as `getSnapshot` and `Snapshot.getPrice` do. */
+  getPrice(pair: string): Price {
+    return this.#getHeldSnapshot().getPrice(pair);
+  }
+
+  /** Throws as `getSnapshot` and `Snapshot.getRate` do. */
+  getRate(pair: string): Rate {
+    return this.#getHeldSnapshot().getRate(pair);
+  }
+
+  /**
+   * Returns the newest round once it is fresh and later than round `after`. It never blocks through a halt: it throws
+   * StaleError when the held round becomes stale, and from then on after one period, or at most 5 s.
+   */
+  async waitForRound(after = 0, { signal }: { signal?: AbortSignal } = {}): Promise<Snapshot> {
+    const { periodMs, maxAgeMs } = this.#verifier.genesis;
+    const startTimeMs = performance.now();
+    let wasFresh = false;
+    for (;;) {
+      signal?.throwIfAborted();
+      this.#checkOpen();
+      const snapshot = this.#snapshot;
+      const reportIntervalMs = snapshot ? Math.min(periodMs, MAX_HALT_REPORT_INTERVAL_MS) : this.#requestTimeoutMs;
+      let waitMs = wasFresh ? 0 : startTimeMs + reportIntervalMs - performance.now();
+      if (snapshot?.isStale === false) {
+        if (snapshot.round > after) return snapshot;
+        waitMs = maxAgeMs - snapshot.ageMs + 1;
+        wasFresh = true;
+      } else if (waitMs <= 0) this.getSnapshot();
+      this.#nextUpdate ??= new Promise((resolve) => (this.#resolveNextUpdate = resolve));
+      await sleep(Math.max(waitMs, 0), signal, this.#nextUpdate);
+    }
+  }
+
+  /** Ends the subscription, which otherwise keeps a Node.js process running. */
+  close(): void {
+    this.#error = new UnavailableError("the view is closed");
+    this.#controller.abort();
+    this.#notifyWaiters();
+  }
+
+  #checkOpen(): void {
+    if (this.#error !== undefined) throw this.#error;
+    this.#verifier.trust.checkNotForked();
+  }
+
+  #getHeldSnapshot(): Snapshot {
+    this.#checkOpen();
+    if (this.#snapshot !== undefined) return this.#snapshot;
+    const failure = this.#lastFailure;
+    const detail = failure === undefined ? "" : `: ${failure.endpoint.url}: ${failure.error.message}`;
+    throw new UnavailableError(`the view has no round yet${detail}`, { cause: failure?.error });
+  }
+
+  #storeSnapshot(snapshot: Snapshot): void {
+    if (snapshot.round <= (this.#snapshot?.round ?? 0)) return;
+    this.#snapshot = snapshot;
+    this.#notifyWaiters();
+  }
+
+  #notifyWaiters(): void {
+    this.#resolveNextUpdate?.();
+    this.#nextUpdate = undefined;
+  }
+
+  async #followRounds(subscription: Subscription): Promise<void> {
+    try {
+      for await (const snapshot of subscription.readSnapshots(this.#controller.signal)) this.#storeSnapshot(snapshot);
+    } catch (error) {
+      this.#error ??= error as Error;
+      this.#notifyWaiters();
+    }
+  }
+}

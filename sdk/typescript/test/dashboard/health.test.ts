@@ -1,0 +1,153 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { launchBrowser, waitForText } from "../support/browser.js";
+import { sendError } from "../support/mock-node.js";
+import { MockNetwork } from "./mock-network.js";
+
+const browser = await launchBrowser();
+
+const setHidden = (page: Page, isHidden: boolean) =>
+  page.evaluate(`{
+    Object.defineProperty(document, "hidden", { value: ${String(isHidden)}, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  }`);
+
+test("broken sources give a warning, and unpriced pairs a red banner", async (context) => {
+  const network = new MockNetwork();
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#health.good", "Live");
+  await waitForText(page, "#margin.good", "+30.0%");
+
+  network.getReport = (round, _, memberIndex) => (memberIndex < 3 ? undefined : String(round));
+  network.latestRound++;
+  await waitForText(page, "#banner .warning", "No weight is spare");
+  await waitForText(page, "#health.warning", "At risk");
+  await waitForText(page, "#margin.warning", "0.0%");
+
+  network.uncountedIndexes = [3];
+  network.latestRound++;
+  await waitForText(page, "#banner .bad", "No price for 4 of 4 pairs");
+  await waitForText(page, "#margin.bad", "None");
+
+  // The alerts are about the present, also while a healthy past round is held.
+  network.uncountedIndexes = [];
+  await page.click("#previous-round");
+  await waitForText(page, "#priced", "4 / 4");
+  await waitForText(page, "#health.bad", "Unpriced pairs");
+});
+
+test("one unpriced pair of many is named", async (context) => {
+  const network = new MockNetwork();
+  network.pairs = Array.from({ length: 40 }, (_, index) => `T${index}-USD`);
+  network.getReport = (_, pair) => (pair === "T7-USD" ? undefined : "1");
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#banner .warning", /No price for 1 of 40 pairs.*T7-USD/);
+  await waitForText(page, "#health", "Unpriced pairs");
+});
+
+test("a validator's page has its name, and says why it is not counted", async (context) => {
+  const network = new MockNetwork();
+  network.status = { role: "validator", state: "active", member_name: "validator-2" };
+  network.uncountedIndexes = [2];
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#node-name", "validator-2");
+  await waitForText(page, "#banner .bad", "validator-2 is not counted. Round 1,325 lacks its commit");
+  await waitForText(page, "#health.bad", "Not counted");
+
+  network.uncountedIndexes = [];
+  network.getReport = (_, __, memberIndex) => (memberIndex === 2 ? undefined : "1");
+  network.latestRound++;
+  await waitForText(page, "#banner .bad", "abstained on every pair");
+  await page.click("#previous-round");
+  await waitForText(page, "#reveal-detail", "Round 1,325");
+  await waitForText(page, "#banner .bad", "abstained on every pair");
+
+  network.status = { role: "validator", state: "observer", member_name: "standby", wait_reason: "votes were lost" };
+  await waitForText(page, "#banner", /votes were lost.*not a member/);
+});
+
+test("a halt shows the overdue round, the missing members and the needed weight, and a fork its round", async (context) => {
+  const network = new MockNetwork();
+  network.status = { time_ms: network.getTimeMs(1326) + 6000 };
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#banner .warning", "Round 1,326 is overdue by 6 s");
+  Object.assign(network.status, { connected_weight: 6, needed_weight: 1, missing_members: network.names.slice(6) });
+  await waitForText(
+    page,
+    "#banner .bad",
+    /6 of 10 is connected, and 1 more is needed.*validator-6, validator-7, validator-8, validator-9/,
+  );
+  await waitForText(page, "#member-rows tr:first-child", /validator-6.*Not connected/);
+  network.status = { fork_round: 1300 };
+  await waitForText(page, "body.outdated #banner .bad", "forked at round 1,300");
+});
+
+test("a hidden tab sends nothing, and returns to current prices without a false alert", async (context) => {
+  const network = new MockNetwork();
+  const page = await network.openPage(context, browser, "#?change=0");
+  await waitForText(page, "#change-detail", "round 1,324");
+  await waitForText(page, "#member-rows", "bps");
+  await page.locator("#chart .median").waitFor({ state: "attached" });
+  await setHidden(page, true);
+  assert.match(await page.title(), /^Paused/);
+  await setTimeout(500);
+  const { requestCount } = network;
+  network.latestRound += 50;
+  await setTimeout(3500);
+  assert.equal(network.requestCount, requestCount);
+
+  await page.evaluate(`{
+    window.alerts = [];
+    const banner = document.getElementById("banner");
+    new MutationObserver(() => alerts.push(banner.textContent)).observe(banner, { childList: true });
+  }`);
+  await setHidden(page, false);
+  await waitForText(page, "#pair-price", "1,375");
+  await waitForText(page, "#price-rows tr", /BTC-USD.*\+0\.073%/);
+  await waitForText(page, "#reveal-detail", "Round 1,375");
+  await waitForText(page, "#health", "Live");
+  assert.deepEqual(await page.evaluate("alerts"), []);
+});
+
+const panels: [string, string, (query: URLSearchParams) => boolean][] = [
+  ["reveal", "Reveals", (query) => query.has("transcripts")],
+  ["history", "History", (query) => query.has("pairs")],
+  ["change", "Changes", (query) => query.has("from") && !query.has("transcripts") && !query.has("pairs")],
+];
+
+for (const [id, subject, matchesQuery] of panels) {
+  test(`a failing or hung request affects only its panel: ${subject}`, async (context) => {
+    const network = new MockNetwork();
+    const page = await network.openPage(context, browser);
+    await waitForText(page, "#member-rows", "bps");
+    network.intercept = ({ searchParams }, response) => matchesQuery(searchParams) && sendError(response, 503, "overloaded");
+    network.latestRound += 2;
+    await waitForText(page, `#${id}-note`, `${subject} did not load: mock error`);
+    network.intercept = () => false;
+    await page.locator(`#${id}-note`).waitFor({ state: "hidden" });
+
+    network.intercept = ({ searchParams }) => matchesQuery(searchParams);
+    network.latestRound += 2;
+    await waitForText(page, `#${id}-note`, "no answer for");
+    network.latestRound++;
+    await waitForText(page, "#pair-price", "1,330");
+    await waitForText(page, "#reveal-detail", "Round 1,330");
+    await waitForText(page, "#health", "Live");
+    assert.equal(await page.locator(".note:visible").count(), 1);
+  });
+}
+
+test("a failing round or status request marks the prices as outdated", async (context) => {
+  const network = new MockNetwork();
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#health", "Live");
+  network.intercept = ({ pathname }) => pathname.startsWith("/v1/rounds/");
+  network.latestRound++;
+  await waitForText(page, "body.outdated #banner .bad", /latest round did not load.*1,325/);
+  network.intercept = (_, response) => Boolean(response.writeHead(502).end("<html>"));
+  await waitForText(page, "body.outdated #banner .bad", "unreachable: HTTP status 502");
+  network.intercept = () => false;
+  await waitForText(page, "body:not(.outdated) #health", "Live");
+});

@@ -1,0 +1,170 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { GapError, StaleError } from "../src/index.js";
+import type { Round } from "../src/schema.js";
+import * as chain from "./support/chain.js";
+import { createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import { getItem } from "./support/vectors.js";
+
+const { firstCommittee, secondCommittee, thirdCommittee, genesis, signRound, validChain } = chain;
+const { round1, round2, round3, round6, round7, round8 } = chain;
+const getTimeMs = (round: number) => genesis.getSampleTimeMs(round);
+
+/** Answers each range request with `rounds`, whatever it asks for. */
+const replaceRanges = (rounds: Round[]): MockOptions => ({
+  intercept: ({ pathname }, response) => pathname === "/v1/rounds" && Boolean(response.end(JSON.stringify({ rounds }))),
+});
+
+test("a range crosses handovers and skipped rounds", async (context) => {
+  const { client } = createClient([await startMockNode(context, validChain)]);
+  const listRounds = async (from: number, limit: number) => (await client.getRounds(from, limit)).map(({ round }) => round);
+  assert.deepEqual(await listRounds(1, 1000), [1, 2, 3, 6, 7, 8]);
+  assert.deepEqual(await listRounds(4, 2), [6, 7]);
+  const snapshots = await client.getRounds(2, 3, { pairs: ["btc/usd"] });
+  assert.deepEqual(
+    snapshots.map((snapshot) => snapshot.findHistoricalPrice("BTC-USD")?.value),
+    [undefined, "3", "6"],
+  );
+  await assert.rejects(client.getRounds(9, 1), { code: "not_published" });
+  await assert.rejects(client.getRounds(1, 1001), /limit is 1001/);
+});
+
+const otherRound7 = signRound(round6, 7, thirdCommittee, { price: "666" });
+const forgedRanges: [string, Round[], RegExp][] = [
+  ["late start", [round7, round8], /not the first/],
+  ["gap", [round6, round8], /does not extend/],
+  ["changed price in a linked round", [round6, chain.forgePrices(round7), round8], /results_root/],
+  ["linked round under the hash of another", [round6, { ...otherRound7, hash: round7.hash }, round8], /has hash/],
+  ["uncertified last round", [round6, { ...otherRound7, certificate: round8.certificate }], /invalid signature/],
+  ["more rounds than the limit", [round6, round7, round8, round8], /at most 3/],
+];
+
+for (const [name, rounds, message] of forgedRanges) {
+  test(`forged range is rejected: ${name}`, async (context) => {
+    const { client } = createClient([await startMockNode(context, validChain, replaceRanges(rounds))]);
+    await assert.rejects(client.getRounds(6, 3), { code: "unverifiable", message });
+  });
+}
+
+test("the price at a time is that of the newest round, once a later one proves it", async (context) => {
+  const { client } = createClient([await startMockNode(context, validChain)]);
+  const getValue = async (time: Date | number) => (await client.getPriceAtTime("BTC-USD", time)).value;
+  assert.equal(await getValue(getTimeMs(7) - 1), "6");
+  assert.equal(await getValue(new Date(getTimeMs(7))), "7");
+  assert.equal(await getValue(getTimeMs(8)), "8");
+  assert.equal(await getValue(getTimeMs(3) + 250), "3");
+  await assert.rejects(getValue(getTimeMs(3) + 251), { code: "stale", ageMs: 251 });
+  await assert.rejects(getValue(getTimeMs(8) + 1), { code: "not_published" });
+  await assert.rejects(getValue(getTimeMs(1) - 1), { code: "before_first_round" });
+  await assert.rejects(getValue(getTimeMs(2)), { code: "unknown_pair", round: 2 });
+  await assert.rejects(getValue(new Date("never")), /time is NaN/);
+});
+
+test("an endpoint cannot choose the round at a time", async (context) => {
+  for (const [rounds, code] of [
+    [[round7, round8], "unverifiable"],
+    [[round3, round6], "unverifiable"],
+    [[round3, round7], "unverifiable"],
+    [[round3], "not_published"],
+  ] as const) {
+    const { client } = createClient([await startMockNode(context, validChain, replaceRanges([...rounds]))]);
+    await assert.rejects(client.getRoundAtTime(getTimeMs(6) + 50), { code });
+  }
+});
+
+test("an average weighs by time, and never fills a gap", async (context) => {
+  const { client } = createClient([await startMockNode(context, validChain)]);
+  const [fromMs, toMs] = [getTimeMs(6) + 50, getTimeMs(8)];
+  const expected = {
+    pair: "BTC-USD",
+    fromMs,
+    toMs,
+    value: "6.66666666666666667",
+    coveredMs: 150,
+    gaps: [],
+    roundCount: 2,
+    firstRound: 6,
+    lastRound: 7,
+  };
+  assert.deepEqual(await client.getAverage("BTC-USD", fromMs, toMs), expected);
+  assert.deepEqual(await client.getRecentAverage("btc/usd", 150), expected);
+  const error = await client.getAverage("BTC-USD", getTimeMs(0), getTimeMs(7)).catch((cause: unknown) => cause);
+  assert.ok(error instanceof GapError);
+  assert.equal(error.average.value, "4.5");
+  assert.deepEqual(error.average.gaps, [
+    { fromMs: getTimeMs(0), toMs: getTimeMs(1), reason: "before_first_round" },
+    { fromMs: getTimeMs(1), toMs: getTimeMs(3), reason: "not_listed" },
+    { fromMs: getTimeMs(4), toMs: getTimeMs(6), reason: "skipped" },
+  ]);
+  await assert.rejects(client.getAverage("NIL-USD", fromMs, toMs), { code: "incomplete" });
+  await assert.rejects(client.getAverage("BTC-USD", fromMs, toMs + 1), { code: "not_published" });
+  await assert.rejects(client.getAverage("BTC-USD", toMs, toMs), RangeError);
+});
+
+test("a rate comes from the newest round, and names an unpriced leg", async (context) => {
+  const { client } = createClient([await startMockNode(context, validChain)]);
+  const { value, round, legs } = await client.getRate("usd/btc");
+  assert.deepEqual([value, round, legs.map(({ pair, isInverse }) => [pair, isInverse])], ["0.125", 8, [["BTC-USD", true]]]);
+  await assert.rejects(client.getRate("BTC-NIL"), { code: "no_price", pair: "NIL-USD" });
+  await assert.rejects(client.getRate("BTC-JPY"), { code: "unknown_pair" });
+});
+
+const unpricedChain = [...validChain, signRound(round8, 9, thirdCommittee, { price: null })];
+
+test("the last price is that of an unpriced or delisted pair's newest priced round", async (context) => {
+  const { client } = createClient([await startMockNode(context, unpricedChain)]);
+  assert.equal((await client.getLastPrice("BTC-USD")).round, 8);
+  await assert.rejects(
+    client.getLastPrice("OLD-USD"),
+    (error) => error instanceof StaleError && error.snapshot.getHistoricalPrice("OLD-USD").value === "2",
+  );
+  await assert.rejects(client.getLastPrice("NIL-USD"), { code: "no_price", round: 9 });
+  await assert.rejects(client.getLastPrice("ZZZ-USD"), { code: "unknown_pair" });
+  assert.equal((await createClient([await startMockNode(context, validChain)]).client.getLastPrice("BTC-USD")).round, 8);
+});
+
+test("an endpoint cannot make the last price regress", async (context) => {
+  let claimedRound: number | undefined = 7;
+  const honestEndpoint = await startMockNode(context, unpricedChain);
+  const endpoint = await startMockNode(context, unpricedChain, {
+    intercept: ({ searchParams }, response) => {
+      if (!searchParams.has("last_priced")) return false;
+      if (claimedRound === undefined) return sendError(response, 404, "never_priced");
+      void fetch(`${honestEndpoint}/v1/prices/BTC-USD?round=${claimedRound}`).then(async (answer) =>
+        response.end(await answer.text()),
+      );
+      return true;
+    },
+  });
+  const { client } = createClient([endpoint]);
+  assert.equal((await client.getLastPrice("BTC-USD")).round, 8);
+  claimedRound = 3;
+  await assert.rejects(client.getLastPrice("BTC-USD"), { code: "unverifiable", message: /older than priced round 8/ });
+  claimedRound = 9;
+  await assert.rejects(client.getLastPrice("BTC-USD"), { code: "unverifiable", message: /has no price/ });
+  claimedRound = undefined;
+  await assert.rejects(client.getLastPrice("BTC-USD"), { code: "unavailable" });
+});
+
+test("the list of pairs follows from the committees", async (context) => {
+  const listPairs = async (rounds: Round[], listings: object[] = []) => {
+    const now = () => getItem(rounds, -1).timestamp_ms;
+    return createClient([await startMockNode(context, rounds, { listings })], { now }).client.getPairs();
+  };
+  const expectPending = (effectiveRound: number) => [
+    { pair: "NIL-USD", status: "listed" },
+    { pair: "OLD-USD", status: "pending_delisting", effectiveRound },
+    { pair: "BTC-USD", status: "pending_listing", effectiveRound },
+  ];
+  const header = { pending_committee_hash: secondCommittee.hash, activation_round: 5 };
+  assert.deepEqual(await listPairs([round1, signRound(round1, 2, firstCommittee, { header })]), expectPending(5));
+  assert.deepEqual(await listPairs([round1, round2]), expectPending(3));
+  const delisting = { pair: "OLD-USD", status: "delisted", last_listed_round: 2 };
+  assert.deepEqual((await listPairs(validChain, [delisting])).at(-1), {
+    pair: "OLD-USD",
+    status: "delisted",
+    lastListedRound: 2,
+  });
+  for (const forgery of [{ pair: "BTC-USD" }, { pair: "ZZZ-USD" }, { last_listed_round: 1 }, { last_listed_round: 3 }])
+    await assert.rejects(listPairs(validChain, [{ ...delisting, ...forgery }]), { code: "unverifiable" });
+});
