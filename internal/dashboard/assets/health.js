@@ -79,12 +79,12 @@ function checkConnectivity({ connected_weight, total_weight, needed_weight, miss
   };
 }
 
-/** @param {string} name @param {Snapshot} snapshot @param {Snapshot | undefined} revealSnapshot @returns {Alert | undefined} */
+/** @param {string | undefined} name Undefined outside the committee. @param {Snapshot} snapshot @param {Snapshot | undefined} revealSnapshot @returns {Alert | undefined} */
 function checkOwnReport(name, snapshot, revealSnapshot) {
   /** @param {Snapshot} source */
   const findIndex = (source) => source.committee.members.findIndex((member) => member.name === name);
   const index = findIndex(snapshot);
-  const alert = { label: "Not counted", title: `${name} is not counted.` };
+  const alert = { label: "Not counted", title: `${name ?? "This validator"} is not counted.` };
   if (index < 0) return { ...alert, severity: "warning", detail: "It is not a member of the committee." };
   if (!hasMember(snapshot.counted, index)) {
     const missingPart = hasMember(snapshot.sealed, index) ? "reveal" : "commit";
@@ -125,7 +125,7 @@ export function listAlerts(status, snapshot, revealSnapshot) {
     checkProgress(status),
     checkNodeState(status),
     snapshot && checkPairs(snapshot),
-    snapshot && status.member_name ? checkOwnReport(status.member_name, snapshot, revealSnapshot) : undefined,
+    snapshot && status.role === "validator" ? checkOwnReport(status.member_name, snapshot, revealSnapshot) : undefined,
   ]
     .filter((alert) => alert !== undefined)
     .sort((left, right) => Number(right.severity === "bad") - Number(left.severity === "bad"));

@@ -1,15 +1,26 @@
 // Usage: node examples/watch.js GENESIS_FILE URL...
-import { readFile } from "node:fs/promises";
-import { NoPriceError, OracleClient, StaleError } from "@pico-markets/oracle";
+import { existsSync } from "node:fs";
+import { readFile, rename, writeFile } from "node:fs/promises";
+import { NoPriceError, OracleClient, StaleError, UnavailableError } from "@pico-markets/oracle";
 
 const [genesisFile = "genesis.json", ...endpoints] = process.argv.slice(2);
-const oracle = new OracleClient({ genesis: await readFile(genesisFile, "utf8"), endpoints });
+const checkpointFile = `${genesisFile}.checkpoint`;
+const oracle = new OracleClient({
+  genesis: await readFile(genesisFile, "utf8"),
+  checkpoint: existsSync(checkpointFile) ? await readFile(checkpointFile, "utf8") : undefined,
+  endpoints,
+});
 
-for await (const snapshot of oracle.subscribe({ pairs: ["BTC-USD"] })) {
+const view = oracle.openView({ pairs: ["BTC-USD"] });
+for (let round = 0; ;) {
   try {
-    console.log(`round ${snapshot.round}: BTC-USD ${snapshot.getPrice("BTC-USD").value}`);
+    ({ round } = await view.waitForRound(round));
+    await writeFile(`${checkpointFile}.new`, oracle.exportCheckpoint(), { flush: true });
+    await rename(`${checkpointFile}.new`, checkpointFile);
+    console.log(`round ${round}: BTC-USD ${view.getPrice("BTC-USD").value}`);
   } catch (error) {
-    if (!(error instanceof NoPriceError || error instanceof StaleError)) throw error;
-    console.log(`round ${snapshot.round}: ${error.code}`);
+    // These can pass. A fork or an expired checkpoint needs an operator.
+    if (!(error instanceof NoPriceError || error instanceof StaleError || error instanceof UnavailableError)) throw error;
+    console.log(`round ${round}: ${error.code}`);
   }
 }

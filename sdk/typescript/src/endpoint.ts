@@ -101,10 +101,7 @@ export class Endpoint {
     const events: string[] = [];
     const parser = createParser({
       maxBufferSize: MAX_JSON_LENGTH,
-      onEvent: ({ event, data }) => {
-        if (event === "overloaded") throw new UnavailableError("the endpoint has reached its subscriber limit");
-        if (event === undefined) events.push(data);
-      },
+      onEvent: (event) => events.push(event.data),
       onError: (cause) => {
         throw new UnverifiableError(`invalid event stream: ${quoteText(cause.message)}`, { cause });
       },

@@ -53,12 +53,6 @@ const faultyStreams: [string, Round[], MockOptions, RegExp][] = [
     { sendEvents: (_, response) => response.write(`data: ${"x".repeat(5 * 1024 * 1024)}`) },
     /invalid event stream/,
   ],
-  [
-    "subscriber limit",
-    [],
-    { sendEvents: (_, response) => response.end("retry: 1\nevent: overloaded\ndata: {}\n\n") },
-    /subscriber limit/,
-  ],
   ["stale rounds slower than the period", validChain, { sendEvents: sendSlowly }, /too slow/],
 ];
 

@@ -64,7 +64,7 @@ test("a validator's page has its name, and says why it is not counted", async (c
   await waitForText(page, "#reveal-detail", "Round 1,325");
   await waitForText(page, "#banner .bad", "abstained on every pair");
 
-  network.status = { role: "validator", state: "observer", member_name: "standby", wait_reason: "votes were lost" };
+  network.status = { role: "validator", state: "observer", wait_reason: "votes were lost" };
   await waitForText(page, "#banner", /votes were lost.*not a member/);
 });
 

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
+import { formatPrice } from "../../../../internal/dashboard/assets/format.js";
 import type { Round } from "../../src/schema.js";
 import { launchBrowser, readRows, waitForText } from "../support/browser.js";
 import { startDevnet } from "../support/devnet.js";
@@ -28,13 +29,23 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     await waitForText(page, "#health", "Live");
     await page.click("#next-page");
     await waitForText(page, "#page-range", "101–200 of 400");
-    await page.fill("#search", " eth/usd");
+    await page.fill("#search", " eth usd");
     await page.getByRole("button", { name: "ETH-USD", exact: true }).click();
     await waitForText(page, "#pair-name", "ETH-USD");
     await page.locator("#chart .median").first().waitFor({ state: "attached" });
     await page.fill("#search", "<b>");
     await waitForText(page, "#page-range", "No pair matches");
     await page.fill("#search", "");
+  });
+
+  await context.test("a link to a time holds that round, with its reveals", async () => {
+    const { rounds } = (await (await fetch(`${gateway.api_url}/v1/rounds?from=1&limit=1`)).json()) as { rounds: [Round] };
+    const [{ round, timestamp_ms }] = rounds;
+    const heldPage = await openPage(`${gateway.api_url}/#ETHUSD?time=${new Date(timestamp_ms + 1).toISOString()}`);
+    await waitForText(heldPage, "#navigation-note", new RegExp(`Holding round ${round}, the newest at .* UTC\\.`));
+    await waitForText(heldPage, "#member-rows", /bps|Abstained/);
+    await waitForText(heldPage, "#reveal-detail", `Round ${round} `);
+    await heldPage.close();
   });
 
   await context.test("a phone width needs no horizontal scrolling", async () => {
@@ -69,6 +80,10 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     await waitForText(page, "#pair-price", "No price");
     await waitForText(page, "#member-rows", "Abstained");
     assert.equal(await page.locator("#chart .median").count(), 0);
+    await waitForText(page, "#banner", /No price for 1 of 401 pairs.*UNSOURCED-USD/);
+    await devnet.approveChange("--remove-pair", "UNSOURCED-USD");
+    await waitForText(page, "#pair-price", "Not listed");
+    await waitForText(page, "#health", "Live");
     await page.uncheck("#unpriced-only");
     await page.getByRole("button", { name: "BTC-USD", exact: true }).click();
   });
@@ -76,9 +91,9 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
   await context.test("a stopped member lowers the participation and the margin", async () => {
     process.kill(devnet.getNode("validator-3").pid, "SIGKILL");
     await waitForText(page, "#participation", "3 / 4");
-    await waitForText(page, "#margin-detail", "Weight 3, quorum 3");
+    await waitForText(page, "#margin-detail", "weight 3, quorum 3");
     await waitForText(page, "#member-rows tr", /validator-3.*No commit/);
-    assert.equal(await page.isVisible("#banner"), false);
+    await waitForText(page, "#banner", "No weight is spare");
   });
 
   await context.test("without a quorum, the stale banner shows above the last round", async () => {
@@ -89,11 +104,11 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
 
       // The chain is halted, so the decoded frames can be compared with the JSON API.
       const round = (await (await fetch(`${gateway.api_url}/v1/rounds/latest`)).json()) as Round;
-      await waitForText(page, "#banner", `Showing round ${round.round} `);
+      await waitForText(page, "#banner", `The latest round is ${round.round},`);
       const priceRows = await readRows(page, "#price-rows tr");
       assert.deepEqual(
         priceRows.map((row) => row.slice(0, 2)),
-        round.prices.slice(0, 100).map(({ pair, price }) => [pair, price ?? "No price"]),
+        round.prices.slice(0, 100).map(({ pair, price }) => [pair, price ? formatPrice(price).replaceAll(",", "") : "No price"]),
       );
       await waitForText(page, "#reveal-detail", `Round ${round.round} `);
       const { reveals } = (await (await fetch(`${gateway.api_url}/v1/rounds/${round.round}/reveals`)).json()) as {
@@ -108,12 +123,14 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     } finally {
       process.kill(pid, "SIGCONT");
     }
-    await page.locator("#banner").waitFor({ state: "hidden" });
+    await waitForText(page, "#health", "At risk");
   });
 
-  await context.test("a validator reports its lost connections in the banner", async () => {
+  await context.test("in a halt, a validator and a gateway name the missing members", async () => {
     process.kill(devnet.getNode("validator-2").pid, "SIGKILL");
-    await waitForText(await openPage(devnet.getNode("validator-0").api_url), "#banner", "connected to weight 2 of 4");
+    const validatorPage = await openPage(devnet.getNode("validator-0").api_url);
+    await waitForText(validatorPage, "#node-name", "validator-0");
+    for (const view of [validatorPage, page]) await waitForText(view, "#banner", /1 more is needed.*validator-2, validator-3/);
   });
 
   await context.test("an unreachable node raises the banner", async () => {

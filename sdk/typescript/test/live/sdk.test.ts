@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
-import { OracleClient } from "../../src/index.js";
+import { type GapError, NotListedError, OracleClient, StaleError } from "../../src/index.js";
 import { launchBrowser } from "../support/browser.js";
 import { collectUntil } from "../support/collect.js";
 import { startDevnet } from "../support/devnet.js";
@@ -72,6 +72,49 @@ test("the SDK follows a live devnet", { timeout: 600_000 }, async (context) => {
   await context.test("every Merkle proof agrees with the full round", async () => {
     for (const pair of snapshot.pairs)
       assert.deepEqual(await client.getPriceAt(pair, snapshot.round), snapshot.getHistoricalPrice(pair));
+  });
+
+  await context.test("rates, averages, times and pairs equal those that the node computes", async () => {
+    const fetchJson = async (path: string) =>
+      (await (await fetch(`${validator.api_url}/v1/${path}`)).json()) as Record<string, unknown>;
+    const assets = [...new Set(snapshot.pairs.flatMap((pair) => pair.split("-")))];
+    for (const pair of assets.flatMap((base) => ["BTC", "JPY", "IDR"].map((quote) => `${base}-${quote}`))) {
+      const { rate, low, high, error } = await fetchJson(`rates/${pair}?round=${snapshot.round}`);
+      if (error !== undefined) {
+        assert.throws(() => snapshot.getHistoricalRate(pair), NotListedError, pair);
+        continue;
+      }
+      const actual = snapshot.getHistoricalRate(pair);
+      assert.deepEqual([actual.value, actual.low, actual.high], [rate, low, high], pair);
+    }
+
+    const [fromMs, toMs] = [firstSnapshot.timestampMs - 5000, snapshot.header.timestamp_ms - 123];
+    for (const pair of [...snapshot.pairs, "ETH-USD"]) {
+      const expected = await fetchJson(`averages/${pair}?from_ms=${fromMs}&to_ms=${toMs}`);
+      const { value, coveredMs, gaps } = await client
+        .getAverage(pair, fromMs, toMs)
+        .catch((error: unknown) => (error as GapError).average);
+      const expectedGaps = gaps.map((gap) => ({ from_ms: gap.fromMs, to_ms: gap.toMs, reason: gap.reason }));
+      assert.deepEqual([value, coveredMs, expectedGaps], [expected.average, expected.covered_ms, expected.gaps], pair);
+    }
+    assert.deepEqual(await client.getPriceAtTime("BTC-USD", snapshot.header.timestamp_ms), expectedPrice);
+    assert.equal((await client.getRoundAtTime(snapshot.header.timestamp_ms - 1)).round, snapshot.previousRound);
+
+    const delisting = getItem(await client.getPairs(), -1);
+    assert.ok(delisting.pair === "ETH-USD" && delisting.status === "delisted");
+    const isLastRound = (error: unknown) => error instanceof StaleError && error.snapshot.round <= delisting.lastListedRound;
+    await assert.rejects(client.getLastPrice("ETH-USD"), isLastRound);
+  });
+
+  await context.test("a view fails over from a stopped node", async (viewContext) => {
+    const stoppedNode = devnet.getNode("validator-2");
+    const view = new OracleClient({ genesis, endpoints: [stoppedNode.api_url, ...endpoints] }).openView();
+    viewContext.after(view.close.bind(view));
+    const { round } = await view.waitForRound();
+    process.kill(stoppedNode.pid, "SIGSTOP");
+    viewContext.after(() => process.kill(stoppedNode.pid, "SIGCONT"));
+    // On a loaded machine, the held round can become stale before the failover.
+    while ((await view.waitForRound(round + 2, { signal }).catch(() => undefined)) === undefined) signal.throwIfAborted();
   });
 
   await context.test("the Go SDK shares checkpoints and returns the same price", async () => {

@@ -53,7 +53,7 @@ export async function startDevnet(context: TestContext, flags: string): Promise<
   const getNode = (name: string) =>
     manifest.nodes.find((node) => node.name === name) ?? assert.fail(`manifest has no node ${name}`);
   const approveChange = async (...changes: string[]) => {
-    const proposalFile = join(directory, "proposal.json");
+    const proposalFile = join(directory, `proposal-${Date.now()}.json`);
     await runCommand("committee", "propose", "--home", getNode("validator-0").home_directory, "--out", proposalFile, ...changes);
     for (const id of [0, 1, 2])
       await runCommand("committee", "approve", proposalFile, "--home", getNode(`validator-${id}`).home_directory);
