@@ -28,7 +28,7 @@ async function measureView(): Promise<string> {
   await view.waitForRound();
   let [readCount, elapsedMs] = [0, 0];
   while (elapsedMs < DURATION_MS) {
-    const { round } = view.getSnapshot();
+    const { round } = view.getLatestRound();
     const startMs = performance.now();
     const values = pairs.map((pair) => view.getPrice(pair).value);
     elapsedMs += performance.now() - startMs;
@@ -74,7 +74,8 @@ async function readAverage(): Promise<string> {
 
 const readRange = async () =>
   `${(await client.getRounds(Math.max(1, latest.round - 999), 1000, { pairs: [pair] })).length} rounds`;
-const readAtTime = async () => `round ${(await client.getPriceAtTime(pair, latest.timestampMs - 60_000 * Math.random())).round}`;
+const readAtTime = async () =>
+  `round ${(await client.getPriceAtTime(pair, latest.timestampMs - Math.floor(60_000 * Math.random()))).round}`;
 const benchmarks = {
   "local view": measureView,
   [`${READS_PER_SECOND} getPrice calls/s`]: measureRemoteReads,

@@ -149,7 +149,8 @@ export class OracleClient {
   async getLastPrice(pairText: string, { signal }: ReadOptions = {}): Promise<Price> {
     const pair = parsePair(pairText);
     let snapshot = await this.#reader.getRound("latest", [pair], signal).catch((error: unknown) => {
-      if (error instanceof StaleError) return error.snapshot;
+      // On a slow clock, an older price could pass as fresh.
+      if (error instanceof StaleError && error.code === "stale") return error.snapshot;
       throw error;
     });
     if (snapshot.findHistoricalPrice(pair) === undefined) {

@@ -60,6 +60,11 @@ export class Genesis {
     return this.#document.genesis_time_ms + round * this.periodMs;
   }
 
+  /** Returns the last round whose sample time is at most `timeMs`. */
+  getRoundAt(timeMs: number): number {
+    return Math.floor((timeMs - this.#document.genesis_time_ms) / this.periodMs);
+  }
+
   /** Returns the time from which a round's age counts. Faulty members can move `timestamp_ms` past the samples behind the prices. */
   getQuoteTimeMs(header: Header): number {
     return Math.min(header.timestamp_ms, this.getSampleTimeMs(header.round));

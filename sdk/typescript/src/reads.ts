@@ -94,29 +94,33 @@ export async function readRound(
 
 /**
  * Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if the endpoint knows none.
- * A fresh result is proven by the rounds after it. A stale one is thrown in a StaleError, and is only known to be no
- * older than any priced round verified before.
+ * It verifies every round that may still be fresh. For an older one it takes the endpoint's word, and throws StaleError.
  */
 export async function readLastPricedRound(verifier: Verifier, source: Source, pair: string, latest: Snapshot): Promise<Snapshot> {
+  const { genesis, options } = verifier.trust;
   const minPricedRound = verifier.getNewestPricedRound(pair);
-  let round: Round;
+  const isPriced = (candidate: Snapshot) => candidate.findHistoricalPrice(pair) !== undefined;
+  const from = Math.max(1, genesis.getRoundAt(options.now() - genesis.maxAgeMs));
+  let snapshot: Snapshot | undefined;
+  if (from <= latest.previousRound) {
+    const recentRounds = await readRounds(verifier, source, from, latest.previousRound - from + 1, [pair]);
+    if ((recentRounds.at(-1)?.round ?? 0) < latest.previousRound)
+      throw new UnverifiableError(`range from round ${from} ends before round ${latest.previousRound}`);
+    snapshot = recentRounds.findLast(isPriced);
+  }
   try {
-    round = await fetchPair(source, pair, { last_priced: "true", min_round: latest.round });
+    snapshot ??= await verifier.verifyRound(
+      await fetchPair(source, pair, { last_priced: "true", min_round: latest.round }),
+      [pair],
+      source,
+    );
   } catch (error) {
     if (minPricedRound === 0 && hasApiCode(error, "never_priced", "unknown_pair", "delisted")) return latest;
     throw error;
   }
-  let snapshot = await verifier.verifyRound(round, [pair], source);
-  const isPriced = (candidate: Snapshot) => candidate.findHistoricalPrice(pair) !== undefined;
-  if (!isPriced(snapshot)) throw new UnverifiableError(`last_priced round ${round.round} has no price for pair ${pair}`);
-  if (!snapshot.isStale && round.round < latest.previousRound) {
-    const laterRounds = await readRounds(verifier, source, round.round + 1, latest.previousRound - round.round, [pair]);
-    if ((laterRounds.at(-1)?.round ?? 0) < latest.previousRound)
-      throw new UnverifiableError(`range after round ${round.round} ends before round ${latest.previousRound}`);
-    snapshot = laterRounds.findLast(isPriced) ?? snapshot;
-  }
+  if (!isPriced(snapshot)) throw new UnverifiableError(`last_priced round ${snapshot.round} has no price for pair ${pair}`);
   if (snapshot.round < minPricedRound)
-    throw new UnverifiableError(`last_priced round ${snapshot.round} is older than priced round ${minPricedRound}`);
+    throw new UnverifiableError(`last priced round ${snapshot.round} is older than verified priced round ${minPricedRound}`);
   snapshot.checkAge();
   return snapshot;
 }

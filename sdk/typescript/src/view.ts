@@ -32,18 +32,18 @@ export class LocalView {
   }
 
   /** Returns the newest round. Throws StaleError, ForkError, or UnavailableError before the first round and after `close`. */
-  getSnapshot(): Snapshot {
+  getLatestRound(): Snapshot {
     const snapshot = this.#getHeldSnapshot();
     snapshot.checkAge();
     return snapshot;
   }
 
-  /** Throws as `getSnapshot` and `Snapshot.getPrice` do. */
+  /** Throws as `getLatestRound` and `Snapshot.getPrice` do. */
   getPrice(pair: string): Price {
     return this.#getHeldSnapshot().getPrice(pair);
   }
 
-  /** Throws as `getSnapshot` and `Snapshot.getRate` do. */
+  /** Throws as `getLatestRound` and `Snapshot.getRate` do. */
   getRate(pair: string): Rate {
     return this.#getHeldSnapshot().getRate(pair);
   }
@@ -64,9 +64,10 @@ export class LocalView {
       let waitMs = wasFresh ? 0 : startTimeMs + reportIntervalMs - performance.now();
       if (snapshot?.isStale === false) {
         if (snapshot.round > after) return snapshot;
-        waitMs = maxAgeMs - snapshot.ageMs + 1;
+        // The interval also covers a step of the wall clock.
+        waitMs = Math.min(reportIntervalMs, maxAgeMs - snapshot.ageMs + 1);
         wasFresh = true;
-      } else if (waitMs <= 0) this.getSnapshot();
+      } else if (waitMs <= 0) this.getLatestRound();
       this.#nextUpdate ??= new Promise((resolve) => (this.#resolveNextUpdate = resolve));
       await sleep(Math.max(waitMs, 0), signal, this.#nextUpdate);
     }

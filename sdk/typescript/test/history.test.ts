@@ -124,7 +124,8 @@ test("the last price is that of an unpriced or delisted pair's newest priced rou
 });
 
 test("an endpoint cannot make the last price regress", async (context) => {
-  let claimedRound: number | undefined = 7;
+  let claimedRound: number | undefined = 3;
+  let nowMs = getTimeMs(9);
   const honestEndpoint = await startMockNode(context, unpricedChain);
   const endpoint = await startMockNode(context, unpricedChain, {
     intercept: ({ searchParams }, response) => {
@@ -136,10 +137,12 @@ test("an endpoint cannot make the last price regress", async (context) => {
       return true;
     },
   });
-  const { client } = createClient([endpoint]);
+  const { client } = createClient([endpoint], { now: () => nowMs });
   assert.equal((await client.getLastPrice("BTC-USD")).round, 8);
-  claimedRound = 3;
-  await assert.rejects(client.getLastPrice("BTC-USD"), { code: "unverifiable", message: /older than priced round 8/ });
+  nowMs = getTimeMs(3);
+  await assert.rejects(client.getLastPrice("BTC-USD"), { code: "future" });
+  nowMs = getTimeMs(20);
+  await assert.rejects(client.getLastPrice("BTC-USD"), { code: "unverifiable", message: /older than verified priced round 8/ });
   claimedRound = 9;
   await assert.rejects(client.getLastPrice("BTC-USD"), { code: "unverifiable", message: /has no price/ });
   claimedRound = undefined;

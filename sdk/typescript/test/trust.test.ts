@@ -132,7 +132,7 @@ test("a fork in a range, or across a subscription's failover, also ends held sna
     ForkError,
   );
   assert.throws(() => snapshot.getPrice("BTC-USD"), ForkError);
-  assert.throws(() => view.getSnapshot(), ForkError);
+  assert.throws(() => view.getLatestRound(), ForkError);
 });
 
 test("a node's report of a fork counts only with two valid certificates", async (context) => {

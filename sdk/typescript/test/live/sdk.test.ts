@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
-import { type GapError, NotListedError, OracleClient, StaleError } from "../../src/index.js";
+import { type GapError, NotListedError, OracleClient, type StaleError } from "../../src/index.js";
 import { launchBrowser } from "../support/browser.js";
 import { collectUntil } from "../support/collect.js";
 import { startDevnet } from "../support/devnet.js";
@@ -79,13 +79,14 @@ test("the SDK follows a live devnet", { timeout: 600_000 }, async (context) => {
       (await (await fetch(`${validator.api_url}/v1/${path}`)).json()) as Record<string, unknown>;
     const assets = [...new Set(snapshot.pairs.flatMap((pair) => pair.split("-")))];
     for (const pair of assets.flatMap((base) => ["BTC", "JPY", "IDR"].map((quote) => `${base}-${quote}`))) {
-      const { rate, low, high, error } = await fetchJson(`rates/${pair}?round=${snapshot.round}`);
+      const { rate, error } = await fetchJson(`rates/${pair}?round=${snapshot.round}`);
       if (error !== undefined) {
         assert.throws(() => snapshot.getHistoricalRate(pair), NotListedError, pair);
         continue;
       }
-      const actual = snapshot.getHistoricalRate(pair);
-      assert.deepEqual([actual.value, actual.low, actual.high], [rate, low, high], pair);
+      const { value, low, high, legs } = snapshot.getHistoricalRate(pair);
+      const jsonLegs = legs.map((leg) => ({ pair: leg.pair, inverse: leg.isInverse, price: leg.price.value }));
+      assert.deepEqual({ pair, rate: value, low, high, legs: jsonLegs }, rate);
     }
 
     const [fromMs, toMs] = [firstSnapshot.timestampMs - 5000, snapshot.header.timestamp_ms - 123];
@@ -94,16 +95,19 @@ test("the SDK follows a live devnet", { timeout: 600_000 }, async (context) => {
       const { value, coveredMs, gaps } = await client
         .getAverage(pair, fromMs, toMs)
         .catch((error: unknown) => (error as GapError).average);
-      const expectedGaps = gaps.map((gap) => ({ from_ms: gap.fromMs, to_ms: gap.toMs, reason: gap.reason }));
-      assert.deepEqual([value, coveredMs, expectedGaps], [expected.average, expected.covered_ms, expected.gaps], pair);
+      const jsonGaps = gaps.map((gap) => ({ from_ms: gap.fromMs, to_ms: gap.toMs, reason: gap.reason }));
+      assert.deepEqual([value, coveredMs, jsonGaps], [expected.average, expected.covered_ms, expected.gaps], pair);
     }
     assert.deepEqual(await client.getPriceAtTime("BTC-USD", snapshot.header.timestamp_ms), expectedPrice);
     assert.equal((await client.getRoundAtTime(snapshot.header.timestamp_ms - 1)).round, snapshot.previousRound);
 
     const delisting = getItem(await client.getPairs(), -1);
     assert.ok(delisting.pair === "ETH-USD" && delisting.status === "delisted");
-    const isLastRound = (error: unknown) => error instanceof StaleError && error.snapshot.round <= delisting.lastListedRound;
-    await assert.rejects(client.getLastPrice("ETH-USD"), isLastRound);
+    const lastPrice = await client
+      .getLastPrice("ETH-USD")
+      .catch((error: unknown) => (error as StaleError).snapshot.getHistoricalPrice("ETH-USD"));
+    assert.ok(lastPrice.round <= delisting.lastListedRound);
+    assert.deepEqual(lastPrice, await client.getPriceAt("ETH-USD", lastPrice.round));
   });
 
   await context.test("a view fails over from a stopped node", async (viewContext) => {
