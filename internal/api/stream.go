@@ -79,7 +79,8 @@ func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 	if err := s.checkPairsExist(r.Context(), stream.selected.pairs); err != nil {
 		return err
 	}
-	if _, _, err := stream.findNextRound(r.Context()); err != nil {
+	// The binary form is the cheapest way to learn of an error before the status is sent.
+	if _, _, err := stream.findNextRound(r.Context(), representation{isBinary: true}); err != nil {
 		return err
 	}
 	header := w.Header()
@@ -132,7 +133,7 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 }
 
 // findNextRound returns nil if the stream has to wait.
-func (u *subscriber) findNextRound(ctx context.Context) (*encodedRound, staleness, error) {
+func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*encodedRound, staleness, error) {
 	if err := u.server.checkFork(); err != nil {
 		return nil, stale, err
 	}
@@ -144,7 +145,7 @@ func (u *subscriber) findNextRound(ctx context.Context) (*encodedRound, stalenes
 		return round, age, err
 	}
 	isRecovered := u.server.options.Status().IsRecovered
-	round, err := u.server.loadAtOrAfter(ctx, u.from, u.selected)
+	round, err := u.server.loadAtOrAfter(ctx, u.from, parts)
 	if errors.Is(err, store.ErrNotPublished) {
 		return nil, stale, nil
 	} else if err != nil {
@@ -163,7 +164,7 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 		}
 		defer release()
 	}
-	round, age, err := u.findNextRound(ctx)
+	round, age, err := u.findNextRound(ctx, u.selected)
 	if round == nil {
 		return false, err
 	}
