@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
@@ -29,6 +30,11 @@ func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, stored.Terms, 2, "a handover is on disk before Close")
 	require.NoError(t, first.Close())
+	checkpoint, falseHandover := first.Checkpoint(), network.Rounds[4].Header
+	falseHandover.NextCommitteeHash[0]++
+	require.ErrorContains(t, checkpoint.CheckHeader(&falseHandover), "contradicts the verified handovers")
+	falseHandover.Round = chain.MaxRound + 1
+	require.ErrorContains(t, checkpoint.CheckHeader(&falseHandover), "expected 1 to")
 
 	// Both forks are signed by the genesis keys. One stays active, and one hands over to other keys.
 	staying, handingOver := newNetwork(9), newNetwork(1)

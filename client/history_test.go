@@ -166,6 +166,11 @@ func TestPairsShowPendingAndPastChanges(t *testing.T) {
 		{Pair: "T2-USD", Status: "delisted", LastListedRound: 4},
 	}}, list)
 
+	handingOver := startRoundsNode(t, network, "/v1/rounds/latest", network.Rounds[4])
+	list, err = newClient(t, network, client.Options{}, handingOver).GetPairs(ctx)
+	require.NoError(t, err)
+	require.Contains(t, list.Pairs, client.PairListing{Pair: "OLD-USD", Status: "pending_listing", EffectiveRound: 5})
+
 	// This client never loads the committee that listed the pair by itself.
 	resumed := newClient(t, network, options, url)
 	_, err = resumed.GetPrice(ctx, "OLD-USD")

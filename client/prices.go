@@ -42,19 +42,6 @@ func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Pr
 	return snapshot.GetHistoricalPrice(pair)
 }
 
-// GetRate returns the rate of pair in the newest round. It fails as Snapshot.GetRate does.
-func (c *Client) GetRate(ctx context.Context, pair string) (*Rate, error) {
-	pair, err := chain.NormalizePair(pair)
-	if err != nil {
-		return nil, err
-	}
-	snapshot, err := c.readLatestRound(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.GetRate(pair)
-}
-
 // lastPriceCache holds, for each pair that GetLastPrice has found a price of, the newest one.
 type lastPriceCache struct {
 	searches sharedReads[lastPriceKey, *Price]

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -18,6 +17,8 @@ type Snapshot struct {
 	round    *chain.Round
 	hash     chain.Hash
 	verifier *verifier
+	// rates holds computed rates by the spelling of their pair, because the exact arithmetic takes 18 µs.
+	rates spellingCache[*Rate]
 }
 
 // Price is one pair's verified price.
@@ -34,15 +35,8 @@ type Price struct {
 	TotalWeight   uint64        `json:"total_weight"`
 }
 
-// Rate is a price that is derived from one or two pairs of one round.
-type Rate struct {
-	chain.Rate
-	Round       uint64 `json:"round"`
-	TimestampMs int64  `json:"timestamp_ms"`
-}
-
 func (v *verifier) newSnapshot(round *chain.Round, hash chain.Hash, committee *chain.Committee) *Snapshot {
-	return &Snapshot{round.Header, round.Certificate, committee, round, hash, v}
+	return &Snapshot{Header: round.Header, Certificate: round.Certificate, Committee: committee, round: round, hash: hash, verifier: v}
 }
 
 // WireRound returns the round as nodes store and send it. Its results hold wire codes, not numbers.
@@ -101,8 +95,8 @@ func (s *Snapshot) readPrice(pair string, price *Price) (*Price, error) {
 
 // findRespelledPair caches the spellings of listed pairs, because normalizing one takes longer than the rest of a read.
 func (s *Snapshot) findRespelledPair(spelling string) (int, error) {
-	if pair, ok := s.verifier.spellings.Load(spelling); ok {
-		if index := s.Committee.FindPair(pair.(string)); index >= 0 {
+	if pair, ok := s.verifier.spellings.get(spelling); ok {
+		if index := s.Committee.FindPair(pair); index >= 0 {
 			return index, nil
 		}
 	}
@@ -114,9 +108,7 @@ func (s *Snapshot) findRespelledPair(spelling string) (int, error) {
 	if index < 0 {
 		return 0, s.verifier.newNotListedError(pair, s.Header.Round)
 	}
-	if len(spelling) == len(pair) && s.verifier.spellingCount.Add(1) <= maxCachedSpellings {
-		s.verifier.spellings.Store(strings.Clone(spelling), pair)
-	}
+	s.verifier.spellings.add(spelling, pair)
 	return index, nil
 }
 
@@ -129,34 +121,6 @@ func (s *Snapshot) HistoricalPrices() iter.Seq[*Price] {
 			}
 		}
 	}
-}
-
-// GetRate returns the current rate of pair. It fails as GetHistoricalRate and CheckAge do.
-func (s *Snapshot) GetRate(pair string) (*Rate, error) {
-	rate, err := s.GetHistoricalRate(pair)
-	if err == nil {
-		err = s.CheckAge()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return rate, nil
-}
-
-// GetHistoricalRate returns the rate of pair, such as ETH-BTC from ETH-USD and BTC-USD, whatever the
-// round's age. It fails with the *NoPriceError of a leg, or ErrNotListed if there is no route.
-func (s *Snapshot) GetHistoricalRate(pair string) (*Rate, error) {
-	pair, err := chain.NormalizePair(pair)
-	if err != nil {
-		return nil, err
-	}
-	switch rate, unpricedPair := s.Committee.ComputeRate(s.round.Results, pair); {
-	case rate != nil:
-		return &Rate{*rate, s.Header.Round, s.TimestampMs()}, nil
-	case unpricedPair != "":
-		return nil, &NoPriceError{unpricedPair, s.Header.Round, s.TimestampMs()}
-	}
-	return nil, fmt.Errorf("pair %s is %w in round %d, and no one or two listed pairs connect its assets", pair, ErrNotListed, s.Header.Round)
 }
 
 func (v *verifier) fillPrice(price *Price, header *chain.Header, committee *chain.Committee, pairIndex int, result chain.Result) (*Price, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -17,7 +16,6 @@ import (
 const (
 	cachedCommitteeCount = 16
 	cachedRoundCount     = 64
-	maxCachedSpellings   = 4 * chain.MaxPairs
 )
 
 // proofSource supplies the unverified documents that link a header to the root of trust.
@@ -41,8 +39,7 @@ type verifier struct {
 	roundMutexes [cachedRoundCount]sync.Mutex
 
 	// spellings maps spellings such as btc/usd to their pair.
-	spellings     sync.Map
-	spellingCount atomic.Int64
+	spellings spellingCache[string]
 
 	listingMutex sync.Mutex
 	// listedRounds maps a pair to the lowest round known to list it.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/chaintest"
 )
@@ -35,6 +36,20 @@ func TestViewReportsAHaltAndResumes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, network.Rounds[2].Results[1].Price.Value(), price.Value)
 
+	// The second pass meets the caches, which a caller's changes must not reach.
+	for range 2 {
+		rate, err := view.GetRate("t1/usd")
+		require.NoError(t, err)
+		require.Equal(t, []chain.RateLeg{{Pair: "T1-USD", Price: price.Value}}, rate.Legs)
+		require.Equal(t, price.Value, rate.Value)
+		rate.Value, rate.Legs[0].Price = chain.Decimal{}, chain.Decimal{}
+		respelled, err := view.GetPrice("t1/usd")
+		require.NoError(t, err)
+		require.Equal(t, price, respelled)
+	}
+	_, err = view.GetRate("T1-NOPE")
+	require.ErrorIs(t, err, client.ErrNotListed)
+
 	network.AdvanceClock(17 * time.Second)
 	_, err = view.GetRate("T1-BTC")
 	require.NoError(t, err)
@@ -52,7 +67,7 @@ func TestViewReportsAHaltAndResumes(t *testing.T) {
 	network.AddRounds(1)
 	node.Sync(t)
 	waitForRound(t, view, network.Tip.Header.Round-1)
-	_, err = view.GetPrice("T1-USD")
+	_, err = view.GetPrice("t1/usd")
 	require.ErrorIs(t, err, client.ErrDelisted)
 
 	view.Close()
