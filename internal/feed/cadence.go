@@ -4,11 +4,16 @@ import "time"
 
 // journal/staleness.md has the measurements behind these constants.
 const (
-	silenceBucketCount = 16
+	silenceBucketCount = 32
 	silenceBucketWidth = 15 * time.Second
-	// A value is overdue after silenceFactor times its usual silence, plus warmUpFactor times divided by the number of changes.
+	// A value is overdue after silenceFactor times its usual silence.
 	silenceFactor = 4
-	warmUpFactor  = 16
+	// maxBusySilence is the usual silence of a value that changes about once a second. Quieter markets
+	// have heavier tails, so each further second adds quietFactor seconds more.
+	maxBusySilence = 7 * time.Second
+	quietFactor    = 12
+	// warmUpFactor, divided by the number of changes, is added to silenceFactor.
+	warmUpFactor = 16
 	// minRobustBucketCount is the history from which the longest silence, which may have been a freeze, is ignored.
 	minRobustBucketCount = 4
 )
@@ -59,6 +64,7 @@ func (c *cadence) getRecentUntil(observedAt time.Time, window time.Duration) tim
 
 // getDeadline returns the time from which the value is overdue.
 func (c *cadence) getDeadline(observedAt time.Time, window time.Duration) time.Time {
-	limit := c.usualSilence*silenceFactor + c.usualSilence*warmUpFactor/time.Duration(max(1, c.changeCount))
+	limit := c.usualSilence*silenceFactor + max(0, c.usualSilence-maxBusySilence)*quietFactor +
+		c.usualSilence*warmUpFactor/time.Duration(max(1, c.changeCount))
 	return getLater(c.getRecentUntil(observedAt, window), c.after.Add(min(c.seenAt.Sub(c.after), window)+limit))
 }

@@ -48,7 +48,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		binance + "symbols.BTC-USD = {}\nsymbols.btc-usd = {}":                               "BTC-USD is already in symbols",
 		binance + "symbols.A-C = {convert_via = 'B-C'}\nsymbols.B-C = {convert_via = 'A-C'}": "convert_via A-C has 0 sources",
 	} {
-		config := parseConfig(t, text)
+		config := ParseConfig(t, text)
 		require.ErrorContains(t, config.Validate(), expected, text)
 	}
 }
@@ -59,7 +59,7 @@ func TestDocumentedExamplesAreValid(t *testing.T) {
 	examples := regexp.MustCompile("(?s)```toml\n(\\[+feed.*?)```").FindAllStringSubmatch(string(manual), -1)
 	require.NotEmpty(t, examples)
 	for _, example := range examples {
-		config := parseConfig(t, example[1])
+		config := ParseConfig(t, example[1])
 		require.NoError(t, config.Validate(), example[1])
 	}
 }

@@ -40,7 +40,7 @@ func TestStalenessDetectionAndFalseAbstentions(t *testing.T) {
 func measureDetection(t *testing.T, period time.Duration) (longest time.Duration) {
 	pairs, startedAt := generatePairs(100), time.Now()
 	getFreezeTime := func(index int) time.Time { return startedAt.Add(2*period + period*time.Duration(index)/100) }
-	f := startMockFeed(t, period, Config{}, mockVendors{"a": serveQuotes(func() map[string]any {
+	f := StartMockFeed(t, period, Config{}, MockVendors{"a": serveQuotes(func() map[string]any {
 		quotes := map[string]any{}
 		for index, pair := range pairs {
 			quotes[pair] = 1 + min(time.Since(startedAt), getFreezeTime(index).Sub(startedAt)).Seconds()
@@ -73,7 +73,7 @@ func measureAbstentions(t *testing.T, period time.Duration, tradesPerPeriod floa
 		polledAt = time.Now()
 		return quotes
 	}))
-	f := startMockFeed(t, period, Config{}, mockVendors{"a": vendor})
+	f := StartMockFeed(t, period, Config{}, MockVendors{"a": vendor})
 	abstainedCount := 0
 	for range roundCount {
 		for _, price := range SampleNextRound(f, pairs...) {

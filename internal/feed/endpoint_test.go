@@ -62,13 +62,13 @@ func TestMissingOrExposedAPIKeyIsNamed(t *testing.T) {
 		"is empty or not set":                   "api_key_env = 'UNSET_VENDOR_KEY'",
 		"is readable by every user (mode 0644)": fmt.Sprintf("api_key_file = %q", keyPath),
 	} {
-		_, err := New(parseConfig(t, formatSources("a\napi_key_header = 'X-Key'\n"+keys)), Options{Period: time.Second})
+		_, err := New(ParseConfig(t, FormatSources("a\napi_key_header = 'X-Key'\n"+keys)), Options{Period: time.Second})
 		require.ErrorContains(t, err, expected)
 	}
 }
 
 func TestEveryPollResultHasASeriesFromTheStart(t *testing.T) {
-	f, err := New(parseConfig(t, formatSources("a")), Options{Period: time.Second})
+	f, err := New(ParseConfig(t, FormatSources("a")), Options{Period: time.Second})
 	require.NoError(t, err)
 	require.Equal(t, len(pollResults), testutil.CollectAndCount(f.metrics.polls))
 }

@@ -52,10 +52,10 @@ func SampleNextRound(f *Feed, pairs ...string) []chain.Price {
 	return f.Sample(pairs)
 }
 
-// mockVendors maps a source's name to its handler.
-type mockVendors map[string]http.HandlerFunc
+// MockVendors maps a source's name to its handler.
+type MockVendors map[string]http.HandlerFunc
 
-func (m mockVendors) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (m MockVendors) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	m[strings.Trim(request.URL.Path, "/")](writer, request)
 }
 
@@ -63,8 +63,8 @@ func newMockSource(name string) SourceConfig {
 	return SourceConfig{Name: name, URL: "http://127.0.0.1/" + name}
 }
 
-// startMockFeed adds a default source for each vendor unless config has sources.
-func startMockFeed(t testing.TB, period time.Duration, config Config, vendors mockVendors) *Feed {
+// StartMockFeed adds a default source for each vendor unless config has sources.
+func StartMockFeed(t testing.TB, period time.Duration, config Config, vendors MockVendors) *Feed {
 	if len(config.Sources) == 0 {
 		for _, name := range slices.Sorted(maps.Keys(vendors)) {
 			config.Sources = append(config.Sources, newMockSource(name))
@@ -96,8 +96,8 @@ func serveStatus(status int) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(status) }
 }
 
-// formatSources returns the configuration of mock vendors. Each argument is a name, and optionally further lines.
-func formatSources(sources ...string) (text string) {
+// FormatSources returns the configuration of mock vendors. Each argument is a name, and optionally further lines.
+func FormatSources(sources ...string) (text string) {
 	for _, source := range sources {
 		name, keys, _ := strings.Cut(source, "\n")
 		text += fmt.Sprintf("[[feed.sources]]\nname = %q\nurl = 'http://127.0.0.1/%[1]s'\n%s\n", name, keys)
@@ -206,7 +206,7 @@ func requirePrice(t *testing.T, expected float64, actual chain.Price) {
 	require.InEpsilon(t, expected, actual.Float64(), 3e-4)
 }
 
-func parseConfig(t *testing.T, text string) Config {
+func ParseConfig(t *testing.T, text string) Config {
 	var file struct{ Feed Config }
 	require.NoError(t, tomlfile.Decode([]byte(text), &file))
 	return file.Feed
@@ -214,3 +214,13 @@ func parseConfig(t *testing.T, text string) Config {
 
 // TestPeriods spans the periods at which staleness detection must work.
 var TestPeriods = []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 10 * time.Second, 30 * time.Second}
+
+// Serialize lets several sources share a handler that is not safe for concurrent use.
+func Serialize(handler http.HandlerFunc) http.HandlerFunc {
+	var mutex sync.Mutex
+	return func(writer http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		handler(writer, request)
+	}
+}

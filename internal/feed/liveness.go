@@ -1,18 +1,27 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
 const (
+	// Without max_unchanged, a history of long silences keeps a quote live, and then quiet, for at most this long.
+	defaultMaxLiveSilence  = 10 * time.Minute
+	defaultMaxQuietSilence = time.Hour
+
 	// minGroupSize is the number of quotes whose common silence is no coincidence.
 	minGroupSize = 8
+	// minGroupWindow lets a quote that changes every second be regular at the shortest periods.
+	minGroupWindow = 3 * time.Second
 	// A quote is regular if it is silent in at most maxRegularSilentShare of the last silentShareSampleCount samples.
 	maxRegularSilentShare  = 0.2
 	silentShareSampleCount = 32
 	// minFrozenShare of the regular quotes, beyond the expected number, must be silent in a partial freeze.
 	minFrozenShare = 0.2
+	// minFrozenTotalShare of all quotes excludes a small group that has only seemed regular by chance.
+	minFrozenTotalShare = 0.05
 )
 
 // reading is one input's quote at a sample, in the currencies of its market.
@@ -64,28 +73,25 @@ func (r *sourceReader) getObservedAt(q *quote) time.Time {
 	return q.observedAt
 }
 
-func (r *sourceReader) isSilent(q *quote) bool {
-	return r.now.After(q.changes.getRecentUntil(r.getObservedAt(q), r.window))
-}
-
 // isPegged is false once a book has shown activity, so that a halt of a pegged market is noticed.
 func (i *input) isPegged() bool { return i.hasPeggedMarket && !i.quote.hasActivity }
 
 // detectPartialFreeze marks every silent quote as frozen if many regular ones are silent at once
 // while others change. The silence of a whole source is judged by the source's own cadence, which allows for a cache.
 func (r *sourceReader) detectPartialFreeze(inputs []*input) {
-	if r.getSourceState() != StateLive || r.now.After(r.table.changes.getRecentUntil(r.table.observedAt, r.window)) {
+	window := max(r.window, minGroupWindow)
+	if r.getSourceState() != StateLive || r.now.After(r.table.changes.getRecentUntil(r.table.observedAt, window)) {
 		return
 	}
 	var regularCount, excessCount float64
 	var silentQuotes []*quote
 	for _, planned := range inputs {
 		q := planned.quote
-		if q.dropReason != "" || q.isFrozen || planned.isPegged() || planned.isClosed(r.now) {
+		if q.dropReason != "" || !q.frozenBy.IsZero() || planned.isPegged() || planned.isClosed(r.now) {
 			continue
 		}
 		silence := 0.0
-		if r.isSilent(q) {
+		if r.now.After(q.changes.getRecentUntil(r.getObservedAt(q), window)) {
 			silence, silentQuotes = 1, append(silentQuotes, q)
 		}
 		if q.silentShare <= maxRegularSilentShare {
@@ -95,9 +101,9 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 		q.sampleCount++
 		q.silentShare += (silence - q.silentShare) / float64(min(q.sampleCount+1, silentShareSampleCount))
 	}
-	if excessCount >= max(minGroupSize, minFrozenShare*regularCount) {
+	if excessCount >= max(minGroupSize, minFrozenShare*regularCount, minFrozenTotalShare*float64(len(inputs))) {
 		for _, q := range silentQuotes {
-			q.isFrozen = true
+			q.frozenBy = r.now.Add(-window)
 		}
 	}
 }
@@ -118,20 +124,24 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 			silentSince = q.timestamp
 		}
 	}
-	deadline := q.changes.getDeadline(result.observedAt, r.window)
-	switch isSourceFrozen := sourceState == StateFrozen; {
-	case !result.isPegged && r.now.Sub(silentSince) > max(planned.limits.MaxUnchanged.Duration, 2*r.window):
+	silence, deadline := r.now.Sub(silentSince), q.changes.getDeadline(result.observedAt, r.window)
+	isSilentBeyond := func(defaultLimit time.Duration) bool {
+		return !result.isPegged && silence > max(cmp.Or(planned.limits.MaxUnchanged.Duration, defaultLimit), 2*r.window)
+	}
+	switch {
+	case isSilentBeyond(defaultMaxQuietSilence):
 		result.state = StateUnchanged
-	case q.isFrozen || isSourceFrozen && (r.table.listedCount >= minGroupSize || result.isPegged || q.changes.changeCount == 0):
+	case !q.frozenBy.IsZero():
+		result.state, result.suspectBefore = StateFrozen, q.frozenBy
+	case sourceState == StateFrozen && (r.table.listedCount >= minGroupSize || result.isPegged || q.changes.changeCount == 0):
 		result.state = StateFrozen
-		result.suspectBefore = r.findSuspectBefore(q.changes.after, q.changes.after.Add(r.window))
+		result.suspectBefore = r.findSuspectBefore(r.table.changes.after, r.table.changes.after.Add(r.window))
 	case result.isPegged:
 		result.state = StateLive
-	case q.changes.changeCount == 0:
+	case q.changes.changeCount > 0 && r.now.After(deadline):
+		result.state, result.suspectBefore = StateOverdue, r.findSuspectBefore(q.changes.after, deadline)
+	case q.changes.changeCount == 0 || isSilentBeyond(defaultMaxLiveSilence):
 		result.state = StateQuiet
-	case r.now.After(deadline):
-		result.state = StateOverdue
-		result.suspectBefore = r.findSuspectBefore(q.changes.after, deadline)
 	default:
 		result.state = StateLive
 	}

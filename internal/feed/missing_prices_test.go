@@ -13,25 +13,27 @@ import (
 // The inputs in this file once left a healthy pair without a price, or without a warning.
 
 func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
-	for _, keys := range []string{"", "min_interval = '60s'", "min_interval = '60s'\nmax_age = '150s'"} {
+	for keys, maxAge := range map[string]time.Duration{
+		"": defaultMaxLiveSilence + time.Minute, "min_interval = '60s'": 5 * time.Minute, "min_interval = '60s'\nmax_age = '150s'": 150 * time.Second,
+	} {
 		for _, period := range []time.Duration{4 * time.Second, 30 * time.Second} {
 			synctest.Test(t, func(t *testing.T) {
 				const freezeAfter = 20 * time.Minute
 				pairs := generatePairs(20)
-				config := parseConfig(t, formatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'\n"+keys))
-				f := startMockFeed(t, period, config, mockVendors{"a": serveQuotes(func() map[string]any {
+				config := ParseConfig(t, FormatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'\n"+keys))
+				f := StartMockFeed(t, period, config, MockVendors{"a": serveQuotes(func() map[string]any {
 					cacheAge, rates := min(time.Since(virtualStart), freezeAfter).Truncate(time.Minute), map[string]any{}
 					for _, pair := range pairs {
 						rates[pair] = 100 + cacheAge.Minutes()/1000
 					}
 					return map[string]any{"time": virtualStart.Add(cacheAge), "rates": rates}
 				})})
-				for elapsed := time.Duration(0); elapsed < freezeAfter+10*time.Minute; {
+				for elapsed := time.Duration(0); elapsed < freezeAfter+12*time.Minute; {
 					price := SampleNextRound(f, pairs...)[0]
 					switch elapsed = time.Since(virtualStart); {
 					case elapsed > 90*time.Second && elapsed <= freezeAfter:
 						requirePrice(t, 100, price)
-					case elapsed > freezeAfter+5*time.Minute:
+					case elapsed > freezeAfter+maxAge:
 						requirePrice(t, 0, price)
 					}
 				}
@@ -42,8 +44,8 @@ func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 
 func TestMaxAgeBoundsTheTimestampOfAQuietQuote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := parseConfig(t, "[feed]\npegged_pairs = ['X-USD']\n"+formatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'"))
-		f := startMockFeed(t, 30*time.Second, config, mockVendors{"a": serveQuotes(func() map[string]any {
+		config := ParseConfig(t, "[feed]\npegged_pairs = ['X-USD']\n"+FormatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'"))
+		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveQuotes(func() map[string]any {
 			return map[string]any{"X-USD": map[string]any{"p": 1, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()}}
 		})})
 		requireRounds(t, f, "X-USD", 1, 1, 1, 0)
@@ -54,7 +56,7 @@ func TestMaxAgeBoundsTheTimestampOfAQuietQuote(t *testing.T) {
 func TestBackupPollReplacesAFailedFinalPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period = 30 * time.Second
-		f := startMockFeed(t, period, Config{}, mockVendors{"a": func(writer http.ResponseWriter, request *http.Request) {
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": func(writer http.ResponseWriter, request *http.Request) {
 			if isFinalPoll(period) {
 				writer.WriteHeader(http.StatusBadGateway)
 			} else {
@@ -70,7 +72,7 @@ func TestBackoffIsBoundedAndShown(t *testing.T) {
 	for status, limit := range map[int]time.Duration{http.StatusServiceUnavailable: maxRetryAfter, http.StatusTooManyRequests: maxRateLimitRetryAfter} {
 		synctest.Test(t, func(t *testing.T) {
 			const period = 10 * time.Second
-			f := startMockFeed(t, period, Config{}, mockVendors{"a": switchAfter(time.Second, func(writer http.ResponseWriter, _ *http.Request) {
+			f := StartMockFeed(t, period, Config{}, MockVendors{"a": switchAfter(time.Second, func(writer http.ResponseWriter, _ *http.Request) {
 				writer.Header().Set("Retry-After", "86400")
 				writer.WriteHeader(status)
 			}, serveBitcoin(100))})
@@ -88,9 +90,9 @@ func TestBackoffIsBoundedAndShown(t *testing.T) {
 func TestInspectionCountsTheFailuresThatEachPairSurvives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const converted = "\nconvert_via = 'USDT-USD'"
-		config := parseConfig(t, "[feed.pairs.USDT-USD]\nmin_sources = 1\n"+formatSources("a"+converted, "b"+converted, "c"+converted, "rate"))
+		config := ParseConfig(t, "[feed.pairs.USDT-USD]\nmin_sources = 1\n"+FormatSources("a"+converted, "b"+converted, "c"+converted, "rate"))
 		tether := serveMoving(map[string]float64{"BTC-USDT": 100, "ETH-BTC": 0.04})
-		f := startMockFeed(t, time.Second, config, mockVendors{
+		f := StartMockFeed(t, time.Second, config, MockVendors{
 			"a": tether, "b": tether, "c": tether, "rate": serveMoving(map[string]float64{"USDT-USD": 1, "ETH-BTC": 0.04}),
 		})
 		f.SetPairs([]string{"BTC-USD", "ETH-BTC"})
@@ -106,8 +108,8 @@ func TestInspectionCountsTheFailuresThatEachPairSurvives(t *testing.T) {
 func TestSymbolFormatMayOmitACurrency(t *testing.T) {
 	for format, rates := range map[string]map[string]float64{"{BASE}": {"EUR": 1.25, "JPY": 0.00625}, "{quote}": {"eur": 0.8, "jpy": 160}} {
 		synctest.Test(t, func(t *testing.T) {
-			config := parseConfig(t, formatSources(fmt.Sprintf("a\nsymbol_format = %q\nimplied_currency = 'usd'", format)))
-			prices := SampleNextRound(startMockFeed(t, time.Second, config, mockVendors{"a": serveMoving(rates)}), "EUR-USD", "USD-JPY", "EUR-JPY")
+			config := ParseConfig(t, FormatSources(fmt.Sprintf("a\nsymbol_format = %q\nimplied_currency = 'usd'", format)))
+			prices := SampleNextRound(StartMockFeed(t, time.Second, config, MockVendors{"a": serveMoving(rates)}), "EUR-USD", "USD-JPY", "EUR-JPY")
 			for index, expected := range []float64{1.25, 160, 0} {
 				requirePrice(t, expected, prices[index])
 			}
@@ -117,8 +119,8 @@ func TestSymbolFormatMayOmitACurrency(t *testing.T) {
 
 func TestQuietQuoteVotesUntilMaxUnchanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := parseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+formatSources("a", "b"))
-		f := startMockFeed(t, 30*time.Second, config, mockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2)})
+		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b"))
+		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2)})
 		requireRounds(t, f, "BTC-USD", 100.1, 100.1, 100.1)
 		require.Equal(t, []State{StateLive, StateQuiet}, listStates(f))
 		requireRounds(t, f, "BTC-USD", 0)

@@ -14,11 +14,11 @@ import (
 )
 
 // startPolicyFeed returns a feed with a policy file, and a function that replaces the file and reloads it.
-func startPolicyFeed(t *testing.T, configText, policyText string, vendors mockVendors) (*Feed, func(string) error) {
-	config := parseConfig(t, configText)
+func startPolicyFeed(t *testing.T, configText, policyText string, vendors MockVendors) (*Feed, func(string) error) {
+	config := ParseConfig(t, configText)
 	config.PolicyFile = filepath.Join(t.TempDir(), "policy.toml")
 	require.NoError(t, os.WriteFile(config.PolicyFile, []byte(policyText), 0o600))
-	f := startMockFeed(t, 30*time.Second, config, vendors)
+	f := StartMockFeed(t, 30*time.Second, config, vendors)
 	return f, func(text string) error {
 		require.NoError(t, os.WriteFile(config.PolicyFile, []byte(text), 0o600))
 		return f.Reload()
@@ -27,7 +27,7 @@ func startPolicyFeed(t *testing.T, configText, policyText string, vendors mockVe
 
 func TestReloadAppliesAValidPolicyAndKeepsTheOldOneOtherwise(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, reload := startPolicyFeed(t, formatSources("a", "b"), "version = 1", mockVendors{
+		f, reload := startPolicyFeed(t, FormatSources("a", "b"), "version = 1", MockVendors{
 			"a": serveBitcoin(100), "b": serveMoving(map[string]float64{"XBT-USD": 100.2}),
 		})
 		requireRounds(t, f, "BTC-USD", 0)
@@ -54,9 +54,9 @@ func TestReloadAppliesAValidPolicyAndKeepsTheOldOneOtherwise(t *testing.T) {
 
 func TestConfigurationOverridesThePolicyFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := "[feed.pairs.A-USD]\nmax_disagreement_bps = 300\n" + formatSources("a", "b\nexclude_pairs = ['C-USD']")
+		config := "[feed.pairs.A-USD]\nmax_disagreement_bps = 300\n" + FormatSources("a", "b\nexclude_pairs = ['C-USD']")
 		policy := "version = 1\nmax_disagreement_bps = 10\n[pairs.A-USD]\nmax_disagreement_bps = 20\n[sources.b.symbols]\nC-USD = {}"
-		f, _ := startPolicyFeed(t, config, policy, mockVendors{
+		f, _ := startPolicyFeed(t, config, policy, MockVendors{
 			"a": serveMoving(map[string]float64{"A-USD": 100, "B-USD": 100, "C-USD": 100}),
 			"b": serveMoving(map[string]float64{"A-USD": 102, "B-USD": 100.2, "C-USD": 100}),
 		})
@@ -75,7 +75,7 @@ func TestClosedMarketHasNoPriceAndIsNoFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f, _ := startPolicyFeed(t, formatSources("a", "b"), schedule+policy, mockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100)})
+				f, _ := startPolicyFeed(t, FormatSources("a", "b"), schedule+policy, MockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100)})
 				requireRounds(t, f, "BTC-USD", 100, 0, 0)
 				require.Equal(t, OutcomeClosed, f.Inspect().Pairs[0].Outcome)
 				require.NoError(t, f.Inspect().Check())

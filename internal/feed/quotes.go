@@ -30,14 +30,14 @@ type quote struct {
 	// fingerprints is a ring of the last distinct contents. Only a content outside it counts as a change.
 	fingerprints [fingerprintCount]uint64
 	changes      cadence
-	// hasActivity is true once the sizes have changed at a constant price.
+	// hasActivity is true once a book's sizes have changed at a constant price.
 	hasActivity bool
 
 	// silentShare is a moving average, over sampleCount samples, of having no recent change.
 	silentShare float64
 	sampleCount int
-	// isFrozen lasts from a partial freeze of the source until the quote's next change.
-	isFrozen bool
+	// frozenBy is a time by which a partial freeze of the source had begun. The quote's next change clears it.
+	frozenBy time.Time
 	// dissentingSince is the change with which the quote left its pair's majority, or zero.
 	dissentingSince time.Time
 
@@ -101,8 +101,8 @@ func (t *quoteTable) applyEntry(q *quote, received *entry, after, observedAt tim
 	case isChange:
 		q.changes.recordChange(after, observedAt)
 		q.fingerprints[q.changes.changeCount%fingerprintCount] = fingerprint
-		q.hasActivity = q.hasActivity || received.bid == q.bid && received.ask == q.ask
-		q.isFrozen, t.delay = false, q.delay
+		q.hasActivity = q.hasActivity || q.bid != q.ask && received.bid == q.bid && received.ask == q.ask
+		q.frozenBy, t.delay = time.Time{}, q.delay
 	}
 	q.bid, q.ask, q.timestamp, q.observedAt = received.bid, received.ask, received.timestamp, observedAt
 	return isChange

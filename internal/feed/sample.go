@@ -87,7 +87,7 @@ func recordDissent(planned *pairPlan, votes []vote) {
 		for _, other := range votes {
 			switch {
 			case !v.canVote() || !other.canVote():
-			case max(v.value/other.value, other.value/v.value) > planned.maxRatio:
+			case !isWithin(v.value, other.value, planned.maxRatio):
 				balance++
 			default:
 				balance--
@@ -141,7 +141,7 @@ func (e *evaluator) evaluatePair(planned *pairPlan, minSources int) decision {
 
 // convertReading also converts a quote that does not count, for display.
 func (e *evaluator) convertReading(planned *input) vote {
-	v := vote{e.readings[planned.readingIndex], planned.vendor, planned.isStream}
+	v := vote{reading: e.readings[planned.readingIndex], vendors: planned.vendor, isStream: planned.isStream}
 	if planned.vendor&e.failedVendors != 0 {
 		return vote{reading: reading{state: StateFailed}}
 	}
@@ -154,7 +154,8 @@ func (e *evaluator) convertReading(planned *input) vote {
 	failure := StateOutOfRange
 	if planned.conversionIndex >= 0 {
 		rate := &e.rates[planned.conversionIndex]
-		if v.value, v.vendors = v.value*rate.value, v.vendors|rate.vendors; rate.outcome != OutcomePriced {
+		v.value, v.vendors, v.rateMargin = v.value*rate.value, v.vendors|rate.vendors, rate.margin
+		if rate.outcome != OutcomePriced {
 			failure = StateNoConversion
 		}
 	}

@@ -33,11 +33,11 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				vendors := mockVendors{}
+				vendors := MockVendors{}
 				for index, price := range test.quotes {
 					vendors[fmt.Sprint(index)] = serveBitcoin(price)
 				}
-				prices := SampleNextRound(startMockFeed(t, 2*time.Second, Config{Rules: Rules{Limits: test.limits}}, vendors), "BTC-USD", "ETH-USD")
+				prices := SampleNextRound(StartMockFeed(t, 2*time.Second, Config{Rules: Rules{Limits: test.limits}}, vendors), "BTC-USD", "ETH-USD")
 				requirePrice(t, test.expected, prices[0])
 				requirePrice(t, 0, prices[1])
 			})
@@ -74,7 +74,7 @@ func TestSampleMapsInvertsAndConverts(t *testing.T) {
 		serveDollar := func(rate float64) func() map[string]any {
 			return func() map[string]any { return map[string]any{"usdt_usd": rate, "sol_usd": addJitter(200)} }
 		}
-		f := startMockFeed(t, 10*time.Second, parseConfig(t, conversionConfig), mockVendors{
+		f := StartMockFeed(t, 10*time.Second, ParseConfig(t, conversionConfig), MockVendors{
 			"tether": serveMoving(map[string]float64{"BTCUSDT": 1e5, "USDTTRY": 40, "JPYUSD": 0.00625, "gold": 2500, "ETHBTC": 0.04, "LUNAUSDT": 1}),
 			"dollar": switchAfter(15*time.Second, serveQuotes(serveDollar(1)), switchAfter(25*time.Second, serveQuotes(serveDollar(0.8)), serveHang)),
 		})
@@ -94,7 +94,7 @@ func TestSampleMapsInvertsAndConverts(t *testing.T) {
 
 func TestConvertedQuoteIsStaleAlthoughItsRateMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startMockFeed(t, 10*time.Second, parseConfig(t, conversionConfig), mockVendors{
+		f := StartMockFeed(t, 10*time.Second, ParseConfig(t, conversionConfig), MockVendors{
 			"tether": serveText(`{"BTCUSDT": 100000}`),
 			"dollar": serveMoving(map[string]float64{"usdt_usd": 1}),
 		})
@@ -106,7 +106,7 @@ func TestConvertedQuoteIsStaleAlthoughItsRateMoves(t *testing.T) {
 
 func TestNewPairIsPricedWithoutAnotherPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startMockFeed(t, 30*time.Second, Config{}, mockVendors{"a": serveMoving(map[string]float64{"BTC-USD": 1e5, "NEW-USD": 7})})
+		f := StartMockFeed(t, 30*time.Second, Config{}, MockVendors{"a": serveMoving(map[string]float64{"BTC-USD": 1e5, "NEW-USD": 7})})
 		f.SetPairs([]string{"BTC-USD"})
 		requirePrice(t, 7, SampleNextRound(f, "BTC-USD", "NEW-USD")[1])
 	})

@@ -14,7 +14,7 @@ import (
 func TestPollsPrecedeTheSampleAndAvoidAgreement(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		var recorder pollRecorder
-		f := startMockFeed(t, period, Config{}, mockVendors{"a": recorder.wrap(addLatency(3*time.Millisecond, serveBitcoin(100)))})
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": recorder.wrap(addLatency(3*time.Millisecond, serveBitcoin(100)))})
 		SampleNextRound(f)
 		recorder.takeOffsets(time.Now())
 		for range 5 {
@@ -33,7 +33,7 @@ func TestPollsPrecedeTheSampleAndAvoidAgreement(t *testing.T) {
 func TestSourcesAreLiveSoonAfterTheStart(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		startedAt := time.Now()
-		f := startMockFeed(t, period, Config{}, mockVendors{"a": addLatency(20*time.Millisecond, serveBitcoin(100))})
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": addLatency(20*time.Millisecond, serveBitcoin(100))})
 		synctest.Wait()
 		f.WaitUntilRefreshed()
 		require.Less(t, time.Since(startedAt), 150*time.Millisecond)
@@ -43,7 +43,7 @@ func TestSourcesAreLiveSoonAfterTheStart(t *testing.T) {
 
 func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		f := startMockFeed(t, period, Config{}, mockVendors{"a": addLatency(5*time.Millisecond, serveBitcoin(100))})
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": addLatency(5*time.Millisecond, serveBitcoin(100))})
 		for step := 1; step < 60; step++ {
 			f.ExpectSample(time.Now().Add(period))
 			interval := period * time.Duration(step) / 11
@@ -65,7 +65,7 @@ func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
 func TestSampleAfterTheNextAnnouncementIsPriced(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		for step := 1; step < 10; step++ {
-			f := startMockFeed(t, period, Config{}, mockVendors{"a": switchAfter(3*period-250*time.Millisecond, serveBitcoin(100), serveBitcoin(50))})
+			f := StartMockFeed(t, period, Config{}, MockVendors{"a": switchAfter(3*period-250*time.Millisecond, serveBitcoin(100), serveBitcoin(50))})
 			SampleNextRound(f)
 			f.ExpectSample(time.Now().Add(period))
 			time.Sleep(period + time.Millisecond)
@@ -81,7 +81,7 @@ func TestSampleAfterTheNextAnnouncementIsPriced(t *testing.T) {
 
 func TestHungSourceDoesNotDelayTheSample(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		f := startMockFeed(t, period, Config{}, mockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100.2), "c": serveHang})
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100.2), "c": serveHang})
 		for range 20 {
 			startedAt := time.Now()
 			requirePrice(t, 100.1, SampleNextRound(f, "BTC-USD")[0])
@@ -95,7 +95,7 @@ func TestQuoteFromBeforeAHangExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newMockSource("a")
 		source.Timeout.Duration = time.Hour
-		f := startMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, mockVendors{"a": switchAfter(45*time.Second, serveBitcoin(100), serveHang)})
+		f := StartMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, MockVendors{"a": switchAfter(45*time.Second, serveBitcoin(100), serveHang)})
 		requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
 		requirePrice(t, 0, SampleNextRound(f, "BTC-USD")[0])
 	})
@@ -107,7 +107,7 @@ func TestSlowSourceIsPolledEarlyEnough(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			crashAt := 5*period + period/4
-			f := startMockFeed(t, period, Config{}, mockVendors{"a": addLatency(latency, switchAfter(crashAt, serveBitcoin(100), serveBitcoin(1)))})
+			f := StartMockFeed(t, period, Config{}, MockVendors{"a": addLatency(latency, switchAfter(crashAt, serveBitcoin(100), serveBitcoin(1)))})
 			for _, expected := range []float64{100, 100, 100, 100, 100, 1, 1} {
 				requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
 			}
@@ -120,7 +120,7 @@ func TestMinIntervalIsHonoredAndTheSourceStaysLive(t *testing.T) {
 		var recorder pollRecorder
 		source := newMockSource("a")
 		source.MinInterval.Duration = period * 3 / 4
-		f := startMockFeed(t, period, Config{Sources: []SourceConfig{source}}, mockVendors{"a": recorder.wrap(serveBitcoin(100))})
+		f := StartMockFeed(t, period, Config{Sources: []SourceConfig{source}}, MockVendors{"a": recorder.wrap(serveBitcoin(100))})
 		SampleNextRound(f)
 		SampleNextRound(f)
 		for range 20 {
@@ -149,7 +149,7 @@ func TestRetryAfterIsHonored(t *testing.T) {
 				}
 				writer.WriteHeader(status)
 			}
-			f := startMockFeed(t, 10*time.Second, Config{}, mockVendors{"a": recorder.wrap(switchAfter(time.Second, refuse, serveBitcoin(100)))})
+			f := StartMockFeed(t, 10*time.Second, Config{}, MockVendors{"a": recorder.wrap(switchAfter(time.Second, refuse, serveBitcoin(100)))})
 			for _, expected := range []float64{0, 0, 0, 0, 100} {
 				requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
 			}
@@ -160,7 +160,7 @@ func TestRetryAfterIsHonored(t *testing.T) {
 
 func TestSampleAfterAProcessPauseHasCurrentPrices(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		vendors := mockVendors{"a": addLatency(10*time.Millisecond, switchAfter(2*period, serveBitcoin(100), serveBitcoin(50))), "b": serveHang}
+		vendors := MockVendors{"a": addLatency(10*time.Millisecond, switchAfter(2*period, serveBitcoin(100), serveBitcoin(50))), "b": serveHang}
 		f, err := New(Config{Rules: Rules{Limits: Limits{MinSources: 1}}, Sources: []SourceConfig{newMockSource("a"), newMockSource("b")}}, Options{Period: period, Transport: HandlerTransport{vendors}})
 		require.NoError(t, err)
 		// Stopping the pollers without touching their state stands in for SIGSTOP.

@@ -6,15 +6,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
 // defaultLimits keeps the influence of one of two vendors, half of MaxDisagreementBps, under 50 bps.
 var defaultLimits = Limits{
 	MinSources: 2, MaxDisagreementBps: 80,
-	QuoteLimits: QuoteLimits{MaxSpreadBps: 200, MaxUnchanged: tomlfile.Duration{Duration: 10 * time.Minute}},
+	QuoteLimits: QuoteLimits{MaxSpreadBps: 200},
 }
 
 // vendorSet has one bit per vendor, at the index of the vendor's first source.

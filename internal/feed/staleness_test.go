@@ -23,7 +23,7 @@ func TestFrozenSourcesAreExcludedAndTheLastOneCausesAbstention(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		frozen := serveText(`{"BTC-USD": "2473.17"}`)
 		freezeAt := period + period/10
-		f := startMockFeed(t, period, Config{}, mockVendors{
+		f := StartMockFeed(t, period, Config{}, MockVendors{
 			"a": switchAfter(freezeAt, serveBitcoin(2473), frozen),
 			"b": switchAfter(freezeAt, serveBitcoin(2473), switchAfter(freezeAt+period, serveBitcoin(2406), frozen)),
 			"c": switchAfter(freezeAt, serveBitcoin(2473), switchAfter(freezeAt+2*period, serveBitcoin(2408), frozen)),
@@ -39,7 +39,7 @@ func TestFrozenSourcesAreExcludedAndTheLastOneCausesAbstention(t *testing.T) {
 
 func TestQuoteIsNotLiveBeforeItsFirstChange(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		f := startMockFeed(t, period, Config{Rules: Rules{PeggedPairs: []string{"USDT-USD"}}}, mockVendors{
+		f := StartMockFeed(t, period, Config{Rules: Rules{PeggedPairs: []string{"USDT-USD"}}}, MockVendors{
 			"a": switchAfter(3*period, serveText(`{"BTC-USD": 5, "USDT-USD": 1}`), serveBitcoin(6)),
 		})
 		for range 20 {
@@ -60,7 +60,7 @@ func TestFrozenQuoteIsNotRevivedByAnInterruption(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 				// The vendor returns just before a sample, with a frozen price that this member has not seen.
-				f := startMockFeed(t, period, Config{}, mockVendors{
+				f := StartMockFeed(t, period, Config{}, MockVendors{
 					"a": switchAfter(period, serveBitcoin(100), switchAfter(10*period-250*time.Millisecond, interruption, serveText(`{"BTC-USD": 90}`))),
 				})
 				requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
@@ -76,7 +76,7 @@ func TestFrozenQuoteIsNotRevivedByAnInterruption(t *testing.T) {
 func TestPeggedPairFollowsTheVendorsOtherQuotes(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		moving := serveQuotes(func() map[string]any { return map[string]any{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": addJitter(5)} })
-		f := startMockFeed(t, period, Config{Rules: Rules{PeggedPairs: []string{"USDT-USD"}}}, mockVendors{
+		f := StartMockFeed(t, period, Config{Rules: Rules{PeggedPairs: []string{"USDT-USD"}}}, MockVendors{
 			"a": switchAfter(5*period, moving, serveText(`{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": 5}`)),
 		})
 		for _, expected := range []float64{1, 1, 1, 1, 1, 0, 0} {
@@ -111,7 +111,7 @@ func TestTimestampsMustBeCurrent(t *testing.T) {
 				source := newMockSource("a")
 				source.QuotesPath, source.ResponseTimestampPath = "rates", "time"
 				pollNumber := 0
-				f := startMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, mockVendors{"a": serveQuotes(func() map[string]any {
+				f := StartMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, MockVendors{"a": serveQuotes(func() map[string]any {
 					pollNumber++
 					return map[string]any{"time": test.formatTimestamp(pollNumber), "rates": map[string]any{"BTC-USD": addJitter(100)}}
 				})})

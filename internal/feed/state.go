@@ -7,7 +7,7 @@ type State string
 const (
 	// StateLive votes, and shows that the pair's market is moving.
 	StateLive State = "live"
-	// StateQuiet votes. It has not changed since it was first seen, but its source is live.
+	// StateQuiet votes. Its source is live, but it has not changed since it was first seen, or for a long time.
 	StateQuiet State = "quiet"
 	// StateOverdue has been constant for much longer than usual. It can only confirm an undisputed live quote.
 	StateOverdue State = "overdue"

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -12,6 +13,8 @@ type vote struct {
 	// vendors are those that could each move the vote alone.
 	vendors  vendorSet
 	isStream bool
+	// rateMargin is the margin of the rate that converted the vote, or 0.
+	rateMargin float64
 }
 
 // decision is the result of a pair's votes. The other fields are zero unless outcome is OutcomePriced.
@@ -21,6 +24,8 @@ type decision struct {
 	// vendors are those of the supporting votes, of which there are supportCount.
 	vendors      vendorSet
 	supportCount int
+	// margin is the relative distance by which one vendor may have moved value beyond the others' quotes.
+	margin float64
 }
 
 // getRank orders the votes of one vendor by preference. It is 0 for those without an effect.
@@ -65,24 +70,24 @@ func combineGroup(group []vote, maxRatio float64) (vote, bool) {
 		return cmp.Or(first.getRank()-second.getRank(), first.changedAfter.Compare(second.changedAfter))
 	})
 	group = slices.DeleteFunc(group, func(other vote) bool { return other.getRank() < best.getRank() })
-	start, end := findMajority(group, maxRatio)
+	isAgreed := hasMajority(group, maxRatio)
 	best.value = getMedian(group)
-	return best, start < end
+	return best, isAgreed
 }
 
-// findMajority sorts votes, and returns the bounds of their largest agreeing range. The range is
-// empty unless it has more than half of them, and otherwise contains the median.
-func findMajority(votes []vote, maxRatio float64) (bestStart, bestEnd int) {
+// hasMajority sorts votes, and reports whether more than half of them agree with each other. Their range then contains the median.
+func hasMajority(votes []vote, maxRatio float64) bool {
 	slices.SortFunc(votes, func(first, second vote) int { return cmp.Compare(first.value, second.value) })
-	for start, end := 0, 1; end <= len(votes); end++ {
-		for votes[end-1].value > votes[start].value*maxRatio {
-			start++
-		}
-		if end-start > max(bestEnd-bestStart, len(votes)/2) {
-			bestStart, bestEnd = start, end
+	for start, end := 0, len(votes)/2; end < len(votes); start, end = start+1, end+1 {
+		if isWithin(votes[start].value, votes[end].value, maxRatio) {
+			return true
 		}
 	}
-	return bestStart, bestEnd
+	return false
+}
+
+func isWithin(first, second, maxRatio float64) bool {
+	return max(first, second) <= min(first, second)*maxRatio
 }
 
 func getMedian(sorted []vote) float64 {
@@ -94,46 +99,56 @@ func getMedian(sorted []vote) float64 {
 func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Duration) decision {
 	voterCount := 0
 	var suspectBefore time.Time
+	var rateMargin float64
 	for index := range votes {
-		suspectBefore = getLater(suspectBefore, votes[index].suspectBefore)
+		suspectBefore, rateMargin = getLater(suspectBefore, votes[index].suspectBefore), max(rateMargin, votes[index].rateMargin)
 		if votes[index].canVote() {
 			votes[voterCount], votes[index] = votes[index], votes[voterCount]
 			voterCount++
 		}
 	}
 	voters := votes[:voterCount]
-	start, end := findMajority(voters, maxRatio)
-	if start == end && voterCount > 0 {
-		return decision{outcome: OutcomeDisagreement}
-	}
-	if !slices.ContainsFunc(voters[start:end], func(v vote) bool {
-		return v.state == StateLive && (v.isPegged || !v.changedAfter.Before(suspectBefore))
-	}) {
+	if voterCount == 0 {
 		return decision{outcome: OutcomeNoLiveQuote}
 	}
-	// A majority that has not changed since a dissent began may have missed a real move.
-	var dissentStart time.Time
-	for index := range voters {
-		if v := &voters[index]; index < start || index >= end {
-			dissentStart = getLater(dissentStart, cmp.Or(v.dissentingSince, v.changedAfter))
-		}
+	// One of two voters could otherwise add its influence on a rate to its influence on the pair.
+	if voterCount <= 2 {
+		maxRatio = max(1, maxRatio-2*rateMargin)
+	}
+	if !hasMajority(voters, maxRatio) {
+		return decision{outcome: OutcomeDisagreement}
 	}
 	result := decision{outcome: OutcomePriced, value: getMedian(voters)}
-	for index := start; index < end; index++ {
-		if v := &voters[index]; v.isPegged || dissentStart.Sub(v.changedAfter) <= window {
+	if voterCount == 2 {
+		result.margin = voters[1].value/result.value - 1
+	}
+	var dissentStart time.Time
+	hasDissent, hasWitness := false, false
+	for index := range voters {
+		if v := &voters[index]; !isWithin(v.value, result.value, maxRatio) {
+			hasDissent, dissentStart = true, getLater(dissentStart, cmp.Or(v.dissentingSince, v.changedAfter))
+		} else if v.state == StateLive && (v.isPegged || !v.changedAfter.Before(suspectBefore)) {
+			hasWitness = true
+		}
+	}
+	if !hasWitness {
+		return decision{outcome: OutcomeNoLiveQuote}
+	}
+	for index := range voters {
+		// A quote that has not changed since a dissent began may have missed a real move.
+		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && (v.isPegged || dissentStart.Sub(v.changedAfter) <= window) {
 			result.addSupport(v)
 		}
 	}
-	if end-start < voterCount {
-		if result.supportCount < minSources {
-			return decision{outcome: OutcomeDisagreement}
-		}
-		return result
+	if hasDissent && result.supportCount < minSources {
+		return decision{outcome: OutcomeDisagreement}
 	}
 	// An overdue quote does not enter the median, so half the range gives a lone voter the same influence as one of two.
 	for index := voterCount; index < len(votes); index++ {
-		if v := &votes[index]; v.state == StateOverdue && max(v.value/result.value, result.value/v.value) <= (1+maxRatio)/2 {
-			result.addSupport(v)
+		if v := &votes[index]; v.state == StateOverdue && isWithin(v.value, result.value, (1+maxRatio)/2) {
+			if result.addSupport(v); voterCount == 1 {
+				result.margin = max(result.margin, math.Abs(result.value/v.value-1))
+			}
 		}
 	}
 	if result.supportCount < minSources {

@@ -28,7 +28,7 @@ func TestOneTradeDoesNotOutvoteQuietVenues(t *testing.T) {
 			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 				delay, trading := period*time.Duration(test.quietAfter), serveMoving(map[string]float64{"UMEE-USD": 1.05, "OTHER-USD": 5})
 				quiet := switchAfter(delay, trading, serveConstant("UMEE-USD", 1.05))
-				f := startMockFeed(t, period, parseConfig(t, test.settings+formatSources("a", "b", "c")), mockVendors{
+				f := StartMockFeed(t, period, ParseConfig(t, test.settings+FormatSources("a", "b", "c")), MockVendors{
 					"a": quiet, "b": quiet, "c": switchAfter(delay, trading, serveMoving(map[string]float64{"UMEE-USD": 105})),
 				})
 				for range 15 {
@@ -44,7 +44,7 @@ func TestOneTradeDoesNotOutvoteQuietVenues(t *testing.T) {
 func TestLastVendorLeftSetsNoPrice(t *testing.T) {
 	for _, lastPrice := range []float64{100, 100_000} {
 		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-			f := startMockFeed(t, period, Config{}, mockVendors{
+			f := StartMockFeed(t, period, Config{}, MockVendors{
 				"a": switchAfter(period, serveBitcoin(100), serveStatus(http.StatusServiceUnavailable)),
 				"b": switchAfter(period, serveBitcoin(100), serveConstant("ETH-USD", 1)),
 				"c": switchAfter(period, serveBitcoin(100), serveBitcoin(lastPrice)),
@@ -77,8 +77,8 @@ func TestSingleSourceOfARateHasOneVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				tether := serveMoving(map[string]float64{"BTC-USDT": 60000 / 0.9})
-				config := "[feed]\npegged_pairs = ['USDT-USD']\n" + formatSources("a"+converted, "b"+converted) + formatSources(test.directSources...)
-				f := startMockFeed(t, 4*time.Second, parseConfig(t, config), mockVendors{
+				config := "[feed]\npegged_pairs = ['USDT-USD']\n" + FormatSources("a"+converted, "b"+converted) + FormatSources(test.directSources...)
+				f := StartMockFeed(t, 4*time.Second, ParseConfig(t, config), MockVendors{
 					"a": tether, "b": tether, "x": serveBitcoin(60000), "y": serveBitcoin(60000),
 					"rate": serveQuotes(func() map[string]any {
 						return map[string]any{"USDT-USD": test.reportedRate, "BTC-USD": addJitter(60000)}
@@ -101,7 +101,7 @@ func TestAlternatingCachesAreNoEvidence(t *testing.T) {
 					return map[string]any{"BTC-USD": 60000 + pollCount%cacheCount}
 				}))
 			}
-			f := startMockFeed(t, period, Config{}, mockVendors{
+			f := StartMockFeed(t, period, Config{}, MockVendors{
 				"a": newVendor(), "b": newVendor(), "c": switchAfter(6*period, serveBitcoin(60000), serveBitcoin(48000)),
 			})
 			for range 6 {
@@ -121,8 +121,8 @@ func isFinalPoll(period time.Duration) bool {
 func TestOlderCacheDoesNotReplaceANewerQuote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period = 30 * time.Second
-		config := parseConfig(t, formatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'"))
-		f := startMockFeed(t, period, config, mockVendors{"a": serveQuotes(func() map[string]any {
+		config := ParseConfig(t, FormatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'"))
+		f := StartMockFeed(t, period, config, MockVendors{"a": serveQuotes(func() map[string]any {
 			if isFinalPoll(period) {
 				return map[string]any{"time": time.Now().Add(-10 * time.Minute), "rates": map[string]any{"BTC-USD": addJitter(50)}}
 			}
@@ -137,8 +137,8 @@ func TestLongMaxUnchangedDoesNotHideAFreeze(t *testing.T) {
 		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 			frozen := switchAfter(5*period, serveBitcoin(100), serveText(`{"BTC-USD": 100}`))
 			falling := switchAfter(5*period, serveBitcoin(100), serveBitcoin(80))
-			config := parseConfig(t, "[feed]\nmax_unchanged = '1h'\n"+formatSources("a", "b")+formatSources(otherVendors...))
-			f := startMockFeed(t, period, config, mockVendors{"a": frozen, "b": frozen, "c": falling, "slow": falling})
+			config := ParseConfig(t, "[feed]\nmax_unchanged = '1h'\n"+FormatSources("a", "b")+FormatSources(otherVendors...))
+			f := StartMockFeed(t, period, config, MockVendors{"a": frozen, "b": frozen, "c": falling, "slow": falling})
 			requireRounds(t, f, "BTC-USD", 100, 100, 100, 100, 100, expected, expected)
 		})
 	}
@@ -147,9 +147,9 @@ func TestLongMaxUnchangedDoesNotHideAFreeze(t *testing.T) {
 func TestVendorListedTwiceCountsOnce(t *testing.T) {
 	for _, duplicateURL := range []string{"http://127.0.0.1/a?x=1", "http://127.0.0.1/a/", "HTTP://127.0.0.1/a", "http://localhost:80//a"} {
 		synctest.Test(t, func(t *testing.T) {
-			config := parseConfig(t, formatSources("a", "again", "b", "c"))
+			config := ParseConfig(t, FormatSources("a", "again", "b", "c"))
 			config.Sources[1].URL = duplicateURL
-			f := startMockFeed(t, time.Second, config, mockVendors{
+			f := StartMockFeed(t, time.Second, config, MockVendors{
 				"a": serveBitcoin(200), "b": serveBitcoin(100), "c": switchAfter(2*time.Second, serveBitcoin(100), serveConstant("ETH-USD", 1)),
 			})
 			requireRounds(t, f, "BTC-USD", 100, 100, 0)
@@ -159,7 +159,7 @@ func TestVendorListedTwiceCountsOnce(t *testing.T) {
 }
 
 func TestVendorFollowsFromTheDomain(t *testing.T) {
-	config := parseConfig(t, `feed.sources = [
+	config := ParseConfig(t, `feed.sources = [
 		{preset = "binance"}, {name = "b", stream = "binance"}, {name = "c", url = "https://data.example.co.uk/a"},
 		{name = "d", url = "https://PRO.example.co.uk./b"}, {name = "e", url = "https://proxy.example.co.uk/c", vendor = "Other"}]`)
 	sources, err := config.compileSources()
@@ -183,8 +183,8 @@ func TestBidAndAskGiveTheMidpointWithinTheSpreadLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config := parseConfig(t, formatSources("a\nbid_path = 'b'\nask_path = 'a'\nactivity_paths = ['size']\n"+test.keys))
-				f := startMockFeed(t, time.Second, config, mockVendors{"a": serveQuotes(func() map[string]any {
+				config := ParseConfig(t, FormatSources("a\nbid_path = 'b'\nask_path = 'a'\nactivity_paths = ['size']\n"+test.keys))
+				f := StartMockFeed(t, time.Second, config, MockVendors{"a": serveQuotes(func() map[string]any {
 					return map[string]any{"X-USD": map[string]any{"b": test.bid, "a": test.ask, "size": time.Now().UnixMilli()}}
 				})})
 				requireRounds(t, f, "X-USD", test.expected, test.expected)
@@ -204,14 +204,14 @@ func TestHaltedPeggedMarketDoesNotVetoADepeg(t *testing.T) {
 			fmt.Fprintf(writer, `[{"symbol":"OTHERUSD","price":"%f"}%s]`, addJitter(5000), market)
 		},
 		"book that stops": func(writer http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(writer, `[{"symbol":"OTHERUSD","price":"%f"},{"symbol":"USDCUSD","bidPrice":"1","askPrice":"1","bidQty":"%d"}]`,
+			fmt.Fprintf(writer, `[{"symbol":"OTHERUSD","price":"%f"},{"symbol":"USDCUSD","bidPrice":"0.9999","askPrice":"1.0001","bidQty":"%d"}]`,
 				addJitter(5000), min(time.Since(virtualStart), 2*period))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config := parseConfig(t, "[feed]\npegged_pairs = ['USDC-USD']\nmin_sources = 1\n"+formatSources("binance\npreset = 'binance'", "b"))
-				f := startMockFeed(t, period, config, mockVendors{
+				config := ParseConfig(t, "[feed]\npegged_pairs = ['USDC-USD']\nmin_sources = 1\n"+FormatSources("binance\npreset = 'binance'", "b"))
+				f := StartMockFeed(t, period, config, MockVendors{
 					"binance": halted, "b": switchAfter(2*period, serveConstant("USDC-USD", 1), serveMoving(map[string]float64{"USDC-USD": 0.87})),
 				})
 				requireRounds(t, f, "USDC-USD", 1, 1, 0.87, 0.87)
@@ -223,13 +223,13 @@ func TestHaltedPeggedMarketDoesNotVetoADepeg(t *testing.T) {
 
 func TestUnitMultiplierDividesTheQuote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startMockFeed(t, time.Second, parseConfig(t, formatSources(`a
+		f := StartMockFeed(t, time.Second, ParseConfig(t, FormatSources(`a
 			symbol_format = "{BASE}{QUOTE}"
 			symbols.SATS-USDT = { symbol = "1000SATSUSDT" }
 			symbols.PEPE-USDT = { symbol = "1000PEPEUSDT", market = "PEPE-USDT" }
 			symbols.BABY-USDT = { symbol = "1MBABYUSDT" }
 			symbols.USD-JPY = { symbol = "yen", market = "JPY-USD", invert = true, unit_multiplier = 100 }`)),
-			mockVendors{"a": serveMoving(map[string]float64{"1000SATSUSDT": 0.2, "1000PEPEUSDT": 0.01, "1MBABYUSDT": 3, "yen": 0.625, "1INCHUSDT": 0.4})})
+			MockVendors{"a": serveMoving(map[string]float64{"1000SATSUSDT": 0.2, "1000PEPEUSDT": 0.01, "1MBABYUSDT": 3, "yen": 0.625, "1INCHUSDT": 0.4})})
 		prices := SampleNextRound(f, "SATS-USDT", "PEPE-USDT", "BABY-USDT", "USD-JPY", "1INCH-USDT")
 		for index, expected := range []float64{2e-4, 1e-5, 3e-6, 160, 0.4} {
 			requirePrice(t, expected, prices[index])
@@ -238,7 +238,7 @@ func TestUnitMultiplierDividesTheQuote(t *testing.T) {
 }
 
 func TestMisspelledPairIsNamed(t *testing.T) {
-	f, err := New(parseConfig(t, formatSources("a\nexclude_pairs = ['BTC-UDS', 'ETH-USD']")), Options{Period: time.Second})
+	f, err := New(ParseConfig(t, FormatSources("a\nexclude_pairs = ['BTC-UDS', 'ETH-USD']")), Options{Period: time.Second})
 	require.NoError(t, err)
 	f.SetPairs([]string{"BTC-USD", "ETH-USD"})
 	require.Equal(t, []string{`source "a": exclude_pairs has entries that match no current or pending pair: BTC-UDS`}, f.Inspect().Warnings)

@@ -1,0 +1,153 @@
+package feed_test
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+var (
+	isLong          = flag.Bool("long", false, "run the accuracy tests at every period")
+	accuracyPeriods = []time.Duration{time.Second, 4 * time.Second, 30 * time.Second}
+)
+
+// serveView serves a simulated vendor's books, after alter has seen each.
+func serveView(view *market.View, pairs []string, alter func(index int, quote *market.Quote)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		body := []byte(`{"":0`)
+		for index, quote := range view.ComputeQuotes(time.Now()) {
+			if alter(index, &quote); !quote.IsListed() {
+				continue
+			}
+			body = append(append(append(body, `,"`...), pairs[index]...), `":{"bid":`...)
+			body = append(strconv.AppendFloat(body, quote.Bid, 'e', 8, 64), `,"ask":`...)
+			body = append(strconv.AppendFloat(body, quote.Ask, 'e', 8, 64), `,"size":`...)
+			body = append(strconv.AppendInt(body, int64(quote.BidSize*100), 10), `,"time":`...)
+			body = append(strconv.AppendInt(body, quote.TimestampMs, 10), '}')
+		}
+		_, _ = writer.Write(append(body, '}'))
+	}
+}
+
+// bookTest connects a feed with default settings to venues with 1, 1/5 and 1/40 of Binance's update rates.
+type bookTest struct {
+	market *market.Market
+	feed   *feed.Feed
+	pairs  []string
+}
+
+func newBookTest(t *testing.T, config market.Config) *bookTest {
+	simulator, err := market.New(config)
+	require.NoError(t, err)
+	return &bookTest{market: simulator, pairs: market.Pairs(config.Pairs)}
+}
+
+func (b *bookTest) startFeed(t *testing.T, period time.Duration, isLastTrade bool) {
+	text, handlers := "", feed.MockVendors{}
+	for vendor := range 3 {
+		text += feed.FormatSources(fmt.Sprintf("v%d\n%s", vendor, bookFormat))
+		handlers[fmt.Sprint("v", vendor)] = serveView(b.market.NewView(vendor, 0), b.pairs, func(_ int, quote *market.Quote) {
+			if isLastTrade {
+				quote.Bid, quote.Ask, quote.BidSize = quote.Last, quote.Last, 0
+			}
+		})
+	}
+	b.startConfiguredFeed(t, period, text, handlers)
+}
+
+func (b *bookTest) startConfiguredFeed(t *testing.T, period time.Duration, text string, handlers feed.MockVendors) {
+	config := feed.ParseConfig(t, text)
+	for index, pair := range b.pairs {
+		if b.market.IsPegged(index) {
+			config.PeggedPairs = append(config.PeggedPairs, pair)
+		}
+	}
+	b.feed = feed.StartMockFeed(t, period, config, handlers)
+}
+
+func (b *bookTest) measureRounds(count int) *accuracy {
+	result := &accuracy{}
+	for range count {
+		prices := feed.SampleNextRound(b.feed, b.pairs...)
+		for index, truth := range b.market.TruePrices(time.Now()) {
+			result.addResult(prices[index], truth.Float64(), truth.Float64())
+		}
+	}
+	return result
+}
+
+// TestHealthyPairsArePricedAtRealUpdateRates asserts no error bound for last trades, which are too old for one.
+func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
+	for _, isLastTrade := range []bool{false, true} {
+		for _, period := range accuracyPeriods {
+			t.Run(fmt.Sprintf("last_trade=%t/%s", isLastTrade, period), func(t *testing.T) {
+				if !*isLong && (isLastTrade || period != 30*time.Second) {
+					t.Skip("needs -long")
+				}
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					test := newBookTest(t, market.NewStreamingConfig())
+					test.startFeed(t, period, isLastTrade)
+					start := test.measureRounds(int(5 * time.Minute / period))
+					steady := test.measureRounds(map[bool]int{true: 1200, false: 40}[*isLong])
+					t.Logf("%s: first 5 minutes: %s; then: %s", t.Name(), start, steady)
+					require.GreaterOrEqual(t, steady.getPricedShare(), 0.999)
+					if !isLastTrade {
+						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
+					}
+				})
+			})
+		}
+	}
+}
+
+// TestFreezeAtEveryVendorIsDetected logs how long the frozen pairs of each quarter, from the busiest, stay priced.
+func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
+	for _, fraction := range []float64{0.03, 0.3, 1} {
+		for _, period := range accuracyPeriods {
+			t.Run(fmt.Sprintf("fraction=%v/%s", fraction, period), func(t *testing.T) {
+				if !*isLong && period != 30*time.Second {
+					t.Skip("needs -long")
+				}
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					config, start := market.NewStreamingConfig(), time.Now().Add(10*time.Minute)
+					config.Faults = []market.Fault{{
+						Kind: market.KindVendorFreeze, Vendors: []int{0, 1, 2}, Timestamps: market.TimestampsFresh, PairFraction: fraction, Start: start,
+					}}
+					test := newBookTest(t, config)
+					test.startFeed(t, period, false)
+					test.measureRounds(int(time.Until(start) / period))
+					var longest [4]time.Duration
+					for time.Since(start) < 11*time.Minute {
+						prices := feed.SampleNextRound(test.feed, test.pairs...)
+						for _, index := range test.market.FaultPairs(0) {
+							if prices[index] != chain.NoPrice && !test.market.IsPegged(index) {
+								longest[index/100] = time.Since(start)
+							}
+						}
+					}
+					t.Logf("%s: last priced after %v", t.Name(), longest)
+					limit := 10 * time.Minute
+					if fraction == 1 {
+						limit = period
+					} else if fraction == 0.3 {
+						limit = max(period, 4*time.Second)
+					}
+					require.Less(t, slices.Max(longest[:]), limit)
+				})
+			})
+		}
+	}
+}

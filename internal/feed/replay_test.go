@@ -1,0 +1,237 @@
+package feed_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/examples/liquidator/engine"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/market/recording"
+)
+
+var marketDataDirectory = flag.String("market-data", "", "directory of the recordings to replay in virtual time")
+
+const bookFormat = "bid_path = 'bid'\nask_path = 'ask'\nactivity_paths = ['size']\ntimestamp_path = 'time'\n"
+
+// tickSeries is one vendor's recorded quotes of one pair.
+type tickSeries []recording.Tick
+
+// findTick returns the last tick at or before an instant, or nil.
+func (s tickSeries) findTick(at time.Time) *recording.Tick {
+	if index := sort.Search(len(s), func(index int) bool { return s[index].At.After(at) }); index > 0 {
+		return &s[index-1]
+	}
+	return nil
+}
+
+// recordedVendor maps a pair to its quotes.
+type recordedVendor map[string]tickSeries
+
+// readRecording also returns the interval that all series cover.
+func readRecording(t *testing.T, name string) (vendors map[string]recordedVendor, start, end time.Time) {
+	if *marketDataDirectory == "" {
+		t.Skip("needs -market-data")
+	}
+	recorded, err := recording.Read(filepath.Join(*marketDataDirectory, name))
+	require.NoError(t, err)
+	vendors = map[string]recordedVendor{}
+	for _, tick := range recorded.Ticks {
+		if vendors[tick.Vendor] == nil {
+			vendors[tick.Vendor] = recordedVendor{}
+		}
+		vendors[tick.Vendor][tick.Pair] = append(vendors[tick.Vendor][tick.Pair], tick)
+	}
+	end = recorded.Ticks[len(recorded.Ticks)-1].At
+	for _, vendor := range vendors {
+		for _, series := range vendor {
+			if first := series[0].At; first.After(start) {
+				start = first
+			}
+			if last := series[len(series)-1].At; last.Before(end) {
+				end = last
+			}
+		}
+	}
+	return vendors, start, end
+}
+
+// serveDelayed serves the vendor's quotes of delay ago, multiplied by factor.
+func (v recordedVendor) serveDelayed(delay time.Duration, factor float64) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		var entries []string
+		for pair, series := range v {
+			if tick := series.findTick(time.Now().Add(-delay)); tick != nil {
+				entries = append(entries, fmt.Sprintf(`%q:{"bid":%v,"ask":%v,"size":%v,"time":%d}`, pair, tick.Bid*factor, tick.Ask*factor, tick.BidSize, tick.At.UnixMilli()))
+			}
+		}
+		fmt.Fprintf(writer, "{%s}", strings.Join(entries, ","))
+	}
+}
+
+// accuracy accumulates the results of samples that should all have a price.
+type accuracy struct {
+	errorsBps     []float64
+	unpricedCount int
+}
+
+// addResult measures the distance of price from the range between low and high.
+func (a *accuracy) addResult(price chain.Price, low, high float64) {
+	if price == chain.NoPrice {
+		a.unpricedCount++
+		return
+	}
+	a.errorsBps = append(a.errorsBps, 1e4*max(0, 1-price.Float64()/low, price.Float64()/high-1))
+}
+
+func (a *accuracy) getPricedShare() float64 {
+	return float64(len(a.errorsBps)) / float64(len(a.errorsBps)+a.unpricedCount)
+}
+
+func (a *accuracy) getErrorBps(quantile float64) float64 {
+	if len(a.errorsBps) == 0 {
+		return 0
+	}
+	slices.Sort(a.errorsBps)
+	return a.errorsBps[int(quantile*float64(len(a.errorsBps)-1))]
+}
+
+func (a *accuracy) String() string {
+	return fmt.Sprintf("%.3f%% of %d priced, error p99 %.1f bps, max %.1f bps", 100*a.getPricedShare(), len(a.errorsBps)+a.unpricedCount, a.getErrorBps(0.99), a.getErrorBps(1))
+}
+
+// findLongestGap returns the ticks around the longest pause of a series.
+func (s tickSeries) findLongestGap() (start, end time.Time) {
+	for index := 1; index < len(s); index++ {
+		if s[index].At.Sub(s[index-1].At) > end.Sub(start) {
+			start, end = s[index-1].At, s[index].At
+		}
+	}
+	return start, end
+}
+
+func TestReplayOfTheFXRecording(t *testing.T) {
+	const hours = `[feed.schedules.fx]
+		time_zone = "America/New_York"
+		open = ["Sun 17:00-Fri 17:00"]
+		[feed.pairs]
+		EUR-USD.schedule = "fx"
+		NZD-USD.schedule = "fx"
+	`
+	vendors, start, end := readRecording(t, "fx-2014-05-02-to-05.csv.gz")
+	pairs := []string{"EUR-USD", "NZD-USD"}
+	// OANDA closes first and reopens last.
+	closedAt, openedAt := vendors["oanda"]["EUR-USD"].findLongestGap()
+	for _, test := range []struct {
+		period time.Duration
+		policy string
+	}{{time.Second, hours}, {4 * time.Second, hours}, {30 * time.Second, hours}, {30 * time.Second, ""}} {
+		t.Run(test.period.String()+"/hours="+strconv.FormatBool(test.policy != ""), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(start))
+				f := feed.StartMockFeed(t, test.period, feed.ParseConfig(t, test.policy+feed.FormatSources("fxcm\n"+bookFormat, "oanda\n"+bookFormat)),
+					feed.MockVendors{"fxcm": vendors["fxcm"].serveDelayed(0, 1), "oanda": vendors["oanda"].serveDelayed(0, 1)})
+				var open accuracy
+				var pricedAfterClose time.Duration
+				for time.Until(end) > test.period {
+					for index, price := range feed.SampleNextRound(f, pairs...) {
+						now := time.Now()
+						if now.After(closedAt) && now.Before(openedAt) {
+							if price != chain.NoPrice && openedAt.Sub(now) > time.Minute {
+								pricedAfterClose = now.Sub(closedAt)
+							}
+							continue
+						}
+						// The range is that of both brokers' quotes, from the final poll to the sample.
+						low, high := math.Inf(1), 0.0
+						for _, vendor := range vendors {
+							for _, at := range []time.Time{now.Add(-200 * time.Millisecond), now} {
+								if tick := vendor[pairs[index]].findTick(at); tick != nil {
+									low, high = min(low, tick.Bid, tick.Ask), max(high, tick.Bid, tick.Ask)
+								}
+							}
+						}
+						open.addResult(price, low, high)
+					}
+				}
+				t.Logf("%s: open: %s; last price %s after the last tick of Friday", t.Name(), &open, pricedAfterClose.Round(time.Second))
+				require.GreaterOrEqual(t, open.getPricedShare(), 0.999)
+				require.LessOrEqual(t, open.getErrorBps(1), 2.0)
+				require.LessOrEqual(t, pricedAfterClose, map[bool]time.Duration{true: time.Minute, false: 10 * time.Minute}[test.policy != ""])
+			})
+		})
+	}
+}
+
+// The recording has one venue. Three are derived from it, 0, 1 and 2 s late and 1 bps apart, and each reads another market of BTC.
+func TestReplayOfTheDepegRecording(t *testing.T) {
+	const period = 30 * time.Second
+	vendors, start, end := readRecording(t, "depeg-2023-03.csv.gz")
+	require.Len(t, vendors, 1)
+	var venue recordedVendor
+	for _, venue = range vendors {
+	}
+	getClose := func(pair string) float64 { return venue[pair].findTick(time.Now().Add(-3 * time.Second)).Bid }
+	for name, rates := range map[string][3]string{"three markets": {"", "USDT-USD", "USDC-USD"}, "only USDC": {"USDC-USD", "USDC-USD", "USDC-USD"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(start.Add(period / 2)))
+				config, handlers := "[feed]\npegged_pairs = ['USDT-USD', 'USDC-USD']\n", feed.MockVendors{}
+				for index, rate := range rates {
+					config += feed.FormatSources(fmt.Sprintf("v%d\n%ssymbols.BTC-USD.convert_via = %q", index, bookFormat, rate))
+					handlers[fmt.Sprint("v", index)] = venue.serveDelayed(time.Duration(index)*time.Second, 1+float64(index-1)*1e-4)
+				}
+				f, pairs := feed.StartMockFeed(t, period, feed.ParseConfig(t, config), handlers), []string{"BTC-USD", "USDC-USD", "USDT-USD"}
+				listTruths := func() (truths []chain.Price) {
+					for _, pair := range pairs {
+						value := getClose(pair)
+						if pair == "BTC-USD" && rates[0] != "" {
+							value = getClose("BTC-USDC") * getClose("USDC-USD")
+						}
+						price, err := chain.PriceFromFloat(value)
+						require.NoError(t, err)
+						truths = append(truths, price)
+					}
+					return truths
+				}
+				book, err := engine.GenerateBook(engine.BookConfig{Seed: 1, AccountCount: 20_000, PairZipf: 1.1, Pairs: pairs, OpeningPrices: listTruths()})
+				require.NoError(t, err)
+				results, lowestUSDC, wrongfulCount := make([]accuracy, len(pairs)), chain.MaxPrice, 0
+				for number := uint64(1); time.Until(end) > period; number++ {
+					round := engine.Round{Number: number, Pairs: pairs, Prices: feed.SampleNextRound(f, pairs...)}
+					truths := listTruths()
+					for index, truth := range truths {
+						results[index].addResult(round.Prices[index], truth.Float64(), truth.Float64())
+					}
+					if round.Prices[1] != chain.NoPrice {
+						lowestUSDC = min(lowestUSDC, round.Prices[1])
+					}
+					liquidations, err := book.Remargin(round)
+					require.NoError(t, err)
+					count, _ := book.Audit(round, liquidations, 50, truths)
+					wrongfulCount += count
+				}
+				t.Logf("BTC: %s; USDC: %s, lowest %s; USDT: %s; %d wrongful liquidations", &results[0], &results[1], lowestUSDC, &results[2], wrongfulCount)
+				require.Zero(t, wrongfulCount)
+				require.InDelta(t, 0.8633, lowestUSDC.Float64(), 1e-4)
+				require.Greater(t, results[1].getPricedShare(), 0.999)
+				// Before the depeg, BTC-USDC often had no trade for longer than a quote stays live.
+				require.Greater(t, results[0].getPricedShare(), map[bool]float64{true: 0.999, false: 0.95}[rates[0] == ""])
+			})
+		})
+	}
+}
