@@ -27,7 +27,8 @@ func loadMarketConfig(options Options, pairCount int) (config market.Config, isS
 		return config, false, err
 	}
 	config = market.NewStreamingConfig()
-	config.Pairs = pairCount
+	// A pair has no price until a validator has seen it change, which takes minutes for the quietest books.
+	config.Pairs, config.MaxQuietMs = pairCount, 1000
 	return config, false, nil
 }
 

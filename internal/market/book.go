@@ -69,9 +69,10 @@ func (c eventClock) findLastEvent(atMs int64) (eventMs, untilMs int64) {
 // bookModel implements ModelBook. A pair's true price follows the walk only at that pair's events.
 // A venue moves its book when the true price leaves a band as wide as half its spread.
 type bookModel struct {
-	seed  key
-	walk  *walk
-	pairs []bookPair
+	seed       key
+	walk       *walk
+	pairs      []bookPair
+	maxQuietMs int64
 }
 
 type bookPair struct {
@@ -79,8 +80,8 @@ type bookPair struct {
 	moves                       eventClock
 }
 
-func newBookModel(seed key, prices *walk, activity float64) *bookModel {
-	b := &bookModel{seed: seed, walk: prices, pairs: make([]bookPair, len(prices.basePrices))}
+func newBookModel(seed key, prices *walk, activity float64, maxQuietMs int64) *bookModel {
+	b := &bookModel{seed: seed, walk: prices, pairs: make([]bookPair, len(prices.basePrices)), maxQuietMs: maxQuietMs}
 	for index := range b.pairs {
 		// The rates are log-normal on each side of the median, and descend with the index. The first is the busiest.
 		deviation, dailyTrades := math.Sqrt2*math.Erfinv(1-2*(float64(index)+0.5)/float64(len(b.pairs))), float64(maxDailyTrades)
@@ -150,6 +151,10 @@ func (b *bookModel) computeState(vendor, index int, factor float64, atMs int64) 
 	}
 	bid, ask, bookUntilMs := computeBook(atMs)
 	sizeMs, sizeUntilMs := newEventClock(random.derive(1), sizeChangesPerTrade*venue.rate*pair.tradesPerSecond).findLastEvent(atMs)
+	if b.maxQuietMs > 0 {
+		forcedMs := atMs - (atMs+int64(random.derive(4)>>32))%b.maxQuietMs
+		sizeMs, sizeUntilMs = max(sizeMs, forcedMs), min(sizeUntilMs, forcedMs+b.maxQuietMs)
+	}
 	tradeMs, tradeUntilMs := newEventClock(random.derive(2), venue.rate*pair.tradesPerSecond).findLastEvent(atMs)
 	last, tradeAsk, _ := computeBook(tradeMs)
 	if random.derive(3).derive(uint64(tradeMs))%2 == 0 {

@@ -58,6 +58,18 @@ func TestBooksAreOftenUnchangedAndEncloseTheTruth(t *testing.T) {
 	assert.IsDecreasing(t, updateCounts[:])
 }
 
+func TestMaxQuietBoundsTheTimeBetweenUpdates(t *testing.T) {
+	config := NewStreamingConfig()
+	config.MaxQuietMs = 1000
+	m, err := New(config)
+	require.NoError(t, err)
+	view := m.NewView(2, 0)
+	previous := slices.Clone(view.ComputeQuotes(testTime))
+	for index, quote := range view.ComputeQuotes(testTime.Add(time.Second)) {
+		require.NotEqual(t, previous[index].revision, quote.revision)
+	}
+}
+
 func TestEachFaultAltersTheQuoteAsDocumented(t *testing.T) {
 	minute, at := tomlfile.Duration{Duration: time.Minute}, testTime.Add(90*time.Second)
 	getQuote := func(m *Market, at time.Time) Quote {

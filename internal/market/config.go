@@ -22,6 +22,7 @@ const (
 	maxSourceCount = 32
 	maxBps         = 2000
 	maxLagMs       = 60_000
+	maxQuietMs     = 86_400_000
 	maxActivity    = 100
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 	LagMs int `toml:"lag_ms"`
 	// Activity multiplies the update rates of ModelBook.
 	Activity float64 `toml:"activity"`
+	// MaxQuietMs, if not 0, is the longest time for which a book of ModelBook keeps its sizes.
+	MaxQuietMs int `toml:"max_quiet_ms,omitempty"`
 	// Probe makes the price of one pair encode the time, for Market.FindProbeTime.
 	Probe bool `toml:"probe,omitempty"`
 	// Recordings replace the generated pairs and vendors.
@@ -149,6 +152,7 @@ func (c Config) Validate() error {
 		tomlfile.CheckRange("volatility_bps", c.VolatilityBps, 0, maxBps),
 		tomlfile.CheckRange("pegged_fraction", c.PeggedFraction, 0, 1),
 		tomlfile.CheckRange("lag_ms", c.LagMs, 0, maxLagMs),
+		tomlfile.CheckRange("max_quiet_ms", c.MaxQuietMs, 0, maxQuietMs),
 		tomlfile.CheckRange("activity", c.Activity, 1.0/maxActivity, maxActivity),
 	} {
 		if err != nil {

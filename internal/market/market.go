@@ -70,7 +70,7 @@ func (m *Market) generate() {
 	m.pairs, m.isPegged, m.vendors = Pairs(m.config.Pairs), selectPeggedPairs(m.config.Pairs, m.config.countPeggedPairs()), m.config.listVendors()
 	prices := newWalk(m.seed, m.config.VolatilityBps, m.isPegged)
 	if m.config.Model == ModelBook {
-		m.model = newBookModel(m.seed, prices, m.config.Activity)
+		m.model = newBookModel(m.seed, prices, m.config.Activity, int64(m.config.MaxQuietMs))
 	} else {
 		m.model = &noiseModel{seed: m.seed, walk: prices, noise: m.config.NoiseBps / 1e4}
 	}

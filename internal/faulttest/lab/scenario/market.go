@@ -21,6 +21,7 @@ type Market struct {
 	PeggedFraction      float64 `toml:"pegged_fraction"`
 	LagMs               int     `toml:"lag_ms"`
 	Activity            float64 `toml:"activity"`
+	MaxQuietMs          int     `toml:"max_quiet_ms"`
 	// Recordings start at the genesis time. Their paths are relative to the working directory.
 	Recordings []market.Recording `toml:"recording"`
 }
@@ -53,7 +54,7 @@ func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 	config.Seed, config.Pairs, config.Probe, config.ReplayStart = p.Seed, p.Network.Pairs, true, genesisTime
 	config.Model, config.Streams, config.Vendors, config.SourcesPerValidator = table.Model, table.Streams, table.Vendors, table.SourcesPerValidator
 	config.NoiseBps, config.VolatilityBps, config.PeggedFraction = table.NoiseBps, table.VolatilityBps, table.PeggedFraction
-	config.LagMs, config.Activity, config.Recordings = table.LagMs, table.Activity, table.Recordings
+	config.LagMs, config.Activity, config.MaxQuietMs, config.Recordings = table.LagMs, table.Activity, table.MaxQuietMs, table.Recordings
 	for _, o := range p.ListMarketOccurrences() {
 		fault := market.Fault{Kind: o.Kind, Start: genesisTime.Add(o.Start), Duration: o.Duration, Vendors: o.Vendors,
 			Probability: o.Probability, Factor: o.Factor, BiasBps: o.BiasBps, SpreadBps: o.SpreadBps, Delay: o.Delay, Pegged: o.Pegged}
