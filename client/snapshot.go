@@ -1,67 +1,140 @@
 package client
 
 import (
+	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
 // Snapshot is one verified round. It must not be modified.
 type Snapshot struct {
-	// Round holds Header, Certificate, and Results in the order of Committee.Pairs.
-	*chain.Round
-	Committee *chain.Committee
+	Header      chain.Header
+	Certificate chain.Certificate
+	Committee   *chain.Committee
 
+	round    *chain.Round
+	hash     chain.Hash
 	verifier *verifier
+	// rates holds computed rates by the spelling of their pair, because the exact arithmetic takes 18 µs.
+	rates spellingCache[*Rate]
 }
 
 // Price is one pair's verified price.
 type Price struct {
-	Pair        string `json:"pair"`
-	Round       uint64 `json:"round"`
-	TimestampMs int64  `json:"timestamp_ms"`
+	Pair  string `json:"pair"`
+	Round uint64 `json:"round"`
+	// TimestampMs is the header's timestamp, or the round's sample time if that is earlier.
+	TimestampMs int64 `json:"timestamp_ms"`
 	// Value is the weighted median. Low and High also lie within the honest members' reports.
-	Value         chain.Price `json:"price"`
-	Low           chain.Price `json:"low"`
-	High          chain.Price `json:"high"`
-	CountedWeight uint64      `json:"counted_weight"`
-	TotalWeight   uint64      `json:"total_weight"`
+	Value         chain.Decimal `json:"price"`
+	Low           chain.Decimal `json:"low"`
+	High          chain.Decimal `json:"high"`
+	CountedWeight uint64        `json:"counted_weight"`
+	TotalWeight   uint64        `json:"total_weight"`
 }
 
-// GetPrice returns the price of pair in this round, whatever its age. It fails with a
-// *NoPriceError, ErrNotListed, or ErrDelisted if the client has seen the pair in an earlier committee.
-func (s *Snapshot) GetPrice(pair string) (*Price, error) {
-	pair, err := chain.NormalizePair(pair)
-	if err != nil {
-		return nil, err
-	}
-	index := s.Committee.FindPair(pair)
-	if index < 0 {
-		return nil, newNotListedError(pair, s.Header.Round, s.verifier.wasListedBefore(pair, s.Header.Round))
-	}
-	return newPrice(&s.Header, s.Committee, pair, s.Results[index])
+func (v *verifier) newSnapshot(round *chain.Round, hash chain.Hash, committee *chain.Committee) *Snapshot {
+	return &Snapshot{Header: round.Header, Certificate: round.Certificate, Committee: committee, round: round, hash: hash, verifier: v}
 }
 
-// CheckAge returns a *StaleError if the snapshot is stale by now. Call it before acting on a
-// snapshot that was kept for a while.
+// WireRound returns the round as nodes store and send it. Its results hold wire codes, not numbers.
+func (s *Snapshot) WireRound() *chain.Round { return s.round }
+
+// TimestampMs returns the timestamp of the round's prices.
+func (s *Snapshot) TimestampMs() int64 { return s.verifier.genesis.QuoteTimeMs(&s.Header) }
+
+// CheckAge returns a *StaleError if the snapshot is stale by now, and a *ForkError if the client has
+// seen a fork since.
 func (s *Snapshot) CheckAge() error {
-	if stale := s.verifier.checkAge(&s.Header); stale != nil {
+	if fork := s.verifier.trust.getFork(); fork != nil {
+		return fork
+	}
+	if stale := s.verifier.checkAge(s.Header.Round, s.TimestampMs(), s.verifier.now().UnixMilli()); stale != nil {
 		stale.Snapshot = s
 		return stale
 	}
 	return nil
 }
 
-func newPrice(header *chain.Header, committee *chain.Committee, pair string, result chain.Result) (*Price, error) {
-	if !result.IsPriced() {
-		return nil, &NoPriceError{pair, header.Round, header.TimestampMs}
-	}
-	return &Price{pair, header.Round, header.TimestampMs, result.Price, result.Low, result.High, result.CountedWeight, committee.TotalWeight()}, nil
+// GetPrice returns the current price of pair. It fails as GetHistoricalPrice and CheckAge do.
+func (s *Snapshot) GetPrice(pair string) (*Price, error) { return s.readFreshPrice(pair, new(Price)) }
+
+// GetHistoricalPrice returns the price of pair in this round, whatever its age. It fails with a
+// *NoPriceError, ErrNotListed, or ErrDelisted if the client has seen the pair in an earlier committee.
+func (s *Snapshot) GetHistoricalPrice(pair string) (*Price, error) {
+	return s.readPrice(pair, new(Price))
 }
 
-func newNotListedError(pair string, round uint64, isDelisted bool) error {
+func (s *Snapshot) readFreshPrice(pair string, price *Price) (*Price, error) {
+	if _, err := s.readPrice(pair, price); err != nil {
+		return nil, err
+	}
+	if err := s.CheckAge(); err != nil {
+		if stale, ok := errors.AsType[*StaleError](err); ok {
+			stale.Price = new(*price)
+		}
+		return nil, err
+	}
+	return price, nil
+}
+
+// readPrice fills and returns price. The exported methods allocate it and are small enough to be
+// inlined, so it stays on their caller's stack, which saves a third of the time of a read.
+func (s *Snapshot) readPrice(pair string, price *Price) (*Price, error) {
+	index := s.Committee.FindPair(pair)
+	if index < 0 {
+		var err error
+		if index, err = s.findRespelledPair(pair); err != nil {
+			return nil, err
+		}
+	}
+	return s.verifier.fillPrice(price, &s.Header, s.Committee, index, s.round.Results[index])
+}
+
+// findRespelledPair caches the spellings of listed pairs, because normalizing one takes longer than the rest of a read.
+func (s *Snapshot) findRespelledPair(spelling string) (int, error) {
+	if pair, ok := s.verifier.spellings.get(spelling); ok {
+		if index := s.Committee.FindPair(pair); index >= 0 {
+			return index, nil
+		}
+	}
+	pair, err := chain.NormalizePair(spelling)
+	if err != nil {
+		return 0, err
+	}
+	index := s.Committee.FindPair(pair)
+	if index < 0 {
+		return 0, s.verifier.newNotListedError(pair, s.Header.Round)
+	}
+	s.verifier.spellings.add(spelling, pair)
+	return index, nil
+}
+
+// HistoricalPrices yields the priced pairs in the committee's order, whatever the round's age.
+func (s *Snapshot) HistoricalPrices() iter.Seq[*Price] {
+	return func(yield func(*Price) bool) {
+		for _, pair := range s.Committee.Pairs {
+			if price, err := s.GetHistoricalPrice(pair); err == nil && !yield(price) {
+				return
+			}
+		}
+	}
+}
+
+func (v *verifier) fillPrice(price *Price, header *chain.Header, committee *chain.Committee, pairIndex int, result chain.Result) (*Price, error) {
+	pair, timestampMs := committee.Pairs[pairIndex], v.genesis.QuoteTimeMs(header)
+	if !result.IsPriced() {
+		return nil, &NoPriceError{pair, header.Round, timestampMs}
+	}
+	*price = Price{pair, header.Round, timestampMs, result.Price.Value(), result.Low.Value(), result.High.Value(), result.CountedWeight, committee.TotalWeight()}
+	return price, nil
+}
+
+func (v *verifier) newNotListedError(pair string, round uint64) error {
 	cause := ErrNotListed
-	if isDelisted {
+	if v.wasListedBefore(pair, round) {
 		cause = ErrDelisted
 	}
 	return fmt.Errorf("pair %s is %w in round %d", pair, cause, round)

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/chaintest"
 )
 
@@ -26,7 +26,7 @@ func requireRoundsFrom(t *testing.T, network *apitest.Network, subscription *cli
 			for network.Rounds[from] == nil {
 				from++
 			}
-			require.Equal(t, network.Rounds[from], snapshot.Round)
+			require.Equal(t, network.Rounds[from], snapshot.WireRound())
 			require.Equal(t, snapshot.Header.CommitteeHash, snapshot.Committee.Hash())
 			from++
 		}
@@ -170,10 +170,10 @@ func TestNextReportsStaleRoundsAndContinues(t *testing.T) {
 	var stale *client.StaleError
 	_, err := subscription.Next(ctx)
 	require.ErrorAs(t, err, &stale)
-	require.Equal(t, network.Rounds[1], stale.Snapshot.Round)
+	require.Equal(t, network.Rounds[1], stale.Snapshot.WireRound())
 	snapshot, err := subscription.Next(ctx)
 	require.NoError(t, err)
-	require.Equal(t, network.Rounds[100], snapshot.Round)
+	require.Equal(t, network.Rounds[100], snapshot.WireRound())
 
 	expired, cancel := context.WithTimeout(ctx, time.Millisecond)
 	defer cancel()

@@ -6,14 +6,17 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 func TestProbesFailIfNothingIsRefused(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"hash": "%s", "prices": [{"pair": "BTC-USD", "status": "no_price"}]}`, new(chain.Header).Hash())
+	}))
 	defer server.Close()
 	require.ErrorContains(t, probeLimits(t.Context(), server.URL), "has status 200")
 	require.ErrorContains(t, probeConnectionLimit(t.Context(), server.Listener.Addr().String(), 4), "none of 5 connections was refused")
@@ -42,12 +45,4 @@ func TestRefusalRequiresNoConnectionAndBothNetworkIDs(t *testing.T) {
 	require.NoError(t, verifyRefusal(nodeStatus{NetworkID: "aaaa"}, "bbbb", logPath))
 	require.ErrorContains(t, verifyRefusal(nodeStatus{NetworkID: "aaaa"}, "cccc", logPath), "no line")
 	require.ErrorContains(t, verifyRefusal(nodeStatus{NetworkID: "aaaa", ConnectedWeight: 1}, "bbbb", logPath), "expected no peer")
-}
-
-func TestUnrequestedExitIsReported(t *testing.T) {
-	exits := make(chan error, 100)
-	program := &process{logPath: filepath.Join(t.TempDir(), "log"), reportExit: func(err error) { exits <- err }}
-	program.start("true")
-	defer program.stop(syscall.SIGKILL)
-	require.ErrorContains(t, <-exits, "exited by itself")
 }

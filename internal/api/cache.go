@@ -7,8 +7,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/api/schema"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -16,45 +16,52 @@ import (
 // read the binary form never pays for JSON or the Merkle tree.
 type encodedRound struct {
 	*chain.Round
-	committee  *chain.Committee
-	entityTags [stale + 1][]string
-	getFrame   func() []byte
+	committee *chain.Committee
+	// getEntityTags returns weak tags, because nodes hold different certificates.
+	getEntityTags func() *[stale + 1][]string
+	getFrame      func() []byte
 	// getHeaderJSON and getWholeJSON return objects without their closing brace.
 	getHeaderJSON func() []byte
 	getWholeJSON  func() []byte
-	getProofs     func() *proofTable
-}
-
-type proofTable struct {
-	tree      *chain.ResultTree
-	fragments []atomic.Pointer[[]byte]
+	getTree       func() *chain.ResultTree
+	// getPairTable returns the slots of getPairJSON.
+	getPairTable func() []atomic.Pointer[[]byte]
+	listingsJSON atomic.Pointer[[]byte]
+	// findIndexedPath is nil for a round that many requests share, whose whole tree is cheaper.
+	findIndexedPath func(pairIndex int) []chain.Hash
 }
 
 func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRound {
-	hash := round.Header.Hash()
 	return &encodedRound{
 		Round: round, committee: committee,
-		entityTags:    [...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}},
+		getEntityTags: sync.OnceValue(func() *[stale + 1][]string {
+			hash := round.Header.Hash()
+			return &[...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}}
+		}),
 		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
 		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewCertifiedHeader(round)) }),
 		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
-		getProofs: sync.OnceValue(func() *proofTable {
-			return &proofTable{chain.NewResultTree(committee.Pairs, round.Results), make([]atomic.Pointer[[]byte], len(committee.Pairs))}
-		}),
+		getTree:       sync.OnceValue(func() *chain.ResultTree { return chain.NewResultTree(committee.Pairs, round.Results) }),
+		getPairTable:  sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),
 	}
 }
 
 // getPairJSON returns a pair's result with its Merkle path, as a JSON object. Concurrent first
 // calls may each encode it, with equal results.
 func (e *encodedRound) getPairJSON(pairIndex int) []byte {
-	proofs := e.getProofs()
-	if fragment := proofs.fragments[pairIndex].Load(); fragment != nil {
+	slot := &e.getPairTable()[pairIndex]
+	if fragment := slot.Load(); fragment != nil {
 		return *fragment
 	}
 	result := schema.NewPairResult(e.committee.Pairs[pairIndex], e.Results[pairIndex])
-	result.MerklePath = proofs.tree.Path(pairIndex)
+	if e.findIndexedPath != nil {
+		result.MerklePath = e.findIndexedPath(pairIndex)
+	}
+	if result.MerklePath == nil {
+		result.MerklePath = e.getTree().Path(pairIndex)
+	}
 	fragment := encodeJSON(&result)
-	proofs.fragments[pairIndex].Store(&fragment)
+	slot.Store(&fragment)
 	return fragment
 }
 
@@ -81,18 +88,20 @@ type roundCache struct {
 	store       *store.Store
 	latest      atomic.Pointer[encodedRound]
 	latestMutex sync.Mutex
-	recent      *lru.Cache[uint64, *encodedRound]
+	// capacity is the size of recent for rounds of up to referencePairCount pairs.
+	capacity int
+	recent   *lru.Cache[uint64, *encodedRound]
 }
 
 // getLatest returns nil if the store is empty.
 func (c *roundCache) getLatest() (*encodedRound, error) {
-	if cached := c.latest.Load(); cached != nil && cached.Round == c.store.Latest() {
+	if cached := c.latest.Load(); cached != nil && cached.Header.Height == c.store.LatestHeight() {
 		return cached, nil
 	}
 	c.latestMutex.Lock()
 	defer c.latestMutex.Unlock()
 	round, cached := c.store.Latest(), c.latest.Load()
-	if round == nil || cached != nil && cached.Round == round {
+	if round == nil || cached != nil && cached.Header.Height == round.Header.Height {
 		return cached, nil
 	}
 	encoded, err := c.addRound(round)
@@ -111,18 +120,49 @@ func (c *roundCache) loadAtOrAfter(number uint64) (*encodedRound, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cached, ok := c.recent.Get(round.Header.Round); ok {
-		return cached, nil
-	}
 	return c.addRound(round)
 }
 
-func (c *roundCache) addRound(round *chain.Round) (*encodedRound, error) {
-	committee, err := c.store.Committee(round.Header.CommitteeHash)
+// readAtHeight bypasses the cache, which a range would flush, and encodes the selected parts.
+func (c *roundCache) readAtHeight(height uint64, selected representation) (*encodedRound, error) {
+	round, committee, err := c.readRound(height)
 	if err != nil {
 		return nil, err
 	}
 	encoded := newEncodedRound(round, committee)
-	c.recent.Add(round.Header.Round, encoded)
+	if selected.isSmallSelection() {
+		encoded.findIndexedPath = func(pairIndex int) []chain.Hash { return c.store.FindMerklePath(round, committee, pairIndex) }
+	}
+	encoded.encodeParts(selected)
 	return encoded, nil
+}
+
+func (c *roundCache) readRound(height uint64) (*chain.Round, *chain.Committee, error) {
+	round, err := c.store.RoundAtHeight(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	committee, err := c.store.Committee(round.Header.CommitteeHash)
+	return round, committee, err
+}
+
+// encodeRound returns the cached encoding of round, or a new one.
+func (c *roundCache) encodeRound(round *chain.Round) (*encodedRound, error) {
+	if cached, ok := c.recent.Peek(round.Header.Round); ok {
+		return cached, nil
+	}
+	committee, err := c.store.Committee(round.Header.CommitteeHash)
+	if err != nil {
+		return nil, err
+	}
+	return newEncodedRound(round, committee), nil
+}
+
+func (c *roundCache) addRound(round *chain.Round) (*encodedRound, error) {
+	encoded, err := c.encodeRound(round)
+	if err == nil {
+		c.recent.Resize(1 + c.capacity*referencePairCount/max(referencePairCount, len(round.Results)))
+		c.recent.Add(round.Header.Round, encoded)
+	}
+	return encoded, err
 }

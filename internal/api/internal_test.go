@@ -2,31 +2,13 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"path"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 )
-
-func TestWorkersKeepTheirDutyCycle(t *testing.T) {
-	for dutyPercent, expected := range map[int]time.Duration{25: 800 * time.Millisecond, 100: 200 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			pool, start := newWorkerPool(Limits{Workers: 1, WorkerDutyPercent: dutyPercent}), time.Now()
-			for range 1000 {
-				require.NoError(t, pool.runStep(t.Context(), func() error { time.Sleep(200 * time.Microsecond); return nil }))
-			}
-			require.InEpsilon(t, expected, time.Since(start), 0.01)
-
-			ctx, cancel := context.WithCancel(t.Context())
-			require.ErrorIs(t, pool.runStep(ctx, func() error { cancel(); return pool.runStep(ctx, nil) }), context.Canceled)
-		})
-	}
-}
 
 func TestOpenAPIListsExactlyTheRoutesAndParameters(t *testing.T) {
 	type parameter struct {
@@ -52,5 +34,14 @@ func TestOpenAPIListsExactlyTheRoutesAndParameters(t *testing.T) {
 			}
 		}
 		require.ElementsMatch(t, route.parameters, names, route.pattern)
+	}
+}
+
+func TestConnectionLimitLeavesFilesForTheNode(t *testing.T) {
+	for fileLimit, expected := range map[int]int{256: 64, 4096: 3088, 20_000: 18_992, 1 << 20: 20_000} {
+		limits := NewGatewayLimits()
+		require.Equal(t, expected < 20_000, limits.fitOpenFileLimit(fileLimit, 120))
+		require.Equal(t, expected, limits.MaxConnections)
+		require.Less(t, limits.MaxSubscribers, limits.MaxConnections)
 	}
 }

@@ -14,7 +14,8 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run a validator",
 		Long: "Run the validator of a home directory until SIGINT or SIGTERM. A key outside the committee\n" +
-			"follows the chain as an observer. The node exits with an error if a write to its disk fails.",
+			"follows the chain as an observer. The node exits with an error if a write to its disk fails.\n" +
+			"SIGHUP reloads log_level and the feed's policy file.",
 		Example: "  oracle node --home /var/lib/oracle",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -22,11 +23,14 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			options.Logger, options.Reloads = watchReloads(command, loaded)
 			return node.Run(command.Context(), loaded, options)
 		},
 	}
 	registerHomeFlag(command, &directory)
 	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
 		"trusted checkpoint `file`: an empty node starts at it instead of at genesis, and no round may contradict it")
+	command.Flags().BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
+		"start from a genesis file or stored history of any age; safe only if no retired member since then has kept its key")
 	return command
 }

@@ -28,6 +28,15 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		binance + "api_key_header = 'X-Key'":                                                  "need api_key_file or api_key_env",
 		binance + "convert_via = 'USDT-USD'\npairs = ['BTC-USD']":                             "convert_via USDT-USD has 0 sources without a conversion",
 		binance + "api_key_env = 'KEY'\napi_key_query = 'key'\nurl = 'http://vendor.invalid'": "unencrypted",
+		binance + "bid_path = 'b'":                                                            "only one of bid_path and ask_path",
+		binance + "max_age = '-1s'":                                                           "max_age is -1s",
+		binance + "schedule = 'fx'":                                                           `schedule is "fx", expected one of []`,
+		binance + "implied_currency = 'USD'":                                                  "has both currencies",
+		binance + "symbols.A-B = {unit_multiplier = -1}":                                      "unit_multiplier is -1",
+		"[feed.pairs.BTC-USD]\nmin_sources = -1":                                              `feed.pairs."BTC-USD": min_sources is -1`,
+		"[[feed.sources]]\nstream = 'binanse'":                                                `stream is "binanse", expected one of [binance bybit`,
+		"[[feed.sources]]\nstream = 'okx'\nprice_path = 'p'":                                  "stream is set, which excludes",
+		"[[feed.sources]]\nstream = 'okx'\nurl = 'http://127.0.0.1'":                          "url is not of the form ws://",
 
 		binance + "symbols.BTC-USD = {symbol = 'BTCUSDT'}":                                   `currency mismatch: symbol is "BTCUSDT", but BTC-USD needs "BTCUSD"`,
 		binance + "symbols.BTC-USD = {symbol = 'x', market = 'BTC-USDT'}":                    "currency mismatch: market is BTC-USDT, but BTC-USD needs BTC-USD",
@@ -39,7 +48,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		binance + "symbols.BTC-USD = {}\nsymbols.btc-usd = {}":                               "BTC-USD is already in symbols",
 		binance + "symbols.A-C = {convert_via = 'B-C'}\nsymbols.B-C = {convert_via = 'A-C'}": "convert_via A-C has 0 sources",
 	} {
-		config := parseConfig(t, text)
+		config := ParseConfig(t, text)
 		require.ErrorContains(t, config.Validate(), expected, text)
 	}
 }
@@ -50,7 +59,7 @@ func TestDocumentedExamplesAreValid(t *testing.T) {
 	examples := regexp.MustCompile("(?s)```toml\n(\\[+feed.*?)```").FindAllStringSubmatch(string(manual), -1)
 	require.NotEmpty(t, examples)
 	for _, example := range examples {
-		config := parseConfig(t, example[1])
+		config := ParseConfig(t, example[1])
 		require.NoError(t, config.Validate(), example[1])
 	}
 }

@@ -9,31 +9,35 @@ import (
 
 func TestSampleCombinesLiveSources(t *testing.T) {
 	for name, test := range map[string]struct {
-		config   Config
+		limits   Limits
 		quotes   []float64
 		expected float64
 	}{
-		"no source":                   {Config{}, nil, 0},
-		"one source":                  {Config{}, []float64{100}, 100},
-		"two agree":                   {Config{}, []float64{100, 100.8}, 100.4},
-		"two agree across a decade":   {Config{}, []float64{99.98, 100.01}, 99.995},
-		"two disagree":                {Config{}, []float64{100, 101.2}, 0},
-		"two within a wider bound":    {Config{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
-		"outlier among three":         {Config{}, []float64{1e9, 100, 101}, 101},
-		"four split evenly":           {Config{}, []float64{100, 100, 200, 200}, 0},
-		"invalid quote among three":   {Config{}, []float64{-1, 100, 100.2}, 100.1},
-		"fewer than min_sources":      {Config{MinSources: 2}, []float64{0, 100}, 0},
-		"as many as min_sources":      {Config{MinSources: 2}, []float64{100, 100}, 100},
-		"smallest supported decade":   {Config{}, []float64{2e-18}, 2e-18},
-		"above the largest supported": {Config{}, []float64{2e18}, 0},
+		"no source":                   {Limits{}, nil, 0},
+		"one source":                  {Limits{}, []float64{100}, 100},
+		"two agree":                   {Limits{}, []float64{100, 100.7}, 100.35},
+		"two agree across a decade":   {Limits{}, []float64{99.98, 100.01}, 99.995},
+		"two disagree":                {Limits{}, []float64{100, 101.2}, 0},
+		"two within a wider bound":    {Limits{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
+		"outlier among three":         {Limits{}, []float64{1e9, 100, 100.5}, 100.5},
+		"three disagree":              {Limits{}, []float64{100, 101, 102}, 0},
+		"last one left":               {Limits{}, []float64{0, 0, 100}, 0},
+		"last one left, permitted":    {Limits{MinSources: 1}, []float64{0, 0, 100}, 100},
+		"two of five agree":           {Limits{}, []float64{50, 100, 100, 150, 200}, 0},
+		"four split evenly":           {Limits{}, []float64{100, 100, 200, 200}, 0},
+		"invalid quote among three":   {Limits{}, []float64{-1, 100, 100.2}, 100.1},
+		"fewer than min_sources":      {Limits{MinSources: 3}, []float64{0, 100, 100}, 0},
+		"as many as min_sources":      {Limits{MinSources: 2}, []float64{100, 100}, 100},
+		"smallest supported decade":   {Limits{}, []float64{2e-18}, 2e-18},
+		"above the largest supported": {Limits{}, []float64{2e18}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				vendors := mockVendors{}
+				vendors := MockVendors{}
 				for index, price := range test.quotes {
 					vendors[fmt.Sprint(index)] = serveBitcoin(price)
 				}
-				prices := SampleNextRound(startMockFeed(t, 2*time.Second, test.config, vendors), "BTC-USD", "ETH-USD")
+				prices := SampleNextRound(StartMockFeed(t, 2*time.Second, Config{Rules: Rules{Limits: test.limits}}, vendors), "BTC-USD", "ETH-USD")
 				requirePrice(t, test.expected, prices[0])
 				requirePrice(t, 0, prices[1])
 			})
@@ -44,6 +48,7 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 const conversionConfig = `
 [feed]
 pegged_pairs = ["usdt/usd"]
+min_sources = 1
 
 [[feed.sources]]
 name = "tether"
@@ -69,7 +74,7 @@ func TestSampleMapsInvertsAndConverts(t *testing.T) {
 		serveDollar := func(rate float64) func() map[string]any {
 			return func() map[string]any { return map[string]any{"usdt_usd": rate, "sol_usd": addJitter(200)} }
 		}
-		f := startMockFeed(t, 10*time.Second, parseConfig(t, conversionConfig), mockVendors{
+		f := StartMockFeed(t, 10*time.Second, ParseConfig(t, conversionConfig), MockVendors{
 			"tether": serveMoving(map[string]float64{"BTCUSDT": 1e5, "USDTTRY": 40, "JPYUSD": 0.00625, "gold": 2500, "ETHBTC": 0.04, "LUNAUSDT": 1}),
 			"dollar": switchAfter(15*time.Second, serveQuotes(serveDollar(1)), switchAfter(25*time.Second, serveQuotes(serveDollar(0.8)), serveHang)),
 		})
@@ -89,7 +94,7 @@ func TestSampleMapsInvertsAndConverts(t *testing.T) {
 
 func TestConvertedQuoteIsStaleAlthoughItsRateMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startMockFeed(t, 10*time.Second, parseConfig(t, conversionConfig), mockVendors{
+		f := StartMockFeed(t, 10*time.Second, ParseConfig(t, conversionConfig), MockVendors{
 			"tether": serveText(`{"BTCUSDT": 100000}`),
 			"dollar": serveMoving(map[string]float64{"usdt_usd": 1}),
 		})
@@ -101,7 +106,7 @@ func TestConvertedQuoteIsStaleAlthoughItsRateMoves(t *testing.T) {
 
 func TestNewPairIsPricedWithoutAnotherPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startMockFeed(t, 30*time.Second, Config{}, mockVendors{"a": serveMoving(map[string]float64{"BTC-USD": 1e5, "NEW-USD": 7})})
+		f := StartMockFeed(t, 30*time.Second, Config{}, MockVendors{"a": serveMoving(map[string]float64{"BTC-USD": 1e5, "NEW-USD": 7})})
 		f.SetPairs([]string{"BTC-USD"})
 		requirePrice(t, 7, SampleNextRound(f, "BTC-USD", "NEW-USD")[1])
 	})

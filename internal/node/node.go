@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/checkpoint"
@@ -64,6 +65,14 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 			}
 		}
 	}
+	// Members that have retired since the root of trust could forge its successors.
+	root := rounds.LatestHeader()
+	if d.checkpoint != nil && d.checkpoint.Header.Height > root.Height {
+		root = &d.checkpoint.Header
+	}
+	if err := client.CheckRootAge(h.Genesis, root, client.DefaultMaxCheckpointAge, options.Now()); err != nil && !options.TrustExpiredCheckpoint {
+		return fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if that root's committee is still trusted", err)
+	}
 	listeners, err := openListeners(h.Config)
 	defer listeners.close()
 	if err != nil {
@@ -94,9 +103,10 @@ func (o *Options) applyDefaults(h *home.Home) {
 
 // serve runs the protocol loop and everything around it, until ctx ends or one of them fails.
 func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, registry *prometheus.Registry) error {
+	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status}
 	apiServer, err := api.New(api.Options{
 		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
-		Limits: h.Config.NewAPILimits(), AwaitTranscript: d.awaitTranscript,
+		Limits: h.Config.NewAPILimits(), AwaitTranscript: d.awaitTranscript, Describe: monitor.describeNode,
 	})
 	if err != nil {
 		return err
@@ -111,11 +121,12 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		return err
 	}
 	defer d.network.Close()
+	monitor.network = d.network
 	defer d.inbox.close()
-	registry.MustRegister(&stateCollector{d.status, d.network}, telemetry.NewStoreCollector(d.store, d.options.Now))
+	registry.MustRegister(&stateCollector{monitor}, telemetry.NewStoreCollector(d.store, d.options.Now))
 	adminServer, err := admin.Open(admin.Options{
-		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store,
-		IsConnected:  func(key chain.MemberKey) bool { return key == h.Key.PublicKey() || d.network.IsAnswering(key) },
+		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
+		IsConnected: monitor.isConnected, FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },
 		SetApprovals: func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 	})
 	if err != nil {
@@ -126,6 +137,8 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		"peer", listeners.peer.Addr(), "api", listeners.api.Addr(), "metrics", listeners.metrics.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.feed.Run(ctx); return nil })
+	group.Go(func() error { d.reloadFeed(ctx); return nil })
+	group.Go(func() error { monitor.run(ctx); return nil })
 	group.Go(func() error { repairer.run(ctx, d.network); return nil })
 	group.Go(func() error { return d.syncer.members.serve(ctx, d.store, d.network) })
 	group.Go(func() error { return d.syncer.outsiders.serve(ctx, d.store, d.network) })
@@ -138,6 +151,17 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	}
 	d.logger.Info("validator stopped", "latest_round", d.store.LatestHeader().Round)
 	return nil
+}
+
+func (d *driver) reloadFeed(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.options.Reloads:
+			_ = d.feed.Reload() // The feed logs the outcome, and keeps its policy after an error.
+		}
+	}
 }
 
 func (d *driver) startNetwork(h *home.Home, listener net.Listener, handler p2p.Handler) (*p2p.Network, error) {

@@ -1,4 +1,4 @@
-// Package store keeps a node's rounds, transcripts, committees and evidence in its data directory.
+// Package store keeps a node's rounds, transcripts, committees, evidence and forks in its data directory.
 // docs/storage.md describes the files.
 //
 // All methods are safe for concurrent use, and no read holds a lock that Append needs during I/O.
@@ -30,6 +30,7 @@ const (
 	committeesDirectoryName  = "committees"
 	transcriptsDirectoryName = "transcripts"
 	evidenceDirectoryName    = "evidence"
+	forksDirectoryName       = "forks"
 	temporaryDirectoryName   = "tmp"
 )
 
@@ -50,6 +51,7 @@ type Store struct {
 	lock      *flock.Flock
 	segments  *segmentSet
 	files     *fileWriter
+	proofs    proofIndex
 
 	// appendMutex serializes the writers of tip.
 	appendMutex sync.Mutex
@@ -57,6 +59,7 @@ type Store struct {
 
 	committees committeeCache
 	evidence   evidenceSet
+	forks      forkSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage      damageSet
 	damageFound chan struct{}
@@ -94,13 +97,18 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	s.startPeriodicTask(ctx, "sync files", 0, func(ctx context.Context) error { return s.files.syncAfterWrite(ctx, options.Genesis.Period()) })
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
+	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
 	return s, nil
 }
+
+// Directory returns the path of the data directory.
+func (s *Store) Directory() string { return s.directory }
 
 // Close syncs pending files and releases the lock.
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
+	s.proofs.file.Close()
 	return errors.Join(s.files.syncPending(), s.lock.Close())
 }
 
@@ -115,7 +123,7 @@ func (s *Store) load() error {
 	if !isLocked {
 		return ErrLocked
 	}
-	for _, name := range []string{roundsDirectoryName, committeesDirectoryName, transcriptsDirectoryName, evidenceDirectoryName} {
+	for _, name := range []string{roundsDirectoryName, committeesDirectoryName, transcriptsDirectoryName, evidenceDirectoryName, forksDirectoryName} {
 		if err := disk.MakeDirectory(filepath.Join(s.directory, name)); err != nil {
 			return err
 		}
@@ -129,7 +137,10 @@ func (s *Store) load() error {
 	if err := s.loadTip(); err != nil {
 		return err
 	}
-	return s.loadEvidence()
+	if err := errors.Join(s.loadEvidence(), s.loadForks()); err != nil {
+		return err
+	}
+	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
 }
 
 // loadTip selects the newest round that is readable together with its committees. Later records

@@ -55,6 +55,7 @@ type operator struct {
 	network                                 *network
 	name, homeDirectory                     string
 	peerAddress, apiAddress, metricsAddress string
+	logFile                                 string
 	process                                 *devnet.Process
 }
 
@@ -62,7 +63,7 @@ func (n *network) newOperator(name string) *operator {
 	o := &operator{shell: shell{t: n.t, directory: n.t.TempDir()}, network: n, name: name,
 		peerAddress: n.takeAddress(), apiAddress: n.takeAddress(), metricsAddress: n.takeAddress()}
 	o.homeDirectory = filepath.Join(o.directory, "home")
-	o.environment = []string{"ORACLE_HOME=" + o.homeDirectory, "NAME=" + name, "ADDRESS=" + o.peerAddress}
+	o.environment = []string{"ORACLE_HOME=" + o.homeDirectory, "NAME=" + name, "ADDRESS=" + o.peerAddress, "NODE_URL=http://" + o.apiAddress}
 	return o
 }
 
@@ -83,7 +84,39 @@ func (o *operator) editConfig() {
 	require.NoError(o.t, home.WriteConfig(o.homeDirectory, config))
 }
 
-func (o *operator) startNode() { o.process, _ = o.startScript(getBlock(o.t, "Launch", "sh", 3)) }
+func (o *operator) startNode() {
+	o.process, o.logFile = o.startScript(getBlock(o.t, "Launch", "sh", 3))
+}
+
+// createGateway follows "Run a gateway".
+func (n *network) createGateway(upstream *operator) *operator {
+	gateway := n.newOperator("gateway")
+	gateway.environment = append(gateway.environment, "UPSTREAM_URL=http://"+upstream.apiAddress)
+	upstream.sendFile(home.GenesisFileName, gateway, "")
+	gateway.runBlock("Run a gateway", 0)
+	gateway.editConfig()
+	gateway.startGateway()
+	return gateway
+}
+
+func (o *operator) startGateway() {
+	o.process, o.logFile = o.startScript(getBlock(o.t, "Run a gateway", "sh", 1))
+}
+
+func (o *operator) waitForDoctorSuccess(pattern string) {
+	o.t.Helper()
+	o.waitForScriptOutput(getBlock(o.t, "Launch", "sh", 2), pattern)
+}
+
+func (o *operator) waitForDoctorFailure(pattern string) {
+	o.t.Helper()
+	o.waitForFailure(getBlock(o.t, "Launch", "sh", 2), pattern)
+}
+
+func (o *operator) waitForMetric(pattern string) {
+	o.t.Helper()
+	waitUntil(o.t, func(collect *assert.CollectT) { require.Regexp(collect, "(?m)^"+pattern+"$", o.fetchMetrics()) })
+}
 
 func (o *operator) stopNode() {
 	require.NoError(o.t, o.process.Signal(syscall.SIGTERM))
@@ -120,7 +153,7 @@ func (o *operator) waitForFullRound(committeeHash chain.Hash) (snapshot *client.
 		require.GreaterOrEqual(collect, snapshot.Header.Round, firstRound)
 		require.Equal(collect, committeeHash, snapshot.Header.CommitteeHash)
 		require.Equal(collect, len(snapshot.Committee.Members), snapshot.Header.Counted.Count())
-		require.NotContains(collect, snapshot.Results, chain.Result{})
+		require.NotContains(collect, snapshot.WireRound().Results, chain.Result{})
 	})
 	return snapshot
 }
@@ -136,9 +169,13 @@ func (o *operator) joinNetwork(member *operator) {
 }
 
 // proposeChange runs a block that writes a proposal, and returns the proposal's hash.
-func (o *operator) proposeChange(heading string, index int) (hash chain.Hash) {
+func (o *operator) proposeChange(heading string, index int) chain.Hash {
+	return o.runProposal(getBlock(o.t, heading, "sh", index))
+}
+
+func (o *operator) runProposal(script string) (hash chain.Hash) {
 	o.runScript("rm -f proposal.json")
-	match := regexp.MustCompile(`Hash: +(\w+)`).FindStringSubmatch(o.runBlock(heading, index))
+	match := regexp.MustCompile(`Hash: +(\w+)`).FindStringSubmatch(o.runScript(script))
 	require.NoError(o.t, hash.UnmarshalText([]byte(match[1])))
 	return hash
 }

@@ -1,0 +1,73 @@
+package market
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/feed"
+)
+
+// ValidatorVendors returns the distinct generated vendors of a validator. Within each block of
+// c.Vendors validators, every vendor is used equally often.
+func (c Config) ValidatorVendors(validatorIndex int) []int {
+	order := key(c.Seed).derive(streamVendors).derive(uint64(validatorIndex / c.Vendors)).toPermutation(c.Vendors)
+	vendors := make([]int, c.SourcesPerValidator)
+	for index := range vendors {
+		vendors[index] = order[(validatorIndex+index)%c.Vendors]
+	}
+	return vendors
+}
+
+// ValidatorVendors returns the vendors of a validator. In a replay each validator reads all of them.
+func (m *Market) ValidatorVendors(validatorIndex int) (vendors []int) {
+	if len(m.config.Recordings) == 0 {
+		return m.config.ValidatorVendors(validatorIndex)
+	}
+	for index := range m.vendors {
+		vendors = append(vendors, index)
+	}
+	return vendors
+}
+
+// FeedConfig is Market.FeedConfig for a valid c without recordings.
+func (c Config) FeedConfig(marketURL string, validatorIndex int) feed.Config {
+	m := &Market{config: c}
+	m.generate()
+	return m.FeedConfig(marketURL, validatorIndex)
+}
+
+// FeedConfig returns the sources of a validator that reads the simulator at marketURL.
+func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
+	var config feed.Config
+	for index, pair := range m.pairs {
+		if m.isPegged[index] {
+			config.PeggedPairs = append(config.PeggedPairs, pair)
+		}
+	}
+	for _, index := range m.ValidatorVendors(validatorIndex) {
+		described := &m.vendors[index]
+		vendorURL := fmt.Sprintf("%s/vendors/%d", strings.TrimSuffix(marketURL, "/"), index)
+		source := m.newPolledSource(&shapes[described.shapeIndex], vendorURL, validatorIndex)
+		if m.config.Streams && described.protocol != "" {
+			source = feed.SourceConfig{Stream: described.protocol, URL: strings.Replace(vendorURL, "http", "ws", 1) + "/ws/" + described.protocol}
+		}
+		source.Name, source.Pairs = described.name, described.pairs
+		config.Sources = append(config.Sources, source)
+	}
+	return config
+}
+
+func (m *Market) newPolledSource(polled *shape, vendorURL string, validatorIndex int) feed.SourceConfig {
+	path, generic := polled.tradePath, feed.ResponseFormat{QuotesPath: "quotes", SymbolPath: "symbol", PricePath: "price", TimestampPath: "timestamp_ms"}
+	if m.config.hasBooks() {
+		path, generic.BidPath, generic.AskPath, generic.ActivityPaths = polled.bookPath, "bid", "ask", []string{"bid_size", "ask_size"}
+	}
+	source := feed.SourceConfig{Preset: polled.preset, URL: fmt.Sprintf("%s%s?node=%d", vendorURL, path, validatorIndex)}
+	if polled.preset == "" {
+		source.ResponseFormat = generic
+	}
+	// The simulator has no rate limit, and the exchanges' limits would not suit short periods.
+	source.MinInterval.Duration = tickMs * time.Millisecond
+	return source
+}
