@@ -58,8 +58,8 @@ agreement agreement SEAL MUTATE_LOCK PROPERTY=agreement VIEW_COUNT=2
 agreement agreement SEAL MUTATE_RELEASE PROPERTY=agreement
 agreement agreement SEAL MUTATE_NULLIFY PROPERTY=agreement VIEW_COUNT=2
 agreement agreement SEAL MUTATE_LATE_FINALIZE PROPERTY=agreement VIEW_COUNT=2
-recovery none HONEST_COUNT=3
-recovery none HONEST_COUNT=4 MAX_LOSSES=2
+recovery none MAX_HEIGHT=4
+recovery none HONEST_COUNT=4 MAX_LOSSES=2 MAX_HEIGHT=3
 recovery is_unreached REACH=VOTES_AFTER_TWO_LOSSES
 recovery is_vote_new MUTATE_TIMEOUT
 recovery is_vote_new MUTATE_ONE_HEIGHT

@@ -76,7 +76,7 @@ inline choose_block(block) {
 
 inline describe_falsely(index) {
     descriptions[index].exists = true;
-    choose_block(descriptions[index].hash);
+    descriptions[index].hash = proposed_hash; /* A description of another hash is never read. */
     choose_block(descriptions[index].attached);
     select(new_members : 0 .. 7);
     descriptions[index].members = new_members;
@@ -104,23 +104,21 @@ active proctype voter() {
         frozen = MEMBERS(pool);
 #ifdef HONEST_LEADER
         /* The leader has collected the voter's frozen set, but may hold the other commit. */
-        do
-        :: choose_block(proposed_hash);
-           if :: CONTAINS(MEMBERS(proposed_hash), frozen) -> break :: else fi
-        od;
+        choose_block(proposed_hash);
+        proposed_hash = proposed_hash | (pool & SLOW) | ((proposed_hash & BOTH_COMMITS) -> 0 : pool & BOTH_COMMITS);
         descriptions[PROPOSAL].exists = true;
         descriptions[PROPOSAL].hash = proposed_hash;
         descriptions[PROPOSAL].members = MEMBERS(proposed_hash)
 #else
-        describe_falsely(PROPOSAL);
-        proposed_hash = descriptions[PROPOSAL].hash
+        choose_block(proposed_hash);
+        describe_falsely(PROPOSAL)
 #endif
     }
 end:
     do
     :: atomic {
         if
-        :: describe_falsely(FALSE)
+        :: !is_block_held -> describe_falsely(FALSE)
         :: ADD_ENTRIES(SLOW)
         :: ADD_ENTRIES(FIRST_COMMIT)
         :: ADD_ENTRIES(SECOND_COMMIT)

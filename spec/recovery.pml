@@ -10,8 +10,10 @@
 #ifndef MAX_LOSSES
 #define MAX_LOSSES 3
 #endif
-#define MAX_HEIGHT 5
-#define UNKNOWN    7
+#ifndef MAX_HEIGHT
+#define MAX_HEIGHT 5 /* At most 5. */
+#endif
+#define UNKNOWN 7
 
 #define IS_QUORUM(honest_weight) (3 * ((honest_weight) + 1) > 2 * (HONEST_COUNT + 1))
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))

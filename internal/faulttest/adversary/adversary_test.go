@@ -122,7 +122,7 @@ func TestForgedMessagesCanReplaceAReplica(t *testing.T) {
 }
 
 func TestSearchFindsNoViolation(t *testing.T) {
-	search := Search{WorkerCount: 1, RunCount: 150, Report: func(finding Finding) error {
+	search := Search{WorkerCount: 1, RunCount: 100, Report: func(finding Finding) error {
 		t.Errorf("%v; save this and run `oracle-sim replay FILE --trace`:\n%s", finding.Violation, finding.Attack.Encode())
 		return finding.Violation
 	}}

@@ -155,6 +155,7 @@ func (s *Search) recordResult(attack *Attack, covered *coverage, result *sim.Res
 	s.summary.RunCount++
 	s.summary.CheckedRoundCount += result.CheckedRoundCount
 	s.summary.SimulatedTime += result.EndedAt
+	s.summary.Peaks["simulator events"] = max(s.summary.Peaks["simulator events"], result.EventCount)
 	if result.Violation != nil {
 		s.summary.ViolationCount++
 		// Violations of one kind can have different causes, but a frequent one must not stop the search.

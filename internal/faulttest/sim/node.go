@@ -81,7 +81,7 @@ type node struct {
 	votingHeight uint64
 	// Until clockSuspectUntil, peers may act on fastestClock, the highest reading of the stepped clock.
 	clockSuspectUntil, fastestClock time.Duration
-	outsiderCount           int
+	outsiderCount                   int
 
 	sentBytes, sentPacketCount int
 	// sendTime is the part of cpuTime that the current step has spent on sending.

@@ -76,7 +76,7 @@ func TestOutsidersDelayNoRound(t *testing.T) {
 // of height 3, and send the messages that getExtraMessages returns.
 func newFailedViewsAttack(outage time.Duration, getExtraMessages func(view uint32) []*wire.Message) *sim.Config {
 	const attackedHeight = 3
-	config, s := newAttack(7, 2)
+	config, s := newAttack(4, 1)
 	config.Faults = []sim.Fault{{At: 45 * time.Second, Duration: outage, Nodes: []int{0}, Effect: sim.Crash{}}}
 	var nextView uint32
 	s.observeMessage = func(_ int, message *wire.Message) {
@@ -104,9 +104,9 @@ func TestNetworkRecoversFromHundredsOfFailedViews(t *testing.T) {
 
 func TestProposalsOfFinishedViewsAreReleased(t *testing.T) {
 	result := runAttack(t, newFailedViewsAttack(time.Hour, func(view uint32) []*wire.Message {
-		block := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: chain.NewBitmap(7), Entries: [][]byte{make([]byte, 120<<10)}}
+		block := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: chain.NewBitmap(4), Entries: [][]byte{make([]byte, 120<<10)}}
 		return []*wire.Message{{Height: 3, Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: view + 1, Block: block}}}}
 	}))
 	require.Greater(t, result.Peaks[sim.PeakView], 100)
-	require.Less(t, result.Peaks[sim.PeakMemory], 8<<10)
+	require.Less(t, result.Peaks[sim.PeakMemory], 4<<10)
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/pico-markets/oracle/internal/p2p"
 )
 
-// eventLimitPerLink bounds the events per pair of nodes, so that a livelock ends as a violation.
-const eventLimitPerLink = 200_000
+// eventLimitPerLink bounds the events per pair of nodes in one workWindow, so that a livelock ends as a violation.
+const eventLimitPerLink = 50_000
 
 var genesisTime = time.UnixMilli(1_800_000_000_000)
 
@@ -32,6 +32,8 @@ type simulation struct {
 	random  *rand.Rand
 	filters []*packetFilter
 	isOver  bool
+	// checkedEventCount is the event count at the start of the workWindow.
+	checkedEventCount int
 
 	// activeFaultCount counts the temporary faults that have not ended.
 	activeFaultCount int
@@ -150,8 +152,8 @@ func (s *simulation) runEvents() {
 		s.config.Adversary.Start(&Control{s: s})
 	}
 	for limit := eventLimitPerLink * len(s.nodes) * len(s.nodes); !s.isOver; s.result.EventCount++ {
-		if s.result.EventCount > limit {
-			s.failf(InvariantBoundedWork, "the run exceeds the limit of %d events", limit)
+		if s.result.EventCount-s.checkedEventCount > limit {
+			s.failf(InvariantBoundedWork, "the run exceeds the limit of %d events in %v", limit, workWindow)
 		}
 		next := s.queue.removeFirst()
 		s.now = next.at

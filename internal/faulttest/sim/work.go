@@ -81,6 +81,7 @@ func (s *simulation) checkWork(window int) {
 			s.failf(InvariantBoundedWork, "node %s holds %d KiB, the limit is %d KiB", n.name, size>>10, limit>>10)
 		}
 	}
+	s.checkedEventCount = s.result.EventCount
 	s.schedule(s.now+workWindow, func() { s.checkWork(window + 1) })
 }
 
