@@ -132,14 +132,14 @@ func (g *generator) drawRules() {
 func (g *generator) mutateRules(donor *Attack) {
 	g.Rules = slices.Clone(g.Rules)
 	switch draw := g.IntN(100); {
-	case draw < 25 || len(g.Rules) == 0:
+	case draw < 35 || len(g.Rules) == 0:
 		g.Rules = slices.Insert(g.Rules, g.IntN(len(g.Rules)+1), g.drawRule())
-	case draw < 35 && len(donor.Rules) > 0:
+	case draw < 42 && len(donor.Rules) > 0:
 		g.Rules = slices.Insert(g.Rules, g.IntN(len(g.Rules)+1), drawOne(g, donor.Rules...))
-	case draw < 50 || len(g.Rules) > 12:
+	case draw < 58 || len(g.Rules) > 10:
 		index := g.IntN(len(g.Rules))
 		g.Rules = slices.Delete(g.Rules, index, index+1)
-	case draw < 55:
+	case draw < 62:
 		g.drawLies()
 	default:
 		drawOne(g, g.drawFilter, g.drawWindow, g.drawNodes, g.drawTiming, g.drawTiming, g.drawField, g.drawField)(&g.Rules[g.IntN(len(g.Rules))])

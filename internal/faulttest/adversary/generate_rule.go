@@ -29,9 +29,26 @@ func (g *generator) drawSplitRule() Rule {
 	return rule
 }
 
+// drawLieRule replaces every message of one type by a well-formed one in which several fields are false at once.
+func (g *generator) drawLieRule() Rule {
+	rule := Rule{On: SourceOwn, Types: []string{drawOne(g, "frozen", "frozen", "proposal", "vote", g.drawType())}, Action: ActionReplace, Fields: map[string]string{},
+		Delay: drawOne(g, 0, g.drawDuration(20*time.Millisecond, 400*time.Millisecond))}
+	for _, f := range append(fieldsByPath[rule.Types[0]].listSubtree(), envelopeFields...) {
+		// With a false height, view or signature the receiver seldom reads the other fields.
+		isChecked := f.IsList() || f.phase == phaseSignature || f.Name() == "height" || f.Name() == "view"
+		if f.Message() == nil && g.drawChance(0.7) && (!isChecked || g.drawChance(0.2)) {
+			rule.Fields[f.path] = drawOne(g, f.getSpecificChoices()...).name
+		}
+	}
+	return rule
+}
+
 func (g *generator) drawRule() Rule {
-	if g.drawChance(0.1) {
+	switch draw := g.IntN(10); {
+	case draw < 1:
 		return g.drawSplitRule()
+	case draw < 4:
+		return g.drawLieRule()
 	}
 	rule := Rule{On: SourceOwn, Types: []string{g.drawType()}, Action: ActionSend}
 	switch draw := g.IntN(100); {
@@ -143,8 +160,8 @@ func (g *generator) drawField(rule *Rule) {
 	f := drawOne(g, fields...)
 	choices := f.choices
 	// Most values of the common choices are malformed, and get no further than the decoder.
-	if specificCount := len(choices) - len(getCommonChoices(f)); f.Message() == nil && specificCount > 1 && g.drawChance(0.6) {
-		choices = choices[:specificCount]
+	if len(f.getSpecificChoices()) > 1 && g.drawChance(0.6) {
+		choices = f.getSpecificChoices()
 	}
 	previous := rule.Fields
 	rule.Fields = map[string]string{}

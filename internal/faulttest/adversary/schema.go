@@ -115,6 +115,11 @@ func (f *field) findChoice(name string) *choice {
 	return nil
 }
 
+// getSpecificChoices returns the choices of the field's role, or else the first common one.
+func (f *field) getSpecificChoices() []choice {
+	return f.choices[:max(1, len(findRole(f.FieldDescriptor).choices))]
+}
+
 // listSubtree returns f and all fields below it.
 func (f *field) listSubtree() []*field {
 	fields := []*field{f}

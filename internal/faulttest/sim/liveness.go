@@ -106,9 +106,13 @@ func (s *simulation) monitorRound(round uint64) {
 	start := s.config.GetSampleTime(round-1) - s.config.MaxClockOffset
 	isTimely := func(n *node) bool { return !s.isDisturbed(n, start) }
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isTimely)), func() {
-		// The heights of the round are among the last four.
-		height := max(uint64(len(s.heights)), 5) - 4
-		isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.isSittingOut(height) })
+		for _, n := range s.nodes {
+			// The heights of the round are among the last four.
+			if n.isSittingOut(max(uint64(len(s.heights)), 5) - 4) {
+				n.satOutAt = s.now
+			}
+		}
+		isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.satOutAt > max(0, start-s.config.Period) })
 		if !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2 {
 			s.wasBeyondBudget = true
 		} else {

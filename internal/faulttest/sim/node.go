@@ -79,6 +79,8 @@ type node struct {
 	isRolledBack bool
 	// votingHeight is the first height at which the node must vote again after a loss, or unknownHeight.
 	votingHeight uint64
+	// satOutAt is the latest deadline at which the node was below votingHeight.
+	satOutAt time.Duration
 	// Until clockSuspectUntil, peers may act on fastestClock, the highest reading of the stepped clock.
 	clockSuspectUntil, fastestClock time.Duration
 	outsiderCount                   int
