@@ -21,10 +21,10 @@ import (
 //go:embed switch.go.txt
 var switchSource string
 
-// A mutant that makes a test binary this much slower than its baseline counts as caught.
+// A mutant that makes a test binary use this much more CPU time than its baseline counts as caught.
 const (
-	timeoutFactor = 4
-	timeoutMargin = 10 * time.Second
+	cpuFactor = 3
+	cpuMargin = 3 * time.Second
 )
 
 // Check describes one run. Paths are relative to Root, the directory of a Go module.
@@ -49,8 +49,9 @@ type Outcome struct {
 // suite is the test binary of one package.
 type suite struct {
 	directory, binary string
-	duration          time.Duration
-	reachedMutants    map[int]bool
+	// cpuTime is that of the baseline run.
+	cpuTime        time.Duration
+	reachedMutants map[int]bool
 }
 
 // Run returns the outcome of each selected mutant. It leaves the source files untouched.
@@ -74,7 +75,7 @@ func (c *Check) Run(ctx context.Context) ([]Outcome, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(suites, func(a, b *suite) int { return int(a.duration - b.duration) })
+	slices.SortFunc(suites, func(a, b *suite) int { return int(a.cpuTime - b.cpuTime) })
 	outcomes := make([]Outcome, len(mutants))
 	for index, mutant := range mutants {
 		if c.Filter.MatchString(mutant.Name) {
@@ -124,12 +125,12 @@ func (s *suite) runBaseline(ctx context.Context, overlayPath string) error {
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build the tests of %s: %w\n%s", s.directory, err, output)
 	}
-	startedAt := time.Now()
-	output, err := s.newCommand(ctx, -1).CombinedOutput()
+	baseline := s.newCommand(ctx, "ACTIVE_MUTANT=-1")
+	output, err := baseline.CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("the tests of %s fail without a mutant: %w\n%s", s.directory, err, reachedPattern.ReplaceAll(output, nil))
 	}
-	s.duration, s.reachedMutants = time.Since(startedAt), map[int]bool{}
+	s.cpuTime, s.reachedMutants = baseline.ProcessState.UserTime(), map[int]bool{}
 	for _, match := range reachedPattern.FindAllSubmatch(output, -1) {
 		index, _ := strconv.Atoi(string(match[1])) // The pattern admits only digits.
 		s.reachedMutants[index] = true
@@ -137,10 +138,10 @@ func (s *suite) runBaseline(ctx context.Context, overlayPath string) error {
 	return nil
 }
 
-func (s *suite) newCommand(ctx context.Context, mutantIndex int) *exec.Cmd {
-	command := exec.CommandContext(ctx, s.binary, "-test.failfast")
+func (s *suite) newCommand(ctx context.Context, variables ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, s.binary, "-test.failfast", "-test.timeout=20m")
 	// A failing property test would otherwise write its input to testdata, and spend time on shrinking it.
-	command.Dir, command.Env = s.directory, append(os.Environ(), "GOMAXPROCS=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms", fmt.Sprintf("ACTIVE_MUTANT=%d", mutantIndex))
+	command.Dir, command.Env = s.directory, slices.Concat(os.Environ(), []string{"GOMAXPROCS=1", "GOGC=400", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms"}, variables)
 	return command
 }
 
@@ -151,9 +152,7 @@ func testMutant(ctx context.Context, suites []*suite, index int, mutant Mutant) 
 			continue
 		}
 		outcome.IsReached = true
-		runCtx, cancel := context.WithTimeout(ctx, timeoutFactor*s.duration+timeoutMargin)
-		err := s.newCommand(runCtx, index).Run()
-		if cancel(); err != nil {
+		if s.newCommand(ctx, fmt.Sprintf("ACTIVE_MUTANT=%d", index), fmt.Sprintf("MUTANT_CPU_LIMIT=%v", cpuFactor*s.cpuTime+cpuMargin)).Run() != nil {
 			outcome.CaughtBy = s.directory
 			break
 		}

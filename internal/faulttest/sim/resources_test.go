@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +48,22 @@ func TestRecoveryResponsesCauseFewPairings(t *testing.T) {
 	}
 	require.Less(t, runAttack(t, config).Nodes[0].CPUTime, 300*time.Millisecond)
 	require.True(t, hasAnswered)
+}
+
+func TestTransportClosesAConnectionAtItsLimits(t *testing.T) {
+	status := &wire.Message{Height: 1, Body: &wire.Message_Status{Status: &wire.Status{}}}
+	for name, test := range map[string]struct {
+		messages      []*wire.Message
+		expectedCount int
+	}{
+		"burst":     {slices.Repeat([]*wire.Message{status}, 250), 0},
+		"flood":     {slices.Repeat([]*wire.Message{status}, 300), 3},
+		"oversized": {[]*wire.Message{newEntryMessage(1, make([]byte, 128<<10))}, 3},
+	} {
+		config, s := newAttack(4, 1)
+		s.onStart = func() { s.Schedule(period/2, func() { s.sendToHonest(3, test.messages...) }) }
+		require.Equal(t, test.expectedCount, runAttack(t, config).Events["connection closed at a limit"], name)
+	}
 }
 
 // Non-members at three addresses connect as often as the transport admits, and each send one recovery

@@ -29,20 +29,49 @@ func TestFakeAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
 	require.False(t, verifier.Verify(NewMemberKey(1), message, (&fakeKeys{key: NewMemberKey(0)}).Sign(message)))
 }
 
-func TestCheckerReportsRunsBeyondTheFaultAssumption(t *testing.T) {
+// falsePartition tells the checker of a partition, and blocks no link.
+type falsePartition struct{}
+
+func (falsePartition) apply(s *simulation, nodes []*node, _ time.Duration) {
+	s.partitions = append(s.partitions, &activePartition{nodes, s.now})
+}
+
+// backdatedSamples makes the checker take the honest reports so far for an hour older.
+type backdatedSamples struct{}
+
+func (backdatedSamples) apply(s *simulation, _ []*node, _ time.Duration) {
+	for salt, committed := range s.reports {
+		committed.sampledAt -= time.Hour
+		s.reports[salt] = committed
+	}
+}
+
+// The checks of the signing rules are shown to fail by `oracle-sim mutate`.
+func TestCheckerReportsRunsBeyondTheAssumptions(t *testing.T) {
 	crash := []Fault{{At: time.Second, Nodes: []int{0, 1}, Effect: Crash{}}}
-	for expected, modify := range map[Invariant]func(*Config){
-		InvariantRecovery: func(c *Config) { c.Faults, c.Liveness = crash, LivenessProgress },
-		InvariantValidity: func(c *Config) {
+	for _, test := range []struct {
+		expected Invariant
+		modify   func(*Config)
+	}{
+		{InvariantRecovery, func(c *Config) { c.Faults = crash }},
+		{InvariantRecovery, func(c *Config) { c.Faults, c.Liveness = crash, LivenessProgress }},
+		{InvariantDeadline, func(c *Config) { c.Costs.Sync = 20 * time.Second }},
+		{InvariantBoundedWork, func(c *Config) { c.Costs.VerifyClaim = time.Second }},
+		{InvariantPartition, func(c *Config) { c.Faults = []Fault{{Nodes: []int{0, 1}, Effect: falsePartition{}}} }},
+		{InvariantFreshness, func(c *Config) { c.Faults = []Fault{{At: c.Period + 10*time.Millisecond, Effect: backdatedSamples{}}} }},
+		{InvariantInclusion, func(c *Config) {
+			c.TimelyDelay, c.GetDelay = time.Minute, func(from, _ int) time.Duration { return time.Millisecond + time.Duration(from/3)*2*time.Second }
+		}},
+		{InvariantValidity, func(c *Config) {
 			c.Byzantine, c.Plan = []int{0, 1}, byzantine.Plan{Behaviors: []byzantine.Behavior{byzantine.Skew}, SkewBps: -100}
-		},
+		}},
 	} {
 		config := NewConfig(4)
-		modify(&config)
+		test.modify(&config)
 		result, err := Run(config)
 		require.NoError(t, err)
-		require.NotNil(t, result.Violation, expected)
-		require.Equal(t, expected, result.Violation.Invariant, result.Violation.Detail)
+		require.NotNil(t, result.Violation, test.expected)
+		require.Equal(t, test.expected, result.Violation.Invariant, result.Violation.Detail)
 	}
 }
 
