@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"path"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
@@ -44,4 +47,25 @@ func TestConnectionLimitLeavesFilesForTheNode(t *testing.T) {
 		require.Equal(t, expected, limits.MaxConnections)
 		require.Less(t, limits.MaxSubscribers, limits.MaxConnections)
 	}
+}
+
+func TestFanOutWakesEveryWaiterWhileOthersLeave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, changed := fanOut{queues: map[<-chan struct{}]*waiterQueue{}}, make(chan struct{})
+		require.True(t, f.wait(t.Context(), changed, time.After(time.Millisecond)))
+		var waiters sync.WaitGroup
+		for index := range 999 {
+			// A third leaves before the change, and a third at the same instant.
+			waiters.Go(func() {
+				f.wait(t.Context(), changed, time.After([]time.Duration{time.Second / 2, time.Second, time.Hour}[index%3]))
+			})
+		}
+		start := time.Now()
+		time.Sleep(time.Second)
+		close(changed)
+		waiters.Wait()
+		require.False(t, f.wait(t.Context(), changed, nil))
+		require.Equal(t, time.Second, time.Since(start))
+		require.Empty(t, f.queues)
+	})
 }

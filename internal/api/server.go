@@ -68,6 +68,7 @@ type Server struct {
 	workers         *httpserver.Workers
 	bulkSlots       *httpserver.Slots
 	subscriberSlots *semaphore.Weighted
+	fanOut          fanOut
 }
 
 // New returns a server. It starts no goroutine.
@@ -105,6 +106,7 @@ func New(options Options) (*Server, error) {
 		roundStats:      newLRU[uint64, *roundStats](statsCapacity), roundStatsCapacity: statsCapacity,
 		workers:         httpserver.NewWorkers(limits.Workers, limits.WorkerDutyPercent),
 		bulkSlots:       httpserver.NewSlots(limits.MaxBulkRequests),
+		fanOut:          fanOut{queues: map[<-chan struct{}]*waiterQueue{}},
 		subscriberSlots: semaphore.NewWeighted(int64(limits.MaxSubscribers)),
 	}
 	s.history = newCommitteeHistory(options.Genesis, s.store, s.workers)

@@ -106,6 +106,10 @@ func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 func (u *subscriber) sendRounds(ctx context.Context) error {
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
+	heartbeatBytes := eventHeartbeat
+	if u.selected.isBinary {
+		heartbeatBytes = frameHeartbeat
+	}
 	err := u.writeAndFlush(nil)
 	for err == nil {
 		changed, wasRecovered := u.server.store.Changed(), u.server.options.Status().IsRecovered
@@ -117,16 +121,10 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 			heartbeat.Reset(recoveryPollInterval)
 		}
 		u.isLive = true
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if u.server.fanOut.wait(ctx, changed, heartbeat.C) {
+			err = u.writeAndFlush(heartbeatBytes)
+		} else {
 			err = ctx.Err()
-		case <-heartbeat.C:
-			if u.selected.isBinary {
-				err = u.writeAndFlush(frameHeartbeat)
-			} else {
-				err = u.writeAndFlush(eventHeartbeat)
-			}
 		}
 	}
 	return err

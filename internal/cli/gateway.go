@@ -30,6 +30,6 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
 		"trusted checkpoint `file`: an empty gateway starts after it instead of at genesis, and no round may contradict it")
 	command.Flags().BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
-		"start from a genesis file or stored history of any age; safe only if you trust every upstream")
+		"start from a genesis file, checkpoint or stored history of any age; safe only if you trust every upstream")
 	return command
 }

@@ -32,7 +32,7 @@ type Options struct {
 	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
 	// at its successor instead of genesis, and no round may contradict it.
 	CheckpointFile string
-	// TrustExpiredCheckpoint lets the gateway start from a genesis file or a stored chain of any age.
+	// TrustExpiredCheckpoint lets the gateway start from a genesis file, checkpoint or stored chain of any age.
 	TrustExpiredCheckpoint bool
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
@@ -86,12 +86,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, g.store.Close()) }()
-	if options.CheckpointFile != "" {
-		if g.checkpoint, err = checkpoint.Load(options.CheckpointFile, h.Genesis, g.store, g.now()); err != nil {
-			return err
-		}
-	}
-	if err := g.checkRootAge(); err != nil && !options.TrustExpiredCheckpoint {
+	if g.checkpoint, err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, g.store, g.now(), options.TrustExpiredCheckpoint); err != nil {
 		return err
 	}
 	httpClient := newHTTPClient(options.Dial)
@@ -100,19 +95,6 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	return g.serve(ctx, h.Config, options.WrapHandler)
-}
-
-// checkRootAge applies the SDK's age limit to the newest of the stored chain, the checkpoint and
-// the genesis file, because members that have retired since then could forge its successors.
-func (g *gateway) checkRootAge() error {
-	root := g.store.LatestHeader()
-	if g.checkpoint != nil && g.checkpoint.Header.Height > root.Height {
-		root = &g.checkpoint.Header
-	}
-	if err := client.CheckRootAge(g.genesis, root, client.DefaultMaxCheckpointAge, g.now()); err != nil {
-		return fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if you trust every upstream", err)
-	}
-	return nil
 }
 
 func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler func(http.Handler) http.Handler) error {
