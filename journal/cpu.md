@@ -106,3 +106,29 @@ A reconnect still resets the height from which history counts as repeated, becau
 bytes that the flood draws, and committee documents 17%.
 
 [flood.md](flood.md) continues from here.
+
+## Deleting the runtime tuning
+
+The signal handler, the raw system calls and the GC controller each needed a page to explain, and were kept for a CPU target of 60 ms
+that no user notices: 60 ms is 0.2% of a core at 30 s rounds. `oracle-lab run`, 120 x 400, `wan5`, 17 rounds of 2 s, all four variants in turn, three
+times, on the shared VM at a load average of 13 to 27, on the protocol of df30b80:
+
+| Each deletion on top of the previous one | Price age p50 / p99, ms | CPU per round, ms | Peak RSS, MB |
+|---|---|---|---|
+| Nothing deleted | 548 / 593, 528 / 563, 521 / 580 | 55.6, 50.6, 47.6 | 49, 49, 48 |
+| The signal handler | 542 / 659, 530 / 609, 524 / 597 | 62.3, 58.4, 57.0 | 49, 49, 49 |
+| Raw system calls | 541 / 616, 534 / 621, 530 / 623 | 67.5, 67.3, 69.1 | 52, 49, 49 |
+| The GC controller (`GOGC=100`) | 531 / 700, 531 / 582, 535 / 623 | 68.4, 65.3, 70.3 | 39, 40, 37 |
+
+The handler saved 8 ms, the raw calls 9 ms, and the controller nothing. The median price age is the same throughout. The p99, which is the worst of 17 rounds, was
+17 to 66 ms lower with the handler. Here 120 processes share 32 cores, and the wait for a core rose from 60 to 80 ms a round without it, so I attribute that to
+the machine. It was not measured with a core per validator.
+
+I expected the controller to matter under a flood, where it had cut the peak from 93 to 68 MB together with other changes. It does not. `byzantine-all-count`, 12 rounds, alternately:
+
+| | Peak RSS, MB | CPU per round, ms | Price age p50, ms |
+|---|---|---|---|
+| Controller | 63, 63, 62 | 325, 311, 333 | 1,443, 1,403, 1,560 |
+| `GOGC=100` | 61, 65, 61 | 316, 309, 312 | 1,473, 1,462, 1,322 |
+
+All three are deleted. `variants/sysmon-timer-slack.patch` restores the first on 0db7721, `raw-system-calls.patch` the second on b8120db, and `gc-controller.patch` the third on cf0e2ac.

@@ -89,3 +89,21 @@ With `oracle devnet --validators 120 --standbys 40 --period 3s --epoch-rounds 5`
 Archives are static, and blst selects ADX at run time. The amd64 archive and a `go install` binary both ran the devnet outside the
 checkout. Under QEMU, the amd64 binary generated keys on a CPU without ADX (Nehalem), and the arm64 binary verified and signed
 the resulting record. The systemd unit passes `systemd-analyze verify` apart from the missing binary, and has not run under systemd.
+
+## Recovery commands
+
+| Decision | Rejected | Why |
+|---|---|---|
+| The override of lost votes is a file in `data/`, which the next start removes | A flag of `oracle node`, or a configuration key | It would stay in the unit, and silently apply to the next lost disk |
+| It needs a stopped node and the number of its newest round | `--yes` | The round is what the operators must agree on, and a node that skipped `oracle restore` fails the check |
+| `oracle restore` appends verified rounds to a stopped node | Copying a gateway's `rounds/` | The files have checksums, and no start verifies their certificates |
+| `doctor` fails for a stopped node or an observer once the network has launched | A warning | A script that wraps `doctor` reported a dead validator as healthy |
+
+## Correlated vendors
+
+Reports name no vendor, so `oracle members` infers groups from the verified reveals: one bit per member, round and pair for an abstention or a frozen report, and
+a Jaccard overlap of a half. It runs in the client, so it costs a validator only 20 transcripts and needs no trust.
+
+With 4 of 10 vendors frozen under 120 members, it found one group of 34 members, and a spare weight of 3. It cannot split that group by vendor, because all of them
+failed at once. The first version also listed two members that had abstained on 380 pairs in one round, so a group now needs three rounds. A healthy run lists none.
+The whole command took 0.3 to 0.6 s at a load average of 200, and 2.2 s once during the freeze, which I did not trace.

@@ -118,3 +118,43 @@ paced over a quarter of a round trip, which is still better than a second flight
   published after 16, 30 and 21 ms idle, 26, 28 and 23 ms under `wrk -c200` on one price, and 31, 23 and
   25 ms under `wrk -c200` on ranges, and was counted in every round. The API's rate and duty limits held
   the load to 980 and 90 requests a second.
+
+## Protocol 2: proofs of life
+
+The raw system calls above are gone ([cpu.md](cpu.md)). Three faults had one cause: the transport believed the peer or the socket.
+
+**A forged round trip.** One echo field turned 200 ms into 0.
+
+| Option | Result |
+|---|---|
+| Echo a nonce, and subtract the hold time | The hold time is the forgeable part |
+| The kernel's `TCP_INFO` | Measures a proxy, or the lab's loopback, instead of the peer |
+| Ping everyone each period | Not built: 238 more wake-ups a period at about 0.25 ms each would double a round's CPU |
+| **Keep the echo, floored by the shortest handshake or ping; ping only if the echo is lower** | Chosen. A steady link sends no pings |
+
+The handshake alone is no floor: at a start it includes the CPU time of 119 others.
+
+**Stopped peers.** With 2 of 4 under SIGSTOP, every tool said 40 of 40, because the replica counted missed pulses and a halt has none. Now a member that is silent
+for a period plus 1 s is pinged. On a devnet with 30 s rounds the status changed after 30 s, and Prometheus had `OracleQuorumLost` firing, with both names, within 107 s.
+
+**A copied home.** Each new session replaced the old one, so the two processes took turns and equivocated.
+
+| Option | Problem |
+|---|---|
+| The older session wins | A host that lost power blocks its successor for the 20 s of the TCP timeout |
+| Wait at each start, and listen for the own key | Delays every restart, and misses a copy that starts later |
+| **Ping the older session** | Chosen. A closed socket costs nothing, a dead host 2 s. A copy replaces an original that is paused for 2 s |
+| The refused process exits | systemd restarts it, no scrape sees the alert, and it takes over at the original's next restart |
+| **It disconnects and keeps serving its status** | Chosen |
+| It stops at the first refusal | One faulty peer could stop anyone. An address record proves nothing, because old ones can be replayed. So over a third of the weight must agree |
+
+**The backlog after a pause.** The token buckets saw 12 s of honest frames arrive at once. A burst of 12 s for everyone was rejected: every peer is silent between
+rounds, so 39 flooders could each save 600 frames for the start of a round. Credit now comes only from the reader's own pause, which a 2 s timer or a slow handler call reveals.
+Devnet of 4, 100 ms period, one validator stopped for 12 s, both binaries side by side, three times:
+
+| | Connections closed as floods | Counted again after, ms |
+|---|---|---|
+| df30b80 | 3, 3, 3 | 3,272, 3,225, 3,335 |
+| With the credit | 0, 0, 0 | 586, 356, 142 |
+
+A backlog that a stalled network causes earns no credit, because the reader cannot tell it from a peer that has saved up.

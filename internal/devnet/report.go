@@ -69,7 +69,7 @@ func waitForListener(ctx context.Context, url string) {
 func printRounds(ctx context.Context, output io.Writer, network *Network, exits <-chan string, isResumed bool) error {
 	endpoints := listEndpoints(network.Manifest)
 	waitForListener(ctx, endpoints[0])
-	oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: endpoints})
+	oracle, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: endpoints, TrustExpiredCheckpoint: true})
 	if err != nil {
 		return err
 	}

@@ -119,7 +119,8 @@ func (s *state) generateFiles(options Options, keepsConfig bool) (*Network, erro
 		MarketURL: "http://" + s.formatMarketAddress()}
 	spec.NewCommand = func(node Node) []string {
 		subcommand := map[home.Role]string{home.RoleValidator: "node", home.RoleGateway: "gateway"}[node.Role]
-		return []string{options.Executable, subcommand, "--home", node.HomeDirectory}
+		// A devnet holds all its keys, and must resume after any time.
+		return []string{options.Executable, subcommand, "--home", node.HomeDirectory, "--trust-expired-checkpoint"}
 	}
 	spec.Configure = func(id int, config *home.Config) {
 		if config.Role == home.RoleValidator {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/market"
@@ -70,6 +72,22 @@ func TestChecksReportEachFault(t *testing.T) {
 
 	require.Regexp(t, "^FAIL 0 of 5 upstreams", examineHome(t, nodes[5].HomeDirectory)["upstreams"])
 	require.Regexp(t, "^FAIL .*oracle init", examineHome(t, t.TempDir())["home"])
+}
+
+func TestRunningNodeFailsWheneverItIsNotCounted(t *testing.T) {
+	e := &examination{home: &home.Home{Genesis: chaintest.NewBuilder(4, 1, 1).Tip.Genesis}}
+	for expected, status := range map[string]schema.Status{
+		"^ok running":                      {MemberName: "alice", Counted: new(true)},
+		"^FAIL .*FORK at round 7":          {MemberName: "alice", Counted: new(true), ForkRound: 7},
+		"^FAIL .*does not vote: lost":      {MemberName: "alice", Counted: new(true), WaitReason: "lost"},
+		"^FAIL .*report was not counted":   {MemberName: "alice", Counted: new(false)},
+		"^FAIL .*stale$":                   {Stale: true},
+		"^FAIL .*7 more; missing: a, b, c": {Stale: true, NeededWeight: 7, MissingMembers: []string{"a", "b", "c"}},
+	} {
+		e.status = &status
+		finding := e.checkNode(t.Context())
+		require.Regexp(t, expected, string(finding.Severity)+" "+finding.Detail)
+	}
 }
 
 func TestClockOffsetIsGradedInBothDirections(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 const (
 	// frozenMoveCount moves of the median make an unchanged report frozen. A coarse tick size explains fewer.
 	frozenMoveCount = 3
-	// minFailureCount keeps single missed quotes from forming a group.
-	minFailureCount = 3
+	// minFailedRoundCount keeps members that have merely restarted together from forming a group.
+	minFailedRoundCount = 3
 	// minOverlap is the share of two members' failures that they must have in common.
 	minOverlap = 0.5
 )
@@ -72,7 +72,7 @@ func findFailures(committee *chain.Committee, rounds []Round) []failureSet {
 			}
 		}
 	}
-	return slices.DeleteFunc(sets, func(set failureSet) bool { return set.count < minFailureCount })
+	return slices.DeleteFunc(sets, func(set failureSet) bool { return set.count < minFailedRoundCount })
 }
 
 // findGroups joins each member to the first one with more failures that overlaps it.
@@ -88,8 +88,7 @@ func findGroups(committee *chain.Committee, rounds []Round) []Group {
 			}
 			return isInGroup
 		})
-		if len(group.Members) > 1 {
-			group.Pairs, group.RoundCount = first.describe(committee.Pairs, len(rounds))
+		if group.Pairs, group.RoundCount = first.describe(committee.Pairs, len(rounds)); len(group.Members) > 1 && group.RoundCount >= minFailedRoundCount {
 			groups = append(groups, group)
 		}
 	}

@@ -61,12 +61,12 @@ func TestMembersThatAbstainOrFreezeTogetherFormGroups(t *testing.T) {
 	}, report.Pairs[:2])
 }
 
-func TestClosedMarketsPeggedPairsAndAbsentMembersFormNoGroup(t *testing.T) {
+func TestClosedMarketsPeggedPairsRestartsAndAbsentMembersFormNoGroup(t *testing.T) {
 	committee, report := analyzeRounds(func(round, member, pair int, price chain.Price) chain.Price {
 		switch {
 		case member >= 6 && round >= 5:
 			return absent
-		case pair == 1:
+		case pair == 1, member <= 1 && round == 2:
 			return chain.NoPrice
 		case pair == 2:
 			return 1_000_000
