@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/checkpoint"
@@ -55,23 +54,13 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		options: options, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
 		inbox: newInbox(), syncer: newSyncServer(), metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
 	}
-	if options.CheckpointFile != "" {
-		if d.checkpoint, err = checkpoint.Load(options.CheckpointFile, h.Genesis, rounds, options.Now()); err != nil {
+	if d.checkpoint, err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now(), options.TrustExpiredCheckpoint); err != nil {
+		return err
+	}
+	if d.checkpoint != nil && rounds.LatestHeight() == 0 && d.checkpoint.Header.Height > 0 {
+		if err := d.bootstrapStore(ctx, h); err != nil || ctx.Err() != nil {
 			return err
 		}
-		if rounds.LatestHeight() == 0 && d.checkpoint.Header.Height > 0 {
-			if err := d.bootstrapStore(ctx, h); err != nil || ctx.Err() != nil {
-				return err
-			}
-		}
-	}
-	// Members that have retired since the root of trust could forge its successors.
-	root := rounds.LatestHeader()
-	if d.checkpoint != nil && d.checkpoint.Header.Height > root.Height {
-		root = &d.checkpoint.Header
-	}
-	if err := client.CheckRootAge(h.Genesis, root, client.DefaultMaxCheckpointAge, options.Now()); err != nil && !options.TrustExpiredCheckpoint {
-		return fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if that root's committee is still trusted", err)
 	}
 	listeners, err := openListeners(h.Config)
 	defer listeners.close()
