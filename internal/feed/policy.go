@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/tomlfile"
@@ -131,8 +132,14 @@ func (p SourcePolicy) inherit(fallback SourcePolicy) (SourcePolicy, error) {
 	maps.Copy(inherited, symbols)
 	merged := SourcePolicy{
 		QuoteLimits: p.QuoteLimits.inherit(fallback.QuoteLimits), Schedule: cmp.Or(p.Schedule, fallback.Schedule), Pairs: p.Pairs,
-		ExcludePairs: append(append([]string{}, p.ExcludePairs...), fallback.ExcludePairs...),
-		ConvertVia:   cmp.Or(p.ConvertVia, fallback.ConvertVia), Symbols: inherited,
+		ExcludePairs: slices.Clone(p.ExcludePairs), ConvertVia: cmp.Or(p.ConvertVia, fallback.ConvertVia), Symbols: inherited,
+	}
+	for _, pair := range fallback.ExcludePairs {
+		// newSymbolMapping reports an invalid pair.
+		normalized, _ := chain.NormalizePair(pair)
+		if _, isOverridden := symbols[normalized]; !isOverridden {
+			merged.ExcludePairs = append(merged.ExcludePairs, pair)
+		}
 	}
 	if len(p.Pairs) == 0 {
 		merged.Pairs = fallback.Pairs

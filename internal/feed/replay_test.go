@@ -196,7 +196,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 					handlers[fmt.Sprint("v", index)] = venue.serveDelayed(time.Duration(index)*time.Second, 1+float64(index-1)*1e-4)
 				}
 				f, pairs := feed.StartMockFeed(t, period, feed.ParseConfig(t, config), handlers), []string{"BTC-USD", "USDC-USD", "USDT-USD"}
-				listTruths := func() (truths []chain.Price) {
+				listTruths := func() (truths []chain.Decimal) {
 					for _, pair := range pairs {
 						value := getClose(pair)
 						if pair == "BTC-USD" && rates[0] != "" {
@@ -204,7 +204,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 						}
 						price, err := chain.PriceFromFloat(value)
 						require.NoError(t, err)
-						truths = append(truths, price)
+						truths = append(truths, price.Value())
 					}
 					return truths
 				}
@@ -212,13 +212,13 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.NoError(t, err)
 				results, lowestUSDC, wrongfulCount := make([]accuracy, len(pairs)), chain.MaxPrice, 0
 				for number := uint64(1); time.Until(end) > period; number++ {
-					round := engine.Round{Number: number, Pairs: pairs, Prices: feed.SampleNextRound(f, pairs...)}
-					truths := listTruths()
+					round, prices, truths := engine.Round{Number: number, Pairs: pairs}, feed.SampleNextRound(f, pairs...), listTruths()
 					for index, truth := range truths {
-						results[index].addResult(round.Prices[index], truth.Float64(), truth.Float64())
+						results[index].addResult(prices[index], truth.Float64(), truth.Float64())
+						round.Prices = append(round.Prices, prices[index].Value())
 					}
-					if round.Prices[1] != chain.NoPrice {
-						lowestUSDC = min(lowestUSDC, round.Prices[1])
+					if prices[1] != chain.NoPrice {
+						lowestUSDC = min(lowestUSDC, prices[1])
 					}
 					liquidations, err := book.Remargin(round)
 					require.NoError(t, err)

@@ -30,6 +30,10 @@ func (f *Feed) Sample(pairs []string) []chain.Price {
 	}
 	f.lastSample = f.takeSnapshot(now, true)
 	current, totals := f.lastSample.newEvaluator(0), newSampleTotals(len(f.sources))
+	for _, conversion := range f.plan.conversions {
+		current.evaluatePair(conversion, conversion.minSources)
+		recordDissent(conversion, current.votes)
+	}
 	prices := make([]chain.Price, len(pairs))
 	for index, pair := range pairs {
 		planned := f.plan.pairs[f.plan.indexes[pair]]

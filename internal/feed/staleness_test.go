@@ -2,10 +2,15 @@ package feed
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 // virtualStart is the time at which a synctest bubble begins, a Saturday.
@@ -122,4 +127,72 @@ func TestTimestampsMustBeCurrent(t *testing.T) {
 			})
 		})
 	}
+}
+
+// newTradingVendor serves a BTC-USD that changes at random with a mean interval, until freezeAt, beside a moving pair.
+func newTradingVendor(seed uint64, meanInterval time.Duration, freezeAt time.Time) http.HandlerFunc {
+	random, nextTrade, price := rand.New(rand.NewPCG(seed, 0)), time.Now(), 100.0
+	return serveWithMovingPair(func() map[string]any {
+		for nextTrade.Before(time.Now()) && nextTrade.Before(freezeAt) {
+			nextTrade, price = nextTrade.Add(time.Duration(random.ExpFloat64()*float64(meanInterval))), 100+random.Float64()/100
+		}
+		return map[string]any{"BTC-USD": price}
+	})
+}
+
+// Only one pair freezes, so no other pair gives evidence. Two of its three venues are thin.
+func TestPairThatChangesEverySecondIsUnpricedSoonAfterItFreezes(t *testing.T) {
+	for period, limit := range map[time.Duration]time.Duration{30 * time.Second: 30 * time.Second, 4 * time.Second: 40 * time.Second} {
+		var longest time.Duration
+		for seed := range uint64(12) {
+			synctest.Test(t, func(t *testing.T) {
+				freezeAt := time.Now().Add(10*time.Minute + period*time.Duration(seed)/12)
+				f := StartMockFeed(t, period, Config{}, MockVendors{
+					"a": newTradingVendor(seed, time.Second, freezeAt), "b": newTradingVendor(seed, 5*time.Second, freezeAt), "c": newTradingVendor(seed, 40*time.Second, freezeAt),
+				})
+				for time.Since(freezeAt) < 2*time.Minute {
+					if price := SampleNextRound(f, "BTC-USD")[0]; price != chain.NoPrice {
+						longest = max(longest, time.Since(freezeAt))
+					} else {
+						require.False(t, time.Since(virtualStart) > time.Minute && time.Now().Before(freezeAt), "seed %d abstained before the freeze", seed)
+					}
+				}
+			})
+		}
+		t.Logf("period %s: last priced after %s", period, longest)
+		require.Less(t, longest, limit)
+	}
+}
+
+func TestPairFrozenBeforeARestartHasNoPrice(t *testing.T) {
+	for name, third := range map[string]http.HandlerFunc{"all vendors": serveConstant("BTC-USD", 100), "two vendors, during a fall": serveBitcoin(80)} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+				f := StartMockFeed(t, period, Config{}, MockVendors{"a": serveConstant("BTC-USD", 100), "b": serveConstant("BTC-USD", 100), "c": third})
+				requireRounds(t, f, "BTC-USD", 0, 0, 0, 0, 0)
+			})
+		})
+	}
+}
+
+func TestThinVenuesDoNotOutvoteAMoveThatTheyHaveNotSeen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period, crashAfter = 4 * time.Second, 10*time.Minute + 22*time.Second
+		thin := serveWithMovingPair(func() map[string]any {
+			lastTrade := time.Since(virtualStart).Truncate(time.Minute)
+			return map[string]any{"BTC-USD": map[bool]float64{false: 100, true: 80}[lastTrade > crashAfter] + lastTrade.Minutes()/1000}
+		})
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": switchAfter(crashAfter, serveBitcoin(100), serveBitcoin(80)), "b": thin, "c": thin})
+		for range 11*time.Minute/period + 2 {
+			price, elapsed := SampleNextRound(f, "BTC-USD")[0], time.Since(virtualStart)
+			switch {
+			case elapsed < crashAfter:
+				requirePrice(t, 100, price)
+			case elapsed <= 11*time.Minute:
+				requirePrice(t, 0, price)
+			default:
+				requirePrice(t, 80, price)
+			}
+		}
+	})
 }
