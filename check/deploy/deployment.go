@@ -88,6 +88,8 @@ type Deployment struct {
 	GenesisTimeMs int64 `json:"genesis_time_ms"`
 	// EndMs is the time, from the genesis time, at which the recorders must be stopped.
 	EndMs int64 `json:"end_ms"`
+	// WarmUpMs is that of verify.Timeline.
+	WarmUpMs int64 `json:"warm_up_ms,omitzero"`
 	// HasOldRelease means that the nodes run an old release until their upgrade.
 	HasOldRelease bool `json:"has_old_release,omitzero"`
 	// Networks holds each network's period, which is also the name of its directory.

@@ -69,7 +69,8 @@ func buildDeployment(options Options) (*Deployment, *scenario.Plan, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	deployment := &Deployment{GenesisTimeMs: options.GenesisTime.UnixMilli(), EndMs: plan.GetSampleTime(plan.Rounds).Milliseconds(), HasOldRelease: options.HasOldRelease}
+	deployment := &Deployment{GenesisTimeMs: options.GenesisTime.UnixMilli(), EndMs: plan.GetSampleTime(plan.Rounds).Milliseconds(),
+		WarmUpMs: int64(plan.Market.MaxQuietMs), HasOldRelease: options.HasOldRelease}
 	for _, period := range options.Periods {
 		deployment.Networks = append(deployment.Networks, period.String())
 	}

@@ -30,7 +30,7 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 	if !slices.Contains(d.Networks, network) {
 		return nil, nil, fmt.Errorf("network is %q, expected one of %v", network, d.Networks)
 	}
-	timeline = &verify.Timeline{FormatVersion: 1, SettleMs: settleMs}
+	timeline = &verify.Timeline{FormatVersion: 1, SettleMs: settleMs, WarmUpMs: d.WarmUpMs}
 	begins, ends := map[string]verify.Interval{}, map[string]verify.Interval{}
 	for _, entry := range entries {
 		switch {
@@ -81,7 +81,7 @@ func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end
 		Possible: verify.Interval{begin[0] - clockToleranceMs, end[1] + clockToleranceMs},
 	}
 	// A short pause leaves the connections open, and the node has only its backlog to process.
-	if fault.Kind == Pause || fault.Kind == Starvation {
+	if result.KeepsProcess = fault.Kind == Pause || fault.Kind == Starvation; result.KeepsProcess {
 		result.SettleMs = min(settleMs, (fault.EndMs-fault.BeginMs)/3)
 	}
 	// No round need show that an outsider or a duplicate ran.
@@ -92,6 +92,9 @@ func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end
 		result.Nodes = append(result.Nodes, d.Hosts[index].Name)
 	}
 	timeline.Faults = append(timeline.Faults, result)
+	if fault.Kind == MixedReleases {
+		timeline.UpgradeEndMs = end[1]
+	}
 	if fault.Kind != Rotation {
 		return
 	}

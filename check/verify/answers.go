@@ -96,15 +96,14 @@ func (v *verifier) checkCertificates(promise *Promise) {
 		}
 		candidate.body, errs[index] = body, err
 	})
-	forgedCount := 0
 	for index, candidate := range candidates {
 		if errs[index] != nil && v.isFromByzantine(candidate.Event) {
-			forgedCount++
+			v.forgeries = append(v.forgeries, candidate.Event)
 		} else if promise.expect(errs[index] == nil, "%s: %v", describe{candidate.Event}, errs[index]) {
 			v.answers = append(v.answers, candidate)
 		}
 	}
-	v.addFigure("forged answers from Byzantine nodes, all rejected", forgedCount)
+	v.addFigure("forged answers from Byzantine nodes, all rejected", len(v.forgeries))
 }
 
 var roundKinds = []record.Kind{record.Latest, record.Numbered, record.Stream, record.History}

@@ -26,7 +26,11 @@ func (v *verifier) checkInjection(promise *Promise) {
 			hasDeviation := slices.ContainsFunc(v.chain, func(round *publishedRound) bool {
 				return fault.Certain.contains(v.getLifetime(round)) && hasDeviatingMember(round, fault.Nodes)
 			})
-			promise.expect(hasDeviation, "no member was uncounted or far from the median during %s", fault.Name)
+			// If the fault halts the chain, only the members' answers show it.
+			hasForgery := slices.ContainsFunc(v.forgeries, func(event *record.Event) bool {
+				return fault.Certain.contains(getInterval(event)) && slices.Contains(fault.Nodes, event.Node)
+			})
+			promise.expect(hasDeviation || hasForgery, "no member was uncounted, was far from the median or forged an answer during %s", fault.Name)
 		}
 	}
 }

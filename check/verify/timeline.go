@@ -45,6 +45,8 @@ type Fault struct {
 	ClockOffsetMs int64 `json:"clock_offset_ms,omitzero"`
 	// SettleMs, if set, replaces that of the timeline.
 	SettleMs int64 `json:"settle_ms,omitzero"`
+	// KeepsProcess marks a fault that restarts no process, such as a pause.
+	KeepsProcess bool `json:"keeps_process,omitzero"`
 	// AffectsClients marks a fault that can delay or drop a recorder's requests to any node.
 	AffectsClients bool `json:"affects_clients,omitzero"`
 }
@@ -55,6 +57,10 @@ type Timeline struct {
 	// SettleMs is the time that a node gets to reconnect after a fault. A wiped node gets two periods more.
 	SettleMs int64   `json:"settle_ms"`
 	Faults   []Fault `json:"faults"`
+	// WarmUpMs is the longest time for which a quote stays unchanged. A new process abstains on a pair until it has seen a change.
+	WarmUpMs int64 `json:"warm_up_ms,omitzero"`
+	// UpgradeEndMs, if set, is the time until which nodes ran a release that does not price quiet markets.
+	UpgradeEndMs int64 `json:"upgrade_end_ms,omitzero"`
 	// Departing and Joining name the members of the one approved committee change, if any.
 	Departing []string `json:"departing"`
 	Joining   []string `json:"joining"`

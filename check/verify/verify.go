@@ -33,6 +33,7 @@ type verifier struct {
 
 	// The first checks fill these in for the later ones.
 	answers    []answer
+	forgeries  []*record.Event
 	chain      []*publishedRound
 	rounds     map[int64]*publishedRound
 	quorumStep *Fault

@@ -290,6 +290,15 @@ func TestLateNodeWithAFaultIsExcused(t *testing.T) {
 	require.Empty(t, verifyFixture(t, f).ListViolated())
 }
 
+func TestOnlyARestartExcusesNoPriceDuringTheWarmUp(t *testing.T) {
+	for _, keepsProcess := range []bool{false, true} {
+		f := buildFixture(editReports(2, 0))
+		f.timeline.WarmUpMs = periodMs
+		f.timeline.Faults = append(f.timeline.Faults, Fault{Effect: Down, Nodes: []string{"c", "d"}, Possible: Interval{getTime(1, 500), getTime(1, 600)}, KeepsProcess: keepsProcess})
+		require.Equal(t, keepsProcess, slices.Contains(verifyFixture(t, f).ListViolated(), "inclusion"))
+	}
+}
+
 func TestRowWithoutCasesIsNotShown(t *testing.T) {
 	f := buildFixture(defects{})
 	f.timeline.Outputs = nil
