@@ -30,7 +30,8 @@ func InspectSources(ctx context.Context, h *home.Home, pairs []string, mustProbe
 	}
 	adminCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	running, err := admin.NewClient(h.Directory).GetFeed(adminCtx)
+	validator := admin.NewClient(h.Directory)
+	running, err := validator.GetFeed(adminCtx)
 	isRunning := err == nil && len(running.Pairs) > 0
 	networkPairs := h.Genesis.Committee.Pairs
 	if isRunning {
@@ -38,6 +39,9 @@ func InspectSources(ctx context.Context, h *home.Home, pairs []string, mustProbe
 		for _, status := range running.Pairs {
 			networkPairs = append(networkPairs, status.Pair)
 		}
+	} else if status, err := validator.GetStatus(adminCtx); err == nil {
+		// The check before an upgrade reaches a validator that cannot show its view.
+		networkPairs = status.Committee.Pairs
 	}
 	if len(pairs) == 0 {
 		pairs = networkPairs

@@ -139,12 +139,7 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 						}
 					}
 					t.Logf("%s: last priced after %v", t.Name(), longest)
-					limit := 10 * time.Minute
-					if fraction == 1 {
-						limit = period
-					} else if fraction == 0.3 {
-						limit = max(period, 4*time.Second)
-					}
+					limit := map[float64]time.Duration{0.03: 10 * time.Minute, 0.3: max(period, 4*time.Second), 1: period}[fraction]
 					require.Less(t, slices.Max(longest[:]), limit)
 				})
 			})

@@ -3,6 +3,7 @@ package feed_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"path/filepath"
@@ -181,9 +182,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 	const period = 30 * time.Second
 	vendors, start, end := readRecording(t, "depeg-2023-03.csv.gz")
 	require.Len(t, vendors, 1)
-	var venue recordedVendor
-	for _, venue = range vendors {
-	}
+	venue := slices.Collect(maps.Values(vendors))[0]
 	getClose := func(pair string) float64 { return venue[pair].findTick(time.Now().Add(-3 * time.Second)).Bid }
 	for name, rates := range map[string][3]string{"three markets": {"", "USDT-USD", "USDC-USD"}, "only USDC": {"USDC-USD", "USDC-USD", "USDC-USD"}} {
 		t.Run(name, func(t *testing.T) {

@@ -145,9 +145,10 @@ func (e *evaluator) evaluatePair(planned *pairPlan, minSources int) decision {
 
 // convertReading also converts a quote that does not count, for display.
 func (e *evaluator) convertReading(planned *input) vote {
-	v := vote{reading: e.readings[planned.readingIndex], vendors: planned.vendor, isStream: planned.isStream}
+	read := &e.readings[planned.readingIndex]
+	v := vote{reading: read, value: read.value, state: read.state, vendors: planned.vendor, isStream: planned.isStream}
 	if planned.vendor&e.failedVendors != 0 {
-		return vote{reading: reading{state: StateFailed}}
+		v.value, v.state = 0, StateFailed
 	}
 	if v.value == 0 {
 		return v

@@ -9,7 +9,10 @@ import (
 
 // vote is a reading in its pair's own currencies.
 type vote struct {
-	reading
+	*reading
+	// value and state replace those of reading.
+	value float64
+	state State
 	// vendors are those that could each move the vote alone.
 	vendors  vendorSet
 	isStream bool
