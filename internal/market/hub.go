@@ -15,7 +15,7 @@ const (
 	// floodRate is in messages per second and connection.
 	floodRate = 200_000
 	// restartDelay separates a restart notice from the disconnection.
-	restartDelay = 5 * time.Second
+	restartDelay = 10 * time.Second
 )
 
 // update is a message for the subscribers of one pair.

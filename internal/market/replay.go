@@ -18,6 +18,9 @@ var derivedLags = []time.Duration{20 * time.Millisecond, 50 * time.Millisecond}
 
 const derivedNoise = 0.5e-4
 
+// invalidNamePattern matches what a recorded vendor's name may hold and a source's name may not.
+var invalidNamePattern = regexp.MustCompile(`[^A-Za-z0-9]`)
+
 // series is one vendor's ticks of one pair. Adding shift to a recorded time gives the time of its replay.
 type series struct {
 	ticks []recording.Tick
@@ -73,7 +76,7 @@ func (m *Market) addRecording(replay *replayModel, file Recording, start time.Ti
 		m.pairs, replay.byPair = append(m.pairs, pair), append(replay.byPair, nil)
 	}
 	addVendor := func(added vendor, byPair map[int]*series) {
-		added.name, added.pairs = fmt.Sprintf("%s-%d", added.name, len(m.vendors)), pairs
+		added.name, added.pairs = fmt.Sprintf("%.30s-%d", invalidNamePattern.ReplaceAllString(cmp.Or(added.name, "vendor"), "x"), len(m.vendors)), pairs
 		m.vendors, replay.byVendor = append(m.vendors, added), append(replay.byVendor, byPair)
 	}
 	for _, name := range names {

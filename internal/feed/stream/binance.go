@@ -45,7 +45,7 @@ func decodeBinance(d *Decoder, text []byte) error {
 			d.deliverQuote(state, level{data.Bid, data.BidSize}, level{data.Ask, data.AskSize})
 		}
 	case message.Stream == "!serverShutdown":
-		d.events.requestRenewal()
+		d.events.requestRenewal(0)
 	case message.Code != nil || message.Error != nil:
 		return errRequestRefused
 	}

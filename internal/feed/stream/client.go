@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	defaultMaxMessageBytes = 8 << 20
+	defaultMaxMessageBytes = 128 << 10
 	defaultMaxMessageRate  = 50_000
 	dialBurst              = 2
 )
@@ -30,7 +30,7 @@ type Config struct {
 	URL string
 	// Transport replaces the network, for simulations.
 	Transport http.RoundTripper
-	// MaxMessageBytes defaults to 8 MiB, which holds Coinbase's largest order book.
+	// MaxMessageBytes defaults to 128 KiB, or to 8 MiB for Coinbase's order books.
 	MaxMessageBytes int64
 	// MaxMessageRate is per second and connection, and defaults to 50,000. Each 512 bytes count as a further message.
 	MaxMessageRate int
@@ -88,7 +88,7 @@ func New(config Config, handler Handler) (*Client, error) {
 		return nil, err
 	}
 	config.URL = cmp.Or(config.URL, selected.URL)
-	config.MaxMessageBytes = cmp.Or(config.MaxMessageBytes, defaultMaxMessageBytes)
+	config.MaxMessageBytes = cmp.Or(config.MaxMessageBytes, selected.maxMessageBytes, defaultMaxMessageBytes)
 	config.MaxMessageRate = cmp.Or(config.MaxMessageRate, defaultMaxMessageRate)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	switch address, err := url.Parse(config.URL); {

@@ -137,12 +137,24 @@ func TestAnnouncedRestartWithdrawsNothing(t *testing.T) {
 				config.Faults = []market.Fault{newOutage(market.ModeRestart, 2*time.Second, time.Hour),
 					{Kind: market.KindVendorFreeze, Start: time.Now().Add(time.Second), Vendors: []int{0}, Timestamps: market.TimestampsFrozen, Pairs: []string{"ETH-USD"}}}
 			})
-			time.Sleep(8 * time.Second)
+			time.Sleep(13 * time.Second)
 			test.requireQuotes(t, test.symbols...)
 			assert.Empty(t, test.getState().withdrawals, protocol)
 			assert.EqualValues(t, 2, test.client.Status().ConnectCount)
 		})
 	}
+}
+
+func TestQuoteOfASilentConnectionIsNotHandedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		test := startVendorTest(t, "binance", 1, func(config *market.Config) {
+			config.Faults = []market.Fault{{Kind: market.KindVendorHalt, Start: time.Now().Add(time.Second), Vendors: []int{0}}}
+		})
+		time.Sleep(90 * time.Second)
+		assert.Len(t, test.getState().quotes, 1)
+		time.Sleep(10 * time.Second)
+		assert.Empty(t, test.getState().quotes)
+	})
 }
 
 func TestChangingSymbolsKeepsTheOthersQuoted(t *testing.T) {

@@ -21,6 +21,7 @@ const (
 var coinbaseProtocol = protocol{
 	Vendor:               Vendor{URL: "wss://ws-feed.exchange.coinbase.com", SymbolFormat: "{BASE}-{QUOTE}", HasTimestamps: true},
 	hasSnapshots:         true,
+	maxMessageBytes:      8 << 20,
 	symbolsPerConnection: 200,
 	symbolsPerRequest:    100,
 	dialInterval:         time.Second,
@@ -83,7 +84,7 @@ func decodeCoinbase(d *Decoder, text []byte) error {
 	bid, ask := getLastLevel(state.book.bids), getLastLevel(state.book.asks)
 	// The channel has no sequence numbers, so a crossed book is the only sign of a lost update.
 	if bid[0] > ask[0] && ask[0] > 0 {
-		d.events.requestRenewal()
+		d.events.requestRenewal(resyncAge)
 	}
 	d.deliverQuote(state, bid, ask)
 	return nil

@@ -58,9 +58,11 @@ type connection struct {
 
 	// subscribed is notified once the vendor has read the subscription requests.
 	subscribed, renewal, pong, rejection signal
-	hasSentRequests, hasRejection        atomic.Bool
-	// hasNewQuote is reset after each ping.
-	hasNewQuote atomic.Bool
+	hasSentRequests                      atomic.Bool
+	// renewalAge is a time.Duration. Only the reading goroutine changes it.
+	renewalAge atomic.Int64
+	// hasNewQuote is reset after each ping. isSilent is set after maxQuoteSilence.
+	hasNewQuote, isSilent atomic.Bool
 }
 
 func newConnection(owner *shard, symbols []string) *connection {
@@ -69,6 +71,7 @@ func newConnection(owner *shard, symbols []string) *connection {
 		shard: owner, client: owner.client, symbols: symbols, workLimiter: rate.NewLimiter(rate.Limit(maxRate), burstSeconds*maxRate),
 		subscribed: newSignal(), renewal: newSignal(), pong: newSignal(), rejection: newSignal(),
 	}
+	c.renewalAge.Store(int64(maxAge))
 	c.decoder = newDecoder(c.client.protocol, symbols, c, c)
 	return c
 }
@@ -185,8 +188,9 @@ func (c *connection) sendPings() error {
 		if c.hasNewQuote.Swap(false) {
 			lastQuoteAt = sentAt
 		}
-		if age := sentAt.Sub(c.openedAt); age > maxAge || age > maxRejectionAge && c.hasRejection.Load() || sentAt.Sub(lastQuoteAt) > maxQuoteSilence {
-			c.requestRenewal()
+		c.isSilent.Store(sentAt.Sub(lastQuoteAt) > maxQuoteSilence)
+		if c.isSilent.Load() || sentAt.Sub(c.openedAt) >= time.Duration(c.renewalAge.Load()) {
+			c.renewal.notify()
 		}
 		if !ctxtime.Sleep(c.ctx, time.Until(sentAt.Add(pingInterval))) {
 			return nil
@@ -233,10 +237,20 @@ func (c *connection) HandleWithdrawal(symbol string, reason Reason) {
 }
 
 func (c *connection) handlePong()             { c.pong.notify() }
-func (c *connection) requestRenewal()         { c.renewal.notify() }
 func (c *connection) countDrop(reason Reason) { c.client.dropCounts[reason].Add(1) }
 
+func (c *connection) requestRenewal(age time.Duration) {
+	c.renewalAge.Store(min(c.renewalAge.Load(), int64(age)))
+}
+
+// isCompleteUntil reports whether the connection has delivered every update before an instant.
+func (c *connection) isCompleteUntil(at time.Time) bool {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	return !c.confirmedAt.Before(at) && !c.isSilent.Load()
+}
+
 func (c *connection) handleRejection() {
-	c.hasRejection.Store(true)
+	c.requestRenewal(maxRejectionAge)
 	c.rejection.notify()
 }

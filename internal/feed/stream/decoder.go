@@ -11,6 +11,8 @@ import (
 const (
 	// maxOutOfOrderCount consecutive older updates show that the highest sequence number was wrong or has been reset.
 	maxOutOfOrderCount = 3
+	// resyncAge limits how often one inconsistent symbol, such as a crossed auction, replaces a whole connection.
+	resyncAge = time.Minute
 	// bytesPerWorkUnit makes a long message count as several.
 	bytesPerWorkUnit = 512
 )
@@ -24,16 +26,17 @@ type connectionEvents interface {
 	handlePong()
 	// handleRejection follows a refused request, whose other symbols may need a new one.
 	handleRejection()
-	requestRenewal()
+	// requestRenewal asks for a new connection once this one has the given age.
+	requestRenewal(age time.Duration)
 	countDrop(reason Reason)
 }
 
 type noConnection struct{}
 
-func (noConnection) handlePong()      {}
-func (noConnection) handleRejection() {}
-func (noConnection) requestRenewal()  {}
-func (noConnection) countDrop(Reason) {}
+func (noConnection) handlePong()                  {}
+func (noConnection) handleRejection()             {}
+func (noConnection) requestRenewal(time.Duration) {}
+func (noConnection) countDrop(Reason)             {}
 
 // symbolState is one symbol on one connection.
 type symbolState struct {
@@ -95,7 +98,7 @@ func (d *Decoder) acceptUpdate(symbol string, sequence uint64, timestamp time.Ti
 		d.events.countDrop(ReasonOutOfOrder)
 		if state.outOfOrderCount++; state.outOfOrderCount == maxOutOfOrderCount {
 			d.handler.HandleWithdrawal(state.symbol, ReasonOutOfOrder)
-			d.events.requestRenewal()
+			d.events.requestRenewal(resyncAge)
 		}
 		return nil
 	}

@@ -48,7 +48,7 @@ func decodeOKX(d *Decoder, text []byte) error {
 	case message.Event == "error":
 		return d.rejectSymbols(message.Text)
 	case message.Event == "notice" && message.Code == okxUpgradeNotice:
-		d.events.requestRenewal()
+		d.events.requestRenewal(0)
 	case message.Argument.Channel == "bbo-tbt":
 		for _, data := range message.Data {
 			if state := d.acceptUpdate(message.Argument.Symbol, data.Sequence, toTime(data.TimestampMs)); state != nil {

@@ -28,6 +28,8 @@ type protocol struct {
 	// ping is the vendor's text message, or empty for a WebSocket ping frame.
 	ping string
 
+	// maxMessageBytes is 0 for the default.
+	maxMessageBytes                         int64
 	symbolsPerConnection, symbolsPerRequest int
 	dialInterval                            time.Duration
 	// A connection sends requestBurst subscription requests at once, and then one per requestInterval.

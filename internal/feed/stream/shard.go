@@ -14,8 +14,8 @@ const (
 	maxBackoff = 16 * time.Second
 	// A connection that has lasted for stableAge resets the backoff.
 	stableAge = 30 * time.Second
-	// overlap is how long a replaced connection stays open, so that the snapshots of the new one can arrive.
-	overlap = time.Second
+	// overlap is how long a replaced connection stays open, so that it answers one more ping and the snapshots of the new one arrive.
+	overlap = 2 * pingInterval
 )
 
 // shard keeps the symbols that fit on one connection subscribed. A connection's symbols are fixed:
@@ -89,13 +89,15 @@ func (s *shard) replaceConnection(previous, next *connection) error {
 	case <-next.ctx.Done():
 	case <-next.subscribed:
 	}
+	subscribedAt := time.Now()
 	if !ctxtime.Sleep(next.ctx, overlap) {
 		return context.Cause(next.ctx)
 	}
+	hasNoGap := previous.isCompleteUntil(subscribedAt)
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
-	// Without snapshots a quiet symbol would have no quote. The overlap shows that none of its updates was missed.
-	if !s.client.protocol.hasSnapshots && next.ctx.Err() == nil {
+	// Without snapshots a quiet symbol would have no quote, so it keeps the one that it has.
+	if !s.client.protocol.hasSnapshots && hasNoGap && next.ctx.Err() == nil {
 		for symbol, owner := range s.owners {
 			if owner == previous && next.decoder.symbols[symbol] != nil {
 				s.owners[symbol] = next
@@ -121,7 +123,7 @@ func (s *shard) waitToRetry(ctx context.Context, cause *failure, backoff time.Du
 	delay := max(backoff, cause.retryAfter)
 	s.client.dropCounts[cause.reason].Add(1)
 	s.client.mutex.Lock()
-	isRepeated := s.lastError == cause.message && backoff >= minBackoff
+	isRepeated := s.lastError == cause.message && time.Since(s.retryAt) < stableAge
 	s.lastError, s.retryAt = cause.message, time.Now().Add(delay)
 	s.client.mutex.Unlock()
 	if !isRepeated {
