@@ -42,14 +42,15 @@ func (h *Header) CountsAllSealed() bool { return bytes.Equal(h.Counted, h.Sealed
 // Verify checks that certificate proves h final under committee on the given network. The
 // caller must have established that committee is active in h.Round.
 func (h *Header) Verify(networkID Hash, committee *Committee, certificate *Certificate) error {
-	claim, err := h.finalityClaim(networkID, committee, certificate)
+	claim, err := h.FinalityClaim(networkID, committee, certificate)
 	if err == nil && !(StandardVerifier{}).VerifyClaims(claim) {
 		return fmt.Errorf("certificate of round %d: %w", h.Round, ErrInvalidSignature)
 	}
 	return err
 }
 
-func (h *Header) finalityClaim(networkID Hash, committee *Committee, certificate *Certificate) (Claim, error) {
+// FinalityClaim checks that certificate is of a kind that proves h final, and returns the signature check that remains.
+func (h *Header) FinalityClaim(networkID Hash, committee *Committee, certificate *Certificate) (Claim, error) {
 	isFastFinal := certificate.Kind == Notarize && certificate.View == 0 && h.CountsAllSealed()
 	switch {
 	case h.FormatVersion != FormatVersion:

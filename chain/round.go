@@ -78,7 +78,7 @@ func verifyBatch(verifier Verifier, parent *Header, rounds []*Round, getCommitte
 		if err != nil {
 			return fmt.Errorf("committee of round %d: %w", round.Header.Round, err)
 		}
-		if claims[index], err = round.Header.finalityClaim(parent.NetworkID, committee, &round.Certificate); err != nil {
+		if claims[index], err = round.Header.FinalityClaim(parent.NetworkID, committee, &round.Certificate); err != nil {
 			return err
 		}
 		parent = &round.Header

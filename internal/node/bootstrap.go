@@ -15,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -75,11 +76,11 @@ func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
 			d.logger.Info("fetching the checkpoint's round from the genesis members and peer.seeds", "round", trusted.Round, "peer_count", len(peers), "last_error", err)
 		})
 		if len(peers) > 0 {
-			var response *historyResponse
+			var response *blocksync.Response
 			if response, err = fetcher.fetchHistory(ctx, network, peers[rand.N(len(peers))], trusted.Height); err == nil {
 				var committees []*chain.Committee
 				if committees, err = verifyCheckpointRound(trusted, response); err == nil {
-					return d.startStoreAt(response.rounds[0], committees)
+					return d.startStoreAt(response.Rounds[0], committees)
 				}
 			}
 		}
@@ -90,17 +91,17 @@ func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
 }
 
 // verifyCheckpointRound checks the first round of response, and returns its store.ListCommitteeHashes documents.
-func verifyCheckpointRound(trusted *chain.Header, response *historyResponse) (committees []*chain.Committee, err error) {
-	round := response.rounds[0]
+func verifyCheckpointRound(trusted *chain.Header, response *blocksync.Response) (committees []*chain.Committee, err error) {
+	round := response.Rounds[0]
 	if round.Header.Hash() != trusted.Hash() {
 		return nil, fmt.Errorf("round at height %d has hash %s, the checkpoint has %s", trusted.Height, round.Header.Hash(), trusted.Hash())
 	}
 	for _, hash := range store.ListCommitteeHashes(trusted) {
-		index := slices.IndexFunc(response.committees, func(committee *chain.Committee) bool { return committee.Hash() == hash })
-		if index < 0 {
+		committee := response.FindCommittee(hash)
+		if committee == nil {
 			return nil, fmt.Errorf("the response lacks committee %s", hash)
 		}
-		committees = append(committees, response.committees[index])
+		committees = append(committees, committee)
 	}
 	return committees, round.Verify(trusted.NetworkID, committees[0])
 }

@@ -11,8 +11,13 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
+
+func newResponse(round *chain.Round, committees []*chain.Committee) *blocksync.Response {
+	return &blocksync.Response{Rounds: []*chain.Round{round}, GetCommittees: func() []*chain.Committee { return committees }}
+}
 
 func TestCheckpointRoundIsVerified(t *testing.T) {
 	builder := chaintest.NewBuilder(4, 3, 1)
@@ -23,14 +28,14 @@ func TestCheckpointRoundIsVerified(t *testing.T) {
 	repriced.Results = slices.Clone(round.Results)
 	repriced.Results[0].Price++
 	uncertified.Certificate = forked.Certificate
-	verified, err := verifyCheckpointRound(&round.Header, &historyResponse{[]*chain.Round{round}, committees})
+	verified, err := verifyCheckpointRound(&round.Header, newResponse(round, committees))
 	require.NoError(t, err)
 	require.Equal(t, committees, verified)
-	for expectedError, response := range map[string]*historyResponse{
-		"the checkpoint has": {[]*chain.Round{forked}, committees},
-		"lacks committee":    {[]*chain.Round{round}, nil},
-		"results_root":       {[]*chain.Round{&repriced}, committees},
-		"signature":          {[]*chain.Round{&uncertified}, committees},
+	for expectedError, response := range map[string]*blocksync.Response{
+		"the checkpoint has": newResponse(forked, committees),
+		"lacks committee":    newResponse(round, nil),
+		"results_root":       newResponse(&repriced, committees),
+		"signature":          newResponse(&uncertified, committees),
 	} {
 		_, err := verifyCheckpointRound(&round.Header, response)
 		require.ErrorContains(t, err, expectedError)

@@ -19,6 +19,7 @@ import (
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
@@ -147,7 +148,7 @@ func TestSyncResponsesShrinkWithTheBacklog(t *testing.T) {
 		require.NoError(t, history.Append(round))
 	}
 	countRounds := func(groupBacklogBytes int) int {
-		response := replica.AnswerSync(history, &wire.Message{Height: 2}, chooseSyncResponseSize(0, groupBacklogBytes))
+		response := blocksync.Answer(history, &wire.Message{Height: 2}, chooseSyncResponseSize(0, groupBacklogBytes))
 		return len(response.GetSyncResponse().GetRounds())
 	}
 	assert.Equal(t, 10, countRounds(0))

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
@@ -76,16 +76,10 @@ func (r *repairer) repairFrom(ctx context.Context, network *p2p.Network, peer ch
 	if err != nil {
 		return err
 	}
-	return r.store.Repair(response.rounds, response.committees...)
+	return r.store.Repair(response.Rounds, response.GetCommittees()...)
 }
 
-// historyResponse is unverified. Its first round has the requested height.
-type historyResponse struct {
-	rounds     []*chain.Round
-	committees []*chain.Committee
-}
-
-func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (*historyResponse, error) {
+func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (*blocksync.Response, error) {
 	request := &repairRequest{peer, make(chan *wire.SyncResponse, 1)}
 	r.pending.Store(request)
 	defer r.pending.Store(nil)
@@ -99,25 +93,6 @@ func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case response := <-request.response:
-		return decodeHistory(response, height)
+		return blocksync.DecodeResponse(response, height)
 	}
-}
-
-func decodeHistory(response *wire.SyncResponse, height uint64) (_ *historyResponse, err error) {
-	rounds := make([]*chain.Round, len(response.GetRounds()))
-	for index, synced := range response.GetRounds() {
-		if rounds[index], err = chain.DecodeRound(synced.GetRound()); err != nil {
-			return nil, err
-		}
-	}
-	if len(rounds) == 0 || rounds[0].Header.Height != height {
-		return nil, fmt.Errorf("the response does not start at the requested height %d", height)
-	}
-	committees := make([]*chain.Committee, len(response.GetCommittees()))
-	for index, encoded := range response.GetCommittees() {
-		if committees[index], err = chain.DecodeCommittee(encoded); err != nil {
-			return nil, err
-		}
-	}
-	return &historyResponse{rounds, committees}, nil
 }

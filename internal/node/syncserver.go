@@ -8,6 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
@@ -100,7 +101,7 @@ func (q *syncQueue) serve(ctx context.Context, history replica.History, network 
 			continue
 		}
 		startedAt := time.Now()
-		response := replica.Envelope{To: []chain.MemberKey{job.Peer}, Message: replica.AnswerSync(history, job.Message, targetSize)}
+		response := replica.Envelope{To: []chain.MemberKey{job.Peer}, Message: blocksync.Answer(history, job.Message, targetSize)}
 		if err := sendEnvelopes(network, response); err != nil {
 			return err
 		}
@@ -114,5 +115,5 @@ func chooseSyncResponseSize(peerBacklogBytes, groupBacklogBytes int) int {
 	if peerBacklogBytes >= minSyncResponseBytes/2 {
 		return 0
 	}
-	return min(max(syncBacklogBytes-groupBacklogBytes, minSyncResponseBytes), replica.SyncResponseSize)
+	return min(max(syncBacklogBytes-groupBacklogBytes, minSyncResponseBytes), blocksync.ResponseSize)
 }

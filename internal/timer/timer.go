@@ -11,13 +11,16 @@ type Clock struct {
 	WakeAt time.Duration
 }
 
-// HasReached reports whether at has come, and otherwise schedules a step for it.
-func (c *Clock) HasReached(at time.Duration) bool {
-	if c.Now >= at {
-		return true
+// HasReached reports whether at has come.
+func (c *Clock) HasReached(at time.Duration) bool { return c.Now >= at }
+
+// ScheduleAt requests a step at each of times that is still to come.
+func (c *Clock) ScheduleAt(times ...time.Duration) {
+	for _, at := range times {
+		if at > c.Now {
+			c.WakeAt = min(c.WakeAt, at)
+		}
 	}
-	c.WakeAt = min(c.WakeAt, at)
-	return false
 }
 
 // Mark sets a zero *at to the current time, and returns *at.
@@ -27,3 +30,6 @@ func (c *Clock) Mark(at *time.Duration) time.Duration {
 	}
 	return *at
 }
+
+// GetTime returns Now as a time.Time with an arbitrary origin, for rate limiters.
+func (c *Clock) GetTime() time.Time { return time.Unix(0, int64(c.Now)) }

@@ -50,13 +50,6 @@ func (m *machine) rewriteEntry(r *round, to []chain.MemberKey, message *wire.Mes
 		}
 		return
 	}
-	// A relay would hand the same entry to its whole group, so a faulty member sends directly.
-	if len(m.plan.Behaviors) > 0 {
-		for member := range chain.Bitmap(message.RelayTo).All() {
-			to = append(slices.Clip(to), r.tip.Committee.Members[member].PublicKey)
-		}
-		message = newEntryMessage(message.Height, message.GetEntry())
-	}
 	behavior := m.drawBehavior(r, entryBehaviors)
 	if behavior == CopyCommit || behavior == LateCommit {
 		return

@@ -75,10 +75,10 @@ func (m *machine) newFloodMessages(height uint64) []*wire.Message {
 		{Height: height, Body: &wire.Message_CommitteeRequest{CommitteeRequest: committeeHash[:]}},
 		{Height: height, Body: &wire.Message_RecoveryRequest{RecoveryRequest: m.random.Uint64()}},
 		// Well-formed messages that cost memory or a signature check.
-		{Height: height, Body: &wire.Message_Vote{Vote: &wire.Vote{Kind: uint32(chain.Nullify), View: randomView, Share: m.drawBytes(96), Ticket: m.drawBytes(48)}}},
+		{Height: height, Body: &wire.Message_Vote{Vote: &wire.Vote{Kind: uint32(chain.Nullify), View: randomView, Share: m.drawBytes(96)}}},
 		{Height: height, Body: &wire.Message_Certificate{Certificate: &wire.Certificate{Kind: uint32(chain.Finalize), View: randomView,
 			BlockHash: m.drawBytes(32), Signature: m.drawBytes(48), Signers: everyone}}},
-		{Height: height, Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: randomView, Block: randomBlock, Ticket: m.drawBytes(48)}}},
+		{Height: height, Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: randomView, Block: randomBlock}}},
 		{Height: height + uint64(m.random.IntN(3)), Body: &wire.Message_Block{Block: randomBlock}},
 		// Malformed messages.
 		newEntryMessage(height+uint64(m.random.IntN(2)), m.drawBytes(m.random.IntN(2000))),

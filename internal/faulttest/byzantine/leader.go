@@ -8,13 +8,13 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// graceMargin is what the replica adds to its round trip to get the grace interval.
-const graceMargin = 50 * time.Millisecond
+// fingerprintSize is the size of the hash of one commit in an announcement.
+const fingerprintSize = 2
 
 // shouldSplitFrozenSets reports whether a leader behavior needs view 0 of height to fail. Each
 // round splits its seal, its price block, or both.
 func (m *machine) shouldSplitFrozenSets(r *round, height uint64) bool {
-	// Late members are skipped as leaders, so every second colluder stays on time.
+	// Absent members are skipped as leaders, so every second colluder stays on time.
 	if slices.Index(m.plan.Colluders, m.key)%2 == 1 {
 		return false
 	}
@@ -28,13 +28,13 @@ func (m *machine) splitFrozenSets(to []chain.MemberKey, entry *wire.Message) {
 	recipients, _ := m.splitPeers(to, entry.Height)
 	recipients = selectPeers(recipients, func(peer chain.MemberKey) bool { return !m.isColluder(peer) })
 	// The peers' timers are not known exactly, so each colluder aims at another moment.
-	percent := 85 + time.Duration(m.drawShared(entry.Height, getKeyPrefix(m.key))%30)
+	percent := 60 + time.Duration(m.drawShared(entry.Height, getKeyPrefix(m.key))%70)
 	// With a single recipient, few members can fetch the entry from a neighbor, however early it is sent.
 	if len(recipients) > 0 && m.drawShared(entry.Height, 1)%3 == 0 {
 		recipients = []chain.MemberKey{recipients[m.random.IntN(len(recipients))]}
 		percent *= time.Duration(m.random.IntN(2))
 	}
-	m.sendLater(recipients, entry, (m.Status().RoundTrip+graceMargin)*percent/100)
+	m.sendLater(recipients, entry, m.Status().RoundTrip*percent/100)
 }
 
 // rewriteAnnouncement makes a censor claim every entry. It serves none, so leaders wait for them.
@@ -51,7 +51,11 @@ func (m *machine) rewriteAnnouncement(r *round, to []chain.MemberKey, message *w
 		members = r.seal.SealedMembers(len(r.tip.Committee.Members))
 	}
 	frozen := &wire.Block{Hash: message.GetFrozen().GetHash(), Members: members}
-	m.sendFaulty(Censor, to, &wire.Message{Height: message.Height, Body: &wire.Message_Frozen{Frozen: frozen}})
+	if fingerprints := message.GetFrozen().GetFingerprints(); len(fingerprints) > 0 {
+		addedCount := members.Count() - chain.Bitmap(message.GetFrozen().GetMembers()).Count()
+		frozen.Fingerprints = slices.Concat(fingerprints, m.drawBytes(fingerprintSize*addedCount))
+	}
+	m.sendFaulty(Censor, to, &wire.Message{Height: message.Height, Nominee: uint32(r.self), Body: &wire.Message_Frozen{Frozen: frozen}})
 }
 
 func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.Message) {
@@ -79,7 +83,7 @@ func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.
 			first, to = m.splitPeers(to, message.Height)
 			m.sendMessage(first, message)
 		}
-		rewritten := &wire.Proposal{View: proposal.View, Block: block, Ticket: proposal.Ticket}
+		rewritten := &wire.Proposal{View: proposal.View, Block: block}
 		m.sendFaulty(behavior, to, &wire.Message{Height: message.Height, Body: &wire.Message_Proposal{Proposal: rewritten}})
 		m.endorseBlock(behavior, r, to, message.Height, proposal.View, toHash(block.Hash))
 	default:
@@ -87,10 +91,10 @@ func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.
 	}
 }
 
-// getProposalDelay makes a proposal arrive around the time at which the voters stop waiting for
-// the best ticket: just before it at near peers, and just after it at distant ones.
+// getProposalDelay makes a proposal arrive around the time at which the voters stop waiting for it:
+// just before it at near peers, and just after it at distant ones.
 func (m *machine) getProposalDelay() time.Duration {
-	return m.Status().RoundTrip
+	return m.Status().RoundTrip * 3 / 4
 }
 
 // buildConflictingBlock returns another block that honest members may accept as a new proposal, even if

@@ -38,14 +38,14 @@ const (
 	SelectiveSend Behavior = "selective_send"
 	// Equivocate sends conflicting commits, proposals and votes.
 	Equivocate Behavior = "equivocate"
-	// SilentLeader takes part in the lottery and never proposes.
+	// SilentLeader never proposes.
 	SilentLeader Behavior = "silent_leader"
-	// SlowLeader proposes just before the view's timeout.
+	// SlowLeader proposes as late as lets it keep the role.
 	SlowLeader Behavior = "slow_leader"
 	// Censor proposes blocks that omit honest entries, and votes for those of its colluders.
-	// It neither relays nor serves the entries of other members.
+	// It serves no entries of other members.
 	Censor Behavior = "censor"
-	// BadSignature sends commits, votes, tickets and certificates that do not verify.
+	// BadSignature sends commits, votes and certificates that do not verify.
 	BadSignature Behavior = "bad_signature"
 	// LieClock sends false ticks, wall times, commit rounds and sampling times.
 	LieClock Behavior = "lie_clock"

@@ -7,7 +7,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// signVote returns the member's valid vote with its lottery ticket, whatever else it has signed.
+// signVote returns the member's valid vote, whatever else it has signed.
 func (m *machine) signVote(r *round, height uint64, vote chain.Vote) *wire.Message {
 	signed := r.heights[height%2].votes
 	if signed[vote] != nil {
@@ -17,13 +17,6 @@ func (m *machine) signVote(r *round, height uint64, vote chain.Vote) *wire.Messa
 	body := &wire.Vote{Kind: uint32(vote.Kind), View: vote.View, Share: share[:]}
 	if vote.Kind != chain.Nullify {
 		body.BlockHash = vote.BlockHash[:]
-	}
-	if vote.Kind != chain.Finalize {
-		parentHash := r.tip.Header.Hash()
-		if !wire.IsSealHeight(height) {
-			parentHash = r.heights[1].finalHash
-		}
-		body.Ticket = m.signCompressed(chain.TicketMessage(r.tip.Header.NetworkID, parentHash, vote.View+1))
 	}
 	signed[vote] = &wire.Message{Height: height, Body: &wire.Message_Vote{Vote: body}}
 	return signed[vote]
@@ -70,12 +63,7 @@ func (m *machine) rewriteVote(r *round, to []chain.MemberKey, message *wire.Mess
 		forged := proto.CloneOf(message)
 		share := m.node.Signer.SignShare(vote.Share)
 		forged.GetVote().Share = share[:]
-		m.sendFaulty(BadSignature, first, forged)
-		forged = proto.CloneOf(forged)
-		if len(vote.Ticket) > 0 {
-			forged.GetVote().Ticket = m.signCompressed(vote.Ticket)
-		}
-		m.sendFaulty(BadSignature, second, forged)
+		m.sendFaulty(BadSignature, to, forged)
 	default:
 		m.sendMessage(to, message)
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,12 +16,13 @@ type heightState struct {
 	committee   *chain.Committee
 	weights     []uint64
 	totalWeight uint64
-	// isFaulty marks Byzantine members, twins, and members that lost their votes of this height.
+	// isFaulty marks Byzantine members, twins, and members whose disk was rolled back at this height.
 	isFaulty []bool
 	votes    [][]chain.Vote
 	frozen   []chain.Bitmap
 	commits  []*chain.Commit
-	revealed []bool
+	// firstCommitAt is the time at which the first honest commit was sent.
+	firstCommitAt time.Duration
 	// blockMembers holds the members of each block that an honest member has logged.
 	blockMembers map[chain.Hash]chain.Bitmap
 	// finalHash is the block for which the faulty members could complete a final certificate.
@@ -50,7 +52,7 @@ func (s *simulation) openRound(parent *chain.Header) {
 	for range 2 {
 		state := &heightState{committee: s.committees[index], weights: s.config.Committees[index].Weights,
 			votes: make([][]chain.Vote, s.idCount), frozen: make([]chain.Bitmap, s.idCount), commits: make([]*chain.Commit, s.idCount),
-			revealed: make([]bool, s.idCount), blockMembers: map[chain.Hash]chain.Bitmap{}}
+			blockMembers: map[chain.Hash]chain.Bitmap{}}
 		for id, weight := range state.weights {
 			state.totalWeight += weight
 			state.isFaulty = append(state.isFaulty, s.nodes[id].isByzantine)
@@ -82,7 +84,7 @@ func (h *heightState) couldCertify(isSigner func(id int) bool) bool {
 }
 
 func (h *heightState) getMemberNode(member int) int {
-	return getKeyNode(h.committee.Members[member].PublicKey)
+	return GetKeyNode(h.committee.Members[member].PublicKey)
 }
 
 // getMemberState returns the state of a height at which n acts as a member.
@@ -110,7 +112,7 @@ func (s *simulation) checkRecords(n *node, records []*wire.Record) {
 			s.checkVote(n, record.Height, body.Vote)
 		case *wire.Record_OwnCommit:
 			if reveal, err := chain.DecodeReveal(body.OwnCommit.Reveal); err == nil && s.reports[reveal.Salt].prices == nil {
-				s.reports[reveal.Salt] = report{n.id, n.sample, s.now}
+				s.reports[reveal.Salt] = report{n.id, n.sample, n.sampledAt}
 			}
 		}
 	}
@@ -137,9 +139,8 @@ func (s *simulation) checkMessage(n *node, message *wire.Message) {
 	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Status:
-		s.result.HasDelegation = s.result.HasDelegation || body.Status.Tick > 1 && !body.Status.IsPassive && !body.Status.IsAggregator && n.mesh[n.id]
+		s.notePeak(PeakTickLead, int(body.Status.Tick)-int(s.now/s.config.Period))
 	case *wire.Message_Entry:
-		s.result.HasRelay = s.result.HasRelay || len(message.RelayTo) > 0
 		s.checkEntries(n, message.Height, body.Entry)
 	case *wire.Message_Proposal:
 		s.checkEntries(n, message.Height, body.Proposal.Block.Entries...)
@@ -185,7 +186,8 @@ func (s *simulation) checkCommit(n *node, height uint64, entry []byte) {
 		}
 		return
 	}
-	state.commits[n.id] = commit
+	state.commits[n.id], state.firstCommitAt = commit, cmp.Or(state.firstCommitAt, s.now)
+	s.notePeak(PeakSampleSpread, int((s.now - state.firstCommitAt).Seconds()))
 	s.checkSynced(n, height, "commit", func(record *wire.Record) bool { return bytes.Equal(record.GetOwnCommit().GetCommit(), entry) })
 }
 
@@ -193,12 +195,8 @@ func (s *simulation) checkReveal(n *node, height uint64, entry []byte) {
 	if height >= uint64(len(s.heights)) || s.heights[height-1].finalHash.IsZero() {
 		s.failf(InvariantSecrecy, "node %s sends a reveal at height %d before the seal is final", n.name, height)
 	}
-	reveal, err := chain.DecodeReveal(entry)
-	if err != nil {
+	if _, err := chain.DecodeReveal(entry); err != nil {
 		s.failf(InvariantEligibility, "node %s sends an entry that is not a reveal at height %d: %v", n.name, height, err)
-	}
-	if state := s.heights[height]; state.getMemberNode(reveal.Member) == n.id {
-		state.revealed[n.id] = true
 	}
 }
 
@@ -215,6 +213,7 @@ func (s *simulation) checkVote(n *node, height uint64, message *wire.Vote) {
 		}
 	}
 	state.votes[n.id] = append(state.votes[n.id], vote)
+	s.notePeak(PeakView, int(vote.View))
 	s.checkSynced(n, height, formatVote(vote)+" vote", func(record *wire.Record) bool {
 		logged := record.GetVote()
 		return logged.GetKind() == message.Kind && logged.View == message.View && bytes.Equal(logged.BlockHash, message.BlockHash)

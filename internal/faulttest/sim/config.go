@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/topology"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
@@ -22,8 +23,8 @@ type Config struct {
 	// Rounds is the least number of periods to run. The run continues until Liveness is decided.
 	Rounds   uint64
 	Liveness Liveness
-	// RoutingMemberCount is that of replica.Config.
-	RoutingMemberCount int
+	// TimelyDelay is the largest one-way delay at which every healthy member's report must count. It defaults to 35 ms.
+	TimelyDelay time.Duration
 
 	// GetDelay returns the one-way delay between two nodes. Jitter is the largest random addition.
 	GetDelay func(from, to int) time.Duration
@@ -42,6 +43,10 @@ type Config struct {
 	// Byzantine nodes follow Plan for the whole run. The simulator fills in Plan.Colluders.
 	Byzantine []int
 	Plan      byzantine.Plan
+	// Adversary, if not nil, controls the Byzantine nodes instead of Plan.
+	Adversary Adversary
+	// ForgeRoundTrip, if not nil, returns the round trip that a node measures to a Byzantine peer.
+	ForgeRoundTrip func(node, peer int, actual time.Duration) time.Duration
 	// Twins run as two unmodified replicas with one key. Each peer is connected to one of the two.
 	Twins []int
 	// StopsRetired stops each node for good once it reports that it is retired.
@@ -52,6 +57,8 @@ type Config struct {
 	Intercept func(packet Packet) time.Duration
 	// Observe, if not nil, sees each output before the node performs it.
 	Observe func(now time.Duration, node int, output *replica.Output)
+	// EditSample, if not nil, may change the prices that a node's sources return.
+	EditSample func(node int, prices []chain.Price)
 	// Trace, if not nil, receives one line per step of the execution.
 	Trace io.Writer
 }
@@ -68,13 +75,13 @@ type Committee struct {
 	Previous int
 }
 
-// Liveness selects what must happen once the last temporary fault has ended.
+// Liveness selects which rounds must publish.
 type Liveness int
 
 const (
-	// LivenessDeadlines requires every round after a recovery period to publish on time, with prices.
+	// LivenessDeadlines requires each round to publish on time, with prices, if faults have been within budget for a period.
 	LivenessDeadlines Liveness = iota
-	// LivenessProgress requires one new round, for periods that are too short for the link delays.
+	// LivenessProgress requires one new round after the last temporary fault, for periods that are too short for the link delays.
 	LivenessProgress
 	// LivenessNone requires nothing, for runs that end without a quorum.
 	LivenessNone

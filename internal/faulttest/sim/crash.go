@@ -22,11 +22,12 @@ const (
 // DiskFault is what happens to the disk of a crashed node.
 type DiskFault int
 
-// The disk faults. Those that lose votes are skipped if they would make a third of the weight faulty.
+// The disk faults. A node knows of each but DiskRolledBack, so they are crashes, and any number of nodes may have them.
 const (
 	DiskIntact DiskFault = iota
 	DiskWiped
-	// DiskRolledBack restores the state at the fault's start, so it needs a Trigger or a Delay.
+	// DiskRolledBack restores the state at the fault's start, so it needs a Trigger or a Delay. The node
+	// counts as faulty, and the fault is skipped if that would make a third of the weight faulty.
 	DiskRolledBack
 	// DiskLogLost keeps the stored rounds.
 	DiskLogLost
@@ -45,6 +46,13 @@ type Trigger struct {
 	Height uint64
 	// IsShared makes the first node that is triggered take all the others with it.
 	IsShared bool
+}
+
+func (t Trigger) getMaxDelay(period time.Duration) time.Duration {
+	if t.After == 0 && !t.AfterPublication {
+		return t.Delay
+	}
+	return t.Delay + 2*period
 }
 
 // trigger is a Trigger that is armed on one node.
@@ -129,7 +137,8 @@ func (c Crash) apply(s *simulation, nodes []*node, duration time.Duration) {
 		s.lastDisturbance = max(s.lastDisturbance, s.now)
 		n.downCount++
 		s.stopNode(n, c.IsSilent)
-		if c.Disk != DiskIntact && s.admitLostVotes(n) {
+		if c.Disk != DiskIntact && (c.Disk != DiskRolledBack || s.admitRollback(n)) {
+			n.lostVotesHeight, n.votingHeight = s.findNewestHeight(), unknownHeight
 			s.tracef(n, "has disk fault %d", c.Disk)
 			s.result.DiskFaultCount++
 			switch c.Disk {
@@ -150,26 +159,17 @@ func (c Crash) apply(s *simulation, nodes []*node, duration time.Duration) {
 	})
 }
 
-// admitLostVotes counts n as faulty at the two newest heights, and reports true, unless that would
+// admitRollback counts n as faulty at the two newest heights, and reports true, unless that would
 // break the assumption that less than a third of a committee is faulty.
-func (s *simulation) admitLostVotes(n *node) bool {
-	newestHeight := s.findNewestHeight()
-	for _, committee := range s.config.Committees {
-		var faultyWeight, totalWeight uint64
-		for id, weight := range committee.Weights {
-			other := s.nodes[id]
-			// A node stays faulty until it has caught up: its answers to a recovering peer are too old.
-			if other == n || other.isByzantine || s.isStoppedForever(id) ||
-				other.lostVotesHeight > 0 && other.disk.LatestHeight() <= other.lostVotesHeight {
-				faultyWeight += weight
-			}
-			totalWeight += weight
-		}
-		if 3*faultyWeight >= totalWeight {
-			return false
-		}
+func (s *simulation) admitRollback(n *node) bool {
+	// A node stays faulty until it has caught up: its answers to a recovering peer are too old.
+	if !s.isWithinBudget(func(other *node) bool {
+		return other == n || other.isByzantine || s.isStoppedForever(other.id) || other.isRolledBack && other.disk.LatestHeight() <= other.lostVotesHeight
+	}) {
+		return false
 	}
-	n.lostVotesHeight = newestHeight
+	n.isRolledBack = true
+	newestHeight := s.findNewestHeight()
 	for height := max(newestHeight, 2) - 1; height <= newestHeight; height++ {
 		state := s.heights[height]
 		state.isFaulty[n.id] = true
@@ -178,15 +178,6 @@ func (s *simulation) admitLostVotes(n *node) bool {
 		}
 	}
 	return true
-}
-
-// isStoppedForever reports whether a permanent crash or pause of the node is scheduled.
-func (s *simulation) isStoppedForever(id int) bool {
-	return slices.ContainsFunc(s.config.Faults, func(fault Fault) bool {
-		_, isCrash := fault.Effect.(Crash)
-		_, isPause := fault.Effect.(Pause)
-		return (isCrash || isPause) && fault.Duration == 0 && slices.Contains(fault.Nodes, id)
-	})
 }
 
 // Pause suspends the nodes. Their connections stay open and their inputs queue up.

@@ -58,6 +58,12 @@ type Partition struct {
 	IsOneWay bool
 }
 
+// activePartition separates nodes from all others, in both directions.
+type activePartition struct {
+	nodes     []*node
+	startedAt time.Duration
+}
+
 func (p Partition) apply(s *simulation, nodes []*node, duration time.Duration) {
 	forEachLink := func(visit func(from, to *node)) {
 		for _, n := range nodes {
@@ -76,8 +82,13 @@ func (p Partition) apply(s *simulation, nodes []*node, duration time.Duration) {
 			s.closeLinkLater(to, from, idleTimeout, func() bool { return end.blockCount == 0 })
 		}
 	})
+	active := &activePartition{nodes, s.now}
+	if p.Others == nil && !p.IsOneWay {
+		s.partitions = append(s.partitions, active)
+	}
 	s.undoAfter(duration, func() {
 		s.tracef(nil, "partition ends")
+		s.partitions = slices.DeleteFunc(s.partitions, func(other *activePartition) bool { return other == active })
 		forEachLink(func(from, to *node) {
 			from.links[to.index].blockCount--
 			s.dialPeer(from, to)
@@ -182,12 +193,14 @@ type ClockStep struct{ Min, Max time.Duration }
 func (c ClockStep) apply(s *simulation, nodes []*node, duration time.Duration) {
 	for _, n := range nodes {
 		offset := c.Min + s.drawDuration(c.Max-c.Min)
-		stepClock := func(change time.Duration) {
-			s.fastestClock = max(s.fastestClock, n.readElapsed(s.now)+n.wallOffset)
-			n.wallOffset += change
-		}
-		stepClock(offset)
-		s.undoAfter(duration, func() { stepClock(-offset) })
+		n.wallOffset += offset
+		n.clockStepCount++
+		s.noteClockStep(n)
+		s.undoAfter(duration, func() {
+			s.noteClockStep(n)
+			n.wallOffset -= offset
+			n.clockStepCount--
+		})
 	}
 }
 
@@ -231,14 +244,10 @@ func (a Approve) apply(s *simulation, nodes []*node, duration time.Duration) {
 type Inject struct{ GetMessages func() []*wire.Message }
 
 func (i Inject) apply(s *simulation, nodes []*node, _ time.Duration) {
-	var everyone []chain.MemberKey
-	for id := range s.idCount {
-		everyone = append(everyone, newMemberKey(id))
-	}
 	for _, n := range nodes {
 		n.busyUntil = max(n.busyUntil, s.now)
 		for _, message := range i.GetMessages() {
-			s.sendMessage(n, everyone, message)
+			s.transmitMessage(n, ListNodes(0, s.idCount), message)
 		}
 	}
 }

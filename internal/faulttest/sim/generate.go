@@ -55,14 +55,14 @@ func Generate(seed uint64, memberCount int) Config {
 	return g.config
 }
 
-// drawNeighborhood puts at least four nodes so close together that some rely on the others as aggregators and relays.
+// drawNeighborhood puts at least four nodes so close together that some rely on the others as aggregators.
 func (g *generator) drawNeighborhood() {
 	neighbors := g.drawNodes(chain.MinMembers + g.IntN(g.nodeCount-chain.MinMembers+1))
 	isNeighbor, getDelay := make([]bool, g.nodeCount), g.config.GetDelay
 	for _, id := range neighbors {
 		isNeighbor[id] = true
 	}
-	g.config.Jitter, g.config.RoutingMemberCount = min(g.config.Jitter, time.Millisecond), drawOne(g, 0, 120, 1000)
+	g.config.Jitter = min(g.config.Jitter, time.Millisecond)
 	g.config.GetDelay = func(from, to int) time.Duration {
 		if isNeighbor[from] && isNeighbor[to] {
 			return 1 + getDelay(from, to)%(4*time.Millisecond)

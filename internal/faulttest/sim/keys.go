@@ -21,13 +21,15 @@ type fakeKeys struct {
 	busyTime time.Duration
 }
 
-func newMemberKey(node int) (key chain.MemberKey) {
+// NewMemberKey returns the key of a node.
+func NewMemberKey(node int) (key chain.MemberKey) {
 	binary.BigEndian.PutUint16(key[:], uint16(node))
 	copy(key[2:], "simulated member key")
 	return key
 }
 
-func getKeyNode(key chain.MemberKey) int { return int(binary.BigEndian.Uint16(key[:])) }
+// GetKeyNode is the inverse of NewMemberKey.
+func GetKeyNode(key chain.MemberKey) int { return int(binary.BigEndian.Uint16(key[:])) }
 
 func hashMessage(message []byte) uint64 {
 	digest := sha256.Sum256(message)
@@ -46,7 +48,7 @@ func mixValues(state uint64, values ...uint64) uint64 {
 }
 
 func computeTag(key chain.MemberKey, messageHash uint64) uint64 {
-	return mixValues(messageHash, uint64(getKeyNode(key)))
+	return mixValues(messageHash, uint64(GetKeyNode(key)))
 }
 
 func computeSignature(key chain.MemberKey, message []byte) (signature chain.Signature) {
@@ -69,6 +71,8 @@ func (k *fakeKeys) SignShare(message []byte) (share chain.Share) {
 
 func (k *fakeKeys) Verify(key chain.MemberKey, message []byte, signature chain.Signature) bool {
 	k.busyTime += k.costs.Verify
+	// As with Ed25519, a signer has many valid signatures of one message. They differ in the last byte.
+	signature[len(signature)-1] = 0
 	return signature == computeSignature(key, message)
 }
 
@@ -111,7 +115,7 @@ func buildCommittees(specifications []Committee) ([]*chain.Committee, error) {
 		}
 		for node, weight := range specification.Weights {
 			if weight > 0 {
-				member := chain.Member{Name: fmt.Sprintf("node-%d", node), Weight: weight, PublicKey: newMemberKey(node)}
+				member := chain.Member{Name: fmt.Sprintf("node-%d", node), Weight: weight, PublicKey: NewMemberKey(node)}
 				copy(member.BLSPublicKey[:], member.PublicKey[:])
 				document.Members = append(document.Members, member)
 			}

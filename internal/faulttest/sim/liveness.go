@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,15 +9,15 @@ import (
 )
 
 const (
-	// deadlineRoundCount is the least number of rounds whose deadline is checked.
+	// deadlineRoundCount is the least number of rounds whose deadline is checked after the last fault.
 	deadlineRoundCount = 2
-	// maxTimelyDelay is a third of the replica's shortest grace interval.
-	maxTimelyDelay = 35 * time.Millisecond
+	// defaultTimelyDelay is a third of the replica's shortest grace interval.
+	defaultTimelyDelay = 35 * time.Millisecond
 	// progressTimeout bounds the wait for one new round under LivenessProgress.
 	progressTimeout = 10 * time.Minute
 )
 
-// waitForStability starts the liveness check once the temporary faults have ended.
+// waitForStability starts the last liveness check once the temporary faults have ended.
 func (s *simulation) waitForStability() {
 	if s.activeFaultCount > 0 || s.now <= s.lastDisturbance {
 		s.schedule(s.now+s.config.Period/4, s.waitForStability)
@@ -24,7 +25,6 @@ func (s *simulation) waitForStability() {
 	}
 	s.tracef(nil, "the network has been stable since %v", s.lastDisturbance)
 	s.result.StableAt = s.lastDisturbance
-	// Ticks are never withdrawn, so a clock that was ahead has already ticked the rounds up to its reading.
 	fastestClock := s.fastestClock
 	for _, n := range s.nodes {
 		fastestClock = max(fastestClock, n.readElapsed(s.lastDisturbance)+n.wallOffset)
@@ -34,102 +34,132 @@ func (s *simulation) waitForStability() {
 	if len(s.config.Faults) == 0 {
 		firstRound = 1
 	}
-	switch s.config.Liveness {
-	case LivenessDeadlines:
-		s.scheduleDeadline(firstRound, max(s.config.Rounds, firstRound+deadlineRoundCount-1))
-	case LivenessProgress:
+	lastRound := max(s.config.Rounds, firstRound+deadlineRoundCount-1)
+	// Members that have lost votes must not help out, so the network may wait for its operators.
+	height := s.findNewestHeight()
+	mayWait := slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isSittingOut(height) }) &&
+		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || n.isSittingOut(height) })
+	switch {
+	case s.config.Liveness == LivenessNone:
+		s.schedule(s.config.GetSampleTime(s.config.Rounds+1), func() { s.isOver = true })
+	case mayWait:
+		s.schedule(s.config.GetSampleTime(lastRound+1), func() { s.isOver = true })
+	case s.config.Liveness == LivenessDeadlines:
+		s.scheduleDeadline(firstRound, lastRound)
+	default:
 		round := max(s.config.Rounds, firstRound)
 		s.waitForRound(round, s.config.GetSampleTime(round)+progressTimeout)
-	case LivenessNone:
-		s.schedule(s.config.GetSampleTime(s.config.Rounds+1), func() { s.isOver = true })
 	}
 }
 
 func (n *node) isHealthy() bool { return !n.isByzantine && n.machine != nil && n.pauseCount == 0 }
 
-// listHealthyNodes leaves out a non-member that knows only committees whose honest members have
-// all retired and stopped: it has nobody to learn the handovers from.
-func (s *simulation) listHealthyNodes() []*node {
+// listHealthyNodes returns those that isEligible accepts. It leaves out a non-member that is
+// connected to no such member: it has nobody to learn the rounds and handovers from.
+func (s *simulation) listHealthyNodes(isEligible func(n *node) bool) []*node {
 	weights := s.heights[len(s.heights)-1].weights
-	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
-		isReachable := weights[n.id] > 0 ||
-			slices.ContainsFunc(s.nodes, func(peer *node) bool { return weights[peer.id] > 0 && peer.isHealthy() && s.canConnect(n, peer) })
-		return !n.isHealthy() || !isReachable
+	healthy := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isHealthy() || !isEligible(n) })
+	return slices.DeleteFunc(slices.Clone(healthy), func(n *node) bool {
+		return weights[n.id] == 0 && !slices.ContainsFunc(healthy, func(peer *node) bool { return weights[peer.id] > 0 && s.canConnect(n, peer) })
 	})
 }
 
+func isAnyNode(*node) bool { return true }
+
 func (s *simulation) waitForRound(round uint64, deadline time.Duration) {
-	nodes := s.listHealthyNodes()
+	nodes := s.listHealthyNodes(isAnyNode)
 	index := slices.IndexFunc(nodes, func(n *node) bool { return n.disk.getLatestRound() < round })
 	switch {
 	case index < 0:
 		s.isOver = true
 	case s.now >= deadline:
-		s.failf(InvariantProgress, "node %s is at round %d, expected round %d; the faults ended at %v",
+		s.failf(InvariantRecovery, "node %s is at round %d, expected round %d; the faults ended at %v",
 			nodes[index].name, nodes[index].disk.getLatestRound(), round, s.result.StableAt)
 	default:
 		s.schedule(s.now+s.config.Period, func() { s.waitForRound(round, deadline) })
 	}
 }
 
-// scheduleDeadline checks round when the slowest honest clock reaches the next sample time.
-func (s *simulation) scheduleDeadline(round, lastRound uint64) {
-	var deadline time.Duration
-	for _, n := range s.listHealthyNodes() {
-		deadline = max(deadline, n.findTime(s.config.GetSampleTime(round+1)-n.wallOffset))
+// findDeadline returns the next sample time. If a clock lags by over half a period, its node gets half a period.
+func (s *simulation) findDeadline(round uint64, nodes []*node) time.Duration {
+	deadline := s.config.GetSampleTime(round + 1)
+	for _, n := range nodes {
+		deadline = max(deadline, n.findTime(s.config.GetSampleTime(round)+s.config.Period/2-n.wallOffset))
 	}
-	s.schedule(deadline, func() {
-		s.checkDeadline(round)
+	return deadline
+}
+
+func (s *simulation) scheduleDeadline(round, lastRound uint64) {
+	s.schedule(s.findDeadline(round, s.listHealthyNodes(isAnyNode)), func() {
+		s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
 		if s.isOver = round == lastRound; !s.isOver {
 			s.scheduleDeadline(round+1, lastRound)
 		}
 	})
 }
 
-func (s *simulation) checkDeadline(round uint64) {
-	published := s.result.FindRound(round)
-	if published == nil {
-		s.failf(InvariantDeadline, "round %d is late or skipped; the faults ended at %v", round, s.result.StableAt)
-	}
-	nodes := s.listHealthyNodes()
-	for _, n := range nodes {
-		if n.disk.getLatestRound() < round {
-			s.failf(InvariantDeadline, "node %s is at round %d at the deadline of round %d; the faults ended at %v",
-				n.name, n.disk.getLatestRound(), round, s.result.StableAt)
+// monitorRound checks round and all later ones while faults last, if they leave a quorum
+// undisturbed from one period before the sample time until the deadline.
+func (s *simulation) monitorRound(round uint64) {
+	start := s.config.GetSampleTime(round-1) - s.config.MaxClockOffset
+	isTimely := func(n *node) bool { return !s.isDisturbed(n, start) }
+	s.schedule(s.findDeadline(round, s.listHealthyNodes(isTimely)), func() {
+		// The heights of the round are among the last four.
+		height := max(uint64(len(s.heights)), 5) - 4
+		switch isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.isSittingOut(height) }); {
+		case !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2:
+			s.wasBeyondBudget = true
+		case s.activeFaultCount > 0:
+			s.checkDeadline(round, s.listHealthyNodes(isTimely))
 		}
-	}
-	s.checkPricesArePresent(published.Round, nodes)
-	s.checkTimelyMembersAreCounted(&published.Round.Header, nodes)
+		s.monitorRound(round + 1)
+	})
 }
 
-// checkTimelyMembersAreCounted requires every healthy honest member's report, provided that all
-// links are so fast that its tick, commit and reveal arrive within the shortest grace interval.
-func (s *simulation) checkTimelyMembersAreCounted(header *chain.Header, nodes []*node) {
-	for _, from := range nodes {
-		for _, to := range nodes {
-			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > maxTimelyDelay || from.bandwidthMbit != 0 || s.config.Intercept != nil {
-				return
-			}
-		}
+func (s *simulation) checkDeadline(round uint64, nodes []*node) {
+	invariant := InvariantDeadline
+	if s.wasBeyondBudget {
+		invariant = InvariantRecovery
+	}
+	published := s.result.FindRound(round)
+	if published == nil {
+		s.failf(invariant, "round %d is late or skipped", round)
 	}
 	for _, n := range nodes {
-		// A member that has lost votes sits out for a while.
-		if member := s.heights[header.Height].committee.FindMember(n.keys.key); member >= 0 && n.lostVotesHeight == 0 && !header.Counted.Has(member) {
+		if n.disk.getLatestRound() < round {
+			s.failf(invariant, "node %s is at round %d at the deadline of round %d", n.name, n.disk.getLatestRound(), round)
+		}
+	}
+	s.result.CheckedRoundCount++
+	header := &published.Round.Header
+	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.isSittingOut(header.Height - 1) })
+	areLinksTimely := s.areLinksTimely(voters)
+	// Faulty members can crowd out a slow honest one and then abstain, which the header records.
+	if areLinksTimely || header.Suspected.Count() == 0 {
+		s.checkPricesArePresent(published.Round, voters)
+	}
+	for _, n := range voters {
+		if member := s.heights[header.Height].committee.FindMember(n.keys.key); areLinksTimely && member >= 0 && !header.Counted.Has(member) {
 			s.failf(InvariantInclusion, "round %d does not count the timely honest node %s", header.Round, n.name)
 		}
 	}
 }
 
-// checkPricesArePresent requires a price for each pair that a healthy honest quorum could have
-// priced. Faulty members may crowd out a slow honest one and then abstain, but only by becoming suspects.
-func (s *simulation) checkPricesArePresent(round *chain.Round, nodes []*node) {
-	state := s.heights[round.Header.Height]
-	newSuspects := round.Header.Suspected
-	for _, earlier := range s.result.Rounds[:round.Header.Height/2-1] {
-		if header := &earlier.Round.Header; header.CommitteeHash == round.Header.CommitteeHash {
-			newSuspects = newSuspects.Subtract(header.Suspected)
+// areLinksTimely reports whether the links among nodes have ordinary delays, so that all their reports must count.
+func (s *simulation) areLinksTimely(nodes []*node) bool {
+	for _, from := range nodes {
+		for _, to := range nodes {
+			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > cmp.Or(s.config.TimelyDelay, defaultTimelyDelay) || from.bandwidthMbit != 0 {
+				return false
+			}
 		}
 	}
+	return s.config.Intercept == nil && s.config.LossProbability == 0
+}
+
+// checkPricesArePresent requires a price for each pair that a quorum among nodes could have priced.
+func (s *simulation) checkPricesArePresent(round *chain.Round, nodes []*node) {
+	state := s.heights[round.Header.Height]
 	for pair, result := range round.Results {
 		var weight uint64
 		for _, n := range nodes {
@@ -137,7 +167,7 @@ func (s *simulation) checkPricesArePresent(round *chain.Round, nodes []*node) {
 				weight += state.weights[n.id]
 			}
 		}
-		if state.isQuorum(weight) && !result.IsPriced() && newSuspects.Count() == 0 {
+		if state.isQuorum(weight) && !result.IsPriced() {
 			s.failf(InvariantInclusion, "round %d has no price for pair %d, although healthy members of weight %d of %d have one",
 				round.Header.Round, pair, weight, state.totalWeight)
 		}

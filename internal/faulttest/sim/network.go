@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -31,6 +34,10 @@ type link struct {
 	// The messages of step sentStep leave together, sendDelay after the step's other work.
 	sentStep  int
 	sendDelay time.Duration
+	openedAt  time.Duration
+	// reader and isClosing concern the direction towards this end.
+	reader    reader
+	isClosing bool
 }
 
 // shaper serializes one direction of a node's traffic. Urgent messages overtake bulk ones.
@@ -97,7 +104,7 @@ func (s *simulation) openLink(n, peer *node) {
 		s.closeLink(n, other)
 	}
 	end := &n.links[peer.index]
-	*end = link{connection: end.connection + 1, isUp: true}
+	*end = link{connection: end.connection + 1, isUp: true, openedAt: s.now, reader: reader{frames: end.reader.frames, bytes: end.reader.bytes}}
 	n.inbox = append(n.inbox, input{kind: inputConnect, peer: peer})
 	s.reportRoundTrip(n, peer)
 }
@@ -126,6 +133,42 @@ func (s *simulation) closeLinkLater(n, peer *node, delay time.Duration, isOver f
 				s.closeLink(n, peer)
 			}
 		})
+	}
+}
+
+func measureMessage(message *wire.Message) int { return proto.Size(message) + frameOverheadBytes }
+
+// sendMessage sends a message of n's machine, as far as the adversary lets it.
+func (s *simulation) sendMessage(n *node, keys []chain.MemberKey, message *wire.Message) {
+	if len(keys) == 0 {
+		return
+	}
+	s.checkMessage(n, message)
+	recipients := make([]int, len(keys))
+	for index, key := range keys {
+		recipients[index] = GetKeyNode(key)
+	}
+	if s.config.Adversary != nil {
+		if filtered := s.config.Adversary.FilterMessage(n.id, recipients, message); n.isByzantine {
+			recipients = filtered
+		}
+	}
+	s.transmitMessage(n, recipients, message)
+}
+
+func (s *simulation) transmitMessage(n *node, recipients []int, message *wire.Message) {
+	if s.config.Trace != nil && len(recipients) > 0 {
+		s.tracef(n, "-> %v %s", recipients, formatMessage(message))
+	}
+	packet := Packet{From: n.id, Message: message}
+	packet.Class, packet.View = Classify(message)
+	byteCount := measureMessage(message)
+	s.checkMessageSize(n, message, byteCount)
+	s.result.Digest = mixValues(s.result.Digest, uint64(s.now), uint64(n.index<<32|byteCount))
+	for _, packet.To = range recipients {
+		if packet.To < firstOutsiderID {
+			s.sendPacket(n, n.routes[packet.To], packet, byteCount)
+		}
 	}
 }
 
@@ -198,7 +241,8 @@ func (s *simulation) drawRetransmissionDelay(from, to *node) (delay time.Duratio
 }
 
 func (s *simulation) deliverAt(arrival time.Duration, from, to *node, message *wire.Message, byteCount int, startsPacket bool) {
-	delivery := event{startsPacket: startsPacket, at: arrival, message: message, from: int16(from.index), to: int16(to.index), connection: from.links[to.index].connection}
+	delivery := event{startsPacket: startsPacket, at: arrival, message: message, byteCount: int32(byteCount),
+		from: int16(from.index), to: int16(to.index), connection: from.links[to.index].connection}
 	if to.bandwidthMbit == 0 {
 		s.queue.insertEvent(delivery)
 		return
@@ -212,10 +256,31 @@ func (s *simulation) deliverAt(arrival time.Duration, from, to *node, message *w
 
 func (s *simulation) receiveMessage(delivery *event) {
 	to := s.nodes[delivery.to]
-	if end := &to.links[delivery.from]; end.isUp && end.connection == delivery.connection {
-		to.inbox = append(to.inbox, input{kind: inputMessage, peer: s.nodes[delivery.from], message: delivery.message, startsPacket: delivery.startsPacket})
-		s.runNode(to)
+	if end := &to.links[delivery.from]; !end.isUp || end.connection != delivery.connection {
+		return
 	}
+	if !delivery.isRead {
+		readAt, ok := s.throttleRead(delivery)
+		if !ok {
+			return
+		}
+		if readAt > s.now {
+			delivery.at, delivery.isRead = readAt, true
+			s.queue.insertEvent(*delivery)
+			return
+		}
+	}
+	to.inbox = append(to.inbox, input{kind: inputMessage, peer: s.nodes[delivery.from], message: delivery.message, startsPacket: delivery.startsPacket})
+	s.runNode(to)
+}
+
+// measureRoundTrip returns what the transport of n reports for peer.
+func (s *simulation) measureRoundTrip(n, peer *node) time.Duration {
+	roundTrip := s.getDelay(n, peer) + s.getDelay(peer, n) + s.config.Jitter
+	if s.config.ForgeRoundTrip != nil && peer.isByzantine && !n.isByzantine {
+		return s.config.ForgeRoundTrip(n.id, peer.id, roundTrip)
+	}
+	return roundTrip
 }
 
 // packetFilter is an active fault on the links of some nodes.

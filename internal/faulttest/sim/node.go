@@ -5,10 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -19,8 +18,9 @@ const (
 	// priceNoise is the width of the honest quotes around the true price, in price codes.
 	priceNoise = 1000
 	// restartDelay is the time after which a supervisor restarts a node that stopped on a failed write.
-	restartDelay = 2 * time.Second
-	noWake       = time.Duration(1<<63 - 1)
+	restartDelay  = 2 * time.Second
+	unknownHeight = 1<<64 - 1
+	noWake        = time.Duration(1<<63 - 1)
 )
 
 type inputKind uint8
@@ -71,14 +71,23 @@ type node struct {
 	// abstentionCounts is indexed by pair.
 	abstentionCounts map[int]int
 	// sample is the result of the latest Config.Sample call.
-	sample  []chain.Price
-	trigger *trigger
+	sample    []chain.Price
+	sampledAt time.Duration
+	trigger   *trigger
 	// lostVotesHeight is the highest height at which the node may have lost votes.
 	lostVotesHeight uint64
+	// isRolledBack means that the node cannot know of that loss.
+	isRolledBack bool
+	// votingHeight is the first height at which the node must vote again after a loss, or unknownHeight.
+	votingHeight uint64
+	// clockStepCount counts the steps in effect, and steppedAt is the time of the latest. fastestClock is the highest reading at a step.
+	clockStepCount          int
+	steppedAt, fastestClock time.Duration
+	outsiderCount           int
 
 	sentBytes, sentPacketCount int
 	// sendTime is the part of cpuTime that the current step has spent on sending.
-	cpuTime, sendTime time.Duration
+	cpuTime, sendTime, checkedCPUTime time.Duration
 }
 
 func (n *node) readElapsed(now time.Duration) time.Duration {
@@ -115,7 +124,10 @@ func (s *simulation) samplePrices(n *node, pairs []string) []chain.Price {
 			prices[pair] = chain.NoPrice
 		}
 	}
-	n.sample = slices.Clone(prices)
+	if s.config.EditSample != nil {
+		s.config.EditSample(n.id, prices)
+	}
+	n.sample, n.sampledAt = slices.Clone(prices), s.now
 	return prices
 }
 
@@ -130,9 +142,9 @@ func (s *simulation) startNode(n *node) {
 	_, _ = s.entropy.Read(randomSeed[:]) // ChaCha8.Read never fails.
 	config := replica.Config{Genesis: s.genesis, Signer: &n.keys, Verifier: &n.keys, Random: rand.NewChaCha8(randomSeed),
 		Sample:  func(pairs []string) []chain.Price { return s.samplePrices(n, pairs) },
-		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost, RoutingMemberCount: s.config.RoutingMemberCount}
+		History: &n.disk, Log: slices.Clone(n.disk.log), IsLogLost: n.disk.isLogLost}
 	var err error
-	if slices.Contains(s.config.Byzantine, n.id) {
+	if slices.Contains(s.config.Byzantine, n.id) && s.config.Adversary == nil {
 		n.machine, err = byzantine.New(byzantine.Config{Seed: s.config.Seed, GetTruePrices: s.getTruePrices,
 			GetPlan:     func(replica.Instant) byzantine.Plan { return s.config.Plan },
 			CountFiring: func(behavior byzantine.Behavior) { s.result.Firings[behavior]++ }}, config, n.readClocks(s.now))
@@ -198,7 +210,7 @@ func (s *simulation) runNode(n *node) {
 		case inputDisconnect:
 			n.machine.Disconnect(in.peer.keys.key)
 		case inputRoundTrip:
-			n.machine.SetRoundTrip(in.peer.keys.key, s.getDelay(n, in.peer)+s.getDelay(in.peer, n)+s.config.Jitter)
+			n.machine.SetRoundTrip(in.peer.keys.key, s.measureRoundTrip(n, in.peer))
 		}
 	}
 	n.inbox, n.sendTime = n.inbox[:0], 0
@@ -210,6 +222,10 @@ func (s *simulation) runNode(n *node) {
 		s.config.Observe(s.now, n.id, output)
 	}
 	s.recordEvents(n, output)
+	s.checkFrameCount(n, output)
+	if len(output.Forks) > 0 && !n.isByzantine {
+		s.failf(InvariantAgreement, "node %s reports a fork at round %d", n.name, output.Forks[0].Own.Header.Round)
+	}
 
 	switch {
 	case n.diskFullCount > 0 && (len(output.Committees)+len(output.Rounds)+len(output.Records) > 0 || output.ResetLog):
@@ -241,6 +257,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	}
 	if committees := output.Committees[:countPerformed(StepCommittees, len(output.Committees))]; len(committees) > 0 {
 		n.busyUntil += s.config.Costs.Sync
+		s.checkCommittees(n, committees)
 		n.disk.committees = append(n.disk.committees, committees...)
 	}
 	if rounds := output.Rounds[:countPerformed(StepRounds, len(output.Rounds))]; len(rounds) > 0 {
@@ -267,7 +284,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 		return
 	}
 	for _, job := range output.SyncJobs {
-		s.sendMessage(n, []chain.MemberKey{job.Peer}, replica.AnswerSync(&n.disk, job.Message, replica.SyncResponseSize))
+		s.sendMessage(n, []chain.MemberKey{job.Peer}, blocksync.Answer(&n.disk, job.Message, blocksync.ResponseSize))
 	}
 	for _, evidence := range output.Evidence {
 		s.checkEvidence(n, evidence)
@@ -275,7 +292,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	if output.Mesh != nil {
 		clear(n.mesh)
 		for _, key := range output.Mesh {
-			n.mesh[getKeyNode(key)] = true
+			n.mesh[GetKeyNode(key)] = true
 		}
 		s.maintainConnections(n)
 	}
@@ -293,20 +310,4 @@ func (s *simulation) canRetire(n *node) bool {
 	current := slices.IndexFunc(s.committees, func(c *chain.Committee) bool { return c.Hash() == status.Committee.Hash() })
 	return status.State == replica.StateRetired &&
 		!slices.ContainsFunc(s.config.Committees[current:], func(c Committee) bool { return c.Weights[n.id] > 0 })
-}
-
-func (s *simulation) sendMessage(n *node, recipients []chain.MemberKey, message *wire.Message) {
-	if len(recipients) == 0 {
-		return
-	}
-	s.traceMessage(n, recipients, message)
-	s.checkMessage(n, message)
-	packet := Packet{From: n.id, Message: message}
-	packet.Class, packet.View = Classify(message)
-	byteCount := proto.Size(message) + frameOverheadBytes
-	s.result.Digest = mixValues(s.result.Digest, uint64(s.now), uint64(n.index<<32|byteCount))
-	for _, key := range recipients {
-		packet.To = getKeyNode(key)
-		s.sendPacket(n, n.routes[packet.To], packet, byteCount)
-	}
 }

@@ -81,3 +81,12 @@ func classifyKind(first Class, kind uint32) Class {
 	}
 	return first + Class(kind-uint32(chain.Notarize))
 }
+
+// GetType returns the name of the field of wire.proto that holds the body of message, or "".
+func GetType(message *wire.Message) string {
+	reflected := message.ProtoReflect()
+	if field := reflected.WhichOneof(reflected.Descriptor().Oneofs().ByName("body")); field != nil {
+		return string(field.Name())
+	}
+	return ""
+}

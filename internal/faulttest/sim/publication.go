@@ -26,6 +26,8 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 		s.checkEligibility(state, header, published.Transcript)
 		s.checkResults(state, round, published.Transcript.Reveals)
 		s.checkHandover(state, header, published.Transcript.Reveals)
+		s.checkFreshness(round, published.Transcript.Reveals)
+		s.checkPartitions(state, header)
 		state.header, state.finalHash = header, header.Hash()
 		s.openRound(header)
 		s.result.Rounds = append(s.result.Rounds, RoundResult{Round: round, Transcript: published.Transcript, encodedTranscript: published.Transcript.Encode(),
@@ -112,11 +114,6 @@ func (s *simulation) checkEligibility(state *heightState, header *chain.Header, 
 			s.failf(InvariantEligibility, "round %d counts for node %d a report that it did not commit to", header.Round, id)
 		}
 	}
-	for member := range state.committee.Members {
-		if id := state.getMemberNode(member); state.revealed[id] && !header.Sealed.Has(member) {
-			s.failf(InvariantSecrecy, "node %d revealed in round %d without a sealed commit", id, header.Round)
-		}
-	}
 }
 
 // checkResults recomputes each result straight from its definition, without sorting.
@@ -192,5 +189,37 @@ func (s *simulation) checkHandover(state *heightState, header *chain.Header, rev
 	if header.NextCommitteeHash != next || header.PendingCommitteeHash != pending || header.ActivationRound != activationRound {
 		s.failf(InvariantEligibility, "round %d has next committee %.8s and pending committee %.8s from round %d, expected %.8s and %.8s from round %d",
 			header.Round, header.NextCommitteeHash, header.PendingCommitteeHash, header.ActivationRound, next, pending, activationRound)
+	}
+}
+
+// checkFreshness allows the timestamp to lead an honest sample by the clock errors and one period.
+func (s *simulation) checkFreshness(round *chain.Round, reveals []*chain.Reveal) {
+	timestamp := time.UnixMilli(round.Header.TimestampMs).Sub(genesisTime)
+	tolerance := s.config.Period + time.Duration(s.genesis.MaxClockSkewMs)*time.Millisecond + max(s.config.MaxClockOffset, s.maxClockLead)
+	for _, reveal := range reveals {
+		if committed, isHonest := s.reports[reveal.Salt]; isHonest && timestamp > committed.sampledAt+tolerance && slices.ContainsFunc(round.Results, chain.Result.IsPriced) {
+			s.failf(InvariantFreshness, "round %d has a timestamp %v after the counted sample of node %d", round.Header.Round, timestamp-committed.sampledAt, committed.node)
+		}
+	}
+}
+
+// checkPartitions requires a side with a quorum in each partition that is older than the round's commits.
+func (s *simulation) checkPartitions(state *heightState, header *chain.Header) {
+	for _, p := range s.partitions {
+		hasQuorum := func(isInside bool) bool {
+			return state.couldCertify(func(id int) bool { return slices.Contains(p.nodes, s.nodes[id]) == isInside })
+		}
+		if p.startedAt < s.heights[header.Height-1].firstCommitAt && !hasQuorum(true) && !hasQuorum(false) {
+			s.failf(InvariantPartition, "round %d is published during a partition without a quorum on either side", header.Round)
+		}
+	}
+}
+
+// checkCommittees requires that a node stores only documents that operators made.
+func (s *simulation) checkCommittees(n *node, committees []*chain.Committee) {
+	for _, committee := range committees {
+		if !n.isByzantine && !slices.ContainsFunc(s.committees, func(known *chain.Committee) bool { return known.Hash() == committee.Hash() }) {
+			s.failf(InvariantBoundedWork, "node %s stores the committee %.8s, which no operator has approved", n.name, committee.Hash())
+		}
 	}
 }

@@ -16,7 +16,10 @@ type event struct {
 	from, to int16
 	// connection is the link's connection number when the message was sent.
 	connection   uint32
+	byteCount    int32
 	startsPacket bool
+	// isRead means that the receiver's limits have admitted the message.
+	isRead bool
 }
 
 // eventQueue orders events by time, and then by insertion.

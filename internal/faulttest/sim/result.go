@@ -22,9 +22,12 @@ const (
 	InvariantInclusion    Invariant = "inclusion"
 	InvariantDurability   Invariant = "durability"
 	InvariantOrder        Invariant = "order"
-	InvariantEquivocation Invariant = "equivocation"
 	InvariantDeadline     Invariant = "deadline"
-	InvariantProgress     Invariant = "progress"
+	InvariantPartition    Invariant = "partition"
+	InvariantFreshness    Invariant = "freshness"
+	InvariantRecovery     Invariant = "recovery"
+	InvariantBoundedWork  Invariant = "bounded_work"
+	InvariantEquivocation Invariant = "equivocation"
 	InvariantRobustness   Invariant = "robustness"
 )
 
@@ -55,10 +58,10 @@ type Result struct {
 	Firings map[byzantine.Behavior]int
 
 	EventCount, CrashCount, DiskFaultCount, EvidenceCount int
-	// HasDelegation is true if an honest member relied on other members as aggregators.
-	HasDelegation bool
-	// HasRelay is true if an honest member sent its entry through a relay.
-	HasRelay bool
+	// CheckedRoundCount counts the checks of a round's deadline.
+	CheckedRoundCount int
+	// Peaks shows how close the honest nodes came to a limit.
+	Peaks map[string]int
 	// Digest covers the time, sender and size of every message.
 	Digest uint64
 }
@@ -87,7 +90,7 @@ type NodeResult struct {
 }
 
 func newResult() *Result {
-	return &Result{Events: map[string]int{}, Firings: map[byzantine.Behavior]int{}}
+	return &Result{Peaks: map[string]int{}, Events: map[string]int{}, Firings: map[byzantine.Behavior]int{}}
 }
 
 // FindRound returns the published round with the given number, or nil.
@@ -129,7 +132,7 @@ func (r *RoundResult) HasNoPrice() bool { return slices.Contains(r.Round.Results
 // listCounts returns what the run exercised, by name.
 func (r *Result) listCounts() map[string]int {
 	counts := map[string]int{"simulator events": r.EventCount, "crashes": r.CrashCount,
-		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds)}
+		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds), "rounds with a checked deadline": r.CheckedRoundCount}
 	for _, published := range r.Rounds {
 		header := &published.Round.Header
 		counts["rounds skipped"] += int(header.Round - header.PreviousRound - 1)

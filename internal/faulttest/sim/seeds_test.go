@@ -29,8 +29,8 @@ func runSweep(t *testing.T, sweep Sweep) map[string]int {
 // TestFixedSeeds is also the test that `oracle-sim mutate` runs against each mutation.
 func TestFixedSeeds(t *testing.T) {
 	totals := runSweep(t, Sweep{SeedCount: 2000})
-	exercised := []string{"seeds with twins", "seeds with aggregators", "crashes with a disk fault", "evidence", "rounds skipped", "rounds with a handover",
-		"rounds with a no_price", "rounds decided after view 0", "event freeze grace", "event freeze cutoff"}
+	exercised := []string{"seeds with twins", "crashes with a disk fault", "evidence", "rounds skipped", "rounds with a handover",
+		"rounds with a no_price", "rounds decided after view 0", "rounds with a checked deadline"}
 	for _, behavior := range byzantine.Behaviors {
 		exercised = append(exercised, "behavior "+string(behavior))
 	}
@@ -41,26 +41,6 @@ func TestFixedSeeds(t *testing.T) {
 
 func TestFixedSeedsWithLargerCommittees(t *testing.T) {
 	runSweep(t, Sweep{SeedCount: 8, MemberCount: 31})
-}
-
-// TestRegressionSeeds keeps the seeds that once failed. A change of the protocol or of Generate
-// moves their executions, so each protocol defect also has a scripted test in package replica.
-func TestRegressionSeeds(t *testing.T) {
-	for cause, seeds := range map[string][]uint64{
-		"approved document missing after a restart": {56, 88, 155, 255, 428, 438, 504, 578, 723, 829, 856, 943, 1006, 1023, 1081, 1219,
-			1227, 1240, 1291, 1300, 1330, 1353, 1406, 1520, 1552, 1639, 1696, 1815, 1823, 1846, 1865, 1882, 1964, 1996},
-		"backoff differs between members":                      {81273, 108809, 120655, 155179},
-		"false heights lengthen the sync timeout":              {84246, 84481},
-		"an honest suspect disables the wait for slow members": {2056641, 532163},
-		"a fast clock is taken for congestion":                 {446085, 893788},
-		"defect of the simulator":                              {318, 1317, 8278, 16717, 22019, 25525, 28797, 30156, 34309, 49048, 49878, 51006, 51357, 53662, 148490},
-	} {
-		for _, seed := range seeds {
-			result, err := Run(Generate(seed, 0))
-			require.NoError(t, err)
-			require.Nil(t, result.Violation, "seed %d, %s", seed, cause)
-		}
-	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

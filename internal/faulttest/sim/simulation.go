@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/p2p"
 )
 
 // eventLimitPerLink bounds the events per pair of nodes, so that a livelock ends as a violation.
@@ -36,8 +37,13 @@ type simulation struct {
 	activeFaultCount int
 	// lastDisturbance is the latest time at which a fault had an effect.
 	lastDisturbance time.Duration
-	// fastestClock is the highest reading of an honest wall clock that a fault has produced.
+	// fastestClock is the highest reading of wrong clocks that could start a round.
 	fastestClock time.Duration
+	// maxClockLead is the most by which a stepped clock has been ahead.
+	maxClockLead    time.Duration
+	wasBeyondBudget bool
+	partitions      []*activePartition
+	readLimits      p2p.ReadLimits
 
 	heights []*heightState
 	// reports holds the reports that honest members have committed to.
@@ -74,8 +80,9 @@ func newSimulation(config Config) (*simulation, error) {
 	s.result.Genesis, s.result.Committees = s.genesis, committees
 	s.config.Plan.Colluders = nil
 	for _, id := range config.Byzantine {
-		s.config.Plan.Colluders = append(s.config.Plan.Colluders, newMemberKey(id))
+		s.config.Plan.Colluders = append(s.config.Plan.Colluders, NewMemberKey(id))
 	}
+	s.readLimits = p2p.GetReadLimits(config.Period, s.idCount, true)
 	s.createNodes()
 	return s, nil
 }
@@ -83,7 +90,7 @@ func newSimulation(config Config) (*simulation, error) {
 func (s *simulation) createNodes() {
 	ids := append(ListNodes(0, s.idCount), s.config.Twins...)
 	for index, id := range ids {
-		n := &node{id: id, index: index, name: strconv.Itoa(id), keys: fakeKeys{key: newMemberKey(id), costs: s.config.Costs},
+		n := &node{id: id, index: index, name: strconv.Itoa(id), keys: fakeKeys{key: NewMemberKey(id), costs: s.config.Costs},
 			isByzantine: slices.Contains(s.config.Byzantine, id) || slices.Contains(s.config.Twins, id),
 			wallOffset:  s.drawDuration(2*s.config.MaxClockOffset) - s.config.MaxClockOffset,
 			driftPPM:    s.random.Int64N(2*s.config.MaxDriftPPM+1) - s.config.MaxDriftPPM,
@@ -133,9 +140,17 @@ func (s *simulation) runEvents() {
 		s.schedule(0, func() { s.startNode(n) })
 	}
 	s.schedule(0, s.waitForStability)
+	s.schedule(workWindow, func() { s.checkWork(1) })
+	// What Intercept does to the links is unknown, so such a run is checked only after its faults.
+	if s.config.Liveness == LivenessDeadlines && s.config.Intercept == nil {
+		s.monitorRound(1)
+	}
+	if s.config.Adversary != nil {
+		s.config.Adversary.Start(&Control{s: s})
+	}
 	for limit := eventLimitPerLink * len(s.nodes) * len(s.nodes); !s.isOver; s.result.EventCount++ {
 		if s.result.EventCount > limit {
-			s.failf(InvariantProgress, "the run exceeds the limit of %d events", limit)
+			s.failf(InvariantBoundedWork, "the run exceeds the limit of %d events", limit)
 		}
 		next := s.queue.removeFirst()
 		s.now = next.at

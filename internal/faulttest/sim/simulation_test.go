@@ -16,7 +16,7 @@ func TestFakeAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
 	verifier, message := &fakeKeys{}, []byte("message")
 	var shares []chain.Share
 	for id := range 3 {
-		shares = append(shares, (&fakeKeys{key: newMemberKey(id)}).SignShare(message))
+		shares = append(shares, (&fakeKeys{key: NewMemberKey(id)}).SignShare(message))
 	}
 	signature, ok := verifier.Aggregate(shares...)
 	require.True(t, ok)
@@ -26,14 +26,13 @@ func TestFakeAggregateVerifiesOnlyForItsSignersAndMessage(t *testing.T) {
 		claim.Message = []byte("other")
 		require.False(t, verifier.VerifyClaims(claim))
 	}
-	require.False(t, verifier.Verify(newMemberKey(1), message, (&fakeKeys{key: newMemberKey(0)}).Sign(message)))
+	require.False(t, verifier.Verify(NewMemberKey(1), message, (&fakeKeys{key: NewMemberKey(0)}).Sign(message)))
 }
 
 func TestCheckerReportsRunsBeyondTheFaultAssumption(t *testing.T) {
 	crash := []Fault{{At: time.Second, Nodes: []int{0, 1}, Effect: Crash{}}}
 	for expected, modify := range map[Invariant]func(*Config){
-		InvariantDeadline: func(c *Config) { c.Faults = crash },
-		InvariantProgress: func(c *Config) { c.Faults, c.Liveness = crash, LivenessProgress },
+		InvariantRecovery: func(c *Config) { c.Faults, c.Liveness = crash, LivenessProgress },
 		InvariantValidity: func(c *Config) {
 			c.Byzantine, c.Plan = []int{0, 1}, byzantine.Plan{Behaviors: []byzantine.Behavior{byzantine.Skew}, SkewBps: -100}
 		},

@@ -75,12 +75,6 @@ func (r *SweepResult) addResult(config *Config, result *Result) {
 		r.Totals[fmt.Sprintf("seeds with %3d to %3d members", SizeClasses[index].MinMembers, SizeClasses[index].MaxMembers)]++
 	}
 	r.Totals["seeds"]++
-	if result.HasRelay {
-		r.Totals["seeds with relayed entries"]++
-	}
-	if result.HasDelegation {
-		r.Totals["seeds with aggregators"]++
-	}
 	r.Totals["seeds with twins"] += min(1, len(config.Twins))
 	r.Totals["seeds with Byzantine nodes"] += min(1, len(config.Byzantine))
 	for name, count := range result.listCounts() {

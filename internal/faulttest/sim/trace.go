@@ -2,6 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -32,17 +35,6 @@ func (s *simulation) traceConfig() {
 	}
 }
 
-func (s *simulation) traceMessage(n *node, recipients []chain.MemberKey, message *wire.Message) {
-	if s.config.Trace == nil {
-		return
-	}
-	ids := make([]int, len(recipients))
-	for index, key := range recipients {
-		ids[index] = getKeyNode(key)
-	}
-	s.tracef(n, "-> %v %s", ids, formatMessage(message))
-}
-
 func (s *simulation) traceReceipt(n, sender *node, message *wire.Message) {
 	if s.config.Trace != nil {
 		s.tracef(n, "<- %s %s", sender.name, formatMessage(message))
@@ -53,50 +45,37 @@ func formatVote(vote chain.Vote) string {
 	return fmt.Sprintf("%s(view %d, %.8s)", vote.Kind, vote.View, vote.BlockHash)
 }
 
-func formatBlock(block *wire.Block) string {
-	return fmt.Sprintf("%.4x, members %x, %d entries", block.GetHash(), block.GetMembers(), len(block.GetEntries()))
+func formatMessage(message *wire.Message) string {
+	class, _ := Classify(message)
+	if commit, err := chain.DecodeCommit(message.GetEntry()); err == nil {
+		return fmt.Sprintf("h%d %s of member %d for round %d, %.8s", message.Height, class, commit.Member, commit.Round, commit.Digest)
+	}
+	if reveal, err := chain.DecodeReveal(message.GetEntry()); err == nil {
+		return fmt.Sprintf("h%d %s of member %d", message.Height, class, reveal.Member)
+	}
+	return fmt.Sprintf("h%d %s%s", message.Height, class, formatFields(message.ProtoReflect()))
 }
 
-func formatMessage(message *wire.Message) string {
-	class, view := Classify(message)
-	var detail string
-	switch body := message.Body.(type) {
-	case *wire.Message_Status:
-		detail = fmt.Sprintf("tick %d, passive %t, aggregator %t, neighborhood %d", body.Status.GetTick(), body.Status.GetIsPassive(), body.Status.GetIsAggregator(), body.Status.GetNeighborhood())
-	case *wire.Message_Entry:
-		if commit, err := chain.DecodeCommit(body.Entry); err == nil {
-			detail = fmt.Sprintf("of member %d for round %d, %.8s", commit.Member, commit.Round, commit.Digest)
-		} else if reveal, err := chain.DecodeReveal(body.Entry); err == nil {
-			detail = fmt.Sprintf("of member %d", reveal.Member)
+// formatFields lists the fields that are set, apart from the height. Long byte strings are cut to 4 bytes.
+func formatFields(message protoreflect.Message) string {
+	const maxBitmapBytes = 16
+	var text strings.Builder
+	fields := message.Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		switch value := message.Get(field); {
+		case !message.Has(field) || field.Name() == "height":
+		case field.IsList():
+			fmt.Fprintf(&text, " %s=[%d]", field.Name(), value.List().Len())
+		case field.Message() != nil:
+			fmt.Fprintf(&text, " %s{%s}", field.Name(), strings.TrimSpace(formatFields(value.Message())))
+		case field.Kind() != protoreflect.BytesKind:
+			fmt.Fprintf(&text, " %s=%v", field.Name(), value)
+		case len(value.Bytes()) > maxBitmapBytes:
+			fmt.Fprintf(&text, " %s=%.4x", field.Name(), value.Bytes())
+		default:
+			fmt.Fprintf(&text, " %s=%x", field.Name(), value.Bytes())
 		}
-	case *wire.Message_Frozen:
-		detail = formatBlock(body.Frozen)
-	case *wire.Message_Proposal:
-		detail = fmt.Sprintf("view %d, %s", view, formatBlock(body.Proposal.GetBlock()))
-	case *wire.Message_Vote:
-		detail = fmt.Sprintf("view %d %.4x", view, body.Vote.GetBlockHash())
-	case *wire.Message_Certificate:
-		detail = fmt.Sprintf("view %d %.4x, signers %x", view, body.Certificate.GetBlockHash(), body.Certificate.GetSigners())
-	case *wire.Message_EntryRequest:
-		detail = fmt.Sprintf("request for entries %x", body.EntryRequest)
-	case *wire.Message_BlockRequest:
-		detail = fmt.Sprintf("request for block %.4x", body.BlockRequest)
-	case *wire.Message_Block:
-		detail = "response with block " + formatBlock(body.Block)
-	case *wire.Message_Withdrawal:
-		detail = "request for a direct entry"
-	case *wire.Message_StateRequest:
-		detail = "request for state"
-	case *wire.Message_CommitteeRequest:
-		detail = fmt.Sprintf("request for committee %.4x", body.CommitteeRequest)
-	case *wire.Message_Committee:
-		detail = "response with a committee"
-	case *wire.Message_SyncRequest, *wire.Message_RecoveryRequest:
-		detail = "request"
-	case *wire.Message_SyncResponse:
-		detail = fmt.Sprintf("response with %d rounds", len(body.SyncResponse.GetRounds()))
-	case *wire.Message_RecoveryResponse:
-		detail = fmt.Sprintf("response with %d votes, lost votes %t", len(body.RecoveryResponse.GetVotes()), body.RecoveryResponse.GetHasLostVotes())
 	}
-	return fmt.Sprintf("h%d %s %s", message.Height, class, detail)
+	return text.String()
 }

@@ -5,80 +5,61 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// ReceiveCertificate verifies a certificate that member forwarded, unless an equivalent one is held.
+// ReceiveCertificate verifies a certificate that member forwarded, unless it would change nothing.
 func (i *Instance) ReceiveCertificate(member int, message *wire.Certificate) {
 	certificate, blockHash, ok := message.Parse()
-	if !ok {
-		i.config.Host.ReportDrop(wire.DropMalformed)
-		return
-	}
-	if state := i.views[certificate.View]; i.decision != nil || state != nil && state.certificates[certificate.Kind] != nil {
-		return
-	}
-	if i.config.Offenders.Has(member) {
-		i.config.Host.ReportDrop(wire.DropOffender)
-		return
-	}
-	claim, err := certificate.Claim(i.config.Committee, i.config.NetworkID, i.config.Height, blockHash)
-	if err != nil || !i.config.Verifier.VerifyClaims(claim) {
+	switch {
+	case !ok:
+		i.config.Effects.ReportDrop(wire.DropMalformed)
+	case !i.needsCertificate(certificate.Kind, certificate.View):
+	case i.config.Offenders.Has(member):
+		i.config.Effects.ReportDrop(wire.DropOffender)
+	case !i.verifyCertificate(certificate, blockHash):
 		i.markOffender(member)
-		return
+	default:
+		i.acceptCertificate(wire.NewCertificate(certificate, blockHash))
 	}
-	i.acceptCertificate(wire.NewCertificate(certificate, blockHash))
+}
+
+// verifyCertificate requires signers of quorum weight, so that any two certificates share an honest one.
+func (i *Instance) verifyCertificate(certificate *chain.Certificate, blockHash chain.Hash) bool {
+	check, err := certificate.Claim(i.config.Committee, i.config.NetworkID, i.config.Height, blockHash)
+	return err == nil && i.config.Verifier.VerifyClaims(check)
+}
+
+func (i *Instance) needsCertificate(kind chain.VoteKind, view uint32) bool {
+	switch {
+	case i.decision != nil:
+		return false
+	case kind == chain.Notarize:
+		return i.notarization == nil || view > i.notarization.View
+	case kind == chain.Nullify:
+		return view >= i.getFirstView() && !i.IsNullified(view)
+	default:
+		return true
+	}
+}
+
+func (i *Instance) acceptCertificate(message *wire.Certificate) {
+	i.RestoreCertificate(message)
+	i.config.Effects.RecordCertificate(message)
 }
 
 // RestoreCertificate applies a certificate from this member's log.
-func (i *Instance) RestoreCertificate(certificate *wire.Certificate) {
-	kind := chain.VoteKind(certificate.GetKind())
-	i.getView(certificate.GetView()).certificates[kind] = certificate
-	if kind == chain.Finalize {
-		i.decision = certificate
+func (i *Instance) RestoreCertificate(message *wire.Certificate) {
+	parsed, blockHash, ok := message.Parse()
+	if !ok || !i.needsCertificate(parsed.Kind, parsed.View) {
 		return
 	}
-	if kind == chain.Notarize {
-		i.unfinalized = append(i.unfinalized, certificate)
+	certificate := &Certificate{parsed, blockHash, message}
+	switch parsed.Kind {
+	case chain.Finalize:
+		i.decision = certificate
+		return
+	case chain.Notarize:
+		i.notarization = certificate
 	}
-	i.view = max(i.view, certificate.GetView()+1)
-}
-
-func (i *Instance) acceptCertificate(certificate *wire.Certificate) {
-	i.RestoreCertificate(certificate)
-	i.config.Host.LogCertificate(certificate)
-	if certificate.GetView() > 0 && chain.VoteKind(certificate.GetKind()) != chain.Nullify {
-		i.nominateProposer(certificate)
-	}
-	if i.decision != nil {
-		i.unforwarded = nil
-	}
-	i.unforwarded = append(i.unforwarded, certificate)
-}
-
-func (i *Instance) forwardCertificates() {
-	for _, certificate := range i.unforwarded {
-		i.config.Host.Broadcast(i.wrapCertificate(certificate))
-	}
-	i.unforwarded = nil
-}
-
-func (i *Instance) checkFastFinality() {
-	notarization := i.getView(0).certificates[chain.Notarize]
-	if i.decision == nil && notarization != nil && i.requireBlock(notarization) && i.config.Host.IsFastFinal(chain.Hash(notarization.GetBlockHash())) {
-		i.decision = notarization
-	}
-}
-
-// findParent walks back from view over nullified views. It stops at the first notarization that
-// isCandidate accepts and returns it; nil means that all earlier views are nullified.
-// ok is false if the walk meets a view that may have been finalized.
-func (i *Instance) findParent(view uint32, isCandidate func(hash chain.Hash) bool) (notarization *wire.Certificate, ok bool) {
-	for ; view > 0; view-- {
-		certificates := &i.getView(view - 1).certificates
-		if notarization := certificates[chain.Notarize]; notarization != nil && isCandidate(chain.Hash(notarization.GetBlockHash())) {
-			return notarization, true
-		}
-		if certificates[chain.Nullify] == nil {
-			return nil, false
-		}
-	}
-	return nil, true
+	i.getView(parsed.View).certificates[parsed.Kind] = certificate
+	i.releaseLock()
+	i.enterView(parsed.View + 1)
 }

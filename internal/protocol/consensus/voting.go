@@ -1,166 +1,153 @@
 package consensus
 
 import (
-	"slices"
-	"time"
-
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// After the deadline, timeouts double every viewsPerBackoff views. The cap bounds the view that is
-// in progress when the network recovers.
-const (
-	viewsPerBackoff = 2
-	maxBackoffShift = 4
-)
-
-// deadlines are the timers of the view in progress.
-type deadlines struct {
-	// openAt ends the wait for the previous view's finalization.
-	openAt time.Duration
-	// proposeAt ends a leader's wait for entries.
-	proposeAt time.Duration
-	// fallbackAt ends the wait for the best ticket's proposal.
-	fallbackAt time.Duration
-	// lastFallbackAt replaces it for the incumbent, and for a proposal that only lacks entries.
-	lastFallbackAt time.Duration
-	nullifyAt      time.Duration
-	// stragglerWait is how long the remaining votes may take once a quorum has voted.
-	stragglerWait time.Duration
+// lock is the block for which this member has cast finalize, while that vote may have decided the height.
+type lock struct {
+	blockHash chain.Hash
+	// firstView and lastView span the finalize votes for it.
+	firstView, lastView uint32
 }
 
-func (i *Instance) computeDeadlines(state *viewState, conditions Conditions) deadlines {
-	// Doubling from the first view would let a run of faulty leaders consume the whole period. The
-	// shift depends only on the view, or a restarted member would nullify before the others vote.
-	unit := conditions.RoundTrip
-	if conditions.IsOverdue {
-		unit <<= min(i.view/viewsPerBackoff, maxBackoffShift)
+// Freeze fixes this member's set, which the caller has logged. A second set would let a block omit
+// an entry of the first, on which a fast finality may rest.
+func (i *Instance) Freeze(block *pool.Block) {
+	if i.frozen == nil {
+		i.frozen = block
 	}
-	unit += conditions.RoundTrip * time.Duration(min(i.view, 32)/4) / 2
-	openAt := i.config.Clock.Mark(&state.startedAt)
-	if i.view > 0 && i.expectsFinalization(i.getView(i.view-1)) {
-		openAt += max(2*conditions.RoundTrip, unit)
+}
+
+// Advance certifies the quorums of votes, and casts finalize if the rules allow it.
+func (i *Instance) Advance() {
+	i.certifyQuorums()
+	i.checkFastFinality()
+	if i.finalize() {
+		i.certifyQuorums()
 	}
-	stragglerWait := 3 * unit / 4
-	// Honest votes are further apart by the proposal's delay, and faulty ones can all come first.
-	if i.view > 0 {
-		stragglerWait *= 2
+}
+
+// CanNotarize reports whether the rules allow a vote for the block in the current view.
+func (i *Instance) CanNotarize(blockHash chain.Hash) bool {
+	block := i.config.GetBlock(blockHash)
+	switch {
+	// Without the block a vote could certify a false price. Without the frozen set there is no inclusion rule.
+	case block == nil || i.frozen == nil:
+		return false
+	// Two votes in one view would allow two notarizations.
+	case i.HasVoted(i.view, chain.Notarize):
+		return false
+	// A finalization has locked more than W/3 of honest weight, so no other block gets a quorum after it.
+	case i.lock != nil && i.lock.blockHash != blockHash:
+		return false
+	// Fast finality infers the voters' frozen sets from view 0.
+	case i.view == 0:
+		return blockHash == i.frozen.Hash
+	// A notarized block has passed the inclusion rule at a quorum, and others may be locked on it.
+	case i.notarization != nil && i.notarization.BlockHash == blockHash:
+		return true
+	// The inclusion rule: otherwise a leader could choose whose reports count.
+	default:
+		return block.Members.Contains(i.frozen.Members)
 	}
-	return deadlines{openAt: openAt, proposeAt: openAt + unit/2, fallbackAt: openAt + 3*unit/2,
-		lastFallbackAt: openAt + 3*unit, nullifyAt: openAt + 5*unit, stragglerWait: stragglerWait}
 }
 
-// expectsFinalization reports whether the view can be finalized, after a nullify vote without the unreliable members.
-func (i *Instance) expectsFinalization(state *viewState) bool {
-	votes := &state.tallies[chain.Nullify]
-	return i.canFinalize(state) && (votes.weight == 0 || i.config.Committee.IsQuorum(i.sumOutstandingWeight(votes, i.config.Host.FindUnreliableMembers())))
+// Notarize votes for the block in the current view, and reports whether the rules allowed it.
+func (i *Instance) Notarize(blockHash chain.Hash) bool {
+	return i.CanNotarize(blockHash) && i.castVote(chain.Vote{Kind: chain.Notarize, View: i.view, BlockHash: blockHash})
 }
 
-// sumOutstandingWeight returns the weight of the members that have not voted and are not ignored.
-func (i *Instance) sumOutstandingWeight(votes *tally, ignored chain.Bitmap) uint64 {
-	weight := i.config.Committee.TotalWeight() - votes.weight
-	for member := range ignored.All() {
-		if votes.getBallot(member) == nil {
-			weight -= i.config.Committee.Members[member].Weight
-		}
-	}
-	return weight
+// Nullify votes to leave the current view or one ahead of it, and reports whether the rules allowed it.
+func (i *Instance) Nullify(view uint32) bool {
+	// A finalize vote starts the next view, so none follows here. A nullification therefore proves
+	// that its view has no finalization, which releases locks.
+	isOpen := view >= i.view && view <= i.view+ViewWindow
+	return isOpen && !i.HasVoted(view, chain.Nullify) && i.castVote(chain.Vote{Kind: chain.Nullify, View: view})
 }
 
-// canFinalize reports whether a finalization of the view is still possible.
-func (i *Instance) canFinalize(state *viewState) bool {
-	return state.certificates[chain.Nullify] == nil && !i.config.Committee.ReachesThird(state.tallies[chain.Nullify].weight)
-}
-
-// finalizeNotarized casts finalize for one notarized block that is held, unless this member nullified its view.
-func (i *Instance) finalizeNotarized() bool {
-	i.unfinalized = slices.DeleteFunc(i.unfinalized, func(notarization *wire.Certificate) bool {
-		ownVotes := &i.getView(notarization.GetView()).ownVotes
-		return ownVotes[chain.Nullify] != nil || ownVotes[chain.Finalize] != nil
-	})
-	index := slices.IndexFunc(i.unfinalized, i.requireBlock)
-	if index >= 0 {
-		i.castVote(chain.Vote{Kind: chain.Finalize, View: i.unfinalized[index].GetView(), BlockHash: chain.Hash(i.unfinalized[index].GetBlockHash())})
-	}
-	return index >= 0
-}
-
-// voteInView casts at most one vote in the view in progress, and reports whether it did.
-func (i *Instance) voteInView(conditions Conditions) bool {
-	frozenHash, isFrozen := i.config.Host.FrozenHash()
-	state := i.getView(i.view)
-	if !isFrozen || state.ownVotes[chain.Finalize] != nil {
+// finalize votes for the highest notarization.
+func (i *Instance) finalize() bool {
+	if i.notarization == nil {
 		return false
 	}
-	if state.ownVotes[chain.Nullify] != nil {
-		i.proposeEarly()
+	view, blockHash := i.notarization.View, i.notarization.BlockHash
+	switch {
+	// The own votes of that view are forgotten.
+	case view < i.getFirstView():
+		return false
+	// A view must not get both a nullification and a finalization.
+	case i.HasVoted(view, chain.Nullify) || i.HasVoted(view, chain.Finalize):
+		return false
+	// The lock would come too late for a vote that is already cast.
+	case i.lastNotarizeView > view:
+		return false
+	// The signers of a finalization are the holders of its block.
+	case i.config.GetBlock(blockHash) == nil:
 		return false
 	}
-	timers := i.computeDeadlines(state, conditions)
-	if state.ownVotes[chain.Notarize] == nil {
-		hash, isChosen := frozenHash, true
-		if i.view > 0 {
-			hash, isChosen = i.chooseBlock(state, timers)
-		}
-		if isChosen {
-			i.castVote(chain.Vote{Kind: chain.Notarize, View: i.view, BlockHash: hash})
-			return true
-		}
+	return i.castVote(chain.Vote{Kind: chain.Finalize, View: view, BlockHash: blockHash})
+}
+
+// checkFastFinality decides a price block that counts every sealed member by its view-0 notarization:
+// more than W/3 of honest weight froze that set, so the inclusion rule admits no other block. A seal
+// never qualifies, because an equivocated commit gives a second one with the same members.
+func (i *Instance) checkFastFinality() {
+	if i.decision != nil || i.notarization == nil || i.notarization.View != 0 {
+		return
 	}
-	if !i.hasViewFailed(state, timers) {
+	if block := i.config.GetBlock(i.notarization.BlockHash); block != nil && block.Round != nil && block.Round.Header.CountsAllSealed() {
+		i.decision = i.notarization
+	}
+}
+
+func (i *Instance) castVote(vote chain.Vote) bool {
+	if i.decision != nil || !i.config.CanVote() {
 		return false
 	}
-	i.castVote(chain.Vote{Kind: chain.Nullify, View: i.view})
+	message := wire.NewVote(vote, i.config.Signer.SignShare(vote.Message(i.config.NetworkID, i.config.Height)))
+	i.RestoreVote(message)
+	i.config.Effects.RecordVote(message, i.config.GetBlock(vote.BlockHash))
 	return true
 }
 
-// chooseBlock returns the block to notarize after view 0. A view that follows a notarization needs
-// no leader: every honest leader would repeat that block.
-func (i *Instance) chooseBlock(state *viewState, timers deadlines) (chain.Hash, bool) {
-	if notarization := i.getView(i.view - 1).certificates[chain.Notarize]; notarization != nil {
-		return chain.Hash(notarization.GetBlockHash()), i.config.Clock.HasReached(timers.openAt) && i.requireBlock(notarization)
+// RestoreVote applies a vote from this member's log.
+func (i *Instance) RestoreVote(message *wire.Vote) {
+	vote, _ := message.Parse()
+	i.getView(vote.View).ownVotes[vote.Kind] = message
+	i.addVote(&receivedVote{Vote: vote, member: i.config.Self, message: message})
+	switch vote.Kind {
+	case chain.Notarize:
+		i.lastNotarizeView = max(i.lastNotarizeView, vote.View)
+	case chain.Finalize:
+		i.enterView(vote.View + 1)
+		i.addLock(vote)
 	}
-	i.propose(state, timers)
-	return i.chooseProposal(timers)
 }
 
-func (i *Instance) hasViewFailed(state *viewState, timers deadlines) bool {
-	committee, clock, votes := i.config.Committee, i.config.Clock, &state.tallies[chain.Notarize]
-	if i.isSplit(votes) || !i.canFinalize(state) {
-		return true
+// addLock accepts votes in any order, as a log of protocol 1 can hold them.
+func (i *Instance) addLock(vote chain.Vote) {
+	switch {
+	case i.lock != nil && i.lock.blockHash == vote.BlockHash:
+		i.lock.firstView, i.lock.lastView = min(i.lock.firstView, vote.View), max(i.lock.lastView, vote.View)
+	case i.lock == nil || vote.View > i.lock.lastView:
+		i.lock = &lock{vote.BlockHash, vote.View, vote.View}
 	}
-	// Faulty members can keep a split undecidable by not voting.
-	if committee.IsQuorum(votes.weight) && clock.HasReached(clock.Mark(&state.quorumVotedAt)+timers.stragglerWait) {
-		return true
-	}
-	return clock.HasReached(timers.nullifyAt)
+	i.releaseLock()
 }
 
-// isSplit reports whether the votes that are still to be expected cannot bring any block to a quorum.
-func (i *Instance) isSplit(votes *tally) bool {
-	// Without two blocks there is no split, even if too many members are unreliable for now.
-	if len(votes.blockWeights) < 2 {
-		return false
+// releaseLock drops a lock that is proven not to have decided the height.
+func (i *Instance) releaseLock() {
+	if i.lock == nil {
+		return
 	}
-	committee, ignored := i.config.Committee, i.config.Offenders
-	// Later views wait for slow members, whose votes a quorum may need.
-	if i.view == 0 {
-		ignored = i.config.Host.FindUnreliableMembers()
+	// After a finalization no other block is notarized.
+	isSuperseded := i.notarization != nil && i.notarization.View > i.lock.lastView && i.notarization.BlockHash != i.lock.blockHash
+	// The nullification of one view says nothing about a finalize vote in another.
+	isNullified := i.lock.firstView == i.lock.lastView && i.IsNullified(i.lock.lastView)
+	if isSuperseded || isNullified {
+		i.lock = nil
 	}
-	return !committee.IsQuorum(votes.leadingWeight + i.sumOutstandingWeight(votes, ignored))
-}
-
-func (i *Instance) castVote(vote chain.Vote) {
-	message := wire.NewVote(vote, i.config.Signer.SignShare(vote.Message(i.config.NetworkID, i.config.Height)))
-	if vote.Kind != chain.Finalize {
-		message.Ticket = i.drawTicket(vote.View + 1)
-	}
-	if carriesNomination(vote) {
-		message.Nominee = uint32(i.ChooseNominee() + 1)
-	}
-	i.RestoreVote(message)
-	i.config.Host.LogVote(message)
-	i.forwardCertificates()
-	i.config.Host.Broadcast(i.wrapVote(message))
 }

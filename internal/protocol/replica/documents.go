@@ -4,11 +4,9 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
-
-// documentFanout peers are asked at once. Honest approvers of more than W/3 hold the document.
-const documentFanout = 3
 
 // documents holds the committee documents that the tip refers to, and the operator's approvals.
 type documents struct {
@@ -16,7 +14,7 @@ type documents struct {
 	approved []*chain.Committee
 	// missing is the document that is being fetched, or zero.
 	missing chain.Hash
-	retry   retry
+	retry   peers.Retry
 	// meshHashes are the committees that the last Output.Mesh was built from.
 	meshHashes []chain.Hash
 	// wasMember is true if a committee that has certified a round included this node.
@@ -62,7 +60,7 @@ func (r *Replica) SetApprovals(documents []*chain.Committee) {
 func (r *Replica) findApprovals(round uint64) []chain.Hash {
 	var hashes []chain.Hash
 	for _, document := range r.documents.approved {
-		if r.config.Genesis.CheckApproval(document, r.tip.Committee.Hash(), round) == nil {
+		if r.config.Genesis.CheckApproval(document, r.tip.Committee.Hash(), round) == nil && r.hasConnectedQuorum(document) {
 			hashes = append(hashes, document.Hash())
 		}
 	}
@@ -71,10 +69,15 @@ func (r *Replica) findApprovals(round uint64) []chain.Hash {
 	return hashes[:min(len(hashes), chain.MaxApprovals)]
 }
 
-func (r *Replica) fetchPendingDocument() {
-	if pending := r.tip.Header.PendingCommitteeHash; !pending.IsZero() {
-		r.requireDocument(pending)
+// hasConnectedQuorum keeps a committee whose members never started from taking over, which would halt the chain for good.
+func (r *Replica) hasConnectedQuorum(document *chain.Committee) bool {
+	var weight uint64
+	for _, member := range document.Members {
+		if p := r.peers.Get(member.PublicKey); member.PublicKey == r.key || p != nil && p.IsConnected {
+			weight += member.Weight
+		}
 	}
+	return document.IsQuorum(weight)
 }
 
 // requireDocument returns a document that a certified header names, or nil while it is fetched.
@@ -84,21 +87,19 @@ func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 		return committee
 	}
 	if d.missing != hash {
-		d.missing, d.retry = hash, retry{attemptCount: documentFanout - 1}
+		d.missing, d.retry = hash, peers.Retry{}
 	}
-	if r.clock.HasReached(d.retry.dueAt) {
-		for _, member := range r.current.fetcher.chooseHolders(&d.retry, r.current.FindUnreliableMembers(), func(int) bool { return true }) {
-			r.send(r.roster.peers[member], &wire.Message{Height: r.current.number, Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}})
-		}
-	}
+	// Honest approvers of more than W/3 hold it, and the retries rotate through all members.
+	request := &wire.Message{Height: r.current.number, Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}}
+	r.members.SendToMembers(d.retry.ChooseHolders(r.members, r.members.Others, r.members.Timing.Unit), request)
 	return nil
 }
 
-func (r *Replica) answerDocumentRequest(p *peer, hash []byte) {
+func (r *Replica) answerDocumentRequest(p *peers.Peer, hash []byte) {
 	if len(hash) != len(chain.Hash{}) {
 		r.reportDrop(wire.DropMalformed)
-	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.admitDocumentReply(p) {
-		r.send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}})
+	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.peers.Admit(p, peers.ReplyDocument) {
+		r.peers.Send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}})
 	}
 }
 
@@ -123,26 +124,24 @@ func (r *Replica) addDocument(committee *chain.Committee) {
 	}
 }
 
-// updateMesh connects the departing, current and pending members, and forgets superseded documents.
+// updateMesh connects the departing, current, pending and approved members, and forgets superseded documents.
 func (r *Replica) updateMesh() {
 	d, header := &r.documents, r.tip.Header
 	hashes := slices.DeleteFunc(slices.Compact([]chain.Hash{header.CommitteeHash, header.NextCommitteeHash, header.PendingCommitteeHash}),
 		func(hash chain.Hash) bool { return d.byHash[hash] == nil })
+	for _, document := range d.approved {
+		if document.PreviousHash == header.NextCommitteeHash && document.Hash() != header.PendingCommitteeHash {
+			hashes = append(hashes, document.Hash())
+		}
+	}
 	if slices.Equal(hashes, d.meshHashes) {
 		return
 	}
-	d.meshHashes, r.output.Mesh = hashes, []chain.MemberKey{}
-	for _, p := range r.peers.list {
-		p.isInMesh = false
+	committees := make([]*chain.Committee, len(hashes))
+	for index, hash := range hashes {
+		committees[index] = d.byHash[hash]
 	}
-	for _, hash := range hashes {
-		for _, member := range d.byHash[hash].Members {
-			if p := r.peers.getOrAdd(member.PublicKey); !p.isInMesh {
-				p.isInMesh, r.output.Mesh = true, append(r.output.Mesh, member.PublicKey)
-			}
-		}
-	}
-	r.peers.removeUnused()
+	d.meshHashes, r.output.Mesh = hashes, r.peers.SetMesh(committees)
 	for hash, document := range d.byHash {
 		if !slices.Contains(hashes, hash) && document.PreviousHash != header.NextCommitteeHash && !slices.Contains(d.approved, document) {
 			delete(d.byHash, hash)

@@ -1,82 +1,54 @@
 package replica
 
 import (
-	"io"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// commit samples and commits once per seal height, at the round's sample time.
-func (h *height) commit() {
-	r := h.replica
-	if !h.isSeal() || h.ownCommit != nil {
+// commit samples and commits once per seal height, at the sample time of the round that has pulsed.
+func (r *Replica) commit() {
+	h := r.current
+	if !h.pool.IsSeal() || h.ownCommit != nil || r.pacer.Pulse() <= r.tip.Header.Round {
 		return
 	}
-	number := h.getRound()
-	if sampleAt := r.pacer.FindSampleTime(number, r.wall); sampleAt == 0 || !r.clock.HasReached(sampleAt) {
+	sampleAt := r.pacer.GetSampleTime(r.wall)
+	if r.clock.ScheduleAt(sampleAt); !r.clock.HasReached(sampleAt) {
 		return
 	}
-	reveal := &chain.Reveal{Member: h.roster.self, SampledAtMs: r.wall.UnixMilli(), Approvals: r.findApprovals(number), Prices: r.config.Sample(h.roster.committee.Pairs)}
+	// The timestamp is the median of these times. The cap keeps late samples from lending theirs to
+	// prices that other members took when the round was due.
+	sampledAtMs := min(r.wall.UnixMilli(), r.config.Genesis.SampleTimeMs(h.round))
+	reveal := &chain.Reveal{Member: r.members.Self, SampledAtMs: sampledAtMs, Approvals: r.findApprovals(h.round), Prices: r.config.Sample(r.members.Committee.Pairs)}
 	r.readRandom(reveal.Salt[:])
-	h.ownCommit = &wire.OwnCommit{Commit: r.tip.SignCommit(r.config.Signer, number, reveal).Encode(), Reveal: reveal.Encode()}
-	r.logNow(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
-	h.startCollecting()
-	h.sendEntry(h.ownCommit.GetCommit())
+	h.ownCommit = &wire.OwnCommit{Commit: r.tip.SignCommit(r.config.Signer, h.round, reveal).Encode(), Reveal: reveal.Encode()}
+	r.recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
+	h.dueAt, h.startAt = r.clock.Now, max(r.clock.Now, r.pacer.GetLatestSampleTime())
+	h.addOwnEntry(h.ownCommit.GetCommit())
+	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.ownEntry))
+	h.reportEvent(EventEntry, "")
 }
 
-func (h *height) startCollecting() {
-	h.dueAt = h.replica.clock.Now
-	h.relaying.start()
-}
-
-func (r *Replica) readRandom(destination []byte) {
-	if _, err := io.ReadFull(r.config.Random, destination); err != nil {
-		panic("replica: Config.Random failed, and a predictable salt would disclose the report: " + err.Error())
-	}
-}
-
-// sendEntry broadcasts this member's commit or reveal, if it is valid at this height.
-func (h *height) sendEntry(encoded []byte) {
-	if entry, _, err := h.pool.Add(encoded); err == nil && entry.Member == h.roster.self {
-		h.ownEntry, h.entrySentAt = encoded, h.replica.clock.Now
-		h.relaying.sendOwnEntry()
-		h.reportEvent(EventEntry, "")
-	}
-}
-
-func (h *height) receiveEntry(sender int, encoded []byte, relayTo chain.Bitmap) {
-	entry, isFirst, err := h.pool.Add(encoded)
-	switch {
-	case err != nil:
-		h.ReportDrop(wire.DropInvalid)
-		return
-	case !isFirst:
-		h.ReportDrop(wire.DropDuplicate)
-	default:
-		h.countCommit(entry.Commit)
-		// Arrivals postpone a retransmission, but not for as long as faulty members could space them.
-		if h.fetcher.lastArrivalAt = h.replica.clock.Now; h.fetcher.lastArrivalAt < h.dueAt+2*minRetransmitInterval {
-			h.retransmittedAt = 0
+// collect freezes the pool when the collector says so, and repairs it until then.
+func (r *Replica) collect() {
+	h := r.current
+	var awaited chain.Bitmap
+	var extraGrace time.Duration
+	if h.pool.IsSeal() {
+		// Before the own commit the timers have no start. It is at most one lead after a quorum's.
+		if h.ownCommit == nil {
+			return
 		}
+		// A member's tick for this round can come after a quorum of commits, if its clock is slow.
+		awaited, extraGrace = r.members.FindResponsive(r.tip.Header.Round), r.crowding.GetExtraGrace(r.config.Genesis.Period())
+	} else {
+		awaited = r.members.Select(func(p *peers.Peer) bool { return p.IsConnected }).Intersect(h.pool.Possible)
 	}
-	// A whole region can be overdue because it started last.
-	if sender == entry.Member && h.replica.clock.Now < h.lateAt {
-		h.lateMembers.Clear(sender)
-	}
-	if len(relayTo) > 0 {
-		h.relaying.queueEntry(sender, entry, relayTo)
-	}
-}
-
-// countCommit takes commits of more than W/3 as the pulse, since an honest member commits only after it.
-// Commits for a later round than the due one follow an outage, and are one round behind the pulse.
-func (h *height) countCommit(commit *chain.Commit) {
-	if commit == nil || commit.Round != h.getDueRound() {
-		return
-	}
-	committee := h.roster.committee
-	if h.dueCommitWeight += committee.Members[commit.Member].Weight; committee.ExceedsThird(h.dueCommitWeight) {
-		h.replica.pacer.ProvePulse(commit.Round)
+	if reason := h.collector.Check(r.clock.Mark(&h.startAt), extraGrace, awaited); reason != "" {
+		h.freeze(reason)
+	} else {
+		h.exchange.RepairEntries(r.clock.Mark(&h.dueAt), awaited)
 	}
 }

@@ -2,168 +2,124 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/broadcast"
 	"github.com/pico-markets/oracle/internal/protocol/consensus"
+	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/round"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// height joins the pool, the collector and the agreement of one block. It is the agreement's Host.
+// height holds the parts that agree on one block.
 type height struct {
-	replica *Replica
-	roster  *roster
-	number  uint64
-	// seal is the final parent of a price height, and nil at a seal height.
-	seal      *chain.Seal
-	pool      *round.Pool
-	collector round.Collector
+	number uint64
+	// round is the seal's, or the one that this member commits for.
+	round     uint64
+	members   *peers.Members
+	pool      *pool.Pool
+	collector *round.Collector
 	agreement *consensus.Instance
-	fetcher   fetcher
-	routing   routing
-	relaying  relaying
-	pushing   pushing
+	pacemaker *pacemaker.Pacemaker
+	router    *broadcast.Router
+	exchange  *broadcast.Exchange
+
+	log            *recovery.Log
+	loggedBlocks   map[chain.Hash]bool
+	events         *[]Event
+	reportEvidence func(*chain.Evidence)
 
 	// ownCommit is this member's only commit of the round, with its opening.
 	ownCommit *wire.OwnCommit
-	// ownEntry is the commit or reveal that was broadcast at entrySentAt.
-	ownEntry    []byte
-	entrySentAt time.Duration
-
-	// missedCutoff members are not waited for beyond the grace interval.
-	missedCutoff chain.Bitmap
-	// lateMembers were awaited, had no entry here a third of the way into the grace interval, and had
-	// not sent it themselves by lateAt.
-	lateMembers chain.Bitmap
-	lateAt      time.Duration
-	// dueAt is when this member sampled, or saw the final seal.
-	dueAt time.Duration
-	// collectingFrom is when this member could first have frozen.
-	collectingFrom time.Duration
-	// dueCommitWeight has committed for the due round.
-	dueCommitWeight uint64
-	// quorumAt is when the entries reached quorum weight.
-	quorumAt time.Duration
-	frozen   *round.Block
-	// announcers have announced a frozen set, and announcedUnion is the union of those sets.
-	announcers, announcedUnion chain.Bitmap
-	proposalDueAt              time.Duration
-	// candidates are the described blocks by hash, in order of arrival.
-	candidates   map[chain.Hash][]*round.Candidate
-	proposals    map[*wire.Block]*round.Candidate
-	loggedBlocks map[chain.Hash]bool
-
-	decision        *wire.Certificate
-	retransmittedAt time.Duration
-	retransmitCount int
+	// ownEntry is the commit or reveal that was sent at dueAt. The last timely member sends its own at startAt.
+	ownEntry       []byte
+	dueAt, startAt time.Duration
+	decidedAt      time.Duration
+	nextIncumbent  int
 }
 
-func newSealHeight(r *Replica) *height {
-	number := r.tip.SealHeight()
-	pool := round.NewCommitPool(r.tip, r.config.Verifier, r.suspects.Find(r.tip.Committee, number))
-	h := newHeight(r, number, r.tip.Header.Hash(), pool, r.missedCommitCutoff)
-	pool.OnConflict = func(first, second *chain.Commit) {
-		h.ReportEvidence(&chain.Evidence{CommitteeHash: h.roster.committee.Hash(), Height: number, Member: first.Member, Commits: []chain.Commit{*first, *second}})
+// advance returns the decided block, or nil.
+func (h *height) advance(isVoting bool) *pool.Block {
+	agreement, wasSlow := h.agreement, h.router.IsSlow()
+	for agreement.Decision() == nil {
+		if notarization := agreement.Notarization(); notarization != nil {
+			h.exchange.RequireBlock(notarization.BlockHash, notarization.Signers)
+		}
+		previous := agreement.Notarization()
+		agreement.Advance()
+		isActive := isVoting && agreement.Frozen() != nil && agreement.Decision() == nil
+		if agreement.Notarization() == previous && (!isActive || !h.pacemaker.Advance(h.collector.GetGraceEnd(h.members.Clock.Mark(&h.startAt)))) {
+			break
+		}
 	}
-	return h
+	if h.router.IsSlow() != wasSlow {
+		h.reportEvent(EventSlowPath, "")
+	}
+	decision := agreement.Decision()
+	if decision == nil {
+		return nil
+	}
+	// A signer may be disconnected, while any member that has decided holds the block.
+	isHeld := h.pool.GetBlock(decision.BlockHash) != nil || h.exchange.RequireBlock(decision.BlockHash,
+		decision.Signers.Union(h.members.Select(func(p *peers.Peer) bool { return p.Height > h.number })))
+	block := h.pool.GetBlock(decision.BlockHash)
+	if h.decidedAt == 0 {
+		h.decidedAt, h.nextIncumbent = h.members.Clock.Now, h.pacemaker.ChooseIncumbent(decision.View)
+		if h.members.Self >= 0 {
+			h.router.SendDecision(decision.Message, h.exchange.Announcers)
+		}
+		// Waiting for a block that is not held would let an equivocator make the reveal too late to count.
+		if !isHeld || h.isOwnCommitSealed(block) {
+			h.reveal()
+		}
+	}
+	return block
 }
 
-// newPriceHeight follows the final seal of parent. No report leaves this node before.
-func newPriceHeight(r *Replica, parent *height, seal *round.Block) *height {
-	h := newHeight(r, parent.number+1, seal.Hash, round.NewRevealPool(r.tip, seal.Seal), r.missedRevealCutoff)
-	h.seal = seal.Seal
-	h.startCollecting()
-	// The pool refuses a reveal whose exact commit is not sealed, and the report is then discarded.
-	h.sendEntry(parent.ownCommit.GetReveal())
-	return h
-}
-
-func newHeight(r *Replica, number uint64, parentHash chain.Hash, pool *round.Pool, missedCutoff round.Watchlist) *height {
-	committee := r.roster.committee
-	memberCount := len(committee.Members)
-	h := &height{
-		replica: r, roster: r.roster, number: number, pool: pool, collector: round.Collector{Pool: pool, Clock: &r.clock},
-		missedCutoff: missedCutoff.Find(committee, number), announcers: chain.NewBitmap(memberCount), announcedUnion: chain.NewBitmap(memberCount),
-		lateMembers: chain.NewBitmap(memberCount), candidates: map[chain.Hash][]*round.Candidate{}, proposals: map[*wire.Block]*round.Candidate{}, loggedBlocks: map[chain.Hash]bool{},
-	}
-	// So much weight cannot all be faulty: the network was slow, so they are waited for again.
-	if committee.ReachesThird(committee.SumWeights(h.missedCutoff)) {
-		clear(h.missedCutoff)
-	}
-	h.fetcher, h.relaying = newFetcher(h), relaying{height: h, forwardedCounts: map[int]int{},
-		withdrawnMembers: chain.NewBitmap(memberCount), servedMembers: chain.NewBitmap(memberCount)}
-	h.pushing = pushing{height: h, unanswered: map[int]chain.Bitmap{}}
-	h.agreement = consensus.New(consensus.Config{
-		NetworkID: r.tip.Header.NetworkID, ParentHash: parentHash, Height: number, Committee: committee, Self: r.roster.self,
-		Signer: r.config.Signer, Verifier: r.config.Verifier, Clock: &r.clock, Host: h, Offenders: r.roster.offenders, Nominee: r.roster.nominee,
+func (h *height) isOwnCommitSealed(block *pool.Block) bool {
+	return slices.ContainsFunc(block.Entries, func(entry *pool.Entry) bool {
+		return bytes.Equal(entry.Encoded, h.ownCommit.GetCommit()) && entry.Commit.Round == block.Seal.Round
 	})
-	return h
 }
 
-func (h *height) isSeal() bool { return h.seal == nil }
-
-// getRound returns the seal's round, or the one that this member would commit for.
-func (h *height) getRound() uint64 {
-	if h.isSeal() {
-		return h.replica.pacer.CommitRound(h.replica.tip.Header.Round)
+// reveal is the only place where a report leaves this node. Its caller holds the seal's
+// finalization, so every commit that can count is fixed.
+func (h *height) reveal() {
+	if report := h.ownCommit.GetReveal(); len(report) > 0 {
+		h.members.SendToMembers(h.members.Others, wire.NewEntryMessage(h.number+1, report))
+		*h.events = append(*h.events, Event{Kind: EventEntry, Height: h.number + 1, Round: h.round})
 	}
-	return h.seal.Round
 }
 
-// getDueRound returns the round whose pulse makes the height due.
-func (h *height) getDueRound() uint64 {
-	if h.isSeal() {
-		return h.replica.tip.Header.Round + 1
+func (h *height) addOwnEntry(encoded []byte) {
+	if _, _, err := h.pool.Add(encoded); err == nil {
+		h.ownEntry = encoded
 	}
-	return h.seal.Round
-}
-
-// findPulseTime returns when the height became due, or 0.
-func (h *height) findPulseTime() time.Duration { return h.replica.pacer.FindPulseTime(h.getDueRound()) }
-
-// advance returns the decided block and its certificate, or nil.
-func (h *height) advance() (*round.Block, *chain.Certificate) {
-	r := h.replica
-	if h.decision == nil {
-		canVote := h.roster.self >= 0 && !r.isPassive()
-		isCollecting := canVote && h.frozen == nil
-		if isCollecting {
-			h.commit()
-		}
-		h.relaying.advance()
-		if isCollecting {
-			h.collect()
-		}
-		// Pulses, unlike local timers, tell a restarted member the same as the others.
-		isOverdue := r.pacer.Pulse() > h.getDueRound()
-		h.checkRouting()
-		h.decision = h.agreement.Advance(consensus.Conditions{CanVote: canVote, RoundTrip: h.getTimeoutUnit(), IsOverdue: isOverdue})
-	}
-	if h.decision == nil {
-		h.checkAggregatorTimeout()
-		h.fetcher.requestEntries()
-		return nil, nil
-	}
-	h.roster.nominee = h.agreement.Nominee()
-	certificate, blockHash, _ := h.decision.Parse()
-	return h.pool.Block(blockHash), certificate
 }
 
 func (h *height) receive(member int, message *wire.Message) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_EntryRequest:
-		h.answerEntryRequest(member, body.EntryRequest)
+		h.exchange.AnswerEntryRequest(member, body.EntryRequest)
 	case *wire.Message_BlockRequest:
-		h.answerBlockRequest(h.roster.peers[member], body.BlockRequest)
-	case *wire.Message_Withdrawal:
-		h.relaying.withdrawnMembers.Set(member)
-		h.relaying.bypassPeer(h.roster.peers[member])
+		h.exchange.AnswerBlockRequest(member, body.BlockRequest)
+	case *wire.Message_Frozen:
+		if !h.exchange.ReceiveAnnouncement(member, body.Frozen) {
+			return
+		}
+		h.pacemaker.CountNomination(member, message.GetNominee())
+		// On the fast path the decision went to few members.
+		if h.decidedAt != 0 && !h.router.IsSlow() {
+			h.members.Send(h.members.Peers[member], h.agreement.DescribeState()...)
+		}
 	default:
-		if h.decision == nil {
+		if decision := h.agreement.Decision(); decision == nil || h.pool.GetBlock(decision.BlockHash) == nil {
 			h.receiveUndecided(member, message)
-		} else {
-			h.answerConflictingVote(h.roster.peers[member], message.GetVote())
 		}
 	}
 }
@@ -171,27 +127,19 @@ func (h *height) receive(member int, message *wire.Message) {
 func (h *height) receiveUndecided(member int, message *wire.Message) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_Entry:
-		h.receiveEntry(member, body.Entry, message.GetRelayTo())
-	case *wire.Message_Frozen:
-		h.receiveAnnouncement(member, body.Frozen)
+		if _, isFirst, err := h.pool.Add(body.Entry); err != nil {
+			h.ReportDrop(wire.DropInvalid)
+		} else if !isFirst {
+			h.ReportDrop(wire.DropDuplicate)
+		}
 	case *wire.Message_Block:
-		h.receiveBlock(member, body.Block)
+		h.exchange.ReceiveBlock(member, body.Block)
 	case *wire.Message_Proposal:
-		h.agreement.ReceiveProposal(member, body.Proposal)
+		h.pacemaker.ReceiveProposal(member, body.Proposal)
 	case *wire.Message_Vote:
-		h.routing.isDisputed = h.routing.isDisputed || !isRoutine(body.Vote.GetKind(), body.Vote.GetView())
 		h.agreement.ReceiveVote(member, body.Vote)
 	case *wire.Message_Certificate:
 		h.agreement.ReceiveCertificate(member, body.Certificate)
-	}
-}
-
-// answerConflictingVote sends the decision to a member whose late vote shows that it is not about to decide.
-func (h *height) answerConflictingVote(p *peer, vote *wire.Vote) {
-	isConflicting := vote != nil && (vote.GetView() > h.decision.GetView() || !bytes.Equal(vote.GetBlockHash(), h.decision.GetBlockHash()))
-	// Under direct routing the decision went to every member when it formed.
-	if isConflicting && !h.routing.isDirect && h.replica.admitReply(&p.controlAllowance, smallReplyCost) {
-		h.replica.send(p, h.agreement.DescribeState()...)
 	}
 }
 
@@ -200,45 +148,26 @@ func (h *height) newStateRequest() *wire.Message {
 }
 
 // describeState repeats this member's broadcasts for a peer that holds the entries of held.
-func (h *height) describeState(p *peer, held chain.Bitmap) []*wire.Message {
-	var messages []*wire.Message
-	if h.decision == nil {
+func (h *height) describeState(p *peers.Peer, held chain.Bitmap) (messages []*wire.Message) {
+	if h.agreement.Decision() == nil {
 		// On a slow link a recent reveal is probably still in transit, and a second copy would delay the rest.
-		isInTransit := !h.isSeal() && p.connectedAt < h.entrySentAt && h.replica.clock.Now < h.entrySentAt+2*minRetransmitInterval
-		if h.ownEntry != nil && !held.Has(h.roster.self) && !isInTransit {
-			messages = append(messages, h.wrapEntry(h.ownEntry))
+		isInTransit := !h.pool.IsSeal() && p.ConnectedAt < h.dueAt && !h.members.Clock.HasReached(h.dueAt+2*h.members.Timing.Retransmission)
+		if h.ownEntry != nil && !held.Has(h.members.Self) && !isInTransit {
+			messages = append(messages, wire.NewEntryMessage(h.number, h.ownEntry))
 		}
-		if h.frozen != nil {
-			messages = append(messages, h.newAnnouncement())
+		if h.router.IsSlow() {
+			messages = append(messages, h.exchange.NewAnnouncement(h.agreement.Frozen(), h.pacemaker.Nominee()))
 		}
 	}
 	return append(messages, h.agreement.DescribeState()...)
 }
 
-func (h *height) wrapEntry(encoded []byte) *wire.Message {
-	return &wire.Message{Height: h.number, Body: &wire.Message_Entry{Entry: encoded}}
-}
-
 func (h *height) reportEvent(kind EventKind, detail string) {
-	h.replica.output.Events = append(h.replica.output.Events, Event{kind, h.number, h.getRound(), detail})
+	*h.events = append(*h.events, Event{kind, h.number, h.round, detail})
 }
 
-func (h *height) sendToMembers(message *wire.Message) {
-	h.replica.sendToAll(h.roster.recipients, message)
-}
+// ReportDrop implements consensus.Effects.
+func (h *height) ReportDrop(reason string) { h.members.ReportDrop(reason) }
 
-// ReportDrop implements consensus.Host.
-func (h *height) ReportDrop(reason string) { h.replica.reportDrop(reason) }
-
-// ReportEvidence implements consensus.Host. It keeps one proof per member and watch interval,
-// so that an equivocator cannot cause a write in every round.
-func (h *height) ReportEvidence(evidence *chain.Evidence) {
-	r, committee := h.replica, h.roster.committee
-	if evidence.Member != h.roster.self {
-		h.roster.offenders.Set(evidence.Member)
-	}
-	if !r.equivocators.Find(committee, h.number).Has(evidence.Member) {
-		r.equivocators[committee.Members[evidence.Member].PublicKey] = h.number
-		r.output.Evidence = append(r.output.Evidence, evidence)
-	}
-}
+// ReportEvidence implements consensus.Effects.
+func (h *height) ReportEvidence(evidence *chain.Evidence) { h.reportEvidence(evidence) }

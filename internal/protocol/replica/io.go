@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -35,14 +37,7 @@ type Instant struct {
 }
 
 // History is read access to the durable round store.
-type History interface {
-	// LatestHeight returns the height of the newest round, or 0.
-	LatestHeight() uint64
-	RoundAtHeight(height uint64) (*chain.Round, error)
-	Transcript(round uint64) (*chain.Transcript, error)
-	// Committee returns a stored document. The genesis committee need not be stored.
-	Committee(hash chain.Hash) (*chain.Committee, error)
-}
+type History = blocksync.History
 
 // Config holds a replica's dependencies and its state on disk.
 type Config struct {
@@ -62,9 +57,6 @@ type Config struct {
 	IsLogLost bool
 	// IsVoteLossOverridden is the operator's decision to vote although earlier votes may be lost. It can fork the chain.
 	IsVoteLossOverridden bool
-	// RoutingMemberCount, if not zero, selects the routing of a committee of that size. It lets small
-	// simulations cover relays and implied ticks, which gain nothing there (journal/relays.md).
-	RoutingMemberCount int
 }
 
 // Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of
@@ -79,13 +71,13 @@ type Output struct {
 	ResetLog bool
 	// Messages are sent (step 4). The receiver of a message that is lost must be reconnected.
 	Messages []Envelope
-	// SyncJobs are answered with AnswerSync after step 2, off the protocol loop.
+	// SyncJobs are answered with blocksync.Answer after step 2, off the protocol loop.
 	SyncJobs []SyncJob
 	// Evidence is verified, and new since the replica started.
 	Evidence []*chain.Evidence
 	// Forks are stored durably and reported. Both rounds of each have a valid certificate.
 	Forks []Fork
-	// Mesh, if not nil, replaces the set of keys to stay connected to: the current, pending and departing members.
+	// Mesh, if not nil, replaces the set of keys to stay connected to: the departing, current, pending and approved members.
 	Mesh []chain.MemberKey
 	// Events are for metrics and traces.
 	Events []Event
@@ -106,18 +98,11 @@ type Fork struct {
 	Own, Other *chain.Round
 }
 
-// Envelope addresses a message. To may be shared between envelopes, and may list disconnected peers.
-type Envelope struct {
-	To      []chain.MemberKey
-	Message *wire.Message
-}
+// Envelope addresses a message.
+type Envelope = peers.Envelope
 
 // SyncJob is a peer's admitted request for stored rounds.
-type SyncJob struct {
-	Peer chain.MemberKey
-	// Message has a SyncRequest body.
-	Message *wire.Message
-}
+type SyncJob = blocksync.Job
 
 // EventKind names a protocol step or a dropped message.
 type EventKind string
@@ -128,8 +113,8 @@ const (
 	EventPulse EventKind = "pulse"
 	// EventEntry is this member's commit or reveal.
 	EventEntry EventKind = "entry"
-	// EventWithdrawal means that this member stopped relying on relays.
-	EventWithdrawal EventKind = "withdrawal"
+	// EventSlowPath means that the height outlasted its grace interval, and every vote now goes to every member.
+	EventSlowPath EventKind = "slow_path"
 	// EventFreeze has the Detail "complete", "grace" or "cutoff".
 	EventFreeze       EventKind = "freeze"
 	EventNotarization EventKind = "notarization"
@@ -181,6 +166,6 @@ type Status struct {
 	ConnectedWeight uint64
 	// ClockOffset is the local wall clock minus the weighted median of the members' clocks.
 	ClockOffset time.Duration
-	// RoundTrip is the time within which a quorum answers. Timeouts scale with it.
+	// RoundTrip bounds a round trip between timely members, with processing. Timeouts scale with it.
 	RoundTrip time.Duration
 }

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 // Receive implements Machine.
 func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Message) {
 	r.setTime(now)
-	p := r.peers.byKey[key]
+	p := r.peers.Get(key)
 	if p == nil || key == r.key {
 		r.reportDrop(wire.DropNonMember)
 		return
@@ -29,7 +30,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case nil:
 		r.reportDrop(wire.DropMalformed)
 	case *wire.Message_SyncRequest:
-		r.queueSyncRequest(p, message)
+		r.syncServer.Enqueue(r.members, p, message)
 	case *wire.Message_SyncResponse:
 		r.receiveSyncResponse(p, body.SyncResponse)
 	case *wire.Message_CommitteeRequest:
@@ -38,23 +39,28 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.receiveDocument(body.Committee)
 	case *wire.Message_RecoveryRequest:
 		r.answerRecoveryRequest(p, body.RecoveryRequest)
+	default:
+		// These messages name a height that the sender has reached.
+		p.Height = max(p.Height, message.GetHeight())
+		r.receiveAtHeight(p, message)
+	}
+}
+
+func (r *Replica) receiveAtHeight(p *peers.Peer, message *wire.Message) {
+	switch message.GetBody().(type) {
 	case *wire.Message_RecoveryResponse:
-		r.noteHeight(p, message.GetHeight())
-		r.receiveRecoveryResponse(p, message)
+		r.receiveRecoveryAnswer(p, message)
 	case *wire.Message_Status:
-		r.noteHeight(p, message.GetHeight())
-		r.receiveStatus(p, body.Status)
+		r.receiveStatus(p, message)
 	case *wire.Message_StateRequest:
-		r.noteHeight(p, message.GetHeight())
 		r.answerStateRequest(p, message)
 	default:
-		r.noteHeight(p, message.GetHeight())
 		r.route(p, message)
 	}
 }
 
 // route delivers a message to the height that it concerns, if the sender is a member there.
-func (r *Replica) route(p *peer, message *wire.Message) {
+func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 	if message.GetHeight() > r.current.number {
 		r.buffer(p, message)
 		return
@@ -64,7 +70,7 @@ func (r *Replica) route(p *peer, message *wire.Message) {
 		r.reportDrop(wire.DropOld)
 		return
 	}
-	if member := h.roster.committee.FindMember(p.key); member >= 0 {
+	if member := h.members.Committee.FindMember(p.Key); member >= 0 {
 		h.receive(member, message)
 	} else {
 		r.reportDrop(wire.DropNonMember)
@@ -81,36 +87,36 @@ func (r *Replica) findHeight(number uint64) *height {
 }
 
 // buffer keeps an early message, such as a reveal that overtook the seal's finalization.
-func (r *Replica) buffer(p *peer, message *wire.Message) {
-	if !p.isInMesh {
+func (r *Replica) buffer(p *peers.Peer, message *wire.Message) {
+	if !p.IsInMesh {
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
 	size := estimateDecodedSize(message)
-	if message.GetHeight() > r.current.number+maxBufferedHeights || len(p.buffered) == maxBufferedCount || p.bufferedSize+size > r.getBufferedSizeLimit() {
+	if message.GetHeight() > r.current.number+maxBufferedHeights || len(p.Buffered) == maxBufferedCount || p.BufferedSize+size > r.getBufferedSizeLimit() {
 		r.reportDrop(wire.DropFuture)
 		return
 	}
-	p.buffered, p.bufferedSize = append(p.buffered, message), p.bufferedSize+size
+	p.Buffered, p.BufferedSize = append(p.Buffered, message), p.BufferedSize+size
 }
 
 // getBufferedSizeLimit covers maxBufferedCount reveals and a proposal with every commit.
 func (r *Replica) getBufferedSizeLimit() int {
-	const bytesPerCommit = 160
-	committee := r.roster.committee
+	const bytesPerCommit, bytesPerPrice = 160, 4
+	committee := r.members.Committee
 	return min(max(maxBufferedCount*bytesPerPrice*len(committee.Pairs)+bytesPerCommit*len(committee.Members), minBufferedSize), maxBufferedSize)
 }
 
 // estimateDecodedSize counts the slice headers of entries, which take only two bytes on the wire if empty.
 func estimateDecodedSize(message *wire.Message) int {
 	const sliceHeaderSize = 24
-	block := cmp.Or(message.GetBlock(), message.GetFrozen(), message.GetProposal().GetBlock())
+	block := cmp.Or(message.GetBlock(), message.GetFrozen(), message.GetBlockRequest(), message.GetProposal().GetBlock())
 	return proto.Size(message) + sliceHeaderSize*len(block.GetEntries())
 }
 
-func (r *Replica) replayBuffered(p *peer) {
-	messages := p.buffered
-	p.buffered, p.bufferedSize = nil, 0
+func (r *Replica) replayBuffered(p *peers.Peer) {
+	messages := p.Buffered
+	p.Buffered, p.BufferedSize = nil, 0
 	for _, message := range messages {
 		if message.GetHeight() >= r.current.number {
 			r.route(p, message)

@@ -17,7 +17,7 @@ import (
 // listCrashes returns a crash at each step of each output of the round whose seal has sealHeight.
 func listCrashes(sealHeight uint64) (crashes []sim.Crash) {
 	for _, trigger := range []sim.Trigger{
-		{After: sim.ClassCommit, Height: sealHeight}, {After: sim.ClassFrozen, Height: sealHeight}, {After: sim.ClassFinalize, Height: sealHeight},
+		{After: sim.ClassCommit, Height: sealHeight}, {After: sim.ClassNotarize, Height: sealHeight}, {After: sim.ClassFinalize, Height: sealHeight},
 		{After: sim.ClassReveal, Height: sealHeight + 1}, {After: sim.ClassNotarize, Height: sealHeight + 1}, {AfterPublication: true, Height: sealHeight + 1},
 	} {
 		for step := sim.StepNone; step <= sim.StepMessages; step++ {
@@ -50,6 +50,10 @@ func TestRestartedMemberRevealsTheReportThatItCommittedTo(t *testing.T) {
 	config := newLANConfig(4)
 	config.Faults = []sim.Fault{{At: period / 2, Nodes: []int{3}, Effect: sim.Crash{}},
 		{At: period / 2, Duration: time.Second, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassCommit}}}}
+	// The peers ask for the commit after the restart only if they lack it.
+	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
+		return p.From == 0 && p.Class == sim.ClassCommit && p.SentAt < period+time.Second
+	})
 	log := recordMessages(&config)
 	result := runScenario(t, config)
 	commits := log.findMessages(0, 1, sim.ClassCommit)
@@ -63,7 +67,7 @@ func TestRestartedMemberRevealsTheReportThatItCommittedTo(t *testing.T) {
 func TestRestartKeepsTheFrozenSet(t *testing.T) {
 	config := newLANConfig(4)
 	const restartAt, healAt = period + 500*time.Millisecond, period + 10*time.Second
-	config.Faults = []sim.Fault{{At: period / 2, Duration: 500 * time.Millisecond, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassFrozen, Height: 2}}}}
+	config.Faults = []sim.Fault{{At: period / 2, Duration: 500 * time.Millisecond, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassNotarize, Height: 2}}}}
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
 		if p.Message.Height != 2 || p.SentAt > healAt {
 			return false
@@ -106,7 +110,7 @@ func TestRestartBetweenNotarizationAndFinalizationWithTwins(t *testing.T) {
 	require.Greater(t, otherBlockCount, 10)
 }
 
-func TestMemberThatLostItsLogSitsOutExactlyTwoHeights(t *testing.T) {
+func TestMemberThatLostItsLogDoesNotVoteAtExactlyTwoHeights(t *testing.T) {
 	for _, disk := range []sim.DiskFault{sim.DiskWiped, sim.DiskLogLost} {
 		config := newLANConfig(4)
 		config.Faults = []sim.Fault{{At: 3 * period / 2, Duration: time.Second, Nodes: []int{0}, Effect: sim.Crash{Disk: disk}}}
@@ -196,7 +200,7 @@ func TestRecoveryWithinTwoPeriodsAfterAnHourOfPartition(t *testing.T) {
 	}
 }
 
-// For an hour every view times out, which fills the logs and drives the backoff to its cap. One
+// For an hour no view decides. Without finalize votes that fills the logs and drives the backoff to its cap. One
 // member restarts just before the end, and the other three are needed for a quorum.
 func TestRecoveryAfterAnHourOfFailedViewsAndARestart(t *testing.T) {
 	for _, lostClass := range []sim.Class{sim.ClassNotarize, sim.ClassFinalize} {
@@ -212,7 +216,7 @@ func TestRecoveryAfterAnHourOfFailedViewsAndARestart(t *testing.T) {
 			}
 		}
 		requireRecovery(t, runScenario(t, config), healedAt)
-		require.Greater(t, highestView, uint32(100), lostClass)
+		require.Equal(t, lostClass == sim.ClassFinalize, highestView > 100, "view %d without %s votes", highestView, lostClass)
 	}
 }
 

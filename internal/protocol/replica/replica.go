@@ -1,14 +1,19 @@
-// Package replica is the pure top of the protocol: it sequences heights, routes messages, recovers
-// after a restart and catches up. It has no goroutine, socket, file or clock; see Machine.
+// Package replica is the pure top of the protocol: it sequences heights, and dispatches messages to
+// the packages beside it. It has no goroutine, socket, file or clock; see Machine.
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+	"io"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/broadcast"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/round"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/timer"
@@ -21,7 +26,8 @@ const (
 	// step of fewer clocks, the ticks of the others start the round.
 	idleStepsPerPeriod = 4
 	// stallThreshold is the lateness of a step from which the process counts as having been paused.
-	stallThreshold = 250 * time.Millisecond
+	stallThreshold      = 250 * time.Millisecond
+	measurementInterval = time.Second
 )
 
 // Replica implements Machine.
@@ -32,35 +38,36 @@ type Replica struct {
 	// clockOrigin is the driver's monotonic time minus clock.Now.
 	clockOrigin time.Duration
 	wall        time.Time
-	output      *Output
+	output      Output
 
-	tip    chain.Tip
-	roster *roster
+	tip chain.Tip
+	// tipRound is nil at genesis. storedHeight is the newest round that the driver has stored.
+	tipRound     *chain.Round
+	storedHeight uint64
 	// current is the height in progress. decided holds the two before it, for peers that lag.
 	current *height
 	decided [2]*height
 
-	peers     peerTable
-	pacer     *round.Pacer
-	documents documents
-	log       voteLog
-	recovery  recovery
-	catchUp   catchUp
-	syncQueue syncQueue
-	// storedHeight is the newest round that the driver has stored.
-	storedHeight uint64
+	peers      *peers.Table
+	members    *peers.Members
+	measuredAt time.Duration
+	pacer      *round.Pacer
+	crowding   round.Crowding
+	recovery   *recovery.Recovery
+	documents  documents
+	syncClient *blocksync.Client
+	syncServer blocksync.Server
 
-	// suspects come from the chain. The other lists are local observations.
-	suspects, missedCommitCutoff, missedRevealCutoff, equivocators round.Watchlist
+	// offenders and incumbent last as long as the committee.
+	offenders chain.Bitmap
+	incumbent int
+	// evidenceHeights has the height of the last evidence against each member.
+	evidenceHeights map[int]uint64
+	roles           broadcast.Roles
 	// announced is the last status that was broadcast.
-	announced *wire.Status
-	clocks    clockState
-	// isAggregator is the announced role. Below aggregateBelowHeight this member takes it regardless of its neighbors.
-	isAggregator         bool
-	aggregateBelowHeight uint64
-	// neighborhood is the announced one. Below directBelowHeight this member takes no part in relaying.
-	neighborhood      uint32
-	directBelowHeight uint64
+	announced           *wire.Status
+	retransmission      retransmission
+	recoveryRequestedAt time.Duration
 	// estimatedSampleAt is the last Output.SampleAt, on the replica's clock.
 	estimatedSampleAt time.Duration
 }
@@ -70,47 +77,42 @@ var _ Machine = (*Replica)(nil)
 // New restores a replica from its history and log. It votes only after peers have answered.
 func New(config Config, now Instant) (*Replica, error) {
 	r := &Replica{
-		config: config, key: config.Signer.PublicKey(), output: new(Output), wall: now.Wall,
-		clock: timer.Clock{Now: time.Second, WakeAt: time.Second}, clockOrigin: now.Monotonic - time.Second,
-		peers:    peerTable{byKey: map[chain.MemberKey]*peer{}},
-		suspects: round.Watchlist{}, missedCommitCutoff: round.Watchlist{}, missedRevealCutoff: round.Watchlist{}, equivocators: round.Watchlist{},
+		config: config, key: config.Signer.PublicKey(), wall: now.Wall, roles: broadcast.Roles{IsAggregator: true},
+		clock: timer.Clock{Now: time.Second, WakeAt: time.Second}, clockOrigin: now.Monotonic - time.Second, pacer: round.NewPacer(config.Genesis),
 		documents: documents{byHash: map[chain.Hash]*chain.Committee{config.Genesis.Committee.Hash(): config.Genesis.Committee}},
 	}
-	r.pacer = round.NewPacer(config.Genesis, &r.clock)
+	r.peers, r.syncClient = peers.NewTable(&r.clock, r.reportDrop), blocksync.NewClient(r.drawRandom)
 	if err := r.loadHistory(); err != nil {
 		return nil, err
 	}
-	r.loadLog()
-	r.startRecovery()
+	r.recovery = recovery.New(config.Log, config.IsLogLost, config.IsVoteLossOverridden, r.drawRandom())
 	r.enterSealHeight()
 	r.advanceHeights()
 	r.config.Log, r.config.History = nil, nil
 	return r, nil
 }
 
-// loadHistory sets the tip and the suspects. If the newest round or its committee is unreadable,
-// it starts from genesis, and catch-up refetches what the tip depends on.
+// loadHistory sets the tip. If the newest round or its committee is unreadable, it starts from an
+// earlier one, and catch-up refetches what the tip depends on.
 func (r *Replica) loadHistory() error {
 	genesis, history := r.config.Genesis, r.config.History
 	r.tip = chain.Tip{Genesis: genesis, Header: genesis.Header(), Committee: genesis.Committee}
 	r.storedHeight = history.LatestHeight()
-	networkID := r.tip.Header.NetworkID
-	for height := max(r.storedHeight, 2*round.WatchRounds) - 2*round.WatchRounds + 2; height <= r.storedHeight; height += 2 {
+	for height := max(r.storedHeight, round.CrowdingHeights) - round.CrowdingHeights + 2; height <= r.storedHeight; height += 2 {
 		stored, err := history.RoundAtHeight(height)
 		if err != nil {
 			continue
 		}
 		header := &stored.Header
-		if header.NetworkID != networkID {
-			return fmt.Errorf("the data directory holds rounds of network %s, the genesis file is of network %s", header.NetworkID, networkID)
+		if header.NetworkID != r.tip.Header.NetworkID {
+			return fmt.Errorf("the data directory holds rounds of network %s, the genesis file is of network %s", header.NetworkID, r.tip.Header.NetworkID)
 		}
 		committee, committeeErr := r.loadDocument(header.CommitteeHash)
 		next, nextErr := r.loadDocument(header.NextCommitteeHash)
-		if errors.Join(committeeErr, nextErr) != nil {
-			continue
+		if errors.Join(committeeErr, nextErr) == nil {
+			r.crowding.ObserveRound(stored, committee)
+			r.tipRound, r.tip.Header, r.tip.Committee = stored, header, next
 		}
-		r.suspects.Add(committee, header.Suspected, height)
-		r.tip.Header, r.tip.Committee = header, next
 	}
 	r.loadCommitteeHistory()
 	return nil
@@ -120,26 +122,31 @@ func (r *Replica) loadHistory() error {
 func (r *Replica) Advance(now Instant) *Output {
 	r.setTime(now)
 	r.clock.WakeAt = r.clock.Now + max(maxIdle, r.config.Genesis.Period()/idleStepsPerPeriod)
-	r.refreshMeasurements()
+	if r.clock.HasReached(r.measuredAt + measurementInterval) {
+		r.measuredAt = r.clock.Now
+		r.members.Measure()
+	}
 	r.advanceHeights()
-	r.advanceCatchUp()
-	r.releaseSyncJobs()
-	r.fetchPendingDocument()
+	r.advanceSync()
+	if pending := r.tip.Header.PendingCommitteeHash; !pending.IsZero() {
+		r.requireDocument(pending)
+	}
 	r.announceStatus()
-	r.renewClockReadings()
 	r.retransmit()
 	r.repeatRecoveryRequests()
 	r.estimateSampleTime()
 	if !r.isBetweenRounds() {
-		r.clock.HasReached(r.clock.Now + maxIdle)
+		r.clock.ScheduleAt(r.clock.Now + maxIdle)
 	}
 	output := r.output
-	output.WakeAt, r.output = r.clock.WakeAt+r.clockOrigin, new(Output)
-	return output
+	output.Records, output.ResetLog = r.recovery.TakeWrites()
+	output.Messages, output.WakeAt = r.peers.TakeMessages(), r.clock.WakeAt+r.clockOrigin
+	r.output = Output{}
+	return &output
 }
 
 func (r *Replica) isBetweenRounds() bool {
-	return r.recovery.isDone && r.current.isSeal() && r.pacer.OwnTick() <= r.tip.Header.Round
+	return r.recovery.IsDone() && r.current.pool.IsSeal() && r.pacer.OwnTick() <= r.tip.Header.Round
 }
 
 // setTime leaves a pause of this process out of the replica's clock. Otherwise every timeout would
@@ -154,74 +161,68 @@ func (r *Replica) setTime(now Instant) {
 
 func (r *Replica) advanceHeights() {
 	for {
-		previousPulse := r.pacer.Pulse()
-		r.countImpliedTicks()
-		r.pacer.Advance(r.wall)
-		if pulse := r.pacer.Pulse(); pulse > previousPulse {
-			r.cancelRenewal()
-			r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: r.current.number, Round: pulse})
+		h := r.current
+		r.advancePacer()
+		r.recovery.Advance(r.members.Committee, r.members.Self, h.number)
+		h.exchange.NoteArrivals()
+		if h.agreement.Frozen() == nil && h.agreement.Decision() == nil && r.isVoting() {
+			r.commit()
+			r.collect()
 		}
-		r.advanceRecovery()
-		block, certificate := r.current.advance()
+		block := h.advance(r.isVoting())
 		if block == nil || block.Round != nil && r.requireDocument(block.Round.Header.NextCommitteeHash) == nil {
 			return
 		}
-		r.current.reportEvent(EventDecision, "")
-		r.decided = [2]*height{r.current, r.decided[0]}
+		decision := h.agreement.Decision()
+		h.reportEvent(EventDecision, "")
+		r.decided = [2]*height{h, r.decided[0]}
 		if block.Round == nil {
-			r.current.logBlock(block)
-			r.enterHeight(newPriceHeight(r, r.current, block))
+			h.logBlock(block)
+			r.enterPriceHeight(block.Seal)
 			continue
 		}
 		published := *block.Round
-		published.Certificate = *certificate
-		r.publish(Published{&published, block.Transcript()})
+		published.Certificate = *decision.Certificate
+		r.publish(Published{&published, block.GetTranscript()})
 		r.enterSealHeight()
 	}
 }
 
+func (r *Replica) advancePacer() {
+	h, previousPulse := r.current, r.pacer.Pulse()
+	r.pacer.Advance(r.wall, round.Progress{ParentRound: r.tip.Header.Round, IsSealed: !h.pool.IsSeal(), CommitRound: h.collector.CountArrivals()})
+	pulse := r.pacer.Pulse()
+	if pulse > previousPulse {
+		r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: h.number, Round: pulse})
+	}
+	if h.pool.IsSeal() && h.ownCommit == nil {
+		h.round = max(pulse, r.tip.Header.Round+1)
+	}
+}
+
+// isVoting reports whether this member commits and votes. One that is far behind would only load its peers.
+func (r *Replica) isVoting() bool { return r.members.Self >= 0 && !r.isPassive() }
+
+func (r *Replica) isPassive() bool { return !r.recovery.CanVote(r.current.number) || r.isBehind() }
+
 // publish moves the tip to a verified successor whose next committee is known.
 func (r *Replica) publish(published Published) {
-	header := &published.Round.Header
+	header, self := &published.Round.Header, r.tip.Committee.FindMember(r.key)
 	if header.Height > r.storedHeight {
 		r.output.Rounds, r.storedHeight = append(r.output.Rounds, published), header.Height
 	}
-	r.suspects.Add(r.tip.Committee, header.Suspected, header.Height)
-	r.documents.wasMember = r.documents.wasMember || r.tip.Committee.FindMember(r.key) >= 0
-	r.tip.Header, r.tip.Committee = header, r.documents.byHash[header.NextCommitteeHash]
-}
-
-// enterSealHeight starts the round that follows the tip.
-func (r *Replica) enterSealHeight() {
-	r.pacer.ForgetPulses(r.tip.Header.Round)
-	if r.roster == nil || r.roster.committee.Hash() != r.tip.Committee.Hash() {
-		r.roster = r.newRoster(r.tip.Committee)
-	}
-	r.updateMesh()
-	r.resetLog()
-	r.enterHeight(newSealHeight(r))
-	if r.roster.self >= 0 || r.decided[0] != nil && r.decided[0].roster.self >= 0 {
-		r.notifyObservers()
-	}
-}
-
-func (r *Replica) enterHeight(h *height) {
-	r.current = h
-	r.roster.measuredAt = 0
-	r.refreshMeasurements()
-	r.replayLog()
-	for _, p := range r.peers.list {
-		r.adoptOwnMessages(p)
-		r.replayBuffered(p)
-	}
+	r.recovery.ObserveRound(published.Round, self)
+	r.crowding.ObserveRound(published.Round, r.tip.Committee)
+	r.documents.wasMember = r.documents.wasMember || self >= 0
+	r.tipRound, r.tip.Header, r.tip.Committee = published.Round, header, r.documents.byHash[header.NextCommitteeHash]
 }
 
 // estimateSampleTime tells the driver when to have fresh quotes.
 func (r *Replica) estimateSampleTime() {
-	sampleAt := r.pacer.FindSampleTime(r.pacer.Pulse(), r.wall)
-	if sampleAt == 0 {
+	if r.pacer.Pulse() == 0 {
 		return
 	}
+	sampleAt := r.pacer.GetSampleTime(r.wall)
 	if sampleAt < r.clock.Now {
 		sampleAt += r.config.Genesis.Period()
 	}
@@ -230,40 +231,18 @@ func (r *Replica) estimateSampleTime() {
 	}
 }
 
-// Status implements Machine.
-func (r *Replica) Status() Status {
-	return Status{
-		State: r.findState(), IsRecovered: r.recovery.isDone, IsFetching: r.isFetching(),
-		Height: r.current.number, View: r.current.agreement.View(), Committee: r.roster.committee, MemberIndex: r.roster.self,
-		ClockOffset: r.roster.clockOffset, RoundTrip: r.roster.roundTrip,
-		ConnectedWeight: r.roster.committee.SumWeights(r.findLiveMembers()),
+func (r *Replica) readRandom(destination []byte) {
+	if _, err := io.ReadFull(r.config.Random, destination); err != nil {
+		panic("replica: Config.Random failed, and a predictable salt would disclose the report: " + err.Error())
 	}
 }
 
-func (r *Replica) findState() State {
-	isMemberOf := func(hash chain.Hash) bool {
-		committee := r.documents.byHash[hash]
-		return committee != nil && committee.FindMember(r.key) >= 0
-	}
-	switch header := r.tip.Header; {
-	case !r.recovery.isDone || r.isBehind():
-		return StateSyncing
-	// A departing member may be the only holder of the handover certificate until the new committee has certified a round.
-	case slices.ContainsFunc([]chain.Hash{header.NextCommitteeHash, header.CommitteeHash}, isMemberOf):
-		return StateActive
-	case r.documents.wasMember && !isMemberOf(header.PendingCommitteeHash):
-		return StateRetired
-	default:
-		return StateObserver
-	}
-}
-
-func (r *Replica) send(p *peer, messages ...*wire.Message) {
-	for _, message := range messages {
-		r.output.Messages = append(r.output.Messages, Envelope{p.address, message})
-	}
+func (r *Replica) drawRandom() uint64 {
+	var value [8]byte
+	r.readRandom(value[:])
+	return binary.BigEndian.Uint64(value[:])
 }
 
 func (r *Replica) reportDrop(reason string) {
-	r.output.Events = append(r.output.Events, Event{Kind: EventDrop, Height: r.current.number, Detail: reason})
+	r.output.Events = append(r.output.Events, Event{Kind: EventDrop, Height: r.tip.SealHeight(), Detail: reason})
 }

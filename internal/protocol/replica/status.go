@@ -4,113 +4,81 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/broadcast"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-const (
-	minRetransmitInterval = time.Second
-	maxRetransmitShift    = 2
-	// offenderRetransmitCount retransmissions show that the members other than offenders do not suffice.
-	offenderRetransmitCount = 3
-)
-
 func (r *Replica) newStatus() *wire.Message {
-	status := &wire.Status{Tick: r.pacer.OwnTick(), IsPassive: r.isPassive(), WallTimeMs: r.wall.UnixMilli(),
-		IsAggregator: r.isAggregator, Neighborhood: r.getRelayNeighborhood(), ClockStepCount: r.clocks.stepCount}
+	status := &wire.Status{Tick: r.pacer.OwnTick(), IsPassive: r.isPassive(), WallTimeMs: r.wall.UnixMilli(), TipRound: r.tip.Header.Round,
+		IsAggregator: r.roles.IsAggregator, Subscriptions: r.roles.Subscriptions}
 	return &wire.Message{Height: r.current.number, Body: &wire.Message_Status{Status: status}}
 }
 
-// isPassive reports whether this node must not commit or vote for now, even if it is a member.
-func (r *Replica) isPassive() bool {
-	return !r.recovery.isDone || r.current.number < r.log.startHeight || r.isSittingOut() || r.isBehind()
-}
-
-// announceStatus broadcasts each tick, change of role and step of the wall clock. Pending members
-// tick too, so that their first round pulses on time.
+// announceStatus broadcasts each tick, with the roles for its round. Pending members tick too, so
+// that their first round pulses on time.
 func (r *Replica) announceStatus() {
-	if self := r.peers.byKey[r.key]; self == nil || !self.isInMesh {
-		return
-	}
-	previous := r.announced
-	isChanged, hasTicked := r.detectClockStep() || previous.GetIsPassive() != r.isPassive(), previous.GetTick() != r.pacer.OwnTick()
-	if isChanged || hasTicked && r.pacer.Pulse() < r.pacer.OwnTick() {
-		r.scheduleRenewal(r.pacer.Lead() / 2)
-	}
-	// A large committee changes roles between rounds, where the broadcasts delay no commit.
-	if isChanged || hasTicked || r.isLargeCommittee() && r.isBetweenRounds() && r.roster.measuredAt == r.clock.Now {
-		r.electRoles()
-	}
-	isChanged = isChanged || previous.GetIsAggregator() != r.isAggregator || previous.GetNeighborhood() != r.neighborhood
-	if isChanged || hasTicked {
+	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive()
+	if self := r.peers.Get(r.key); isChanged && self != nil && self.IsInMesh {
+		r.roles = broadcast.ElectRoles(r.members, r.members.FindResponsive(r.tip.Header.Round))
 		message := r.newStatus()
 		r.announced = message.GetStatus()
-		r.sendToAll(r.findStatusRecipients(isChanged), message)
+		r.peers.SendToConnected(message, func(*peers.Peer) bool { return true })
 	}
 }
 
-// notifyObservers tells the nodes that do not take part in agreement that there is a round to fetch.
-func (r *Replica) notifyObservers() {
-	voters := r.roster.committee
-	if r.decided[0] != nil {
-		voters = r.decided[0].roster.committee
-	}
-	r.sendToAll(r.peers.findConnected(func(p *peer) bool { return voters.FindMember(p.key) < 0 }), r.newStatus())
+func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
+	p.Status = message.GetStatus()
+	p.WallOrigin = time.UnixMilli(p.Status.GetWallTimeMs()).Add(min(p.MinRoundTrip, p.RoundTrip)/2 - r.clock.Now - r.clockOrigin)
+	r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)
 }
 
-func (r *Replica) sendToAll(keys []chain.MemberKey, message *wire.Message) {
-	if len(keys) > 0 {
-		r.output.Messages = append(r.output.Messages, Envelope{keys, message})
-	}
-}
-
-func (r *Replica) receiveStatus(p *peer, status *wire.Status) {
-	p.tick, p.isPassive, p.isAggregator = max(p.tick, min(status.GetTick(), chain.MaxRound)), status.GetIsPassive(), status.GetIsAggregator()
-	if p.neighborhood = status.GetNeighborhood(); p.neighborhood == 0 {
-		r.current.relaying.bypassPeer(p)
-	}
-	r.recordClockReading(p, status)
-	if member := r.roster.committee.FindMember(p.key); member >= 0 {
-		r.pacer.ReceiveTick(member, p.tick)
+// Status implements Machine.
+func (r *Replica) Status() Status {
+	return Status{
+		State: r.findState(), IsRecovered: r.recovery.IsDone(), IsFetching: r.syncClient.IsFetching(), WaitReason: r.recovery.ExplainWait(r.current.number),
+		Height: r.current.number, View: r.current.agreement.View(), Committee: r.members.Committee, MemberIndex: r.members.Self,
+		ClockOffset: r.measureClockOffset(), RoundTrip: r.members.Timing.Unit, ConnectedWeight: r.sumLiveWeight(),
 	}
 }
 
-// retransmit asks the peers for their state while a height that is due makes no progress. It is
-// the only recovery from lost messages, whatever the cause.
-func (r *Replica) retransmit() {
-	h := r.current
-	if r.isBetweenRounds() {
-		h.retransmittedAt = 0
-		return
+func (r *Replica) findState() State {
+	isMemberOf := func(hash chain.Hash) bool {
+		committee := r.documents.byHash[hash]
+		return committee != nil && committee.FindMember(r.key) >= 0
 	}
-	interval := min(minRetransmitInterval<<min(h.retransmitCount, maxRetransmitShift), r.config.Genesis.Period()/2)
-	if !r.clock.HasReached(r.clock.Mark(&h.retransmittedAt) + max(interval, r.getMinRetransmitInterval())) {
-		return
-	}
-	h.retransmittedAt = 0
-	h.retransmitCount++
-	if h.retransmitCount%offenderRetransmitCount == 0 {
-		clear(r.roster.offenders)
-	}
-	r.requestState()
-	r.retransmit()
-}
-
-func (r *Replica) getMinRetransmitInterval() time.Duration {
-	return max(minRetransmitInterval, 6*r.roster.roundTrip)
-}
-
-func (r *Replica) requestState() {
-	if r.roster.self >= 0 {
-		r.current.sendToMembers(r.current.newStateRequest())
+	switch header := r.tip.Header; {
+	case !r.recovery.IsDone() || r.recovery.IsHistoryMissing(r.current.number) || r.isBehind():
+		return StateSyncing
+	// A departing member may be the only holder of the handover certificate until the new committee has certified a round.
+	case isMemberOf(header.NextCommitteeHash) || isMemberOf(header.CommitteeHash):
+		return StateActive
+	case r.documents.wasMember && !isMemberOf(header.PendingCommitteeHash):
+		return StateRetired
+	default:
+		return StateObserver
 	}
 }
 
-func (r *Replica) answerStateRequest(p *peer, request *wire.Message) {
-	if !r.admitReply(&p.controlAllowance, stateReplyCost) {
-		return
+// sumLiveWeight returns the weight of this member and of the connected ones that have kept up with the pulse.
+func (r *Replica) sumLiveWeight() (weight uint64) {
+	for member, p := range r.members.Peers {
+		if member == r.members.Self || p.IsConnected && p.Status.GetTick()+1 >= r.pacer.Pulse() {
+			weight += r.members.GetWeight(member)
+		}
 	}
-	r.send(p, r.newStatus())
-	if h := r.findHeight(request.GetHeight()); h != nil && h.roster.committee.FindMember(p.key) >= 0 {
-		r.send(p, h.describeState(p, request.GetStateRequest())...)
+	return weight
+}
+
+func (r *Replica) measureClockOffset() time.Duration {
+	var offsets []chain.Weighted[time.Duration]
+	wallOrigin := r.wall.Round(0).Add(-r.clock.Now - r.clockOrigin)
+	for member, p := range r.members.Peers {
+		if member == r.members.Self {
+			offsets = append(offsets, chain.Weighted[time.Duration]{Weight: r.members.GetWeight(member)})
+		} else if p.IsConnected && p.Status != nil {
+			offsets = append(offsets, chain.Weighted[time.Duration]{Value: wallOrigin.Sub(p.WallOrigin), Weight: r.members.GetWeight(member)})
+		}
 	}
+	return chain.FindWeightedMedian(offsets)
 }

@@ -8,79 +8,79 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/timer"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
 )
 
-const (
-	testGrace  = 200 * time.Millisecond
-	testCutoff = 15 * time.Second
-)
-
-// requireFreeze runs the collector's timers while no entry arrives, with the given members responsive.
-func requireFreeze(t *testing.T, pool *Pool, responsive chain.Bitmap, expectedReason string, expectedWait time.Duration) {
-	t.Helper()
-	const startedAt = time.Second
-	collector := Collector{Pool: pool, Clock: &timer.Clock{Now: startedAt}}
-	conditions := FreezeConditions{Awaited: responsive, Expected: responsive, Grace: testGrace, CutoffAt: startedAt + testCutoff}
-	reason := ""
-	for range 3 {
-		collector.Clock.WakeAt = time.Hour
-		if reason = collector.Check(conditions); reason != "" {
-			break
+// waitForFreeze returns why and how long after its start the collector freezes, if no entry arrives.
+func waitForFreeze(c *Collector, awaited chain.Bitmap) (string, time.Duration) {
+	clock := c.members.Clock
+	for startAt := clock.Now; ; clock.Now = clock.WakeAt {
+		clock.WakeAt = startAt + time.Hour
+		if reason := c.Check(startAt, 0, awaited); reason != "" || clock.Now == startAt+time.Hour {
+			return reason, clock.Now - startAt
 		}
-		collector.Clock.Now = collector.Clock.WakeAt
-	}
-	require.Equal(t, expectedReason, reason)
-	require.Equal(t, expectedWait, collector.Clock.Now-startedAt)
-}
-
-var everyone = newBitmap(0, 1, 2, 3, 4, 5, 6)
-
-func TestBareQuorumWaitsTheGraceOnlyForResponsiveMembers(t *testing.T) {
-	f := newFixture(chaintest.Options{})
-	for _, pool := range []*Pool{f.newCommitPool(), NewRevealPool(f.tip, f.Seal)} {
-		f.addEntries(t, pool, 0, 1, 2, 3, 4)
-		requireFreeze(t, pool, everyone, FreezeGrace, testGrace)
-		requireFreeze(t, pool, pool.Members, FreezeComplete, 0)
-		f.addEntries(t, pool, 5, 6)
-		requireFreeze(t, pool, everyone, FreezeComplete, 0)
 	}
 }
 
-func TestRevealsWaitForTheCutoffOnlyWhileAPairCanStillGetAPrice(t *testing.T) {
-	f := newFixture(chaintest.Options{Price: func(member, pair int) chain.Price {
-		if pair == 1 && member < 3 {
-			return chain.NoPrice
+func TestCommitsAreFrozen(t *testing.T) {
+	for name, test := range map[string]struct {
+		rounds   []uint64
+		awaited  chain.Bitmap
+		expected string
+	}{
+		"never below a quorum":                        {[]uint64{1, 1}, chain.Bitmap{0b0011}, ""},
+		"at once if nobody is awaited":                {[]uint64{1, 1, 1}, chain.Bitmap{0b0111}, FreezeComplete},
+		"after the grace interval":                    {[]uint64{1, 1, 1}, chain.Bitmap{0b1111}, FreezeGrace},
+		"at the cutoff if one round can get a quorum": {[]uint64{1, 1, 2}, chain.Bitmap{0b1111}, FreezeCutoff},
+		"after the grace interval if none can":        {[]uint64{1, 2, 3}, chain.Bitmap{0b1111}, FreezeGrace},
+	} {
+		tip := chaintest.NewBuilder(4, 1, 1000).Tip
+		commits := pool.NewCommitPool(tip, chain.StandardVerifier{}, nil)
+		for member, round := range test.rounds {
+			require.NoError(t, commits.AddMissing([][]byte{tip.SignCommit(chaintest.NewKey(member), round, &chain.Reveal{Member: member}).Encode()}))
 		}
-		return chain.MinPrice
-	}})
-	pool := NewRevealPool(f.tip, f.Seal)
-	f.addEntries(t, pool, 1, 2, 3, 4, 5)
-	requireFreeze(t, pool, everyone, FreezeCutoff, testCutoff)
-	f.addEntries(t, pool, 0)
-	requireFreeze(t, pool, everyone, FreezeGrace, testGrace)
+		reason, _ := waitForFreeze(NewCollector(newMembers(tip), commits), test.awaited)
+		require.Equal(t, test.expected, reason, name)
+	}
 }
 
-func TestCommitsOfSuspectsAreNotEnoughWhileOthersCanCompleteAQuorum(t *testing.T) {
-	f := newFixture(chaintest.Options{})
-	pool := f.newCommitPool(0, 1)
-	f.addEntries(t, pool, 0, 1, 2, 3, 4, 5)
-	requireFreeze(t, pool, everyone, FreezeCutoff, testCutoff)
-	requireFreeze(t, pool, pool.Members, FreezeComplete, 0)
+// Member 3 is sealed and silent, and member 0 abstains on the first pairs.
+func TestRevealsWaitForTheCutoffOnlyIfMostPairsDependOnIt(t *testing.T) {
+	const pairCount = 4
+	for abstentionCount, expected := range []string{FreezeGrace, FreezeGrace, FreezeGrace, FreezeCutoff, FreezeCutoff} {
+		tip := chaintest.NewBuilder(4, pairCount, 1000).Tip
+		var commits []chain.Commit
+		var encoded [][]byte
+		for member := range 4 {
+			reveal := &chain.Reveal{Member: member, Prices: []chain.Price{1, 1, 1, 1}}
+			if member == 0 {
+				clear(reveal.Prices[:abstentionCount])
+			}
+			commits, encoded = append(commits, *tip.SignCommit(chaintest.NewKey(member), 1, reveal)), append(encoded, reveal.Encode())
+		}
+		seal, err := tip.BuildSeal(commits)
+		require.NoError(t, err)
+		reveals, members := pool.NewRevealPool(tip, seal), newMembers(tip)
+		require.NoError(t, reveals.AddMissing(encoded[:3]))
+		reason, elapsed := waitForFreeze(NewCollector(members, reveals), reveals.Possible)
+		require.Equal(t, expected, reason, "%d abstentions", abstentionCount)
+		require.Equal(t, map[string]time.Duration{FreezeGrace: members.Timing.Grace, FreezeCutoff: members.Timing.Cutoff}[expected], elapsed)
+	}
 }
 
-func TestCommitsForAnotherRoundAreNotEnough(t *testing.T) {
-	f := newFixture(chaintest.Options{})
-	pool := f.newCommitPool()
-	newFixture(chaintest.Options{Round: 2}).addEntries(t, pool, 0)
-	f.addEntries(t, pool, 1, 2, 3, 4)
-	requireFreeze(t, pool, everyone, FreezeCutoff, testCutoff)
-}
-
-func TestWatchlistFollowsKeysAndExpires(t *testing.T) {
-	builder := chaintest.NewBuilder(7, 1, 1000)
-	watchlist, successor := Watchlist{}, builder.NewCommittee(2, 7, chaintest.NewPairs(1))
-	watchlist.Add(builder.Tip.Committee, newBitmap(0, 3), 2)
-	require.Equal(t, newBitmap(1), watchlist.Find(successor, 2+2*WatchRounds))
-	require.Equal(t, newBitmap(), watchlist.Find(successor, 3+2*WatchRounds))
+func TestOnlyACrowdedOutRoundLengthensTheGraceAndNotForever(t *testing.T) {
+	committee := chaintest.NewBuilder(4, 1, 1000).Tip.Committee
+	observe := func(c *Crowding, height uint64, sealed, suspected byte, price chain.Price) time.Duration {
+		header := chain.Header{Height: height, Sealed: chain.Bitmap{sealed}, Suspected: chain.Bitmap{suspected}}
+		c.ObserveRound(&chain.Round{Header: header, Results: []chain.Result{{Price: price}}}, committee)
+		return c.GetExtraGrace(time.Minute)
+	}
+	var c Crowding
+	require.Zero(t, observe(&c, 2, 0b0111, 0b0001, 1), "the round has prices")
+	require.Zero(t, observe(&c, 4, 0b0111, 0, chain.NoPrice), "the market is closed")
+	require.Zero(t, observe(&c, 6, 0b1111, 0b0011, chain.NoPrice), "nobody was unsealed")
+	require.Zero(t, observe(&c, 8, 0b0011, 0b1100, chain.NoPrice), "the members committed for different rounds")
+	require.Equal(t, time.Second, observe(&c, 10, 0b0111, 0b0001, chain.NoPrice))
+	require.Equal(t, 4*time.Second, observe(&c, 12, 0b0111, 0b0001, chain.NoPrice))
+	require.Zero(t, observe(&c, 12+CrowdingHeights, 0b1111, 0, 1))
 }

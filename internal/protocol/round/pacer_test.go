@@ -6,15 +6,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/timer"
 )
 
+func newMembers(tip chain.Tip) *peers.Members {
+	table := peers.NewTable(&timer.Clock{Now: time.Second}, func(string) {})
+	return table.NewMembers(tip.Committee, tip.Committee.Members[0].PublicKey, tip.Genesis.Period())
+}
+
 // newTestPacer returns the pacer of member 0 of 6, whose round r has the sample time getWall(r).
 func newTestPacer() *Pacer {
-	genesis := chaintest.NewBuilder(6, 1, 1000).Tip.Genesis
-	pacer := NewPacer(genesis, &timer.Clock{Now: time.Second})
-	pacer.SetCommittee(genesis.Committee, 0, make([]uint64, 6))
+	tip := chaintest.NewBuilder(6, 1, 1000).Tip
+	tip.Genesis.MaxClockSkewMs = 15_000
+	pacer := NewPacer(tip.Genesis)
+	pacer.SetMembers(newMembers(tip))
 	return pacer
 }
 
@@ -22,9 +31,9 @@ func getWall(round int64) time.Time { return time.UnixMilli(1000 + 1000*round) }
 
 func deliverTicks(pacer *Pacer, wall time.Time, round uint64, members ...int) {
 	for _, member := range members {
-		pacer.ReceiveTick(member, round)
+		pacer.members.Peers[member].Status = &wire.Status{Tick: round}
 	}
-	pacer.Advance(wall)
+	pacer.Advance(wall, Progress{})
 }
 
 func TestTickIsEchoedOnlyAboveAThird(t *testing.T) {
@@ -33,47 +42,50 @@ func TestTickIsEchoedOnlyAboveAThird(t *testing.T) {
 	require.Zero(t, pacer.OwnTick())
 	deliverTicks(pacer, getWall(0), 5, 3)
 	require.EqualValues(t, 5, pacer.OwnTick())
+	deliverTicks(pacer, getWall(0), 0, 1, 2)
+	require.EqualValues(t, 5, pacer.OwnTick(), "faulty members must not make the tick alternate, which would flood the peers")
+}
+
+func TestImplausibleTickIsNeitherEchoedNorKept(t *testing.T) {
+	pacer := newTestPacer()
+	deliverTicks(pacer, getWall(0), 1000, 1, 2, 3)
+	require.Zero(t, pacer.OwnTick())
+	deliverTicks(pacer, getWall(2000), 0, 1, 2, 3)
+	require.EqualValues(t, 2000, pacer.OwnTick())
+	deliverTicks(pacer, getWall(1), 0)
+	require.EqualValues(t, 1, pacer.OwnTick())
 }
 
 func TestPulseNeedsMoreThanTwoThirds(t *testing.T) {
 	pacer := newTestPacer()
-	deliverTicks(pacer, getWall(1), 1, 1, 2, 3, 3)
+	deliverTicks(pacer, getWall(1), 1, 1, 2, 3)
 	require.Zero(t, pacer.Pulse())
-	deliverTicks(pacer, getWall(1), 7, 4)
+	deliverTicks(pacer, getWall(1), 1, 4)
 	require.EqualValues(t, 1, pacer.Pulse())
 }
 
-func TestPulseOneRoundEarlySkipsNoRound(t *testing.T) {
+func TestFaultyTickCannotPulseARoundOfThePast(t *testing.T) {
 	pacer := newTestPacer()
-	deliverTicks(pacer, getWall(0), 5, 1, 2, 3, 4)
-	require.EqualValues(t, 4, pacer.CommitRound(3))
-	require.EqualValues(t, 5, pacer.CommitRound(4))
-	require.EqualValues(t, 4, pacer.CommitRound(0), "after an outage the chain jumps to the present")
+	deliverTicks(pacer, getWall(100), 100, 1, 2, 3)
+	deliverTicks(pacer, getWall(100), 2, 4)
+	require.Zero(t, pacer.Pulse())
+}
+
+func TestMemberTicksOnlyWhenItIsReadyAndOnTime(t *testing.T) {
+	pacer := newTestPacer()
+	pacer.Advance(getWall(2), Progress{IsSealed: true})
+	require.Zero(t, pacer.OwnTick(), "a round is in progress")
+	pacer.Advance(getWall(2).Add(300*time.Millisecond), Progress{ParentRound: 1})
+	require.EqualValues(t, 1, pacer.OwnTick(), "round 2 is too late")
+	pacer.Advance(getWall(3).Add(200*time.Millisecond), Progress{ParentRound: 1})
+	require.EqualValues(t, 3, pacer.OwnTick())
 }
 
 func TestSampleTimeIsClampedToTheLeadAfterThePulse(t *testing.T) {
-	for clockError, expectedWait := range map[time.Duration]time.Duration{
-		-200 * time.Millisecond: 200 * time.Millisecond, -15 * time.Second: baseLead, 500 * time.Millisecond: 0,
-	} {
-		pacer, wall := newTestPacer(), getWall(20).Add(clockError)
-		require.Zero(t, pacer.FindSampleTime(20, wall))
-		deliverTicks(pacer, wall, 20, 1, 2, 3, 4)
-		require.Equal(t, pacer.clock.Now+expectedWait, pacer.FindSampleTime(20, wall), "clock error %v", clockError)
-	}
-}
-
-func TestHandoverRecountsTheTicksOfTheNewMembers(t *testing.T) {
 	pacer := newTestPacer()
-	deliverTicks(pacer, getWall(3), 3, 1, 2)
-	pacer.SetCommittee(chaintest.NewBuilder(4, 1, 1000).Tip.Committee, 0, []uint64{0, 3, 3, 0})
-	pacer.Advance(getWall(3))
-	require.EqualValues(t, 3, pacer.Pulse())
-}
-
-func TestForgottenTicksDoNotAddUp(t *testing.T) {
-	pacer := newTestPacer()
-	deliverTicks(pacer, getWall(0), 1_000_000, 1, 2)
-	pacer.ForgetTick(1)
-	deliverTicks(pacer, getWall(0), 1_000_000, 3)
-	require.Zero(t, pacer.OwnTick())
+	deliverTicks(pacer, getWall(1), 1, 1, 2, 3, 4)
+	now, lead := pacer.members.Clock.Now, pacer.members.Timing.Lead
+	require.Equal(t, now, pacer.GetSampleTime(getWall(9)))
+	require.Equal(t, now+lead/2, pacer.GetSampleTime(getWall(1).Add(-lead/2)))
+	require.Equal(t, now+lead, pacer.GetSampleTime(getWall(-9)))
 }

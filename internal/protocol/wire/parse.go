@@ -22,7 +22,7 @@ const (
 // maxView keeps view arithmetic from overflowing.
 const maxView = math.MaxInt32
 
-// NewVote returns the message for a signed vote, without a ticket.
+// NewVote returns the message for a signed vote.
 func NewVote(vote chain.Vote, share chain.Share) *Vote {
 	return &Vote{Kind: uint32(vote.Kind), View: vote.View, BlockHash: encodeBlockHash(vote.Kind, vote.BlockHash), Share: share[:]}
 }

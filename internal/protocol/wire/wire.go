@@ -17,3 +17,18 @@ func (m *Message) IsBulk() bool {
 
 // IsSealHeight reports whether height agrees on a seal rather than on a price block.
 func IsSealHeight(height uint64) bool { return height%2 == 1 }
+
+// NewEntryMessage wraps an encoded commit or reveal.
+func NewEntryMessage(height uint64, entry []byte) *Message {
+	return &Message{Height: height, Body: &Message_Entry{Entry: entry}}
+}
+
+// NewVoteMessage wraps a vote.
+func NewVoteMessage(height uint64, vote *Vote) *Message {
+	return &Message{Height: height, Body: &Message_Vote{Vote: vote}}
+}
+
+// NewCertificateMessage wraps a certificate.
+func NewCertificateMessage(height uint64, certificate *Certificate) *Message {
+	return &Message{Height: height, Body: &Message_Certificate{Certificate: certificate}}
+}

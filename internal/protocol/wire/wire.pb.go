@@ -10,11 +10,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -47,10 +48,9 @@ type Message struct {
 	//	*Message_RecoveryRequest
 	//	*Message_RecoveryResponse
 	//	*Message_StateRequest
-	//	*Message_Withdrawal
 	Body isMessage_Body `protobuf_oneof:"body"`
-	// With the sender's own entry: a bitmap of the members to which the receiver forwards it.
-	RelayTo       []byte `protobuf:"bytes,18,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// With a frozen set: the index of the member that should lead view 1.
+	Nominee       uint32 `protobuf:"varint,21,opt,name=nominee,proto3" json:"nominee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,7 +162,7 @@ func (x *Message) GetEntryRequest() []byte {
 	return nil
 }
 
-func (x *Message) GetBlockRequest() []byte {
+func (x *Message) GetBlockRequest() *Block {
 	if x != nil {
 		if x, ok := x.Body.(*Message_BlockRequest); ok {
 			return x.BlockRequest
@@ -243,20 +243,11 @@ func (x *Message) GetStateRequest() []byte {
 	return nil
 }
 
-func (x *Message) GetWithdrawal() bool {
+func (x *Message) GetNominee() uint32 {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Withdrawal); ok {
-			return x.Withdrawal
-		}
+		return x.Nominee
 	}
-	return false
-}
-
-func (x *Message) GetRelayTo() []byte {
-	if x != nil {
-		return x.RelayTo
-	}
-	return nil
+	return 0
 }
 
 type isMessage_Body interface {
@@ -273,7 +264,7 @@ type Message_Entry struct {
 }
 
 type Message_Frozen struct {
-	// The sender's frozen set, without entries.
+	// The sender's frozen set, with fingerprints and without entries. Only the slow path announces it.
 	Frozen *Block `protobuf:"bytes,4,opt,name=frozen,proto3,oneof"`
 }
 
@@ -296,11 +287,12 @@ type Message_EntryRequest struct {
 }
 
 type Message_BlockRequest struct {
-	// A block hash. The answer is a block message.
-	BlockRequest []byte `protobuf:"bytes,9,opt,name=block_request,json=blockRequest,proto3,oneof"`
+	// The hash of a block, with the members and fingerprints of the entries that the sender holds.
+	BlockRequest *Block `protobuf:"bytes,20,opt,name=block_request,json=blockRequest,proto3,oneof"`
 }
 
 type Message_Block struct {
+	// A block with the entries that the receiver lacks: the answer to a request, or to a leader's frozen set.
 	Block *Block `protobuf:"bytes,10,opt,name=block,proto3,oneof"`
 }
 
@@ -337,11 +329,6 @@ type Message_StateRequest struct {
 	StateRequest []byte `protobuf:"bytes,17,opt,name=state_request,json=stateRequest,proto3,oneof"`
 }
 
-type Message_Withdrawal struct {
-	// The sender no longer relies on a relay for the receiver's entry at this height.
-	Withdrawal bool `protobuf:"varint,19,opt,name=withdrawal,proto3,oneof"`
-}
-
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Entry) isMessage_Body() {}
@@ -374,23 +361,21 @@ func (*Message_RecoveryResponse) isMessage_Body() {}
 
 func (*Message_StateRequest) isMessage_Body() {}
 
-func (*Message_Withdrawal) isMessage_Body() {}
-
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest round that the sender has ticked.
+	// The round that the sender has ticked. It replaces the earlier tick, also a higher one.
 	Tick uint64 `protobuf:"varint,1,opt,name=tick,proto3" json:"tick,omitempty"`
-	// The sender will not commit for now: it is recovering, catching up or sitting out.
+	// The sender will not commit for now: it is recovering, catching up or has lost votes.
 	IsPassive  bool  `protobuf:"varint,2,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
 	WallTimeMs int64 `protobuf:"varint,3,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
-	// The sender asks for every view-0 vote, and forwards the certificates to its neighbors.
+	// The sender asks for every vote of the fast path.
 	IsAggregator bool `protobuf:"varint,4,opt,name=is_aggregator,json=isAggregator,proto3" json:"is_aggregator,omitempty"`
-	// Equal among neighbors that relay entries to each other. With 0, authors send their entries to the sender directly.
-	Neighborhood uint32 `protobuf:"varint,5,opt,name=neighborhood,proto3" json:"neighborhood,omitempty"`
-	// Changes when the sender's wall clock steps, which tells a step from a delayed message.
-	ClockStepCount uint32 `protobuf:"varint,6,opt,name=clock_step_count,json=clockStepCount,proto3" json:"clock_step_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A bitmap of the members that should forward the fast path's certificates to the sender.
+	Subscriptions []byte `protobuf:"bytes,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	// The sender's newest published round.
+	TipRound      uint64 `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -451,16 +436,16 @@ func (x *Status) GetIsAggregator() bool {
 	return false
 }
 
-func (x *Status) GetNeighborhood() uint32 {
+func (x *Status) GetSubscriptions() []byte {
 	if x != nil {
-		return x.Neighborhood
+		return x.Subscriptions
 	}
-	return 0
+	return nil
 }
 
-func (x *Status) GetClockStepCount() uint32 {
+func (x *Status) GetTipRound() uint64 {
 	if x != nil {
-		return x.ClockStepCount
+		return x.TipRound
 	}
 	return 0
 }
@@ -471,7 +456,9 @@ type Block struct {
 	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	Members []byte                 `protobuf:"bytes,2,opt,name=members,proto3" json:"members,omitempty"`
 	// Some or all of the entries. They take precedence over those that the receiver holds.
-	Entries       [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries [][]byte `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// At a seal height: a salt and a short hash of each member's commit, which tell equivocated commits apart.
+	Fingerprints  []byte `protobuf:"bytes,4,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,12 +514,17 @@ func (x *Block) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *Block) GetFingerprints() []byte {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
 type Proposal struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	View  uint32                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
-	Block *Block                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
-	// The proposer's lottery ticket for the view, a chain.BLSSignature.
-	Ticket        []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	View          uint32                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
+	Block         *Block                 `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,13 +573,6 @@ func (x *Proposal) GetBlock() *Block {
 	return nil
 }
 
-func (x *Proposal) GetTicket() []byte {
-	if x != nil {
-		return x.Ticket
-	}
-	return nil
-}
-
 type Vote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A chain.VoteKind.
@@ -596,11 +581,7 @@ type Vote struct {
 	// Empty for nullify.
 	BlockHash []byte `protobuf:"bytes,3,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
 	// A chain.Share.
-	Share []byte `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
-	// The voter's lottery ticket for view + 1. Empty for finalize.
-	Ticket []byte `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// With notarize in view 0: 1 + the index of the member that should lead view 1, or 0.
-	Nominee       uint32 `protobuf:"varint,6,opt,name=nominee,proto3" json:"nominee,omitempty"`
+	Share         []byte `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,20 +642,6 @@ func (x *Vote) GetShare() []byte {
 		return x.Share
 	}
 	return nil
-}
-
-func (x *Vote) GetTicket() []byte {
-	if x != nil {
-		return x.Ticket
-	}
-	return nil
-}
-
-func (x *Vote) GetNominee() uint32 {
-	if x != nil {
-		return x.Nominee
-	}
-	return 0
 }
 
 type Certificate struct {
@@ -758,7 +725,9 @@ type SyncRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	WithTranscripts bool                   `protobuf:"varint,1,opt,name=with_transcripts,json=withTranscripts,proto3" json:"with_transcripts,omitempty"`
 	// The request refetches damaged history. The response repeats the flag and bypasses the replica.
-	IsRepair      bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	IsRepair bool `protobuf:"varint,2,opt,name=is_repair,json=isRepair,proto3" json:"is_repair,omitempty"`
+	// The request is for one round, because it goes to many peers at once.
+	IsProbe       bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,6 +772,13 @@ func (x *SyncRequest) GetWithTranscripts() bool {
 func (x *SyncRequest) GetIsRepair() bool {
 	if x != nil {
 		return x.IsRepair
+	}
+	return false
+}
+
+func (x *SyncRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
 	}
 	return false
 }
@@ -1197,7 +1173,7 @@ func (x *LogStart) GetLostBelowHeight() uint64 {
 type OwnCommit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Commit []byte                 `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
-	// Empty for a commit that was adopted from a peer after the salt was lost.
+	// A log of protocol 1 can hold a commit without its reveal.
 	Reveal        []byte `protobuf:"bytes,2,opt,name=reveal,proto3" json:"reveal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1252,68 +1228,65 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v1\"\xfe\x06\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\x84\a\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
-	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v1.StatusH\x00R\x06status\x12\x16\n" +
+	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v2.StatusH\x00R\x06status\x12\x16\n" +
 	"\x05entry\x18\x03 \x01(\fH\x00R\x05entry\x12/\n" +
-	"\x06frozen\x18\x04 \x01(\v2\x15.oracle.wire.v1.BlockH\x00R\x06frozen\x126\n" +
-	"\bproposal\x18\x05 \x01(\v2\x18.oracle.wire.v1.ProposalH\x00R\bproposal\x12*\n" +
-	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v1.VoteH\x00R\x04vote\x12?\n" +
-	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v1.CertificateH\x00R\vcertificate\x12%\n" +
-	"\rentry_request\x18\b \x01(\fH\x00R\fentryRequest\x12%\n" +
-	"\rblock_request\x18\t \x01(\fH\x00R\fblockRequest\x12-\n" +
+	"\x06frozen\x18\x04 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x06frozen\x126\n" +
+	"\bproposal\x18\x05 \x01(\v2\x18.oracle.wire.v2.ProposalH\x00R\bproposal\x12*\n" +
+	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v2.VoteH\x00R\x04vote\x12?\n" +
+	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificate\x12%\n" +
+	"\rentry_request\x18\b \x01(\fH\x00R\fentryRequest\x12<\n" +
+	"\rblock_request\x18\x14 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\fblockRequest\x12-\n" +
 	"\x05block\x18\n" +
-	" \x01(\v2\x15.oracle.wire.v1.BlockH\x00R\x05block\x12@\n" +
-	"\fsync_request\x18\v \x01(\v2\x1b.oracle.wire.v1.SyncRequestH\x00R\vsyncRequest\x12C\n" +
-	"\rsync_response\x18\f \x01(\v2\x1c.oracle.wire.v1.SyncResponseH\x00R\fsyncResponse\x12-\n" +
+	" \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x05block\x12@\n" +
+	"\fsync_request\x18\v \x01(\v2\x1b.oracle.wire.v2.SyncRequestH\x00R\vsyncRequest\x12C\n" +
+	"\rsync_response\x18\f \x01(\v2\x1c.oracle.wire.v2.SyncResponseH\x00R\fsyncResponse\x12-\n" +
 	"\x11committee_request\x18\r \x01(\fH\x00R\x10committeeRequest\x12\x1e\n" +
 	"\tcommittee\x18\x0e \x01(\fH\x00R\tcommittee\x12+\n" +
 	"\x10recovery_request\x18\x0f \x01(\x06H\x00R\x0frecoveryRequest\x12O\n" +
-	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v1.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
-	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12 \n" +
-	"\n" +
-	"withdrawal\x18\x13 \x01(\bH\x00R\n" +
-	"withdrawal\x12\x19\n" +
-	"\brelay_to\x18\x12 \x01(\fR\arelayToB\x06\n" +
-	"\x04body\"\xd0\x01\n" +
+	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v2.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
+	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12\x18\n" +
+	"\anominee\x18\x15 \x01(\rR\anomineeB\x06\n" +
+	"\x04bodyJ\x04\b\t\x10\n" +
+	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xd1\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
 	"is_passive\x18\x02 \x01(\bR\tisPassive\x12 \n" +
 	"\fwall_time_ms\x18\x03 \x01(\x03R\n" +
 	"wallTimeMs\x12#\n" +
-	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\x12\"\n" +
-	"\fneighborhood\x18\x05 \x01(\rR\fneighborhood\x12(\n" +
-	"\x10clock_step_count\x18\x06 \x01(\rR\x0eclockStepCount\"O\n" +
+	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\x12$\n" +
+	"\rsubscriptions\x18\a \x01(\fR\rsubscriptions\x12\x1b\n" +
+	"\ttip_round\x18\b \x01(\x04R\btipRoundJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"s\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
-	"\aentries\x18\x03 \x03(\fR\aentries\"c\n" +
+	"\aentries\x18\x03 \x03(\fR\aentries\x12\"\n" +
+	"\ffingerprints\x18\x04 \x01(\fR\ffingerprints\"Q\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12+\n" +
-	"\x05block\x18\x02 \x01(\v2\x15.oracle.wire.v1.BlockR\x05block\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x95\x01\n" +
+	"\x05block\x18\x02 \x01(\v2\x15.oracle.wire.v2.BlockR\x05blockJ\x04\b\x03\x10\x04\"o\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\rR\x04view\x12\x1d\n" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x14\n" +
-	"\x05share\x18\x04 \x01(\fR\x05share\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\fR\x06ticket\x12\x18\n" +
-	"\anominee\x18\x06 \x01(\rR\anominee\"\x8c\x01\n" +
+	"\x05share\x18\x04 \x01(\fR\x05shareJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x8c\x01\n" +
 	"\vCertificate\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\rR\x04view\x12\x1d\n" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x18\n" +
-	"\asigners\x18\x05 \x01(\fR\asigners\"U\n" +
+	"\asigners\x18\x05 \x01(\fR\asigners\"p\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
-	"\tis_repair\x18\x02 \x01(\bR\bisRepair\"\x80\x01\n" +
+	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x19\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"\x80\x01\n" +
 	"\fSyncResponse\x123\n" +
-	"\x06rounds\x18\x01 \x03(\v2\x1b.oracle.wire.v1.SyncedRoundR\x06rounds\x12\x1e\n" +
+	"\x06rounds\x18\x01 \x03(\v2\x1b.oracle.wire.v2.SyncedRoundR\x06rounds\x12\x1e\n" +
 	"\n" +
 	"committees\x18\x02 \x03(\fR\n" +
 	"committees\x12\x1b\n" +
@@ -1326,23 +1299,23 @@ const file_wire_proto_rawDesc = "" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
 	"\x0ehas_lost_votes\x18\x02 \x01(\bR\fhasLostVotes\x12*\n" +
-	"\x05votes\x18\x03 \x03(\v2\x14.oracle.wire.v1.VoteR\x05votes\x12\x16\n" +
+	"\x05votes\x18\x03 \x03(\v2\x14.oracle.wire.v2.VoteR\x05votes\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\fR\x06commit\"\xe3\x02\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
-	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v1.LogStartH\x00R\x05start\x12:\n" +
+	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v2.LogStartH\x00R\x05start\x12:\n" +
 	"\n" +
-	"own_commit\x18\x03 \x01(\v2\x19.oracle.wire.v1.OwnCommitH\x00R\townCommit\x12/\n" +
-	"\x06frozen\x18\x04 \x01(\v2\x15.oracle.wire.v1.BlockH\x00R\x06frozen\x12-\n" +
-	"\x05block\x18\x05 \x01(\v2\x15.oracle.wire.v1.BlockH\x00R\x05block\x12*\n" +
-	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v1.VoteH\x00R\x04vote\x12?\n" +
-	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v1.CertificateH\x00R\vcertificateB\x06\n" +
+	"own_commit\x18\x03 \x01(\v2\x19.oracle.wire.v2.OwnCommitH\x00R\townCommit\x12/\n" +
+	"\x06frozen\x18\x04 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x06frozen\x12-\n" +
+	"\x05block\x18\x05 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x05block\x12*\n" +
+	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v2.VoteH\x00R\x04vote\x12?\n" +
+	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificateB\x06\n" +
 	"\x04body\"6\n" +
 	"\bLogStart\x12*\n" +
 	"\x11lost_below_height\x18\x01 \x01(\x04R\x0flostBelowHeight\";\n" +
 	"\tOwnCommit\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x16\n" +
-	"\x06reveal\x18\x02 \x01(\fR\x06revealB.Z,github.com/pico-markets/oracle/internal/wireb\x06proto3"
+	"\x06reveal\x18\x02 \x01(\fR\x06revealB7Z5github.com/pico-markets/oracle/internal/protocol/wireb\x06proto3"
 
 var (
 	file_wire_proto_rawDescOnce sync.Once
@@ -1358,44 +1331,45 @@ func file_wire_proto_rawDescGZIP() []byte {
 
 var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_wire_proto_goTypes = []any{
-	(*Message)(nil),          // 0: oracle.wire.v1.Message
-	(*Status)(nil),           // 1: oracle.wire.v1.Status
-	(*Block)(nil),            // 2: oracle.wire.v1.Block
-	(*Proposal)(nil),         // 3: oracle.wire.v1.Proposal
-	(*Vote)(nil),             // 4: oracle.wire.v1.Vote
-	(*Certificate)(nil),      // 5: oracle.wire.v1.Certificate
-	(*SyncRequest)(nil),      // 6: oracle.wire.v1.SyncRequest
-	(*SyncResponse)(nil),     // 7: oracle.wire.v1.SyncResponse
-	(*SyncedRound)(nil),      // 8: oracle.wire.v1.SyncedRound
-	(*RecoveryResponse)(nil), // 9: oracle.wire.v1.RecoveryResponse
-	(*Record)(nil),           // 10: oracle.wire.v1.Record
-	(*LogStart)(nil),         // 11: oracle.wire.v1.LogStart
-	(*OwnCommit)(nil),        // 12: oracle.wire.v1.OwnCommit
+	(*Message)(nil),          // 0: oracle.wire.v2.Message
+	(*Status)(nil),           // 1: oracle.wire.v2.Status
+	(*Block)(nil),            // 2: oracle.wire.v2.Block
+	(*Proposal)(nil),         // 3: oracle.wire.v2.Proposal
+	(*Vote)(nil),             // 4: oracle.wire.v2.Vote
+	(*Certificate)(nil),      // 5: oracle.wire.v2.Certificate
+	(*SyncRequest)(nil),      // 6: oracle.wire.v2.SyncRequest
+	(*SyncResponse)(nil),     // 7: oracle.wire.v2.SyncResponse
+	(*SyncedRound)(nil),      // 8: oracle.wire.v2.SyncedRound
+	(*RecoveryResponse)(nil), // 9: oracle.wire.v2.RecoveryResponse
+	(*Record)(nil),           // 10: oracle.wire.v2.Record
+	(*LogStart)(nil),         // 11: oracle.wire.v2.LogStart
+	(*OwnCommit)(nil),        // 12: oracle.wire.v2.OwnCommit
 }
 var file_wire_proto_depIdxs = []int32{
-	1,  // 0: oracle.wire.v1.Message.status:type_name -> oracle.wire.v1.Status
-	2,  // 1: oracle.wire.v1.Message.frozen:type_name -> oracle.wire.v1.Block
-	3,  // 2: oracle.wire.v1.Message.proposal:type_name -> oracle.wire.v1.Proposal
-	4,  // 3: oracle.wire.v1.Message.vote:type_name -> oracle.wire.v1.Vote
-	5,  // 4: oracle.wire.v1.Message.certificate:type_name -> oracle.wire.v1.Certificate
-	2,  // 5: oracle.wire.v1.Message.block:type_name -> oracle.wire.v1.Block
-	6,  // 6: oracle.wire.v1.Message.sync_request:type_name -> oracle.wire.v1.SyncRequest
-	7,  // 7: oracle.wire.v1.Message.sync_response:type_name -> oracle.wire.v1.SyncResponse
-	9,  // 8: oracle.wire.v1.Message.recovery_response:type_name -> oracle.wire.v1.RecoveryResponse
-	2,  // 9: oracle.wire.v1.Proposal.block:type_name -> oracle.wire.v1.Block
-	8,  // 10: oracle.wire.v1.SyncResponse.rounds:type_name -> oracle.wire.v1.SyncedRound
-	4,  // 11: oracle.wire.v1.RecoveryResponse.votes:type_name -> oracle.wire.v1.Vote
-	11, // 12: oracle.wire.v1.Record.start:type_name -> oracle.wire.v1.LogStart
-	12, // 13: oracle.wire.v1.Record.own_commit:type_name -> oracle.wire.v1.OwnCommit
-	2,  // 14: oracle.wire.v1.Record.frozen:type_name -> oracle.wire.v1.Block
-	2,  // 15: oracle.wire.v1.Record.block:type_name -> oracle.wire.v1.Block
-	4,  // 16: oracle.wire.v1.Record.vote:type_name -> oracle.wire.v1.Vote
-	5,  // 17: oracle.wire.v1.Record.certificate:type_name -> oracle.wire.v1.Certificate
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	1,  // 0: oracle.wire.v2.Message.status:type_name -> oracle.wire.v2.Status
+	2,  // 1: oracle.wire.v2.Message.frozen:type_name -> oracle.wire.v2.Block
+	3,  // 2: oracle.wire.v2.Message.proposal:type_name -> oracle.wire.v2.Proposal
+	4,  // 3: oracle.wire.v2.Message.vote:type_name -> oracle.wire.v2.Vote
+	5,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
+	2,  // 5: oracle.wire.v2.Message.block_request:type_name -> oracle.wire.v2.Block
+	2,  // 6: oracle.wire.v2.Message.block:type_name -> oracle.wire.v2.Block
+	6,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
+	7,  // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
+	9,  // 9: oracle.wire.v2.Message.recovery_response:type_name -> oracle.wire.v2.RecoveryResponse
+	2,  // 10: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	8,  // 11: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	4,  // 12: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
+	11, // 13: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	12, // 14: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	2,  // 15: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	2,  // 16: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	4,  // 17: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	5,  // 18: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1420,7 +1394,6 @@ func file_wire_proto_init() {
 		(*Message_RecoveryRequest)(nil),
 		(*Message_RecoveryResponse)(nil),
 		(*Message_StateRequest)(nil),
-		(*Message_Withdrawal)(nil),
 	}
 	file_wire_proto_msgTypes[10].OneofWrappers = []any{
 		(*Record_Start)(nil),

@@ -67,10 +67,6 @@ func (t *trigger) Advance(now replica.Instant) *replica.Output {
 	}
 	for index, envelope := range output.Messages {
 		step := getStep(envelope.Message, memberIndex)
-		// An entry leaves in one envelope per relay.
-		if index+1 < len(output.Messages) && len(envelope.Message.RelayTo) > 0 && getStep(output.Messages[index+1].Message, memberIndex) == step {
-			continue
-		}
 		if t.takeReached(step, envelope.Message.Height) {
 			output.Messages, t.withheld = output.Messages[:index+1], slices.Clone(output.Messages[index+1:])
 			break

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// isWithinBudget reports whether the nodes that isFaulty accepts hold less than a third of every committee.
+func (s *simulation) isWithinBudget(isFaulty func(n *node) bool) bool {
+	for _, committee := range s.config.Committees {
+		var faultyWeight, totalWeight uint64
+		for id, weight := range committee.Weights {
+			if totalWeight += weight; isFaulty(s.nodes[id]) {
+				faultyWeight += weight
+			}
+		}
+		if 3*faultyWeight >= totalWeight {
+			return false
+		}
+	}
+	return true
+}
+
+// isStoppedForever reports whether a permanent crash or pause of the node is scheduled.
+func (s *simulation) isStoppedForever(id int) bool {
+	return slices.ContainsFunc(s.config.Faults, func(fault Fault) bool {
+		_, isCrash := fault.Effect.(Crash)
+		_, isPause := fault.Effect.(Pause)
+		return (isCrash || isPause) && fault.Duration == 0 && slices.Contains(fault.Nodes, id)
+	})
+}
+
+// findEnd returns the latest time at which the fault can affect its nodes, or false if it leaves them timely.
+func (f *Fault) findEnd(period time.Duration) (end time.Duration, isDisturbing bool) {
+	end = f.At + f.Duration
+	switch effect := f.Effect.(type) {
+	case Approve, Inject, SwapTwins:
+		return 0, false
+	case Disconnect:
+		return f.At + time.Second, true
+	case Crash:
+		end += effect.Trigger.getMaxDelay(period)
+	case Pause:
+		end += effect.Trigger.getMaxDelay(period)
+	case SlowLinks:
+		end += 6 * effect.Delay
+	case Unreliable:
+		end += effect.MaxDelay
+	case Reorder:
+		end += effect.MaxDelay
+	case DiskFull:
+		end += restartDelay
+	}
+	if f.Duration == 0 {
+		end = noWake
+	}
+	return end, true
+}
+
+// isDisturbed reports whether a fault can affect n at any time from start to now.
+func (s *simulation) isDisturbed(n *node, start time.Duration) bool {
+	return slices.ContainsFunc(s.config.Faults, func(fault Fault) bool {
+		end, isDisturbing := fault.findEnd(s.config.Period)
+		return isDisturbing && fault.At <= s.now && end >= start && slices.Contains(fault.Nodes, n.id)
+	})
+}
+
+// isSittingOut reports whether n may still refuse to vote at height, because it has lost votes.
+// It sits out the height at which a quorum has answered it, and the next.
+func (n *node) isSittingOut(height uint64) bool {
+	if n.votingHeight == unknownHeight && n.machine != nil {
+		if status := n.machine.Status(); status.IsRecovered {
+			n.votingHeight = max(status.Height, n.lostVotesHeight) + 2
+		}
+	}
+	return height < n.votingHeight
+}
+
+// noteClockStep is called before and after a step of n's clock. Clocks that are ahead at about the
+// same time can start rounds early, if they reach a third of the weight with the faulty members.
+func (s *simulation) noteClockStep(n *node) {
+	n.steppedAt = s.now
+	s.maxClockLead = max(s.maxClockLead, n.wallOffset)
+	n.fastestClock = max(n.fastestClock, n.readElapsed(s.now)+n.wallOffset)
+	isSuspect := func(other *node) bool {
+		return other.isByzantine || other.clockStepCount > 0 || other.steppedAt > 0 && s.now < other.steppedAt+2*s.config.Period
+	}
+	if !s.isWithinBudget(isSuspect) {
+		for _, other := range s.nodes {
+			if isSuspect(other) {
+				s.fastestClock = max(s.fastestClock, other.fastestClock)
+			}
+		}
+	}
+}

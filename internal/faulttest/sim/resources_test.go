@@ -1,0 +1,112 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// newCostlyRecoveryResponse returns a response with votes that are well formed and do not verify.
+func newCostlyRecoveryResponse(height, nonce uint64) *wire.Message {
+	response := &wire.RecoveryResponse{Nonce: nonce}
+	for view := range uint32(16) {
+		response.Votes = append(response.Votes, wire.NewVote(chain.Vote{Kind: chain.Nullify, View: view}, chain.Share{1}))
+	}
+	return &wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: response}}
+}
+
+// Each faulty member answers node 0's recovery request 11 times.
+func TestRecoveryResponsesCauseFewPairings(t *testing.T) {
+	config, s := newAttack(31, 10)
+	config.Rounds = 1
+	hasAnswered := false
+	s.observeMessage = func(from int, message *wire.Message) {
+		if nonce := message.GetRecoveryRequest(); from == 0 && nonce != 0 && !hasAnswered {
+			hasAnswered = true
+			s.Schedule(s.Now()+400*time.Millisecond, func() {
+				for range 11 {
+					for _, node := range s.faulty {
+						s.Send(node, 0, newCostlyRecoveryResponse(1, nonce))
+					}
+				}
+			})
+		}
+	}
+	// Node 0 stays in recovery meanwhile.
+	config.Intercept = func(packet sim.Packet) time.Duration {
+		if packet.To == 0 && packet.Class == sim.ClassRecovery && !s.isFaulty(packet.From) {
+			return time.Second
+		}
+		return 0
+	}
+	require.Less(t, runAttack(t, config).Nodes[0].CPUTime, 300*time.Millisecond)
+	require.True(t, hasAnswered)
+}
+
+// Non-members at three addresses connect as often as the transport admits, and each send one recovery
+// response with the node's nonce, which every member learns at the start.
+func TestOutsidersDelayNoRound(t *testing.T) {
+	const interval = time.Second / (3 * p2p.SourceHandshakeRate)
+	config, s := newAttack(4, 1)
+	config.Rounds = 2
+	nonces, heights := map[int]uint64{}, map[int]uint64{}
+	s.observeMessage = func(from int, message *wire.Message) {
+		nonces[from], heights[from] = max(nonces[from], message.GetRecoveryRequest()), max(heights[from], message.Height)
+	}
+	var connectOutsiders func()
+	connectOutsiders = func() {
+		for _, node := range s.listHonestNodes() {
+			s.SendAsOutsider(node, interval, newCostlyRecoveryResponse(heights[node], nonces[node]))
+		}
+		s.Schedule(s.Now()+interval, connectOutsiders)
+	}
+	s.onStart = func() { s.Schedule(period/2, connectOutsiders) }
+	for _, published := range runAttack(t, config).Rounds {
+		require.Less(t, getPriceAge(&published), time.Second)
+	}
+}
+
+// newFailedViewsAttack takes node 0 down for outage. The faulty members then vote only to fail each view
+// of height 3, and send the messages that getExtraMessages returns.
+func newFailedViewsAttack(outage time.Duration, getExtraMessages func(view uint32) []*wire.Message) *sim.Config {
+	const attackedHeight = 3
+	config, s := newAttack(7, 2)
+	config.Faults = []sim.Fault{{At: 45 * time.Second, Duration: outage, Nodes: []int{0}, Effect: sim.Crash{}}}
+	var nextView uint32
+	s.observeMessage = func(_ int, message *wire.Message) {
+		if class, view := sim.Classify(message); (class == sim.ClassNotarize || class == sim.ClassNullify) && message.Height == attackedHeight && view >= nextView {
+			nextView = view + 1
+			for _, node := range s.faulty {
+				s.sendToHonest(node, s.signVote(node, attackedHeight, chain.Vote{Kind: chain.Notarize, View: view, BlockHash: chain.Hash{1}}),
+					s.signVote(node, attackedHeight, chain.Vote{Kind: chain.Nullify, View: view}))
+				s.sendToHonest(node, getExtraMessages(view)...)
+			}
+		}
+	}
+	s.isDelivered = func(_, _ int, message *wire.Message) bool {
+		class, _ := sim.Classify(message)
+		return message.Height < attackedHeight || class == sim.ClassStatus || class == sim.ClassCommit
+	}
+	return config
+}
+
+func TestNetworkRecoversFromHundredsOfFailedViews(t *testing.T) {
+	result := runAttack(t, newFailedViewsAttack(2*time.Hour, func(uint32) []*wire.Message { return nil }))
+	require.Greater(t, result.Peaks[sim.PeakView], 330)
+	require.Zero(t, result.Events["connection closed at a limit"])
+}
+
+func TestProposalsOfFinishedViewsAreReleased(t *testing.T) {
+	result := runAttack(t, newFailedViewsAttack(time.Hour, func(view uint32) []*wire.Message {
+		block := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: chain.NewBitmap(7), Entries: [][]byte{make([]byte, 120<<10)}}
+		return []*wire.Message{{Height: 3, Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: view + 1, Block: block}}}}
+	}))
+	require.Greater(t, result.Peaks[sim.PeakView], 100)
+	require.Less(t, result.Peaks[sim.PeakMemory], 8<<10)
+}

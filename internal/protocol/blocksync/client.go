@@ -1,0 +1,149 @@
+// Package blocksync fetches and serves published rounds, for catch-up, repair and bootstrap.
+package blocksync
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const (
+	maxTimeoutShift = 4
+	// requestLifetime is how long a peer that does not answer is not asked again.
+	requestLifetime = 8 * time.Second
+	// forgeryDelay keeps a peer from causing a pairing with each false claim.
+	forgeryDelay = time.Minute
+	// transcriptHeights is how far behind a node still fetches reveals, which are 25 times the size of the rounds.
+	transcriptHeights = 2 * 64
+)
+
+// Client requests the rounds after the tip: many from one random peer that claims them, and after
+// one miss a single round from members of more than W/3 at once.
+type Client struct {
+	drawRandom func() uint64
+	sources    map[*peers.Peer]*source
+	// attemptCount attempts were made for height, and the next is due at dueAt.
+	height       uint64
+	attemptCount int
+	dueAt        time.Duration
+	// missCount lengthens the timeout while large responses are late, as on a slow link.
+	missCount int
+}
+
+// source is a peer's newest request.
+type source struct {
+	height      uint64
+	requestedAt time.Duration
+	isOpen      bool
+	isProbe     bool
+	// allowedAt is the earliest time of the next request.
+	allowedAt time.Duration
+}
+
+// NewClient returns a client without requests. drawRandom returns unpredictable values.
+func NewClient(drawRandom func() uint64) *Client {
+	return &Client{drawRandom: drawRandom, sources: map[*peers.Peer]*source{}}
+}
+
+// IsFetching reports whether the first request for a round is open.
+func (c *Client) IsFetching() bool { return c.attemptCount == 1 }
+
+// Advance requests the round of height once a peer has claimed it for delay. Anyone can connect
+// from outside the mesh and serve large forgeries, so outsiders are asked only if acceptsOutsiders.
+func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, acceptsOutsiders func() bool) {
+	var claimers []*peers.Peer
+	for _, p := range m.List {
+		if p.Height > height && p.IsConnected && (p.IsInMesh || acceptsOutsiders()) {
+			claimers = append(claimers, p)
+		}
+	}
+	if c.height != height || len(claimers) == 0 {
+		c.height, c.attemptCount, c.dueAt = height, 0, 0
+	}
+	if len(claimers) == 0 {
+		return
+	}
+	if c.dueAt == 0 {
+		c.dueAt = m.Clock.Now + delay
+	}
+	if m.Clock.ScheduleAt(c.dueAt); !m.Clock.HasReached(c.dueAt) {
+		return
+	}
+	if claimers = slices.DeleteFunc(claimers, func(p *peers.Peer) bool { return !c.canAsk(m, p) }); len(claimers) == 0 {
+		return
+	}
+	first := int(c.drawRandom() % uint64(len(claimers)))
+	var weight uint64
+	for _, p := range slices.Concat(claimers[first:], claimers[:first]) {
+		c.request(m, p, height, c.attemptCount > 0)
+		if member := m.Committee.FindMember(p.Key); member >= 0 {
+			weight += m.GetWeight(member)
+		}
+		if c.attemptCount == 0 || m.Committee.ExceedsThird(weight) {
+			break
+		}
+	}
+	timeout := 2 * m.Timing.Unit
+	// False claims must not lengthen the timeout that a real round then waits behind.
+	if m.IsHonestMemberAbove(height + 2) {
+		c.missCount += min(c.attemptCount, 1)
+		timeout <<= min(c.missCount, maxTimeoutShift)
+	}
+	c.attemptCount, c.dueAt = c.attemptCount+1, m.Clock.Now+timeout
+	m.Clock.ScheduleAt(c.dueAt)
+}
+
+// ProbeFork requests the newest round of a member whose status cannot be on the chain of tip.
+func (c *Client) ProbeFork(m *peers.Members, p *peers.Peer, status *wire.Message, tip *chain.Header) {
+	height, round := (max(status.GetHeight(), 1)-1)&^1, status.GetStatus().GetTipRound()
+	isContradictory := height == tip.Height && round != tip.Round || height < tip.Height && round >= tip.Round
+	if isContradictory && height > 0 && p.IsInMesh && c.canAsk(m, p) {
+		c.request(m, p, height, true)
+		c.sources[p].allowedAt = m.Clock.Now + forgeryDelay
+	}
+}
+
+func (c *Client) canAsk(m *peers.Members, p *peers.Peer) bool {
+	s := c.sources[p]
+	return s == nil || m.Clock.HasReached(s.allowedAt) || s.isOpen && p.ConnectedAt > s.requestedAt
+}
+
+func (c *Client) request(m *peers.Members, p *peers.Peer, height uint64, isProbe bool) {
+	if c.sources[p] == nil {
+		maps.DeleteFunc(c.sources, func(p *peers.Peer, _ *source) bool { return m.Get(p.Key) != p })
+	}
+	c.sources[p] = &source{height, m.Clock.Now, true, isProbe, m.Clock.Now + requestLifetime}
+	request := &wire.SyncRequest{IsProbe: isProbe, WithTranscripts: !isProbe && p.Height <= height+transcriptHeights}
+	m.Send(p, &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}})
+}
+
+// Receive verifies p's answer against the chain, also one that arrives after its timeout.
+func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncResponse, known Chain) Result {
+	s := c.sources[p]
+	if s == nil || !s.isOpen || response.GetIsRepair() {
+		m.ReportDrop(wire.DropUnsolicited)
+		return Result{}
+	}
+	s.isOpen = false
+	result, err := known.verifyResponse(response, s.height)
+	switch {
+	case err != nil:
+		// The claim is forgotten, so the peer is not asked again until it repeats it.
+		p.Height = 0
+		if errors.Is(err, chain.ErrInvalidSignature) || result.Fork != nil {
+			s.allowedAt = m.Clock.Now + forgeryDelay
+		}
+		m.ReportDrop(wire.DropInvalid)
+	case s.allowedAt <= s.requestedAt+requestLifetime:
+		s.allowedAt = 0
+		if !s.isProbe && c.height == s.height && c.attemptCount == 1 {
+			c.missCount = 0
+		}
+	}
+	return result
+}

@@ -1,0 +1,154 @@
+package broadcast
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Exchange announces, offers and fetches the entries and blocks of one height. It keeps descriptions
+// by sender, so a false one displaces no other, and none of them delays a request.
+type Exchange struct {
+	members  *peers.Members
+	pool     *pool.Pool
+	height   uint64
+	drawSalt func() uint64
+
+	// Announcers have announced a frozen set, and announced is the union of those sets.
+	Announcers, announced chain.Bitmap
+	senders               []sender
+	// offered members have been sent this member's frozen block.
+	offered chain.Bitmap
+
+	requests map[blockRequest]*peers.Retry
+	repair   repair
+	// arrivalCount entries had arrived by lastArrivalAt.
+	arrivalCount  int
+	lastArrivalAt time.Duration
+}
+
+// sender holds one member's newest description of each kind.
+type sender struct {
+	announcement, block, proposal *pool.Candidate
+	// unansweredCount is the number of requests minus the number of blocks received. One block may come unrequested.
+	unansweredCount int
+}
+
+// NewExchange returns the exchange of height. drawSalt returns unpredictable values.
+func NewExchange(members *peers.Members, entries *pool.Pool, height uint64, drawSalt func() uint64) *Exchange {
+	return &Exchange{members: members, pool: entries, height: height, drawSalt: drawSalt, Announcers: members.NewBitmap(), announced: members.NewBitmap(),
+		offered: members.NewBitmap(), senders: make([]sender, len(members.Peers)), requests: map[blockRequest]*peers.Retry{}}
+}
+
+// NewAnnouncement returns the message that announces this member's frozen set.
+func (e *Exchange) NewAnnouncement(frozen *pool.Block, nominee int) *wire.Message {
+	return &wire.Message{Height: e.height, Nominee: uint32(nominee), Body: &wire.Message_Frozen{Frozen: e.describeHoldings(frozen.Hash, frozen.Members)}}
+}
+
+// ReceiveAnnouncement keeps member's first frozen set, and reports whether this was it.
+func (e *Exchange) ReceiveAnnouncement(member int, frozen *wire.Block) bool {
+	switch {
+	case !e.isWellFormedHoldings(frozen) || !e.pool.Possible.Contains(frozen.GetMembers()):
+		e.members.ReportDrop(wire.DropMalformed)
+		return false
+	case e.Announcers.Has(member):
+		e.members.ReportDrop(wire.DropDuplicate)
+		return false
+	}
+	e.Announcers.Set(member)
+	e.announced, e.senders[member].announcement = e.announced.Union(frozen.GetMembers()), &pool.Candidate{Description: frozen}
+	return true
+}
+
+// HoldsSetsOf reports whether all of members have announced, and the pool has every announced entry.
+func (e *Exchange) HoldsSetsOf(members chain.Bitmap) bool {
+	return e.Announcers.Contains(members.Intersect(e.members.Others)) && e.pool.Members.Contains(e.announced)
+}
+
+// IsAbsent reports whether neither member's entry nor its announcement has arrived.
+func (e *Exchange) IsAbsent(member int) bool {
+	return member != e.members.Self && !e.pool.Members.Has(member) && !e.Announcers.Has(member)
+}
+
+// OfferBlock sends a leader, once it has announced, what it lacks of this member's frozen block.
+// A request for it would take another delay, and would depend on claims that may be false.
+func (e *Exchange) OfferBlock(leader int, frozen *pool.Block) {
+	if !e.Announcers.Has(leader) || e.offered.Has(leader) {
+		return
+	}
+	e.offered.Set(leader)
+	if description := e.describeFor(frozen, e.senders[leader].announcement.Description, nil); len(description.GetEntries()) > 0 {
+		e.sendBlock(leader, description)
+	}
+}
+
+// SendProposal attaches the entries that each voter's announcement lacks.
+func (e *Exchange) SendProposal(view uint32, block *pool.Block) {
+	send := func(recipients chain.Bitmap, description *wire.Block) {
+		e.members.SendToMembers(recipients, &wire.Message{Height: e.height, Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: view, Block: description}}})
+	}
+	others := e.members.Others.Subtract(e.Announcers)
+	for member := range e.Announcers.All() {
+		if description := e.describeFor(block, e.senders[member].announcement.Description, nil); len(description.GetEntries()) > 0 {
+			send(e.members.NewBitmap(member), description)
+		} else {
+			others.Set(member)
+		}
+	}
+	send(others, block.Describe(func(*pool.Entry) bool { return false }))
+}
+
+// ReceiveProposal keeps the well-formed description in member's newest proposal.
+func (e *Exchange) ReceiveProposal(member int, description *wire.Block) {
+	e.senders[member].proposal = &pool.Candidate{Description: description}
+}
+
+// ReceiveBlock takes in an offer, or the answer to a request.
+func (e *Exchange) ReceiveBlock(member int, description *wire.Block) {
+	switch from := &e.senders[member]; {
+	case !description.IsWellFormed(len(e.members.Peers)):
+		e.members.ReportDrop(wire.DropMalformed)
+	case from.unansweredCount < 0:
+		e.members.ReportDrop(wire.DropUnsolicited)
+	default:
+		from.unansweredCount--
+		from.block = &pool.Candidate{Description: description}
+		if err := e.pool.AddMissing(description.GetEntries()); err != nil {
+			e.members.ReportDrop(wire.DropInvalid)
+		}
+	}
+}
+
+// AnswerBlockRequest sends member the block that it names, if it is held.
+func (e *Exchange) AnswerBlockRequest(member int, holdings *wire.Block) {
+	if !e.isWellFormedHoldings(holdings) {
+		e.members.ReportDrop(wire.DropMalformed)
+		return
+	}
+	requester := e.members.Peers[member]
+	if block := e.pool.GetBlock(chain.Hash(holdings.GetHash())); block != nil && e.members.Admit(requester, peers.ReplyBlock) {
+		e.sendBlock(member, e.describeFor(block, holdings, requester))
+	}
+}
+
+// AnswerEntryRequest sends member the requested entries that are held.
+func (e *Exchange) AnswerEntryRequest(member int, requested chain.Bitmap) {
+	if !requested.Fits(len(e.members.Peers)) {
+		e.members.ReportDrop(wire.DropMalformed)
+		return
+	}
+	requester := e.members.Peers[member]
+	for author := range requested.Intersect(e.pool.Members).All() {
+		if !e.members.Admit(requester, peers.ReplyEntry) {
+			return
+		}
+		e.members.Send(requester, wire.NewEntryMessage(e.height, e.pool.GetEntry(author).Encoded))
+	}
+}
+
+func (e *Exchange) sendBlock(member int, description *wire.Block) {
+	e.members.Send(e.members.Peers[member], &wire.Message{Height: e.height, Body: &wire.Message_Block{Block: description}})
+}

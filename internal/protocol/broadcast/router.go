@@ -1,0 +1,79 @@
+package broadcast
+
+import (
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Router sends the votes and certificates of one height. On the fast path votes go to the
+// aggregators, which forward certificates to their subscribers. On the slow path all go to every member.
+type Router struct {
+	members *peers.Members
+	height  uint64
+	isSlow  bool
+	// unforwarded certificates wait for the next vote or proposal, and share its packets.
+	unforwarded []*wire.Message
+}
+
+// NewRouter returns a router on the fast path.
+func NewRouter(members *peers.Members, height uint64) *Router {
+	return &Router{members: members, height: height}
+}
+
+// IsSlow reports whether the height is on the slow path.
+func (r *Router) IsSlow() bool { return r.isSlow }
+
+// EnterSlowPath sends state, which repeats what only the aggregators have had, to every member.
+func (r *Router) EnterSlowPath(state []*wire.Message) {
+	r.isSlow = true
+	r.members.SendToMembers(r.members.Others, state...)
+}
+
+// SendVote sends an own vote.
+func (r *Router) SendVote(vote *wire.Vote) {
+	recipients := r.members.Others
+	if !r.isSlow {
+		// A member that has sent no status may have nobody else to get the votes from.
+		recipients = r.members.Select(func(p *peers.Peer) bool { return p.Status == nil || p.Status.GetIsAggregator() })
+	}
+	r.ForwardCertificates()
+	r.members.SendToMembers(recipients, wire.NewVoteMessage(r.height, vote))
+}
+
+// AddCertificate forwards a notarization or a nullification.
+func (r *Router) AddCertificate(certificate *wire.Certificate) {
+	message := wire.NewCertificateMessage(r.height, certificate)
+	if r.isSlow {
+		r.unforwarded = append(r.unforwarded, message)
+	} else {
+		r.members.SendToMembers(r.findSubscribers(), message)
+	}
+}
+
+// ForwardCertificates sends the certificates that wait for a vote to every member.
+func (r *Router) ForwardCertificates() {
+	r.members.SendToMembers(r.members.Others, r.unforwarded...)
+	r.unforwarded = nil
+}
+
+// InformLeader sends those certificates to one member now, so that it enters its view with this one.
+func (r *Router) InformLeader(leader int) {
+	r.members.SendToMembers(r.members.NewBitmap(leader), r.unforwarded...)
+}
+
+// SendDecision sends the deciding certificate, also to the announcers, which are on the slow path.
+// A seal's goes to every member in the packets of the reveal, which bounds the spread of the reveals to one delay.
+func (r *Router) SendDecision(decision *wire.Certificate, announcers chain.Bitmap) {
+	recipients := announcers
+	if r.isSlow = r.isSlow || wire.IsSealHeight(r.height); r.isSlow {
+		recipients = r.members.Others
+	} else if decision.GetKind() == uint32(chain.Finalize) {
+		recipients = recipients.Union(r.findSubscribers())
+	}
+	r.members.SendToMembers(recipients, wire.NewCertificateMessage(r.height, decision))
+}
+
+func (r *Router) findSubscribers() chain.Bitmap {
+	return r.members.Select(func(p *peers.Peer) bool { return chain.Bitmap(p.Status.GetSubscriptions()).Has(r.members.Self) })
+}

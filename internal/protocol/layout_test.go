@@ -1,0 +1,21 @@
+package protocol
+
+import (
+	"go/build"
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Without time, timer and peers, no clock, round trip or peer classification can reach a safety rule.
+func TestSafetyPackagesImportNoClockAndNoPolicy(t *testing.T) {
+	allowed := []string{"bytes", "fmt", "maps", "math", "slices", "chain", "wire", "pool"}
+	for _, directory := range []string{"consensus", "pool", "recovery"} {
+		safety, err := build.ImportDir(directory, 0)
+		require.NoError(t, err)
+		for _, imported := range safety.Imports {
+			require.Contains(t, allowed, path.Base(imported), "package %s", directory)
+		}
+	}
+}

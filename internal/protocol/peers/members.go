@@ -1,0 +1,114 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/timer"
+)
+
+// Members is the table as one committee indexes it.
+type Members struct {
+	*Table
+	Committee *chain.Committee
+	// Self is this node's member index, or -1.
+	Self int
+	// Peers is indexed by member. The own one is never connected.
+	Peers []*Peer
+	// Others holds every member but this one. ByDistance lists them, nearest first.
+	Others     chain.Bitmap
+	ByDistance []int
+	// Timing follows the round trip within which a quorum answers.
+	Timing timer.Timing
+	Clock  *timer.Clock
+
+	period time.Duration
+}
+
+// NewMembers returns committee as the node with key sees it.
+func (t *Table) NewMembers(committee *chain.Committee, key chain.MemberKey, period time.Duration) *Members {
+	count := len(committee.Members)
+	m := &Members{Table: t, Committee: committee, Self: committee.FindMember(key), Clock: t.clock, period: period, Timing: timer.NewTiming(period, 0, count)}
+	t.memberCount = count
+	for offset, member := range committee.Members {
+		m.Peers = append(m.Peers, t.getOrAdd(member.PublicKey))
+		// Starting after this member spreads requests over peers at equal distance.
+		if index := (m.Self + 1 + offset) % count; index != m.Self {
+			m.ByDistance = append(m.ByDistance, index)
+		}
+	}
+	m.Others = m.Select(func(*Peer) bool { return true })
+	return m
+}
+
+// Measure updates Timing and ByDistance. While honest members are a quorum, faulty ones can raise
+// the round trip only to an honest member's.
+func (m *Members) Measure() {
+	var roundTrips []chain.Weighted[time.Duration]
+	for member, p := range m.Peers {
+		if p.IsConnected || member == m.Self {
+			roundTrips = append(roundTrips, chain.Weighted[time.Duration]{Value: p.RoundTrip, Weight: m.GetWeight(member)})
+		}
+	}
+	if roundTrip, hasQuorum := chain.FindWeightedQuantile(roundTrips, m.Committee.IsQuorum); hasQuorum {
+		m.Timing = timer.NewTiming(m.period, roundTrip, len(m.Peers))
+	}
+	slices.SortStableFunc(m.ByDistance, func(a, b int) int { return cmp.Compare(m.Peers[a].MinRoundTrip, m.Peers[b].MinRoundTrip) })
+}
+
+// GetWeight returns a member's weight.
+func (m *Members) GetWeight(member int) uint64 { return m.Committee.Members[member].Weight }
+
+// NewBitmap returns the set of members.
+func (m *Members) NewBitmap(members ...int) chain.Bitmap {
+	bitmap := chain.NewBitmap(len(m.Peers))
+	for _, member := range members {
+		bitmap.Set(member)
+	}
+	return bitmap
+}
+
+// Select returns the other members that isSelected accepts.
+func (m *Members) Select(isSelected func(*Peer) bool) chain.Bitmap {
+	members := m.NewBitmap()
+	for member, p := range m.Peers {
+		if member != m.Self && isSelected(p) {
+			members.Set(member)
+		}
+	}
+	return members
+}
+
+// FindResponsive returns the connected, voting members that have ticked round, and this one.
+func (m *Members) FindResponsive(round uint64) chain.Bitmap {
+	members := m.Select(func(p *Peer) bool { return p.IsConnected && !p.Status.GetIsPassive() && p.Status.GetTick() >= round })
+	if m.Self >= 0 {
+		members.Set(m.Self)
+	}
+	return members
+}
+
+// IsHonestMemberAbove reports whether members of at least W/3 claim a height above limit.
+func (m *Members) IsHonestMemberAbove(limit uint64) bool {
+	var weight uint64
+	for member, p := range m.Peers {
+		if p.Height > limit && p.IsConnected {
+			weight += m.GetWeight(member)
+		}
+	}
+	return m.Committee.ReachesThird(weight)
+}
+
+// SendToMembers queues messages for recipients other than this member.
+func (m *Members) SendToMembers(recipients chain.Bitmap, messages ...*wire.Message) {
+	var keys []chain.MemberKey
+	for member := range recipients.All() {
+		if member != m.Self {
+			keys = append(keys, m.Peers[member].Key)
+		}
+	}
+	m.enqueue(keys, messages)
+}

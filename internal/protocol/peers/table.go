@@ -1,0 +1,183 @@
+// Package peers holds the one table of what is known about other nodes, with their rate limiters.
+package peers
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/timer"
+)
+
+// Envelope addresses a message. To may be shared between envelopes, and may list disconnected peers.
+type Envelope struct {
+	To      []chain.MemberKey
+	Message *wire.Message
+}
+
+// Peer is another node. Everything but its connection derives from its own unverified claims.
+type Peer struct {
+	Key                   chain.MemberKey
+	IsConnected, IsInMesh bool
+	ConnectedAt           time.Duration
+	// MinRoundTrip is the lowest RoundTrip of the connection, which load does not move.
+	RoundTrip, MinRoundTrip time.Duration
+	// Height is the highest that it has named on this connection.
+	Height uint64
+	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
+	Status     *wire.Status
+	WallOrigin time.Time
+	// Buffered holds its messages for the next heights.
+	Buffered     []*wire.Message
+	BufferedSize int
+
+	// address is Key as an Envelope.To.
+	address  []chain.MemberKey
+	limiters [replyKindCount]*rate.Limiter
+}
+
+// ReplyKind names a class of replies. Each has its own limit, so large replies block no small ones.
+type ReplyKind int
+
+// The kinds.
+const (
+	ReplyState ReplyKind = iota
+	ReplyBlock
+	ReplyEntry
+	ReplyDocument
+	replyKindCount
+)
+
+func newLimiter(kind ReplyKind, memberCount int) *rate.Limiter {
+	switch kind {
+	case ReplyEntry:
+		// The entries of a faulty third may have reached only one honest member.
+		count := max(memberCount/3, 16)
+		return rate.NewLimiter(rate.Limit(count), 2*count)
+	case ReplyDocument:
+		// A peer needs one or two documents per committee change.
+		return rate.NewLimiter(rate.Every(10*time.Second), 3)
+	case ReplyState:
+		// A reply has up to 25 frames, and the receiver reads 48 a second.
+		return rate.NewLimiter(2, 8)
+	default:
+		return rate.NewLimiter(10, 10)
+	}
+}
+
+// Table holds the connected peers and those of the mesh, and collects the messages to them.
+type Table struct {
+	// List makes iteration deterministic. Callers do not modify it.
+	List       []*Peer
+	clock      *timer.Clock
+	reportDrop func(reason string)
+	byKey      map[chain.MemberKey]*Peer
+	outbox     []Envelope
+	// memberCount scales the limit on entries.
+	memberCount int
+}
+
+// NewTable returns an empty table. reportDrop counts the messages that are not acted on.
+func NewTable(clock *timer.Clock, reportDrop func(reason string)) *Table {
+	return &Table{clock: clock, reportDrop: reportDrop, byKey: map[chain.MemberKey]*Peer{}}
+}
+
+// Get returns the peer with key, or nil.
+func (t *Table) Get(key chain.MemberKey) *Peer { return t.byKey[key] }
+
+func (t *Table) getOrAdd(key chain.MemberKey) *Peer {
+	if t.byKey[key] == nil {
+		t.byKey[key] = &Peer{Key: key, address: []chain.MemberKey{key}, MinRoundTrip: math.MaxInt64}
+		t.List = append(t.List, t.byKey[key])
+	}
+	return t.byKey[key]
+}
+
+// Connect starts a new connection, on which no earlier claim of a height holds.
+func (t *Table) Connect(key chain.MemberKey) *Peer {
+	p := t.getOrAdd(key)
+	p.IsConnected, p.ConnectedAt, p.Height, p.MinRoundTrip = true, t.clock.Now, 0, math.MaxInt64
+	return p
+}
+
+// Disconnect ends a connection, and forgets a peer outside the mesh.
+func (t *Table) Disconnect(p *Peer) {
+	if p.IsConnected = false; !p.IsInMesh {
+		t.removeUnused()
+	}
+}
+
+// SetMesh replaces the peers that are remembered while disconnected, and returns their keys.
+func (t *Table) SetMesh(committees []*chain.Committee) []chain.MemberKey {
+	for _, p := range t.List {
+		p.IsInMesh = false
+	}
+	var keys []chain.MemberKey
+	for _, committee := range committees {
+		for _, member := range committee.Members {
+			if p := t.getOrAdd(member.PublicKey); !p.IsInMesh {
+				p.IsInMesh, keys = true, append(keys, p.Key)
+			}
+		}
+	}
+	t.removeUnused()
+	return keys
+}
+
+func (t *Table) removeUnused() {
+	t.List = slices.DeleteFunc(t.List, func(p *Peer) bool {
+		isUnused := !p.IsConnected && !p.IsInMesh
+		if isUnused {
+			delete(t.byKey, p.Key)
+		}
+		return isUnused
+	})
+}
+
+// Admit charges one reply to p's limit, or counts a drop and returns false.
+func (t *Table) Admit(p *Peer, kind ReplyKind) bool {
+	if p.limiters[kind] == nil {
+		p.limiters[kind] = newLimiter(kind, t.memberCount)
+	}
+	isAdmitted := p.limiters[kind].AllowN(t.clock.GetTime(), 1)
+	if !isAdmitted {
+		t.reportDrop(wire.DropRateLimited)
+	}
+	return isAdmitted
+}
+
+// ReportDrop counts a message that is not acted on.
+func (t *Table) ReportDrop(reason string) { t.reportDrop(reason) }
+
+// Send queues messages for p.
+func (t *Table) Send(p *Peer, messages ...*wire.Message) { t.enqueue(p.address, messages) }
+
+// SendToConnected queues message for the connected peers that isSelected accepts.
+func (t *Table) SendToConnected(message *wire.Message, isSelected func(*Peer) bool) {
+	var keys []chain.MemberKey
+	for _, p := range t.List {
+		if p.IsConnected && isSelected(p) {
+			keys = append(keys, p.Key)
+		}
+	}
+	t.enqueue(keys, []*wire.Message{message})
+}
+
+func (t *Table) enqueue(keys []chain.MemberKey, messages []*wire.Message) {
+	for _, message := range messages {
+		if len(keys) > 0 {
+			t.outbox = append(t.outbox, Envelope{keys, message})
+		}
+	}
+}
+
+// TakeMessages returns the queued messages, once.
+func (t *Table) TakeMessages() []Envelope {
+	messages := t.outbox
+	t.outbox = nil
+	return messages
+}

@@ -1,0 +1,168 @@
+// Package pool verifies the entries of one height, commits or reveals, and builds its blocks.
+// Every Block is computed here from verified entries, so no other package trusts a peer's description.
+package pool
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// Entry is a verified commit or reveal with its encoding.
+type Entry struct {
+	Member  int
+	Encoded []byte
+	// Exactly one of Commit and Reveal is set.
+	Commit *chain.Commit
+	Reveal *chain.Reveal
+}
+
+// Pool holds the first verified entry of each member at one height, and the blocks built there.
+type Pool struct {
+	// Possible members can have an entry. Members have one. Callers modify neither.
+	Possible, Members chain.Bitmap
+	// Arrivals lists the first entries in order of arrival.
+	Arrivals []*Entry
+
+	tip chain.Tip
+	// seal is the final parent of a price height, and nil at a seal height.
+	seal       *chain.Seal
+	verifier   chain.Verifier
+	onConflict func(first, second *chain.Commit)
+	entries    []*Entry
+	weight     uint64
+	blocks     map[chain.Hash]*Block
+}
+
+// NewCommitPool returns the pool of the seal that follows tip. onConflict gets two conflicting commits of one member.
+func NewCommitPool(tip chain.Tip, verifier chain.Verifier, onConflict func(first, second *chain.Commit)) *Pool {
+	p := newPool(tip)
+	p.verifier, p.onConflict = verifier, onConflict
+	for member := range tip.Committee.Members {
+		p.Possible.Set(member)
+	}
+	return p
+}
+
+// NewRevealPool returns the pool of the price block that follows seal, which must be final.
+func NewRevealPool(tip chain.Tip, seal *chain.Seal) *Pool {
+	p := newPool(tip)
+	p.seal, p.Possible = seal, seal.SealedMembers(len(p.entries))
+	return p
+}
+
+func newPool(tip chain.Tip) *Pool {
+	count := len(tip.Committee.Members)
+	return &Pool{Possible: chain.NewBitmap(count), Members: chain.NewBitmap(count), tip: tip, entries: make([]*Entry, count), blocks: map[chain.Hash]*Block{}}
+}
+
+// IsSeal reports whether the entries are commits.
+func (p *Pool) IsSeal() bool { return p.seal == nil }
+
+// HasQuorum reports whether the entries have quorum weight.
+func (p *Pool) HasQuorum() bool { return p.tip.Committee.IsQuorum(p.weight) }
+
+// GetEntry returns a member's first entry, or nil.
+func (p *Pool) GetEntry(member int) *Entry { return p.entries[member] }
+
+// GetBlock returns a block that was built in this pool, or nil.
+func (p *Pool) GetBlock(hash chain.Hash) *Block { return p.blocks[hash] }
+
+// Add verifies an entry and returns it. The pool keeps it if it is its member's first.
+func (p *Pool) Add(encoded []byte) (entry *Entry, isFirst bool, err error) {
+	if entry, err = p.decode(encoded); err != nil {
+		return nil, false, err
+	}
+	first := p.entries[entry.Member]
+	if first != nil && bytes.Equal(first.Encoded, encoded) {
+		return first, false, nil
+	}
+	if err := p.verify(entry); err != nil {
+		return nil, false, err
+	}
+	if first != nil {
+		if p.IsSeal() && entry.Commit.ConflictsWith(first.Commit) {
+			p.onConflict(first.Commit, entry.Commit)
+		}
+		return entry, false, nil
+	}
+	p.entries[entry.Member], p.Arrivals = entry, append(p.Arrivals, entry)
+	p.Members.Set(entry.Member)
+	p.weight += p.tip.Committee.Members[entry.Member].Weight
+	return entry, true, nil
+}
+
+// AddMissing adds the entries of members that have none, and so checks no signature twice. It stops at an invalid one.
+func (p *Pool) AddMissing(entries [][]byte) (err error) {
+	for _, encoded := range entries {
+		entry, err := p.decode(encoded)
+		if err == nil && !p.Members.Has(entry.Member) {
+			_, _, err = p.Add(encoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Pool) decode(encoded []byte) (entry *Entry, err error) {
+	entry = &Entry{Encoded: encoded}
+	if p.IsSeal() {
+		if entry.Commit, err = chain.DecodeCommit(encoded); err == nil {
+			entry.Member = entry.Commit.Member
+		}
+	} else if entry.Reveal, err = chain.DecodeReveal(encoded); err == nil {
+		entry.Member = entry.Reveal.Member
+	}
+	if err == nil && !p.Possible.Has(entry.Member) {
+		err = fmt.Errorf("member %d can have no entry at this height", entry.Member)
+	}
+	return entry, err
+}
+
+// verify keeps a forged commit, and a reveal that does not open its sealed commit, out of every block.
+func (p *Pool) verify(entry *Entry) error {
+	if p.IsSeal() {
+		return p.tip.VerifyCommit(p.verifier, entry.Commit)
+	}
+	return p.seal.VerifyReveal(p.tip.Header.NetworkID, p.tip.Committee, entry.Reveal)
+}
+
+// BuildAll returns the block of all first entries, or nil if commits lack a quorum.
+func (p *Pool) BuildAll() *Block {
+	block := p.build(p.Members, nil)
+	if block != nil {
+		p.blocks[block.Hash] = block
+	}
+	return block
+}
+
+// build returns the block of members, which all have an entry, or nil. overrides replace first entries.
+func (p *Pool) build(members chain.Bitmap, overrides []*Entry) *Block {
+	entries := slices.Clone(p.entries)
+	for _, entry := range overrides {
+		entries[entry.Member] = entry
+	}
+	block := &Block{Members: bytes.Clone(members), Seal: p.seal}
+	for member := range members.All() {
+		block.Entries = append(block.Entries, entries[member])
+	}
+	if !p.IsSeal() {
+		block.Round = p.tip.BuildRound(p.seal, block.GetTranscript().Reveals)
+		block.Hash = block.Round.Header.Hash()
+		return block
+	}
+	commits := make([]chain.Commit, len(block.Entries))
+	for index, entry := range block.Entries {
+		commits[index] = *entry.Commit
+	}
+	seal, err := p.tip.BuildSeal(commits)
+	if err != nil {
+		return nil
+	}
+	block.Seal, block.Hash = seal, seal.Hash()
+	return block
+}

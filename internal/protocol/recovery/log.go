@@ -1,0 +1,92 @@
+// Package recovery decides at which heights a member may vote after a restart. It keeps the
+// write-ahead log, and counts the answers of the restart handshake. It sees no clock: a member that
+// may have lost a vote waits for the chain to pass it, however long that takes.
+package recovery
+
+import (
+	"slices"
+
+	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Log is the replica's view of the write-ahead log, which holds the round in progress.
+type Log struct {
+	// startHeight is the lowest height whose records are kept.
+	startHeight uint64
+	// lostBelowHeight is the lowest height at which this member cannot have lost a vote, or 0.
+	lostBelowHeight uint64
+	// highestVoteHeight is the height of the newest vote in the log at the start.
+	highestVoteHeight uint64
+	// unreplayed records are for heights that have not been entered since the start.
+	unreplayed []*wire.Record
+	// deferred records justify no message that was sent yet, and wait for the next sync.
+	deferred []*wire.Record
+	// unwritten records are synced before this step's messages are sent, and replace the log if isReset.
+	unwritten []*wire.Record
+	isReset   bool
+}
+
+func loadLog(records []*wire.Record) (l Log) {
+	for _, record := range records {
+		if start := record.GetStart(); start != nil {
+			l.startHeight, l.lostBelowHeight = record.GetHeight(), start.GetLostBelowHeight()
+			continue
+		}
+		if record.GetVote() != nil {
+			l.highestVoteHeight = max(l.highestVoteHeight, record.GetHeight())
+		}
+		l.unreplayed = append(l.unreplayed, record)
+	}
+	return l
+}
+
+// Append has record, and all deferred ones, synced before this step's messages are sent.
+func (l *Log) Append(record *wire.Record) {
+	l.unwritten, l.deferred = append(append(l.unwritten, l.deferred...), record), nil
+}
+
+// Defer has record synced with the next one that is appended.
+func (l *Log) Defer(record *wire.Record) { l.deferred = append(l.deferred, record) }
+
+// Reset drops the records below height. The driver stores the rounds below it first.
+func (l *Log) Reset(height uint64) {
+	l.startHeight = max(l.startHeight, height)
+	l.unreplayed = slices.DeleteFunc(l.unreplayed, func(record *wire.Record) bool { return record.GetHeight() < l.startHeight })
+	l.unwritten, l.deferred, l.isReset = append([]*wire.Record{l.newStartRecord()}, l.unreplayed...), nil, true
+}
+
+// TakeWrites returns the records to sync, and whether they replace the log.
+func (l *Log) TakeWrites() (records []*wire.Record, isReset bool) {
+	records, isReset = l.unwritten, l.isReset
+	l.unwritten, l.isReset = nil, false
+	return records, isReset
+}
+
+// TakeRecords returns the records of height from before the restart, once.
+func (l *Log) TakeRecords(height uint64) (records []*wire.Record) {
+	l.unreplayed = slices.DeleteFunc(l.unreplayed, func(record *wire.Record) bool {
+		if record.GetHeight() == height {
+			records = append(records, record)
+		}
+		return record.GetHeight() == height
+	})
+	return records
+}
+
+func (l *Log) newStartRecord() *wire.Record {
+	return &wire.Record{Height: l.startHeight, Body: &wire.Record_Start{Start: &wire.LogStart{LostBelowHeight: l.lostBelowHeight}}}
+}
+
+// NewFrozenRecord returns the record of a frozen set, with all its entries.
+func NewFrozenRecord(height uint64, frozen *pool.Block) *wire.Record {
+	return &wire.Record{Height: height, Body: &wire.Record_Frozen{Frozen: frozen.Describe(func(*pool.Entry) bool { return true })}}
+}
+
+// NewBlockRecord returns the record of block, without the entries that the record of frozen has. frozen may be nil.
+func NewBlockRecord(height uint64, block, frozen *pool.Block, entries *pool.Pool) *wire.Record {
+	description := block.Describe(func(entry *pool.Entry) bool {
+		return frozen == nil || !frozen.Members.Has(entry.Member) || entry != entries.GetEntry(entry.Member)
+	})
+	return &wire.Record{Height: height, Body: &wire.Record_Block{Block: description}}
+}

@@ -1,0 +1,152 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// The member under test is member 0 of 4, at height 5.
+const (
+	nonce  = 77
+	height = 5
+)
+
+var committee = chaintest.NewBuilder(4, 1, 1000).Tip.Committee
+
+func newAnswer(height, nonce uint64, hasLostVotes bool) *wire.Message {
+	return &wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Nonce: nonce, HasLostVotes: hasLostVotes}}}
+}
+
+func deliverAnswers(r *Recovery, answer *wire.Message, members ...int) {
+	for _, member := range members {
+		r.ReceiveAnswer(committee.Members[member].PublicKey, answer)
+	}
+	r.Advance(committee, 0, height)
+}
+
+func newStart(height, lostBelowHeight uint64) *wire.Record {
+	return (&Log{startHeight: height, lostBelowHeight: lostBelowHeight}).newStartRecord()
+}
+
+func newVote(height uint64) *wire.Record {
+	return &wire.Record{Height: height, Body: &wire.Record_Vote{Vote: &wire.Vote{}}}
+}
+
+func TestIntactMemberVotesOnceAQuorumWithItHasAnswered(t *testing.T) {
+	for name, last := range map[string]*wire.Message{
+		"other nonce": newAnswer(height, nonce+1, false), "ahead": newAnswer(height+1, nonce, false), "lost votes": newAnswer(height, nonce, true),
+	} {
+		r := New([]*wire.Record{newStart(height, 0)}, false, false, nonce)
+		deliverAnswers(r, newAnswer(height-1, nonce, false), 1)
+		deliverAnswers(r, last, 2)
+		require.False(t, r.CanVote(height), name)
+		require.Contains(t, r.ExplainWait(height), "quorum", name)
+		require.Nil(t, r.NewRequest(committee.Members[1].PublicKey, height), name)
+		require.NotNil(t, r.NewRequest(committee.Members[2].PublicKey, height), name)
+		deliverAnswers(r, newAnswer(height, nonce, false), 2)
+		require.True(t, r.CanVote(height), name)
+		require.Empty(t, r.ExplainWait(height), name)
+		require.Nil(t, r.NewRequest(committee.Members[3].PublicKey, height), name)
+	}
+}
+
+func TestMemberWithoutItsLogNeedsAQuorumOfOthersAndSkipsTwoHeights(t *testing.T) {
+	r := New(nil, true, false, nonce)
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
+	require.False(t, r.IsDone())
+	require.Contains(t, r.ExplainWait(height), "lost its votes, and waits for answers")
+	deliverAnswers(r, newAnswer(height, nonce, false), 3)
+	records, _ := r.TakeWrites()
+	restarted := New(records, false, false, nonce)
+	deliverAnswers(restarted, newAnswer(height, nonce, false), 1, 2, 3)
+	for _, r := range []*Recovery{r, restarted} {
+		require.False(t, r.CanVote(height+1))
+		require.Contains(t, r.ExplainWait(height+1), "decided height 6")
+		require.True(t, r.CanVote(height+2))
+	}
+}
+
+func TestMemberDoesNotVoteBelowTheStartOfItsLog(t *testing.T) {
+	r := New([]*wire.Record{newStart(height+2, 0)}, false, false, nonce)
+	r.Reset(height)
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
+	require.False(t, r.CanVote(height+1))
+	require.Contains(t, r.ExplainWait(height), "round of height 6 is lost")
+	require.True(t, r.CanVote(height+2))
+}
+
+func TestOverrideCoversOnlyTheLossesOfThisHandshake(t *testing.T) {
+	r := New([]*wire.Record{newStart(height+2, 0)}, true, true, nonce)
+	r.MarkVotesLost()
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
+	require.True(t, r.CanVote(height))
+	r.MarkVotesLost()
+	r.MarkVotesLost()
+	require.False(t, r.CanVote(height+100))
+	records, _ := r.TakeWrites()
+	require.Len(t, records, 1)
+}
+
+func TestOneLateAnswerPerPeerIsKept(t *testing.T) {
+	r := New(nil, false, false, nonce)
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
+	late := committee.Members[3].PublicKey
+	require.True(t, r.ReceiveAnswer(late, newAnswer(height, nonce, false)))
+	require.False(t, r.ReceiveAnswer(late, newAnswer(height, nonce, false)))
+	require.NotNil(t, r.GetAnswer(late, height))
+	require.Nil(t, r.GetAnswer(late, height+1))
+}
+
+func TestOwnSignatureThatTheLogLacksProvesAnOldDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		log            []*wire.Record
+		signers        byte
+		isDone, isLost bool
+	}{
+		"unlogged":        {[]*wire.Record{newStart(5, 0), newVote(5)}, 0b0111, false, true},
+		"at the start":    {[]*wire.Record{newStart(6, 0)}, 0b0111, false, true},
+		"logged":          {[]*wire.Record{newStart(5, 0), newVote(6)}, 0b0111, false, false},
+		"only a commit":   {[]*wire.Record{{Height: 6, Body: &wire.Record_OwnCommit{}}}, 0b0111, false, true},
+		"before the log":  {[]*wire.Record{newStart(7, 0)}, 0b0111, false, false},
+		"other signers":   {nil, 0b1110, false, false},
+		"since the start": {nil, 0b0111, true, false},
+	} {
+		r := New(test.log, false, false, nonce)
+		r.isDone = test.isDone
+		r.ObserveRound(&chain.Round{Header: chain.Header{Height: 6}, Certificate: chain.Certificate{Signers: chain.Bitmap{test.signers}}}, 0)
+		require.Equal(t, test.isLost, r.HasLostVotes(100), name)
+	}
+}
+
+// Faulty members can hide a handover from the old committee while the new one runs ahead.
+func TestHandoverWithinTheSkippedHeightsRepeatsTheCount(t *testing.T) {
+	for _, test := range []struct {
+		lostBelowHeight     uint64
+		next                chain.Hash
+		expectsNewHandshake bool
+	}{{8, chain.Hash{1}, true}, {7, chain.Hash{1}, false}, {8, chain.Hash{}, false}} {
+		r := New([]*wire.Record{newStart(5, test.lostBelowHeight)}, false, false, nonce)
+		deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
+		r.ObserveRound(&chain.Round{Header: chain.Header{Height: 6, NextCommitteeHash: test.next}}, 0)
+		require.Equal(t, test.expectsNewHandshake, !r.CanVote(100), "%+v", test)
+	}
+}
+
+func TestResetKeepsTheRecordsThatAreNotYetReplayed(t *testing.T) {
+	r := New([]*wire.Record{newVote(4), newVote(5), newVote(6)}, false, false, nonce)
+	r.Defer(newVote(3))
+	r.Reset(5)
+	require.Equal(t, []*wire.Record{newVote(5)}, r.TakeRecords(5))
+	require.Empty(t, r.TakeRecords(5))
+	r.Defer(newVote(7))
+	r.Append(newVote(8))
+	r.Defer(newVote(9))
+	records, isReset := r.TakeWrites()
+	require.True(t, isReset)
+	require.Equal(t, []*wire.Record{newStart(5, 0), newVote(5), newVote(6), newVote(7), newVote(8)}, records)
+}

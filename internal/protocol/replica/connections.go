@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const maxRetransmissionShift = 2
+
+// Connect implements Machine.
+func (r *Replica) Connect(now Instant, key chain.MemberKey) {
+	if key == r.key {
+		return
+	}
+	r.setTime(now)
+	p := r.peers.Connect(key)
+	r.peers.Send(p, r.newStatus())
+	r.requestRecovery(p)
+	if r.members.Self >= 0 && r.members.Committee.FindMember(key) >= 0 {
+		r.peers.Send(p, r.current.newStateRequest())
+	}
+}
+
+// Disconnect implements Machine.
+func (r *Replica) Disconnect(key chain.MemberKey) {
+	if p := r.peers.Get(key); p != nil {
+		r.peers.Disconnect(p)
+	}
+}
+
+// SetRoundTrip implements Machine.
+func (r *Replica) SetRoundTrip(key chain.MemberKey, roundTrip time.Duration) {
+	if p := r.peers.Get(key); p != nil {
+		p.RoundTrip, p.MinRoundTrip = roundTrip, min(p.MinRoundTrip, roundTrip)
+	}
+}
+
+// retransmission times a height that makes no progress.
+type retransmission struct {
+	progress progress
+	dueAt    time.Duration
+	count    int
+}
+
+type progress struct {
+	height          uint64
+	view            uint32
+	isDue, isFrozen bool
+}
+
+// retransmit asks the peers for their state while a height that is due makes no progress. It is
+// the only recovery from lost messages, whatever the cause.
+func (r *Replica) retransmit() {
+	h, state := r.current, &r.retransmission
+	current := progress{h.number, h.agreement.View(), !r.isBetweenRounds(), h.agreement.Frozen() != nil}
+	if current.height != state.progress.height {
+		state.count = 0
+	}
+	switch {
+	case current != state.progress:
+		state.progress = current
+	case !current.isDue:
+		return
+	case !r.clock.HasReached(state.dueAt):
+		r.clock.ScheduleAt(state.dueAt)
+		return
+	default:
+		// Beyond the budget the quorum may need the offenders.
+		clear(r.offenders)
+		state.count++
+		r.requestState()
+	}
+	interval := r.members.Timing.Retransmission
+	state.dueAt = r.clock.Now + max(interval, min(interval<<min(state.count, maxRetransmissionShift), r.config.Genesis.Period()/2))
+}
+
+func (r *Replica) requestState() {
+	if r.members.Self >= 0 {
+		r.members.SendToMembers(r.members.Others, r.current.newStateRequest())
+	}
+}
+
+func (r *Replica) answerStateRequest(p *peers.Peer, request *wire.Message) {
+	if !r.peers.Admit(p, peers.ReplyState) {
+		return
+	}
+	r.peers.Send(p, r.newStatus())
+	if h := r.findHeight(request.GetHeight()); h != nil && h.members.Committee.FindMember(p.Key) >= 0 {
+		r.peers.Send(p, h.describeState(p, request.GetStateRequest())...)
+	}
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// isBehind reports whether an honest member is more than a round ahead.
+func (r *Replica) isBehind() bool {
+	return r.members.IsHonestMemberAbove(r.current.number + maxBufferedHeights)
+}
+
+func (r *Replica) advanceSync() {
+	var delay time.Duration
+	// A voting member usually decides by itself moments after its fastest peers.
+	if r.isVoting() {
+		delay = r.members.Timing.Unit
+	}
+	// Outsiders matter only to a node whose committee is gone.
+	needsOutsiders := sync.OnceValue(func() bool { return !r.recovery.IsDone() || !r.members.Committee.IsQuorum(r.sumLiveWeight()) })
+	r.syncClient.Advance(r.members, r.tip.Header.Height+2, delay, needsOutsiders)
+	r.output.SyncJobs = r.syncServer.Release(r.members, r.storedHeight, r.members.Self >= 0 && r.pacer.Pulse() > r.tip.Header.Round)
+}
+
+func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse) {
+	known := blocksync.Chain{Tip: r.tip, Verifier: r.config.Verifier, GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] }}
+	result := r.syncClient.Receive(r.members, p, response, known)
+	if result.Fork != nil {
+		r.output.Forks = append(r.output.Forks, Fork{Own: r.tipRound, Other: result.Fork})
+	}
+	if len(result.Rounds) == 0 {
+		return
+	}
+	// Only faulty members may hold the decision of the round in progress, and the others may be no quorum without this one.
+	if first := result.Rounds[0].Round; r.isVoting() && !r.members.IsHonestMemberAbove(first.Header.Height) {
+		r.members.SendToMembers(r.members.Others, wire.NewCertificateMessage(first.Header.Height, wire.NewCertificate(&first.Certificate, first.Header.Hash())))
+	}
+	for _, synced := range result.Rounds {
+		r.addDocument(synced.Next)
+		if synced.Pending != nil {
+			r.addDocument(synced.Pending)
+		}
+		r.publish(Published{synced.Round, synced.Transcript})
+	}
+	r.decided = [2]*height{}
+	r.enterSealHeight()
+	if r.pacer.OwnTick() > r.tip.Header.Round && !r.isBehind() {
+		r.requestState()
+	}
+}

@@ -1,0 +1,81 @@
+package timer
+
+import "time"
+
+const (
+	// minRoundTrip is about the longest one between continents. Nearby faulty members lower the
+	// measured value, which would exclude distant honest members and fail honest leaders.
+	minRoundTrip = 220 * time.Millisecond
+	// maxRoundTrip bounds what faulty members can cause while a quorum needs them.
+	maxRoundTrip = time.Second
+	// The margin covers processing, which grows with the committee.
+	baseMargin      = 20 * time.Millisecond
+	marginPerMember = 250 * time.Microsecond
+	// baseLead covers two one-way delays between continents: the ticks and their echoes.
+	baseLead = 300 * time.Millisecond
+	// leadPerMember keeps the ticks of a large committee from queueing in front of its commits.
+	leadPerMember = time.Millisecond
+	// viewsPerBackoff exceeds the usual run of faulty or absent leaders, which longer timeouts would only reward.
+	viewsPerBackoff = 6
+	maxBackoffShift = 4
+)
+
+// Timing holds every interval of the protocol. None of them affects what may be signed.
+type Timing struct {
+	// Unit bounds a round trip between timely members, with processing.
+	Unit time.Duration
+	// Lead is how long before its sample time a round is ticked.
+	Lead time.Duration
+	// MaxTickDelay is how long after its sample time a round may still start. Skipping a later one
+	// keeps a slow round from delaying the next.
+	MaxTickDelay time.Duration
+	// Grace runs from the start of a height. Timely members start within one delay of each other,
+	// and their entries take another.
+	Grace time.Duration
+	// MinGrace runs from enough entries, and stretches Grace on a loaded network.
+	MinGrace time.Duration
+	// Cutoff ends the wait for entries that most prices depend on. It outlasts a pause of 12 s at a 30 s period.
+	Cutoff time.Duration
+	// Overdue is when a missing entry is probably lost: one delay after the start.
+	Overdue time.Duration
+	// Idle is a gap between entries which shows that the own link has delivered what it had queued.
+	Idle time.Duration
+	// Retransmission is how long a height may make no progress before its state is requested again.
+	Retransmission time.Duration
+}
+
+// NewTiming derives the intervals from the round trip within which a quorum answers.
+func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
+	members := time.Duration(memberCount)
+	// Only a local network can run at a period below 4 * minRoundTrip.
+	unit := min(max(roundTrip, min(minRoundTrip, period/4)), maxRoundTrip) + baseMargin + marginPerMember*members
+	return Timing{
+		Unit: unit, Lead: min(max(baseLead, leadPerMember*members), period/3), MaxTickDelay: period / 4,
+		Grace: unit, MinGrace: unit / 2, Cutoff: max(period/2, 4*unit), Overdue: unit / 2, Idle: unit / 8,
+		Retransmission: max(time.Second, 4*unit),
+	}
+}
+
+// ViewTiming holds the intervals of one view.
+type ViewTiming struct {
+	// Collection runs from the start of the slow path: a leader's announcement and the answers to it.
+	Collection time.Duration
+	// Proposal runs from the start of the view: the leader starts one delay later at most, and its proposal takes another.
+	Proposal time.Duration
+	// PostQuorum runs from votes of quorum weight, of which the faulty ones can all come early.
+	PostQuorum time.Duration
+	// Incumbency is how long a view may take if its leader is to keep the role: three delays, and the spread of the starts.
+	Incumbency time.Duration
+}
+
+// ForView doubles the intervals every viewsPerBackoff views. It depends on the view alone, or a
+// restarted member would nullify before the others vote.
+func (t Timing) ForView(view uint32) ViewTiming {
+	unit := t.Unit << min(view/viewsPerBackoff, maxBackoffShift)
+	timing := ViewTiming{Collection: unit, Proposal: unit, PostQuorum: 3 * unit / 4, Incumbency: 7 * unit / 4}
+	// Votes of view 0 wait for no proposal, so they are closer together.
+	if view == 0 {
+		timing.PostQuorum = unit / 2
+	}
+	return timing
+}
