@@ -40,6 +40,31 @@ Binance's shape was checked against its SDK's models and endpoint tables, and OK
 Kraken's reference confirms the bulk request. Its default keys are irregular (`XXBTZUSD`), so the preset asks for
 `assetVersion=1`; that parameter and its `BTC/USD` keys were confirmed only in other projects' client code.
 
+## Order books
+
+The first model moved every price every 25 ms, which hid that real quotes are mostly unchanged. It stays as
+`model = "noise"`, because existing files and scenarios depend on it.
+
+| Option for a quiet quote | Result |
+|---|---|
+| Sample the continuous walk at each venue's own events | Not built: the thinnest venue's quote would be minutes old and 35 bps off, which arbitrage prevents |
+| Round the continuous walk to a grid | Not built: it crosses a grid of 5 bps about twice a second, so nothing is quiet |
+| **The true price moves only at the pair's events, and each venue rounds it to half its spread** | Over three quarters of the bids are unchanged after a second, and each book encloses the truth |
+
+Events are hashes of time slots with two levels of bursts, so the model is still a pure function of the clock. The busiest
+vendor sends about 1,300 messages a second. Three size changes per trade come from BTC and ETH. That is too few for thin
+markets: Coinbase's recorded ones had 97 trades and 1,080 changes of the midpoint. The model is harsher than those markets.
+
+A validator prices a pair only after it has seen a change, so a new devnet had 297 of 400 pairs in round 1 and 398 after a
+minute. Raising `activity` to 30 would have cost 30 times the messages. `max_quiet_ms = 1000` adds at most 400 a second.
+
+The WebSocket library flushes after each message. The simulator holds the flush until the end of a step, and formats each
+message once for all subscribers.
+
+`market-vendor-faults` had three sources per validator and five faulty vendors of ten. Once no single vendor may set a
+price, 63% of the members have two correct ones, under the quorum, and all 13 faulty rounds were `no_price`. Its faults and
+limits are unchanged, and it now has five sources per validator.
+
 ## Liquidation engine
 
 An account is 24 bytes with two positions, and an unpriced pair is NaN, so one comparison per account decides between
