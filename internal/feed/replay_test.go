@@ -3,6 +3,7 @@ package feed_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
 	"path/filepath"
@@ -181,9 +182,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 	const period = 30 * time.Second
 	vendors, start, end := readRecording(t, "depeg-2023-03.csv.gz")
 	require.Len(t, vendors, 1)
-	var venue recordedVendor
-	for _, venue = range vendors {
-	}
+	venue := slices.Collect(maps.Values(vendors))[0]
 	getClose := func(pair string) float64 { return venue[pair].findTick(time.Now().Add(-3 * time.Second)).Bid }
 	for name, rates := range map[string][3]string{"three markets": {"", "USDT-USD", "USDC-USD"}, "only USDC": {"USDC-USD", "USDC-USD", "USDC-USD"}} {
 		t.Run(name, func(t *testing.T) {
@@ -196,7 +195,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 					handlers[fmt.Sprint("v", index)] = venue.serveDelayed(time.Duration(index)*time.Second, 1+float64(index-1)*1e-4)
 				}
 				f, pairs := feed.StartMockFeed(t, period, feed.ParseConfig(t, config), handlers), []string{"BTC-USD", "USDC-USD", "USDT-USD"}
-				listTruths := func() (truths []chain.Price) {
+				listTruths := func() (truths []chain.Decimal) {
 					for _, pair := range pairs {
 						value := getClose(pair)
 						if pair == "BTC-USD" && rates[0] != "" {
@@ -204,7 +203,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 						}
 						price, err := chain.PriceFromFloat(value)
 						require.NoError(t, err)
-						truths = append(truths, price)
+						truths = append(truths, price.Value())
 					}
 					return truths
 				}
@@ -212,13 +211,13 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.NoError(t, err)
 				results, lowestUSDC, wrongfulCount := make([]accuracy, len(pairs)), chain.MaxPrice, 0
 				for number := uint64(1); time.Until(end) > period; number++ {
-					round := engine.Round{Number: number, Pairs: pairs, Prices: feed.SampleNextRound(f, pairs...)}
-					truths := listTruths()
+					round, prices, truths := engine.Round{Number: number, Pairs: pairs}, feed.SampleNextRound(f, pairs...), listTruths()
 					for index, truth := range truths {
-						results[index].addResult(round.Prices[index], truth.Float64(), truth.Float64())
+						results[index].addResult(prices[index], truth.Float64(), truth.Float64())
+						round.Prices = append(round.Prices, prices[index].Value())
 					}
-					if round.Prices[1] != chain.NoPrice {
-						lowestUSDC = min(lowestUSDC, round.Prices[1])
+					if prices[1] != chain.NoPrice {
+						lowestUSDC = min(lowestUSDC, prices[1])
 					}
 					liquidations, err := book.Remargin(round)
 					require.NoError(t, err)

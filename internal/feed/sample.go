@@ -30,6 +30,10 @@ func (f *Feed) Sample(pairs []string) []chain.Price {
 	}
 	f.lastSample = f.takeSnapshot(now, true)
 	current, totals := f.lastSample.newEvaluator(0), newSampleTotals(len(f.sources))
+	for _, conversion := range f.plan.conversions {
+		current.evaluatePair(conversion, conversion.minSources)
+		recordDissent(conversion, current.votes)
+	}
 	prices := make([]chain.Price, len(pairs))
 	for index, pair := range pairs {
 		planned := f.plan.pairs[f.plan.indexes[pair]]
@@ -141,9 +145,10 @@ func (e *evaluator) evaluatePair(planned *pairPlan, minSources int) decision {
 
 // convertReading also converts a quote that does not count, for display.
 func (e *evaluator) convertReading(planned *input) vote {
-	v := vote{reading: e.readings[planned.readingIndex], vendors: planned.vendor, isStream: planned.isStream}
+	read := &e.readings[planned.readingIndex]
+	v := vote{reading: read, value: read.value, state: read.state, vendors: planned.vendor, isStream: planned.isStream}
 	if planned.vendor&e.failedVendors != 0 {
-		return vote{reading: reading{state: StateFailed}}
+		v.value, v.state = 0, StateFailed
 	}
 	if v.value == 0 {
 		return v

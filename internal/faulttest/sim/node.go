@@ -7,6 +7,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -284,7 +285,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 		return
 	}
 	for _, job := range output.SyncJobs {
-		s.sendMessage(n, []chain.MemberKey{job.Peer}, replica.AnswerSync(&n.disk, job.Message, replica.SyncResponseSize))
+		s.sendMessage(n, []chain.MemberKey{job.Peer}, blocksync.Answer(&n.disk, job.Message, blocksync.ResponseSize))
 	}
 	for _, evidence := range output.Evidence {
 		s.checkEvidence(n, evidence)
