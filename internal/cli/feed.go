@@ -85,7 +85,7 @@ func printSourceView(output io.Writer, view doctor.SourceView) error {
 	if view.IsRunningNode {
 		origin = fmt.Sprintf("The running validator's view, %s ago", formatQuoteAge(&view.AgeMs))
 	}
-	fmt.Fprintf(table, "\n%s: %s.\n", origin, view.SummarizeRedundancy())
+	fmt.Fprintf(table, "\n%s; %s.\n", origin, view.SummarizeRedundancy())
 	for _, problem := range view.ListProblems() {
 		fmt.Fprintln(table, "warning:", problem)
 	}

@@ -95,18 +95,19 @@ func (v SourceView) SummarizeRedundancy() string {
 		switch pairs := pairsBySurvival[failureCount]; {
 		case len(pairs) == 0:
 		case failureCount == 0:
-			parts = append(parts, fmt.Sprintf("%d survive no vendor failure (%s)", len(pairs), formatPairs(pairs)))
+			parts = append(parts, fmt.Sprintf("0 for %d of %d pairs (%s)", len(pairs), len(v.Pairs), formatPairs(pairs)))
 		default:
-			parts = append(parts, fmt.Sprintf("%d survive the failure of %d of the vendors", len(pairs), failureCount))
+			parts = append(parts, fmt.Sprintf("%d for %d of %d pairs", failureCount, len(pairs), len(v.Pairs)))
 		}
 	}
-	if closedCount > 0 {
-		parts = append(parts, fmt.Sprintf("%d are closed", closedCount))
-	}
+	summary := "vendor failures survived: " + strings.Join(parts, ", ")
 	if len(parts) == 0 {
-		return "no pair has a price"
+		summary = "no pair has a price"
 	}
-	return fmt.Sprintf("of %d pairs, %s", len(v.Pairs), strings.Join(parts, ", "))
+	if closedCount > 0 {
+		summary += fmt.Sprintf("; closed pairs: %d", closedCount)
+	}
+	return summary
 }
 
 func formatPairs(pairs []string) string {

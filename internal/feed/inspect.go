@@ -78,7 +78,7 @@ func (f *Feed) Inspect() Inspection {
 	return inspection
 }
 
-// Probe runs a feed of its own until every source has answered and every quote of shownPairs has been
+// Probe runs a feed of its own until every source has answered and every pair of shownPairs has been
 // seen to change, or until ctx ends. otherPairs are the network's remaining pairs.
 func Probe(ctx context.Context, config Config, options Options, shownPairs, otherPairs []string) (Inspection, error) {
 	f, err := New(config, options)
@@ -119,7 +119,7 @@ func (i Inspection) SelectPairs(pairs []string) (Inspection, bool) {
 func (i Inspection) isSettled() bool {
 	for _, pair := range i.Pairs {
 		for _, status := range pair.Quotes {
-			if status.State == StateExpired || status.State == StateUnchanged {
+			if status.State == StateExpired || status.State == StateUnchanged || status.State == StateNoMessage {
 				return false
 			}
 		}

@@ -131,6 +131,9 @@ func (s *source) attachInputs(inputs []*input) {
 	s.plannedQuotes = s.plannedQuotes[:0]
 	for index, planned := range inputs {
 		planned.quote, symbols[index] = s.table.getQuote(planned.symbol), planned.symbol
+		if s.client != nil && planned.quote.planNumber == 0 {
+			planned.quote.dropReason = StateNoMessage
+		}
 		if planned.quote.planNumber != s.table.planNumber {
 			planned.quote.planNumber, s.plannedQuotes = s.table.planNumber, append(s.plannedQuotes, planned.quote)
 		}

@@ -24,6 +24,8 @@ const (
 	// StateExpired has no recent response.
 	StateExpired  State = "expired"
 	StateUnlisted State = "unlisted"
+	// StateNoMessage is a subscription that the vendor has neither served nor rejected.
+	StateNoMessage State = "no_message"
 	// StateNoConversion means that the member has no price for the convert_via pair.
 	StateNoConversion State = "no_conversion"
 
@@ -41,7 +43,7 @@ var (
 	dropReasons = []State{StateUnparsable, StateNotPositive, StateOutOfRange, StateInvalidTimestamp, StateDuplicate}
 	allStates   = append([]State{
 		StateLive, StateQuiet, StateOverdue, StateFrozen, StateUnchanged, StateStaleTimestamp, StateWideSpread, StateClosed,
-		StateFailed, StateExpired, StateUnlisted, StateNoConversion, StateInvalidBook,
+		StateFailed, StateExpired, StateUnlisted, StateNoMessage, StateNoConversion, StateInvalidBook,
 	}, dropReasons...)
 )
 
