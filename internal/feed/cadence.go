@@ -24,12 +24,12 @@ type cadence struct {
 	// bound: the vendor may have frozen long before. Until the first change, seenAt is the first observation.
 	after, seenAt time.Time
 	changeCount   int
+	usualSilence  time.Duration
 
 	// silences is a ring with the longest silence that ended in each interval of silenceBucketWidth or more.
-	silences     [silenceBucketCount]time.Duration
-	bucketCount  int
-	bucketStart  time.Time
-	usualSilence time.Duration
+	silences    [silenceBucketCount]time.Duration
+	bucketCount int
+	bucketStart time.Time
 }
 
 // recordChange takes the last observation of the old value and the first of the new one.

@@ -15,9 +15,9 @@ const (
 	minGroupSize = 8
 	// minGroupWindow lets a quote that changes every second be regular at the shortest periods.
 	minGroupWindow = 3 * time.Second
-	// A quote is regular if it is silent in at most maxRegularSilentShare of the last silentShareSampleCount samples.
+	// A quote is regular if it is silent in at most maxRegularSilentShare of the last silentShareWindowCount windows.
 	maxRegularSilentShare  = 0.2
-	silentShareSampleCount = 32
+	silentShareWindowCount = 32
 	// minFrozenShare of the regular quotes, beyond the expected number, must be silent in a partial freeze.
 	minFrozenShare = 0.2
 	// minFrozenTotalShare of all quotes excludes a small group that has only seemed regular by chance.
@@ -83,6 +83,11 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 	if r.getSourceState() != StateLive || r.now.After(r.table.changes.getRecentUntil(r.table.observedAt, window)) {
 		return
 	}
+	// Overlapping windows would count one lucky change several times, and make a thin quote seem regular.
+	isNewWindow := r.now.Sub(r.table.measuredAt) >= window*9/10
+	if isNewWindow {
+		r.table.measuredAt = r.now
+	}
 	var regularCount, excessCount float64
 	var silentQuotes []*quote
 	for _, planned := range inputs {
@@ -98,8 +103,10 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 			regularCount++
 			excessCount += silence - q.silentShare
 		}
-		q.sampleCount++
-		q.silentShare += (silence - q.silentShare) / float64(min(q.sampleCount+1, silentShareSampleCount))
+		if isNewWindow {
+			q.windowCount++
+			q.silentShare += (silence - q.silentShare) / float64(min(q.windowCount+1, silentShareWindowCount))
+		}
 	}
 	if excessCount >= max(minGroupSize, minFrozenShare*regularCount, minFrozenTotalShare*float64(len(inputs))) {
 		for _, q := range silentQuotes {

@@ -27,20 +27,21 @@ type quote struct {
 	// dropReason is empty if the quote is valid and listed.
 	dropReason State
 
-	// fingerprints is a ring of the last distinct contents. Only a content outside it counts as a change.
-	fingerprints [fingerprintCount]uint64
-	changes      cadence
 	// hasActivity is true once a book's sizes have changed at a constant price.
 	hasActivity bool
 
-	// silentShare is a moving average, over sampleCount samples, of having no recent change.
+	// silentShare is a moving average, over windowCount windows, of having no recent change.
 	silentShare float64
-	sampleCount int
+	windowCount int
 	// frozenBy is a time by which a partial freeze of the source had begun. The quote's next change clears it.
 	frozenBy time.Time
 	// dissentingSince is the change with which the quote left its pair's majority, or zero.
 	dissentingSince time.Time
 
+	// A sample runs with cold caches, so the rings, which it does not read, come last.
+	changes cadence
+	// fingerprints is a ring of the last distinct contents. Only a content outside it counts as a change.
+	fingerprints [fingerprintCount]uint64
 	// responseNumber identifies the last response that listed the symbol, and planNumber the last plan that uses it.
 	responseNumber, planNumber uint64
 }
@@ -58,6 +59,8 @@ type quoteTable struct {
 	// changes follows the changes of any symbol, and delay is that of the last one.
 	changes cadence
 	delay   time.Duration
+	// measuredAt is the last update of the quotes' silentShare.
+	measuredAt time.Time
 }
 
 func (t *quoteTable) getQuote(symbol string) *quote {
