@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pico-markets/oracle/internal/faulttest/adversary"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/faulttest/topology"
@@ -93,9 +94,10 @@ func (o *workloadOptions) completeWorkload() error {
 // benchOptions are the flags of the bench command.
 type benchOptions struct {
 	workloadOptions
-	runCount int
-	seed     uint64
-	isTraced bool
+	runCount   int
+	seed       uint64
+	isTraced   bool
+	attackPath string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -108,6 +110,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringSliceVar(&o.behaviors, "behaviors", nil, "behaviors of the Byzantine members (default: all)")
 	flags.Float64Var(&o.MassPauseShare, "mass-pause", 0, "share of the weight, such as 0.45, that pauses at once")
 	flags.Uint64Var(&o.MassPauseInterval, "mass-pause-every", 3, "rounds from one mass pause to the next")
+	flags.StringVar(&o.attackPath, "attack", "", "file of an attack whose rules the Byzantine members follow instead")
 	flags.IntVar(&o.runCount, "runs", 4, "runs, in parallel, each with its own seed and faulty members")
 	flags.Uint64Var(&o.seed, "seed", 0, "seed of the first run")
 	flags.BoolVar(&o.isTraced, "trace", false, "print every step of the first run")
@@ -122,12 +125,21 @@ func (o *benchOptions) runBenchmark(out io.Writer) error {
 	if err := o.completeWorkload(); err != nil {
 		return err
 	}
+	applyAttack := func(*sim.Config) {}
+	if o.attackPath != "" {
+		attack, err := adversary.ReadAttack(o.attackPath)
+		if err != nil {
+			return fmt.Errorf("--attack: %w", err)
+		}
+		applyAttack = attack.Apply
+	}
 	measurements := make([]*workload.Measurement, o.runCount)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for run := range o.runCount {
 		group.Go(func() (err error) {
 			scenario := o.Draw(o.seed + uint64(run))
+			applyAttack(&scenario.Config)
 			if o.isTraced && run == 0 {
 				scenario.Config.Trace = out
 			}

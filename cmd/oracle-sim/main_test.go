@@ -62,6 +62,9 @@ func TestSlowestAttackIsStoredAndReplays(t *testing.T) {
 	output, err = runCommand(t, "replay "+filepath.Join(directory, "1-slowest.json"))
 	require.NoError(t, err)
 	require.Contains(t, output, "round 2: sampled at")
+	output, err = runCommand(t, "bench --members 8 --pairs 1 --rounds 2 --runs 1 --byzantine 2 --attack "+filepath.Join(directory, "1-slowest.json"))
+	require.NoError(t, err)
+	require.Contains(t, output, "event slow_path")
 }
 
 func TestSurvivorsMustMatchTheirList(t *testing.T) {

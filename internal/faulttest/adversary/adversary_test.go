@@ -89,7 +89,7 @@ func describeValue(f *field, message *wire.Message) string {
 
 func TestGeneratorDrawsEveryChoice(t *testing.T) {
 	g, drawn := &generator{Rand: rand.New(rand.NewPCG(1, 0)), Attack: *newHealthyAttack(3)}, map[[2]string]bool{}
-	for range 100_000 {
+	for range 400_000 {
 		for path, name := range g.drawRule().Fields {
 			drawn[[2]string{path, name}] = true
 		}

@@ -73,6 +73,8 @@ type Rule struct {
 	// Heights is "seal" or "price", and Views is "first" or "later".
 	Heights, Views string
 	From, Until    time.Duration
+	// Cycle repeats over the heights: "1100" selects heights 0 and 1 of every four.
+	Cycle string
 
 	Action Action
 	// Senders are indexes into Attack.Faulty. Recipients are nodes.
@@ -116,11 +118,10 @@ func (a *Attack) BuildConfig() (sim.Config, error) {
 	if err != nil {
 		return sim.Config{}, err
 	}
-	engine := newEngine(a)
 	config := sim.Config{Seed: a.Seed, Committees: a.Committees, Period: a.Period, EpochRounds: a.EpochRounds, Rounds: a.Rounds,
 		GetDelay:    func(from, to int) time.Duration { return max(layout.GetDelay(from, to), time.Millisecond) },
-		TimelyDelay: timelyDelay, Jitter: a.Jitter, LossProbability: a.LossProbability, Costs: sim.TypicalCosts, ClockOffsets: a.ClockOffsets,
-		Byzantine: a.Faulty, Adversary: engine, Observe: engine.observeOutput, ForgeRoundTrip: roundTripLies[a.RoundTrip]}
+		TimelyDelay: timelyDelay, Jitter: a.Jitter, LossProbability: a.LossProbability, Costs: sim.TypicalCosts, ClockOffsets: a.ClockOffsets, Byzantine: a.Faulty}
+	a.installEngine(&config)
 	config.Costs.Packet = 25 * time.Microsecond
 	for _, offset := range a.ClockOffsets {
 		config.MaxClockOffset = max(config.MaxClockOffset, offset.Abs())
@@ -128,6 +129,15 @@ func (a *Attack) BuildConfig() (sim.Config, error) {
 	if a.Period < minDeadlinePeriod {
 		config.Liveness = sim.LivenessProgress
 	}
+	for _, fault := range a.Faults {
+		config.Faults = append(config.Faults, sim.Fault{At: fault.At, Duration: fault.Duration, Nodes: fault.Nodes, Effect: fault.getEffect()})
+	}
+	return config, nil
+}
+
+func (a *Attack) installEngine(config *sim.Config) {
+	engine := newEngine(a)
+	config.Adversary, config.Observe, config.ForgeRoundTrip = engine, engine.observeOutput, roundTripLies[a.RoundTrip]
 	if editPrices := priceLies[a.Prices]; editPrices != nil {
 		config.EditSample = func(node int, prices []chain.Price) {
 			if engine.isFaulty[node] {
@@ -135,10 +145,27 @@ func (a *Attack) BuildConfig() (sim.Config, error) {
 			}
 		}
 	}
-	for _, fault := range a.Faults {
-		config.Faults = append(config.Faults, sim.Fault{At: fault.At, Duration: fault.Duration, Nodes: fault.Nodes, Effect: fault.getEffect()})
+}
+
+// Apply makes the Byzantine nodes of another network tell the attack's lies.
+func (a *Attack) Apply(config *sim.Config) { a.adapt(config).installEngine(config) }
+
+// adapt returns the lies of a on the network of config, without its faults. On a larger network each rule's
+// senders and recipients repeat.
+func (a *Attack) adapt(config *sim.Config) *Attack {
+	adapted := &Attack{Seed: config.Seed, Committees: config.Committees, EpochRounds: config.EpochRounds, Rounds: config.Rounds, Period: config.Period, Jitter: config.Jitter,
+		LossProbability: config.LossProbability, Faulty: config.Byzantine, RoundTrip: a.RoundTrip, Prices: a.Prices}
+	repeat := func(indexes []int, oldCount, newCount int) []int {
+		if indexes == nil {
+			return nil
+		}
+		return slices.DeleteFunc(sim.ListNodes(0, newCount), func(index int) bool { return !slices.Contains(indexes, index%max(1, oldCount)) })
 	}
-	return config, nil
+	for _, rule := range a.Rules {
+		rule.Senders, rule.Recipients = repeat(rule.Senders, len(a.Faulty), len(adapted.Faulty)), repeat(rule.Recipients, a.getNodeCount(), adapted.getNodeCount())
+		adapted.Rules = append(adapted.Rules, rule)
+	}
+	return adapted
 }
 
 func (a *Attack) getNodeCount() int { return len(a.Committees[0].Weights) }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// maxActionsPerRule and maxActionsPerNode bound the cost of a run, whatever its rules trigger in each other.
-	maxActionsPerRule = 4000
-	maxActionsPerNode = 500
+	// baseActionCount, and actionsPerLinkAndRound on top, bound what one rule does, whatever the rules trigger in each other.
+	baseActionCount        = 4000
+	actionsPerLinkAndRound = 8
 	// outsiderLifetime is how long a non-member stays connected, unless the rule repeats sooner.
 	outsiderLifetime = 5 * time.Minute
 )
@@ -61,7 +61,7 @@ func newEngine(attack *Attack) *engine {
 	}
 	for index := range attack.Rules {
 		rule := &ruleState{Rule: &attack.Rules[index], random: rand.New(rand.NewPCG(attack.Seed, 2)),
-			triggered: map[triggerKey]bool{}, remainingCount: maxActionsPerRule + maxActionsPerNode*nodeCount}
+			triggered: map[triggerKey]bool{}, remainingCount: baseActionCount + actionsPerLinkAndRound*len(attack.Faulty)*nodeCount*int(attack.Rounds)}
 		for position, node := range attack.Faulty {
 			if rule.Senders == nil || slices.Contains(rule.Senders, position) {
 				rule.senders = append(rule.senders, node)
@@ -141,7 +141,7 @@ func (e *engine) filterOwnMessage(from int, to []int, t *trigger) []int {
 }
 
 func (r *Rule) matches(t *trigger, now time.Duration) bool {
-	return now >= r.From && (r.Until == 0 || now < r.Until) &&
+	return now >= r.From && (r.Until == 0 || now < r.Until) && (r.Cycle == "" || r.Cycle[t.height%uint64(len(r.Cycle))] == '1') &&
 		(r.Types == nil || slices.Contains(r.Types, t.messageType)) && (r.Kind == 0 || r.Kind == t.kind) &&
 		(r.Heights == "" || (r.Heights == "seal") == wire.IsSealHeight(t.height)) && (r.Views == "" || (r.Views == "first") == (t.view == 0))
 }

@@ -88,7 +88,10 @@ func ReadAttack(path string) (*Attack, error) {
 		return nil, err
 	}
 	attack := new(Attack)
-	if err := json.Unmarshal(data, attack, jsonOptions); err != nil {
+	if err = json.Unmarshal(data, attack, jsonOptions); err == nil {
+		err = attack.validate()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return attack, nil

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -87,6 +88,9 @@ func (g *generator) drawFilter(rule *Rule) {
 		return
 	}
 	rule.Heights = drawOne(g, "", "", "seal", "price")
+	if rule.Cycle = ""; g.drawChance(0.1) {
+		rule.Cycle = fmt.Sprintf("%0*b", drawOne(g, 4, 6), 1+g.IntN(15))
+	}
 	if slices.Equal(rule.Types, []string{"vote"}) || slices.Equal(rule.Types, []string{"certificate"}) {
 		rule.Kind, rule.Views = drawOne[uint32](g, 0, 0, 1, 1, 2, 3), drawOne(g, "", "", "first", "later")
 	}

@@ -71,8 +71,8 @@ func getEntryMember(entry []byte) int { return int(binary.BigEndian.Uint16(entry
 // learnMessage takes a message of an unmodified replica, which is therefore well formed.
 func (k *knowledge) learnMessage(from int, t *trigger) {
 	message, node := t.message, &k.nodes[from]
-	recent := append(k.recent[t.messageType], message)
-	k.recent[t.messageType], node.latest[t.messageType] = recent[max(0, len(recent)-recentCount):], message
+	recent := k.recent[t.messageType]
+	k.recent[t.messageType], node.latest[t.messageType] = append(recent[len(recent)/recentCount:], message), message
 	if node.height = max(node.height, message.Height); message.GetStatus() != nil {
 		node.height = message.Height
 	}

@@ -45,14 +45,17 @@ func listSimplifications(a *Attack) []func(*Attack) {
 	}
 	for index, rule := range a.Rules {
 		ruleEdits := []func(*Rule){func(r *Rule) { r.RepeatCount, r.Interval = 0, 0 }, func(r *Rule) { r.Delay = 0 }, func(r *Rule) { r.Until, r.IsHeld = 0, false },
-			func(r *Rule) { r.From = 0 }, func(r *Rule) { r.Senders = nil }, func(r *Rule) { r.Recipients = nil }, func(r *Rule) { r.Kind, r.Heights, r.Views = 0, "", "" }}
+			func(r *Rule) { r.From = 0 }, func(r *Rule) { r.Senders = nil }, func(r *Rule) { r.Recipients = nil }, func(r *Rule) { r.Kind, r.Heights, r.Views = 0, "", "" },
+			func(r *Rule) { r.Cycle = "" }}
 		if rule.Action == ActionReplace {
 			ruleEdits = slices.Insert(ruleEdits, 0, func(r *Rule) { r.Action, r.Fields = ActionDrop, nil })
 		}
 		for _, path := range slices.Sorted(maps.Keys(rule.Fields)) {
 			ruleEdits = append(ruleEdits, func(r *Rule) {
 				r.Fields = maps.Clone(r.Fields)
-				delete(r.Fields, path)
+				if delete(r.Fields, path); len(r.Fields) == 0 {
+					r.Fields = nil
+				}
 			})
 		}
 		for position := 0; position < len(rule.Types) && len(rule.Types) > 1; position++ {

@@ -90,6 +90,7 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 		g.Attack, s.Start = *s.Start[0], s.Start[1:]
 		s.drawScenario(g)
 	case len(s.elites) < eliteCount || g.drawChance(0.2):
+		g.Attack = Attack{}
 		s.drawScenario(g)
 		g.drawRules()
 	default:
@@ -101,16 +102,22 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 			s.drawScenario(g)
 		}
 	}
+	// Rules that last for the whole run stay effective in a longer one.
 	attack := g.Attack
+	attack.Rules = nil
+	for _, rule := range g.Rules {
+		if rule.From, rule.Until, rule.IsHeld = 0, 0, false; rule.On != SourceTimer {
+			attack.Rules = append(attack.Rules, rule)
+		}
+	}
 	return &attack
 }
 
 // drawScenario replaces everything but the lies by a new draw of the workload.
 func (s *SlowestSearch) drawScenario(g *generator) {
 	config := s.Workload.Draw(uint64(g.Uint32())).Config
-	g.Attack = Attack{Seed: config.Seed, Committees: config.Committees, EpochRounds: config.EpochRounds, Rounds: config.Rounds, Period: config.Period,
-		Jitter: config.Jitter, Topology: s.Topology, LossProbability: config.LossProbability, Faulty: config.Byzantine,
-		RoundTrip: g.RoundTrip, Prices: g.Prices, Rules: g.Rules}
+	g.Attack = *g.adapt(&config)
+	g.Topology = s.Topology
 	if config.MaxClockOffset > 0 {
 		g.ClockOffsets = config.ClockOffsets
 	}
