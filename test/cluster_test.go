@@ -178,12 +178,13 @@ func (c *cluster) requireProgress(ids ...int) (latest *client.Snapshot) {
 	return latest
 }
 
+// waitForState also waits until an active member votes, which it does not just after a loss of its log.
 func (c *cluster) waitForState(id int, state string) {
 	c.t.Helper()
 	reader := c.newClient(id)
 	require.Eventually(c.t, func() bool {
 		status, err := reader.GetStatus(c.t.Context())
-		return err == nil && status.State == state
+		return err == nil && status.State == state && (state != "active" || status.WaitReason == "")
 	}, testTimeout, pollInterval, "node %d does not reach state %s", id, state)
 }
 

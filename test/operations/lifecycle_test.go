@@ -51,7 +51,7 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	n.launchMembers(alice, bob, carol, dave)
 	firstRound := bob.waitForFullRound(n.genesis.Committee.Hash())
 	bob.waitForDoctorSuccess(`(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4.*ok +releases +\S+ has weight 40`)
-	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +\d+.*No members abstain`, bob.runBlock("Choose vendors", 0))
+	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +-?\d+.*No members abstain`, bob.runBlock("Choose vendors", 0))
 	require.Contains(t, bob.runBlock("Upgrade", 0), "protocol 2")
 
 	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")
@@ -126,10 +126,10 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 
 	erin.stopNode()
 	bob.waitForMetric(`oracle_missing_member_weight\{member="erin"\} 10`)
-	validatorMetrics := bob.fetchMetrics()
+	validatorMetrics := bob.fetchMetrics(t)
 	bob.stopNode()
 	gateway.waitForMetric("oracle_gateway_upstream_errors_total.*")
-	checkAlertMetrics(t, validatorMetrics+gateway.fetchMetrics())
+	checkAlertMetrics(t, validatorMetrics+gateway.fetchMetrics(t))
 }
 
 // checkAlertMetrics checks that the nodes export every metric and result label that the alert rules, the dashboard and the manual name.

@@ -115,7 +115,7 @@ func (o *operator) waitForDoctorFailure(pattern string) {
 
 func (o *operator) waitForMetric(pattern string) {
 	o.t.Helper()
-	waitUntil(o.t, func(collect *assert.CollectT) { require.Regexp(collect, "(?m)^"+pattern+"$", o.fetchMetrics()) })
+	waitUntil(o.t, func(collect *assert.CollectT) { require.Regexp(collect, "(?m)^"+pattern+"$", o.fetchMetrics(collect)) })
 }
 
 func (o *operator) stopNode() {
@@ -187,11 +187,11 @@ func (o *operator) collectApprovals(hash chain.Hash, members ...*operator) {
 	}
 }
 
-func (o *operator) fetchMetrics() string {
+func (o *operator) fetchMetrics(t require.TestingT) string {
 	response, err := http.Get("http://" + o.metricsAddress + "/metrics")
-	require.NoError(o.t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	require.NoError(o.t, err)
+	require.NoError(t, err)
 	return string(body)
 }

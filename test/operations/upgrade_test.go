@@ -93,15 +93,22 @@ func TestUpgradeFromProtocol1(t *testing.T) {
 		t.Skip("it needs -previous-binary")
 	}
 	// A round writes the commit, then the votes of each of its two heights, and then resets the log.
-	for writeCount := 1; writeCount <= 5; writeCount++ {
-		t.Run(fmt.Sprint("log_writes=", writeCount), func(t *testing.T) {
+	for _, test := range []struct{ writeCount, firstOldID int }{{1, 2}, {2, 2}, {3, 2}, {4, 2}, {5, 2}, {3, 1}} {
+		t.Run(fmt.Sprintf("log_writes=%d,upgraded_first=%d", test.writeCount, test.firstOldID), func(t *testing.T) {
 			t.Parallel()
 			n := startOldNetwork(t)
-			n.killAfterLogWrites(writeCount)
+			n.killAfterLogWrites(test.writeCount)
 			t.Logf("the logs hold %d votes of the round in progress", n.countLoggedVotes())
 
 			old := []*devnet.Process{n.startValidator(`"$PREVIOUS"`, 2), n.startValidator(`"$PREVIOUS"`, 3)}
 			n.startValidator("oracle", 0)
+			if test.firstOldID == 1 {
+				// Protocol 1 keeps its quorum, and finishes the round without the upgraded member.
+				process := n.startValidator(`"$PREVIOUS"`, 1)
+				n.waitForNewRound(3)
+				require.NoError(t, process.Signal(syscall.SIGKILL))
+				<-process.Done()
+			}
 			n.startValidator("oracle", 1)
 			const doctorScript = "oracle doctor --home devnet/validator-0"
 			n.waitForFailure(doctorScript, `protocol 1 \(refused\) has weight 2 \(validator-2, validator-3\).*protocol 2 runs on weight 2, and needs 3`)

@@ -1,0 +1,246 @@
+package operations_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/client"
+)
+
+// haltRoundCount rounds without a new one show that a network waits.
+const haltRoundCount = 8
+
+func stopNodes(operators ...*operator) {
+	for _, o := range operators {
+		o.stopNode()
+	}
+}
+
+func startNodes(operators ...*operator) {
+	for _, o := range operators {
+		o.startNode()
+	}
+}
+
+func (o *operator) waitForStatus(condition func(*client.Status) bool) (status *client.Status) {
+	o.t.Helper()
+	oracle := o.newClient()
+	waitUntil(o.t, func(collect *assert.CollectT) {
+		var err error
+		status, err = oracle.GetStatus(o.t.Context())
+		require.NoError(collect, err)
+		require.True(collect, condition(status), "%+v", status)
+	})
+	return status
+}
+
+// requireHalt returns the newest round of connected members, after checking that it does not change.
+func (n *network) requireHalt(members ...*operator) (latestRound uint64) {
+	n.t.Helper()
+	readLatestRound := func() (latestRound uint64) {
+		for _, member := range members {
+			latestRound = max(latestRound, member.waitForStatus(func(status *client.Status) bool { return status.NeededWeight == 0 }).LatestRound)
+		}
+		return latestRound
+	}
+	latestRound = readLatestRound()
+	time.Sleep(haltRoundCount * n.genesis.Period())
+	require.Equal(n.t, latestRound, readLatestRound())
+	return latestRound
+}
+
+// launchWithGateway also sets the members' GATEWAY_URL.
+func launchWithGateway(t *testing.T) (n *network, members []*operator, gateway *operator) {
+	n, members = launchNetwork(t)
+	gateway = n.createGateway(members[0])
+	gateway.waitForFullRound(n.genesis.Committee.Hash())
+	for _, member := range members {
+		member.environment = append(member.environment, "GATEWAY_URL=http://"+gateway.apiAddress)
+	}
+	return n, members, gateway
+}
+
+// stopNetwork stops the members once the gateway has their last round, and returns that round.
+func stopNetwork(members []*operator, gateway *operator) (latestRound uint64) {
+	stopNodes(members[1:]...)
+	latestRound = members[0].waitForStatus(func(status *client.Status) bool { return status.ConnectedWeight == 10 }).LatestRound
+	gateway.waitForStatus(func(status *client.Status) bool { return status.LatestRound >= latestRound })
+	members[0].stopNode()
+	return gateway.waitForStatus(func(*client.Status) bool { return true }).LatestRound
+}
+
+func (o *operator) removeData() {
+	require.NoError(o.t, os.RemoveAll(filepath.Join(o.homeDirectory, "data")))
+}
+
+func (o *operator) overrideLostVotes() {
+	output, err := o.tryScript(getBlock(o.t, "Override lost votes", "sh", 0))
+	require.Error(o.t, err)
+	require.True(o.t, strings.HasPrefix(output, "THIS CAN FORK THE CHAIN"), output)
+	require.Contains(o.t, output, "nothing was changed")
+	o.runScript("ROUND=" + regexp.MustCompile(`Newest round: (\d+)`).FindStringSubmatch(output)[1] + "\n" + getBlock(o.t, "Override lost votes", "sh", 1))
+}
+
+// requireOneChain checks that the gateway, which has kept all rounds, accepts new ones.
+func (n *network) requireOneChain(gateway *operator) {
+	n.t.Helper()
+	gateway.waitForFullRound(n.genesis.Committee.Hash())
+	gateway.waitForMetric("oracle_forks 0")
+}
+
+func TestAllDisksLost(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	alice := members[0]
+	latestRound := stopNetwork(members, gateway)
+	for _, member := range members {
+		member.removeData()
+	}
+	startNodes(members...)
+	require.Zero(t, n.requireHalt(members...), "wiped validators have started a second chain")
+	alice.waitForDoctorFailure(`FAIL +node .*does not vote: .*lost`)
+	alice.waitForMetric("oracle_not_voting 1")
+	waitForOutput(t, alice.logFile, "ERROR.*this member is not voting")
+	alice.expectFailure(getBlock(t, "Restore from a gateway", "sh", 0), "stop the node first")
+
+	stopNodes(members...)
+	alice.expectFailure(fmt.Sprintf("ROUND=%d\n%s", latestRound, getBlock(t, "Override lost votes", "sh", 1)), "the newest stored round is 0")
+	for _, member := range members[:3] {
+		require.Contains(t, member.runBlock("Restore from a gateway", 0), fmt.Sprintf("Newest round: %d ", latestRound))
+		member.overrideLostVotes()
+	}
+	startNodes(members...)
+	n.requireOneChain(gateway)
+}
+
+func TestAThirdOfTheDisksLost(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	carol, dave := members[2], members[3]
+	stopNetwork(members, gateway)
+	carol.removeData()
+	dave.removeData()
+	startNodes(members...)
+	carol.waitForDoctorFailure(`FAIL +node .*does not vote: .*lost`)
+	n.requireHalt(members...)
+
+	carol.stopNode()
+	carol.runBlock("Restore from a gateway", 0)
+	carol.overrideLostVotes()
+	carol.startNode()
+	n.requireOneChain(gateway)
+}
+
+func damageNewestRound(members []*operator) {
+	for _, member := range members {
+		segments, err := filepath.Glob(filepath.Join(member.homeDirectory, "data", "rounds", "*.rounds"))
+		require.NoError(member.t, err)
+		content := []byte(readFile(member.t, slices.Max(segments)))
+		content[len(content)-1] ^= 1
+		writeFile(member.t, slices.Max(segments), string(content))
+	}
+}
+
+// The operators overlook the gateway that has the round, so the override forks the chain as it warns.
+func TestOverrideReplacesALostNewestRound(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	stopNetwork(members, gateway)
+	damageNewestRound(members)
+	for _, member := range members {
+		member.overrideLostVotes()
+	}
+	startNodes(members...)
+	members[0].waitForFullRound(n.genesis.Committee.Hash())
+	gateway.waitForMetric("oracle_forks [1-9].*")
+}
+
+func TestNewestRoundDamagedEverywhere(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	alice := members[0]
+	latestRound := stopNetwork(members, gateway)
+	damageNewestRound(members)
+	startNodes(members...)
+	require.Less(t, n.requireHalt(members...), latestRound)
+	alice.waitForDoctorFailure(`FAIL +node .*state syncing.*does not vote: .*height \d+`)
+	waitForOutput(t, alice.logFile, `ERROR.*this member is not voting.*height \d+`)
+
+	alice.stopNode()
+	alice.expectFailure(`oracle restore --home "$ORACLE_HOME" --url "$NODE_URL"`, "connection refused")
+	require.Contains(t, alice.runBlock("Restore from a gateway", 0), fmt.Sprintf("Newest round: %d ", latestRound))
+	alice.startNode()
+	n.requireOneChain(gateway)
+}
+
+func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	intact, restored := members[3], members[:3]
+	stopNetwork(members, gateway)
+	for _, member := range restored {
+		member.runScript(`cp -pR "$ORACLE_HOME/data" snapshot`)
+	}
+	startNodes(members...)
+	intact.waitForFullRound(n.genesis.Committee.Hash())
+	gateway.waitForFullRound(n.genesis.Committee.Hash())
+	latestRound := stopNetwork(members, gateway)
+	for _, member := range restored {
+		member.runScript(`rm -r "$ORACLE_HOME/data" && mv snapshot "$ORACLE_HOME/data"`)
+	}
+	startNodes(restored...)
+	members[0].waitForStatus(func(status *client.Status) bool { return status.LatestRound > latestRound })
+	intact.startNode()
+	for _, o := range []*operator{intact, gateway} {
+		o.waitForMetric("oracle_forks [1-9].*")
+		o.waitForDoctorFailure("FAIL +node .*FORK")
+		waitForOutput(t, o.logFile, "ERROR.*fork")
+	}
+
+	stopNodes(intact, gateway)
+	intact.runBlock("Fork alarm", 0)
+	gateway.runBlock("Fork alarm", 0)
+	for _, member := range restored {
+		member.stopNode()
+		member.runBlock("Fork alarm", 1)
+	}
+	startNodes(members...)
+	gateway.startGateway()
+	n.requireOneChain(gateway)
+	intact.waitForDoctorSuccess("ok +node")
+}
+
+func TestHandoverWaitsForTheNewQuorum(t *testing.T) {
+	t.Parallel()
+	n, members := launchNetwork(t)
+	alice, newcomers := members[0], []*operator{n.newOperator("erin"), n.newOperator("frank")}
+	for _, newcomer := range newcomers {
+		newcomer.joinNetwork(alice)
+	}
+	stopNodes(newcomers...)
+	hash := alice.runProposal(`oracle committee propose --home "$ORACLE_HOME" --add erin.json --add frank.json --weight erin=10,frank=10`)
+	alice.collectApprovals(hash, members...)
+	const statusScript = `oracle committee status --home "$ORACLE_HOME"`
+	for range haltRoundCount / 2 {
+		alice.waitForFullRound(n.genesis.Committee.Hash())
+	}
+	alice.waitForScriptOutput(statusScript, `(?s)Pending: +none.* open.*not connected: erin, frank.*withholds its approval.*weight is 40, needs 41`)
+
+	t.Log("A newcomer starts, and fails after the handover. Its committee halts until it returns.")
+	newcomers[0].startNode()
+	alice.waitForStatus(func(status *client.Status) bool { return status.CommitteeHash == hash })
+	signalNodes(syscall.SIGKILL, newcomers[0])
+	alice.waitForScriptOutput(getBlock(t, "Halted handover", "sh", 0), "a quorum needs weight 1 more; missing: erin, frank")
+	startNodes(newcomers...)
+	alice.waitForFullRound(hash)
+}
