@@ -15,8 +15,8 @@ const (
 	baseLead = 300 * time.Millisecond
 	// leadPerMember keeps the ticks of a large committee from queueing in front of its commits.
 	leadPerMember = time.Millisecond
-	// viewsPerBackoff exceeds the usual run of faulty or absent leaders, which longer timeouts would only reward.
-	viewsPerBackoff = 6
+	// viewsPerBackoff exceeds the usual run of faulty leaders, which longer timeouts would only reward.
+	viewsPerBackoff = 5
 	maxBackoffShift = 4
 )
 

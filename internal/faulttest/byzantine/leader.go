@@ -55,7 +55,7 @@ func (m *machine) rewriteAnnouncement(r *round, to []chain.MemberKey, message *w
 		addedCount := members.Count() - chain.Bitmap(message.GetFrozen().GetMembers()).Count()
 		frozen.Fingerprints = slices.Concat(fingerprints, m.drawBytes(fingerprintSize*addedCount))
 	}
-	m.sendFaulty(Censor, to, &wire.Message{Height: message.Height, Nominee: uint32(r.self), Body: &wire.Message_Frozen{Frozen: frozen}})
+	m.sendFaulty(Censor, to, &wire.Message{Height: message.Height, Body: &wire.Message_Frozen{Frozen: frozen}})
 }
 
 func (m *machine) rewriteProposal(r *round, to []chain.MemberKey, message *wire.Message) {

@@ -88,11 +88,11 @@ func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, a
 			break
 		}
 	}
-	timeout := 2 * m.Timing.Unit
+	timeout := m.Timing.Unit
 	// False claims must not lengthen the timeout that a real round then waits behind.
 	if m.IsHonestMemberAbove(height + 2) {
 		c.missCount += min(c.attemptCount, 1)
-		timeout <<= min(c.missCount, maxTimeoutShift)
+		timeout <<= 1 + min(c.missCount, maxTimeoutShift)
 	}
 	c.attemptCount, c.dueAt = c.attemptCount+1, m.Clock.Now+timeout
 	m.Clock.ScheduleAt(c.dueAt)

@@ -44,8 +44,8 @@ func NewExchange(members *peers.Members, entries *pool.Pool, height uint64, draw
 }
 
 // NewAnnouncement returns the message that announces this member's frozen set.
-func (e *Exchange) NewAnnouncement(frozen *pool.Block, nominee int) *wire.Message {
-	return &wire.Message{Height: e.height, Nominee: uint32(nominee), Body: &wire.Message_Frozen{Frozen: e.describeHoldings(frozen.Hash, frozen.Members)}}
+func (e *Exchange) NewAnnouncement(frozen *pool.Block) *wire.Message {
+	return &wire.Message{Height: e.height, Body: &wire.Message_Frozen{Frozen: e.describeHoldings(frozen.Hash, frozen.Members)}}
 }
 
 // ReceiveAnnouncement keeps member's first frozen set, and reports whether this was it.
@@ -63,14 +63,9 @@ func (e *Exchange) ReceiveAnnouncement(member int, frozen *wire.Block) bool {
 	return true
 }
 
-// HoldsSetsOf reports whether all of members have announced, and the pool has every announced entry.
-func (e *Exchange) HoldsSetsOf(members chain.Bitmap) bool {
-	return e.Announcers.Contains(members.Intersect(e.members.Others)) && e.pool.Members.Contains(e.announced)
-}
-
-// IsAbsent reports whether neither member's entry nor its announcement has arrived.
-func (e *Exchange) IsAbsent(member int) bool {
-	return member != e.members.Self && !e.pool.Members.Has(member) && !e.Announcers.Has(member)
+// HoldsAllSets reports whether every member with an entry has announced, and the pool has every announced entry.
+func (e *Exchange) HoldsAllSets() bool {
+	return e.Announcers.Contains(e.pool.Members.Intersect(e.members.Others)) && e.pool.Members.Contains(e.announced)
 }
 
 // OfferBlock sends a leader, once it has announced, what it lacks of this member's frozen block.

@@ -32,7 +32,7 @@ func (i *Instance) needsCertificate(kind chain.VoteKind, view uint32) bool {
 	case i.decision != nil:
 		return false
 	case kind == chain.Notarize:
-		return i.notarization == nil || view > i.notarization.View
+		return i.notarization == nil || view > i.notarization.View || view == 0 && i.firstNotarization == nil
 	case kind == chain.Nullify:
 		return view >= i.getFirstView() && !i.IsNullified(view)
 	default:
@@ -57,7 +57,12 @@ func (i *Instance) RestoreCertificate(message *wire.Certificate) {
 		i.decision = certificate
 		return
 	case chain.Notarize:
-		i.notarization = certificate
+		if parsed.View == 0 {
+			i.firstNotarization = certificate
+		}
+		if i.notarization == nil || parsed.View > i.notarization.View {
+			i.notarization = certificate
+		}
 	}
 	i.getView(parsed.View).certificates[parsed.Kind] = certificate
 	i.releaseLock()

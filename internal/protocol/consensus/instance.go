@@ -5,6 +5,7 @@ package consensus
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
@@ -13,7 +14,7 @@ import (
 
 // ViewWindow bounds the views before and after the current one for which votes are kept.
 // A certificate skips any distance.
-const ViewWindow = 4
+const ViewWindow = 2
 
 // Effects receives what an instance signs and learns.
 type Effects interface {
@@ -73,6 +74,8 @@ type Instance struct {
 	frozen      *pool.Block
 	// notarization is the one of the highest view.
 	notarization *Certificate
+	// firstNotarization is that of view 0, which can decide the height at any later time.
+	firstNotarization *Certificate
 	// decision is final, but its block may still be missing.
 	decision *Certificate
 	lock     *lock
@@ -91,6 +94,11 @@ func (i *Instance) Frozen() *pool.Block { return i.frozen }
 
 // Notarization returns the notarization of the highest view, or nil.
 func (i *Instance) Notarization() *Certificate { return i.notarization }
+
+// ListNotarizations returns those whose blocks this member needs: the highest, and that of view 0.
+func (i *Instance) ListNotarizations() []*Certificate {
+	return slices.DeleteFunc(slices.Compact([]*Certificate{i.notarization, i.firstNotarization}), func(c *Certificate) bool { return c == nil })
+}
 
 // Decision returns the certificate that decides the height, or nil.
 func (i *Instance) Decision() *Certificate { return i.decision }

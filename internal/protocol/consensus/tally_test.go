@@ -19,7 +19,7 @@ func TestTwoThirdsAreNoQuorumEvenIfRepeated(t *testing.T) {
 	h.ReceiveCertificate(5, h.signCertificate(newNullify(0), 1, 2, 3, 4))
 	require.Zero(t, h.View())
 	require.Equal(t, []string{wire.DropDuplicate, wire.DropDuplicate, wire.DropInvalid}, h.drops)
-	h.Nullify(0)
+	h.Nullify()
 	h.Advance()
 	require.EqualValues(t, 1, h.View())
 }

@@ -60,12 +60,10 @@ func (i *Instance) Notarize(blockHash chain.Hash) bool {
 	return i.CanNotarize(blockHash) && i.castVote(chain.Vote{Kind: chain.Notarize, View: i.view, BlockHash: blockHash})
 }
 
-// Nullify votes to leave the current view or one ahead of it, and reports whether the rules allowed it.
-func (i *Instance) Nullify(view uint32) bool {
-	// A finalize vote starts the next view, so none follows here. A nullification therefore proves
-	// that its view has no finalization, which releases locks.
-	isOpen := view >= i.view && view <= i.view+ViewWindow
-	return isOpen && !i.HasVoted(view, chain.Nullify) && i.castVote(chain.Vote{Kind: chain.Nullify, View: view})
+// Nullify votes to leave the current view, and reports whether the rules allowed it. A finalize vote
+// starts the next view, so no member casts both in one: a nullification proves that its view has no finalization.
+func (i *Instance) Nullify() bool {
+	return !i.HasVoted(i.view, chain.Nullify) && i.castVote(chain.Vote{Kind: chain.Nullify, View: i.view})
 }
 
 // finalize votes for the highest notarization.
@@ -95,11 +93,11 @@ func (i *Instance) finalize() bool {
 // more than W/3 of honest weight froze that set, so the inclusion rule admits no other block. A seal
 // never qualifies, because an equivocated commit gives a second one with the same members.
 func (i *Instance) checkFastFinality() {
-	if i.decision != nil || i.notarization == nil || i.notarization.View != 0 {
+	if i.decision != nil || i.firstNotarization == nil {
 		return
 	}
-	if block := i.config.GetBlock(i.notarization.BlockHash); block != nil && block.Round != nil && block.Round.Header.CountsAllSealed() {
-		i.decision = i.notarization
+	if block := i.config.GetBlock(i.firstNotarization.BlockHash); block != nil && block.Round != nil && block.Round.Header.CountsAllSealed() {
+		i.decision = i.firstNotarization
 	}
 }
 

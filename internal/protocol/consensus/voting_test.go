@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
 )
 
 func TestNotarizationThenFinalizationDecides(t *testing.T) {
@@ -16,7 +17,7 @@ func TestNotarizationThenFinalizationDecides(t *testing.T) {
 	require.Equal(t, []chain.Vote{newNotarize(0, blockA), newFinalize(0, blockA)}, h.votes)
 	h.deliverVotes(newFinalize(0, blockA), 1, 2)
 	require.Equal(t, blockA, h.Decision().BlockHash)
-	require.False(t, h.Nullify(1), "the height is decided")
+	require.False(t, h.Nullify(), "the height is decided")
 	require.Len(t, h.DescribeState(), 1)
 }
 
@@ -40,10 +41,10 @@ func TestMemberCastsOneVoteOfEachKindPerViewAcrossRestarts(t *testing.T) {
 	h := newHarness(4)
 	h.deliverCertificates(newNullify(0))
 	require.True(t, h.Notarize(blockA))
-	require.True(t, h.Nullify(1))
+	require.True(t, h.Nullify())
 	for _, h := range []*harness{h, h.restart()} {
 		require.False(t, h.Notarize(blockB))
-		require.False(t, h.Nullify(1))
+		require.False(t, h.Nullify())
 		require.Len(t, h.DescribeState(), 3)
 	}
 }
@@ -52,7 +53,7 @@ func TestMemberThatMayHaveLostVotesCastsNone(t *testing.T) {
 	h := newHarness(4)
 	h.canVote = false
 	require.False(t, h.Notarize(blockA))
-	require.False(t, h.Nullify(0))
+	require.False(t, h.Nullify())
 	h.deliverCertificates(newNotarize(0, blockA))
 	require.Empty(t, h.votes)
 }
@@ -68,35 +69,40 @@ func TestNewBlockMustBeHeldAndIncludeTheFrozenSet(t *testing.T) {
 func TestOnlyTheNotarizedBlockIsExemptFromInclusion(t *testing.T) {
 	for notarized, expected := range map[chain.Hash]bool{smallBlock: true, blockB: false} {
 		h := newHarness(4)
-		h.Nullify(0)
+		h.Nullify()
 		h.deliverCertificates(newNotarize(0, notarized))
 		require.Equal(t, expected, h.CanNotarize(smallBlock))
 	}
 }
 
-func TestNullifyIsOnlyForTheCurrentViewAndTheWindowAhead(t *testing.T) {
+// The log can hold a finalize vote before the certificate that justifies it.
+func TestMemberDoesNotNullifyAViewThatItFinalized(t *testing.T) {
 	h := newHarness(4)
-	h.deliverCertificates(newNotarize(0, blockA))
-	require.False(t, h.Nullify(0), "this member has cast finalize")
-	require.False(t, h.Nullify(2+ViewWindow))
-	require.True(t, h.Nullify(1+ViewWindow))
-
-	// The log can hold a finalize vote before the certificate that justifies it.
-	h = newHarness(4)
 	h.RestoreVote(h.signVote(0, newFinalize(0, blockA)))
-	require.False(t, h.Nullify(0))
+	h.Nullify()
+	require.Equal(t, []chain.Vote{newNullify(1)}, h.votes)
+}
+
+func TestFastFinalityIsAcceptedAfterALaterNotarization(t *testing.T) {
+	h := newHarness(4)
+	h.deliverCertificates(newNotarize(9, unknownBlock), newNotarize(0, unknownBlock))
+	require.EqualValues(t, 9, h.Notarization().View)
+	require.Len(t, h.ListNotarizations(), 2)
+	h.blocks[unknownBlock] = &pool.Block{Round: &chain.Round{}}
+	h.Advance()
+	require.Zero(t, h.Decision().View)
 }
 
 func TestFinalizeIsRefused(t *testing.T) {
 	for name, prepare := range map[string]func(*harness){
-		"after nullify":     func(h *harness) { h.Nullify(0) },
+		"after nullify":     func(h *harness) { h.Nullify() },
 		"without the block": func(h *harness) { delete(h.blocks, blockA) },
 		"after a vote in a later view": func(h *harness) {
 			h.deliverCertificates(newNullify(0))
 			h.Notarize(blockB)
 		},
 		"in a forgotten view": func(h *harness) {
-			h.Nullify(0)
+			h.Nullify()
 			h.deliverCertificates(newNullify(ViewWindow))
 		},
 	} {
@@ -139,7 +145,7 @@ func TestLockHoldsUntilItsViewIsProvenUndecided(t *testing.T) {
 func TestLaterNotarizationOfTheLockedBlockKeepsTheLock(t *testing.T) {
 	h := newHarness(4)
 	h.deliverCertificates(newNotarize(0, blockA))
-	h.Nullify(1)
+	h.Nullify()
 	h.deliverCertificates(newNotarize(1, blockA))
 	require.False(t, h.CanNotarize(blockB))
 }
@@ -178,7 +184,7 @@ func TestOnlyACompletePriceBlockOfViewZeroIsFinalAtOnce(t *testing.T) {
 func TestStateIsBoundedAfterManyFailedViews(t *testing.T) {
 	h := newHarness(4)
 	for view := range uint32(50) {
-		h.Nullify(view)
+		h.Nullify()
 		h.deliverCertificates(newNullify(view))
 	}
 	require.Len(t, h.DescribeState(), ViewWindow)

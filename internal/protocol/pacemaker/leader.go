@@ -3,61 +3,124 @@ package pacemaker
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/consensus"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// NoIncumbent means that the schedule chooses the leader of view 1.
-const NoIncumbent = -1
+const (
+	// NoIncumbent means that view 1 has only drawn candidates.
+	NoIncumbent = -1
+	// drawCount candidates are all absent in 1 of 6,500 views, if a third of the weight is.
+	drawCount = 8
+)
 
-// FindScheduledLeader draws a member in proportion to its weight. The draw leaves out the parent
-// hash, which faulty members could grind.
-func FindScheduledLeader(committee *chain.Committee, networkID chain.Hash, height uint64, view uint32) int {
+// election chooses the leader of one view. Each member nominates the first candidate that it has
+// heard from, so a paused one costs no view. Members that disagree on the result lose one view at most.
+type election struct {
+	candidates []int
+	nominators chain.Bitmap
+	weights    map[int]uint64
+	// winner has the most weight, and more than W/3; or is -1.
+	winner int
+}
+
+func newElection(members *peers.Members) election {
+	return election{nominators: members.NewBitmap(), weights: map[int]uint64{}, winner: -1}
+}
+
+// drawCandidates draws members in proportion to their weight. The seed leaves out the parent hash,
+// which faulty members could grind.
+func drawCandidates(committee *chain.Committee, networkID chain.Hash, height uint64, view uint32) (candidates []int) {
 	seed := append([]byte("oracle/leader/v2"), networkID[:]...)
-	digest := sha256.Sum256(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(seed, height), view))
-	offset, member := binary.BigEndian.Uint64(digest[:])%committee.TotalWeight(), 0
-	for ; offset >= committee.Members[member].Weight; member++ {
-		offset -= committee.Members[member].Weight
+	seed = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(seed, height), view)
+	for draw := range byte(drawCount) {
+		digest := sha256.Sum256(append(seed, draw))
+		offset, member := binary.BigEndian.Uint64(digest[:])%committee.TotalWeight(), 0
+		for ; offset >= committee.Members[member].Weight; member++ {
+			offset -= committee.Members[member].Weight
+		}
+		candidates = append(candidates, member)
 	}
-	return member
+	return candidates
 }
 
-// getLeader returns the leader of a view above 0. A draw at every height would give the faulty members
-// a third of all first views, so view 1 goes to the nominee with the most weight. Members that disagree
-// on it lose one view, and then agree on its successor.
-func (p *Pacemaker) getLeader(view uint32) int {
-	if view == 1 {
-		return p.firstLeader
+// findNominee returns the first candidate that has announced its frozen set in time. isSettled is false while
+// the announcement of an earlier one, whose entry has arrived, may still be on its way.
+func (p *Pacemaker) findNominee(view uint32) (nominee int, isSettled bool) {
+	e := &p.getView(view).election
+	if e.candidates == nil {
+		e.candidates = drawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
+		// A draw at every height would give the faulty members a third of all first views.
+		if view == 1 && p.Incumbent != NoIncumbent {
+			e.candidates = slices.Insert(e.candidates, 0, p.Incumbent)
+		}
 	}
-	return FindScheduledLeader(p.Members.Committee, p.NetworkID, p.Height, view)
+	for _, candidate := range e.candidates {
+		if candidate == p.Members.Self || p.promptMembers.Has(candidate) {
+			return candidate, true
+		}
+		if p.Pool.Members.Has(candidate) && !p.Members.Clock.HasReached(p.getAnnouncementDeadline(view)) {
+			return candidate, false
+		}
+	}
+	return e.candidates[0], true
 }
 
-// Nominee returns the member that this one nominates for view 1.
-func (p *Pacemaker) Nominee() int { return p.nominee }
+func (p *Pacemaker) getAnnouncementDeadline(view uint32) time.Duration {
+	return p.slowAt + p.Members.Timing.ForView(view).Collection
+}
 
-// CountNomination counts a member's only nomination. Faulty members alone cannot override the own one.
-func (p *Pacemaker) CountNomination(member int, nominee uint32) {
-	if nominee >= uint32(len(p.nominations)) {
+// findLeader returns the winner of the election, or else the own nominee.
+func (p *Pacemaker) findLeader(view uint32) int {
+	if winner := p.getView(view).winner; winner >= 0 {
+		return winner
+	}
+	nominee, _ := p.findNominee(view)
+	return nominee
+}
+
+// nominate sends the own nomination for view, and reports whether it is settled.
+func (p *Pacemaker) nominate(view uint32) bool {
+	nominee, isSettled := p.findNominee(view)
+	if p.Members.Clock.ScheduleAt(p.getAnnouncementDeadline(view)); isSettled {
+		nomination := &wire.Nomination{View: view, Member: uint32(nominee)}
+		p.ReceiveNomination(p.Members.Self, nomination)
+		p.Members.SendToMembers(p.Members.Others, &wire.Message{Height: p.Height, Body: &wire.Message_Nomination{Nomination: nomination}})
+	}
+	return isSettled
+}
+
+// ReceiveNomination counts member's first nomination for a view. Faulty members alone elect nobody.
+func (p *Pacemaker) ReceiveNomination(member int, nomination *wire.Nomination) {
+	view, nominee := nomination.GetView(), int(nomination.GetMember())
+	if nominee >= len(p.proposals) || view < p.Agreement.View() || view > p.Agreement.View()+consensus.ViewWindow {
 		return
 	}
-	p.nominations[nominee] += p.Members.GetWeight(member)
-	if weight := p.nominations[nominee]; p.Members.Committee.ExceedsThird(weight) && weight > p.nominations[p.firstLeader] {
-		p.firstLeader = int(nominee)
+	if e := &p.getView(view).election; !e.nominators.Has(member) {
+		e.nominators.Set(member)
+		if e.weights[nominee] += p.Members.GetWeight(member); p.Members.Committee.ExceedsThird(e.weights[nominee]) && e.weights[nominee] > e.weights[e.winner] {
+			e.winner = nominee
+		}
 	}
 }
 
-// ChooseIncumbent returns the nominee for the next height, once this one is decided in view. A leader
-// keeps the role only if the height took no longer than an honest leader needs, so a faulty
-// incumbent cannot be slower than an honest one. All members see the decision within one delay.
+// ChooseIncumbent returns the first candidate of the next height, once this one is decided in view. A
+// leader keeps the role only if the height took no longer than an honest leader needs, so a faulty
+// incumbent cannot be much slower than an honest one. All members see the decision within one delay.
 func (p *Pacemaker) ChooseIncumbent(view uint32) int {
-	view = max(view, 1)
-	startAt, hasStarted := p.viewStarts[view]
+	ledView := max(view, 1)
+	startAt := p.getView(ledView).startAt
 	switch {
-	case view == 1 && !p.Router.IsSlow():
-		return p.Incumbent
-	case hasStarted && p.Members.Clock.HasReached(startAt+p.Members.Timing.ForView(view).Incumbency):
+	case p.view > ledView+1 || startAt != 0 && p.Members.Clock.HasReached(startAt+p.Members.Timing.ForView(ledView).Incumbency):
 		return NoIncumbent
+	case view == 0 || startAt == 0:
+		return p.Incumbent
 	default:
-		return p.getLeader(view)
+		return p.findLeader(view)
 	}
 }

@@ -14,9 +14,6 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// preparedLeaderCount leaders get the frozen blocks, so the successor of a failed one can propose at once.
-const preparedLeaderCount = 2
-
 // Config holds the parts of one height.
 type Config struct {
 	NetworkID chain.Hash
@@ -26,8 +23,6 @@ type Config struct {
 	Agreement *consensus.Instance
 	Router    *broadcast.Router
 	Exchange  *broadcast.Exchange
-	// ParentRound is the newest published round.
-	ParentRound uint64
 	// Incumbent is the result of the previous height's ChooseIncumbent.
 	Incumbent int
 }
@@ -35,17 +30,20 @@ type Config struct {
 // Pacemaker drives the views of one height. View 0 has no leader: each member votes for its frozen block.
 type Pacemaker struct {
 	Config
-	nominee, firstLeader int
-	// nominations and proposals are indexed by member.
-	nominations []uint64
-	proposals   []proposal
+	// proposals is indexed by member.
+	proposals []proposal
 	// slowAt is when this member entered the slow path.
 	slowAt time.Duration
-	// viewStarts holds the starts of the recent views.
-	viewStarts map[uint32]time.Duration
-	// quorumVotedAt belongs to view.
-	view          uint32
-	quorumVotedAt time.Duration
+	// promptMembers have announced by the deadline. A slower one would miss that of its proposal too.
+	promptMembers chain.Bitmap
+	// view is the last one that was entered on the slow path. views holds those within the window.
+	view  uint32
+	views map[uint32]*viewState
+}
+
+type viewState struct {
+	election
+	startAt, quorumVotedAt time.Duration
 }
 
 // proposal is a member's newest one. The zero value is none.
@@ -56,15 +54,15 @@ type proposal struct {
 
 // New returns the pacemaker of a height.
 func New(config Config) *Pacemaker {
-	count := len(config.Members.Peers)
-	p := &Pacemaker{Config: config, nominee: config.Incumbent, nominations: make([]uint64, count), proposals: make([]proposal, count), viewStarts: map[uint32]time.Duration{}}
-	if p.nominee == NoIncumbent {
-		p.nominee = FindScheduledLeader(config.Members.Committee, config.NetworkID, config.Height, 1)
+	return &Pacemaker{Config: config, proposals: make([]proposal, len(config.Members.Peers)), views: map[uint32]*viewState{}}
+}
+
+func (p *Pacemaker) getView(view uint32) *viewState {
+	if p.views[view] == nil {
+		maps.DeleteFunc(p.views, func(known uint32, _ *viewState) bool { return known+consensus.ViewWindow < p.Agreement.View() })
+		p.views[view] = &viewState{election: newElection(p.Members)}
 	}
-	if p.firstLeader = p.nominee; config.Members.Self >= 0 {
-		p.CountNomination(config.Members.Self, uint32(p.nominee))
-	}
-	return p
+	return p.views[view]
 }
 
 // ReceiveProposal keeps member's first proposal of its highest view.
@@ -95,16 +93,22 @@ func (p *Pacemaker) Advance(graceEnd time.Duration) bool {
 			return false
 		}
 		p.slowAt = clock.Now
-		p.Router.EnterSlowPath(append([]*wire.Message{p.Exchange.NewAnnouncement(frozen, p.nominee)}, p.Agreement.DescribeState()...))
+		p.Router.EnterSlowPath(append([]*wire.Message{p.Exchange.NewAnnouncement(frozen)}, p.Agreement.DescribeState()...))
+	}
+	if !clock.HasReached(p.getAnnouncementDeadline(view + 1)) || !p.Members.Committee.ReachesThird(p.Members.Committee.SumWeights(p.promptMembers)) {
+		p.promptMembers = append(p.promptMembers[:0], p.Exchange.Announcers...)
 	}
 	if view > p.view {
 		p.enterView(view)
 	}
-	p.offerBlock(frozen)
+	// The leaders of this view and the next have every frozen set by the time that they may propose.
+	for next := max(view, 1); next <= max(view, 1)+1; next++ {
+		p.Exchange.OfferBlock(p.findLeader(next), frozen)
+	}
 	if p.Agreement.HasVoted(view, chain.Nullify) {
 		return false
 	}
-	return view > 0 && p.voteForProposal() || p.hasViewFailed() && p.leaveView()
+	return view > 0 && p.voteForProposal() || p.hasViewFailed() && p.nominate(view+1) && p.Agreement.Nullify()
 }
 
 // enterView starts the view's timers, but not before its leader can have collected the frozen sets,
@@ -114,19 +118,8 @@ func (p *Pacemaker) enterView(view uint32) {
 	if !p.Agreement.IsNullified(view - 1) {
 		startAt += timing.Collection / 2
 	}
-	maps.DeleteFunc(p.viewStarts, func(started uint32, _ time.Duration) bool { return started+consensus.ViewWindow < view })
-	p.view, p.quorumVotedAt, p.viewStarts[view] = view, 0, max(startAt, p.slowAt+timing.Collection)
-	p.Router.InformLeader(p.getLeader(view))
-}
-
-func (p *Pacemaker) offerBlock(frozen *pool.Block) {
-	first, count := max(p.view, 1), 0
-	for view := first; view <= first+consensus.ViewWindow && count < preparedLeaderCount; view++ {
-		if leader := p.getLeader(view); !p.Exchange.IsAbsent(leader) {
-			p.Exchange.OfferBlock(leader, frozen)
-			count++
-		}
-	}
+	p.view, p.getView(view).startAt = view, max(startAt, p.slowAt+timing.Collection)
+	p.Router.InformLeader(p.findLeader(view))
 }
 
 // voteForProposal votes for the leader's block, or for the one that an honest member has voted
@@ -135,7 +128,7 @@ func (p *Pacemaker) voteForProposal() bool {
 	if p.Agreement.HasVoted(p.view, chain.Notarize) {
 		return false
 	}
-	leader := p.getLeader(p.view)
+	leader := p.findLeader(p.view)
 	if leader == p.Members.Self && p.proposals[leader].view < p.view {
 		p.propose()
 	}
@@ -153,7 +146,7 @@ func (p *Pacemaker) voteForBlock(hash chain.Hash, holders chain.Bitmap) bool {
 // propose repeats the highest notarized block, on which members may be locked. Otherwise it
 // proposes every entry, once the timely members' frozen sets are among them.
 func (p *Pacemaker) propose() {
-	clock, startAt := p.Members.Clock, p.viewStarts[p.view]
+	clock, startAt := p.Members.Clock, p.getView(p.view).startAt
 	clock.ScheduleAt(startAt)
 	var block *pool.Block
 	if notarization := p.Agreement.Notarization(); notarization != nil {
@@ -165,7 +158,7 @@ func (p *Pacemaker) propose() {
 		}
 	}
 	if block == nil {
-		if !clock.HasReached(startAt) && !p.Exchange.HoldsSetsOf(p.Members.FindResponsive(p.ParentRound)) {
+		if !clock.HasReached(startAt) && !p.Exchange.HoldsAllSets() {
 			return
 		}
 		block = p.Pool.BuildAll()
@@ -179,32 +172,25 @@ func (p *Pacemaker) propose() {
 // other, so a quorum does.
 func (p *Pacemaker) hasViewFailed() bool {
 	committee, clock, timing, tally := p.Members.Committee, p.Members.Clock, p.Members.Timing.ForView(p.view), p.Agreement.GetTally()
-	isSplit := !committee.IsQuorum(tally.LeadingWeight + committee.TotalWeight() - tally.NotarizeWeight)
+	// A member without an entry is paused or slow, so view 0 does not wait for its vote.
+	expectedWeight := committee.TotalWeight()
+	if p.view == 0 {
+		expectedWeight = committee.SumWeights(p.Pool.Members.Union(p.Exchange.Announcers))
+	}
+	isSplit := tally.LeadingWeight < tally.NotarizeWeight && !committee.IsQuorum(tally.LeadingWeight+max(expectedWeight, tally.NotarizeWeight)-tally.NotarizeWeight)
 	if isSplit || committee.ReachesThird(tally.NullifyWeight) {
 		return true
 	}
 	var failAt time.Duration
-	switch {
+	switch state := p.getView(p.view); {
 	case !p.Agreement.HasVoted(p.view, chain.Notarize):
-		failAt = p.viewStarts[p.view] + timing.Proposal
-		if p.Exchange.IsAbsent(p.getLeader(p.view)) {
-			return true
-		}
+		failAt = state.startAt + timing.Proposal
 	case committee.IsQuorum(tally.VotedWeight):
 		// Faulty members can keep a view undecidable by not voting.
-		failAt = clock.Mark(&p.quorumVotedAt) + timing.PostQuorum
+		failAt = clock.Mark(&state.quorumVotedAt) + timing.PostQuorum
 	default:
 		return false
 	}
 	clock.ScheduleAt(failAt)
 	return clock.HasReached(failAt)
-}
-
-// leaveView nullifies the view, and in the same packets the following ones whose leaders are absent.
-func (p *Pacemaker) leaveView() bool {
-	hasVoted := p.Agreement.Nullify(p.view)
-	for view := p.view + 1; view <= p.view+consensus.ViewWindow && p.Exchange.IsAbsent(p.getLeader(view)); view++ {
-		p.Agreement.Nullify(view)
-	}
-	return hasVoted
 }

@@ -47,7 +47,7 @@ type height struct {
 func (h *height) advance(isVoting bool) *pool.Block {
 	agreement, wasSlow := h.agreement, h.router.IsSlow()
 	for agreement.Decision() == nil {
-		if notarization := agreement.Notarization(); notarization != nil {
+		for _, notarization := range agreement.ListNotarizations() {
 			h.exchange.RequireBlock(notarization.BlockHash, notarization.Signers)
 		}
 		previous := agreement.Notarization()
@@ -109,12 +109,8 @@ func (h *height) receive(member int, message *wire.Message) {
 	case *wire.Message_BlockRequest:
 		h.exchange.AnswerBlockRequest(member, body.BlockRequest)
 	case *wire.Message_Frozen:
-		if !h.exchange.ReceiveAnnouncement(member, body.Frozen) {
-			return
-		}
-		h.pacemaker.CountNomination(member, message.GetNominee())
 		// On the fast path the decision went to few members.
-		if h.decidedAt != 0 && !h.router.IsSlow() {
+		if h.exchange.ReceiveAnnouncement(member, body.Frozen) && h.decidedAt != 0 && !h.router.IsSlow() {
 			h.members.Send(h.members.Peers[member], h.agreement.DescribeState()...)
 		}
 	default:
@@ -134,6 +130,8 @@ func (h *height) receiveUndecided(member int, message *wire.Message) {
 		}
 	case *wire.Message_Block:
 		h.exchange.ReceiveBlock(member, body.Block)
+	case *wire.Message_Nomination:
+		h.pacemaker.ReceiveNomination(member, body.Nomination)
 	case *wire.Message_Proposal:
 		h.pacemaker.ReceiveProposal(member, body.Proposal)
 	case *wire.Message_Vote:
@@ -156,7 +154,7 @@ func (h *height) describeState(p *peers.Peer, held chain.Bitmap) (messages []*wi
 			messages = append(messages, wire.NewEntryMessage(h.number, h.ownEntry))
 		}
 		if h.router.IsSlow() {
-			messages = append(messages, h.exchange.NewAnnouncement(h.agreement.Frozen(), h.pacemaker.Nominee()))
+			messages = append(messages, h.exchange.NewAnnouncement(h.agreement.Frozen()))
 		}
 	}
 	return append(messages, h.agreement.DescribeState()...)

@@ -57,7 +57,7 @@ func (r *Replica) enterHeight(number uint64, entries *pool.Pool) *height {
 		Signer: r.config.Signer, Verifier: r.config.Verifier, GetBlock: entries.GetBlock, Effects: h, Offenders: r.offenders,
 		CanVote: func() bool { return m.Self >= 0 && r.recovery.CanVote(number) }})
 	h.pacemaker = pacemaker.New(pacemaker.Config{NetworkID: networkID, Height: number, Members: m, Pool: entries, Agreement: h.agreement,
-		Router: h.router, Exchange: h.exchange, ParentRound: r.tip.Header.Round, Incumbent: r.incumbent})
+		Router: h.router, Exchange: h.exchange, Incumbent: r.incumbent})
 	r.current = h
 	return h
 }

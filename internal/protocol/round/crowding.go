@@ -39,5 +39,5 @@ func (c *Crowding) ObserveRound(round *chain.Round, committee *chain.Committee) 
 
 // GetExtraGrace returns how much longer commits are awaited.
 func (c Crowding) GetExtraGrace(period time.Duration) time.Duration {
-	return min(time.Duration(len(c)*len(c))*crowdingGrace, period/4)
+	return min(time.Duration(len(c)*len(c))*crowdingGrace, period/8)
 }

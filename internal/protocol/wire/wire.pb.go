@@ -10,12 +10,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -48,9 +47,8 @@ type Message struct {
 	//	*Message_RecoveryRequest
 	//	*Message_RecoveryResponse
 	//	*Message_StateRequest
-	Body isMessage_Body `protobuf_oneof:"body"`
-	// With a frozen set: the index of the member that should lead view 1.
-	Nominee       uint32 `protobuf:"varint,21,opt,name=nominee,proto3" json:"nominee,omitempty"`
+	//	*Message_Nomination
+	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,11 +241,13 @@ func (x *Message) GetStateRequest() []byte {
 	return nil
 }
 
-func (x *Message) GetNominee() uint32 {
+func (x *Message) GetNomination() *Nomination {
 	if x != nil {
-		return x.Nominee
+		if x, ok := x.Body.(*Message_Nomination); ok {
+			return x.Nomination
+		}
 	}
-	return 0
+	return nil
 }
 
 type isMessage_Body interface {
@@ -329,6 +329,10 @@ type Message_StateRequest struct {
 	StateRequest []byte `protobuf:"bytes,17,opt,name=state_request,json=stateRequest,proto3,oneof"`
 }
 
+type Message_Nomination struct {
+	Nomination *Nomination `protobuf:"bytes,21,opt,name=nomination,proto3,oneof"`
+}
+
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Entry) isMessage_Body() {}
@@ -360,6 +364,8 @@ func (*Message_RecoveryRequest) isMessage_Body() {}
 func (*Message_RecoveryResponse) isMessage_Body() {}
 
 func (*Message_StateRequest) isMessage_Body() {}
+
+func (*Message_Nomination) isMessage_Body() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -521,6 +527,59 @@ func (x *Block) GetFingerprints() []byte {
 	return nil
 }
 
+// Nomination names the member that should lead a view. It travels with the nullify vote of the view before.
+type Nomination struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	View          uint32                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Nomination) Reset() {
+	*x = Nomination{}
+	mi := &file_wire_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Nomination) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Nomination) ProtoMessage() {}
+
+func (x *Nomination) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Nomination.ProtoReflect.Descriptor instead.
+func (*Nomination) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Nomination) GetView() uint32 {
+	if x != nil {
+		return x.View
+	}
+	return 0
+}
+
+func (x *Nomination) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
 type Proposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          uint32                 `protobuf:"varint,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -531,7 +590,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +602,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[3]
+	mi := &file_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +615,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{3}
+	return file_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Proposal) GetView() uint32 {
@@ -588,7 +647,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +659,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[4]
+	mi := &file_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +672,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{4}
+	return file_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Vote) GetKind() uint32 {
@@ -657,7 +716,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +728,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[5]
+	mi := &file_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +741,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{5}
+	return file_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Certificate) GetKind() uint32 {
@@ -734,7 +793,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +805,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[6]
+	mi := &file_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +818,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{6}
+	return file_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SyncRequest) GetWithTranscripts() bool {
@@ -795,7 +854,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +866,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +879,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncResponse) GetRounds() []*SyncedRound {
@@ -855,7 +914,7 @@ type SyncedRound struct {
 
 func (x *SyncedRound) Reset() {
 	*x = SyncedRound{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +926,7 @@ func (x *SyncedRound) String() string {
 func (*SyncedRound) ProtoMessage() {}
 
 func (x *SyncedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +939,7 @@ func (x *SyncedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncedRound.ProtoReflect.Descriptor instead.
 func (*SyncedRound) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncedRound) GetRound() []byte {
@@ -911,7 +970,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +982,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +995,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -986,7 +1045,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1057,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1070,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetHeight() uint64 {
@@ -1135,7 +1194,7 @@ type LogStart struct {
 
 func (x *LogStart) Reset() {
 	*x = LogStart{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1206,7 @@ func (x *LogStart) String() string {
 func (*LogStart) ProtoMessage() {}
 
 func (x *LogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1219,7 @@ func (x *LogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
 func (*LogStart) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogStart) GetLostBelowHeight() uint64 {
@@ -1181,7 +1240,7 @@ type OwnCommit struct {
 
 func (x *OwnCommit) Reset() {
 	*x = OwnCommit{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1252,7 @@ func (x *OwnCommit) String() string {
 func (*OwnCommit) ProtoMessage() {}
 
 func (x *OwnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1265,7 @@ func (x *OwnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnCommit.ProtoReflect.Descriptor instead.
 func (*OwnCommit) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OwnCommit) GetCommit() []byte {
@@ -1228,7 +1287,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v2\"\x84\a\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\xa8\a\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v2.StatusH\x00R\x06status\x12\x16\n" +
@@ -1247,8 +1306,10 @@ const file_wire_proto_rawDesc = "" +
 	"\tcommittee\x18\x0e \x01(\fH\x00R\tcommittee\x12+\n" +
 	"\x10recovery_request\x18\x0f \x01(\x06H\x00R\x0frecoveryRequest\x12O\n" +
 	"\x11recovery_response\x18\x10 \x01(\v2 .oracle.wire.v2.RecoveryResponseH\x00R\x10recoveryResponse\x12%\n" +
-	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12\x18\n" +
-	"\anominee\x18\x15 \x01(\rR\anomineeB\x06\n" +
+	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12<\n" +
+	"\n" +
+	"nomination\x18\x15 \x01(\v2\x1a.oracle.wire.v2.NominationH\x00R\n" +
+	"nominationB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
 	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xd1\x01\n" +
 	"\x06Status\x12\x12\n" +
@@ -1264,7 +1325,11 @@ const file_wire_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\"\n" +
-	"\ffingerprints\x18\x04 \x01(\fR\ffingerprints\"Q\n" +
+	"\ffingerprints\x18\x04 \x01(\fR\ffingerprints\"8\n" +
+	"\n" +
+	"Nomination\x12\x12\n" +
+	"\x04view\x18\x01 \x01(\rR\x04view\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\"Q\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12+\n" +
 	"\x05block\x18\x02 \x01(\v2\x15.oracle.wire.v2.BlockR\x05blockJ\x04\b\x03\x10\x04\"o\n" +
@@ -1329,47 +1394,49 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_wire_proto_goTypes = []any{
 	(*Message)(nil),          // 0: oracle.wire.v2.Message
 	(*Status)(nil),           // 1: oracle.wire.v2.Status
 	(*Block)(nil),            // 2: oracle.wire.v2.Block
-	(*Proposal)(nil),         // 3: oracle.wire.v2.Proposal
-	(*Vote)(nil),             // 4: oracle.wire.v2.Vote
-	(*Certificate)(nil),      // 5: oracle.wire.v2.Certificate
-	(*SyncRequest)(nil),      // 6: oracle.wire.v2.SyncRequest
-	(*SyncResponse)(nil),     // 7: oracle.wire.v2.SyncResponse
-	(*SyncedRound)(nil),      // 8: oracle.wire.v2.SyncedRound
-	(*RecoveryResponse)(nil), // 9: oracle.wire.v2.RecoveryResponse
-	(*Record)(nil),           // 10: oracle.wire.v2.Record
-	(*LogStart)(nil),         // 11: oracle.wire.v2.LogStart
-	(*OwnCommit)(nil),        // 12: oracle.wire.v2.OwnCommit
+	(*Nomination)(nil),       // 3: oracle.wire.v2.Nomination
+	(*Proposal)(nil),         // 4: oracle.wire.v2.Proposal
+	(*Vote)(nil),             // 5: oracle.wire.v2.Vote
+	(*Certificate)(nil),      // 6: oracle.wire.v2.Certificate
+	(*SyncRequest)(nil),      // 7: oracle.wire.v2.SyncRequest
+	(*SyncResponse)(nil),     // 8: oracle.wire.v2.SyncResponse
+	(*SyncedRound)(nil),      // 9: oracle.wire.v2.SyncedRound
+	(*RecoveryResponse)(nil), // 10: oracle.wire.v2.RecoveryResponse
+	(*Record)(nil),           // 11: oracle.wire.v2.Record
+	(*LogStart)(nil),         // 12: oracle.wire.v2.LogStart
+	(*OwnCommit)(nil),        // 13: oracle.wire.v2.OwnCommit
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: oracle.wire.v2.Message.status:type_name -> oracle.wire.v2.Status
 	2,  // 1: oracle.wire.v2.Message.frozen:type_name -> oracle.wire.v2.Block
-	3,  // 2: oracle.wire.v2.Message.proposal:type_name -> oracle.wire.v2.Proposal
-	4,  // 3: oracle.wire.v2.Message.vote:type_name -> oracle.wire.v2.Vote
-	5,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
+	4,  // 2: oracle.wire.v2.Message.proposal:type_name -> oracle.wire.v2.Proposal
+	5,  // 3: oracle.wire.v2.Message.vote:type_name -> oracle.wire.v2.Vote
+	6,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
 	2,  // 5: oracle.wire.v2.Message.block_request:type_name -> oracle.wire.v2.Block
 	2,  // 6: oracle.wire.v2.Message.block:type_name -> oracle.wire.v2.Block
-	6,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
-	7,  // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
-	9,  // 9: oracle.wire.v2.Message.recovery_response:type_name -> oracle.wire.v2.RecoveryResponse
-	2,  // 10: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
-	8,  // 11: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
-	4,  // 12: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
-	11, // 13: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	12, // 14: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
-	2,  // 15: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
-	2,  // 16: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
-	4,  // 17: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
-	5,  // 18: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
+	8,  // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
+	10, // 9: oracle.wire.v2.Message.recovery_response:type_name -> oracle.wire.v2.RecoveryResponse
+	3,  // 10: oracle.wire.v2.Message.nomination:type_name -> oracle.wire.v2.Nomination
+	2,  // 11: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	9,  // 12: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	5,  // 13: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
+	12, // 14: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	13, // 15: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	2,  // 16: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	2,  // 17: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	5,  // 18: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	6,  // 19: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1394,8 +1461,9 @@ func file_wire_proto_init() {
 		(*Message_RecoveryRequest)(nil),
 		(*Message_RecoveryResponse)(nil),
 		(*Message_StateRequest)(nil),
+		(*Message_Nomination)(nil),
 	}
-	file_wire_proto_msgTypes[10].OneofWrappers = []any{
+	file_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*Record_Start)(nil),
 		(*Record_OwnCommit)(nil),
 		(*Record_Frozen)(nil),
@@ -1409,7 +1477,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
