@@ -1,4 +1,4 @@
-const MAX_LISTED_NAME_COUNT = 12;
+const MAX_LISTED_NAME_COUNT = 8;
 
 /** @param {number} value */
 export const formatInteger = (value) => value.toLocaleString("en-US");

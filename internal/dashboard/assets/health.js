@@ -43,7 +43,7 @@ function checkPairs(snapshot) {
   const share = `${formatInteger(weakestPairs.length)} of ${formatInteger(pairCount)} pairs`;
   const names = weakestPairs.length < pairCount ? `: ${formatNames(weakestPairs)}` : "";
   if (unpricedPairs.length > 0) {
-    const detail = `Members of weight below the quorum of ${formatInteger(quorum)} reported a price${names}.`;
+    const detail = `Their reports have less than the quorum weight of ${formatInteger(quorum)}${names}.`;
     return { severity, label: "Unpriced pairs", title: `No price for ${share}.`, detail };
   }
   return {
@@ -75,7 +75,7 @@ function checkConnectivity({ connected_weight, total_weight, needed_weight, miss
     severity: "bad",
     label: "No quorum",
     title: `No quorum: weight ${formatInteger(connected_weight)} of ${formatInteger(total_weight)} is connected, and ${formatInteger(needed_weight)} more is needed.`,
-    detail: `Not connected: ${formatNames(missing_members)}.`,
+    detail: `Not connected: ${missing_members.join(", ")}.`,
   };
 }
 

@@ -19,7 +19,7 @@ export function selectRange(roundCount, latestRound, heldRound, previous) {
   if (heldRound !== undefined) {
     const isInRange = previous !== undefined && heldRound <= previous.to && heldRound > previous.to - roundCount;
     const centeredEnd = Math.min(latestRound, Math.max(roundCount, heldRound + Math.floor(roundCount / 2)));
-    to = isInRange ? previous.to : Math.max(heldRound, centeredEnd);
+    to = isInRange ? previous.to : centeredEnd;
   }
   return { from: Math.max(1, to - roundCount + 1), to };
 }

@@ -164,7 +164,8 @@ function updatePage() {
   navigation.render(target, shown, held.problem, latestRound);
   if (shown !== undefined) {
     const pair = resolvePair(pairText, shown.committee.pairs);
-    refreshPanels(shown, latest.value ?? shown, pair, isHeld, parameters);
+    // A held round can arrive before the status that announces it.
+    refreshPanels(shown, latest.value && latestRound >= shown.round ? latest.value : shown, pair, isHeld, parameters);
     renderPanels(shown, pair, isHeld, parameters.get("sort") ?? "");
   }
   const isOutdated = updateHealth();
