@@ -25,3 +25,18 @@ It is sent once per selection, and later points come from the live rounds.
 
 **Wrong guess.** The first test paused a validator and expected `connected_weight` to drop. It did not within 105 s, because the connection stays open.
 The stale banner depends on the round's age, so it did appear. The test now pauses for staleness and recovery, and kills for connectivity.
+
+## Healthy while unpriced
+
+The margin was the counted members' weight. A member with broken sources is counted and abstains, so the page showed +30% with nothing
+spare, and +20% with no pair priced. Each result has its own `counted_weight`, so the margin is now that of the weakest pair, at no cost in requests.
+
+Prices and reveals came in one request, so a hung transcript froze the prices. Each panel now has a `Resource` with its own request, error
+and retry. That adds two binary rounds per new round (8 KB each at 400 pairs): the prices apart from the reveals, and the start of the
+change window. The table above predates them.
+
+Arrow keys on the chart move a cursor, and only Enter holds a round. Holding on each key was not built: key repeat would send three
+requests and add a history entry per step.
+
+**Found only in screenshots,** with every test passing: a green margin under a "No quorum" banner, a "Live" badge above a held round on a
+phone, and a linked round at the chart's edge when it loaded before the latest one. Each has an assertion now.

@@ -76,6 +76,7 @@ function checkConnectivity({ connected_weight, total_weight, needed_weight, miss
     label: "No quorum",
     title: `No quorum: weight ${formatInteger(connected_weight)} of ${formatInteger(total_weight)} is connected, and ${formatInteger(needed_weight)} more is needed.`,
     detail: `Not connected: ${missing_members.join(", ")}.`,
+    isOutdated: true,
   };
 }
 

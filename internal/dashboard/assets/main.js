@@ -98,7 +98,7 @@ function refreshPanels(shown, latestSnapshot, pair, isHeld, parameters) {
   }
 
   const range = selectRange(syncList("history", parameters), latestSnapshot.round, isHeld ? shown.round : undefined, chartRange);
-  chartRange = range;
+  chartRange = latest.value && range; // A range that was chosen without the latest round is not centered.
   const previous = history.value;
   if (previous && (shown.round < previous.from || (isHeld && shown.round > previous.to))) history.reset();
   if (!isValidPair(pair)) history.reset();
@@ -125,8 +125,8 @@ function renderPanels(shown, pair, isHeld, sortKey) {
   setFailureNote("reveal-note", "Reveals", reveals.problem);
 }
 
-/** @returns {boolean} Whether the latest round on the page may be outdated. */
-function updateHealth() {
+/** @param {boolean} isHeld @returns {boolean} Whether the latest round on the page may be outdated. */
+function updateHealth(isHeld) {
   const [node, snapshot] = [status.currentValue, latest.value];
   // After a gap between polls, the round on the page is older than the node's until it has loaded.
   const isUpdating = node === undefined || snapshot === undefined || snapshot.round < node.latest_round - 1;
@@ -142,7 +142,7 @@ function updateHealth() {
       : "";
     alerts.unshift({ severity: "bad", label, title: `${title}: ${problem}.`, detail, isOutdated: true });
   }
-  renderHealth(alerts, isUpdating);
+  renderHealth(alerts, isUpdating ? "Updating" : isHeld ? "Held" : "Live");
   return isUpdating || alerts.some((alert) => alert.isOutdated);
 }
 
@@ -168,7 +168,7 @@ function updatePage() {
     refreshPanels(shown, latest.value && latestRound >= shown.round ? latest.value : shown, pair, isHeld, parameters);
     renderPanels(shown, pair, isHeld, parameters.get("sort") ?? "");
   }
-  const isOutdated = updateHealth();
+  const isOutdated = updateHealth(isHeld);
   document.body.classList.toggle("outdated", isOutdated && !isHeld);
   document.body.classList.toggle("held", isHeld);
   // The panels must not show one round under the name of another.
@@ -177,7 +177,7 @@ function updatePage() {
 
 function pollStatus() {
   if (document.hidden) {
-    updateHealth();
+    document.title = "Paused · Price oracle";
     return;
   }
   if (Date.now() - pollTimeMs > MAX_POLL_GAP_MS) for (const resource of [status, latestReveals, changes]) resource.reset();

@@ -8,13 +8,11 @@ import { assessMargin, sumWeights } from "./health.js";
  * @import { Alert } from "./health.js"
  */
 
-/** @param {Alert[]} alerts The most severe first. @param {boolean} isUpdating The page has no current data to judge. */
-export function renderHealth(alerts, isUpdating) {
-  const { label, severity } =
-    alerts[0] ?? (isUpdating ? { label: "Updating", severity: "" } : { label: "Live", severity: "good" });
+/** @param {Alert[]} alerts The most severe first. @param {"Live" | "Held" | "Updating"} mode The badge if there is no alert. */
+export function renderHealth(alerts, mode) {
+  const { label, severity } = alerts[0] ?? { label: mode, severity: mode === "Live" ? "good" : "" };
   setText("health", label, `badge ${severity}`);
-  const tabLabel = document.hidden ? "Paused" : label;
-  document.title = tabLabel === "Live" ? "Price oracle" : `${tabLabel} · Price oracle`;
+  if (!document.hidden) document.title = label === "Live" ? "Price oracle" : `${label} · Price oracle`;
   const banner = getElement("banner", HTMLElement);
   while (banner.children.length > alerts.length) banner.lastElementChild?.remove();
   for (const [index, alert] of alerts.entries()) {

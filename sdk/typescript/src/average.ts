@@ -41,7 +41,7 @@ export class Averager {
   #previous: AverageInput | undefined;
 
   constructor(
-    private readonly genesis: Genesis,
+    private readonly genesis: Pick<Genesis, "periodMs" | "maxAgeMs" | "getQuoteTimeMs">,
     pair: string,
     fromMs: number,
     toMs: number,

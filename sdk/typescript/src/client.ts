@@ -28,6 +28,7 @@ import { LocalView } from "./view.js";
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
 const DEFAULT_HEDGE_DELAY_MS = 500;
 const DEFAULT_MAX_CHECKPOINT_AGE_MS = 14 * 86_400_000;
+const MAX_AVERAGE_PERIODS = 100_000;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
 function createTrustState(options: ClientOptions): TrustState {
@@ -181,7 +182,7 @@ export class OracleClient {
     options: ReadOptions = {},
   ): Promise<Average & { value: string }> {
     const [pair, fromMs, toMs] = [parsePair(pairText), parseTime("from", from), parseTime("to", to)];
-    if (fromMs >= toMs) throw new RangeError(`from is ${fromMs}, expected less than to, which is ${toMs}`);
+    checkInteger("to - from", toMs - fromMs, MAX_AVERAGE_PERIODS * this.#verifier.genesis.periodMs);
     const average = await this.#reader.runRead("history", options.signal, (source) =>
       readAverage(this.#verifier, source, pair, fromMs, toMs),
     );

@@ -98,7 +98,8 @@ test("an average weighs by time, and never fills a gap", async (context) => {
   ]);
   await assert.rejects(client.getAverage("NIL-USD", fromMs, toMs), { code: "incomplete" });
   await assert.rejects(client.getAverage("BTC-USD", fromMs, toMs + 1), { code: "not_published" });
-  await assert.rejects(client.getAverage("BTC-USD", toMs, toMs), RangeError);
+  await assert.rejects(client.getAverage("BTC-USD", toMs, toMs), /to - from is 0/);
+  await assert.rejects(client.getAverage("BTC-USD", 1, toMs), RangeError);
 });
 
 test("a rate comes from the newest round, and names an unpriced leg", async (context) => {

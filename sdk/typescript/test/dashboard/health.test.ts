@@ -76,7 +76,7 @@ test("a halt shows the overdue round, the missing members and the needed weight,
   Object.assign(network.status, { connected_weight: 6, needed_weight: 1, missing_members: network.names.slice(6) });
   await waitForText(
     page,
-    "#banner .bad",
+    "body.outdated #banner .bad",
     /6 of 10 is connected, and 1 more is needed.*validator-6, validator-7, validator-8, validator-9/,
   );
   await waitForText(page, "#member-rows tr:first-child", /validator-6.*Not connected/);

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { launchBrowser, readRows, waitForText } from "../support/browser.js";
+import { sendError } from "../support/mock-node.js";
 import { MockNetwork } from "./mock-network.js";
 
 const browser = await launchBrowser();
@@ -19,11 +20,17 @@ test("a past round can be entered, held and linked, with its reveals and date", 
   const page = await network.openPage(context, browser, "#ETH-USD");
   await openTarget(page, " 20 ", "Holding round 20.");
   network.latestRound++;
+  // The linked round arrives before the latest one.
+  network.intercept = ({ pathname }, response) => pathname.startsWith("/v1/rounds/") && sendError(response, 503, "overloaded");
   const linkedPage = await network.openPage(context, browser, new URL(page.url()).hash);
+  await waitForText(linkedPage, "#chart-readout", "Round 20 ");
+  network.intercept = () => false;
   for (const view of [linkedPage, page]) {
     await waitForText(view, "#member-rows tr:first-child", /validator-4.*40\+100\.0%/);
     await waitForText(view, "#round-detail", "2027-01-08 00:10:00 UTC · 10 h ago");
     await waitForText(view, "#chart-readout", "Round 20 ");
+    await view.locator("#chart[aria-valuemax='60']").waitFor({ state: "attached" });
+    await waitForText(view, "#health", "Held");
     assert.equal(await view.innerText("#pair-name"), "ETH-USD");
   }
   await page.click("#hold");

@@ -9,7 +9,10 @@ interface VectorRound {
   results: { price: string | null; low: string; high: string; counted_weight: number }[];
 }
 
-export const vectors = JSON.parse(readFileSync(new URL("../../../../chain/testdata/vectors.json", import.meta.url), "utf8")) as {
+export const readVectors = (name: string): unknown =>
+  JSON.parse(readFileSync(new URL(`../../../../chain/testdata/${name}.json`, import.meta.url), "utf8"));
+
+export const vectors = readVectors("vectors") as {
   prices: { code: number; output: string }[];
   invalid_prices: string[];
   genesis: GenesisDocument;
