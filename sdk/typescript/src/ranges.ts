@@ -50,7 +50,7 @@ async function* readRange(
     yield* await verifier.verifyRange(rounds, pairs, source);
     last = rounds.at(-1);
     remainingCount -= rounds.length;
-    if (rounds.length < limit) break;
+    if ("limit" in range && rounds.length < limit) break;
   }
   if ("from" in range && last === undefined) throw new NotPublishedError(`round ${range.from} is not published`);
   if ("toMs" in range && (last?.timestamp_ms ?? -1) < toMs)

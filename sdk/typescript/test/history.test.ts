@@ -65,7 +65,7 @@ test("an endpoint cannot choose the round at a time", async (context) => {
     [[round7, round8], "unverifiable"],
     [[round3, round6], "unverifiable"],
     [[round3, round7], "unverifiable"],
-    [[round3], "not_published"],
+    [[], "not_published"],
   ] as const) {
     const { client } = createClient([await startMockNode(context, validChain, replaceRanges([...rounds]))]);
     await assert.rejects(client.getRoundAtTime(getTimeMs(6) + 50), { code });
@@ -171,4 +171,15 @@ test("the list of pairs follows from the committees", async (context) => {
   });
   for (const forgery of [{ pair: "BTC-USD" }, { pair: "ZZZ-USD" }, { last_listed_round: 1 }, { last_listed_round: 3 }])
     await assert.rejects(listPairs(validChain, [{ ...delisting, ...forgery }]), { code: "unverifiable" });
+});
+
+test("a window that spans several short pages is read to its end", async (context) => {
+  const endpoint = await startMockNode(context, validChain, {
+    intercept: ({ searchParams }) => {
+      searchParams.set("limit", "1");
+      return false;
+    },
+  });
+  const { client } = createClient([endpoint]);
+  assert.equal((await client.getAverage("BTC-USD", getTimeMs(6), getTimeMs(8))).value, "6.5");
 });
