@@ -45,7 +45,8 @@ func (v *vectorFile) addPrices() {
 func (v *vectorFile) addKey() {
 	seed := [32]byte{1, 2, 3}
 	key := chain.NewPrivateKey(seed)
-	message := chain.TicketMessage(v.NetworkID, v.GenesisHeaderHash, 2)
+	// Any message would do. This one is fixed by the published vectors.
+	message := slices.Concat([]byte("\x00\x15pico-oracle/v1/ticket"), v.NetworkID[:], v.GenesisHeaderHash[:], []byte{0, 0, 0, 2})
 	share := key.SignShare(message)
 	signature, _ := verifier.Aggregate(share)
 	v.Key = keyVector{seed[:], key.NewMember("example", 7), v.GenesisHeaderHash, 2, message, share[:], signature,

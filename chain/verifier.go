@@ -57,7 +57,7 @@ func (StandardVerifier) Aggregate(shares ...Share) (BLSSignature, bool) {
 	points := make(blst.P1Affines, len(shares))
 	for index := range shares {
 		// blst would also read a compressed point and ignore the last 48 bytes, which would give
-		// one signature, such as a lottery ticket, many encodings.
+		// one signature many encodings.
 		if shares[index][0]&compressedPointFlag != 0 || points[index].Deserialize(shares[index][:]) == nil {
 			return BLSSignature{}, false
 		}

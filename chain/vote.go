@@ -64,12 +64,6 @@ func (v Vote) ConflictsWith(other Vote) bool {
 	return v.Kind != Notarize && other.Kind != Notarize
 }
 
-// TicketMessage returns the bytes whose BLS signature is a member's lottery ticket for view.
-// parentHash is the previous height's block, which prevents grinding keys in advance.
-func TicketMessage(networkID, parentHash Hash, view uint32) []byte {
-	return newMessage("ticket").fixed(networkID[:]).fixed(parentHash[:]).uint32(view)
-}
-
 // Certificate is the aggregate signature of a quorum on one vote.
 type Certificate struct {
 	Kind      VoteKind     `json:"kind"`
