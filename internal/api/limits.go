@@ -100,24 +100,28 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	})
 }
 
-// computeBulkSlotCount returns how many of MaxBulkRequests one response takes, by the size of a transcript.
-func (s *Server) computeBulkSlotCount() int {
-	latest := s.store.Latest()
-	if latest == nil {
-		return 1
+// acquireBulkSlots takes more of MaxBulkRequests the larger a transcript is. The wait is bounded
+// for streams too, or those that never read would queue ahead of everyone for minutes.
+func (s *Server) acquireBulkSlots(ctx context.Context) (release func(), err error) {
+	count := 1
+	if latest := s.store.Latest(); latest != nil {
+		memberCount := max(referenceMemberCount, 8*len(latest.Header.Counted))
+		count = max(1, len(latest.Results)*memberCount/(referencePairCount*referenceMemberCount))
 	}
-	memberCount := max(referenceMemberCount, 8*len(latest.Header.Counted))
-	return max(1, len(latest.Results)*memberCount/(referencePairCount*referenceMemberCount))
+	ctx, cancel := context.WithTimeout(ctx, bulkQueueTimeout)
+	defer cancel()
+	if release, err = s.bulkSlots.Acquire(ctx, count); err != nil {
+		return nil, newOverloadError(fmt.Sprintf("%d concurrent bulk requests", s.options.Limits.MaxBulkRequests))
+	}
+	return release, nil
 }
 
 // limitBulk runs handle within the limit on responses that hold history in memory.
 func (s *Server) limitBulk(handle func(http.ResponseWriter, *request) error) func(http.ResponseWriter, *request) error {
 	return func(w http.ResponseWriter, r *request) error {
-		ctx, cancel := context.WithTimeout(r.Context(), bulkQueueTimeout)
-		defer cancel()
-		release, err := s.bulkSlots.Acquire(ctx, s.computeBulkSlotCount())
+		release, err := s.acquireBulkSlots(r.Context())
 		if err != nil {
-			return newOverloadError(fmt.Sprintf("%d concurrent bulk requests", s.options.Limits.MaxBulkRequests))
+			return err
 		}
 		defer release()
 		return handle(w, r)

@@ -156,7 +156,7 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 	s := u.server
 	isShared := u.from == 0 || !s.isHistory(u.from)
 	if !isShared {
-		release, err := s.bulkSlots.Acquire(ctx, s.computeBulkSlotCount())
+		release, err := s.acquireBulkSlots(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -194,7 +194,7 @@ func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error)
 func (u *subscriber) sendTranscript(ctx context.Context, number uint64, hasBulkSlot bool) error {
 	if !hasBulkSlot {
 		u.server.options.AwaitTranscript(ctx, number)
-		release, err := u.server.bulkSlots.Acquire(ctx, u.server.computeBulkSlotCount())
+		release, err := u.server.acquireBulkSlots(ctx)
 		if err != nil {
 			return err
 		}

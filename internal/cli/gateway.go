@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"os"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/internal/gateway"
@@ -23,6 +26,7 @@ func newGatewayCommand() *cobra.Command {
 				return err
 			}
 			options.Logger, _ = watchReloads(command, loaded)
+			limitGatewayMemory(loaded.Config.API.MaxConnections)
 			return gateway.Run(command.Context(), loaded, options)
 		},
 	}
@@ -32,4 +36,13 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
 		"start from a genesis file, checkpoint or stored history of any age; safe only if you trust every upstream")
 	return command
+}
+
+// limitGatewayMemory sets the runtime's soft limit, unless GOMEMLIMIT does. Without one, garbage
+// doubles the memory of a gateway whose connections are all in use.
+func limitGatewayMemory(maxConnections int) {
+	const minBytes, baseBytes, bytesPerConnection = 512 << 20, 192 << 20, 28 << 10
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(minBytes, baseBytes+bytesPerConnection*int64(maxConnections)))
+	}
 }

@@ -100,6 +100,9 @@ func measureNonReaders(b *testing.B, binary string, pairCount int, target string
 		readLatestRound(b, gateway.url, rounds)
 		latencies = append(latencies, time.Since(start))
 	}
+	historyStart := time.Now()
+	gateway.waitForResponse("/v1/rounds?from=1&limit=100&format=binary", http.StatusOK, string(rounds[99].Encode()))
+	b.ReportMetric(time.Since(historyStart).Seconds()*1000, "range-ms")
 	status, err := process.NewStatus()
 	require.NoError(b, err)
 	cancel()
