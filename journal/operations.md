@@ -107,3 +107,13 @@ a Jaccard overlap of a half. It runs in the client, so it costs a validator only
 With 4 of 10 vendors frozen under 120 members, it found one group of 34 members, and a spare weight of 3. It cannot split that group by vendor, because all of them
 failed at once. The first version also listed two members that had abstained on 380 pairs in one round, so a group now needs three rounds. A healthy run lists none.
 The whole command took 0.3 to 0.6 s at a load average of 200, and 2.2 s once during the freeze, which I did not trace.
+
+## The upgrade to peer protocol 2
+
+`go test ./test/operations -run Upgrade -args -previous-binary PATH` starts a devnet with the binary of df30b80, and kills its four validators after
+1 to 5 log writes of a round. Their logs held 0 to 23 votes. Two then restart on each release, or three on the old one, and the rest follow one by one. The old gateway
+and the old client verified the later rounds every time, and no node held evidence.
+
+A restart of 7 validators, 0.9 s apart at a period of 5 s, skipped no round; one round counted 6 members. A plain restart reached `active` in 177 to 212 ms, at a load average of 140.
+
+All five runbook tests that depend on the new recovery rules failed on the old ones, as they should: for example, wiped validators started a second chain.
