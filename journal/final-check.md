@@ -122,3 +122,27 @@ All 16,692 forged answers were rejected, and 72 logs show an exit on a full disk
 - It cannot see the liquidator's accounts. The bound of 50 bps on the price error stands in for wrongful liquidations.
 - The deadline is met when the first client has the round. Other nodes must only hold it at the end; their delay is a printed figure.
 - It reads JSON. The binary format is covered only through gateways, `oracle watch` and the liquidator.
+
+## One planner and one supervisor
+
+Problem: `oracle-check` had its own process control, fault timing, weight selection and market file, beside the lab's, and it needed six more faults.
+
+| Step | Result |
+|---|---|
+| Share only the supervisor, the scheduler and the disk damage (`internal/faulttest/inject`) | 81 more lines, not fewer: the hooks cost what the second copy had. The gain is that faults may overlap on a host, which rotating pauses beside Byzantine members need |
+| Also write the schedule as a scenario file, and use the lab's planner and market | `deploy/market.go` and the hand-written schedule go, and a second schedule is 11 lines. Chosen |
+
+Scheduling and supervision, with the planner, had 3,148 lines of Go, and have 3,278 with the upgrade, the duplicated key, starvation and seven more kinds of market fault.
+The review's estimate of 1,100 fewer lines counted code that has no twin: generating homes by the operator's commands, and the probes.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| A slow member without hooks or root | A TCP proxy; `tc`; SIGSTOP in cycles | Cycles of 500 ms stopped and 50 ms running. They need nothing on the host, and slow the production binary. They are not a slow link, which stays an external fault |
+| A due round under changing faults | One quorum that is healthy throughout; or some quorum at each instant | Each instant. Otherwise a round that stalls until the next set is paused stops being due, and excuses itself |
+| A late node or a delayed recorder | Excuse every node during link faults; or ask for proof | Proof: an older round in an answer to a request that was sent after the deadline |
+| Quiet markets | Drop the row `inclusion`; or bound the quiet time | Bound it at 10 s, and excuse members for that long after a start. In a rehearsal without a bound, 20 of 168 due rounds of 3 s lacked a price, 8 of them under the old release |
+
+Members now cap the sampling time that they report. A capped time is only a lower bound, so `sampling` and `clock-step` compare intervals, and show less than they did.
+
+Wrong guesses in the rehearsals: a duplicate was expected to connect, but peers refuse it in the handshake; 40 pairs do not fill a socket, so the slow subscriber was never blocked;
+and a Byzantine third that halts the chain leaves no round to show that it ran, so forged answers count as that proof too.

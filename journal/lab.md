@@ -207,3 +207,30 @@ All 29 scenarios pass, two at a time. A run of 9eb6594 was stopped after 9 passe
 | storm-pause | PASS | 5 | 0 | 0 | 0 | 956 / 1226 | 0 | 79 |
 | storm-pause-45 | PASS | 4 | 0 | 0 | 0 | 583 / 605 | 875 | 163 |
 | storm-slow-links | PASS | 10 | 0 | 0 | 0 | 1278 / 1879 | 0 | 104 |
+
+## Seven blind spots
+
+A review built seven defective histories that passed. They had two roots.
+
+| Root | Histories | Rule now |
+|---|---|---|
+| The checker asked whether *some* client had seen a good answer | Only a Byzantine node on time; a healthy node 11 periods late; every read of a node failing | Each healthy node is judged, and a failed read needs a fault that explains it |
+| A check without input passed | No release steps; no freeze steps; no due round; a missing host | Cases are counted. An invariant without any is not shown, which fails the run |
+
+With one clock 1.2 periods ahead no round was due, because the rule took the range of all honest clocks. Failing a run with no due round would have
+hidden that only for a fault that lasts the whole run, so the rule changed too: a quorum's clocks must agree. The secrecy check summed finalize votes over views, and now takes each view alone.
+
+Judging every node made two allowances matter.
+
+| Allowance | Before | Problem | Now |
+|---|---|---|---|
+| After a pause | 3 s | With another set paused in each round, two sets counted as faulty at once, and no round was due. Half the pause still overlapped in `rotating-pauses` | A third of the pause, and at most 3 s. A test shows that the mixed benchmarks stay within budget at every instant |
+| After a restart | 3 s | A node that lacks 300 rounds cannot serve the newest one yet | Plus 20 ms per round. That figure is a choice, not a measurement |
+
+## The production benchmark
+
+A pause shorter than half the period would bound the price age by itself, and hide a wait until the cutoff. So the mixed scenarios use 4 and 6 s periods, with pauses of 0.6 periods.
+On the protocol of df30b80, `rotating-pauses` gives 1,181 / 5,541 ms (p50 / p99, loaded machine), which is the failure that the older benchmarks missed.
+
+Virtual clusters have at most 8 sites, so `cities30` is emulated inside the processes there too. With 10 validators on separate machines that gave 442 / 483 ms.
+When every member has a fault at some time, the old rule made every host audit every round, which is 1.1 MB per host for 300 rounds. Each round now has three auditors.
