@@ -1,4 +1,4 @@
-.PHONY: build test race lab lint model mutate typescript generate clean
+.PHONY: build test race lab upgrade lint model mutate typescript generate clean
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -12,6 +12,14 @@ race:
 # Runs the small scenarios on real processes.
 lab:
 	go run ./cmd/oracle-lab suite scenarios/small-*.toml --parallel 3 --out out/lab
+
+# Upgrades a network of the previous release in place. Needs that commit in the Git history.
+PREVIOUS_RELEASE = df30b80
+upgrade:
+	rm -rf out/previous && mkdir -p out/previous
+	git archive $(PREVIOUS_RELEASE) | tar -x -C out/previous
+	cd out/previous && go build -buildvcs=false ./cmd/oracle
+	go test ./test/operations -run Upgrade -args -previous-binary $(CURDIR)/out/previous/oracle
 
 lint:
 	golangci-lint run ./...

@@ -3,6 +3,7 @@ package child
 import (
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,8 +22,8 @@ const TriggerFormat = "occurrence %d node %d\n"
 // flushDelay lets the writer goroutines hand queued messages to the kernel.
 const flushDelay = 5 * time.Millisecond
 
-// trigger stops the process directly after the message that an `after` fault names. The harness
-// then kills or resumes it.
+// trigger blocks the machine directly after the message that an `after` fault names. The harness
+// then kills the process, or pauses and resumes it.
 type trigger struct {
 	*tracer
 	file  *os.File
@@ -52,7 +53,7 @@ func (c *child) addTriggers(machine *tracer) (replica.Machine, error) {
 
 func (t *trigger) Advance(now replica.Instant) *replica.Output {
 	if len(t.reached) > 0 {
-		t.stopProcess()
+		t.waitForFault()
 	}
 	output := &replica.Output{Messages: t.withheld, WakeAt: now.Monotonic}
 	memberIndex := t.status.MemberIndex
@@ -113,12 +114,16 @@ func (t *trigger) takeReached(step string, height uint64) bool {
 	return len(t.reached) > 0
 }
 
-func (t *trigger) stopProcess() {
+// waitForFault sends no SIGSTOP itself: one that followed the harness's pause would never be undone.
+func (t *trigger) waitForFault() {
+	resumed := make(chan os.Signal, 1)
+	signal.Notify(resumed, syscall.SIGCONT)
+	defer signal.Stop(resumed)
 	time.Sleep(flushDelay)
 	for _, o := range t.reached {
 		// A lost line shows as a fault without effect.
 		_, _ = fmt.Fprintf(t.file, TriggerFormat, o.Index, t.child.id)
 	}
 	t.reached = nil
-	_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP) // A process may always signal itself.
+	<-resumed
 }

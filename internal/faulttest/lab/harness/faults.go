@@ -66,7 +66,7 @@ func (h *harness) refreshManifest(ctx context.Context) error {
 	return nil
 }
 
-// followTriggers applies each `after` fault once its node has stopped itself.
+// followTriggers applies each `after` fault once its node has reached it.
 func (h *harness) followTriggers(ctx context.Context) error {
 	file, err := os.Open(filepath.Join(h.DataDirectory, child.TriggerFileName))
 	if err != nil {
