@@ -89,7 +89,7 @@ func (b *builder) getMatchingHeight() uint64 {
 // getMatchingView gives the votes of one list different views.
 func (b *builder) getMatchingView() uint64 {
 	view := b.known.views[b.recipient]
-	if b.trigger.kind != 0 || b.trigger.message.GetProposal() != nil {
+	if b.trigger.kind != 0 || b.trigger.view != 0 {
 		view = b.trigger.view
 	}
 	return uint64(view) + uint64(b.elementIndex)

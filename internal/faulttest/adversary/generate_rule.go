@@ -10,7 +10,7 @@ import (
 // drawType favors the messages that make up a round.
 func (g *generator) drawType() string {
 	if g.drawChance(0.5) {
-		return drawOne(g, "entry", "entry", "entry", "vote", "vote", "frozen", "proposal", "status")
+		return drawOne(g, "entry", "entry", "entry", "vote", "vote", "frozen", "proposal", "nomination", "status")
 	}
 	return drawOne(g, messageTypes...)
 }
@@ -32,7 +32,7 @@ func (g *generator) drawSplitRule() Rule {
 
 // drawLieRule replaces every message of one type by a well-formed one in which several fields are false at once.
 func (g *generator) drawLieRule() Rule {
-	rule := Rule{On: SourceOwn, Types: []string{drawOne(g, "frozen", "frozen", "proposal", "vote", g.drawType())}, Action: ActionReplace, Fields: map[string]string{},
+	rule := Rule{On: SourceOwn, Types: []string{drawOne(g, "frozen", "frozen", "proposal", "vote", "nomination", g.drawType())}, Action: ActionReplace, Fields: map[string]string{},
 		Delay: drawOne(g, 0, g.drawDuration(20*time.Millisecond, 400*time.Millisecond))}
 	for _, f := range append(fieldsByPath[rule.Types[0]].listSubtree(), envelopeFields...) {
 		// With a false height, view or signature the receiver seldom reads the other fields.

@@ -12,7 +12,7 @@ type Packet struct {
 	SentAt   time.Duration
 	From, To int
 	Class    Class
-	// View is 0 unless the message is a proposal, a vote or a certificate.
+	// View is 0 unless the message is a nomination, a proposal, a vote or a certificate.
 	View    uint32
 	Message *wire.Message
 }
@@ -37,11 +37,12 @@ const (
 	ClassFetch
 	ClassSync
 	ClassRecovery
+	ClassNomination
 	ClassMalformed
 )
 
 var classNames = []string{"none", "status", "commit", "reveal", "frozen", "proposal", "notarize", "nullify", "finalize",
-	"notarization", "nullification", "finalization", "fetch", "sync", "recovery", "malformed"}
+	"notarization", "nullification", "finalization", "fetch", "sync", "recovery", "nomination", "malformed"}
 
 func (c Class) String() string { return classNames[c] }
 
@@ -59,6 +60,8 @@ func Classify(message *wire.Message) (Class, uint32) {
 		return ClassFrozen, 0
 	case *wire.Message_Proposal:
 		return ClassProposal, body.Proposal.GetView()
+	case *wire.Message_Nomination:
+		return ClassNomination, body.Nomination.GetView()
 	case *wire.Message_Vote:
 		return classifyKind(ClassNotarize, body.Vote.GetKind()), body.Vote.GetView()
 	case *wire.Message_Certificate:
