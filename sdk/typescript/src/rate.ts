@@ -45,8 +45,10 @@ export function findRoute(listing: Listing, pair: string): Route | undefined {
   };
   const route = findLeg(listing, base, quote) ?? findRouteThrough(PREFERRED_INTERMEDIATE);
   if (route !== undefined) return route;
-  const assets = [...new Set(listing.pairs.flatMap((listedPair) => listedPair.split("-")))].sort();
-  const intermediate = assets.find(findRouteThrough);
+  const candidates = listing.pairs
+    .filter((listedPair) => listedPair.includes(base))
+    .flatMap((listedPair) => listedPair.split("-"));
+  const intermediate = candidates.sort().find(findRouteThrough);
   return intermediate === undefined ? undefined : findRouteThrough(intermediate);
 }
 
