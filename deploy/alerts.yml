@@ -66,9 +66,11 @@ groups:
           summary: More than a fifth of the recent rounds left out this member's report.
 
       - alert: OracleSourceDead
+        # A source is not dead while the markets of all the pairs that it lists are closed.
         expr: |
           sum without (state) (oracle_feed_quotes{state=~"live|quiet"}) == 0
-            and sum without (state) (oracle_feed_quotes{state!="closed"}) > 0
+            and (sum without (state) (oracle_feed_quotes{state!~"closed|unlisted"}) > 0
+              or sum without (state) (oracle_feed_quotes{state="unlisted"} > 0) unless ignoring (state) oracle_feed_quotes{state="closed"} > 0)
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -53,6 +53,10 @@ tests:
       - {series: 'oracle_missing_member_weight{instance="good", member="erin"}', values: 10x30}
       - {series: 'oracle_feed_quotes{instance="weekend", source="a", state="live"}', values: 0x30}
       - {series: 'oracle_feed_quotes{instance="weekend", source="a", state="closed"}', values: 80x30}
+      - {series: 'oracle_feed_quotes{instance="weekend", source="a", state="unlisted"}', values: 320x30}
+      - {series: 'oracle_feed_quotes{instance="wrong-symbols", source="a", state="live"}', values: 0x30}
+      - {series: 'oracle_feed_quotes{instance="wrong-symbols", source="a", state="closed"}', values: 0x30}
+      - {series: 'oracle_feed_quotes{instance="wrong-symbols", source="a", state="unlisted"}', values: 400x30}
     alert_rule_test:
       - alertname: OracleQuorumLost
         eval_time: 2m
@@ -83,3 +87,4 @@ tests:
           - {labels: '{alertname="OracleOpenFilesHigh", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleEquivocation", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleDuplicateKey", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleSourceDead", instance="wrong-symbols"}', value: 1}
