@@ -188,14 +188,14 @@ func TestLatestValueDependsOnRecoveryAndAge(t *testing.T) {
 
 	node.Status.Store(&replica.Status{State: replica.StateSyncing})
 	requireStale(true)
-	node.Status.Store(&replica.Status{State: replica.StateActive, IsRecovered: true, IsFetching: true, ConnectedWeight: 3, ClockOffset: -time.Second})
+	node.Status.Store(&replica.Status{State: replica.StateActive, IsRecovered: true, IsFetching: true, ClockOffset: -time.Second})
 	network.AdvanceClock(17 * time.Second)
 	requireStale(false)
 	network.AdvanceClock(time.Millisecond)
 	requireStale(true)
 
 	status := getJSON[schema.Status](t, node.URL+"/v1/status")
-	require.Equal(t, []any{"active", uint64(2), uint64(3), uint64(4), int64(-1000)},
+	require.Equal(t, []any{"active", uint64(2), uint64(0), uint64(4), int64(-1000)},
 		[]any{status.State, status.LatestRound, status.ConnectedWeight, status.TotalWeight, status.ClockOffsetMs})
 }
 

@@ -64,7 +64,7 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 	body := schema.Status{
 		State: string(status.State), LatestRound: latest.Round, LatestTimestampMs: latest.TimestampMs,
 		Stale:           !status.IsRecovered || genesis.IsStale(genesis.QuoteTimeMs(latest), nowMs),
-		ConnectedWeight: status.ConnectedWeight, TotalWeight: committee.TotalWeight(), ClockOffsetMs: status.ClockOffset.Milliseconds(),
+		TotalWeight: committee.TotalWeight(), ClockOffsetMs: status.ClockOffset.Milliseconds(),
 		TimeMs: nowMs, CommitteeHash: committee.Hash(), NetworkID: s.networkID, NetworkName: genesis.NetworkName,
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MaxClockSkewMs: genesis.MaxClockSkewMs,
 		Role: schema.RoleGateway, Release: description.Release, ProtocolVersion: description.ProtocolVersion, WaitReason: status.WaitReason, QuorumWeight: committee.QuorumWeight(),

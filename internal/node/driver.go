@@ -17,6 +17,7 @@ import (
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/restore"
@@ -26,18 +27,18 @@ import (
 
 // driver is the protocol loop: the only goroutine that touches the machine and the log.
 type driver struct {
-	options Options
-	logger  *slog.Logger
-	origin  time.Time
-	machine replica.Machine
-	store   *store.Store
-	log     *wal.Log
-	feed    *feed.Feed
-	network *p2p.Network
-	inbox   *inbox
-	syncer  *syncServer
-	metrics *metrics
-	status  *statusTracker
+	options  Options
+	logger   *slog.Logger
+	origin   time.Time
+	machine  replica.Machine
+	store    *store.Store
+	log      *wal.Log
+	feed     *feed.Feed
+	network  *p2p.Network
+	inbox    *inbox
+	syncJobs chan blocksync.Job
+	metrics  *metrics
+	status   *statusTracker
 	// checkpoint is nil without Options.CheckpointFile.
 	checkpoint *client.Checkpoint
 	// transcriptMutex is held from before a round becomes visible until its transcript is stored.
@@ -154,7 +155,6 @@ func (d *driver) performOutput(output *replica.Output) error {
 	}
 	if output.Mesh != nil {
 		d.network.SetMesh(output.Mesh)
-		d.syncer.setMesh(output.Mesh)
 	}
 	d.exemptReplies(output)
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
@@ -171,7 +171,11 @@ func (d *driver) performOutput(output *replica.Output) error {
 	d.storeAuditData(output)
 	d.storeForks(output.Forks)
 	for _, job := range output.SyncJobs {
-		d.syncer.enqueue(job)
+		select {
+		case d.syncJobs <- job:
+		default:
+			d.metrics.countDrop(wire.DropRateLimited)
+		}
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/telemetry"
@@ -52,7 +53,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	registry := telemetry.NewRegistry()
 	d := &driver{
 		options: options, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
-		inbox: newInbox(), syncer: newSyncServer(), metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
+		inbox: newInbox(), syncJobs: make(chan blocksync.Job, maxSyncJobs), metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
 	}
 	if d.checkpoint, err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now(), options.TrustExpiredCheckpoint); err != nil {
 		return err
@@ -129,8 +130,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	group.Go(func() error { d.reloadFeed(ctx); return nil })
 	group.Go(func() error { monitor.run(ctx); return nil })
 	group.Go(func() error { repairer.run(ctx, d.network); return nil })
-	group.Go(func() error { return d.syncer.members.serve(ctx, d.store, d.network) })
-	group.Go(func() error { return d.syncer.outsiders.serve(ctx, d.store, d.network) })
+	group.Go(func() error { return serveSyncJobs(ctx, d.syncJobs, d.store, d.network) })
 	group.Go(func() error { return adminServer.Serve(ctx) })
 	group.Go(func() error { return apiServer.Serve(ctx, listeners.api, apiHandler) })
 	group.Go(func() error { return telemetry.Serve(ctx, listeners.metrics, registry) })

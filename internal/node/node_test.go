@@ -156,18 +156,6 @@ func TestSyncResponsesShrinkWithTheBacklog(t *testing.T) {
 	assert.Zero(t, chooseSyncResponseSize(minSyncResponseBytes, minSyncResponseBytes))
 }
 
-func TestSyncQueueKeepsOneJobPerPeer(t *testing.T) {
-	server := newSyncServer()
-	server.setMesh([]chain.MemberKey{peerKey})
-	for height := range uint64(100) {
-		server.enqueue(replica.SyncJob{Peer: peerKey, Message: &wire.Message{Height: height}})
-		server.enqueue(replica.SyncJob{Peer: chain.MemberKey{1}, Message: &wire.Message{Height: height}})
-	}
-	require.Len(t, server.members.jobs, 1)
-	assert.Equal(t, uint64(99), server.members.jobs[0].Message.GetHeight())
-	assert.Len(t, server.outsiders.jobs, 1)
-}
-
 // corruptStoredRound flips a bit of round in the file that holds it.
 func corruptStoredRound(t *testing.T, dataDirectory string, round *chain.Round) {
 	var isFound bool

@@ -72,10 +72,5 @@ type ViewTiming struct {
 // restarted member would nullify before the others vote.
 func (t Timing) ForView(view uint32) ViewTiming {
 	unit := t.Unit << min(view/viewsPerBackoff, maxBackoffShift)
-	timing := ViewTiming{Collection: unit, Proposal: unit, PostQuorum: 3 * unit / 4, Incumbency: 7 * unit / 4}
-	// Votes of view 0 wait for no proposal, so they are closer together.
-	if view == 0 {
-		timing.PostQuorum = unit / 2
-	}
-	return timing
+	return ViewTiming{Collection: unit, Proposal: unit, PostQuorum: 3 * unit / 4, Incumbency: 7 * unit / 4}
 }

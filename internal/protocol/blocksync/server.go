@@ -99,7 +99,7 @@ func (s *Server) Release(m *peers.Members, storedHeight uint64, isRoundInProgres
 		if m.Clock.ScheduleAt(releaseAt); !m.Clock.HasReached(releaseAt) {
 			break
 		}
-		p := slices.MinFunc(s.waiting, func(a, b *peers.Peer) int { return cmp.Compare(s.requesters[a].usedUntil, s.requesters[b].usedUntil) })
+		p := slices.MinFunc(s.waiting, func(a, b *peers.Peer) int { return cmp.Compare(s.getRank(a), s.getRank(b)) })
 		s.waiting = slices.DeleteFunc(s.waiting, func(other *peers.Peer) bool { return other == p })
 		r := s.requesters[p]
 		request := r.request
@@ -117,6 +117,15 @@ func (s *Server) Release(m *peers.Members, storedHeight uint64, isRoundInProgres
 		jobs = append(jobs, Job{p.Key, request})
 	}
 	return jobs
+}
+
+// getRank puts outsiders last, because they can connect under a new key without a record of use.
+func (s *Server) getRank(p *peers.Peer) time.Duration {
+	const outsiderPenalty = 24 * time.Hour
+	if p.IsInMesh {
+		return s.requesters[p].usedUntil
+	}
+	return s.requesters[p].usedUntil + outsiderPenalty
 }
 
 func computeTransferTime(size, bytesPerSecond int) time.Duration {

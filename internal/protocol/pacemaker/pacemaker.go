@@ -95,7 +95,7 @@ func (p *Pacemaker) Advance(graceEnd time.Duration) bool {
 		p.slowAt = clock.Now
 		p.Router.EnterSlowPath(append([]*wire.Message{p.Exchange.NewAnnouncement(frozen)}, p.Agreement.DescribeState()...))
 	}
-	if !clock.HasReached(p.getAnnouncementDeadline(view + 1)) || !p.Members.Committee.ReachesThird(p.Members.Committee.SumWeights(p.promptMembers)) {
+	if !clock.HasReached(p.getAnnouncementDeadline(view+1)) || !p.Members.Committee.ReachesThird(p.Members.Committee.SumWeights(p.promptMembers)) {
 		p.promptMembers = append(p.promptMembers[:0], p.Exchange.Announcers...)
 	}
 	if view > p.view {
@@ -177,7 +177,8 @@ func (p *Pacemaker) hasViewFailed() bool {
 	if p.view == 0 {
 		expectedWeight = committee.SumWeights(p.Pool.Members.Union(p.Exchange.Announcers))
 	}
-	isSplit := tally.LeadingWeight < tally.NotarizeWeight && !committee.IsQuorum(tally.LeadingWeight+max(expectedWeight, tally.NotarizeWeight)-tally.NotarizeWeight)
+	isDisputed := tally.LeadingWeight < tally.NotarizeWeight
+	isSplit := isDisputed && !committee.IsQuorum(tally.LeadingWeight+max(expectedWeight, tally.NotarizeWeight)-tally.NotarizeWeight)
 	if isSplit || committee.ReachesThird(tally.NullifyWeight) {
 		return true
 	}
@@ -185,6 +186,9 @@ func (p *Pacemaker) hasViewFailed() bool {
 	switch state := p.getView(p.view); {
 	case !p.Agreement.HasVoted(p.view, chain.Notarize):
 		failAt = state.startAt + timing.Proposal
+	case p.view == 0 && isDisputed:
+		// Every timely vote has arrived by then, and the leader has had the time to collect the sets.
+		failAt = p.slowAt + timing.Collection
 	case committee.IsQuorum(tally.VotedWeight):
 		// Faulty members can keep a view undecidable by not voting.
 		failAt = clock.Mark(&state.quorumVotedAt) + timing.PostQuorum

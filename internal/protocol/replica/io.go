@@ -162,8 +162,6 @@ type Status struct {
 	// Committee signs the height in progress. MemberIndex is -1 outside it.
 	Committee   *chain.Committee
 	MemberIndex int
-	// ConnectedWeight includes this member, and leaves out those that have missed two pulses.
-	ConnectedWeight uint64
 	// ClockOffset is the local wall clock minus the weighted median of the members' clocks.
 	ClockOffset time.Duration
 	// RoundTrip bounds a round trip between timely members, with processing. Timeouts scale with it.

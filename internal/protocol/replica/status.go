@@ -38,7 +38,7 @@ func (r *Replica) Status() Status {
 	return Status{
 		State: r.findState(), IsRecovered: r.recovery.IsDone(), IsFetching: r.syncClient.IsFetching(), WaitReason: r.recovery.ExplainWait(r.current.number),
 		Height: r.current.number, View: r.current.agreement.View(), Committee: r.members.Committee, MemberIndex: r.members.Self,
-		ClockOffset: r.measureClockOffset(), RoundTrip: r.members.Timing.Unit, ConnectedWeight: r.sumLiveWeight(),
+		ClockOffset: r.measureClockOffset(), RoundTrip: r.members.Timing.Unit,
 	}
 }
 
@@ -58,16 +58,6 @@ func (r *Replica) findState() State {
 	default:
 		return StateObserver
 	}
-}
-
-// sumLiveWeight returns the weight of this member and of the connected ones that have kept up with the pulse.
-func (r *Replica) sumLiveWeight() (weight uint64) {
-	for member, p := range r.members.Peers {
-		if member == r.members.Self || p.IsConnected && p.Status.GetTick()+1 >= r.pacer.Pulse() {
-			weight += r.members.GetWeight(member)
-		}
-	}
-	return weight
 }
 
 func (r *Replica) measureClockOffset() time.Duration {

@@ -22,7 +22,9 @@ func (r *Replica) advanceSync() {
 		delay = r.members.Timing.Unit
 	}
 	// Outsiders matter only to a node whose committee is gone.
-	needsOutsiders := sync.OnceValue(func() bool { return !r.recovery.IsDone() || !r.members.Committee.IsQuorum(r.sumLiveWeight()) })
+	needsOutsiders := sync.OnceValue(func() bool {
+		return !r.recovery.IsDone() || !r.members.Committee.IsQuorum(r.members.Committee.SumWeights(r.members.FindResponsive(max(r.pacer.Pulse(), 1)-1)))
+	})
 	r.syncClient.Advance(r.members, r.tip.Header.Height+2, delay, needsOutsiders)
 	r.output.SyncJobs = r.syncServer.Release(r.members, r.storedHeight, r.members.Self >= 0 && r.pacer.Pulse() > r.tip.Header.Round)
 }

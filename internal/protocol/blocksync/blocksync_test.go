@@ -1,0 +1,86 @@
+package blocksync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/timer"
+)
+
+// newMembers returns the view of member 0, connected to all others.
+func newMembers(committee *chain.Committee) *peers.Members {
+	table := peers.NewTable(&timer.Clock{Now: time.Second}, func(string) {})
+	table.SetMesh([]*chain.Committee{committee})
+	for _, member := range committee.Members[1:] {
+		table.Connect(member.PublicKey)
+	}
+	return table.NewMembers(committee, committee.Members[0].PublicKey, time.Minute)
+}
+
+func newChain(builder *chaintest.Builder) Chain {
+	return Chain{Tip: builder.Tip, Verifier: chain.StandardVerifier{}, GetCommittee: func(hash chain.Hash) *chain.Committee { return builder.Committees[hash] }}
+}
+
+func newResponse(round *chain.Round, transcript *chain.Transcript) *wire.SyncResponse {
+	return &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: round.Encode(), Transcript: transcript.Encode()}}}
+}
+
+func TestOneMissAsksMoreThanAThirdAtOnce(t *testing.T) {
+	m := newMembers(chaintest.NewBuilder(12, 1, 1000).Tip.Committee)
+	for _, p := range m.Peers {
+		p.Height = 3
+	}
+	client := NewClient(func() uint64 { return 0 })
+	for _, expectedCount := range []int{1, 5} {
+		client.Advance(m, 2, 0, func() bool { return false })
+		requests := m.TakeMessages()
+		require.Len(t, requests, expectedCount)
+		require.Equal(t, expectedCount > 1, requests[0].Message.GetSyncRequest().GetIsProbe())
+		m.Clock.Now += m.Timing.Unit
+	}
+}
+
+func TestSyncedRoundKeepsOnlyItsOwnTranscript(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	known := newChain(builder)
+	round, transcript := builder.Extend(chaintest.Options{})
+	result, err := known.verifyResponse(newResponse(round, transcript), 2)
+	require.NoError(t, err)
+	require.NotNil(t, result.Rounds[0].Transcript)
+	transcript.Reveals[0].Prices[0]++
+	result, err = known.verifyResponse(newResponse(round, transcript), 2)
+	require.NoError(t, err)
+	require.Nil(t, result.Rounds[0].Transcript)
+}
+
+func TestContradictingRoundIsAForkOnlyWithAValidCertificate(t *testing.T) {
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	branch := *builder
+	own, _ := builder.Extend(chaintest.Options{})
+	for _, number := range []uint64{2, 3} {
+		other, transcript := branch.Extend(chaintest.Options{Round: number})
+		result, _ := newChain(builder).verifyResponse(newResponse(other, transcript), other.Header.Height)
+		require.Equal(t, Result{Fork: other}, result)
+		other.Certificate = own.Certificate
+		result, err := newChain(builder).verifyResponse(newResponse(other, transcript), other.Header.Height)
+		require.ErrorIs(t, err, chain.ErrInvalidSignature)
+		require.Zero(t, result)
+	}
+}
+
+func TestMemberIsServedBeforeOutsidersWithNewKeys(t *testing.T) {
+	m, server := newMembers(chaintest.NewBuilder(4, 1, 1000).Tip.Committee), Server{}
+	request := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{}}}
+	for key := range byte(3) {
+		server.Enqueue(m, m.Connect(chain.MemberKey{key}), request)
+		server.Enqueue(m, m.Peers[1], request)
+		m.Clock.Now += time.Second
+		require.Equal(t, []Job{{m.Peers[1].Key, request}}, server.Release(m, 2, true))
+	}
+}
