@@ -92,7 +92,10 @@ const forgedChains: [string, Round[], RegExp][] = [
 
 for (const [name, rounds, message] of forgedChains) {
   test(`forged answer is rejected and the next endpoint is used: ${name}`, async (context) => {
-    const forgedEndpoint = await startMockNode(context, rounds);
+    // It fails each probe, because the mock cannot derive a Merkle path from a malformed sibling.
+    const forgedEndpoint = await startMockNode(context, rounds, {
+      intercept: ({ pathname }, response) => pathname === "/v1/prices/NIL-USD" && sendError(response, 503, "unavailable"),
+    });
     await assert.rejects(createClient([forgedEndpoint]).client.getLatestRound(), { code: "unverifiable", message });
     const { client, errors } = createClient([forgedEndpoint, await startMockNode(context, validChain)]);
     assert.equal((await client.getPrice("BTC-USD")).value, "8");

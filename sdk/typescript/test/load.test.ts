@@ -83,7 +83,11 @@ test("at most 32 reads of history are in flight, and they do not delay the lates
 test("a hedge passes a hung endpoint, and reads return to it once it answers", { timeout: 60_000 }, async (context) => {
   let isHung = true;
   const endpoints = [await startMockNode(context, validChain)];
-  const { client, errors, paths } = await startRecordedNode(context, () => isHung, { endpoints, requestTimeoutMs: 60_000 });
+  const { client, errors, paths } = await startRecordedNode(context, () => isHung, {
+    endpoints,
+    hedgeDelayMs: 500,
+    requestTimeoutMs: 60_000,
+  });
   for (let count = 0; count < 20; count++) assert.equal((await client.getLatestRound()).round, 8);
   assert.equal(paths.filter((path) => path === "/v1/rounds/latest").length, 1);
   assert.match(getItem(errors, 0).message, /no answer before/);

@@ -104,7 +104,7 @@ for (const [name, branch] of branches) {
   test(`a fork fails every read with both certificates: ${name}`, async (context) => {
     const checkpoint = await createCheckpoint(context, trustedChain);
     const endpoints = [await startMockNode(context, branch), await startMockNode(context, trustedChain)];
-    const { client } = createClient(endpoints, { checkpoint, hedgeDelayMs: 60_000, ...setClock(12) });
+    const { client } = createClient(endpoints, { checkpoint, ...setClock(12) });
     const fork = await client.getPrice("BTC-USD").catch((error: unknown) => error);
     assert.ok(fork instanceof ForkError);
     assert.equal(fork.trusted.hash, getItem(trustedChain, -1).hash);
@@ -144,9 +144,7 @@ test("a node's report of a fork counts only with two valid certificates", async 
         return pathname === "/v1/forks" || (pathname.startsWith("/v1/prices") && sendError(response, 503, "fork"));
       },
     });
-    return createClient([reporter, await startMockNode(context, validChain)], { hedgeDelayMs: 60_000 }).client.getPrice(
-      "BTC-USD",
-    );
+    return createClient([reporter, await startMockNode(context, validChain)]).client.getPrice("BTC-USD");
   };
   await assert.rejects(readWithReport(conflicting), ForkError);
   assert.equal((await readWithReport({ ...conflicting, certificate: round8.certificate })).value, "8");

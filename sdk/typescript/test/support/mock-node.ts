@@ -94,6 +94,7 @@ export function createClient(endpoints: string[], options: Partial<ClientOptions
     genesis: genesisText,
     endpoints,
     now,
+    hedgeDelayMs: 60_000, // A slow pairing on a loaded machine must not start a hedge.
     onEndpointError: (_, error) => errors.push(error),
     ...options,
   });
