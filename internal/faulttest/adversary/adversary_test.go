@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -167,20 +165,18 @@ func TestOutdatedAttackIsAnError(t *testing.T) {
 	}
 }
 
-// Two faulty members of four are beyond the budget, so their false prices break validity.
 func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
-	attack := newHealthyAttack(2, 3)
+	attack := newHealthyAttack(3)
 	attack.RoundTrip, attack.Faults = "zero", []Fault{{At: time.Second, Duration: time.Second, Nodes: []int{0}, Pause: &sim.Pause{}}}
 	attack.Rules = []Rule{
 		{On: SourceTimer, From: time.Second, Action: ActionSend, Message: "status"},
-		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal", Delay: time.Millisecond, Fields: map[string]string{"entry": "lowest_price", "height": "matching"}},
+		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal", Delay: time.Millisecond, Fields: map[string]string{"entry": "published_round", "height": "matching"}},
 	}
 	shrunk := shrinkAttack(attack, listSimplifications, func(simpler *Attack) bool {
-		violation := runAttack(t, simpler).Violation
-		return violation != nil && strings.Contains(violation.Detail, chain.MinPrice.String())
+		return runAttack(t, simpler).Events["drop "+wire.DropInvalid] > 0
 	})
 	require.Equal(t, "replace entry", shrunk.Summarize())
-	require.Equal(t, map[string]string{"entry": "lowest_price"}, shrunk.Rules[0].Fields)
+	require.Equal(t, map[string]string{"entry": "published_round"}, shrunk.Rules[0].Fields)
 	require.Zero(t, shrunk.Rules[0].Delay)
 	require.Empty(t, shrunk.RoundTrip)
 }

@@ -1,0 +1,42 @@
+package pool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+type signatureCounter struct {
+	chain.StandardVerifier
+	checkCount int
+}
+
+func (c *signatureCounter) Verify(key chain.MemberKey, message []byte, signature chain.Signature) bool {
+	c.checkCount++
+	return c.StandardVerifier.Verify(key, message, signature)
+}
+
+func TestRepeatedEntriesAndDescriptionsCauseNoSignatureCheck(t *testing.T) {
+	f, counter := newFixture(chaintest.Options{}), new(signatureCounter)
+	pool := NewCommitPool(f.tip, counter, func(_, _ *chain.Commit) {})
+	second := f.tip.SignCommit(chaintest.NewKey(0), 2, f.Reveals[0]).Encode()
+	f.addEntries(t, pool, 0, 0)
+	require.NoError(t, pool.AddMissing([][]byte{second}))
+	require.Equal(t, 1, counter.checkCount)
+	candidate := &Candidate{Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0, 1), Entries: [][]byte{second}}}
+	require.Nil(t, pool.Resolve(candidate))
+	require.Nil(t, pool.Resolve(candidate))
+	require.Equal(t, 2, counter.checkCount)
+}
+
+func TestDescriptionIsNotReadPastAnInvalidEntry(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	pool := f.newCommitPool()
+	description := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0), Entries: [][]byte{{}, f.Seal.Commits[0].Encode()}}
+	require.Nil(t, pool.Resolve(&Candidate{Description: description}))
+	require.Zero(t, pool.Members.Count())
+}
