@@ -50,7 +50,7 @@ type bookTest struct {
 func newBookTest(t *testing.T, config market.Config) *bookTest {
 	simulator, err := market.New(config)
 	require.NoError(t, err)
-	return &bookTest{market: simulator, pairs: market.Pairs(config.Pairs)}
+	return &bookTest{market: simulator, pairs: simulator.Pairs()}
 }
 
 func (b *bookTest) startFeed(t *testing.T, period time.Duration, isLastTrade bool) {
@@ -97,7 +97,9 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 				}
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
-					test := newBookTest(t, market.NewStreamingConfig())
+					config := market.NewStreamingConfig()
+					config.Seed += int64(*firstSeed)
+					test := newBookTest(t, config)
 					test.startFeed(t, period, isLastTrade)
 					start := test.measureRounds(int(5 * time.Minute / period))
 					steady := test.measureRounds(map[bool]int{true: 1200, false: 40}[*isLong])
@@ -114,20 +116,25 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 
 // TestFreezeAtEveryVendorIsDetected logs how long the frozen pairs of each quarter, from the busiest, stay priced.
 func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
-	for _, fraction := range []float64{0.03, 0.3, 1} {
+	for _, freeze := range []struct {
+		fraction    float64
+		isLastTrade bool
+		// limit applies if it exceeds the period.
+		limit time.Duration
+	}{{1, false, 0}, {0.3, false, 4 * time.Second}, {0.03, false, 10 * time.Minute}, {1, true, 0}, {0.3, true, time.Minute}} {
 		for _, period := range accuracyPeriods {
-			t.Run(fmt.Sprintf("fraction=%v/%s", fraction, period), func(t *testing.T) {
-				if !*isLong && period != 30*time.Second {
+			t.Run(fmt.Sprintf("fraction=%v/last_trade=%t/%s", freeze.fraction, freeze.isLastTrade, period), func(t *testing.T) {
+				if !*isLong && (freeze.isLastTrade || period != 30*time.Second) {
 					t.Skip("needs -long")
 				}
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
 					config, start := market.NewStreamingConfig(), time.Now().Add(10*time.Minute)
 					config.Faults = []market.Fault{{
-						Kind: market.KindVendorFreeze, Vendors: []int{0, 1, 2}, Timestamps: market.TimestampsFresh, PairFraction: fraction, Start: start,
+						Kind: market.KindVendorFreeze, Vendors: []int{0, 1, 2}, Timestamps: market.TimestampsFresh, PairFraction: freeze.fraction, Start: start,
 					}}
 					test := newBookTest(t, config)
-					test.startFeed(t, period, false)
+					test.startFeed(t, period, freeze.isLastTrade)
 					test.measureRounds(int(time.Until(start) / period))
 					var longest [4]time.Duration
 					for time.Since(start) < 11*time.Minute {
@@ -139,8 +146,7 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 						}
 					}
 					t.Logf("%s: last priced after %v", t.Name(), longest)
-					limit := map[float64]time.Duration{0.03: 10 * time.Minute, 0.3: max(period, 4*time.Second), 1: period}[fraction]
-					require.Less(t, slices.Max(longest[:]), limit)
+					require.Less(t, slices.Max(longest[:]), max(period, freeze.limit))
 				})
 			})
 		}

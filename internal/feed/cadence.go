@@ -53,18 +53,23 @@ func (c *cadence) recordChange(after, seenAt time.Time) {
 	}
 }
 
-// getRecentUntil returns the end of the window after the last change. A value that no observation has
-// repeated gets two windows, so that one late poll does not cause an abstention.
-func (c *cadence) getRecentUntil(observedAt time.Time, window time.Duration) time.Time {
-	if !observedAt.After(c.seenAt) {
-		window *= 2
+// getGrace gives one more window to a value that no observation has repeated, so that one late poll
+// does not cause an abstention.
+func (c *cadence) getGrace(observedAt time.Time, window time.Duration) time.Duration {
+	if observedAt.After(c.seenAt) {
+		return 0
 	}
-	return c.after.Add(window)
+	return window
+}
+
+// getSilence returns the time since the last change, less the grace.
+func (c *cadence) getSilence(now, observedAt time.Time, window time.Duration) time.Duration {
+	return now.Sub(c.after) - c.getGrace(observedAt, window)
 }
 
 // getDeadline returns the time from which the value is overdue.
 func (c *cadence) getDeadline(observedAt time.Time, window time.Duration) time.Time {
 	limit := c.usualSilence*silenceFactor + max(0, c.usualSilence-maxBusySilence)*quietFactor +
 		c.usualSilence*warmUpFactor/time.Duration(max(1, c.changeCount))
-	return getLater(c.getRecentUntil(observedAt, window), c.after.Add(min(c.seenAt.Sub(c.after), window)+limit))
+	return c.after.Add(max(window+c.getGrace(observedAt, window), min(c.seenAt.Sub(c.after), window)+limit))
 }

@@ -2,8 +2,10 @@ package feed
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -62,4 +64,10 @@ func TestDocumentedExamplesAreValid(t *testing.T) {
 		config := ParseConfig(t, example[1])
 		require.NoError(t, config.Validate(), example[1])
 	}
+	config := ParseConfig(t, examples[0][1])
+	config.PolicyFile = filepath.Join(t.TempDir(), "policy.toml")
+	policy := regexp.MustCompile("(?s)```toml\n(version.*?)```").FindSubmatch(manual)[1]
+	require.NoError(t, os.WriteFile(config.PolicyFile, policy, 0o600))
+	_, err = New(config, Options{Period: time.Second})
+	require.NoError(t, err)
 }

@@ -10,18 +10,8 @@ const (
 	// Without max_unchanged, a history of long silences keeps a quote live, and then quiet, for at most this long.
 	defaultMaxLiveSilence  = 10 * time.Minute
 	defaultMaxQuietSilence = time.Hour
-
-	// minGroupSize is the number of quotes whose common silence is no coincidence.
-	minGroupSize = 8
-	// minGroupWindow lets a quote that changes every second be regular at the shortest periods.
-	minGroupWindow = 3 * time.Second
-	// A quote is regular if it is silent in at most maxRegularSilentShare of the last silentShareWindowCount windows.
-	maxRegularSilentShare  = 0.2
-	silentShareWindowCount = 32
-	// minFrozenShare of the regular quotes, beyond the expected number, must be silent in a partial freeze.
-	minFrozenShare = 0.2
-	// minFrozenTotalShare of all quotes excludes a small group that has only seemed regular by chance.
-	minFrozenTotalShare = 0.05
+	// maxOverdueTime covers the lulls of a busy FX pair at one broker.
+	maxOverdueTime = 90 * time.Second
 )
 
 // reading is one input's quote at a sample, in the currencies of its market.
@@ -31,10 +21,10 @@ type reading struct {
 	state State
 	// isPegged means that state does not rest on the quote's own changes.
 	isPegged bool
-	// changedAfter is a lower bound on the time of the last change, or zero.
-	changedAfter    time.Time
-	observedAt      time.Time
-	dissentingSince time.Time
+	// changedAfter and updatedAfter are lower bounds on the times of the last change and update, or zero.
+	changedAfter, updatedAfter time.Time
+	observedAt                 time.Time
+	dissentingSince            time.Time
 	// suspectBefore is set if the quote has stopped changing. Other vendors' quotes that last changed before it may share the freeze.
 	suspectBefore time.Time
 }
@@ -76,48 +66,9 @@ func (r *sourceReader) getObservedAt(q *quote) time.Time {
 // isPegged is false once a book has shown activity, so that a halt of a pegged market is noticed.
 func (i *input) isPegged() bool { return i.hasPeggedMarket && !i.quote.hasActivity }
 
-// detectPartialFreeze marks every silent quote as frozen if many regular ones are silent at once
-// while others change. The silence of a whole source is judged by the source's own cadence, which allows for a cache.
-func (r *sourceReader) detectPartialFreeze(inputs []*input) {
-	window := max(r.window, minGroupWindow)
-	if r.getSourceState() != StateLive || r.now.After(r.table.changes.getRecentUntil(r.table.observedAt, window)) {
-		return
-	}
-	// Overlapping windows would count one lucky change several times, and make a thin quote seem regular.
-	isNewWindow := r.now.Sub(r.table.measuredAt) >= window*9/10
-	if isNewWindow {
-		r.table.measuredAt = r.now
-	}
-	var regularCount, excessCount float64
-	var silentQuotes []*quote
-	for _, planned := range inputs {
-		q := planned.quote
-		if q.dropReason != "" || !q.frozenBy.IsZero() || planned.isPegged() || planned.isClosed(r.now) {
-			continue
-		}
-		silence := 0.0
-		if r.now.After(q.changes.getRecentUntil(r.getObservedAt(q), window)) {
-			silence, silentQuotes = 1, append(silentQuotes, q)
-		}
-		if q.silentShare <= maxRegularSilentShare {
-			regularCount++
-			excessCount += silence - q.silentShare
-		}
-		if isNewWindow {
-			q.windowCount++
-			q.silentShare += (silence - q.silentShare) / float64(min(q.windowCount+1, silentShareWindowCount))
-		}
-	}
-	if excessCount >= max(minGroupSize, minFrozenShare*regularCount, minFrozenTotalShare*float64(len(inputs))) {
-		for _, q := range silentQuotes {
-			q.frozenBy = r.now.Add(-window)
-		}
-	}
-}
-
 func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	q := planned.quote
-	result := reading{isPegged: planned.isPegged(), changedAfter: q.changes.after, observedAt: r.getObservedAt(q), dissentingSince: q.dissentingSince}
+	result := reading{isPegged: planned.isPegged(), changedAfter: q.changes.after, updatedAfter: q.updates.after, observedAt: r.getObservedAt(q), dissentingSince: q.dissentingSince}
 	if q.dropReason == "" {
 		result.value = (q.bid + q.ask) / 2
 	}
@@ -131,7 +82,10 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 			silentSince = q.timestamp
 		}
 	}
-	silence, deadline := r.now.Sub(silentSince), q.changes.getDeadline(result.observedAt, r.window)
+	silence, stoppedAfter, deadline := r.now.Sub(silentSince), q.changes.after, q.changes.getDeadline(result.observedAt, r.window)
+	if updateDeadline := q.updates.getDeadline(result.observedAt, r.window); updateDeadline.Before(deadline) {
+		stoppedAfter, deadline = q.updates.after, updateDeadline
+	}
 	isSilentBeyond := func(defaultLimit time.Duration) bool {
 		return !result.isPegged && silence > max(cmp.Or(planned.limits.MaxUnchanged.Duration, defaultLimit), 2*r.window)
 	}
@@ -146,7 +100,10 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	case result.isPegged:
 		result.state = StateLive
 	case q.changes.changeCount > 0 && r.now.After(deadline):
-		result.state, result.suspectBefore = StateOverdue, r.findSuspectBefore(q.changes.after, deadline)
+		result.state, result.suspectBefore = StateOverdue, r.findSuspectBefore(stoppedAfter, deadline)
+		if r.now.Sub(deadline) > maxOverdueTime {
+			result.state = StateFrozen
+		}
 	case q.changes.changeCount == 0 || isSilentBeyond(defaultMaxLiveSilence):
 		result.state = StateQuiet
 	default:

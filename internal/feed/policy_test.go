@@ -86,6 +86,17 @@ func TestClosedMarketHasNoPriceAndIsNoFault(t *testing.T) {
 	}
 }
 
+func TestVendorOfOnlyClosedMarketsHasNotFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := "version = 1\n[schedules.fx]\ntime_zone = 'UTC'\nopen = ['Mon-Fri 00:00-24:00']\n[pairs.EUR-USD]\nschedule = 'fx'"
+		f, _ := startPolicyFeed(t, FormatSources("a", "b", "fx"), policy, MockVendors{
+			"a": serveBitcoin(100), "b": serveBitcoin(100), "fx": serveText(`{"EUR-USD": 1.08}`),
+		})
+		SampleNextRound(f, "BTC-USD", "EUR-USD")
+		require.NoError(t, f.Inspect().Check())
+	})
+}
+
 func parseHours(t *testing.T, text string) (*tradingHours, error) {
 	var config ScheduleConfig
 	require.NoError(t, tomlfile.Decode([]byte(text), &config))

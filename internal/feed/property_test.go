@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of the property test")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of the property test, and the offset of the healthy market's seed")
 	seedCount = flag.Uint64("seeds", 30, "number of seeds of the property test")
 )
 

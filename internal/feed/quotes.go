@@ -30,18 +30,18 @@ type quote struct {
 	// hasActivity is true once a book's sizes have changed at a constant price.
 	hasActivity bool
 
-	// silentShare is a moving average, over windowCount windows, of having no recent change.
-	silentShare float64
-	windowCount int
-	// frozenBy is a time by which a partial freeze of the source had begun. The quote's next change clears it.
+	// regularity is indexed like groupWindowFactors.
+	regularity [len(groupWindowFactors)]regularity
+	// frozenBy is a time by which a partial freeze of the source had begun. The quote's next update clears it.
 	frozenBy time.Time
 	// dissentingSince is the change with which the quote left its pair's majority, or zero.
 	dissentingSince time.Time
 
-	// A sample runs with cold caches, so the rings, which it does not read, come last.
-	changes cadence
-	// fingerprints is a ring of the last distinct contents. Only a content outside it counts as a change.
-	fingerprints [fingerprintCount]uint64
+	// updates follows every difference from the previous content, and reveals a freeze soonest. changes
+	// follows only contents outside the ring fingerprints, and also reveals alternating caches.
+	updates, changes cadence
+	fingerprint      uint64
+	fingerprints     [fingerprintCount]uint64
 	// responseNumber identifies the last response that listed the symbol, and planNumber the last plan that uses it.
 	responseNumber, planNumber uint64
 }
@@ -59,14 +59,14 @@ type quoteTable struct {
 	// changes follows the changes of any symbol, and delay is that of the last one.
 	changes cadence
 	delay   time.Duration
-	// measuredAt is the last update of the quotes' silentShare.
-	measuredAt time.Time
+	// measuredAt is the last update of the quotes' regularity.
+	measuredAt [len(groupWindowFactors)]time.Time
 }
 
 func (t *quoteTable) getQuote(symbol string) *quote {
 	current := t.quotes[symbol]
 	if current == nil {
-		current = &quote{dropReason: StateUnlisted, silentShare: 1}
+		current = &quote{dropReason: StateUnlisted}
 		t.quotes[strings.Clone(symbol)] = current
 	}
 	return current
@@ -94,20 +94,25 @@ func (t *quoteTable) applyEntry(q *quote, received *entry, after, observedAt tim
 		activity uint64
 	}{received.bid, received.ask, received.activity})
 	isFirst := q.observedAt.IsZero()
-	isChange := !isFirst && !slices.Contains(q.fingerprints[:], fingerprint)
-	if !isFirst && !received.timestamp.IsZero() && (isChange || received.timestamp.After(q.timestamp)) {
+	isUpdate := !isFirst && fingerprint != q.fingerprint
+	isChange := isUpdate && !slices.Contains(q.fingerprints[:], fingerprint)
+	if !isFirst && !received.timestamp.IsZero() && (isUpdate || received.timestamp.After(q.timestamp)) {
 		q.delay, q.hasDelay = after.Sub(received.timestamp), true
 	}
 	switch {
 	case isFirst:
-		q.changes.seenAt, q.fingerprints[0] = observedAt, fingerprint
+		q.updates.seenAt, q.changes.seenAt, q.fingerprints[0] = observedAt, observedAt, fingerprint
 	case isChange:
 		q.changes.recordChange(after, observedAt)
 		q.fingerprints[q.changes.changeCount%fingerprintCount] = fingerprint
 		q.hasActivity = q.hasActivity || q.bid != q.ask && received.bid == q.bid && received.ask == q.ask
-		q.frozenBy, t.delay = time.Time{}, q.delay
+		t.delay = q.delay
 	}
-	q.bid, q.ask, q.timestamp, q.observedAt = received.bid, received.ask, received.timestamp, observedAt
+	if isUpdate {
+		q.updates.recordChange(after, observedAt)
+		q.frozenBy = time.Time{}
+	}
+	q.bid, q.ask, q.fingerprint, q.timestamp, q.observedAt = received.bid, received.ask, fingerprint, received.timestamp, observedAt
 	return isChange
 }
 

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -20,6 +19,8 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/examples/liquidator/engine"
 	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/market/markettest"
 	"github.com/pico-markets/oracle/internal/market/recording"
 )
 
@@ -138,11 +139,16 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 	for _, test := range []struct {
 		period time.Duration
 		policy string
-	}{{time.Second, hours}, {4 * time.Second, hours}, {30 * time.Second, hours}, {30 * time.Second, ""}} {
-		t.Run(test.period.String()+"/hours="+strconv.FormatBool(test.policy != ""), func(t *testing.T) {
+		// offset varies which lulls the samples meet.
+		offset time.Duration
+	}{
+		{time.Second, hours, 0}, {4 * time.Second, hours, 0}, {30 * time.Second, "", 0}, {30 * time.Second, hours, 0},
+		{30 * time.Second, hours, 5 * time.Second}, {30 * time.Second, hours, 11 * time.Second}, {30 * time.Second, hours, 17 * time.Second}, {30 * time.Second, hours, 23 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%s/hours=%t/offset=%s", test.period, test.policy != "", test.offset), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				time.Sleep(time.Until(start))
+				time.Sleep(time.Until(start) + test.offset)
 				f := feed.StartMockFeed(t, test.period, feed.ParseConfig(t, test.policy+feed.FormatSources("fxcm\n"+bookFormat, "oanda\n"+bookFormat)),
 					feed.MockVendors{"fxcm": vendors["fxcm"].serveDelayed(0, 1), "oanda": vendors["oanda"].serveDelayed(0, 1)})
 				var open accuracy
@@ -230,6 +236,29 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.Greater(t, results[1].getPricedShare(), 0.999)
 				// Before the depeg, BTC-USDC often had no trade for longer than a quote stays live.
 				require.Greater(t, results[0].getPricedShare(), map[bool]float64{true: 0.999, false: 0.95}[rates[0] == ""])
+			})
+		})
+	}
+}
+
+// The raw messages pass through the stream adapters. The simulator derives two more venues, 20 and 50 ms late, with 0.5 bps of noise.
+func TestReplayOfTheStreamRecordings(t *testing.T) {
+	for _, name := range []string{"binance-2024-08-08.log.gz", "bybit-2025-09-26.log.gz"} {
+		t.Run(name, func(t *testing.T) {
+			_, start, end := readRecording(t, name)
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				config := market.NewStreamingConfig()
+				config.Recordings, config.ReplayStart = []market.Recording{{Path: filepath.Join(*marketDataDirectory, name)}}, time.Now()
+				test := newBookTest(t, config)
+				test.feed = feed.StartFeed(t, test.market.FeedConfig("http://127.0.0.1", 0),
+					feed.Options{Period: time.Second, Transport: markettest.NewTransport(t, test.market.NewHandler())})
+				test.feed.SetPairs(test.pairs)
+				test.measureRounds(3)
+				result := test.measureRounds(int(end.Sub(start).Seconds()) - 3)
+				t.Logf("%s: %s", t.Name(), result)
+				require.GreaterOrEqual(t, result.getPricedShare(), 0.999)
+				require.Less(t, result.getErrorBps(0.99), 10.0)
 			})
 		})
 	}

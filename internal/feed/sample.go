@@ -64,16 +64,18 @@ func (f *Feed) takeSnapshot(now time.Time, isSample bool) *snapshot {
 			reader.detectPartialFreeze(f.plan.sourceInputs[index])
 		}
 		state := reader.getSourceState()
-		closedCount := 0
+		hasClosedMarket, hasOpenMarket := false, false
 		for _, planned := range f.plan.sourceInputs[index] {
 			result := reader.readQuote(planned, state)
 			if taken.readings[planned.readingIndex] = result; result.state == StateClosed {
-				closedCount++
+				hasClosedMarket = true
+			} else if planned.quote.dropReason != StateUnlisted {
+				hasOpenMarket = true
 			}
 		}
 		status.State, status.SymbolCount = state, current.table.listedCount
 		current.table.mutex.Unlock()
-		if closedCount > 0 && closedCount == len(f.plan.sourceInputs[index]) {
+		if hasClosedMarket && !hasOpenMarket {
 			status.State = StateClosed
 		} else if status.Error != "" {
 			status.State = StateFailed

@@ -164,6 +164,19 @@ func TestPairThatChangesEverySecondIsUnpricedSoonAfterItFreezes(t *testing.T) {
 	}
 }
 
+func TestOverdueQuoteConfirmsOnlyANearbyPriceAndOnlyBriefly(t *testing.T) {
+	for laterPrice, expectedPrices := range map[float64][]float64{100.3: {100.3, 100.3, 100.3, 0}, 100.5: {0}} {
+		synctest.Test(t, func(t *testing.T) {
+			const period = 30 * time.Second
+			f := StartMockFeed(t, period, Config{}, MockVendors{
+				"a": switchAfter(period, serveBitcoin(100), serveConstant("BTC-USD", 100)), "b": switchAfter(period, serveBitcoin(100), serveBitcoin(laterPrice)),
+			})
+			requireRounds(t, f, "BTC-USD", 100)
+			requireRounds(t, f, "BTC-USD", expectedPrices...)
+		})
+	}
+}
+
 func TestPairFrozenBeforeARestartHasNoPrice(t *testing.T) {
 	for name, third := range map[string]http.HandlerFunc{"all vendors": serveConstant("BTC-USD", 100), "two vendors, during a fall": serveBitcoin(80)} {
 		t.Run(name, func(t *testing.T) {

@@ -12,7 +12,7 @@ const (
 	// StateOverdue has been constant for much longer than usual. It can only confirm an undisputed live quote.
 	StateOverdue State = "overdue"
 
-	// StateFrozen stopped changing together with many other quotes of its source.
+	// StateFrozen stopped changing together with many other quotes of its source, or has long been overdue.
 	StateFrozen State = "frozen"
 	// StateUnchanged has not changed within max_unchanged, or its source has never been seen to change.
 	StateUnchanged      State = "unchanged"

@@ -130,7 +130,7 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 	for index := range voters {
 		if v := &voters[index]; !isWithin(v.value, result.value, maxRatio) {
 			hasDissent, dissentStart = true, getLater(dissentStart, cmp.Or(v.dissentingSince, v.changedAfter))
-		} else if v.state == StateLive && (v.isPegged || !v.changedAfter.Before(suspectBefore)) {
+		} else if v.state == StateLive && (v.isPegged || !v.updatedAfter.Before(suspectBefore)) {
 			hasWitness = true
 		}
 	}

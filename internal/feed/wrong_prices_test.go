@@ -92,7 +92,7 @@ func TestSingleSourceOfARateHasOneVote(t *testing.T) {
 }
 
 func TestAlternatingCachesAreNoEvidence(t *testing.T) {
-	for _, cacheCount := range []int{2, fingerprintCount - 1} {
+	for _, cacheCount := range []int{2, 7} {
 		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 			newVendor := func() http.HandlerFunc {
 				pollCount := 0
@@ -105,6 +105,28 @@ func TestAlternatingCachesAreNoEvidence(t *testing.T) {
 				"a": newVendor(), "b": newVendor(), "c": switchAfter(6*period, serveBitcoin(60000), serveBitcoin(48000)),
 			})
 			for range 6 {
+				SampleNextRound(f, "BTC-USD")
+			}
+			requireRounds(t, f, "BTC-USD", 0, 0, 0, 0)
+		})
+	}
+}
+
+func TestCachesThatBeginToAlternateDuringAFallLoseTheirVote(t *testing.T) {
+	for _, healthyRoundCount := range []time.Duration{0, 5} {
+		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+			newVendor := func() http.HandlerFunc {
+				pollCount := 0
+				return switchAfter(healthyRoundCount*period, serveBitcoin(60000), serveWithMovingPair(func() map[string]any {
+					pollCount++
+					return map[string]any{"BTC-USD": 60000 + pollCount%2}
+				}))
+			}
+			f := StartMockFeed(t, period, Config{}, MockVendors{
+				"a": newVendor(), "b": newVendor(), "c": switchAfter(healthyRoundCount*period, serveBitcoin(60000), serveBitcoin(48000)),
+			})
+			// For one round both cached values are new, so the two vendors look healthy.
+			for range healthyRoundCount + 1 {
 				SampleNextRound(f, "BTC-USD")
 			}
 			requireRounds(t, f, "BTC-USD", 0, 0, 0, 0)
