@@ -6,8 +6,6 @@ import (
 	"errors"
 	"net/http"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
 )
@@ -31,25 +29,32 @@ func (h heightSpan) getHeight(index uint64) uint64 { return h.firstHeight + 2*in
 // processChunks splits span into chunks, runs produce on up to parallelism of them at once, and
 // passes the results to consume in order.
 func processChunks[T any](span heightSpan, chunkSize uint64, parallelism int, produce func(heightSpan) (T, error), consume func(T) error) error {
-	results := make([]T, min(parallelism, maxParallelChunks))
-	for offset := uint64(0); offset < span.count; {
-		var group errgroup.Group
-		chunkCount := 0
-		for ; chunkCount < len(results) && offset < span.count; chunkCount++ {
-			result, chunk := &results[chunkCount], heightSpan{span.getHeight(offset), min(chunkSize, span.count-offset)}
-			group.Go(func() (err error) {
-				*result, err = produce(chunk)
-				return err
-			})
-			offset += chunk.count
+	type result struct {
+		value T
+		err   error
+	}
+	var pending []chan result
+	// No call of produce outlives the request.
+	defer func() {
+		for _, outcome := range pending {
+			<-outcome
 		}
-		if err := group.Wait(); err != nil {
+	}()
+	for offset := uint64(0); offset < span.count || len(pending) > 0; {
+		for ; offset < span.count && len(pending) < min(parallelism, maxParallelChunks); offset += chunkSize {
+			chunk, outcome := heightSpan{span.getHeight(offset), min(chunkSize, span.count-offset)}, make(chan result, 1)
+			go func() {
+				value, err := produce(chunk)
+				outcome <- result{value, err}
+			}()
+			pending = append(pending, outcome)
+		}
+		next := <-pending[0]
+		if pending = pending[1:]; next.err != nil {
+			return next.err
+		}
+		if err := consume(next.value); err != nil {
 			return err
-		}
-		for _, result := range results[:chunkCount] {
-			if err := consume(result); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
@@ -147,7 +152,8 @@ func (s *Server) writeRange(ctx context.Context, w http.ResponseWriter, span hei
 		chunkSize = uint64(max(1, chunkResultCount/max(referencePairCount, len(s.store.Latest().Results))))
 	}
 	if selected.isSmallSelection() {
-		parallelism = s.options.Limits.Workers
+		// Twice the workers keeps them busy while a chunk is written.
+		parallelism = 2 * s.options.Limits.Workers
 	}
 	_, _ = w.Write([]byte(prefix)) // A failure repeats in the next write.
 	err := processChunks(span, chunkSize, parallelism,
