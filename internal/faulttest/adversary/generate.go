@@ -95,8 +95,7 @@ func (g *generator) addFault() {
 		fault.Nodes = honest[:1]
 	}
 	if (fault.Crash != nil || fault.Pause != nil || fault.Partition != nil) && g.drawChance(0.3) {
-		// The cost of a run grows with its length and with the square of its size.
-		fault.Duration = g.drawDuration(2*g.Period, g.Period*time.Duration(max(4, drawOne(g, 1500, 1500, 1500, 15000)/len(honest)/len(honest)/3)))
+		fault.Duration = g.drawDuration(2*g.Period, max(4*g.Period, g.getMaxOutage()/drawOne[time.Duration](g, 1, 10, 10, 10)))
 	}
 	if fault.ClockStep == nil && !g.drawChance(0.1) {
 		g.Faults = append(slices.Clip(g.Faults), fault)
@@ -111,6 +110,11 @@ func (g *generator) addFault() {
 		}
 		g.Faults, fault.At = append(slices.Clip(g.Faults), single), fault.At+4*g.Period
 	}
+}
+
+// getMaxOutage is 5 hours for 4 nodes. The cost of a run grows with its length and with the square of its size.
+func (g *generator) getMaxOutage() time.Duration {
+	return g.Period * time.Duration(max(4, 9600/g.getNodeCount()/g.getNodeCount()))
 }
 
 func (g *generator) drawLies() {
@@ -148,13 +152,19 @@ func (g *generator) mutateRules(donor *Attack) {
 
 // mutateNetwork changes the faults, the lotteries or the whole network.
 func (g *generator) mutateNetwork(memberCount int) {
-	switch draw := g.IntN(10); {
-	case draw < 3:
+	switch draw := g.IntN(12); {
+	case draw < 3 || len(g.Faults) == 0 && draw < 8:
 		g.addFault()
-	case draw < 6 && len(g.Faults) > 0:
+	case draw < 5:
 		index := g.IntN(len(g.Faults))
 		g.Faults = slices.Delete(slices.Clone(g.Faults), index, index+1)
 	case draw < 8:
+		g.Faults = slices.Clone(g.Faults)
+		// Packets that are held back for hours would fill the memory.
+		if fault := &g.Faults[g.IntN(len(g.Faults))]; fault.Reorder == nil && fault.Unreliable == nil {
+			fault.Duration = min(fault.Duration*drawOne[time.Duration](g, 2, 4, 16), g.getMaxOutage())
+		}
+	case draw < 10:
 		g.Seed = uint64(g.Uint32())
 	default:
 		previous := g.Attack

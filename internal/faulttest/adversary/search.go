@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"regexp"
@@ -179,8 +180,8 @@ func (s *Search) recordResult(attack *Attack, covered *coverage, result *sim.Res
 	s.summary.FeatureCount = len(s.corpus)
 	for name, value := range result.Peaks {
 		s.summary.Peaks[name] = max(s.summary.Peaks[name], value)
-		// A peak that merely follows from a long or large run must not make all runs long and large.
-		s.elites[name] = insertElite(s.elites[name], candidate{attack, float64(value) / float64(result.EventCount+costAllowance)})
+		// The divisor keeps peaks that grow slowly with the length or size of a run from making all runs long and large.
+		s.elites[name] = insertElite(s.elites[name], candidate{attack, float64(value) / math.Sqrt(float64(result.EventCount+costAllowance))})
 	}
 	return s.summary.RunCount, false
 }
