@@ -179,18 +179,24 @@ func (s *Server) encodeChunk(ctx context.Context, chunk heightSpan, rangeStartHe
 	if err != nil {
 		return nil, err
 	}
-	var encoded bytes.Buffer
-	body := bodyWriter{destination: &encoded}
-	for _, round := range rounds {
-		index, err := s.loadIndexFor(ctx, round, selected)
-		if err != nil {
+	var index *termIndex
+	for position := 0; position < len(rounds) && index == nil; position++ {
+		if index, err = s.loadIndexFor(ctx, rounds[position], selected); err != nil {
 			return nil, err
 		}
-		if !selected.isBinary && round.Header.Height > rangeStartHeight {
-			body.writeText(",")
-		}
-		body.writeRound(round, selected, index, historical)
 	}
+	write := func(body *bodyWriter) {
+		for _, round := range rounds {
+			if !selected.isBinary && round.Header.Height > rangeStartHeight {
+				body.writeText(",")
+			}
+			body.writeRound(round, selected, index, historical)
+		}
+	}
+	var counter bodyWriter
+	write(&counter)
+	encoded := bytes.NewBuffer(make([]byte, 0, counter.size))
+	write(&bodyWriter{destination: encoded})
 	if selected.withTranscripts {
 		return s.appendTranscriptFrame(ctx, encoded.Bytes(), rounds[0].Header.Round)
 	}
