@@ -13,7 +13,7 @@ const (
 	marginPerMember = 250 * time.Microsecond
 	// baseLead covers two one-way delays between continents: the ticks and their echoes.
 	baseLead = 300 * time.Millisecond
-	// leadPerMember keeps the ticks of a large committee from queueing in front of its commits.
+	// leadPerMember is the cost of an all-to-all step. It keeps the ticks of a large committee from queueing in front of its commits.
 	leadPerMember = time.Millisecond
 	// viewsPerBackoff exceeds the usual run of faulty leaders, which longer timeouts would only reward.
 	viewsPerBackoff = 5
@@ -34,6 +34,9 @@ type Timing struct {
 	Grace time.Duration
 	// MinGrace runs from enough entries, and stretches Grace on a loaded network.
 	MinGrace time.Duration
+	// FastPathMargin runs from the end of the grace interval to the slow path. It is zero unless sending
+	// every vote to every member takes longer than a round trip.
+	FastPathMargin time.Duration
 	// Cutoff ends the wait for entries that most prices depend on. It outlasts a pause of 12 s at a 30 s period.
 	Cutoff time.Duration
 	// Overdue is when a missing entry is probably lost: one delay after the start.
@@ -51,7 +54,8 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	unit := min(max(roundTrip, min(minRoundTrip, period/4)), maxRoundTrip) + baseMargin + marginPerMember*members
 	return Timing{
 		Unit: unit, Lead: min(max(baseLead, leadPerMember*members), period/3), MaxTickDelay: period / 4,
-		Grace: unit, MinGrace: unit / 2, Cutoff: max(period/2, 4*unit), Overdue: unit / 2, Idle: unit / 8,
+		Grace: unit, MinGrace: unit / 2, FastPathMargin: max(leadPerMember*members-unit, 0),
+		Cutoff: max(period/2, 4*unit), Overdue: unit / 2, Idle: unit / 8,
 		Retransmission: max(time.Second, 4*unit),
 	}
 }

@@ -89,7 +89,8 @@ func (p *Pacemaker) Advance(graceEnd time.Duration) bool {
 	}
 	if !p.Router.IsSlow() {
 		isHonestMemberSlow := p.Members.Committee.ReachesThird(p.Members.Committee.SumWeights(p.Exchange.Announcers))
-		if clock.ScheduleAt(graceEnd); !clock.HasReached(graceEnd) && !isHonestMemberSlow {
+		slowAt := graceEnd + p.Members.Timing.FastPathMargin
+		if clock.ScheduleAt(slowAt); !clock.HasReached(slowAt) && !isHonestMemberSlow {
 			return false
 		}
 		p.slowAt = clock.Now
