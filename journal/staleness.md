@@ -1,5 +1,8 @@
 # Detecting frozen quotes
 
+The first release called an unchanged price dead. [The second design](#second-design-liveness-from-evidence) replaces that rule, and keeps
+its dating of changes and its poll schedule. `max_unchanged` in the first part is now the fixed window of 4/5 of a period.
+
 ## Problem
 
 A frozen vendor answers with HTTP 200, often with fresh timestamps or none. If frozen honest members keep
@@ -90,3 +93,84 @@ the clocks stepped, 38 members with fast clocks sampled at the pulse, before the
 pair; 82 reports remained. Evenly spaced polls would have needed a fourth poll and quotes 10 s old. Instead, after a
 pulse that is more than 1 s early, members sample at the end of the lead. `market-early-pulse.toml` isolates the case:
 25% `no_price` before, none after.
+
+# Second design: liveness from evidence
+
+## Problem
+
+The *thin* column above was the whole story on real markets. Two venues quiet at 1.05 were dropped, and a third at 105 set the price.
+The simulator had hidden it, because its prices moved every 25 ms. Requiring two sources alone left a quarter of the pairs unpriced.
+
+The mistake was one verdict for two questions: *may this quote vote?* and *is there evidence that this market is current?* A quiet quote
+that agrees with a moving one is harmless whether or not it is frozen. So quiet quotes vote, and the pair needs one `live` quote among
+the majority. A false verdict on one vendor then costs little, and a freeze before a restart is caught without any stored history.
+
+## Rules tried, on the same data
+
+Each row is the code with that rule patched in or out. "First release" is emulated that way, on midpoints, since it could not read them.
+
+- *FX*: priced share of the recording at 30 s. *Books*: that of 400 simulated pairs, 1,200 rounds of 30 s.
+- *Wrong*: results over 50 bps from the truth among 144,000, with one wrong vendor (150 seeds).
+- *30%* and *3%*: the longest time for which a pair stayed priced after that share froze at all vendors, at 4 s. For 3%: the busiest quarter / the second.
+
+| Rule | FX | Books | Wrong (max) | 30% | 3% |
+|---|--:|--:|--:|--:|--:|
+| First release: unchanged for 0.8 periods is dead, one source suffices | 90.9% | 80.7% | 2,645 (13,000 times) | 0 | 0 / 0 |
+| The same with two sources | 72.4% | 75.7% | 27 (100 bps) | 0 | 0 / 0 |
+| Any quote of a live source is live, for up to 10 minutes | 99.99% | 100% | 0 | 10 min | 10 / 10 min |
+| **All rules below** | **99.96%** | **99.98%** | **0 (42 bps)** | **0** | **8 s / 2 min** |
+| Without a learned limit per quote | 84.0% | 99.0% | 0 | 0 | 0 / 0 |
+| Without sizes as evidence | 99.96% | 99.97% | 0 | 10 min | 9 / 10 min |
+| Without evidence from pairs that stop together | 99.96% | 99.98% | 0 | 10 min | 8 s / 2 min |
+| Without holding thin venues to a stopped busy one's limit | 99.97% | 100% | 0 | 10 min | 9 / 10 min |
+| Without confirmation by an overdue quote | 99.93% | 99.98% | 0 | 0 | 8 s / 2 min |
+| Without the rule that a majority must not predate a dissent | 99.96% | 99.98% | 0 | 0 | 8 s / 2 min |
+| Agreement within 100 bps instead of 80 | 99.96% | 99.98% | 49 (53 bps) | 0 | 8 s / 2 min |
+| Without subtracting a rate's margin from a pair's range | 99.96% | 99.98% | 12 (71 bps) | 0 | 8 s / 2 min |
+
+The dissent rule shows no gain here, because all books follow a crash at once. Without it, two last-trade venues publish the price from
+before a 20% crash until they trade (`TestThinVenuesDoNotOutvoteAMoveThatTheyHaveNotSeen`). It costs 2.7% of the results under a wrong vendor.
+
+## Steps and wrong guesses
+
+The shares are for the FX recording at 30 s unless stated.
+
+- **The estimator.** A mean of the silences is poisoned by one freeze, and a decaying maximum forgets it only after hours. The second
+  longest of a ring ignores one freeze, and follows the heavy tail. These alternatives were only argued. 32 buckets instead of 16 took
+  the books from 99.906% to 99.976%.
+- **Four times the usual silence** gave 99.71%: quiet FX hours have far heavier tails than a Poisson process. Limiting the suspicion of other
+  vendors to busy quotes gave 99.88%, and 8 to 16 more seconds per second above a knee 99.93%. The knee at 7 s keeps a pair that changes
+  every second within a period of 30 s.
+- **Wrong guess: that limit on suspicion was still needed** once the knee existed. It let a thin venue keep a frozen mid-rate pair priced
+  for 10 minutes instead of 2, and removing it cost nothing.
+- **Wrong guess: confirmation by an overdue quote could go**, as the table suggested. At four other sampling offsets the FX share was then
+  99.81% to 99.91%. It is back, limited to 90 s, and the replay now runs five offsets: 99.95% to 100%.
+- **Group evidence** first fired on healthy markets, twice in 300 rounds: 41 of 400 thin quotes had looked regular by luck, and 9 of those fell silent.
+  It now needs 5% of all quotes. At a period of 1 s it never fired, since nothing changes reliably within 0.8 s, so its window is at least
+  3 s. With last trades only it needs windows 4 and 16 times as long.
+- **Counting only contents outside the last eight** defeats alternating caches, but a last trade that bounces between bid and ask is then
+  rarely new: a 30% freeze took 90 s at a period of 30 s, and 10 minutes at 1 s. Each quote now learns both limits: no round, and 11 s.
+- **Last trades after 10 minutes.** Dropping them priced 98.9% at 30 s, letting them confirm 99.81%, and letting them vote for an hour
+  99.91%, while the p99 error rose from 32 to 35 bps. No rule should reach 10 bps on last trades: by a Poisson estimate, even the busiest
+  venue's last trade is over 10 bps off in about 4% of the results. Preferring the newest trade would let one ticking vendor set the price. The
+  presets therefore read bid and ask.
+- **A volume is not a book.** Ending a pegged market's exemption at its first change of size unpriced USDC for 6.5% of the depeg, whose
+  bars have volumes. Only a quote with distinct bid and ask now ends it.
+- **Sequence numbers and timestamps as evidence** were rejected without a trial: the freeze that matters keeps them fresh.
+- **The first counterexamples of the property test were the test's own:** it converted a lagging vendor's book at the current rate.
+
+## What cannot be had
+
+- A pair that changes once a second, at random, is silent for 3.2 s in 4% of the rounds, and for 0.8 s in 45%. If it alone freezes, no rule can
+  unprice it within a period of 4 s or 1 s and still price 99.9%. It takes up to 23 s.
+- `market-vendor-faults` has five of ten vendors faulty. With three vendors each, a validator has two right ones with a probability of 63%,
+  below the quorum. With 120 validators, all 13 faulty rounds had no price, and none was wrong. With five each, all were priced, within 5.8 bps.
+  Letting the last vendor continue near the previous price would pass, but that vendor could then hold or walk the price. The same goes for
+  using a peg as the second opinion on a conversion rate.
+
+## Cost of the second design
+
+`go test ./internal/feed -run '^$' -bench Sample -cpu 1`, 400 pairs and 3 sources, on an AMD EPYC VM. `Sample` took 0.035 ms in the first release, which
+compared one prepared expiry time per quote. It now judges each quote, vote and group at the sample, because streams change until then: 0.64 ms.
+Integer instants instead of `time.Time` saved about a quarter, measured on a loaded machine, and votes that point to their reading no measurable amount. The rest of the
+profile is flat. It is about 0.1% of a price's age, so the work stopped there.

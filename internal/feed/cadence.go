@@ -22,22 +22,22 @@ const (
 type cadence struct {
 	// The last change happened between after and seenAt. The observation that revealed it is no lower
 	// bound: the vendor may have frozen long before. Until the first change, seenAt is the first observation.
-	after, seenAt time.Time
+	after, seenAt instant
 	changeCount   int
 	usualSilence  time.Duration
 
 	// silences is a ring with the longest silence that ended in each interval of silenceBucketWidth or more.
 	silences    [silenceBucketCount]time.Duration
 	bucketCount int
-	bucketStart time.Time
+	bucketStart instant
 }
 
 // recordChange takes the last observation of the old value and the first of the new one.
-func (c *cadence) recordChange(after, seenAt time.Time) {
-	silence := after.Sub(c.seenAt)
+func (c *cadence) recordChange(after, seenAt instant) {
+	silence := after.sub(c.seenAt)
 	c.after, c.seenAt = after, seenAt
 	c.changeCount++
-	if seenAt.Sub(c.bucketStart) >= silenceBucketWidth {
+	if seenAt.sub(c.bucketStart) >= silenceBucketWidth {
 		c.bucketStart = seenAt
 		c.bucketCount++
 	} else if silence <= c.silences[c.bucketCount%silenceBucketCount] {
@@ -55,21 +55,21 @@ func (c *cadence) recordChange(after, seenAt time.Time) {
 
 // getGrace gives one more window to a value that no observation has repeated, so that one late poll
 // does not cause an abstention.
-func (c *cadence) getGrace(observedAt time.Time, window time.Duration) time.Duration {
-	if observedAt.After(c.seenAt) {
+func (c *cadence) getGrace(observedAt instant, window time.Duration) time.Duration {
+	if observedAt > c.seenAt {
 		return 0
 	}
 	return window
 }
 
 // getSilence returns the time since the last change, less the grace.
-func (c *cadence) getSilence(now, observedAt time.Time, window time.Duration) time.Duration {
-	return now.Sub(c.after) - c.getGrace(observedAt, window)
+func (c *cadence) getSilence(now, observedAt instant, window time.Duration) time.Duration {
+	return now.sub(c.after) - c.getGrace(observedAt, window)
 }
 
 // getDeadline returns the time from which the value is overdue.
-func (c *cadence) getDeadline(observedAt time.Time, window time.Duration) time.Time {
+func (c *cadence) getDeadline(observedAt instant, window time.Duration) instant {
 	limit := c.usualSilence*silenceFactor + max(0, c.usualSilence-maxBusySilence)*quietFactor +
 		c.usualSilence*warmUpFactor/time.Duration(max(1, c.changeCount))
-	return c.after.Add(max(window+c.getGrace(observedAt, window), min(c.seenAt.Sub(c.after), window)+limit))
+	return c.after.add(max(window+c.getGrace(observedAt, window), min(c.seenAt.sub(c.after), window)+limit))
 }

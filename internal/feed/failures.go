@@ -104,9 +104,9 @@ func (s *snapshot) listConversionWarnings() (warnings []string) {
 	return warnings
 }
 
-func getAgeMs(now, instant time.Time) *int64 {
-	if instant.IsZero() {
+func getAgeMs(now time.Time, past instant) *int64 {
+	if past == 0 {
 		return nil
 	}
-	return new(now.Sub(instant).Milliseconds())
+	return new(toInstant(now).sub(past).Milliseconds())
 }

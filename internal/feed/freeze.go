@@ -38,7 +38,7 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 	}
 	quotes, silences := make([]*quote, 0, len(inputs)), make([]time.Duration, 0, len(inputs))
 	for _, planned := range inputs {
-		if q := planned.quote; q.dropReason == "" && q.frozenBy.IsZero() && !planned.isPegged() && !planned.isClosed(r.now) {
+		if q := planned.quote; q.dropReason == "" && q.frozenBy == 0 && !planned.isPegged() && !planned.isClosed(r.wallTime) {
 			quotes, silences = append(quotes, q), append(silences, q.updates.getSilence(r.now, r.getObservedAt(q), r.window))
 		}
 	}
@@ -53,7 +53,7 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 		}
 		for index, q := range quotes {
 			if silences[index] > window {
-				q.frozenBy = r.now.Add(-window)
+				q.frozenBy = r.now.add(-window)
 			}
 		}
 		return
@@ -64,7 +64,7 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 // expected. It then updates their regularity.
 func (r *sourceReader) countExcessSilence(quotes []*quote, silences []time.Duration, scale int, window time.Duration) (regularCount, excessCount float32) {
 	// Overlapping windows would count one lucky change several times, and make a thin quote seem regular.
-	isNewWindow := r.now.Sub(r.table.measuredAt[scale]) >= window*9/10
+	isNewWindow := r.now.sub(r.table.measuredAt[scale]) >= window*9/10
 	if isNewWindow {
 		r.table.measuredAt[scale] = r.now
 	}

@@ -22,17 +22,19 @@ type reading struct {
 	// isPegged means that state does not rest on the quote's own changes.
 	isPegged bool
 	// changedAfter and updatedAfter are lower bounds on the times of the last change and update, or zero.
-	changedAfter, updatedAfter time.Time
-	observedAt                 time.Time
-	dissentingSince            time.Time
+	changedAfter, updatedAfter instant
+	observedAt                 instant
+	dissentingSince            instant
 	// suspectBefore is set if the quote has stopped changing. Other vendors' quotes that last changed before it may share the freeze.
-	suspectBefore time.Time
+	suspectBefore instant
 }
 
 // sourceReader judges the quotes of one source at one instant. It requires the mutex of table.
 type sourceReader struct {
 	table *quoteTable
-	now   time.Time
+	now   instant
+	// wallTime is now, for comparisons with timestamps and trading hours.
+	wallTime time.Time
 	// window is the time for which a change is recent.
 	window time.Duration
 	// maxObservationAge bounds the time from an observation to its use.
@@ -45,20 +47,20 @@ type sourceReader struct {
 // getSourceState returns StateLive if the source answers and some quote has changed about as recently as usual.
 func (r *sourceReader) getSourceState() State {
 	switch table := r.table; {
-	case r.now.Sub(table.observedAt) > r.maxObservationAge:
+	case r.now.sub(table.observedAt) > r.maxObservationAge:
 		return r.expiredState
 	case table.changes.changeCount == 0:
 		return StateUnchanged
-	case r.now.After(table.changes.getDeadline(table.observedAt, r.window)):
+	case r.now > table.changes.getDeadline(table.observedAt, r.window):
 		return StateFrozen
 	}
 	return StateLive
 }
 
 // getObservedAt relies on a stream to push every change, so that a heartbeat confirms all its quotes.
-func (r *sourceReader) getObservedAt(q *quote) time.Time {
+func (r *sourceReader) getObservedAt(q *quote) instant {
 	if r.isStream && q.dropReason == "" {
-		return getLater(q.observedAt, r.table.observedAt)
+		return max(q.observedAt, r.table.observedAt)
 	}
 	return q.observedAt
 }
@@ -78,12 +80,12 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	// Before the first change, seenAt is the first observation, and an older timestamp shows an earlier start of the silence.
 	silentSince := q.changes.after
 	if q.changes.changeCount == 0 {
-		if silentSince = q.changes.seenAt; !q.timestamp.IsZero() && q.timestamp.Add(maxTimestampOffset).Before(silentSince) {
-			silentSince = q.timestamp
+		if silentSince = q.changes.seenAt; !q.timestamp.IsZero() {
+			silentSince = min(silentSince, r.now.add(maxTimestampOffset-r.wallTime.Sub(q.timestamp)))
 		}
 	}
-	silence, stoppedAfter, deadline := r.now.Sub(silentSince), q.changes.after, q.changes.getDeadline(result.observedAt, r.window)
-	if updateDeadline := q.updates.getDeadline(result.observedAt, r.window); updateDeadline.Before(deadline) {
+	silence, stoppedAfter, deadline := r.now.sub(silentSince), q.changes.after, q.changes.getDeadline(result.observedAt, r.window)
+	if updateDeadline := q.updates.getDeadline(result.observedAt, r.window); updateDeadline < deadline {
 		stoppedAfter, deadline = q.updates.after, updateDeadline
 	}
 	isSilentBeyond := func(defaultLimit time.Duration) bool {
@@ -92,16 +94,16 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	switch {
 	case isSilentBeyond(defaultMaxQuietSilence):
 		result.state = StateUnchanged
-	case !q.frozenBy.IsZero():
+	case q.frozenBy != 0:
 		result.state, result.suspectBefore = StateFrozen, q.frozenBy
 	case sourceState == StateFrozen && (r.table.listedCount >= minGroupSize || result.isPegged || q.changes.changeCount == 0):
 		result.state = StateFrozen
-		result.suspectBefore = r.findSuspectBefore(r.table.changes.after, r.table.changes.after.Add(r.window))
+		result.suspectBefore = r.findSuspectBefore(r.table.changes.after, r.table.changes.after.add(r.window))
 	case result.isPegged:
 		result.state = StateLive
-	case q.changes.changeCount > 0 && r.now.After(deadline):
+	case q.changes.changeCount > 0 && r.now > deadline:
 		result.state, result.suspectBefore = StateOverdue, r.findSuspectBefore(stoppedAfter, deadline)
-		if r.now.Sub(deadline) > maxOverdueTime {
+		if r.now.sub(deadline) > maxOverdueTime {
 			result.state = StateFrozen
 		}
 	case q.changes.changeCount == 0 || isSilentBeyond(defaultMaxLiveSilence):
@@ -113,22 +115,19 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 }
 
 // findSuspectBefore holds other vendors to this quote's limit on silence, until one changes after its deadline.
-func (r *sourceReader) findSuspectBefore(changedAfter, deadline time.Time) time.Time {
-	if limitStart := r.now.Add(changedAfter.Sub(deadline)); limitStart.Before(deadline) {
-		return limitStart
-	}
-	return deadline
+func (r *sourceReader) findSuspectBefore(changedAfter, deadline instant) instant {
+	return min(deadline, r.now.add(changedAfter.sub(deadline)))
 }
 
 // findExclusion returns the state of a quote that cannot count whatever its history, or "".
-func (r *sourceReader) findExclusion(planned *input, sourceState State, observedAt time.Time) State {
+func (r *sourceReader) findExclusion(planned *input, sourceState State, observedAt instant) State {
 	q, maxAge := planned.quote, planned.limits.MaxAge.Duration
 	delay := r.table.delay
 	if q.hasDelay {
 		delay = q.delay
 	}
-	switch age := r.now.Sub(observedAt); {
-	case planned.isClosed(r.now):
+	switch age := r.now.sub(observedAt); {
+	case planned.isClosed(r.wallTime):
 		return StateClosed
 	case sourceState == r.expiredState:
 		return sourceState
@@ -136,7 +135,7 @@ func (r *sourceReader) findExclusion(planned *input, sourceState State, observed
 		return q.dropReason
 	case age > r.maxObservationAge || maxAge > 0 && age > maxAge:
 		return r.expiredState
-	case delay > max(maxTimestampOffset, maxAge) || maxAge > 0 && !q.timestamp.IsZero() && r.now.Sub(q.timestamp) > maxAge:
+	case delay > max(maxTimestampOffset, maxAge) || maxAge > 0 && !q.timestamp.IsZero() && r.wallTime.Sub(q.timestamp) > maxAge:
 		return StateStaleTimestamp
 	case math.Abs(q.ask-q.bid)*2e4 > (q.ask+q.bid)*planned.limits.MaxSpreadBps:
 		return StateWideSpread

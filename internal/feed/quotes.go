@@ -20,7 +20,7 @@ type quote struct {
 	// bid, ask, timestamp and observedAt belong to the last valid entry.
 	bid, ask   float64
 	timestamp  time.Time
-	observedAt time.Time
+	observedAt instant
 	// delay is a lower bound on the age that the last update had on arrival, by its timestamp.
 	delay    time.Duration
 	hasDelay bool
@@ -33,9 +33,9 @@ type quote struct {
 	// regularity is indexed like groupWindowFactors.
 	regularity [len(groupWindowFactors)]regularity
 	// frozenBy is a time by which a partial freeze of the source had begun. The quote's next update clears it.
-	frozenBy time.Time
+	frozenBy instant
 	// dissentingSince is the change with which the quote left its pair's majority, or zero.
-	dissentingSince time.Time
+	dissentingSince instant
 
 	// updates follows every difference from the previous content, and reveals a freeze soonest. changes
 	// follows only contents outside the ring fingerprints, and also reveals alternating caches.
@@ -55,12 +55,12 @@ type quoteTable struct {
 	// listedCount is the number of symbols in the last response, or in the subscription.
 	listedCount int
 	// observedAt is the start of the last successful poll, or the last heartbeat of a stream.
-	observedAt time.Time
+	observedAt instant
 	// changes follows the changes of any symbol, and delay is that of the last one.
 	changes cadence
 	delay   time.Duration
 	// measuredAt is the last update of the quotes' regularity.
-	measuredAt [len(groupWindowFactors)]time.Time
+	measuredAt [len(groupWindowFactors)]instant
 }
 
 func (t *quoteTable) getQuote(symbol string) *quote {
@@ -74,30 +74,31 @@ func (t *quoteTable) getQuote(symbol string) *quote {
 
 // applyEntry records received, whose content differs from the stored one since after at the earliest.
 // It reports whether the entry is a change.
-func (t *quoteTable) applyEntry(q *quote, received *entry, after, observedAt time.Time) bool {
+func (t *quoteTable) applyEntry(q *quote, received *entry, after instant, observedTime time.Time) bool {
+	observedAt := toInstant(observedTime)
 	switch {
 	case received.dropReason != "":
 		q.dropReason = received.dropReason
 		return false
-	case received.timestamp.Sub(observedAt) > maxTimestampOffset:
+	case received.timestamp.Sub(observedTime) > maxTimestampOffset:
 		q.dropReason = StateInvalidTimestamp
 		return false
 	case received.timestamp.Before(q.timestamp):
 		// The entry is from a lagging cache. The stored one stays until it expires.
 		return false
 	}
-	if q.dropReason = ""; t.changes.seenAt.IsZero() {
+	if q.dropReason = ""; t.changes.seenAt == 0 {
 		t.changes.seenAt = observedAt
 	}
 	fingerprint := maphash.Comparable(fingerprintSeed, struct {
 		bid, ask float64
 		activity uint64
 	}{received.bid, received.ask, received.activity})
-	isFirst := q.observedAt.IsZero()
+	isFirst := q.observedAt == 0
 	isUpdate := !isFirst && fingerprint != q.fingerprint
 	isChange := isUpdate && !slices.Contains(q.fingerprints[:], fingerprint)
 	if !isFirst && !received.timestamp.IsZero() && (isUpdate || received.timestamp.After(q.timestamp)) {
-		q.delay, q.hasDelay = after.Sub(received.timestamp), true
+		q.delay, q.hasDelay = observedTime.Add(after.sub(observedAt)).Sub(received.timestamp), true
 	}
 	switch {
 	case isFirst:
@@ -110,7 +111,7 @@ func (t *quoteTable) applyEntry(q *quote, received *entry, after, observedAt tim
 	}
 	if isUpdate {
 		q.updates.recordChange(after, observedAt)
-		q.frozenBy = time.Time{}
+		q.frozenBy = 0
 	}
 	q.bid, q.ask, q.fingerprint, q.timestamp, q.observedAt = received.bid, received.ask, fingerprint, received.timestamp, observedAt
 	return isChange
@@ -119,7 +120,7 @@ func (t *quoteTable) applyEntry(q *quote, received *entry, after, observedAt tim
 func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 	t.responseCount++
 	t.listedCount = 0
-	var changedAfter time.Time
+	var changedAfter instant
 	for index := range entries {
 		current := t.getQuote(entries[index].symbol)
 		if current.responseNumber == t.responseCount {
@@ -129,13 +130,13 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 		current.responseNumber = t.responseCount
 		t.listedCount++
 		if t.applyEntry(current, &entries[index], current.observedAt, polledAt) {
-			changedAfter = getLater(changedAfter, current.changes.after)
+			changedAfter = max(changedAfter, current.changes.after)
 		}
 	}
-	if changedAfter.After(t.changes.after) {
-		t.changes.recordChange(changedAfter, polledAt)
+	if changedAfter > t.changes.after {
+		t.changes.recordChange(changedAfter, toInstant(polledAt))
 	}
-	t.observedAt = polledAt
+	t.observedAt = toInstant(polledAt)
 	if t.listedCount == len(t.quotes) {
 		return
 	}

@@ -100,8 +100,8 @@ func recordDissent(planned *pairPlan, votes []vote) {
 			}
 		}
 		if q := planned.inputs[index].quote; balance <= 0 {
-			q.dissentingSince = time.Time{}
-		} else if q.dissentingSince.IsZero() {
+			q.dissentingSince = 0
+		} else if q.dissentingSince == 0 {
 			q.dissentingSince = v.changedAfter
 		}
 	}

@@ -46,7 +46,7 @@ func (f *Feed) newSource(config SourceConfig, pollTransport, streamTransport htt
 // describeSource requires f.mutex. The status lacks what only the source's table knows.
 func (f *Feed) describeSource(current *source, now time.Time) (*sourceReader, SourceStatus) {
 	reader := &sourceReader{
-		table: &current.table, now: now, window: max(f.schedule.window, 2*current.history.minInterval),
+		table: &current.table, now: toInstant(now), wallTime: now, window: max(f.schedule.window, 2*current.history.minInterval),
 		maxObservationAge: f.schedule.getMaxAge(&current.history), expiredState: StateExpired, isStream: current.client != nil,
 	}
 	if reader.isStream {

@@ -45,7 +45,8 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 		return
 	}
 	// The first message after a gap is a snapshot, whose content may be as old as the gap.
-	after := received.ReceivedAt
+	receivedAt := toInstant(received.ReceivedAt)
+	after := receivedAt
 	if q.dropReason != "" {
 		after = q.observedAt
 	}
@@ -57,8 +58,8 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 		bid: received.Bid, ask: received.Ask, timestamp: received.Timestamp,
 		activity: math.Float64bits(received.BidSize)*31 + math.Float64bits(received.AskSize),
 	}
-	if t.applyEntry(q, &parsed, after, received.ReceivedAt) && after.After(t.changes.after) {
-		t.changes.recordChange(after, received.ReceivedAt)
+	if t.applyEntry(q, &parsed, after, received.ReceivedAt) && after > t.changes.after {
+		t.changes.recordChange(after, receivedAt)
 	}
 }
 
@@ -71,7 +72,7 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 		return
 	}
 	if q.dropReason == "" {
-		q.observedAt = getLater(q.observedAt, t.observedAt)
+		q.observedAt = max(q.observedAt, t.observedAt)
 	}
 	switch reason {
 	case stream.ReasonRejected:
@@ -87,5 +88,5 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 func (t *quoteTable) HandleHeartbeat(at time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.observedAt = getLater(t.observedAt, at)
+	t.observedAt = max(t.observedAt, toInstant(at))
 }

@@ -70,7 +70,7 @@ func combineGroup(group []vote, maxRatio float64) (vote, bool) {
 		return group[0], true
 	}
 	best := slices.MaxFunc(group, func(first, second vote) int {
-		return cmp.Or(first.getRank()-second.getRank(), first.changedAfter.Compare(second.changedAfter))
+		return cmp.Or(first.getRank()-second.getRank(), cmp.Compare(first.changedAfter, second.changedAfter))
 	})
 	group = slices.DeleteFunc(group, func(other vote) bool { return other.getRank() < best.getRank() })
 	isAgreed := hasMajority(group, maxRatio)
@@ -101,10 +101,10 @@ func getMedian(sorted []vote) float64 {
 // Changes that are less than window apart count as simultaneous.
 func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Duration) decision {
 	voterCount := 0
-	var suspectBefore time.Time
+	var suspectBefore instant
 	var rateMargin float64
 	for index := range votes {
-		suspectBefore, rateMargin = getLater(suspectBefore, votes[index].suspectBefore), max(rateMargin, votes[index].rateMargin)
+		suspectBefore, rateMargin = max(suspectBefore, votes[index].suspectBefore), max(rateMargin, votes[index].rateMargin)
 		if votes[index].canVote() {
 			votes[voterCount], votes[index] = votes[index], votes[voterCount]
 			voterCount++
@@ -125,12 +125,12 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 	if voterCount == 2 {
 		result.margin = voters[1].value/result.value - 1
 	}
-	var dissentStart time.Time
+	var dissentStart instant
 	hasDissent, hasWitness := false, false
 	for index := range voters {
 		if v := &voters[index]; !isWithin(v.value, result.value, maxRatio) {
-			hasDissent, dissentStart = true, getLater(dissentStart, cmp.Or(v.dissentingSince, v.changedAfter))
-		} else if v.state == StateLive && (v.isPegged || !v.updatedAfter.Before(suspectBefore)) {
+			hasDissent, dissentStart = true, max(dissentStart, cmp.Or(v.dissentingSince, v.changedAfter))
+		} else if v.state == StateLive && (v.isPegged || v.updatedAfter >= suspectBefore) {
 			hasWitness = true
 		}
 	}
@@ -139,7 +139,7 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 	}
 	for index := range voters {
 		// A quote that has not changed since a dissent began may have missed a real move.
-		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && (v.isPegged || dissentStart.Sub(v.changedAfter) <= window) {
+		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && (v.isPegged || dissentStart.sub(v.changedAfter) <= window) {
 			result.addSupport(v)
 		}
 	}
