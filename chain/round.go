@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 )
@@ -109,8 +110,10 @@ func DecodeRound(data []byte) (*Round, error) {
 		r.Header.decode(d)
 		r.Certificate.decode(d)
 		r.Results = make([]Result, d.count(resultSize))
+		fields := d.take(resultSize * len(r.Results))
 		for index := range r.Results {
-			r.Results[index] = Result{Price(d.uint32()), Price(d.uint32()), Price(d.uint32()), d.uint64()}
+			field, order := fields[resultSize*index:], binary.BigEndian
+			r.Results[index] = Result{Price(order.Uint32(field)), Price(order.Uint32(field[4:])), Price(order.Uint32(field[8:])), order.Uint64(field[12:])}
 		}
 	})
 }

@@ -35,6 +35,7 @@ type sender struct {
 	announcement, block, proposal *pool.Candidate
 	// unansweredCount is the number of requests minus the number of blocks received. One block may come unrequested.
 	unansweredCount int
+	hasForgedCommit bool
 }
 
 // NewExchange returns the exchange of height. drawSalt returns unpredictable values.
@@ -94,6 +95,19 @@ func (e *Exchange) SendProposal(view uint32, block *pool.Block) {
 		}
 	}
 	send(others, block.Describe(func(*pool.Entry) bool { return false }))
+}
+
+// ReceiveEntry adds an entry of any author. A forger of a commit costs one signature check per height.
+func (e *Exchange) ReceiveEntry(member int, encoded []byte) {
+	if e.senders[member].hasForgedCommit {
+		e.members.ReportDrop(wire.DropOffender)
+	} else if _, isFirst, err := e.pool.Add(encoded); err != nil {
+		// An honest member can reveal before it knows that it is not sealed.
+		e.senders[member].hasForgedCommit = e.pool.IsSeal()
+		e.members.ReportDrop(wire.DropInvalid)
+	} else if !isFirst {
+		e.members.ReportDrop(wire.DropDuplicate)
+	}
 }
 
 // ReceiveProposal keeps the well-formed description in member's newest proposal.

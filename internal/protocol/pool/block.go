@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"bytes"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -42,30 +44,50 @@ type Candidate struct {
 	Description *wire.Block
 	// isUnbuildable can also be true of an honest description, if it leaves out a commit of an equivocator.
 	isUnbuildable bool
-	isAdded       bool
-	overrides     []*Entry
+	isDecoded     bool
+	// commits are the attached ones, which are not verified yet.
+	commits []*Entry
+	// missing members have no attached commit.
+	missing chain.Bitmap
 }
 
 // Resolve returns the candidate's block, or nil if entries are missing or they give another hash.
 func (p *Pool) Resolve(candidate *Candidate) *Block {
-	if !candidate.isAdded {
-		candidate.isAdded = true
-		for _, encoded := range candidate.Description.GetEntries() {
-			entry, _, err := p.Add(encoded)
-			if candidate.isUnbuildable = err != nil; candidate.isUnbuildable {
-				break
-			}
-			candidate.overrides = append(candidate.overrides, entry)
+	if !candidate.isDecoded {
+		candidate.isDecoded, candidate.isUnbuildable = true, p.decodeCandidate(candidate) != nil
+	}
+	hash := chain.Hash(candidate.Description.GetHash())
+	if candidate.isUnbuildable || p.invalidSeals[hash] || !p.Members.Contains(candidate.missing) {
+		return nil
+	}
+	block := p.build(candidate.Description.GetMembers(), candidate.commits)
+	if candidate.isUnbuildable = block == nil || block.Hash != hash; candidate.isUnbuildable {
+		return nil
+	}
+	// The hash covers the signatures, so they are checked once per seal. Checking those of every
+	// description would let faulty members stall this one until its reveal is too late.
+	for _, entry := range block.Entries {
+		if p.invalidSeals[hash] = p.insert(entry) != nil; p.invalidSeals[hash] {
+			return nil
 		}
 	}
-	members := chain.Bitmap(candidate.Description.GetMembers())
-	if candidate.isUnbuildable || !p.Members.Contains(members) {
-		return nil
-	}
-	block := p.build(members, candidate.overrides)
-	if candidate.isUnbuildable = block == nil || block.Hash != chain.Hash(candidate.Description.GetHash()); candidate.isUnbuildable {
-		return nil
-	}
-	p.blocks[block.Hash] = block
+	p.blocks[hash] = block
 	return block
+}
+
+// decodeCandidate adds attached reveals, which are cheap to verify, and sets attached commits aside.
+func (p *Pool) decodeCandidate(candidate *Candidate) error {
+	candidate.missing = bytes.Clone(candidate.Description.GetMembers())
+	if !p.IsSeal() {
+		return p.AddMissing(candidate.Description.GetEntries())
+	}
+	for _, encoded := range candidate.Description.GetEntries() {
+		entry, err := p.decode(encoded)
+		if err != nil {
+			return err
+		}
+		candidate.commits = append(candidate.commits, entry)
+		candidate.missing.Clear(entry.Member)
+	}
+	return nil
 }

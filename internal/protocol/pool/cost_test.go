@@ -30,7 +30,7 @@ func TestRepeatedEntriesAndDescriptionsCauseNoSignatureCheck(t *testing.T) {
 	candidate := &Candidate{Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0, 1), Entries: [][]byte{second}}}
 	require.Nil(t, pool.Resolve(candidate))
 	require.Nil(t, pool.Resolve(candidate))
-	require.Equal(t, 2, counter.checkCount)
+	require.Equal(t, 1, counter.checkCount, "the description does not give its hash")
 }
 
 func TestDescriptionIsNotReadPastAnInvalidEntry(t *testing.T) {
@@ -39,4 +39,30 @@ func TestDescriptionIsNotReadPastAnInvalidEntry(t *testing.T) {
 	description := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0), Entries: [][]byte{{}, f.Seal.Commits[0].Encode()}}
 	require.Nil(t, pool.Resolve(&Candidate{Description: description}))
 	require.Zero(t, pool.Members.Count())
+}
+
+func TestSealWithAForgedCommitIsVerifiedOnceAndRefused(t *testing.T) {
+	f, counter := newFixture(chaintest.Options{}), new(signatureCounter)
+	pool := NewCommitPool(f.tip, counter, nil)
+	f.Seal.Commits[6].Signature[0]++
+	hash := f.Seal.Hash()
+	description := &wire.Block{Hash: hash[:], Members: pool.Possible}
+	for index := range f.Seal.Commits {
+		description.Entries = append(description.Entries, f.Seal.Commits[index].Encode())
+	}
+	for range 3 {
+		require.Nil(t, pool.Resolve(&Candidate{Description: description}))
+	}
+	require.Equal(t, 7, counter.checkCount)
+}
+
+func TestOnlyTheSecondCommitOfAnEquivocatorIsVerified(t *testing.T) {
+	f, counter := newFixture(chaintest.Options{}), new(signatureCounter)
+	pool := NewCommitPool(f.tip, counter, func(_, _ *chain.Commit) {})
+	for round := range uint64(5) {
+		_, isFirst, err := pool.Add(f.tip.SignCommit(chaintest.NewKey(0), round+1, f.Reveals[0]).Encode())
+		require.NoError(t, err)
+		require.Equal(t, round == 0, isFirst)
+	}
+	require.Equal(t, 2, counter.checkCount)
 }

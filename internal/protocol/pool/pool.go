@@ -32,8 +32,12 @@ type Pool struct {
 	verifier   chain.Verifier
 	onConflict func(first, second *chain.Commit)
 	entries    []*Entry
-	weight     uint64
-	blocks     map[chain.Hash]*Block
+	// equivocators have a second valid commit. Further ones prove nothing new, and are not verified.
+	equivocators chain.Bitmap
+	// invalidSeals are hashes of seals with an invalid commit.
+	invalidSeals map[chain.Hash]bool
+	weight       uint64
+	blocks       map[chain.Hash]*Block
 }
 
 // NewCommitPool returns the pool of the seal that follows tip. onConflict gets two conflicting commits of one member.
@@ -55,7 +59,8 @@ func NewRevealPool(tip chain.Tip, seal *chain.Seal) *Pool {
 
 func newPool(tip chain.Tip) *Pool {
 	count := len(tip.Committee.Members)
-	return &Pool{Possible: chain.NewBitmap(count), Members: chain.NewBitmap(count), tip: tip, entries: make([]*Entry, count), blocks: map[chain.Hash]*Block{}}
+	return &Pool{Possible: chain.NewBitmap(count), Members: chain.NewBitmap(count), tip: tip, entries: make([]*Entry, count), blocks: map[chain.Hash]*Block{},
+		equivocators: chain.NewBitmap(count), invalidSeals: map[chain.Hash]bool{}}
 }
 
 // IsSeal reports whether the entries are commits.
@@ -70,28 +75,39 @@ func (p *Pool) GetEntry(member int) *Entry { return p.entries[member] }
 // GetBlock returns a block that was built in this pool, or nil.
 func (p *Pool) GetBlock(hash chain.Hash) *Block { return p.blocks[hash] }
 
-// Add verifies an entry and returns it. The pool keeps it if it is its member's first.
-func (p *Pool) Add(encoded []byte) (entry *Entry, isFirst bool, err error) {
-	if entry, err = p.decode(encoded); err != nil {
+// Add verifies an entry, and keeps it if it is its member's first. It returns the member's first entry.
+func (p *Pool) Add(encoded []byte) (first *Entry, isFirst bool, err error) {
+	entry, err := p.decode(encoded)
+	if err != nil {
 		return nil, false, err
 	}
+	if first = p.entries[entry.Member]; !p.equivocators.Has(entry.Member) {
+		err = p.insert(entry)
+	}
+	return p.entries[entry.Member], first == nil && err == nil, err
+}
+
+// insert verifies a decoded entry, unless it equals its member's first.
+func (p *Pool) insert(entry *Entry) error {
 	first := p.entries[entry.Member]
-	if first != nil && bytes.Equal(first.Encoded, encoded) {
-		return first, false, nil
+	if first != nil && bytes.Equal(first.Encoded, entry.Encoded) {
+		return nil
 	}
 	if err := p.verify(entry); err != nil {
-		return nil, false, err
+		return err
 	}
-	if first != nil {
-		if p.IsSeal() && entry.Commit.ConflictsWith(first.Commit) {
-			p.onConflict(first.Commit, entry.Commit)
-		}
-		return entry, false, nil
+	if first == nil {
+		p.entries[entry.Member], p.Arrivals = entry, append(p.Arrivals, entry)
+		p.Members.Set(entry.Member)
+		p.weight += p.tip.Committee.Members[entry.Member].Weight
+		return nil
 	}
-	p.entries[entry.Member], p.Arrivals = entry, append(p.Arrivals, entry)
-	p.Members.Set(entry.Member)
-	p.weight += p.tip.Committee.Members[entry.Member].Weight
-	return entry, true, nil
+	// A reveal has one valid encoding, so this is a commit. It may differ in its signature alone.
+	p.equivocators.Set(entry.Member)
+	if entry.Commit.ConflictsWith(first.Commit) {
+		p.onConflict(first.Commit, entry.Commit)
+	}
+	return nil
 }
 
 // AddMissing adds the entries of members that have none, and so checks no signature twice. It stops at an invalid one.
@@ -99,7 +115,7 @@ func (p *Pool) AddMissing(entries [][]byte) (err error) {
 	for _, encoded := range entries {
 		entry, err := p.decode(encoded)
 		if err == nil && !p.Members.Has(entry.Member) {
-			_, _, err = p.Add(encoded)
+			err = p.insert(entry)
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@
 package recovery
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/pico-markets/oracle/internal/protocol/pool"
@@ -86,7 +87,7 @@ func NewFrozenRecord(height uint64, frozen *pool.Block) *wire.Record {
 // NewBlockRecord returns the record of block, without the entries that the record of frozen has. frozen may be nil.
 func NewBlockRecord(height uint64, block, frozen *pool.Block, entries *pool.Pool) *wire.Record {
 	description := block.Describe(func(entry *pool.Entry) bool {
-		return frozen == nil || !frozen.Members.Has(entry.Member) || entry != entries.GetEntry(entry.Member)
+		return frozen == nil || !frozen.Members.Has(entry.Member) || !bytes.Equal(entry.Encoded, entries.GetEntry(entry.Member).Encoded)
 	})
 	return &wire.Record{Height: height, Body: &wire.Record_Block{Block: description}}
 }

@@ -123,11 +123,7 @@ func (h *height) receive(member int, message *wire.Message) {
 func (h *height) receiveUndecided(member int, message *wire.Message) {
 	switch body := message.GetBody().(type) {
 	case *wire.Message_Entry:
-		if _, isFirst, err := h.pool.Add(body.Entry); err != nil {
-			h.ReportDrop(wire.DropInvalid)
-		} else if !isFirst {
-			h.ReportDrop(wire.DropDuplicate)
-		}
+		h.exchange.ReceiveEntry(member, body.Entry)
 	case *wire.Message_Block:
 		h.exchange.ReceiveBlock(member, body.Block)
 	case *wire.Message_Nomination:

@@ -223,7 +223,7 @@ func (r *Replica) estimateSampleTime() {
 		return
 	}
 	sampleAt := r.pacer.GetSampleTime(r.wall)
-	if sampleAt < r.clock.Now {
+	if sampleAt < r.clock.Now && r.pacer.Pulse() == r.pacer.OwnTick() {
 		sampleAt += r.config.Genesis.Period()
 	}
 	if sampleAt >= r.clock.Now && (sampleAt-r.estimatedSampleAt).Abs() > 10*time.Millisecond {

@@ -25,8 +25,11 @@ type Pacer struct {
 	// pulse is the highest round that has pulsed, at pulseAt.
 	pulse   uint64
 	pulseAt time.Duration
-	// isPulseEarly is true if it came well under a period after the previous one.
-	isPulseEarly bool
+	// echoRound is the highest round that more than W/3 have ticked, first seen at echoAt. isEarly is
+	// true if that was well under a period after the previous pulse.
+	echoRound uint64
+	echoAt    time.Duration
+	isEarly   bool
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
@@ -57,7 +60,7 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	skew := time.Duration(p.genesis.MaxClockSkewMs) * time.Millisecond
 	plausibleRound := p.genesis.RoundAt(wall.Add(p.genesis.Period() + 2*skew).UnixMilli())
 	if p.ownTick > plausibleRound {
-		p.ownTick = 0
+		p.ownTick, p.echoRound = 0, p.pulse
 	}
 	p.ownTick = max(p.ownTick, progress.ParentRound, p.pulse)
 	p.ownTick = max(p.ownTick, p.readClock(wall, progress))
@@ -68,10 +71,17 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 		_, quorumRound = p.countTicks()
 	}
 	// After an outage, faulty ticks could otherwise complete a quorum for any round in it.
-	if round := max(quorumRound, progress.CommitRound); round > max(p.pulse, progress.ParentRound) && round >= min(echoRound, p.ownTick) {
-		now := p.members.Clock.Now
-		p.isPulseEarly = p.pulse > 0 && now-p.pulseAt < p.genesis.Period()-earlyPulseMargin
-		p.pulse, p.pulseAt, p.ownTick = round, now, max(p.ownTick, round)
+	now, echoRound := p.members.Clock.Now, min(echoRound, p.ownTick)
+	pulse := max(quorumRound, progress.CommitRound)
+	hasPulsed := pulse > max(p.pulse, progress.ParentRound) && pulse >= echoRound
+	if hasPulsed {
+		echoRound = pulse
+	}
+	if echoRound > p.echoRound {
+		p.echoRound, p.echoAt, p.isEarly = echoRound, now, p.pulse > 0 && now-p.pulseAt < p.genesis.Period()-earlyPulseMargin
+	}
+	if hasPulsed {
+		p.pulse, p.pulseAt, p.ownTick = pulse, now, max(p.ownTick, pulse)
 	}
 }
 
@@ -125,17 +135,18 @@ func (p *Pacer) countTicks() (echoRound, quorumRound uint64) {
 	return uint64(-echoTick), uint64(-quorumTick)
 }
 
-// GetLatestSampleTime returns when the member with the slowest clock samples the pulse's round.
-func (p *Pacer) GetLatestSampleTime() time.Duration { return p.pulseAt + p.members.Timing.Lead }
+// GetCollectionStart returns a time that every timely member's sample follows by one delay at most.
+func (p *Pacer) GetCollectionStart() time.Duration { return p.pulseAt + p.members.Timing.Lead }
 
-// GetSampleTime returns when to sample the pulse's round: on the own clock's schedule, clamped to
-// [pulse, pulse + lead].
+// GetSampleTime returns when to sample, once the round has pulsed: on the own clock's schedule, but at
+// most one lead after the echo. Echoes follow the first pulse within one delay, and pulses within two.
 func (p *Pacer) GetSampleTime(wall time.Time) time.Duration {
+	sampleAt := p.echoAt + p.members.Timing.Lead
 	// The feed needs the lead to poll for a sample that it did not expect yet.
-	if p.isPulseEarly {
-		return p.GetLatestSampleTime()
+	if !p.isEarly {
+		sampleAt = min(sampleAt, p.toMonotonic(p.echoRound, wall))
 	}
-	return min(max(p.toMonotonic(p.pulse, wall), p.pulseAt), p.GetLatestSampleTime())
+	return max(sampleAt, p.pulseAt)
 }
 
 // toMonotonic converts round's sample time. It is capped at a day away, far beyond any timer.

@@ -81,7 +81,7 @@ func TestMemberTicksOnlyWhenItIsReadyAndOnTime(t *testing.T) {
 	require.EqualValues(t, 3, pacer.OwnTick())
 }
 
-func TestSampleTimeIsClampedToTheLeadAfterThePulse(t *testing.T) {
+func TestSampleTimeIsClampedToTheLeadAfterTheEcho(t *testing.T) {
 	pacer := newTestPacer()
 	deliverTicks(pacer, getWall(1), 1, 1, 2, 3, 4)
 	now, lead := pacer.members.Clock.Now, pacer.members.Timing.Lead
