@@ -20,3 +20,15 @@ reach one counterexample, and the script exceeded 200 s. With 2 views each needs
 A quorum of exactly two thirds cannot fork while faulty weight is below a third, because two such quorums overlap in at
 least a third. That mutation is therefore shown with a Byzantine member of exactly a third, where the strict quorum is
 still safe.
+
+## Locks, recovery and block descriptions
+
+The lock is not a variable of the model. Each own finalize vote binds until the certificates that exist release it, which allows
+more than the code does and adds no state. The searches grew to 9.8 million states for a price block and 19.3 million for a seal.
+
+Recovery is a model of its own, with heights and without views: it shows that no member votes where it may have lost a vote, and the
+agreement model then applies. With 3 honest members and 5 heights it has 20.2 million states. With 4 honest members it passed 1.7 GB without
+finishing, so the script uses 4 heights (5.5 million), and 3 heights with 2 losses (5.1 million).
+
+The first model of descriptions chose an honest proposal in a retry loop inside `atomic`, which stores no states and took minutes. Progress is
+an assertion that some honest step stays enabled, because every honest step there can be taken only finitely often.

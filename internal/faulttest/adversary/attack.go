@@ -28,8 +28,10 @@ type Attack struct {
 	EpochRounds, Rounds uint64
 	Period, Jitter      time.Duration
 	Topology            string
-	LossProbability     float64
-	ClockOffsets        []time.Duration
+	// Regions holds each node's region of Topology. By default the nodes take them in turn.
+	Regions         []int
+	LossProbability float64
+	ClockOffsets    []time.Duration
 	// Faulty lists the nodes whose keys the adversary holds.
 	Faulty []int
 	// RoundTrip and Prices name entries of roundTripLies and priceLies. Empty values are honest.
@@ -119,7 +121,9 @@ func (a *Attack) BuildConfig() (sim.Config, error) {
 		return sim.Config{}, err
 	}
 	config := sim.Config{Seed: a.Seed, Committees: a.Committees, Period: a.Period, EpochRounds: a.EpochRounds, Rounds: a.Rounds,
-		GetDelay:    func(from, to int) time.Duration { return max(layout.GetDelay(from, to), time.Millisecond) },
+		GetDelay: func(from, to int) time.Duration {
+			return max(layout.GetDelay(a.getRegion(from), a.getRegion(to)), time.Millisecond)
+		},
 		TimelyDelay: timelyDelay, Jitter: a.Jitter, LossProbability: a.LossProbability, Costs: sim.TypicalCosts, ClockOffsets: a.ClockOffsets, Byzantine: a.Faulty}
 	a.installEngine(&config)
 	config.Costs.Packet = 25 * time.Microsecond
@@ -166,6 +170,13 @@ func (a *Attack) adapt(config *sim.Config) *Attack {
 		adapted.Rules = append(adapted.Rules, rule)
 	}
 	return adapted
+}
+
+func (a *Attack) getRegion(node int) int {
+	if node < len(a.Regions) {
+		return max(0, a.Regions[node])
+	}
+	return node
 }
 
 func (a *Attack) getNodeCount() int { return len(a.Committees[0].Weights) }

@@ -52,12 +52,13 @@ func (g *generator) drawNetwork(memberCount int) {
 			g.Faults = append(g.Faults, newFault(fault))
 		}
 	}
-	if limit := drawOne(g, 0, 0, 0, 0, g.Period/100, g.Period*49/100); limit > 0 {
-		for range g.getNodeCount() {
-			g.ClockOffsets = append(g.ClockOffsets, drawOne(g, -limit, limit, g.drawDuration(time.Millisecond, 2*limit)-limit))
-		}
-	}
 	g.drawFaultyMembers()
+	if g.drawChance(0.4) {
+		g.drawRegions()
+	}
+	if limit := drawOne(g, 0, 0, 0, 0, g.Period/100, g.Period/30, g.Period*49/100); limit > 0 {
+		g.drawClockOffsets(limit)
+	}
 	for range drawOne(g, 0, 0, 0, 1, 1, 1, 2, 4) {
 		g.addFault()
 	}
@@ -65,6 +66,28 @@ func (g *generator) drawNetwork(memberCount int) {
 		for _, fault := range sim.DrawLongAgreement(g.Rand, g.Period, g.getNodeCount(), faultRoundCount) {
 			g.Faults = append(g.Faults, newFault(fault))
 		}
+	}
+}
+
+// drawRegions crowds the nodes into a few regions, and the faulty members into the first of them.
+func (g *generator) drawRegions() {
+	regions := g.Perm(30)[:2+g.IntN(2)]
+	for node := range g.getNodeCount() {
+		if g.Regions = append(g.Regions, drawOne(g, regions...)); slices.Contains(g.Faulty, node) {
+			g.Regions[node] = regions[0]
+		}
+	}
+}
+
+// drawClockOffsets often gives the faulty members the fastest clocks, with which few honest ones can start a round.
+func (g *generator) drawClockOffsets(limit time.Duration) {
+	fastShare, areFaultyFast := drawOne(g, 0.15, 0.33), g.drawChance(0.5)
+	for node := range g.getNodeCount() {
+		offset := drawOne(g, -limit, g.drawDuration(time.Millisecond, 2*limit)-limit)
+		if g.drawChance(fastShare) || areFaultyFast && slices.Contains(g.Faulty, node) {
+			offset = limit
+		}
+		g.ClockOffsets = append(g.ClockOffsets, offset)
 	}
 }
 

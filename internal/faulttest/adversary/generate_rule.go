@@ -128,6 +128,9 @@ func (g *generator) drawNodes(rule *Rule) {
 	switch count, draw := g.getNodeCount(), g.IntN(10); {
 	case draw < 4:
 		rule.Recipients = g.drawSubset(count, drawOne(g, 1, count/2, count/2, 1+g.IntN(count)))
+	case draw < 7 && g.Regions != nil:
+		region, isInside := drawOne(g, g.Regions...), g.drawChance(0.5)
+		rule.Recipients = slices.DeleteFunc(g.drawSubset(count, count), func(node int) bool { return (g.Regions[node] == region) != isInside })
 	case draw < 5 && len(g.Rules) > 0:
 		rule.Recipients = drawOne(g, g.Rules...).Recipients
 	}

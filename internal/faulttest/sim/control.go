@@ -8,10 +8,9 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// Limits that the transport and the node's inbox put on an adversary.
+// Limits that the transport puts on an adversary.
 const (
 	maxOutsiderCount     = 256
-	maxOutsiderMessages  = 32
 	minReconnectInterval = 500 * time.Millisecond
 	firstOutsiderID      = 1 << 15
 )
@@ -91,7 +90,7 @@ func (c *Control) SendAsOutsider(to int, lifetime time.Duration, messages ...*wi
 	id := firstOutsiderID + c.outsiderCount%firstOutsiderID
 	outsider := &node{id: id, name: "outsider", keys: fakeKeys{key: NewMemberKey(id)}}
 	n.inbox = append(n.inbox, input{kind: inputConnect, peer: outsider})
-	for _, message := range messages[:min(len(messages), maxOutsiderMessages)] {
+	for _, message := range messages {
 		if measureMessage(message) <= s.readLimits.MessageBytes {
 			n.inbox = append(n.inbox, input{kind: inputMessage, peer: outsider, message: message, startsPacket: true})
 		}

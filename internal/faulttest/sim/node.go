@@ -9,7 +9,6 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
-	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 const (
@@ -22,22 +21,6 @@ const (
 	unknownHeight = 1<<64 - 1
 	noWake        = time.Duration(1<<63 - 1)
 )
-
-type inputKind uint8
-
-const (
-	inputMessage inputKind = iota
-	inputConnect
-	inputDisconnect
-	inputRoundTrip
-)
-
-type input struct {
-	kind         inputKind
-	peer         *node
-	message      *wire.Message
-	startsPacket bool
-}
 
 // node is one process with its host. Twins have one id and two indexes.
 type node struct {
@@ -197,26 +180,13 @@ func (s *simulation) runNode(n *node) {
 		return
 	}
 	now := n.readClocks(s.now)
-	n.keys.busyTime = time.Duration(len(n.inbox)) * s.config.Costs.Message
-	for _, in := range n.inbox {
-		switch in.kind {
-		case inputMessage:
-			s.traceReceipt(n, in.peer, in.message)
-			if in.startsPacket {
-				n.keys.busyTime += s.config.Costs.Packet
-			}
-			n.machine.Receive(now, in.peer.keys.key, in.message)
-		case inputConnect:
-			n.machine.Connect(now, in.peer.keys.key)
-		case inputDisconnect:
-			n.machine.Disconnect(in.peer.keys.key)
-		case inputRoundTrip:
-			n.machine.SetRoundTrip(in.peer.keys.key, s.measureRoundTrip(n, in.peer))
-		}
-	}
-	n.inbox, n.sendTime = n.inbox[:0], 0
+	n.keys.busyTime, n.sendTime = 0, 0
+	s.applyBatch(n, now)
 	n.stepCount++
 	output := n.machine.Advance(now)
+	if len(n.inbox) > 0 {
+		s.wakeNode(n, s.now)
+	}
 	n.cpuTime += n.keys.busyTime
 	n.busyUntil = s.now + n.keys.busyTime
 	if s.config.Observe != nil {
