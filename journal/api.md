@@ -40,7 +40,7 @@ Three alternating runs each, closed loop:
 | Fast path | 28, 31, 31 µs | 167k, 143k, 123k | 49 MB |
 | Fast path and a 64 MB heap ballast | 28, 29, 30 µs | 119k, 91k, 93k | 117 MB |
 
-- **Chosen: the fast path** (`internal/api/fastpath.go`). It keeps `net/http`'s parser and the same handler, and
+- **Chosen at first: the fast path**, since [removed](serving-load.md#the-second-http-loop). It keeps `net/http`'s parser and the same handler, and
   gives the connection to `net/http` at the first unusual request. A test compares both paths on the same bytes.
 - **Wrong guess: garbage collection.** One noisy pair of runs showed 50 against 36 µs with `GOGC=1600`. Alternating
   runs with a ballast gave 2 to 6 µs, no gain in capacity with the fast path, and twice the memory. Rejected.

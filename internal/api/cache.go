@@ -39,7 +39,7 @@ func newEncodedRound(round *chain.Round, committee *chain.Committee) *encodedRou
 			return &[...][]string{fresh: {fmt.Sprintf(`W/"%x"`, hash[:8])}, stale: {fmt.Sprintf(`W/"%x-stale"`, hash[:8])}}
 		}),
 		getFrame:      sync.OnceValue(func() []byte { return schema.AppendFrame(nil, schema.FrameRound, round.Encode()) }),
-		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewCertifiedHeader(round)) }),
+		getHeaderJSON: sync.OnceValue(func() []byte { return encodeOpenObject(chain.NewCertifiedHeader(round)) }),
 		getWholeJSON:  sync.OnceValue(func() []byte { return encodeOpenObject(schema.NewRound(round, committee.Pairs)) }),
 		getTree:       sync.OnceValue(func() *chain.ResultTree { return chain.NewResultTree(committee.Pairs, round.Results) }),
 		getPairTable:  sync.OnceValue(func() []atomic.Pointer[[]byte] { return make([]atomic.Pointer[[]byte], len(committee.Pairs)) }),

@@ -63,7 +63,7 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 	description := s.options.Describe()
 	body := schema.Status{
 		State: string(status.State), LatestRound: latest.Round, LatestTimestampMs: latest.TimestampMs,
-		Stale:           !status.IsRecovered || genesis.IsStale(genesis.QuoteTimeMs(latest), nowMs),
+		Stale:       !status.IsRecovered || genesis.IsStale(genesis.QuoteTimeMs(latest), nowMs),
 		TotalWeight: committee.TotalWeight(), ClockOffsetMs: status.ClockOffset.Milliseconds(),
 		TimeMs: nowMs, CommitteeHash: committee.Hash(), NetworkID: s.networkID, NetworkName: genesis.NetworkName,
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MaxClockSkewMs: genesis.MaxClockSkewMs,
