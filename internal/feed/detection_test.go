@@ -12,12 +12,11 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-// TestStalenessDetectionAndFalseAbstentions logs the figures of journal/staleness.md.
 func TestStalenessDetectionAndFalseAbstentions(t *testing.T) {
 	for _, period := range []time.Duration{time.Second, 30 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			detection := measureDetection(t, period)
-			late := measureAbstentions(t, period, 0, func(handler http.HandlerFunc) http.HandlerFunc {
+			late := measureAbstentions(t, period, func(handler http.HandlerFunc) http.HandlerFunc {
 				random := rand.New(rand.NewPCG(1, 0))
 				return func(writer http.ResponseWriter, request *http.Request) {
 					if random.Float64() < 0.05 {
@@ -26,9 +25,8 @@ func TestStalenessDetectionAndFalseAbstentions(t *testing.T) {
 					handler(writer, request)
 				}
 			})
-			keepHandler := func(handler http.HandlerFunc) http.HandlerFunc { return handler }
-			t.Logf("period %s: frozen quotes last sampled after %.2f periods; false abstentions: %.2f%% with 5%% of the responses 300 ms late, %.2f%% and %.2f%% with 30 and 5 trades per period",
-				period, float64(detection)/float64(period), 100*late, 100*measureAbstentions(t, period, 30, keepHandler), 100*measureAbstentions(t, period, 5, keepHandler))
+			t.Logf("period %s: frozen quotes last sampled after %.2f periods; false abstentions: %.2f%% with 5%% of the responses 300 ms late",
+				period, float64(detection)/float64(period), 100*late)
 			require.LessOrEqual(t, detection, period*4/5)
 			require.Less(t, late, 0.01)
 		})
@@ -57,20 +55,15 @@ func measureDetection(t *testing.T, period time.Duration) (longest time.Duration
 	return longest
 }
 
-// measureAbstentions returns the share of samples without a price for one healthy source. Each
-// pair's trades are a Poisson process, or continuous if tradesPerPeriod is 0.
-func measureAbstentions(t *testing.T, period time.Duration, tradesPerPeriod float64, wrap func(http.HandlerFunc) http.HandlerFunc) float64 {
+// measureAbstentions returns the share of samples without a price for one source whose prices change at every poll.
+func measureAbstentions(t *testing.T, period time.Duration, wrap func(http.HandlerFunc) http.HandlerFunc) float64 {
 	const roundCount = 1000
-	pairs, random := generatePairs(10), rand.New(rand.NewPCG(2, 0))
-	quotes, polledAt, tradeCount := map[string]any{}, time.Time{}, 0
+	pairs, quotes, tradeCount := generatePairs(10), map[string]any{}, 0
 	vendor := wrap(serveQuotes(func() map[string]any {
 		for _, pair := range pairs {
-			if tradesPerPeriod == 0 || random.ExpFloat64() < tradesPerPeriod*float64(time.Since(polledAt))/float64(period) {
-				tradeCount++
-				quotes[pair] = tradeCount
-			}
+			tradeCount++
+			quotes[pair] = tradeCount
 		}
-		polledAt = time.Now()
 		return quotes
 	}))
 	f := StartMockFeed(t, period, Config{}, MockVendors{"a": vendor})

@@ -47,10 +47,10 @@ func (m *marketTest) requireRound(t *testing.T, abstainedIndexes ...int) {
 	}
 }
 
-func TestPairsFrozenAtEveryVendorAreAbstainedAfterMaxUnchanged(t *testing.T) {
+func TestPairsFrozenAtEveryVendorAreAbstainedWithinAPeriod(t *testing.T) {
 	for validatorIndex, period := range feed.TestPeriods {
 		synctest.Test(t, func(t *testing.T) {
-			// The second sample is 1 ms more than max_unchanged into the freeze.
+			// The second sample is 1 ms more than 4/5 of a period into the freeze.
 			start := time.Now().Add(2*period - period*4/5 - time.Millisecond)
 			test := startMarketTest(t, period, validatorIndex, market.Fault{
 				Kind: market.KindVendorFreeze, Vendors: allVendors, Timestamps: market.TimestampsFresh, PairFraction: 0.3,
