@@ -127,10 +127,11 @@ func TestMutatedHistories(t *testing.T) {
 		"member that counts again":       {"", "", restartMember(7)},
 		"memory growth":                  {boundedWork, "", func(f *fixture) { f.publishRest().Usages[0].PeakRSSBytes = 1e9 }},
 
-		"omitted commit":          {inclusion, "", omitEntry(1, chaintest.Options{Absent: newBitmap(5)}, 2)},
-		"omitted reveal":          {inclusion, "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 2)},
-		"reveal that reached few": {"", "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 1)},
-		"suppressed price":        {inclusion, "", func(f *fixture) { f.publishOneRound(chaintest.Options{Price: abstainOnPair}) }},
+		"omitted commit":                 {inclusion, "", omitEntry(1, chaintest.Options{Absent: newBitmap(5)}, 2)},
+		"omitted reveal":                 {inclusion, "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 2)},
+		"reveal without a sealed commit": {"", "", omitEntry(2, chaintest.Options{Absent: newBitmap(5)}, 2)},
+		"reveal that reached few":        {"", "", omitEntry(2, chaintest.Options{Withheld: newBitmap(5)}, 1)},
+		"suppressed price":               {inclusion, "", func(f *fixture) { f.publishOneRound(chaintest.Options{Price: abstainOnPair}) }},
 
 		"lost round":                      {durability, "", func(f *fixture) { f.Audits = f.publishRest().Audits[:roundCount-1] }},
 		"regression after a restart":      {durability, "", regressAfterRestart(false)},

@@ -222,7 +222,8 @@ func (c *checker) checkInclusion() {
 			if wire.IsSealHeight(height) {
 				isIncluded = r.audit.Commits == nil || r.audit.Commits[index] != ""
 			}
-			if !isReliable(node) {
+			// A member may reveal although its commit came too late for the seal. That reveal cannot count.
+			if !isReliable(node) || !wire.IsSealHeight(height) && !r.audit.Header.Sealed.Has(index) {
 				continue
 			}
 			var weight uint64

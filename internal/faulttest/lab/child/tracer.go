@@ -30,7 +30,7 @@ type tracer struct {
 	// secret is the salt of the newest report until it has left the node.
 	secret       []byte
 	secretHeight uint64
-	lastCommit   chain.Hash
+	lastCommit   chain.Commit
 	// lastFinalize is the seal height and the view of the newest traced finalize vote.
 	lastFinalize [2]uint64
 	// attackers are Byzantine at some time, and may send invalid entries in other members' names.
@@ -133,10 +133,10 @@ func (t *tracer) traceRecords(records []*wire.Record) {
 		// An adopted commit has no reveal. It was traced before the disk was lost.
 		commit, commitErr := chain.DecodeCommit(own.Commit)
 		reveal, revealErr := chain.DecodeReveal(own.Reveal)
-		if commitErr != nil || revealErr != nil || commit.Digest == t.lastCommit {
+		if commitErr != nil || revealErr != nil || commit.Digest == t.lastCommit.Digest {
 			continue
 		}
-		t.lastCommit, t.secret, t.secretHeight = commit.Digest, reveal.Salt[:], record.Height
+		t.lastCommit, t.secret, t.secretHeight = *commit, reveal.Salt[:], record.Height
 		report := &history.Report{Stamp: t.sampled, Height: record.Height, Round: commit.Round, Commit: history.NewDigest(commit.Digest)}
 		if slices.Contains(reveal.Prices, chain.NoPrice) {
 			report.Abstentions = chain.NewBitmap(len(reveal.Prices))

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/signal"
@@ -63,7 +64,8 @@ func (t *trigger) Advance(now replica.Instant) *replica.Output {
 	t.withheld = nil
 	for _, event := range output.Events {
 		if event.Kind != replica.EventPulse && event.Kind != replica.EventDrop {
-			t.rounds[event.Height%2] = event.Round
+			// An event has no round if the member made its commit before a restart.
+			t.rounds[event.Height%2] = cmp.Or(event.Round, t.lastCommit.Round)
 		}
 	}
 	for index, envelope := range output.Messages {
