@@ -36,6 +36,8 @@ type sender struct {
 	// unansweredCount is the number of requests minus the number of blocks received. One block may come unrequested.
 	unansweredCount int
 	hasForgedCommit bool
+	// collectedView is the last view for which this member, as a leader, has asked for the rest of the frozen set.
+	collectedView uint32
 }
 
 // NewExchange returns the exchange of height. drawSalt returns unpredictable values.
@@ -78,6 +80,24 @@ func (e *Exchange) OfferBlock(leader int, frozen *pool.Block) {
 	e.offered.Set(leader)
 	if description := e.describeFor(frozen, e.senders[leader].announcement.Description, nil); len(description.GetEntries()) > 0 {
 		e.sendBlock(leader, description)
+	}
+}
+
+// CollectSets requests, once per view, the announced entries that an offer has left out or that are overdue.
+// An offer has a size limit and can be lost, and one honest member's set can be what a quorum needs.
+func (e *Exchange) CollectSets(view uint32, isOverdue bool) {
+	if e.pool.Members.Contains(e.announced) {
+		return
+	}
+	for member := range e.Announcers.All() {
+		from := &e.senders[member]
+		if from.collectedView >= view || from.block == nil && !isOverdue {
+			continue
+		}
+		from.collectedView = view
+		if missing := chain.Bitmap(from.announcement.Description.GetMembers()).Subtract(e.pool.Members); missing.Count() > 0 {
+			e.members.Send(e.members.Peers[member], &wire.Message{Height: e.height, Body: &wire.Message_EntryRequest{EntryRequest: missing}})
+		}
 	}
 }
 

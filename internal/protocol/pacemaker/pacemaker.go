@@ -104,7 +104,11 @@ func (p *Pacemaker) Advance(graceEnd time.Duration) bool {
 	}
 	// The leaders of this view and the next have every frozen set by the time that they may propose.
 	for next := max(view, 1); next <= max(view, 1)+1; next++ {
-		p.Exchange.OfferBlock(p.findLeader(next), frozen)
+		if leader := p.findLeader(next); leader == p.Members.Self {
+			p.Exchange.CollectSets(next, clock.HasReached(p.getAnnouncementDeadline(0)))
+		} else {
+			p.Exchange.OfferBlock(leader, frozen)
+		}
 	}
 	if p.Agreement.HasVoted(view, chain.Nullify) {
 		return false

@@ -97,7 +97,7 @@ func (h *height) reveal() {
 }
 
 func (h *height) addOwnEntry(encoded []byte) {
-	if _, _, err := h.pool.Add(encoded); err == nil {
+	if entry, _, err := h.pool.Add(encoded); err == nil && entry.Member == h.members.Self {
 		h.ownEntry = encoded
 	}
 }

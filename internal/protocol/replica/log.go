@@ -63,7 +63,9 @@ func (h *height) replay(records []*wire.Record) (isIntact bool) {
 		switch body := record.GetBody().(type) {
 		case *wire.Record_OwnCommit:
 			h.ownCommit = body.OwnCommit
-			h.addOwnEntry(body.OwnCommit.GetCommit())
+			if h.addOwnEntry(body.OwnCommit.GetCommit()); h.ownEntry != nil {
+				h.round = h.pool.GetEntry(h.members.Self).Commit.Round
+			}
 		case *wire.Record_Block:
 			h.restoreBlock(body.Block)
 		case *wire.Record_Certificate:
