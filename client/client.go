@@ -27,6 +27,8 @@ const (
 	maxConcurrentReads = 32
 	// maxReadConnections adds the read of the latest round and a probe.
 	maxReadConnections = maxConcurrentReads + 2
+	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
+	maxConcurrentConnects = 512
 )
 
 // Options configure a Client. Only Genesis and Endpoints are required.
@@ -60,8 +62,8 @@ type Client struct {
 	*verifier
 	options Options
 	pool    *endpointPool
-	// readSlots holds one element per running read.
-	readSlots chan struct{}
+	// These hold one element per running read, and per subscription that is connecting.
+	readSlots, connectSlots chan struct{}
 	// readClient is nil if the caller supplied the HTTP client.
 	readClient *http.Client
 
@@ -103,7 +105,7 @@ func New(options Options) (*Client, error) {
 	if err := verifier.trust.file.checkWritable(); err != nil {
 		return nil, err
 	}
-	c := &Client{verifier: verifier, options: options, readSlots: make(chan struct{}, maxConcurrentReads)}
+	c := &Client{verifier: verifier, options: options, readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects)}
 	c.lastPrices.entries = map[string]lastPriceEntry{}
 	streamClient := options.HTTPClient
 	if streamClient == nil {

@@ -36,6 +36,8 @@ type endpoint struct {
 	timeout                  time.Duration
 	// latest is the last answer for the latest round, which the endpoint need not send again.
 	latest atomic.Pointer[latestAnswer]
+	// streamedRound is the newest round that the endpoint has delivered to a subscription.
+	streamedRound atomic.Uint64
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
 	committeeReads sharedReads[chain.Hash, *chain.Committee]
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +50,8 @@ type Subscription struct {
 	// after parent if there is one, and else at from.
 	parent *chain.Header
 	from   uint64
-	// extraDelay grows while no endpoint delivers, so that a slow link is not abandoned forever.
+	// extraDelay grows with each silence and decays with each delivery. Reconnecting repeats a
+	// round, so subscribers that left a congested link promptly would keep it congested.
 	extraDelay  time.Duration
 	returnDelay time.Duration
 }
@@ -131,7 +133,6 @@ func (s *Subscription) followEndpoints() error {
 			retryDelay = minRetryDelay
 			continue
 		}
-		s.extraDelay = min(s.extraDelay+maxRetryDelay, s.client.options.RequestTimeout)
 		// The jitter spreads the reconnects of a restarted gateway's subscribers.
 		ctxtime.Sleep(s.ctx, addJitter(retryDelay))
 		retryDelay = min(2*retryDelay, maxRetryDelay)
@@ -140,10 +141,21 @@ func (s *Subscription) followEndpoints() error {
 
 // followEachEndpoint returns after the first stream that has delivered a round, or false if none has.
 func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
-	endpoints, _ := s.client.pool.orderEndpoints()
-	for _, e := range endpoints {
+	for tried := []*endpoint(nil); len(tried) < len(s.client.pool.endpoints); {
+		select {
+		case s.client.connectSlots <- struct{}{}:
+		case <-s.ctx.Done():
+			return false
+		}
+		// The order comes after the wait, during which other subscriptions may have found a failure.
+		endpoints, _ := s.client.pool.orderEndpoints()
+		e := endpoints[slices.IndexFunc(endpoints, func(e *endpoint) bool { return !slices.Contains(tried, e) })]
+		tried = append(tried, e)
 		previous, start := s.parent, time.Now()
 		err := s.client.findHiddenFork(s.ctx, e, s.followStream(e))
+		if errors.Is(err, errSilent) {
+			s.extraDelay = min(2*s.extraDelay+minOverdueDelay, s.client.options.RequestTimeout)
+		}
 		if time.Since(start) > maxReturnDelay {
 			s.returnDelay = minReturnDelay
 		}
@@ -164,7 +176,8 @@ func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
 	return false
 }
 
-// followStream delivers the rounds of one connection, and returns why it ended.
+// followStream delivers the rounds of one connection, and returns why it ended. It releases the
+// caller's connect slot.
 func (s *Subscription) followStream(e *endpoint) error {
 	from, minRound := s.from, uint64(0)
 	if s.parent != nil {
@@ -179,7 +192,7 @@ func (s *Subscription) followStream(e *endpoint) error {
 	rounds := make(chan *chain.Round, maxBatchRounds)
 	go func() {
 		defer close(rounds)
-		cancel(readStream(ctx, e, path, rounds))
+		cancel(s.client.readStream(ctx, e, path, rounds))
 	}()
 	defer func() {
 		cancel(nil)
@@ -190,6 +203,10 @@ func (s *Subscription) followStream(e *endpoint) error {
 	for lag := (lagMonitor{window: e.timeout}); ; {
 		waitStart := time.Now()
 		batch := receiveBatch(rounds, s.computeSilenceTimeout(from))
+		if len(batch) == 0 && from != 0 && e.streamedRound.Load() >= from {
+			// Another subscription has that round from this endpoint, so the link is only congested.
+			batch = receiveBatch(rounds, e.timeout)
+		}
 		waitTime := time.Since(waitStart)
 		if len(batch) == 0 {
 			cancel(errSilent)
@@ -199,8 +216,11 @@ func (s *Subscription) followStream(e *endpoint) error {
 		if err != nil {
 			return err
 		}
-		s.parent, s.extraDelay = &batch[len(batch)-1].Header, 0
+		s.parent, s.extraDelay = &batch[len(batch)-1].Header, s.extraDelay-s.extraDelay/8
 		from = s.parent.Round + 1
+		if s.parent.Round > e.streamedRound.Load() {
+			e.streamedRound.Store(s.parent.Round)
+		}
 		isStale := s.client.isStale(s.parent)
 		if !isStale {
 			s.client.pool.recordSuccess(e)
@@ -254,8 +274,9 @@ func (s *Subscription) computeSilenceTimeout(round uint64) time.Duration {
 	return min(max(untilSampleTime, 0), genesis.Period()) + min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay) + s.extraDelay
 }
 
-func readStream(ctx context.Context, e *endpoint, path string, rounds chan<- *chain.Round) error {
+func (c *Client) readStream(ctx context.Context, e *endpoint, path string, rounds chan<- *chain.Round) error {
 	response, err := e.open(ctx, e.streamClient, path, "")
+	<-c.connectSlots
 	if err != nil {
 		return err
 	}

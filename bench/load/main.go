@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 type config struct {
@@ -28,6 +29,7 @@ type config struct {
 
 	clientCount, subscriberCount, stalledCount int
 	readRate, historyRate                      float64
+	rampDuration                               time.Duration
 	burstStart, burstDuration                  time.Duration
 }
 
@@ -36,12 +38,13 @@ func main() {
 	genesisPath := flag.String("genesis", "", "the network's genesis file (required)")
 	urls := flag.String("url", "", "comma-separated API URLs, in order of preference (required)")
 	flag.DurationVar(&c.duration, "duration", 30*time.Second, "length of the run")
-	flag.IntVar(&c.clientCount, "clients", 1, "SDK clients over which the reads are spread")
+	flag.IntVar(&c.clientCount, "clients", 1, "SDK clients over which the reads and subscribers are spread")
 	flag.Float64Var(&c.readRate, "rate", 0, "reads of a latest price per second, with Zipf-distributed pairs")
 	flag.Float64Var(&c.historyRate, "history-rate", 0, "reads of one pair over up to 1,000 rounds per second")
 	flag.DurationVar(&c.burstStart, "burst-start", 10*time.Second, "time at which -rate rises tenfold")
 	flag.DurationVar(&c.burstDuration, "burst-duration", 0, "length of that burst")
 	flag.IntVar(&c.subscriberCount, "subscribers", 0, "subscriptions, each with its own connection")
+	flag.DurationVar(&c.rampDuration, "ramp", 0, "time over which the subscribers start")
 	flag.IntVar(&c.stalledCount, "stalled", 0, "connections to the first URL that request up to 512 pairs and never read")
 	flag.Parse()
 	if *genesisPath == "" || *urls == "" || c.clientCount < 1 || flag.NArg() > 0 {
@@ -60,10 +63,12 @@ func main() {
 }
 
 func (c *config) run(ctx context.Context, output io.Writer) error {
+	record, options := newRecord(), c.options
+	options.OnEndpointError = record.countFailover
 	clients := make([]*client.Client, c.clientCount)
 	for index := range clients {
 		var err error
-		if clients[index], err = client.New(c.options); err != nil {
+		if clients[index], err = client.New(options); err != nil {
 			return err
 		}
 		defer clients[index].Close()
@@ -71,7 +76,7 @@ func (c *config) run(ctx context.Context, output io.Writer) error {
 			return err
 		}
 	}
-	record := newRecord()
+	record.start = time.Now()
 	loadCtx, cancel := context.WithTimeout(ctx, c.duration)
 	defer cancel()
 	var group errgroup.Group
@@ -79,8 +84,12 @@ func (c *config) run(ctx context.Context, output io.Writer) error {
 	group.Go(func() error { c.issueHistoryReads(ctx, clients, record); return nil })
 	group.Go(func() error { return c.holdStalledConnections(loadCtx) })
 	group.Go(func() error { return record.sampleSockets(loadCtx) })
-	for range c.subscriberCount {
-		group.Go(func() error { followRounds(loadCtx, clients[0], record); return nil })
+	for index := range c.subscriberCount {
+		group.Go(func() error {
+			ctxtime.Sleep(loadCtx, c.rampDuration*time.Duration(index)/time.Duration(c.subscriberCount))
+			followRounds(loadCtx, clients[index%len(clients)], record)
+			return nil
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -31,7 +31,9 @@ type record struct {
 	firstError error
 	// newestRounds holds the newest round that each client has returned.
 	newestRounds map[int]uint64
-	maxSockets   int
+	// failovers counts the failures of each endpoint by the end of their message.
+	failovers  map[string]int
+	maxSockets int
 }
 
 // bucketKey groups the operations of one kind by the second of their scheduled start.
@@ -46,7 +48,7 @@ type bucket struct {
 }
 
 func newRecord() *record {
-	return &record{start: time.Now(), buckets: map[bucketKey]*bucket{}, prices: map[client.Price]struct{}{}, newestRounds: map[int]uint64{}}
+	return &record{start: time.Now(), buckets: map[bucketKey]*bucket{}, prices: map[client.Price]struct{}{}, newestRounds: map[int]uint64{}, failovers: map[string]int{}}
 }
 
 // raiseNewestRound returns the newest round that a client has returned, including round.
@@ -76,6 +78,13 @@ func (r *record) add(kind string, scheduledAt time.Time, err error, prices ...*c
 	}
 }
 
+func (r *record) countFailover(endpoint string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	message := err.Error()
+	r.failovers[endpoint+message[max(0, strings.LastIndex(message, ":")):]]++
+}
+
 func (r *record) sampleSockets(ctx context.Context) error {
 	process, err := procfs.Self()
 	for err == nil && ctxtime.Sleep(ctx, socketSampleInterval) {
@@ -96,6 +105,9 @@ func (r *record) printSummary(output io.Writer) error {
 	}
 	for kind, total := range totals {
 		fmt.Fprintf(output, "%s total: %s\n", kind, total.summarize())
+	}
+	for cause, count := range r.failovers {
+		fmt.Fprintf(output, "%d failovers from %s\n", count, cause)
 	}
 	fmt.Fprintf(output, "most open sockets: %d\n", r.maxSockets)
 	return r.firstError
