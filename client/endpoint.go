@@ -25,6 +25,8 @@ const (
 	// maxJSONBytes admits the largest valid committee document.
 	maxJSONBytes    = 4 << 20
 	readBufferBytes = 16 << 10
+	// latencyMargin exceeds the jitter of a healthy link.
+	latencyMargin = 10 * time.Millisecond
 )
 
 // endpoint fetches unverified data from one node.
@@ -50,6 +52,17 @@ type latestAnswer struct {
 	entityTag string
 	// isFlaggedStale is unsigned, so it only makes the client ask the other endpoints too.
 	isFlaggedStale bool
+	receivedAt     time.Time
+	latency        time.Duration
+}
+
+// predictLatestLatency returns the time after which a request for the latest round is late, if the
+// previous one was answered just now. Under such load, one lost packet would delay every read.
+func (e *endpoint) predictLatestLatency() time.Duration {
+	if previous := e.latest.Load(); previous != nil && time.Since(previous.receivedAt) < latencyMargin {
+		return previous.latency + latencyMargin
+	}
+	return noHedging
 }
 
 func newEndpoint(baseURL string, readClient, streamClient *http.Client, timeout time.Duration) (*endpoint, error) {
@@ -160,19 +173,20 @@ func (e *endpoint) getRounds(ctx context.Context, path string, limit int) (round
 	return rounds, err
 }
 
-func (e *endpoint) getLatestRound(ctx context.Context, minRound uint64) (answer *latestAnswer, err error) {
-	answer = cmp.Or(e.latest.Load(), &latestAnswer{})
-	err = e.get(ctx, fmt.Sprintf("/v1/rounds/latest?format=binary&min_round=%d", minRound), answer.entityTag, func(response *http.Response) error {
+func (e *endpoint) getLatestRound(ctx context.Context, minRound uint64) (*latestAnswer, error) {
+	answer, start := *cmp.Or(e.latest.Load(), &latestAnswer{}), time.Now()
+	err := e.get(ctx, fmt.Sprintf("/v1/rounds/latest?format=binary&min_round=%d", minRound), answer.entityTag, func(response *http.Response) error {
 		if response.StatusCode == http.StatusNotModified {
 			return nil
 		}
 		rounds, err := readRounds(response.Body, 1)
 		if err == nil {
-			answer = &latestAnswer{rounds[0], response.Header.Get("ETag"), response.Header.Get(schema.StaleHeader) == "true"}
+			answer = latestAnswer{round: rounds[0], entityTag: response.Header.Get("ETag"), isFlaggedStale: response.Header.Get(schema.StaleHeader) == "true"}
 		}
 		return err
 	})
-	return answer, err
+	answer.receivedAt, answer.latency = time.Now(), time.Since(start)
+	return &answer, err
 }
 
 var errEmptyRange = fmt.Errorf("the round is %w", ErrNotPublished)

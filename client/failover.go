@@ -38,7 +38,8 @@ func tryEndpoints[T any](ctx context.Context, c *Client, attempt func(*endpoint)
 }
 
 // hedgeEndpoints returns the first successful attempt. It starts with the best endpoint, and adds
-// the next one after each failure and after each hedgeDelay without a result. No attempt outlives the call.
+// the next one after each failure and after each hedgeDelay without a result, or sooner if the first
+// endpoint is late by its own standard. No attempt outlives the call.
 func hedgeEndpoints[T any](ctx context.Context, c *Client, hedgeDelay time.Duration, attempt func(context.Context, *endpoint) (T, error)) (zero T, _ error) {
 	endpoints, backoff := c.pool.orderEndpoints()
 	if backoff > 0 && !ctxtime.Sleep(ctx, backoff) {
@@ -54,6 +55,7 @@ func hedgeEndpoints[T any](ctx context.Context, c *Client, hedgeDelay time.Durat
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
+	start := time.Now()
 	var failures []error
 	var running []*endpoint
 	results := make(chan result, len(endpoints))
@@ -66,10 +68,14 @@ func hedgeEndpoints[T any](ctx context.Context, c *Client, hedgeDelay time.Durat
 				results <- result{e, value, err}
 			})
 		}
+		timeout := hedgeDelay
+		if hedgeDelay != noHedging && len(running) == 1 && len(failures) == 0 {
+			timeout = min(timeout, running[0].predictLatestLatency())
+		}
 		var finished result
 		select {
 		case finished = <-results:
-		case <-time.After(hedgeDelay):
+		case <-time.After(timeout):
 			continue
 		}
 		index := slices.Index(running, finished.endpoint)
@@ -77,7 +83,11 @@ func hedgeEndpoints[T any](ctx context.Context, c *Client, hedgeDelay time.Durat
 		case finished.err == nil:
 			c.pool.recordSuccess(finished.endpoint)
 			for _, e := range running[:index] {
-				_ = c.reportFailure(e, errOvertaken)
+				if time.Since(start) >= hedgeDelay {
+					_ = c.reportFailure(e, errOvertaken)
+				} else {
+					c.pool.recordFailure(e, minRetryDelay)
+				}
 			}
 			return finished.value, nil
 		case ctx.Err() != nil:

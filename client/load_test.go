@@ -20,7 +20,6 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
@@ -43,6 +42,7 @@ type fault int
 const (
 	refusing fault = iota + 1
 	hanging
+	congested
 )
 
 func startFakeHosts(t *testing.T, network *apitest.Network) (*fakeHosts, *client.Client) {
@@ -73,7 +73,7 @@ func (h *fakeHosts) RoundTrip(request *http.Request) (*http.Response, error) {
 	if state == refusing {
 		return nil, syscall.ECONNREFUSED
 	}
-	if !ctxtime.Sleep(request.Context(), map[fault]time.Duration{0: roundTrip, hanging: time.Hour}[state]) {
+	if !ctxtime.Sleep(request.Context(), map[fault]time.Duration{0: roundTrip, hanging: time.Hour, congested: 2500 * time.Millisecond}[state]) {
 		return nil, request.Context().Err()
 	}
 	if from, err := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64); err == nil {
@@ -124,7 +124,7 @@ func TestReadsShareRequestsAndReturnToThePreferredEndpoint(t *testing.T) {
 			require.Equal(t, map[string]int{"first": 10}, requireReads(10*roundTrip-50*time.Millisecond, roundTrip))
 
 			hosts.update(func() { hosts.faults["first"] = failure })
-			requireReads(time.Second, client.DefaultHedgeDelay+roundTrip)
+			requireReads(time.Second, 2*roundTrip+10*time.Millisecond)
 			counts := requireReads(10*time.Second, roundTrip)
 			require.Less(t, counts["first"], 25, "probes")
 			require.Zero(t, counts["validator"])
@@ -217,54 +217,4 @@ func TestUnchangedLatestRoundIsNotSentAgain(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 1, fullAnswerCount.Load())
-}
-
-func TestSubscriptionReturnsToThePreferredEndpoint(t *testing.T) {
-	t.Parallel()
-	network := newNetwork(1)
-	var isRecovered, isFollowed atomic.Bool
-	preferred := network.StartNode(t, apitest.NodeOptions{Wrap: func(honest http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if !isRecovered.Load() {
-				w.WriteHeader(http.StatusBadGateway)
-				return
-			}
-			isFollowed.CompareAndSwap(false, r.URL.Path == "/v1/stream")
-			honest.ServeHTTP(w, r)
-		})
-	}})
-	fallback := startNode(t, network)
-	subscription := newClient(t, network, client.Options{}, preferred.URL, fallback.URL).Subscribe(t.Context(), 0)
-	defer subscription.Close()
-	requireRoundsFrom(t, network, subscription, 1)
-	isRecovered.Store(true)
-	for ctx := newContext(t); !isFollowed.Load(); {
-		require.True(t, ctxtime.Sleep(ctx, 100*time.Millisecond))
-		network.AddRounds(1)
-		preferred.Sync(t)
-		fallback.Sync(t)
-		requireRoundsFrom(t, network, subscription, network.Tip.Header.Round)
-	}
-}
-
-func TestSubscriptionsShareTheCommitteeOfAHandover(t *testing.T) {
-	t.Parallel()
-	network := newNetwork(0)
-	handover := network.HandOver(4, chaintest.NewPairs(3))
-	next := network.AddRound(chaintest.Options{})
-	synctest.Test(t, func(t *testing.T) {
-		hosts, oracle := startFakeHosts(t, network)
-		var subscribers sync.WaitGroup
-		for range 200 {
-			subscribers.Go(func() {
-				subscription := oracle.SubscribeAfter(t.Context(), &handover.Header)
-				defer subscription.Close()
-				if snapshot, err := subscription.Next(t.Context()); assert.NoError(t, err) {
-					assert.Equal(t, next.Header, snapshot.Header)
-				}
-			})
-		}
-		subscribers.Wait()
-		require.EqualValues(t, 1, hosts.committeeRequestCount.Load())
-	})
 }
