@@ -47,6 +47,7 @@ type Options struct {
 	// RequestTimeout bounds one HTTP request to one endpoint.
 	RequestTimeout time.Duration
 	// HedgeDelay is how long a read of the latest value waits for an endpoint before it also asks the next.
+	// By default it is shorter under continuous load, where it follows the endpoint's latency.
 	HedgeDelay time.Duration
 	// HTTPClient must have no Timeout, which would end subscriptions.
 	HTTPClient *http.Client
@@ -60,8 +61,9 @@ type Options struct {
 // Client is safe for concurrent use.
 type Client struct {
 	*verifier
-	options Options
-	pool    *endpointPool
+	options         Options
+	isHedgeAdaptive bool
+	pool            *endpointPool
 	// These hold one element per running read, and per subscription that is connecting.
 	readSlots, connectSlots chan struct{}
 	// readClient is nil if the caller supplied the HTTP client.
@@ -96,6 +98,7 @@ func New(options Options) (*Client, error) {
 	if min(options.HedgeDelay, options.RequestTimeout) < 0 {
 		return nil, fmt.Errorf("Options.HedgeDelay is %s and Options.RequestTimeout is %s, expected positive durations", options.HedgeDelay, options.RequestTimeout)
 	}
+	isHedgeAdaptive := options.HedgeDelay == 0
 	options.HedgeDelay, options.RequestTimeout = cmp.Or(options.HedgeDelay, DefaultHedgeDelay), cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
 	verifier, err := newVerifier(options)
 	if err != nil {
@@ -105,7 +108,8 @@ func New(options Options) (*Client, error) {
 	if err := verifier.trust.file.checkWritable(); err != nil {
 		return nil, err
 	}
-	c := &Client{verifier: verifier, options: options, readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects)}
+	c := &Client{verifier: verifier, options: options, isHedgeAdaptive: isHedgeAdaptive,
+		readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects)}
 	c.lastPrices.entries = map[string]lastPriceEntry{}
 	streamClient := options.HTTPClient
 	if streamClient == nil {

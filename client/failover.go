@@ -69,7 +69,7 @@ func hedgeEndpoints[T any](ctx context.Context, c *Client, hedgeDelay time.Durat
 			})
 		}
 		timeout := hedgeDelay
-		if hedgeDelay != noHedging && len(running) == 1 && len(failures) == 0 {
+		if hedgeDelay != noHedging && c.isHedgeAdaptive && len(running) == 1 && len(failures) == 0 {
 			timeout = min(timeout, running[0].predictLatestLatency())
 		}
 		var finished result

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -86,7 +87,13 @@ func (h *fakeHosts) RoundTrip(request *http.Request) (*http.Response, error) {
 	} else if round := h.network.Rounds[number]; round != nil {
 		writeRounds(recorder, round)
 	}
-	return recorder.Result(), nil
+	response := recorder.Result()
+	if request.URL.Path == "/v1/stream" {
+		silence, writer := io.Pipe()
+		context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
+		response.Body = io.NopCloser(io.MultiReader(response.Body, silence))
+	}
+	return response, nil
 }
 
 // readSteadily reads 200 times a second, and returns the highest latency and the number of errors.

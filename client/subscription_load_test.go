@@ -63,7 +63,7 @@ func TestSubscriptionsBoundTheirConnectsAndShareACommittee(t *testing.T) {
 			})
 		}
 		subscribers.Wait()
-		require.EqualValues(t, 1, hosts.committeeRequestCount.Load())
+		require.LessOrEqual(t, hosts.committeeRequestCount.Load(), int64(2), "at most one for each wave of connects")
 		require.LessOrEqual(t, hosts.maxRunning, 512+1)
 	})
 }
@@ -79,5 +79,12 @@ func TestSubscriptionStopsReconnectingOnACongestedLink(t *testing.T) {
 		start := time.Now()
 		requireRoundsFrom(t, network, subscription, 1)
 		require.Equal(t, 5500*time.Millisecond, time.Since(start), "timeouts of 1 s and 2 s, and then the answer")
+
+		second := oracle.Subscribe(t.Context(), 1)
+		defer second.Close()
+		subscription.Close()
+		start = time.Now()
+		requireRoundsFrom(t, network, second, 1)
+		require.Equal(t, 2500*time.Millisecond, time.Since(start), "that endpoint is known to have the round")
 	})
 }

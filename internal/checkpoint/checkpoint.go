@@ -30,11 +30,6 @@ func LoadRoot(path string, genesis *chain.Genesis, rounds *store.Store, now time
 	return trusted, nil
 }
 
-// Load is LoadRoot without the opt-out.
-func Load(path string, genesis *chain.Genesis, rounds *store.Store, now time.Time) (*client.Checkpoint, error) {
-	return LoadRoot(path, genesis, rounds, now, false)
-}
-
 // loadFile fails if the stored chain contradicts the checkpoint at path.
 func loadFile(path string, genesis *chain.Genesis, rounds *store.Store, now time.Time) (*client.Checkpoint, error) {
 	trusted, err := client.LoadCheckpoint(path, genesis, math.MaxInt64, now)
