@@ -132,7 +132,7 @@ func (f *gatewayFixture) publishRounds(b *testing.B) (startTimes [roundCount + 1
 func newExpectedRound(b *testing.B, genesis *chain.Genesis, round *chain.Round) expectedRound {
 	committee := genesis.Committee
 	require.NoError(b, round.Verify(genesis.NetworkID(), committee))
-	header, err := json.Marshal(schema.NewCertifiedHeader(round))
+	header, err := json.Marshal(chain.NewCertifiedHeader(round))
 	require.NoError(b, err)
 	expected, tree := expectedRound{header: header[:len(header)-1]}, chain.NewResultTree(committee.Pairs, round.Results)
 	for index, pair := range committee.Pairs {

@@ -17,9 +17,6 @@ const (
 // CertifiedHeader is a header with the proof that it is final.
 type CertifiedHeader = chain.CertifiedHeader
 
-// NewCertifiedHeader returns the header and certificate of round.
-func NewCertifiedHeader(round *chain.Round) CertifiedHeader { return chain.NewCertifiedHeader(round) }
-
 // PairResult is one pair's outcome. Only a priced result has the price and weight fields.
 type PairResult struct {
 	Pair          string      `json:"pair"`
@@ -64,7 +61,7 @@ func NewRound(round *chain.Round, pairs []string) *Round {
 	for index, pair := range pairs {
 		prices[index] = NewPairResult(pair, round.Results[index])
 	}
-	return &Round{CertifiedHeader: NewCertifiedHeader(round), Prices: prices}
+	return &Round{CertifiedHeader: chain.NewCertifiedHeader(round), Prices: prices}
 }
 
 // ToRound returns the unverified round, and checks the redundant fields against pairs.

@@ -97,7 +97,7 @@ func (r response) requireError(t *testing.T, status int, code string) schema.Err
 
 func requireProof(t *testing.T, network *apitest.Network, header *schema.CertifiedHeader, result *schema.PairResult) {
 	t.Helper()
-	require.Equal(t, schema.NewCertifiedHeader(network.Rounds[header.Round]), *header)
+	require.Equal(t, chain.NewCertifiedHeader(network.Rounds[header.Round]), *header)
 	decoded, err := result.ToResult()
 	require.NoError(t, err)
 	require.NoError(t, header.VerifyResult(network.Committees[header.CommitteeHash], result.Pair, decoded, result.MerklePath))

@@ -246,7 +246,7 @@ func TestHandoversAreFoundAtAnyDistance(t *testing.T) {
 	for index, distance := range []int{0, 0, 13, 1, 30, 0} {
 		require.Equal(t, expected, getJSON[schema.HandoverList](t, node.URL+"/v1/handovers").Handovers)
 		network.AddRounds(distance)
-		expected = append(expected, schema.NewCertifiedHeader(network.HandOver(index, chaintest.NewPairs(2))))
+		expected = append(expected, chain.NewCertifiedHeader(network.HandOver(index, chaintest.NewPairs(2))))
 		node.Sync(t)
 	}
 	network.AddRounds(3)
