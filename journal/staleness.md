@@ -156,6 +156,9 @@ The shares are for the FX recording at 30 s unless stated.
   presets therefore read bid and ask.
 - **A volume is not a book.** Ending a pegged market's exemption at its first change of size unpriced USDC for 6.5% of the depeg, whose
   bars have volumes. Only a quote with distinct bid and ask now ends it.
+- **One wrong vendor of five unpriced pairs**, which a run with 11 validators showed and the property test did not, since it bounds errors only. A jump of 300 bps
+  cost 39 of 400 pairs for a round, through the dissent rule, and a frozen busy vendor up to 142 for three rounds, through the suspicion of
+  thin venues. Three live books now overrule a single dissent, and a suspicion ends when other vendors update the busy frozen pairs: 0 in both cases.
 - **Sequence numbers and timestamps as evidence** were rejected without a trial: the freeze that matters keeps them fresh.
 - **The first counterexamples of the property test were the test's own:** it converted a lagging vendor's book at the current rate.
 

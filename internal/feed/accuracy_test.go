@@ -53,9 +53,9 @@ func newBookTest(t *testing.T, config market.Config) *bookTest {
 	return &bookTest{market: simulator, pairs: simulator.Pairs()}
 }
 
-func (b *bookTest) startFeed(t *testing.T, period time.Duration, isLastTrade bool) {
+func (b *bookTest) startFeed(t *testing.T, period time.Duration, vendorCount int, isLastTrade bool) {
 	text, handlers := "", feed.MockVendors{}
-	for vendor := range 3 {
+	for vendor := range vendorCount {
 		text += feed.FormatSources(fmt.Sprintf("v%d\n%s", vendor, bookFormat))
 		handlers[fmt.Sprint("v", vendor)] = serveView(b.market.NewView(vendor, 0), b.pairs, func(_ int, quote *market.Quote) {
 			if isLastTrade {
@@ -100,7 +100,7 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					config := market.NewStreamingConfig()
 					config.Seed += int64(*firstSeed)
 					test := newBookTest(t, config)
-					test.startFeed(t, period, isLastTrade)
+					test.startFeed(t, period, 3, isLastTrade)
 					start := test.measureRounds(int(5 * time.Minute / period))
 					steady := test.measureRounds(map[bool]int{true: 1200, false: 40}[*isLong])
 					t.Logf("%s: first 5 minutes: %s; then: %s", t.Name(), start, steady)
@@ -134,7 +134,7 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 						Kind: market.KindVendorFreeze, Vendors: []int{0, 1, 2}, Timestamps: market.TimestampsFresh, PairFraction: freeze.fraction, Start: start,
 					}}
 					test := newBookTest(t, config)
-					test.startFeed(t, period, freeze.isLastTrade)
+					test.startFeed(t, period, 3, freeze.isLastTrade)
 					test.measureRounds(int(time.Until(start) / period))
 					var longest [4]time.Duration
 					for time.Since(start) < 11*time.Minute {
@@ -150,5 +150,26 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Vendor 0 is the busiest, so the other four have often not changed since its fault began.
+func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
+	for _, fault := range []market.Fault{
+		{Kind: market.KindVendorBias, BiasBps: 300},
+		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh},
+		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh, PairFraction: 0.5},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const period, healthyRoundCount = 3 * time.Second, 30
+			fault.Vendors, fault.Start = []int{0}, time.Now().Add(healthyRoundCount*period)
+			config := market.NewStreamingConfig()
+			config.MaxQuietMs, config.Faults = 10_000, []market.Fault{fault}
+			test := newBookTest(t, config)
+			test.startFeed(t, period, 5, false)
+			test.measureRounds(healthyRoundCount)
+			// A few pairs lack a price without any fault, when a busy book pauses and its history is short.
+			require.LessOrEqual(t, test.measureRounds(4).unpricedCount, 4, "%+v", fault)
+		})
 	}
 }

@@ -1,6 +1,9 @@
 package feed
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// minGroupSize is the number of quotes whose common silence is no coincidence.
@@ -14,6 +17,9 @@ const (
 	minFrozenShare = 0.2
 	// minFrozenTotalShare of all quotes excludes a small group that has only seemed regular by chance.
 	minFrozenTotalShare = 0.05
+	// minRefutedShare and minRefutedCount exceed the part of a frozen group that was only silent by chance.
+	minRefutedShare = 1.0 / 3
+	minRefutedCount = 3
 )
 
 // groupWindowFactors lengthen the window for sources of which few quotes change within the shortest.
@@ -24,6 +30,8 @@ type regularity struct {
 	activeShare float32
 	windowCount int32
 }
+
+func (r *regularity) isRegular() bool { return r.activeShare >= 1-maxRegularSilentShare }
 
 func (r *regularity) recordWindow(activity float32) {
 	r.windowCount = min(r.windowCount+1, regularityWindowCount)
@@ -47,39 +55,62 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 		if r.table.changes.getSilence(r.now, r.table.observedAt, r.window) > window {
 			continue
 		}
-		regularCount, excessCount := r.countExcessSilence(quotes, silences, scale, window)
-		if excessCount < max(minGroupSize, minFrozenShare*regularCount, minFrozenTotalShare*float32(len(quotes))) {
-			continue
+		if isGroupSilent(quotes, silences, scale, window) {
+			for index, q := range quotes {
+				if silences[index] > window {
+					q.frozenBy, q.showsFreeze = r.now.add(-window), q.regularity[scale].isRegular()
+				}
+			}
+			return
 		}
-		for index, q := range quotes {
-			if silences[index] > window {
-				q.frozenBy = r.now.add(-window)
+		// Overlapping windows would count one lucky change several times, and make a thin quote seem regular.
+		if r.now.sub(r.table.measuredAt[scale]) >= window*9/10 {
+			r.table.measuredAt[scale] = r.now
+			for index, q := range quotes {
+				q.regularity[scale].recordWindow(getActivity(silences[index], window))
 			}
 		}
-		return
 	}
 }
 
-// countExcessSilence returns the number of regular quotes, and how many more of them are silent than
-// expected. It then updates their regularity.
-func (r *sourceReader) countExcessSilence(quotes []*quote, silences []time.Duration, scale int, window time.Duration) (regularCount, excessCount float32) {
-	// Overlapping windows would count one lucky change several times, and make a thin quote seem regular.
-	isNewWindow := r.now.sub(r.table.measuredAt[scale]) >= window*9/10
-	if isNewWindow {
-		r.table.measuredAt[scale] = r.now
+func getActivity(silence, window time.Duration) float32 {
+	if silence > window {
+		return 0
 	}
+	return 1
+}
+
+// isGroupSilent reports whether many more regular quotes are silent than expected.
+func isGroupSilent(quotes []*quote, silences []time.Duration, scale int, window time.Duration) bool {
+	var regularCount, excessCount float32
 	for index, q := range quotes {
-		history, activity := &q.regularity[scale], float32(1)
-		if silences[index] > window {
-			activity = 0
-		}
-		if history.activeShare >= 1-maxRegularSilentShare {
+		if history := &q.regularity[scale]; history.isRegular() {
 			regularCount++
-			excessCount += history.activeShare - activity
-		}
-		if isNewWindow {
-			history.recordWindow(activity)
+			excessCount += history.activeShare - getActivity(silences[index], window)
 		}
 	}
-	return regularCount, excessCount
+	return excessCount >= max(minGroupSize, minFrozenShare*regularCount, minFrozenTotalShare*float32(len(quotes)))
+}
+
+// clearRefutedSuspicions keeps one vendor's freeze from unpricing quiet pairs: once other vendors
+// have updated many of the regular pairs that it froze, they do not share the freeze.
+func (s *snapshot) clearRefutedSuspicions() {
+	var frozenCounts, refutedCounts [maxSourceCount]float32
+	for _, planned := range s.plan.pairs {
+		for _, frozen := range planned.inputs {
+			if read := &s.readings[frozen.readingIndex]; read.showsFreeze {
+				frozenCounts[frozen.sourceIndex]++
+				if slices.ContainsFunc(planned.inputs, func(other *input) bool { return s.readings[other.readingIndex].updatedAfter > read.suspectBefore }) {
+					refutedCounts[frozen.sourceIndex]++
+				}
+			}
+		}
+	}
+	for index, inputs := range s.plan.sourceInputs {
+		if refutedCounts[index] >= max(minRefutedCount, minRefutedShare*frozenCounts[index]) {
+			for _, planned := range inputs {
+				s.readings[planned.readingIndex].suspectBefore = 0
+			}
+		}
+	}
 }

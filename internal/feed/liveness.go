@@ -21,6 +21,10 @@ type reading struct {
 	state State
 	// isPegged means that state does not rest on the quote's own changes.
 	isPegged bool
+	// isBook is true for a bid and an ask, which unlike a last trade follow the market without a trade.
+	isBook bool
+	// showsFreeze marks a regular quote whose silence revealed a freeze of its source.
+	showsFreeze bool
 	// changedAfter and updatedAfter are lower bounds on the times of the last change and update, or zero.
 	changedAfter, updatedAfter instant
 	observedAt                 instant
@@ -70,7 +74,10 @@ func (i *input) isPegged() bool { return i.hasPeggedMarket && !i.quote.hasActivi
 
 func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	q := planned.quote
-	result := reading{isPegged: planned.isPegged(), changedAfter: q.changes.after, updatedAfter: q.updates.after, observedAt: r.getObservedAt(q), dissentingSince: q.dissentingSince}
+	result := reading{
+		isPegged: planned.isPegged(), isBook: q.bid != q.ask,
+		changedAfter: q.changes.after, updatedAfter: q.updates.after, observedAt: r.getObservedAt(q), dissentingSince: q.dissentingSince,
+	}
 	if q.dropReason == "" {
 		result.value = (q.bid + q.ask) / 2
 	}
@@ -95,9 +102,9 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	case isSilentBeyond(defaultMaxQuietSilence):
 		result.state = StateUnchanged
 	case q.frozenBy != 0:
-		result.state, result.suspectBefore = StateFrozen, q.frozenBy
+		result.state, result.suspectBefore, result.showsFreeze = StateFrozen, q.frozenBy, q.showsFreeze
 	case sourceState == StateFrozen && (r.table.listedCount >= minGroupSize || result.isPegged || q.changes.changeCount == 0):
-		result.state = StateFrozen
+		result.state, result.showsFreeze = StateFrozen, q.regularity[0].isRegular()
 		result.suspectBefore = r.findSuspectBefore(r.table.changes.after, r.table.changes.after.add(r.window))
 	case result.isPegged:
 		result.state = StateLive

@@ -34,6 +34,8 @@ type quote struct {
 	regularity [len(groupWindowFactors)]regularity
 	// frozenBy is a time by which a partial freeze of the source had begun. The quote's next update clears it.
 	frozenBy instant
+	// showsFreeze is true if the quote was regular when frozenBy was set.
+	showsFreeze bool
 	// dissentingSince is the change with which the quote left its pair's majority, or zero.
 	dissentingSince instant
 

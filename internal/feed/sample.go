@@ -82,6 +82,7 @@ func (f *Feed) takeSnapshot(now time.Time, isSample bool) *snapshot {
 		}
 		taken.sources = append(taken.sources, status)
 	}
+	taken.clearRefutedSuspicions()
 	return taken
 }
 

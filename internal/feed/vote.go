@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// minOverrulingBookCount live books outvote a single dissent however long they have been constant.
+// Otherwise each jump of one wrong vendor would unprice the quiet pairs.
+const minOverrulingBookCount = 3
+
 // vote is a reading in its pair's own currencies.
 type vote struct {
 	*reading
@@ -125,25 +129,19 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 	if voterCount == 2 {
 		result.margin = voters[1].value/result.value - 1
 	}
-	var dissentStart instant
-	hasDissent, hasWitness := false, false
-	for index := range voters {
-		if v := &voters[index]; !isWithin(v.value, result.value, maxRatio) {
-			hasDissent, dissentStart = true, max(dissentStart, cmp.Or(v.dissentingSince, v.changedAfter))
-		} else if v.state == StateLive && (v.isPegged || v.updatedAfter >= suspectBefore) {
-			hasWitness = true
-		}
-	}
-	if !hasWitness {
+	if !slices.ContainsFunc(voters, func(v vote) bool {
+		return v.state == StateLive && (v.isPegged || v.updatedAfter >= suspectBefore) && isWithin(v.value, result.value, maxRatio)
+	}) {
 		return decision{outcome: OutcomeNoLiveQuote}
 	}
+	dissentCount, dissentStart := findDissent(voters, result.value, maxRatio)
 	for index := range voters {
 		// A quote that has not changed since a dissent began may have missed a real move.
 		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && (v.isPegged || dissentStart.sub(v.changedAfter) <= window) {
 			result.addSupport(v)
 		}
 	}
-	if hasDissent && result.supportCount < minSources {
+	if dissentCount > 0 && result.supportCount < minSources {
 		return decision{outcome: OutcomeDisagreement}
 	}
 	// An overdue quote does not enter the median, so half the range gives a lone voter the same influence as one of two.
@@ -158,6 +156,22 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 		return decision{outcome: OutcomeTooFewVendors}
 	}
 	return result
+}
+
+// findDissent counts the voters that disagree with median, and returns when the latest began to. That time is 0 if they are overruled.
+func findDissent(voters []vote, median, maxRatio float64) (count int, start instant) {
+	bookCount := 0
+	for index := range voters {
+		if v := &voters[index]; !isWithin(v.value, median, maxRatio) {
+			count, start = count+1, max(start, cmp.Or(v.dissentingSince, v.changedAfter))
+		} else if v.isBook && v.state == StateLive {
+			bookCount++
+		}
+	}
+	if count == 1 && bookCount >= minOverrulingBookCount {
+		return count, 0
+	}
+	return count, start
 }
 
 func (d *decision) addSupport(v *vote) {
