@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,7 +50,8 @@ type Subscription struct {
 	// after parent if there is one, and else at from.
 	parent *chain.Header
 	from   uint64
-	// extraDelay grows while no endpoint delivers, so that a slow link is not abandoned forever.
+	// extraDelay grows with each silence and decays with each delivery. Reconnecting repeats a
+	// round, so subscribers that left a congested link promptly would keep it congested.
 	extraDelay  time.Duration
 	returnDelay time.Duration
 }
@@ -131,7 +133,6 @@ func (s *Subscription) followEndpoints() error {
 			retryDelay = minRetryDelay
 			continue
 		}
-		s.extraDelay = min(s.extraDelay+maxRetryDelay, s.client.options.RequestTimeout)
 		// The jitter spreads the reconnects of a restarted gateway's subscribers.
 		ctxtime.Sleep(s.ctx, addJitter(retryDelay))
 		retryDelay = min(2*retryDelay, maxRetryDelay)
@@ -140,10 +141,21 @@ func (s *Subscription) followEndpoints() error {
 
 // followEachEndpoint returns after the first stream that has delivered a round, or false if none has.
 func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
-	endpoints, _ := s.client.pool.orderEndpoints()
-	for _, e := range endpoints {
+	for tried := []*endpoint(nil); len(tried) < len(s.client.pool.endpoints); {
+		select {
+		case s.client.connectSlots <- struct{}{}:
+		case <-s.ctx.Done():
+			return false
+		}
+		// The order comes after the wait, during which other subscriptions may have found a failure.
+		endpoints, _ := s.client.pool.orderEndpoints()
+		e := endpoints[slices.IndexFunc(endpoints, func(e *endpoint) bool { return !slices.Contains(tried, e) })]
+		tried = append(tried, e)
 		previous, start := s.parent, time.Now()
 		err := s.client.findHiddenFork(s.ctx, e, s.followStream(e))
+		if errors.Is(err, errSilent) {
+			s.extraDelay = min(2*s.extraDelay+minOverdueDelay, s.client.options.RequestTimeout)
+		}
 		if time.Since(start) > maxReturnDelay {
 			s.returnDelay = minReturnDelay
 		}
@@ -162,128 +174,4 @@ func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
 		}
 	}
 	return false
-}
-
-// followStream delivers the rounds of one connection, and returns why it ended.
-func (s *Subscription) followStream(e *endpoint) error {
-	from, minRound := s.from, uint64(0)
-	if s.parent != nil {
-		from = s.parent.Round + 1
-	}
-	path := fmt.Sprintf("/v1/stream?format=binary&from=%d", from)
-	if from == 0 {
-		minRound = s.client.trust.current.Load().Header.Round
-		path = fmt.Sprintf("/v1/stream?format=binary&min_round=%d", minRound)
-	}
-	ctx, cancel := context.WithCancelCause(s.ctx)
-	rounds := make(chan *chain.Round, maxBatchRounds)
-	go func() {
-		defer close(rounds)
-		cancel(readStream(ctx, e, path, rounds))
-	}()
-	defer func() {
-		cancel(nil)
-		for range rounds { //nolint:revive // The channel closes when readStream returns.
-		}
-	}()
-	returnTime := time.Now().Add(addJitter(s.returnDelay))
-	for lag := (lagMonitor{window: e.timeout}); ; {
-		waitStart := time.Now()
-		batch := receiveBatch(rounds, s.computeSilenceTimeout(from))
-		waitTime := time.Since(waitStart)
-		if len(batch) == 0 {
-			cancel(errSilent)
-			return context.Cause(ctx)
-		}
-		snapshots, err := s.verifyBatch(e, minRound, batch)
-		if err != nil {
-			return err
-		}
-		s.parent, s.extraDelay = &batch[len(batch)-1].Header, 0
-		from = s.parent.Round + 1
-		isStale := s.client.isStale(s.parent)
-		if !isStale {
-			s.client.pool.recordSuccess(e)
-		}
-		select {
-		case s.batches <- snapshots:
-		case <-s.ctx.Done():
-			return s.ctx.Err()
-		}
-		if lag.recordBatch(isStale, waitTime, time.Duration(len(batch))*s.client.genesis.Period()) {
-			return errLagging
-		}
-		// Right after a round, the next one is furthest away.
-		if !isStale && time.Now().After(returnTime) && s.client.pool.hasBetterEndpoint(e) {
-			return errReturning
-		}
-	}
-}
-
-// lagMonitor detects an endpoint that keeps a subscriber stale by sending each round just before
-// the silence timeout. It counts only the time spent waiting for the endpoint, not for the consumer.
-type lagMonitor struct{ window, waitTime, chainTime time.Duration }
-
-// recordBatch reports whether stale rounds have arrived at under twice the chain's rate for a whole window.
-func (m *lagMonitor) recordBatch(isStale bool, waitTime, chainTime time.Duration) (isLagging bool) {
-	m.waitTime += waitTime
-	m.chainTime += chainTime
-	if !isStale || m.waitTime >= m.window {
-		isLagging = isStale && m.chainTime < 2*m.waitTime
-		m.waitTime, m.chainTime = 0, 0
-	}
-	return isLagging
-}
-
-func (s *Subscription) verifyBatch(e *endpoint, minRound uint64, batch []*chain.Round) ([]*Snapshot, error) {
-	if s.parent != nil {
-		return s.client.verifySuccessors(s.ctx, e, s.parent, batch)
-	}
-	if err := checkMinRound(&batch[0].Header, minRound); err != nil {
-		return nil, cmp.Or(s.client.findFork(s.ctx, e, new(chain.NewCertifiedHeader(batch[0]))), err)
-	}
-	return s.client.verifyRange(s.ctx, e, s.from, batch)
-}
-
-// computeSilenceTimeout returns how long to wait for round before trying another endpoint.
-// Heartbeats do not count, because an endpoint that is cut off from the network still sends them.
-// The upper bound limits the effect of a slow local clock.
-func (s *Subscription) computeSilenceTimeout(round uint64) time.Duration {
-	genesis := s.client.genesis
-	untilSampleTime := time.UnixMilli(genesis.SampleTimeMs(min(round, chain.MaxRound))).Sub(s.client.now())
-	return min(max(untilSampleTime, 0), genesis.Period()) + min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay) + s.extraDelay
-}
-
-func readStream(ctx context.Context, e *endpoint, path string, rounds chan<- *chain.Round) error {
-	response, err := e.open(ctx, e.streamClient, path, "")
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	for frames := newFrameReader(response.Body); ; {
-		round, err := frames.readRound()
-		if err != nil {
-			return err
-		}
-		select {
-		case rounds <- round:
-		case <-ctx.Done():
-			return errors.Join(ErrUnavailable, ctx.Err())
-		}
-	}
-}
-
-// receiveBatch returns the rounds that have arrived, or none after timeout or the end of the stream.
-func receiveBatch(rounds <-chan *chain.Round, timeout time.Duration) (batch []*chain.Round) {
-	select {
-	case round, isOpen := <-rounds:
-		if isOpen {
-			batch = append(batch, round)
-		}
-	case <-time.After(timeout):
-	}
-	for range len(rounds) {
-		batch = append(batch, <-rounds)
-	}
-	return batch
 }
