@@ -70,21 +70,21 @@ func TestSubscriptionsBoundTheirConnectsAndShareACommittee(t *testing.T) {
 
 func TestSubscriptionStopsReconnectingOnACongestedLink(t *testing.T) {
 	t.Parallel()
-	network := newNetwork(1)
+	network := newNetwork(5)
 	synctest.Test(t, func(t *testing.T) {
 		hosts, oracle := startFakeHosts(t, network)
 		hosts.faults = map[string]fault{"first": congested, "second": congested, "validator": congested}
-		subscription := oracle.Subscribe(t.Context(), 1)
+		subscription := oracle.Subscribe(t.Context(), 5)
 		defer subscription.Close()
 		start := time.Now()
-		requireRoundsFrom(t, network, subscription, 1)
+		requireRoundsFrom(t, network, subscription, 5)
 		require.Equal(t, 5500*time.Millisecond, time.Since(start), "timeouts of 1 s and 2 s, and then the answer")
 
-		second := oracle.Subscribe(t.Context(), 1)
+		second := oracle.Subscribe(t.Context(), 5)
 		defer second.Close()
 		subscription.Close()
 		start = time.Now()
-		requireRoundsFrom(t, network, second, 1)
+		requireRoundsFrom(t, network, second, 5)
 		require.Equal(t, 2500*time.Millisecond, time.Since(start), "that endpoint is known to have the round")
 	})
 }
