@@ -33,7 +33,7 @@ const (
 	reservedFileCount = 512
 )
 
-// Limits bound the resources that clients can take. All but RequestsPerSecond must be positive.
+// Limits bound the resources that clients can take. All but RequestsPerSecond and MinHeapBytes must be positive.
 type Limits struct {
 	// MaxConnections is lowered to fit the open-file limit.
 	MaxConnections int
@@ -50,6 +50,9 @@ type Limits struct {
 	Workers           int
 	WorkerDutyPercent int
 	CachedRounds      int
+	// MinHeapBytes spaces garbage collections. On the heap of a quiet gateway, a few MB, they would
+	// take half of the time of a range (journal/serving-load.md). It may be 0.
+	MinHeapBytes int
 }
 
 // NewValidatorLimits returns limits that leave most of one core to the protocol.
@@ -61,7 +64,7 @@ func NewValidatorLimits() Limits {
 // NewGatewayLimits returns limits for a process that only serves reads.
 func NewGatewayLimits() Limits {
 	return Limits{MaxConnections: 20_000, MaxSubscribers: 16_000, SubscriberTimeout: 10 * time.Second,
-		MaxBulkRequests: 128, MaxStatsRounds: 3000, Workers: max(2, runtime.GOMAXPROCS(0)/2), WorkerDutyPercent: 100, CachedRounds: 64}
+		MaxBulkRequests: 128, MaxStatsRounds: 3000, Workers: max(2, runtime.GOMAXPROCS(0)/2), WorkerDutyPercent: 100, CachedRounds: 64, MinHeapBytes: 32 << 20}
 }
 
 func (l *Limits) validate() error {
@@ -93,6 +96,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	defer cancel()
 	background.Go(func() { s.precomputeStats(ctx, uint64(s.roundStatsCapacity)) })
 	limits := s.options.Limits
+	// The collector counts this allocation, and its untouched pages take no memory.
+	defer runtime.KeepAlive(make([]byte, limits.MinHeapBytes))
 	return httpserver.Serve(ctx, listener, httpserver.Options{
 		Handler: handler, MaxConnections: limits.MaxConnections, RequestsPerSecond: limits.RequestsPerSecond, Workers: s.workers,
 		RefusalBody: newOverloadError(fmt.Sprintf("%d connections", limits.MaxConnections)).encodeBody(),

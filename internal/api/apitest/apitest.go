@@ -136,7 +136,10 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 
 	options.API.Genesis, options.API.Store, options.API.Now = n.Genesis, roundStore, n.Now
 	options.API.Status = func() replica.Status { return *node.Status.Load() }
-	options.API.Limits = cmp.Or(options.API.Limits, api.NewGatewayLimits())
+	// Tests run many nodes in one process.
+	defaultLimits := api.NewGatewayLimits()
+	defaultLimits.MinHeapBytes = 0
+	options.API.Limits = cmp.Or(options.API.Limits, defaultLimits)
 	options.API.Logger = cmp.Or(options.API.Logger, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})))
 	server, err := api.New(options.API)
 	require.NoError(t, err)
