@@ -40,12 +40,12 @@ ticker's within 100 ms in 85 of 85 cases.
 The guess was that JSON would dominate. It takes 1.7 to 3.7 µs a message (`BenchmarkDecode`), which is 0.03 to 0.07 cores at
 20,000 a second, so the adapters use plain structs. Waking the process took the rest.
 
-`BenchmarkStreamLoad`: three TLS streams, each message in its own packet, on a shared 32-core VM with a load of about 20.
+`BenchmarkStreamLoad`: three TLS streams, each message in its own packet, on an idle 32-core AMD EPYC VM, three alternating runs.
 
 | Reading | Cores at 20,000 a second | Price age p50 |
 |---|--:|--:|
-| On each packet | 1.25 | 6.2 ms |
-| **`SO_RCVLOWAT` of 32 KiB, and a deadline every 50 ms, or every 2 ms before a sample** | 0.19 to 0.21 | 5.7 to 7.4 ms |
+| On each packet | 1.08 to 1.18 | 3.6 to 5.3 ms |
+| **`SO_RCVLOWAT` of 32 KiB, and a deadline every 50 ms, or every 2 ms before a sample** | 0.17 to 0.19 | 5.6 to 7.4 ms |
 
 Sleeping between reads was not tried: Go keeps each socket in its poller, so every packet would still wake a thread.
 Draining the sockets inside `Sample` would need no estimate of the sample time, but would put the backlog on the commit path.

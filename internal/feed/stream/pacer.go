@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Waking the process costs 20 times as much as decoding a message, so sockets are read on a timer
+// Waking the process costs several times as much as handling a message, so sockets are read on a timer
 // instead of on each packet (journal/streams.md).
 const (
 	idleReadInterval = 50 * time.Millisecond
