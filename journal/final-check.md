@@ -146,3 +146,8 @@ Members now cap the sampling time that they report. A capped time is only a lowe
 
 Wrong guesses in the rehearsals: a duplicate was expected to connect, but peers refuse it in the handshake; 40 pairs do not fill a socket, so the slow subscriber was never blocked;
 and a Byzantine third that halts the chain leaves no round to show that it ran, so forged answers count as that proof too.
+
+With the rebuilt core, a loopback run of the short schedule (11 validators, 400 pairs, loaded machine) had its slowest 30 s round at 1,876 ms, against 15,674 ms before. It found that one wrong vendor of five made
+honest members abstain on up to 65 pairs for two rounds, which the feed then fixed. The feed still abstains on about 1 result in 2,000 of the book model, when a busy book pauses. `inclusion` had blamed every
+`no_price` on the protocol, so it is now two rows: `inclusion` for pairs that a healthy quorum may have reported, and `coverage`, which allows 2% of a round for any cause. That is looser than a price for every pair,
+and both rows were checked against the record with the wrong vendor, which must still fail.

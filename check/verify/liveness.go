@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/record"
 )
 
@@ -78,35 +77,6 @@ func (v *verifier) isReadDue(node record.Node, interval Interval) bool {
 	committee := v.getCommittee(v.getRoundAt(interval[1]) + 1)
 	hasRound := len(v.chain) > 0 && v.chain[0].firstReceivedMs < interval[0]
 	return hasRound && !v.areClientsAffected(interval) && v.mustServe(node, committee, interval) && v.hasHealthyQuorum(committee, interval)
-}
-
-// checkInclusion requires a price for every pair of a due round.
-func (v *verifier) checkInclusion(promise *Promise) {
-	for _, round := range v.chain {
-		lifetime := v.getLifetime(round)
-		if !v.isDue(round.Round) || !v.hasLiveSources(round.committee, lifetime) {
-			continue
-		}
-		index := slices.IndexFunc(round.Prices, func(result pairResult) bool { return result.Price == 0 })
-		promise.expect(index < 0, "round %d has no price at pair index %d; counted %x, suspected %x",
-			round.Round, index, round.Counted, round.Suspected)
-	}
-}
-
-// hasLiveSources reports whether a healthy quorum has had the time to see every quote change before a round's lifetime.
-func (v *verifier) hasLiveSources(committee *proof.Committee, lifetime Interval) bool {
-	warmUp := Interval{lifetime[0] - v.timeline.WarmUpMs, lifetime[1]}
-	// After an outage, polled sources take up to a period more.
-	if warmUp[0] < max(v.genesis.GenesisTimeMs, v.timeline.UpgradeEndMs) || v.isAffected("", Interval{warmUp[0] - v.genesis.PeriodMs, warmUp[1]}, NoSources) {
-		return false
-	}
-	restarts := slices.DeleteFunc(v.listFaults(warmUp), func(fault *Fault) bool {
-		return fault.KeepsProcess || !slices.Contains([]Effect{Down, Wiped, Byzantine, Degraded}, fault.Effect)
-	})
-	return committee.IsQuorum(committee.SumWeight(func(index int) bool {
-		name := committee.Members[index].Name
-		return v.isHealthy(name, Interval{lifetime[0], lifetime[0]}) && !slices.ContainsFunc(restarts, func(fault *Fault) bool { return slices.Contains(fault.Nodes, name) })
-	}))
 }
 
 // listHalts returns the faults during which certainly no quorum was connected.

@@ -65,6 +65,7 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"deadline", v.checkDeadlines},
 		{"availability", v.checkAvailability},
 		{"inclusion", v.checkInclusion},
+		{"coverage", v.checkCoverage},
 		{"halt", v.checkHalt},
 		{"last-value", v.checkLastValue},
 		{"staleness", v.checkStaleness},

@@ -204,7 +204,8 @@ var mutatedRecords = []struct {
 	{promise: "sdk", name: "another price", mutate: func(f *fixture) { replaceText(f.find(record.SDKRead, 2), `"100.00001"`, `"101"`) }},
 	{promise: "sdk", name: "error without a fault", mutate: func(f *fixture) { f.find(record.SDKRead, 2).Body = `{"error": "timeout"}` }},
 	{promise: "sdk", name: "regression", mutate: func(f *fixture) { f.find(record.SDKRead, 3).Body = f.find(record.SDKRead, 1).Body }},
-	{promise: "inclusion", name: "no price with live sources", defects: editReports(2, 0)},
+	{promise: "inclusion", name: "no price although members report one", defects: editResult(2, proof.Result{})},
+	{promise: "coverage", name: "abstentions with live sources", defects: editReports(2, 0)},
 	{promise: "halt", name: "round during a partition", mutate: func(f *fixture) { addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d") }},
 	{promise: "last-value", name: "refusal during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
 	{promise: "last-value", name: "silence during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), 0, "") }},
@@ -295,7 +296,7 @@ func TestOnlyARestartExcusesNoPriceDuringTheWarmUp(t *testing.T) {
 		f := buildFixture(editReports(2, 0))
 		f.timeline.WarmUpMs = periodMs
 		f.timeline.Faults = append(f.timeline.Faults, Fault{Effect: Down, Nodes: []string{"c", "d"}, Possible: Interval{getTime(1, 500), getTime(1, 600)}, KeepsProcess: keepsProcess})
-		require.Equal(t, keepsProcess, slices.Contains(verifyFixture(t, f).ListViolated(), "inclusion"))
+		require.Equal(t, keepsProcess, slices.Contains(verifyFixture(t, f).ListViolated(), "coverage"))
 	}
 }
 
