@@ -75,3 +75,17 @@ func TestOnlyThreeVoteKindsExist(t *testing.T) {
 }
 
 func TestEmptyBatchOfClaimsHolds(t *testing.T) { require.True(t, verifier.VerifyClaims()) }
+
+func TestCertifiedHeaderChecksItsHashField(t *testing.T) {
+	certified := chain.NewCertifiedHeader(&chain.Round{})
+	require.NoError(t, certified.CheckHash())
+	certified.Round++
+	require.Error(t, certified.CheckHash())
+}
+
+func TestHandoverRetiresItsCommitteeOnlyForLaterRounds(t *testing.T) {
+	handover := &chain.Header{Round: 10, CommitteeHash: chain.Hash{1}, NextCommitteeHash: chain.Hash{2}}
+	for round, expected := range map[uint64]bool{9: false, 10: false, 11: true} {
+		require.Equal(t, expected, handover.Retires(&chain.Header{Round: round, CommitteeHash: chain.Hash{1}}), "round %d", round)
+	}
+}

@@ -2,7 +2,6 @@ package adversary
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
@@ -39,14 +38,14 @@ func (a *Attack) Measure() (*workload.Measurement, error) {
 	return (&workload.Scenario{Config: config}).Measure()
 }
 
-// computeScore adds the highest price age to the mean, which rewards attacks that work in every round.
-// A round without prices counts as a period.
+// computeScore adds the 90th percentile of the price age to the mean. The maximum would select lucky draws
+// of leaders instead of attacks. A round without prices counts as a period.
 func (a *Attack) computeScore(m *workload.Measurement) (score float64) {
 	ages := m.Samples[workload.PriceAge]
 	for _, age := range ages {
 		score += age / float64(len(ages))
 	}
-	return score + slices.Max(append(ages, 0)) + float64(m.Counts[workload.SkippedRounds]+m.Counts[workload.UnpricedRounds])*float64(a.Period.Milliseconds())
+	return score + m.GetPercentile(workload.PriceAge, 90) + float64(m.Counts[workload.SkippedRounds]+m.Counts[workload.UnpricedRounds])*float64(a.Period.Milliseconds())
 }
 
 // Run searches until ctx ends, and returns the slowest attack, shrunk to the rules that give 97% of its score, or nil.

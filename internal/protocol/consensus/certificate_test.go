@@ -24,3 +24,9 @@ func TestQuorumInAViewThatACertificateHasSkippedIsForgotten(t *testing.T) {
 	h.deliverCertificates(newNullify(ViewWindow))
 	require.Nil(t, h.Notarization())
 }
+
+func TestFinalizationBelowTheWindowDecides(t *testing.T) {
+	h := newHarness(4)
+	h.deliverCertificates(newNullify(2*ViewWindow), newFinalize(0, blockA))
+	require.NotNil(t, h.Decision())
+}

@@ -66,3 +66,23 @@ func TestOnlyTheSecondCommitOfAnEquivocatorIsVerified(t *testing.T) {
 	}
 	require.Equal(t, 2, counter.checkCount)
 }
+
+func TestPendingDescriptionIsDecodedOnce(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	pool := f.newCommitPool()
+	candidate := &Candidate{Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0, 1), Entries: [][]byte{f.Seal.Commits[0].Encode()}}}
+	require.Nil(t, pool.Resolve(candidate))
+	require.Nil(t, pool.Resolve(candidate))
+	require.Len(t, candidate.commits, 1)
+}
+
+func TestInvalidRevealIsNeitherAddedNorBuiltInto(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	pool := NewRevealPool(f.tip, f.Seal)
+	f.Reveals[0].Prices = nil
+	_, isFirst, err := pool.Add(f.Reveals[0].Encode())
+	require.Error(t, err)
+	require.False(t, isFirst)
+	f.addEntries(t, pool, 1, 2, 3, 4, 5, 6)
+	require.Nil(t, pool.Resolve(&Candidate{Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: pool.Possible, Entries: [][]byte{f.Reveals[0].Encode()}}}))
+}
