@@ -69,10 +69,14 @@ A new binary format was not needed: a range with `pairs` already has the proof, 
 | Chunks of 16 rounds on all workers, a whole tree for each round | 117, 112, 119 | 984, 987, 1,086 |
 | With the Merkle index | 77, 83, 77 | 344, 465, 385 |
 | With a sliding window instead of a barrier, pooled frames and exact buffers | 59, 50, 53 | 366, 355, 376 |
+| With faster decoding of results | 128\*, 53, 51 | |
+| With a minimum heap of 32 MiB | 50\*, 31, 33 | |
+
+\* The host was short of CPU during that run.
 
 - Wrong guess: 64 µs for a tree. It took 170, so parallelism alone missed the 100 ms. The index stores the top four levels, for 12% more disk.
 - Wrong guess: the disk. A warm cache changed nothing. The collector, on a heap of a few MB, is over half of the time: `GOGC=1000` gave 31 against 75 ms
-  (loaded, before the last row). No ballast was added, since the target is met and a busy gateway's heap is larger anyway.
+  (loaded, after the second row). A minimum heap looked unnecessary on 8 cores, but a loaded gateway on 4 took 95 ms without it and 44 with it.
 
 ## Member statistics
 
