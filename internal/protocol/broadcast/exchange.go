@@ -22,6 +22,8 @@ type Exchange struct {
 	senders               []sender
 	// offered members have been sent this member's frozen block.
 	offered chain.Bitmap
+	// collected entries have been requested from one announcer.
+	collected chain.Bitmap
 
 	requests map[blockRequest]*peers.Retry
 	repair   repair
@@ -43,7 +45,7 @@ type sender struct {
 // NewExchange returns the exchange of height. drawSalt returns unpredictable values.
 func NewExchange(members *peers.Members, entries *pool.Pool, height uint64, drawSalt func() uint64) *Exchange {
 	return &Exchange{members: members, pool: entries, height: height, drawSalt: drawSalt, Announcers: members.NewBitmap(), announced: members.NewBitmap(),
-		offered: members.NewBitmap(), senders: make([]sender, len(members.Peers)), requests: map[blockRequest]*peers.Retry{}}
+		offered: members.NewBitmap(), collected: members.NewBitmap(), senders: make([]sender, len(members.Peers)), requests: map[blockRequest]*peers.Retry{}}
 }
 
 // NewAnnouncement returns the message that announces this member's frozen set.
@@ -83,7 +85,7 @@ func (e *Exchange) OfferBlock(leader int, frozen *pool.Block) {
 	}
 }
 
-// CollectSets requests, once per view, the announced entries that an offer has left out or that are overdue.
+// CollectSets requests what an offer has left out from one announcer, and overdue entries from each, once per view.
 // An offer has a size limit and can be lost, and one honest member's set can be what a quorum needs.
 func (e *Exchange) CollectSets(view uint32, isOverdue bool) {
 	if e.pool.Members.Contains(e.announced) {
@@ -94,8 +96,14 @@ func (e *Exchange) CollectSets(view uint32, isOverdue bool) {
 		if from.collectedView >= view || from.block == nil && !isOverdue {
 			continue
 		}
-		from.collectedView = view
-		if missing := chain.Bitmap(from.announcement.Description.GetMembers()).Subtract(e.pool.Members); missing.Count() > 0 {
+		missing := chain.Bitmap(from.announcement.Description.GetMembers()).Subtract(e.pool.Members)
+		if isOverdue {
+			from.collectedView = view
+		} else {
+			missing = missing.Subtract(e.collected)
+		}
+		if missing.Count() > 0 {
+			e.collected = e.collected.Union(missing)
 			e.members.Send(e.members.Peers[member], &wire.Message{Height: e.height, Body: &wire.Message_EntryRequest{EntryRequest: missing}})
 		}
 	}

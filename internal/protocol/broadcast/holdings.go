@@ -56,12 +56,16 @@ func (e *Exchange) describeFor(block *pool.Block, holdings *wire.Block, requeste
 		if isHeld && (!e.pool.IsSeal() || bytes.HasPrefix(holdings.GetFingerprints()[saltSize+index*fingerprintSize:], computeFingerprint(holdings, entry))) {
 			return false
 		}
+		// The pool keeps no second commit, so a requested seal must arrive whole.
+		if requester != nil && e.pool.IsSeal() {
+			return true
+		}
 		// One entry always fits, so that a request makes progress.
 		if size > 0 && size+len(entry.Encoded) > e.getAttachedSizeLimit(requester != nil) {
 			return false
 		}
 		size += len(entry.Encoded)
-		return requester == nil || e.pool.IsSeal() || e.members.Admit(requester, peers.ReplyEntry)
+		return requester == nil || e.members.Admit(requester, peers.ReplyEntry)
 	})
 }
 

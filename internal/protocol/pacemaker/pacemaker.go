@@ -96,7 +96,8 @@ func (p *Pacemaker) Advance(graceEnd time.Duration) bool {
 		p.slowAt = clock.Now
 		p.Router.EnterSlowPath(append([]*wire.Message{p.Exchange.NewAnnouncement(frozen)}, p.Agreement.DescribeState()...))
 	}
-	if !clock.HasReached(p.getAnnouncementDeadline(view+1)) || !p.Members.Committee.ReachesThird(p.Members.Committee.SumWeights(p.promptMembers)) {
+	// After a stall only the faulty members may have been prompt, so later leaders come from all announcers.
+	if view > 1 || !clock.HasReached(p.getAnnouncementDeadline(0)) {
 		p.promptMembers = append(p.promptMembers[:0], p.Exchange.Announcers...)
 	}
 	if view > p.view {

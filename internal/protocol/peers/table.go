@@ -65,7 +65,8 @@ func newLimiter(kind ReplyKind, memberCount int) *rate.Limiter {
 		// A reply has up to 25 frames, and the receiver reads 48 a second.
 		return rate.NewLimiter(2, 8)
 	default:
-		return rate.NewLimiter(10, 10)
+		// A third of the members can ask for a whole seal just before this one reveals.
+		return rate.NewLimiter(2, 3)
 	}
 }
 

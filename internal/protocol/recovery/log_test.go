@@ -32,7 +32,7 @@ func TestBlockRecordHoldsExactlyTheEntriesThatTheFrozenRecordLacks(t *testing.T)
 }
 
 func TestLossIsLoggedOnceAndEndsAtItsHeight(t *testing.T) {
-	r := New([]*wire.Record{newStart(height, 0)}, false, false, nonce)
+	r := New([]*wire.Record{newStart(height, 0)}, false, false, height, nonce)
 	r.MarkVotesLost()
 	r.MarkVotesLost()
 	records, _ := r.TakeWrites()

@@ -21,11 +21,13 @@ type Recovery struct {
 	answers      map[chain.MemberKey]*wire.Message
 }
 
-// New loads the log. nonce must be unpredictable. isOverridden is the operator's decision to
+// New loads the log. height follows the stored rounds, and nonce must be unpredictable. isOverridden is the operator's decision to
 // disregard the votes that are found lost until the handshake ends.
-func New(records []*wire.Record, isLogLost, isOverridden bool, nonce uint64) *Recovery {
+func New(records []*wire.Record, isLogLost, isOverridden bool, height, nonce uint64) *Recovery {
 	r := &Recovery{Log: loadLog(records), nonce: nonce, isOverridden: isOverridden, answers: map[chain.MemberKey]*wire.Message{}}
-	if isLogLost {
+	// Rounds that were stored without the log may hold a handover, which voids the bound; see ObserveRound.
+	isBoundVoid := r.startHeight < r.lostBelowHeight && r.startHeight < height
+	if isLogLost || isBoundVoid {
 		r.lostBelowHeight = unknownHeight
 	}
 	if isOverridden {

@@ -41,7 +41,7 @@ func TestIntactMemberVotesOnceAQuorumWithItHasAnswered(t *testing.T) {
 	for name, last := range map[string]*wire.Message{
 		"other nonce": newAnswer(height, nonce+1, false), "ahead": newAnswer(height+1, nonce, false), "lost votes": newAnswer(height, nonce, true),
 	} {
-		r := New([]*wire.Record{newStart(height, 0)}, false, false, nonce)
+		r := New([]*wire.Record{newStart(height, 0)}, false, false, height, nonce)
 		deliverAnswers(r, newAnswer(height-1, nonce, false), 1)
 		deliverAnswers(r, last, 2)
 		require.False(t, r.CanVote(height), name)
@@ -56,13 +56,14 @@ func TestIntactMemberVotesOnceAQuorumWithItHasAnswered(t *testing.T) {
 }
 
 func TestMemberWithoutItsLogNeedsAQuorumOfOthersAndSkipsTwoHeights(t *testing.T) {
-	r := New(nil, true, false, nonce)
+	r := New(nil, true, false, height, nonce)
+	r.Reset(height)
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
 	require.False(t, r.IsDone())
 	require.Contains(t, r.ExplainWait(height), "lost its votes, and waits for answers")
 	deliverAnswers(r, newAnswer(height, nonce, false), 3)
 	records, _ := r.TakeWrites()
-	restarted := New(records, false, false, nonce)
+	restarted := New(records, false, false, height, nonce)
 	deliverAnswers(restarted, newAnswer(height, nonce, false), 1, 2, 3)
 	for _, r := range []*Recovery{r, restarted} {
 		require.False(t, r.CanVote(height+1))
@@ -72,7 +73,7 @@ func TestMemberWithoutItsLogNeedsAQuorumOfOthersAndSkipsTwoHeights(t *testing.T)
 }
 
 func TestMemberDoesNotVoteBelowTheStartOfItsLog(t *testing.T) {
-	r := New([]*wire.Record{newStart(height+2, 0)}, false, false, nonce)
+	r := New([]*wire.Record{newStart(height+2, 0)}, false, false, height, nonce)
 	r.Reset(height)
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
 	require.False(t, r.CanVote(height+1))
@@ -81,7 +82,7 @@ func TestMemberDoesNotVoteBelowTheStartOfItsLog(t *testing.T) {
 }
 
 func TestOverrideCoversOnlyTheLossesOfThisHandshake(t *testing.T) {
-	r := New([]*wire.Record{newStart(height+2, 0)}, true, true, nonce)
+	r := New([]*wire.Record{newStart(height+2, 0)}, true, true, height, nonce)
 	r.MarkVotesLost()
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
 	require.True(t, r.CanVote(height))
@@ -93,7 +94,7 @@ func TestOverrideCoversOnlyTheLossesOfThisHandshake(t *testing.T) {
 }
 
 func TestOneLateAnswerPerPeerIsKept(t *testing.T) {
-	r := New(nil, false, false, nonce)
+	r := New(nil, false, false, height, nonce)
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
 	late := committee.Members[3].PublicKey
 	require.True(t, r.ReceiveAnswer(late, newAnswer(height, nonce, false)))
@@ -116,7 +117,7 @@ func TestOwnSignatureThatTheLogLacksProvesAnOldDisk(t *testing.T) {
 		"other signers":   {nil, 0b1110, false, false},
 		"since the start": {nil, 0b0111, true, false},
 	} {
-		r := New(test.log, false, false, nonce)
+		r := New(test.log, false, false, height, nonce)
 		r.isDone = test.isDone
 		r.ObserveRound(&chain.Round{Header: chain.Header{Height: 6}, Certificate: chain.Certificate{Signers: chain.Bitmap{test.signers}}}, 0)
 		require.Equal(t, test.isLost, r.HasLostVotes(100), name)
@@ -130,15 +131,21 @@ func TestHandoverWithinTheSkippedHeightsRepeatsTheCount(t *testing.T) {
 		next                chain.Hash
 		expectsNewHandshake bool
 	}{{8, chain.Hash{1}, true}, {7, chain.Hash{1}, false}, {8, chain.Hash{}, false}} {
-		r := New([]*wire.Record{newStart(5, test.lostBelowHeight)}, false, false, nonce)
+		r := New([]*wire.Record{newStart(5, test.lostBelowHeight)}, false, false, height, nonce)
 		deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
 		r.ObserveRound(&chain.Round{Header: chain.Header{Height: 6, NextCommitteeHash: test.next}}, 0)
 		require.Equal(t, test.expectsNewHandshake, !r.CanVote(100), "%+v", test)
 	}
 }
 
+func TestRoundsStoredWithoutTheLogRepeatTheCount(t *testing.T) {
+	require.True(t, New([]*wire.Record{newStart(5, 8)}, false, false, 7, nonce).HasLostVotes(100))
+	require.False(t, New([]*wire.Record{newStart(5, 8)}, false, false, 5, nonce).HasLostVotes(100))
+	require.False(t, New([]*wire.Record{newStart(5, 5)}, false, false, 7, nonce).HasLostVotes(100))
+}
+
 func TestResetKeepsTheRecordsThatAreNotYetReplayed(t *testing.T) {
-	r := New([]*wire.Record{newVote(4), newVote(5), newVote(6)}, false, false, nonce)
+	r := New([]*wire.Record{newVote(4), newVote(5), newVote(6)}, false, false, height, nonce)
 	r.Defer(newVote(3))
 	r.Reset(5)
 	require.Equal(t, []*wire.Record{newVote(5)}, r.TakeRecords(5))

@@ -87,6 +87,11 @@ func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 		return committee
 	}
 	if d.missing != hash {
+		// An approval that was withdrawn before a restart has left the document only in the store.
+		if committee, err := r.loadDocument(hash); err == nil {
+			r.updateMesh()
+			return committee
+		}
 		d.missing, d.retry = hash, peers.Retry{}
 	}
 	// Honest approvers of more than W/3 hold it, and the retries rotate through all members.

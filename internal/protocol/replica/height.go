@@ -37,10 +37,10 @@ type height struct {
 	// ownCommit is this member's only commit of the round, with its opening.
 	ownCommit *wire.OwnCommit
 	// ownEntry is the commit or reveal that was sent at dueAt. The last timely member sends its own at startAt.
-	ownEntry       []byte
-	dueAt, startAt time.Duration
-	decidedAt      time.Duration
-	nextIncumbent  int
+	ownEntry             []byte
+	dueAt, startAt       time.Duration
+	enteredAt, decidedAt time.Duration
+	nextIncumbent        int
 }
 
 // advance returns the decided block, or nil.

@@ -48,7 +48,7 @@ type Config struct {
 	Sample func(pairs []string) []chain.Price
 	// Random supplies salts and nonces, and never fails.
 	Random io.Reader
-	// History is read only by New.
+	// History is read by New, and once for each missing committee document.
 	History History
 	// Log holds the records since the last reset. It is empty for a newly created log.
 	Log []*wire.Record

@@ -66,7 +66,9 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 		return
 	}
 	h := r.findHeight(message.GetHeight())
-	if h == nil {
+	// Replies with the reveals of a published round would queue ahead of the next round's entries.
+	isRequest := message.GetEntryRequest() != nil || message.GetBlockRequest() != nil
+	if h == nil || isRequest && h.number <= r.tip.Header.Height && !r.isBetweenRounds() {
 		r.reportDrop(wire.DropOld)
 		return
 	}

@@ -85,10 +85,10 @@ func New(config Config, now Instant) (*Replica, error) {
 	if err := r.loadHistory(); err != nil {
 		return nil, err
 	}
-	r.recovery = recovery.New(config.Log, config.IsLogLost, config.IsVoteLossOverridden, r.drawRandom())
+	r.recovery = recovery.New(config.Log, config.IsLogLost, config.IsVoteLossOverridden, r.tip.SealHeight(), r.drawRandom())
 	r.enterSealHeight()
 	r.advanceHeights()
-	r.config.Log, r.config.History = nil, nil
+	r.config.Log = nil
 	return r, nil
 }
 

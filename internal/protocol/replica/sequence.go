@@ -50,7 +50,7 @@ func (r *Replica) enterPriceHeight(seal *chain.Seal) {
 // enterHeight joins the parts of a height.
 func (r *Replica) enterHeight(number uint64, entries *pool.Pool) *height {
 	m, networkID := r.members, r.tip.Header.NetworkID
-	h := &height{number: number, members: m, pool: entries, log: &r.recovery.Log, events: &r.output.Events, reportEvidence: r.reportEvidence,
+	h := &height{number: number, enteredAt: r.clock.Now, members: m, pool: entries, log: &r.recovery.Log, events: &r.output.Events, reportEvidence: r.reportEvidence,
 		collector: round.NewCollector(m, entries), router: broadcast.NewRouter(m, number), exchange: broadcast.NewExchange(m, entries, number, r.drawRandom),
 		loggedBlocks: map[chain.Hash]bool{}}
 	h.agreement = consensus.New(consensus.Config{NetworkID: networkID, Height: number, Committee: m.Committee, Self: m.Self,
