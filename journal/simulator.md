@@ -44,7 +44,7 @@ reasoning only. Real processes run a round in seconds and do not replay, so they
    but could not complete a quorum without suspects, so nobody waited for it. Fix: every expected member that is no suspect is
    waited for. The gap that remains needs the slow member to be a suspect itself.
 
-Each of the first five has a scripted test in `internal/replica` or `internal/consensus`, and all seeds are in `TestRegressionSeeds`.
+Each of the first five got a scripted test. The seeds were kept as tests too, until their executions had drifted ([adversary](adversary.md)).
 No seed produced a fork or a price outside the honest range.
 
 ## Defects of the simulator

@@ -29,9 +29,9 @@ type Attack struct {
 	Period, Jitter      time.Duration
 	Topology            string
 	// Regions holds each node's region of Topology. By default the nodes take them in turn.
-	Regions         []int
-	LossProbability float64
-	ClockOffsets    []time.Duration
+	Regions                        []int
+	LossProbability, BandwidthMbit float64
+	ClockOffsets                   []time.Duration
 	// Faulty lists the nodes whose keys the adversary holds.
 	Faulty []int
 	// RoundTrip and Prices name entries of roundTripLies and priceLies. Empty values are honest.
@@ -124,7 +124,8 @@ func (a *Attack) BuildConfig() (sim.Config, error) {
 		GetDelay: func(from, to int) time.Duration {
 			return max(layout.GetDelay(a.getRegion(from), a.getRegion(to)), time.Millisecond)
 		},
-		TimelyDelay: timelyDelay, Jitter: a.Jitter, LossProbability: a.LossProbability, Costs: sim.TypicalCosts, ClockOffsets: a.ClockOffsets, Byzantine: a.Faulty}
+		TimelyDelay: timelyDelay, Jitter: a.Jitter, LossProbability: a.LossProbability, BandwidthMbit: a.BandwidthMbit,
+		Costs: sim.TypicalCosts, ClockOffsets: a.ClockOffsets, Byzantine: a.Faulty}
 	a.installEngine(&config)
 	config.Costs.Packet = 25 * time.Microsecond
 	for _, offset := range a.ClockOffsets {

@@ -47,6 +47,10 @@ func (g *generator) drawNetwork(memberCount int) {
 	if len(g.Committees) == 1 && g.drawChance(0.6) {
 		g.Committees = []sim.Committee{sim.NewCommittee(g.getNodeCount(), sim.ListNodes(0, memberCount))}
 	}
+	// Replies can fill a link only with large reports, and in proportion to the committee's size.
+	if g.drawChance(float64(memberCount) / 200) {
+		g.Committees[0].PairCount, g.BandwidthMbit = 400, sim.OrdinaryBandwidthMbit
+	}
 	for _, fault := range base.Faults {
 		if _, isApproval := fault.Effect.(sim.Approve); isApproval {
 			g.Faults = append(g.Faults, newFault(fault))

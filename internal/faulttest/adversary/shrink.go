@@ -37,7 +37,7 @@ func listRemovals(a *Attack) (edits []func(*Attack)) {
 // listSimplifications returns the removals, and then the edits that reset one setting.
 func listSimplifications(a *Attack) []func(*Attack) {
 	edits := append(listRemovals(a), func(c *Attack) { c.RoundTrip = "" }, func(c *Attack) { c.Prices = "" }, func(c *Attack) { c.ClockOffsets = nil },
-		func(c *Attack) { c.Regions = nil }, func(c *Attack) { c.Jitter = 0 }, func(c *Attack) { c.LossProbability = 0 }, func(c *Attack) { c.Faulty = c.Faulty[:max(0, len(c.Faulty)-1)] })
+		func(c *Attack) { c.Regions = nil }, func(c *Attack) { c.Jitter = 0 }, func(c *Attack) { c.LossProbability, c.BandwidthMbit = 0, 0 }, func(c *Attack) { c.Faulty = c.Faulty[:max(0, len(c.Faulty)-1)] })
 	for index, fault := range a.Faults {
 		if fault.Duration > 2*a.Period {
 			edits = append(edits, func(c *Attack) { c.Faults[index].Duration /= 2 })

@@ -15,6 +15,8 @@ const (
 	maxAwaitedRounds = 100
 	// defaultTimelyDelay is a third of the replica's shortest grace interval.
 	defaultTimelyDelay = 35 * time.Millisecond
+	// OrdinaryBandwidthMbit is the lowest cap at which every healthy member's report must count.
+	OrdinaryBandwidthMbit = 100
 	// progressTimeout bounds the wait for one new round under LivenessProgress.
 	progressTimeout = 10 * time.Minute
 )
@@ -156,7 +158,7 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 func (s *simulation) areLinksTimely(nodes []*node) bool {
 	for _, from := range nodes {
 		for _, to := range nodes {
-			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > cmp.Or(s.config.TimelyDelay, defaultTimelyDelay) || from.bandwidthMbit != 0 {
+			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > cmp.Or(s.config.TimelyDelay, defaultTimelyDelay) || from.bandwidthMbit != 0 && from.bandwidthMbit < OrdinaryBandwidthMbit {
 				return false
 			}
 		}
