@@ -68,11 +68,6 @@ func (e *Exchange) ReceiveAnnouncement(member int, frozen *wire.Block) bool {
 	return true
 }
 
-// HoldsAllSets reports whether every member with an entry has announced, and the pool has every announced entry.
-func (e *Exchange) HoldsAllSets() bool {
-	return e.Announcers.Contains(e.pool.Members.Intersect(e.members.Others)) && e.pool.Members.Contains(e.announced)
-}
-
 // OfferBlock sends a leader, once it has announced, what it lacks of this member's frozen block.
 // A request for it would take another delay, and would depend on claims that may be false.
 func (e *Exchange) OfferBlock(leader int, frozen *pool.Block) {

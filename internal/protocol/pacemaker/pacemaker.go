@@ -153,20 +153,18 @@ func (p *Pacemaker) voteForBlock(hash chain.Hash, holders chain.Bitmap) bool {
 // proposes every entry, once the timely members' frozen sets are among them.
 func (p *Pacemaker) propose() {
 	clock, startAt := p.Members.Clock, p.getView(p.view).startAt
-	clock.ScheduleAt(startAt)
+	if clock.ScheduleAt(startAt); !clock.HasReached(startAt) {
+		return
+	}
 	var block *pool.Block
 	if notarization := p.Agreement.Notarization(); notarization != nil {
-		// The finalization usually comes first.
-		isAwaitingFinalization := !p.Agreement.IsNullified(notarization.View) && !clock.HasReached(startAt)
 		block = p.Pool.GetBlock(notarization.BlockHash)
-		if isAwaitingFinalization || block == nil && notarization.View+1 == p.view && !p.Agreement.IsNullified(notarization.View) {
+		// The block is being fetched, and the members that have it are locked on it.
+		if block == nil && !p.Agreement.IsNullified(p.view-1) {
 			return
 		}
 	}
 	if block == nil {
-		if !clock.HasReached(startAt) && !p.Exchange.HoldsAllSets() {
-			return
-		}
 		block = p.Pool.BuildAll()
 	}
 	p.proposals[p.Members.Self] = proposal{p.view, block.Hash}
@@ -178,22 +176,15 @@ func (p *Pacemaker) propose() {
 // other, so a quorum does.
 func (p *Pacemaker) hasViewFailed() bool {
 	committee, clock, timing, tally := p.Members.Committee, p.Members.Clock, p.Members.Timing.ForView(p.view), p.Agreement.GetTally()
-	// A member without an entry is paused or slow, so view 0 does not wait for its vote.
-	expectedWeight := committee.TotalWeight()
-	if p.view == 0 {
-		expectedWeight = committee.SumWeights(p.Pool.Members.Union(p.Exchange.Announcers))
-	}
-	isDisputed := tally.LeadingWeight < tally.NotarizeWeight
-	isSplit := isDisputed && !committee.IsQuorum(tally.LeadingWeight+max(expectedWeight, tally.NotarizeWeight)-tally.NotarizeWeight)
-	if isSplit || committee.ReachesThird(tally.NullifyWeight) {
+	if committee.ReachesThird(tally.NullifyWeight) {
 		return true
 	}
 	var failAt time.Duration
 	switch state := p.getView(p.view); {
 	case !p.Agreement.HasVoted(p.view, chain.Notarize):
 		failAt = state.startAt + timing.Proposal
-	case p.view == 0 && isDisputed:
-		// Every timely vote has arrived by then, and the leader has had the time to collect the sets.
+	case p.view == 0 && tally.LeadingWeight < tally.NotarizeWeight:
+		// The sets differ. Every timely vote has arrived by then, and the leader has had the time to collect the sets.
 		failAt = p.slowAt + timing.Collection
 	case committee.IsQuorum(tally.VotedWeight):
 		// Faulty members can keep a view undecidable by not voting.

@@ -89,6 +89,6 @@ func (r *Replica) answerStateRequest(p *peers.Peer, request *wire.Message) {
 	}
 	r.peers.Send(p, r.newStatus())
 	if h := r.findHeight(request.GetHeight()); h != nil && h.members.Committee.FindMember(p.Key) >= 0 {
-		r.peers.Send(p, h.describeState(p, request.GetStateRequest())...)
+		r.peers.Send(p, h.describeState(request.GetStateRequest())...)
 	}
 }

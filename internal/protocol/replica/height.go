@@ -142,11 +142,9 @@ func (h *height) newStateRequest() *wire.Message {
 }
 
 // describeState repeats this member's broadcasts for a peer that holds the entries of held.
-func (h *height) describeState(p *peers.Peer, held chain.Bitmap) (messages []*wire.Message) {
+func (h *height) describeState(held chain.Bitmap) (messages []*wire.Message) {
 	if h.agreement.Decision() == nil {
-		// On a slow link a recent reveal is probably still in transit, and a second copy would delay the rest.
-		isInTransit := !h.pool.IsSeal() && p.ConnectedAt < h.dueAt && !h.members.Clock.HasReached(h.dueAt+2*h.members.Timing.Retransmission)
-		if h.ownEntry != nil && !held.Has(h.members.Self) && !isInTransit {
+		if h.ownEntry != nil && !held.Has(h.members.Self) {
 			messages = append(messages, wire.NewEntryMessage(h.number, h.ownEntry))
 		}
 		if h.router.IsSlow() {
