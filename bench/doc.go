@@ -3,6 +3,6 @@
 //
 //	taskset -c 8-31 go test ./bench -run '^$' -bench . -benchtime 1x
 //
-// BenchmarkHistoryQueries serves from its own process, and needs 9 GB of temporary files.
+// BenchmarkHistoryQueries serves from the benchmark's process, and needs 10 GB of temporary files and 5 minutes.
 // Command load, in this directory, measures a running network through the SDK.
 package bench
