@@ -50,7 +50,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	oldProgram := filepath.Join(directory, "oracle")
 	deploymentDirectory := filepath.Join(directory, "deployment")
 	_, err := runCommand(t.Context(), append([]string{
-		"generate", "--programs", directory, "--standbys=1", "--gateways=1", "--pairs=21", "--periods=1s", "--genesis-delay=2s",
+		"generate", "--programs", directory, "--standbys=1", "--gateways=1", "--pairs=21", "--periods=1s", "--genesis-delay=0s",
 		"--schedule=testdata/schedule.toml", "--old-oracle", oldProgram,
 		fmt.Sprintf("--first-port=%d", findFreePorts(7*hostCount)), deploymentDirectory,
 	}, slices.Repeat([]string{"127.0.0.1"}, hostCount)...)...)
@@ -59,11 +59,11 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	var deployment deploy.Deployment
 	deploymentFile := filepath.Join(deploymentDirectory, deploy.FileName)
 	require.NoError(t, readStrictJSON(deploymentFile, &deployment))
-	// A loaded machine may have taken long to generate the homes.
-	delayMs, beginCount := time.Now().UnixMilli()-deployment.GenesisTimeMs, 0
-	for index := range deployment.Faults {
-		fault := &deployment.Faults[index]
-		if fault.BeginMs, fault.EndMs = fault.BeginMs+delayMs, fault.EndMs+delayMs; !fault.IsUnlogged {
+	// A host that starts after this time installs no log of votes, and generating the homes can take any time.
+	deployment.GenesisTimeMs = time.Now().Add(3 * time.Second).UnixMilli()
+	beginCount := 0
+	for _, fault := range deployment.Faults {
+		if !fault.IsUnlogged {
 			beginCount += len(fault.Hosts)
 		}
 	}
