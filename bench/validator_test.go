@@ -21,6 +21,7 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 const (
@@ -144,8 +145,7 @@ func listReadLoads(node devnet.Node, pairs []string) []readLoad {
 // startDevnetWithPinnedValidator restarts validator 0 on the first of the server's CPUs, and returns its process.
 func startDevnetWithPinnedValidator(b *testing.B) (*devnet.Manifest, procfs.Proc) {
 	binary, directory := filepath.Join(b.TempDir(), "oracle"), filepath.Join(b.TempDir(), "devnet")
-	output, err := exec.Command("go", "build", "-o", binary, "../cmd/oracle").CombinedOutput()
-	require.NoError(b, err, string(output))
+	require.NoError(b, testbuild.BuildPrograms(filepath.Dir(binary), "cmd/oracle"))
 	start := func(command *exec.Cmd) int {
 		require.NoError(b, command.Start())
 		b.Cleanup(func() {
@@ -156,6 +156,7 @@ func startDevnetWithPinnedValidator(b *testing.B) (*devnet.Manifest, procfs.Proc
 	}
 	start(exec.Command(binary, "devnet", "--dir", directory, "--period", "1s"))
 	var manifest *devnet.Manifest
+	var err error
 	waitForRound := func(round uint64) {
 		require.Eventually(b, func() bool {
 			if manifest, err = devnet.ReadManifest(directory); err != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 const (
@@ -39,8 +40,7 @@ const (
 // how long a verifying client's reads take meanwhile.
 func BenchmarkNonReaders(b *testing.B) {
 	binary := filepath.Join(b.TempDir(), "oracle")
-	output, err := exec.Command("go", "build", "-o", binary, "../../cmd/oracle").CombinedOutput()
-	require.NoError(b, err, string(output))
+	require.NoError(b, testbuild.BuildPrograms(filepath.Dir(binary), "cmd/oracle"))
 	for _, pairCount := range []int{400, 4000} {
 		for name, target := range map[string]string{
 			"latest-pairs": "/v1/rounds/latest?pairs=PAIRS", "stream-pairs": "/v1/stream?pairs=PAIRS", "latest": "/v1/rounds/latest",
