@@ -49,8 +49,15 @@ type checkpointFile struct {
 
 type forkRecord struct {
 	FormatVersion int                   `json:"format_version"`
-	Trusted       chain.CertifiedHeader `json:"trusted"`
+	Trusted       trustedHeader         `json:"trusted"`
 	Conflicting   chain.CertifiedHeader `json:"conflicting"`
+}
+
+// trustedHeader is a chain.CertifiedHeader whose certificate may be zero, which has no JSON form.
+type trustedHeader struct {
+	chain.Header
+	HeaderHash  chain.Hash        `json:"hash"`
+	Certificate chain.Certificate `json:"certificate,omitzero"`
 }
 
 func (f checkpointFile) getForkPath() string { return f.path + ".fork" }
@@ -84,7 +91,7 @@ func (f checkpointFile) load() (*Checkpoint, *ForkError, error) {
 	case record.FormatVersion != forkFormatVersion:
 		return nil, nil, fmt.Errorf("fork file %s has format_version %d, expected %d", f.getForkPath(), record.FormatVersion, forkFormatVersion)
 	}
-	return checkpoint, &ForkError{record.Trusted, record.Conflicting, f.getForkPath()}, nil
+	return checkpoint, &ForkError{chain.CertifiedHeader(record.Trusted), record.Conflicting, f.getForkPath()}, nil
 }
 
 // save writes checkpoint, unless another process has stored a newer one, or a contradicting one, which it returns.
@@ -121,7 +128,7 @@ func (f checkpointFile) saveFork(fork *ForkError) error {
 	if f.path == "" {
 		return nil
 	}
-	if err := jsonfile.Create(f.getForkPath(), forkRecord{forkFormatVersion, fork.Trusted, fork.Conflicting}, 0o644); err != nil {
+	if err := jsonfile.Create(f.getForkPath(), forkRecord{forkFormatVersion, trustedHeader(fork.Trusted), fork.Conflicting}, 0o644); err != nil {
 		return fmt.Errorf("write fork file: %w", err)
 	}
 	fork.File = f.getForkPath()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func hedgeEndpoints[T any](ctx context.Context, c *Client, hedgeDelay time.Durat
 			return zero, finished.err
 		}
 		running, failures = slices.Delete(running, index, index+1), append(failures, c.reportFailure(finished.endpoint, finished.err))
-		if errors.Is(finished.err, ErrFork) && c.trust.getFork() != nil {
+		if errors.Is(finished.err, ErrFork) {
 			return zero, finished.err
 		}
 	}
@@ -130,7 +131,8 @@ func (c *Client) findHiddenFork(ctx context.Context, e *endpoint, err error) err
 	}
 	list, listErr := getJSON[schema.ForkList](ctx, e, "/v1/forks")
 	for index := 0; listErr == nil && index < min(len(list.Forks), maxForkClaims); index++ {
-		if fork := c.findFork(ctx, e, &list.Forks[index].Stored, &list.Forks[index].Conflicting); fork != nil {
+		stored, conflicting := &list.Forks[index].Stored, &list.Forks[index].Conflicting
+		if fork := cmp.Or(c.findFork(ctx, e, stored, conflicting), c.findEquivocation(ctx, e, stored, conflicting)); fork != nil {
 			return fork
 		}
 	}

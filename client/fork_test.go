@@ -13,6 +13,8 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/store"
 )
 
 // newBranch shares rounds 1 to 3 with newNetwork, and continues with other prices in the given rounds.
@@ -163,5 +165,37 @@ func TestLongRetiredKeysCannotStopAClient(t *testing.T) {
 	require.NoError(t, err)
 	_, err = oracle.GetPrice(ctx, "BTC-USD")
 	require.NoError(t, err)
-	requireFork(t, network, failure)
+	require.Error(t, chain.CheckSameChain(&network.Rounds[4].Header, &newBranch(4).Rounds[4].Header))
+	require.ErrorIs(t, failure, client.ErrUnverifiable)
+	require.NotErrorIs(t, failure, client.ErrFork)
+}
+
+func TestForkAtAHandoverThatANodeHoldsIsVerified(t *testing.T) {
+	t.Parallel()
+	network, branch := newNetwork(1), newNetwork(1)
+	handover := network.HandOver(4, chaintest.NewPairs(3))
+	branch.AddRound(chaintest.Options{Approve: branch.NewCommittee(4, 4, chaintest.NewPairs(3))})
+	branch.AddRounds(int(handover.Header.Round - 1 - branch.Tip.Header.Round))
+	lateHandover := branch.AddRound(chaintest.Options{Round: handover.Header.Round + 1})
+	require.Equal(t, handover.Header.Height, lateHandover.Header.Height)
+	for followed, conflicting := range map[*apitest.Network]*chain.Round{network: lateHandover, branch: handover} {
+		followed.AddRounds(4)
+		options := client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
+		saveCheckpoint(t, followed, options.CheckpointFile)
+		forked := startNode(t, followed)
+		require.ErrorIs(t, forked.Store.RecordFork(conflicting), store.ErrFork)
+		_, err := newClient(t, followed, options, forked.URL, startNode(t, followed).URL).GetPrice(newContext(t), "BTC-USD")
+		requireFork(t, followed, err)
+	}
+}
+
+func TestForkAgainstACheckpointOfFormat1SurvivesARestart(t *testing.T) {
+	t.Parallel()
+	network, options := newNetwork(4), client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
+	terms := []client.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
+	require.NoError(t, jsonfile.Write(options.CheckpointFile, client.Checkpoint{FormatVersion: 1, Header: *network.Tip.Header, Terms: terms}, 0o600))
+	for _, url := range []string{startNode(t, newBranch(4)).URL, startNode(t, network).URL} {
+		_, err := newClient(t, network, options, url).GetPrice(newContext(t), "BTC-USD")
+		require.ErrorIs(t, err, client.ErrFork)
+	}
 }

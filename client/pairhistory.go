@@ -83,7 +83,10 @@ func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair
 			if fork := v.findFork(ctx, source, header); fork != nil {
 				return nil, fork
 			}
-			return nil, newUnverifiableError("round %d contradicts a verified round", header.Round)
+			// A valid certificate displaces a header that expired keys have signed.
+			if v.trust.isContradicted(&header.Header) {
+				return nil, newUnverifiableError("round %d contradicts a verified round", header.Round)
+			}
 		}
 		if index == 0 {
 			continue

@@ -38,7 +38,7 @@ func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
 // readLatestRound returns the latest round, whatever its age. All concurrent callers share one
 // request, so the load on the endpoints does not depend on the rate of reads.
 func (c *Client) readLatestRound(ctx context.Context) (*Snapshot, error) {
-	for minRound := c.trust.current.Load().Header.Round; ; {
+	for minRound := c.trust.newestRound.Load(); ; {
 		snapshot, err := c.roundReads.share(ctx, latestRoundKey, c.findLatestRound)
 		// A request that began before this call may have asked for less.
 		if err != nil || snapshot.Header.Round >= minRound {
@@ -79,7 +79,7 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 }
 
 func (c *Client) fetchLatestRound(ctx context.Context, e *endpoint) (snapshot *Snapshot, isFresh bool, err error) {
-	minRound := c.trust.current.Load().Header.Round
+	minRound := c.trust.newestRound.Load()
 	answer, err := e.getLatestRound(ctx, minRound)
 	if err != nil {
 		return nil, false, c.findHiddenFork(ctx, e, err)

@@ -19,7 +19,7 @@ func (s *Subscription) followStream(e *endpoint) error {
 	}
 	path := fmt.Sprintf("/v1/stream?format=binary&from=%d", from)
 	if from == 0 {
-		minRound = s.client.trust.current.Load().Header.Round
+		minRound = s.client.trust.newestRound.Load()
 		path = fmt.Sprintf("/v1/stream?format=binary&min_round=%d", minRound)
 	}
 	ctx, cancel := context.WithCancelCause(s.ctx)

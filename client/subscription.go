@@ -50,6 +50,8 @@ type Subscription struct {
 	// after parent if there is one, and else at from.
 	parent *chain.Header
 	from   uint64
+	// canSkipPruned starts again at the latest round if no endpoint has the successor of parent any more.
+	canSkipPruned bool
 	// extraDelay grows with each silence and decays with each delivery. Reconnecting repeats a
 	// round, so subscribers that left a congested link promptly would keep it congested.
 	extraDelay  time.Duration
@@ -141,6 +143,7 @@ func (s *Subscription) followEndpoints() error {
 
 // followEachEndpoint returns after the first stream that has delivered a round, or false if none has.
 func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
+	isPruned := false
 	for tried := []*endpoint(nil); len(tried) < len(s.client.pool.endpoints); {
 		select {
 		case s.client.connectSlots <- struct{}{}:
@@ -172,6 +175,10 @@ func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
 		if s.parent != previous {
 			return true
 		}
+		isPruned = isPruned || errors.Is(err, ErrPruned)
+	}
+	if isPruned && s.canSkipPruned {
+		s.parent = nil
 	}
 	return false
 }

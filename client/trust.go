@@ -30,6 +30,8 @@ type trustStore struct {
 	isExpiredTrusted bool
 
 	current atomic.Pointer[Checkpoint]
+	// newestRound exceeds the checkpoint's round if SubscribeAfter has started in a later term.
+	newestRound atomic.Uint64
 	// fork is set once, and forked then ends.
 	fork       atomic.Pointer[ForkError]
 	forked     context.Context
@@ -53,6 +55,7 @@ func newTrustStore(options Options) (*trustStore, error) {
 	}
 	t.saved = cmp.Or(loaded, &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *t.genesis.Header(), Terms: []Term{{1, t.genesis.Committee.Hash()}}})
 	t.current.Store(t.saved)
+	t.newestRound.Store(t.saved.Header.Round)
 	if loaded != nil {
 		// An old genesis file fails only the verified reads, so that such a client can still ask for a status.
 		if err := t.checkRoot(nil); err != nil {
@@ -94,13 +97,19 @@ func (t *trustStore) acceptHeader(header *chain.CertifiedHeader) error {
 	if err := cmp.Or(t.getFork(), markUnverifiable(current.checkCommittee(&header.Header))); err != nil {
 		return err
 	}
-	if trusted := t.findContradiction(&header.Header); trusted != nil {
-		return t.recordFork(trusted, header)
+	for trusted := t.findContradiction(&header.Header); trusted != nil; trusted = t.findContradiction(&header.Header) {
+		if !t.hasExpiredKeys(trusted.Round) || t.hasExpiredKeys(header.Round) {
+			return t.recordFork(trusted, header)
+		}
+		// A header that expired keys have forged must not block the terms that are still trusted.
+		index, _ := t.findHeight(trusted.Height)
+		t.headers = slices.Delete(t.headers, index, index+1)
 	}
 	if err := current.CheckHeader(&header.Header); err != nil {
 		return markUnverifiable(err)
 	}
 	t.insertHeader(header)
+	t.newestRound.Store(max(t.newestRound.Load(), header.Round))
 	if header.Round > current.Header.Round && header.CommitteeHash == current.Header.NextCommitteeHash {
 		current = &Checkpoint{checkpointFormatVersion, header.Header, header.Certificate, current.Terms}
 		if header.IsHandover() {
@@ -166,13 +175,27 @@ func (t *trustStore) insertHeader(header *chain.CertifiedHeader) {
 	t.headers = slices.Insert(t.headers, index, new(*header))
 }
 
-// recordFork stops the client, unless a committee that retired more than maxAge ago signed one of
-// the headers: nobody relies on those keys any more, so they must not be able to stop it.
+// hasExpiredKeys reports whether the committee of round retired more than maxAge ago.
+func (t *trustStore) hasExpiredKeys(round uint64) bool {
+	return round < t.current.Load().findTerm(t.genesis.RoundAt(t.now().Add(-t.maxAge).UnixMilli())).FirstRound
+}
+
+// recordEquivocation takes two headers that one committee has certified at one height.
+func (t *trustStore) recordEquivocation(trusted, conflicting *chain.CertifiedHeader) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if fork := t.getFork(); fork != nil {
+		return fork
+	}
+	return t.recordFork(trusted, conflicting)
+}
+
+// recordFork stops the client, unless expired keys signed one of the headers: nobody relies on
+// them any more, so they must not be able to stop the client or its caller.
 func (t *trustStore) recordFork(trusted, conflicting *chain.CertifiedHeader) error {
 	fork := &ForkError{Trusted: *trusted, Conflicting: *conflicting}
-	oldestTrustedTerm := t.current.Load().findTerm(t.genesis.RoundAt(t.now().Add(-t.maxAge).UnixMilli()))
-	if min(trusted.Round, conflicting.Round) < oldestTrustedTerm.FirstRound {
-		return fork
+	if round := min(trusted.Round, conflicting.Round); t.hasExpiredKeys(round) {
+		return newUnverifiableError("%v, and the committee of round %d retired more than %s ago", chain.CheckSameChain(&trusted.Header, &conflicting.Header), round, t.maxAge)
 	}
 	err := t.file.saveFork(fork)
 	t.fork.Store(fork)

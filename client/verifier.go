@@ -195,6 +195,31 @@ func (v *verifier) findFork(ctx context.Context, source proofSource, headers ...
 	return nil
 }
 
+// findEquivocation returns the *ForkError if one committee has certified both headers at one height,
+// or nil. The term of that committee need hold only one of them: a branch that skips the round of
+// a handover keeps the old committee for a later round.
+func (v *verifier) findEquivocation(ctx context.Context, source proofSource, first, second *chain.CertifiedHeader) error {
+	if first.Height != second.Height || first.CommitteeHash != second.CommitteeHash || first.Hash() == second.Hash() {
+		return nil
+	}
+	if second.Round < first.Round {
+		first, second = second, first
+	}
+	committee, err := v.findCommittee(ctx, source, &first.Header)
+	for _, header := range []*chain.CertifiedHeader{first, second} {
+		if err == nil {
+			err = errors.Join(header.CheckHash(), header.Verify(v.networkID, committee, &header.Certificate))
+		}
+	}
+	if err == nil {
+		err = v.trust.recordEquivocation(first, second)
+	}
+	if errors.Is(err, ErrFork) {
+		return err
+	}
+	return nil
+}
+
 // checkAge returns an error without a value if round, with the given quote time, is stale or in
 // the future at nowMs, or nil.
 func (v *verifier) checkAge(round uint64, quoteTimeMs, nowMs int64) *StaleError {

@@ -33,7 +33,7 @@ type viewState struct {
 // OpenView follows the network until ctx ends or Close is called. It returns at once; WaitForRound
 // waits for the first round.
 func (c *Client) OpenView(ctx context.Context) *View {
-	v := &View{subscription: c.Subscribe(ctx, 0), done: make(chan struct{})}
+	v := &View{subscription: c.startSubscription(ctx, &Subscription{canSkipPruned: true}), done: make(chan struct{})}
 	v.state.Store(&viewState{replaced: make(chan struct{})})
 	go func() {
 		defer close(v.done)
