@@ -21,9 +21,16 @@ function checkRangeStart(first: Round, second: Header | undefined, range: Range)
     checkFirstFrom(first, range.from);
     return;
   }
-  const isTooLate = first.timestamp_ms > range.fromMs && first.previous_round > 0;
-  if (isTooLate || (second !== undefined && second.timestamp_ms <= range.fromMs))
-    throw new UnverifiableError(`round ${first.round} is not the newest at time ${range.fromMs}`);
+  if (first.timestamp_ms > range.fromMs && first.previous_round > 0) throw createNotNewestError(first, range.fromMs);
+  if (second !== undefined) checkNotSuperseded(first, second, range.fromMs);
+}
+
+function checkNotSuperseded(header: Header, successor: Header, timeMs: number): void {
+  if (successor.timestamp_ms <= timeMs) throw createNotNewestError(header, timeMs);
+}
+
+function createNotNewestError({ round }: Header, timeMs: number): UnverifiableError {
+  return new UnverifiableError(`round ${round} is not the newest at time ${timeMs}`);
 }
 
 /** Yields consecutive verified rounds, from as many pages as it takes. Throws NotPublishedError if a time range is not final. */
@@ -46,7 +53,11 @@ async function* readRange(
     const [first, second] = rounds;
     if (first === undefined) break;
     if (last === undefined) checkRangeStart(first, second, range);
-    else checkExtends(first, last);
+    else {
+      checkExtends(first, last);
+      // A first page of one round cannot show that the range starts too early.
+      if ("fromMs" in range) checkNotSuperseded(last, first, range.fromMs);
+    }
     yield* await verifier.verifyRange(rounds, pairs, source);
     last = rounds.at(-1);
     remainingCount -= rounds.length;

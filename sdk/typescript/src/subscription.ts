@@ -1,6 +1,6 @@
 import { addJitter, RequestScope, sleep } from "./cancellation.js";
 import { hasApiCode, type Source } from "./endpoint.js";
-import { UnavailableError, UnverifiableError } from "./errors.js";
+import { PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
 import { combineFailures, type EndpointPool, type Failure } from "./failover.js";
 import { checkExtends, checkFirstFrom } from "./header.js";
 import { readLatestRound, verifyLatestRound } from "./reads.js";
@@ -19,7 +19,7 @@ const MAX_WAIT_MS = 3_600_000;
 export interface SubscriptionOptions {
   from?: number | undefined;
   pairs: string[] | undefined;
-  /** After a stale round, starts again at the latest one instead of catching up. */
+  /** After a stale round, or if the endpoints have pruned the next one, starts again at the latest one instead of catching up. */
   skipsBacklog?: boolean;
   onFailure?: (failure: Failure) => void;
 }
@@ -54,6 +54,8 @@ export class Subscription {
       }
       if (this.#yieldedCount === 0) await this.#checkConfiguration(failures, signal);
       if (this.#yieldedCount > startCount) backoffMs = MIN_BACKOFF_MS;
+      else if (this.options.skipsBacklog && failures.some(({ error }) => error instanceof PrunedError))
+        this.#lastHeader = undefined;
       await sleep(addJitter(backoffMs), signal);
     }
   }

@@ -117,13 +117,11 @@ export class TrustState {
   /** Takes a header whose hash and certificate are valid under the committee of its term. */
   addHeader(verifiedHeader: CertifiedHeader): void {
     const header = v.parse(certifiedHeaderSchema, verifiedHeader); // Drops the results.
-    const conflict = this.findConflict(header);
-    if (conflict !== undefined) {
-      const fork = new ForkError(conflict.trusted, header, conflict.reason);
-      // Otherwise anybody with the leaked keys of an old committee could stop every client.
-      if (this.#hasExpiredKeys(header) || this.#hasExpiredKeys(conflict.trusted))
-        throw new UnverifiableError(fork.message, { cause: fork });
-      throw (this.#fork ??= fork);
+    for (let conflict; (conflict = this.findConflict(header)) !== undefined;) {
+      // A header that expired keys have forged must not block the terms that are still trusted.
+      const isDisplaced = this.#hasExpiredKeys(conflict.trusted) && !this.#hasExpiredKeys(header);
+      if (!isDisplaced || !this.#recentHeaders.delete(conflict.trusted.hash))
+        this.raiseFork(conflict.trusted, header, conflict.reason);
     }
     const isNewer = header.round > this.#newestHeader.round;
     if (!isNewer && header.next_committee_hash !== this.findCommitteeHash(header.round + 1)) {
@@ -135,6 +133,15 @@ export class TrustState {
       this.#terms.push({ first_round: header.round + 1, committee_hash: header.next_committee_hash });
     if (header.round >= this.#newestHeader.round) this.#newestHeader = header;
     setBounded(this.#recentHeaders, header.hash, header, MAX_RECENT_HEADER_COUNT);
+  }
+
+  /** Takes two valid certificates that contradict each other, and stops the client. */
+  raiseFork(trusted: TrustedHeader, conflicting: TrustedHeader, reason: string): never {
+    const fork = new ForkError(trusted, conflicting, reason);
+    // Otherwise anybody with the leaked keys of an old committee could stop every client.
+    if (this.#hasExpiredKeys(trusted) || this.#hasExpiredKeys(conflicting))
+      throw new UnverifiableError(fork.message, { cause: fork });
+    throw (this.#fork ??= fork);
   }
 
   #hasExpiredKeys({ round }: Header): boolean {

@@ -81,7 +81,31 @@ export class Verifier {
   /** Throws ForkError if the first fork that the endpoint lists is real. */
   async verifyForks(source: Source): Promise<void> {
     const [fork] = (await source.endpoint.getJson(forksSchema, "forks", {}, source.signal)).forks;
-    for (const header of fork ? [fork.stored, fork.conflicting] : []) await this.#verifyAcrossHandovers(header, source);
+    if (fork === undefined) return;
+    const { stored, conflicting } = fork;
+    if (
+      stored.height === conflicting.height &&
+      stored.committee_hash === conflicting.committee_hash &&
+      stored.hash !== conflicting.hash
+    )
+      await this.#verifyEquivocation(stored, conflicting, source);
+    for (const header of [stored, conflicting]) await this.#verifyAcrossHandovers(header, source);
+  }
+
+  /**
+   * Throws ForkError if one committee has certified both headers of one height. Its term need hold only the earlier
+   * round: a branch that skips the round of a handover keeps the old committee for a later one.
+   */
+  async #verifyEquivocation(stored: CertifiedHeader, conflicting: CertifiedHeader, source: Source): Promise<void> {
+    const [first, second] = stored.round <= conflicting.round ? [stored, conflicting] : [conflicting, stored];
+    await this.#followHandovers(first, source);
+    const committee = await this.#getActiveCommittee(first, source);
+    for (const header of [first, second]) {
+      this.#checkNetwork(header);
+      verifyCertificate(header, committee);
+      checkHash(header);
+    }
+    this.trust.raiseFork(stored, conflicting, `their hashes are ${stored.hash} and ${conflicting.hash}`);
   }
 
   /** `hash` must come from a verified header. */
@@ -132,8 +156,13 @@ export class Verifier {
     }
   }
 
-  /** Verifies handovers until a term has the committee that `header` names, and then `header`. */
   async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {
+    await this.#followHandovers(header, source);
+    return this.#verifyInTerm(header, source);
+  }
+
+  /** Verifies handovers until a term has the committee that `header` names. */
+  async #followHandovers(header: Header, source: Source): Promise<void> {
     const { trust } = this;
     while (header.round > this.newestRound && !trust.terms.some((term) => term.committee_hash === header.committee_hash)) {
       const termCount = trust.terms.length;
@@ -144,14 +173,17 @@ export class Verifier {
         throw new UnverifiableError(`no handover leads to committee ${header.committee_hash} of round ${header.round}`);
       }
     }
-    return this.#verifyInTerm(header, source);
+  }
+
+  async #getActiveCommittee(header: Header, source: Source): Promise<Committee> {
+    this.#checkNetwork(header);
+    this.trust.checkTerm(header);
+    return this.getCommittee(header.committee_hash, source);
   }
 
   async #verifyInTerm(header: CertifiedHeader, source: Source): Promise<Committee> {
     const { trust } = this;
-    this.#checkNetwork(header);
-    trust.checkTerm(header);
-    const committee = await this.getCommittee(header.committee_hash, source);
+    const committee = await this.#getActiveCommittee(header, source);
     // A concurrent read may have added a term or found a fork during the await. The rest of this method is atomic.
     trust.checkUsable();
     trust.checkTerm(header);

@@ -183,3 +183,14 @@ test("a window that spans several short pages is read to its end", async (contex
   const { client } = createClient([endpoint]);
   assert.equal((await client.getAverage("BTC-USD", getTimeMs(6), getTimeMs(8))).value, "6.5");
 });
+
+test("an endpoint cannot make a read of a time walk the history before it", async (context) => {
+  const node = await startMockNode(context, validChain, {
+    intercept: ({ searchParams }, response) =>
+      searchParams.has("from_ms") && Boolean(response.end(JSON.stringify({ rounds: [round1] }))),
+  });
+  await assert.rejects(createClient([node]).client.getRoundAtTime(getTimeMs(7)), {
+    code: "unverifiable",
+    message: /round 1 is not the newest/,
+  });
+});

@@ -144,3 +144,28 @@ test("leaving the loop or aborting closes the connection", { timeout: 60_000 }, 
   await assert.rejects(pendingRead, { name: "AbortError" });
   assert.equal((await Promise.all(closeEvents)).length, 2);
 });
+
+test("a view resumes on a gateway that restarted from a later checkpoint", async (context) => {
+  const rounds = validChain.slice(0, 3);
+  let isRestarted = false;
+  let nowMs = genesis.getSampleTimeMs(3);
+  const node = await startMockNode(context, rounds, {
+    intercept: ({ searchParams }, response) =>
+      isRestarted && Number(searchParams.get("from") ?? Infinity) < 7 && sendError(response, 410, "pruned"),
+  });
+  const view = createClient([node], { now: () => nowMs }).client.openView();
+  context.after(() => {
+    view.close();
+  });
+  await view.waitForRound();
+  isRestarted = true;
+  rounds.push(...validChain.slice(3));
+  nowMs = genesis.getSampleTimeMs(8);
+  const signal = AbortSignal.timeout(30_000);
+  let snapshot;
+  while (snapshot === undefined) {
+    signal.throwIfAborted();
+    snapshot = await view.waitForRound(3).catch(() => undefined);
+  }
+  assert.equal(snapshot.round, 8);
+});

@@ -162,3 +162,36 @@ test("keys that retired before the age limit cannot stop a client", async (conte
   await assert.rejects(client.getPriceAt("OLD-USD", 1), { code: "unverifiable", message: /contradicts/ });
   assert.equal((await client.getPrice("BTC-USD")).value, "8");
 });
+
+test("keys that retired before the age limit cannot block honest history", async (context) => {
+  const laterRounds = extendChain(round8, thirdCommittee, [[9], [10]]);
+  const honestRounds = [...validChain, ...laterRounds];
+  const rounds = [signRound(genesis.header, 1, firstCommittee, { header: { height: round8.height } })];
+  const { client } = createClient([await startMockNode(context, rounds)], {
+    checkpoint: await createCheckpoint(context, honestRounds),
+    maxCheckpointAgeMs: 500,
+    ...setClock(10),
+  });
+  await client.getPriceAt("OLD-USD", 1);
+  rounds.splice(0, 1, ...honestRounds);
+  assert.equal((await client.getRounds(7, 3)).length, 3);
+  assert.equal((await client.getPriceAt("BTC-USD", 7)).value, "7");
+});
+
+test("a node's proof of a fork at a handover stops a client on either branch", async (context) => {
+  const lateHandover = signRound(round1, 3, firstCommittee, { next: secondCommittee });
+  const forks = [{ stored: chain.round2, conflicting: lateHandover }];
+  const alarmed = await startMockNode(context, validChain, {
+    intercept: ({ pathname }, response) => {
+      if (pathname === "/v1/forks") return Boolean(response.end(JSON.stringify({ forks })));
+      return pathname.startsWith("/v1/prices") && sendError(response, 503, "fork");
+    },
+  });
+  const branch = [round1, lateHandover, ...extendChain(lateHandover, secondCommittee, [[7], [8]])];
+  for (const rounds of [validChain, branch]) {
+    const { client } = createClient([alarmed, await startMockNode(context, rounds)], {
+      checkpoint: await createCheckpoint(context, rounds),
+    });
+    await assert.rejects(client.getPrice("BTC-USD"), ForkError);
+  }
+});
