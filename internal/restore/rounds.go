@@ -23,7 +23,7 @@ func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrus
 	}
 	for _, url := range urls {
 		if fetchErr := fetchRoundsFrom(ctx, rounds, client.Options{Genesis: h.Genesis, Endpoints: []string{url}, TrustExpiredCheckpoint: isExpiredTrusted}); fetchErr != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", url, fetchErr))
+			err = errors.Join(err, fmt.Errorf("%s: %w", url, recordProvenFork(rounds, fetchErr)))
 		}
 	}
 	return rounds.LatestHeader(), errors.Join(err, rounds.Close())
@@ -40,6 +40,9 @@ func fetchRoundsFrom(ctx context.Context, rounds *store.Store, options client.Op
 	}
 	defer source.Close()
 	status, err := source.GetStatus(ctx)
+	if err == nil {
+		err = compareChains(ctx, rounds, options, status)
+	}
 	if err != nil || status.LatestRound <= rounds.LatestHeader().Round {
 		return err
 	}
@@ -55,6 +58,50 @@ func fetchRoundsFrom(ctx context.Context, rounds *store.Store, options client.Op
 		}
 	}
 	return nil
+}
+
+// compareChains records a fork between the stored chain and the newest round that a node has in
+// common with it, or one that the node holds. The stream shows neither if the node is not ahead.
+func compareChains(ctx context.Context, rounds *store.Store, options client.Options, status *client.Status) error {
+	number := min(status.LatestRound, rounds.LatestHeader().Round)
+	if number < rounds.FirstRound() {
+		return nil
+	}
+	// The store verifies the answer under its own committees, so the age of the genesis file does not matter.
+	options.TrustExpiredCheckpoint, options.OnEndpointError = true, nil
+	source, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if status.ForkRound != 0 {
+		if _, err := source.GetLatestRound(ctx); errors.Is(err, client.ErrFork) {
+			return err
+		}
+	}
+	snapshots, err := source.GetRounds(ctx, number, 1)
+	if errors.Is(err, client.ErrPruned) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// Damage that hides the stored round must not prevent a restore.
+	if err := rounds.RecordFork(snapshots[0].WireRound()); !errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	return nil
+}
+
+// recordProvenFork raises the store's alarm if err holds the proof of a fork, and returns that alarm or else err.
+func recordProvenFork(rounds *store.Store, err error) error {
+	if fork, ok := errors.AsType[*client.ForkError](err); ok {
+		for _, header := range []chain.CertifiedHeader{fork.Trusted, fork.Conflicting} {
+			if alarm := rounds.RecordFork(&chain.Round{Header: header.Header, Certificate: header.Certificate}); errors.Is(alarm, store.ErrFork) {
+				return alarm
+			}
+		}
+	}
+	return err
 }
 
 func storeBatch(ctx context.Context, source *client.Client, rounds *store.Store, snapshots []*client.Snapshot) error {
