@@ -177,3 +177,20 @@ The shares are for the FX recording at 30 s unless stated.
 compared one prepared expiry time per quote. It now judges each quote, vote and group at the sample, because streams change until then: 0.64 ms.
 Integer instants instead of `time.Time` saved about a quarter, measured on a loaded machine, and votes that point to their reading no measurable amount. The rest of the
 profile is flat. It is about 0.1% of a price's age, so the work stopped there.
+
+## Counterexamples from an independent review
+
+Each is a test in `history_test.go`, `streaming_test.go` or `wrong_prices_test.go` that failed first. The property test had missed them:
+it runs 24 rounds, on books, with one wrong vendor.
+
+- **The third freeze was published.** The usual silence ignores only the longest one, so two freezes of a minute taught the source and every quote a limit
+  of over 10 minutes. A busy source's overdue silence is now subtracted before learning. A median of the buckets, and clipping at the current limit,
+  were rejected without a trial: the first changes the tuning for heavy tails, and the second still grows fourfold per two freezes.
+  A guess that two stream outages would do the same was wrong: a snapshot dates each quote's change before the gap.
+- **The tolerance of the dissent rule never ended.** Two thin venues that traded just before a crash outvoted it until their next trade. It now lasts one sample.
+- **A depeg made the right quote the dissenter.** Two thin converted quotes moved 10% with their rate, and counted as newer than the direct one.
+  Dating the dissent at the last sample of agreement was rejected: it also unprices a majority whose members moved in different rounds.
+- **Three vendors behind one proxy** were one vendor, so `min_sources` defaulted to 1, and the one that ticked published 105 against 1.05.
+- **Two needless abstentions.** Pairs that share a symbol shared its dissent time. And a refuted suspicion returned when the busy quotes resumed.
+
+The healthy, freeze and replay figures did not change.

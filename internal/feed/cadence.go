@@ -25,6 +25,8 @@ type cadence struct {
 	after, seenAt instant
 	changeCount   int
 	usualSilence  time.Duration
+	// stalledTime is that of the source at the last change.
+	stalledTime time.Duration
 
 	// silences is a ring with the longest silence that ended in each interval of silenceBucketWidth or more.
 	silences    [silenceBucketCount]time.Duration
@@ -32,10 +34,11 @@ type cadence struct {
 	bucketStart instant
 }
 
-// recordChange takes the last observation of the old value and the first of the new one.
-func (c *cadence) recordChange(after, seenAt instant) {
-	silence := after.sub(c.seenAt)
-	c.after, c.seenAt = after, seenAt
+// recordChange takes the last observation of the old value and the first of the new one. The growth of the
+// source's stalledTime is not learned.
+func (c *cadence) recordChange(after, seenAt instant, stalledTime time.Duration) {
+	silence := max(0, after.sub(c.seenAt)-(stalledTime-c.stalledTime))
+	c.after, c.seenAt, c.stalledTime = after, seenAt, stalledTime
 	c.changeCount++
 	if seenAt.sub(c.bucketStart) >= silenceBucketWidth {
 		c.bucketStart = seenAt
@@ -67,9 +70,13 @@ func (c *cadence) getSilence(now, observedAt instant, window time.Duration) time
 	return now.sub(c.after) - c.getGrace(observedAt, window)
 }
 
+// getLimit returns the longest silence that the history justifies.
+func (c *cadence) getLimit() time.Duration {
+	return c.usualSilence*silenceFactor + max(0, c.usualSilence-maxBusySilence)*quietFactor +
+		c.usualSilence*warmUpFactor/time.Duration(max(1, c.changeCount))
+}
+
 // getDeadline returns the time from which the value is overdue.
 func (c *cadence) getDeadline(observedAt instant, window time.Duration) instant {
-	limit := c.usualSilence*silenceFactor + max(0, c.usualSilence-maxBusySilence)*quietFactor +
-		c.usualSilence*warmUpFactor/time.Duration(max(1, c.changeCount))
-	return c.after.add(max(window+c.getGrace(observedAt, window), min(c.seenAt.sub(c.after), window)+limit))
+	return c.after.add(max(window+c.getGrace(observedAt, window), min(c.seenAt.sub(c.after), window)+c.getLimit()))
 }

@@ -58,7 +58,7 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 		if isGroupSilent(quotes, silences, scale, window) {
 			for index, q := range quotes {
 				if silences[index] > window {
-					q.frozenBy, q.showsFreeze = r.now.add(-window), q.regularity[scale].isRegular()
+					q.frozenBy, q.showsFreeze, q.isFreezeRefuted = r.now.add(-window), q.regularity[scale].isRegular(), false
 				}
 			}
 			return
@@ -71,6 +71,7 @@ func (r *sourceReader) detectPartialFreeze(inputs []*input) {
 			}
 		}
 	}
+	r.table.isBusy = len(slices.DeleteFunc(quotes, func(q *quote) bool { return !q.regularity[0].isRegular() })) >= minGroupSize
 }
 
 func getActivity(silence, window time.Duration) float32 {
@@ -93,8 +94,9 @@ func isGroupSilent(quotes []*quote, silences []time.Duration, scale int, window 
 }
 
 // clearRefutedSuspicions keeps one vendor's freeze from unpricing quiet pairs: once other vendors
-// have updated many of the regular pairs that it froze, they do not share the freeze.
-func (s *snapshot) clearRefutedSuspicions() {
+// have updated many of the regular pairs that it froze, they do not share the freeze. A sample records that
+// in the quotes, because the quiet ones stay frozen after the regular ones have resumed.
+func (s *snapshot) clearRefutedSuspicions(isSample bool) {
 	var frozenCounts, refutedCounts [maxSourceCount]float32
 	for _, planned := range s.plan.pairs {
 		for _, frozen := range planned.inputs {
@@ -110,6 +112,7 @@ func (s *snapshot) clearRefutedSuspicions() {
 		if refutedCounts[index] >= max(minRefutedCount, minRefutedShare*frozenCounts[index]) {
 			for _, planned := range inputs {
 				s.readings[planned.readingIndex].suspectBefore = 0
+				planned.quote.isFreezeRefuted = planned.quote.isFreezeRefuted || isSample
 			}
 		}
 	}

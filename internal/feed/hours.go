@@ -49,8 +49,9 @@ type tradingHours struct {
 
 func newTradingHours(config ScheduleConfig) (*tradingHours, error) {
 	location, err := time.LoadLocation(config.TimeZone)
-	if err != nil || config.TimeZone == "" || location == time.Local {
-		return nil, fmt.Errorf("time_zone is %.50q, expected an IANA name such as America/New_York", config.TimeZone)
+	// EST and GMT load as fixed offsets, which are an hour off in summer.
+	if err != nil || config.TimeZone != "UTC" && !strings.Contains(config.TimeZone, "/") {
+		return nil, fmt.Errorf("time_zone is %.50q, expected an IANA name such as America/New_York, or UTC", config.TimeZone)
 	}
 	if len(config.Open) == 0 {
 		return nil, errors.New("open has no entries")
@@ -79,6 +80,9 @@ func (h *tradingHours) addSession(text string) error {
 	match := dailyPattern.FindStringSubmatch(text)
 	if match == nil {
 		return errors.New(`is not of the form "Mon-Fri 09:30-16:00" or "Sun 17:00-Fri 17:00"`)
+	}
+	if len(match[4]) < len("00:00") && parseMinutes(match[4]) < parseMinutes(match[3]) {
+		return fmt.Errorf("may use a 12-hour clock; write 24-hour times, or 0%s for an overnight session", match[4])
 	}
 	for day := slices.Index(dayNames, match[1]); ; day = (day + 1) % len(dayNames) {
 		err := h.markOpen(day*minutesPerDay+parseMinutes(match[3]), day*minutesPerDay+parseMinutes(match[4]), minutesPerDay)

@@ -27,8 +27,9 @@ type reading struct {
 	showsFreeze bool
 	// changedAfter and updatedAfter are lower bounds on the times of the last change and update, or zero.
 	changedAfter, updatedAfter instant
-	observedAt                 instant
-	dissentingSince            instant
+	// changedBy is an upper bound on the time of the last change.
+	changedBy, observedAt instant
+	history               voteHistory
 	// suspectBefore is set if the quote has stopped changing. Other vendors' quotes that last changed before it may share the freeze.
 	suspectBefore instant
 }
@@ -76,7 +77,7 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	q := planned.quote
 	result := reading{
 		isPegged: planned.isPegged(), isBook: q.bid != q.ask,
-		changedAfter: q.changes.after, updatedAfter: q.updates.after, observedAt: r.getObservedAt(q), dissentingSince: q.dissentingSince,
+		changedAfter: q.changes.after, updatedAfter: q.updates.after, changedBy: q.changes.seenAt, observedAt: r.getObservedAt(q), history: planned.history,
 	}
 	if q.dropReason == "" {
 		result.value = (q.bid + q.ask) / 2
@@ -101,6 +102,8 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	switch {
 	case isSilentBeyond(defaultMaxQuietSilence):
 		result.state = StateUnchanged
+	case q.frozenBy != 0 && q.isFreezeRefuted:
+		result.state = StateFrozen
 	case q.frozenBy != 0:
 		result.state, result.suspectBefore, result.showsFreeze = StateFrozen, q.frozenBy, q.showsFreeze
 	case sourceState == StateFrozen && (r.table.listedCount >= minGroupSize || result.isPegged || q.changes.changeCount == 0):

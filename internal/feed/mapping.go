@@ -109,7 +109,9 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 		return fmt.Errorf("currency mismatch: market is %s, but %s needs %s; check invert and convert_via", market, pair, expectedMarket)
 	case (market == "" || config.Symbol == "") && !m.canSpell(expectedMarket):
 		return fmt.Errorf("currency mismatch: %s needs the market %s, which does not fit implied_currency; check invert and convert_via", pair, expectedMarket)
-	case market != "" || prefixMultiplier != 0:
+	case market != "":
+	case prefixMultiplier != 0:
+		symbol = symbol[:len(symbol)-len(expectedSymbol)] + expectedSymbol
 	case !strings.EqualFold(symbol, expectedSymbol):
 		return fmt.Errorf("currency mismatch: symbol is %.50q, but %s needs %q; check invert and convert_via, or state the symbol's currencies in market",
 			symbol, pair, expectedSymbol)

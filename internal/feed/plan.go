@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// plan resolves the settings for a set of pairs. It is immutable.
+// plan resolves the settings for a set of pairs. It is immutable, except for input.history.
 type plan struct {
 	pairs   []*pairPlan
 	indexes map[string]int
@@ -42,6 +42,8 @@ type input struct {
 	hasPeggedMarket        bool
 	limits                 QuoteLimits
 	pairHours, sourceHours *tradingHours
+	// Feed.mutex guards history.
+	history voteHistory
 }
 
 func (i *input) isClosed(now time.Time) bool {

@@ -86,6 +86,17 @@ func TestClosedMarketHasNoPriceAndIsNoFault(t *testing.T) {
 	}
 }
 
+func TestPairIsClosedIfEveryVendorThatListsItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := "version = 1\n[schedules.fx]\ntime_zone = 'UTC'\nopen = ['Mon-Fri 00:00-24:00']\n[sources.FX1]\nschedule = 'fx'\n[sources.fx2]\nschedule = 'fx'"
+		broker := serveText(`{"EUR-USD": 1.08}`)
+		f, _ := startPolicyFeed(t, FormatSources("a", "b", "fx1", "fx2"), policy, MockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100), "fx1": broker, "fx2": broker})
+		SampleNextRound(f, "BTC-USD", "EUR-USD")
+		require.Empty(t, f.Inspect().Warnings)
+		require.Equal(t, OutcomeClosed, f.Inspect().Pairs[1].Outcome)
+	})
+}
+
 func TestVendorOfOnlyClosedMarketsHasNotFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		policy := "version = 1\n[schedules.fx]\ntime_zone = 'UTC'\nopen = ['Mon-Fri 00:00-24:00']\n[pairs.EUR-USD]\nschedule = 'fx'"
@@ -131,11 +142,13 @@ func TestTradingHoursFollowTheLocalClockAndHolidays(t *testing.T) {
 func TestInvalidScheduleNamesItsEntry(t *testing.T) {
 	const utc = "time_zone = 'UTC'\n"
 	for text, expected := range map[string]string{
-		"open = ['Mon 09:00-17:00']":       `time_zone is ""`,
-		"time_zone = 'Local'":              `time_zone is "Local"`,
-		utc:                                "open has no entries",
-		utc + "open = ['Mon 09:00-25:00']": `open[0] "Mon 09:00-25:00" is not of the form`,
-		utc + "open = ['Mon 09:00-09:00']": "starts when it ends",
+		"open = ['Mon 09:00-17:00']":         `time_zone is ""`,
+		"time_zone = 'Local'":                `time_zone is "Local"`,
+		utc:                                  "open has no entries",
+		utc + "open = ['Mon 09:00-25:00']":   `open[0] "Mon 09:00-25:00" is not of the form`,
+		"time_zone = 'EST'":                  `time_zone is "EST"`,
+		utc + "open = ['Mon-Fri 9:30-4:00']": "12-hour clock",
+		utc + "open = ['Mon 09:00-09:00']":   "starts when it ends",
 		utc + "open = ['Mon 09:00-17:00']\nholidays = ['2027-02-30']": "not a valid date",
 		utc + "open = ['Mon 09:00-17:00']\nholidays = ['25/12/2027']": `holidays[0] "25/12/2027" is not of the form`,
 	} {

@@ -36,8 +36,8 @@ type quote struct {
 	frozenBy instant
 	// showsFreeze is true if the quote was regular when frozenBy was set.
 	showsFreeze bool
-	// dissentingSince is the change with which the quote left its pair's majority, or zero.
-	dissentingSince instant
+	// isFreezeRefuted is true once other vendors have proved not to share the freeze of frozenBy. Feed.mutex guards it.
+	isFreezeRefuted bool
 
 	// updates follows every difference from the previous content, and reveals a freeze soonest. changes
 	// follows only contents outside the ring fingerprints, and also reveals alternating caches.
@@ -63,6 +63,19 @@ type quoteTable struct {
 	delay   time.Duration
 	// measuredAt is the last update of the quotes' regularity.
 	measuredAt [len(groupWindowFactors)]instant
+	// isBusy is true if minGroupSize quotes were regular in the last sample at which the source was live.
+	isBusy bool
+	// stalledTime is the sum of the stalls, of which the last ended at stalledUntil.
+	stalledTime  time.Duration
+	stalledUntil instant
+}
+
+// recordStall takes a time until which no quote changed. A busy source that was overdue by then had a freeze or an
+// outage, or this process was paused. If the cadences learned that as usual, they would not reveal the next freeze.
+func (t *quoteTable) recordStall(until instant) {
+	if silence := until.sub(max(t.changes.seenAt, t.stalledUntil)); t.isBusy && silence > max(minGroupWindow, t.changes.getLimit()) {
+		t.stalledTime, t.stalledUntil = t.stalledTime+silence, until
+	}
 }
 
 func (t *quoteTable) getQuote(symbol string) *quote {
@@ -104,15 +117,17 @@ func (t *quoteTable) applyEntry(q *quote, received *entry, after instant, observ
 	}
 	switch {
 	case isFirst:
-		q.updates.seenAt, q.changes.seenAt, q.fingerprints[0] = observedAt, observedAt, fingerprint
+		q.changes = cadence{seenAt: observedAt, stalledTime: t.stalledTime}
+		q.updates, q.fingerprints[0] = q.changes, fingerprint
 	case isChange:
-		q.changes.recordChange(after, observedAt)
+		t.recordStall(after)
+		q.changes.recordChange(after, observedAt, t.stalledTime)
 		q.fingerprints[q.changes.changeCount%fingerprintCount] = fingerprint
 		q.hasActivity = q.hasActivity || q.bid != q.ask && received.bid == q.bid && received.ask == q.ask
 		t.delay = q.delay
 	}
 	if isUpdate {
-		q.updates.recordChange(after, observedAt)
+		q.updates.recordChange(after, observedAt, t.stalledTime)
 		q.frozenBy = 0
 	}
 	q.bid, q.ask, q.fingerprint, q.timestamp, q.observedAt = received.bid, received.ask, fingerprint, received.timestamp, observedAt
@@ -136,7 +151,7 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 		}
 	}
 	if changedAfter > t.changes.after {
-		t.changes.recordChange(changedAfter, toInstant(polledAt))
+		t.changes.recordChange(changedAfter, toInstant(polledAt), t.stalledTime)
 	}
 	t.observedAt = toInstant(polledAt)
 	if t.listedCount == len(t.quotes) {

@@ -32,7 +32,7 @@ func (f *Feed) Sample(pairs []string) []chain.Price {
 	current, totals := f.lastSample.newEvaluator(0), newSampleTotals(len(f.sources))
 	for _, conversion := range f.plan.conversions {
 		current.evaluatePair(conversion, conversion.minSources)
-		recordDissent(conversion, current.votes)
+		recordVotes(conversion, current.votes)
 	}
 	prices := make([]chain.Price, len(pairs))
 	for index, pair := range pairs {
@@ -40,7 +40,7 @@ func (f *Feed) Sample(pairs []string) []chain.Price {
 		result := current.evaluatePair(planned, planned.minSources)
 		prices[index] = toPrice(result.value)
 		totals.addPair(planned, result, current.votes)
-		recordDissent(planned, current.votes)
+		recordVotes(planned, current.votes)
 	}
 	f.metrics.recordSample(totals)
 	f.schedule.recordSample(now)
@@ -82,30 +82,8 @@ func (f *Feed) takeSnapshot(now time.Time, isSample bool) *snapshot {
 		}
 		taken.sources = append(taken.sources, status)
 	}
-	taken.clearRefutedSuspicions()
+	taken.clearRefutedSuspicions(isSample)
 	return taken
-}
-
-// recordDissent dates the start of each quote's disagreement with most votes on its pair.
-// Feed.mutex guards quote.dissentingSince.
-func recordDissent(planned *pairPlan, votes []vote) {
-	for index, v := range votes {
-		balance := 0
-		for _, other := range votes {
-			switch {
-			case !v.canVote() || !other.canVote():
-			case !isWithin(v.value, other.value, planned.maxRatio):
-				balance++
-			default:
-				balance--
-			}
-		}
-		if q := planned.inputs[index].quote; balance <= 0 {
-			q.dissentingSince = 0
-		} else if q.dissentingSince == 0 {
-			q.dissentingSince = v.changedAfter
-		}
-	}
 }
 
 // evaluator computes prices from a snapshot, as if some vendors had failed.
@@ -140,10 +118,17 @@ func (e *evaluator) evaluatePair(planned *pairPlan, minSources int) decision {
 			e.scratch = append(e.scratch, converted)
 		}
 	}
-	if planned.hours.isClosed(e.takenAt) || len(e.votes) > 0 && !slices.ContainsFunc(e.votes, func(v vote) bool { return v.state != StateClosed }) {
+	if planned.hours.isClosed(e.takenAt) || isClosedAtEveryVendor(e.votes) {
 		return decision{outcome: OutcomeClosed}
 	}
 	return decidePrice(mergeVotes(e.scratch, planned.maxRatio), minSources, planned.maxRatio, e.window)
+}
+
+// isClosedAtEveryVendor ignores the vendors that do not list the pair.
+func isClosedAtEveryVendor(votes []vote) bool {
+	return slices.ContainsFunc(votes, func(v vote) bool { return v.state == StateClosed }) && !slices.ContainsFunc(votes, func(v vote) bool {
+		return v.state != StateClosed && v.state != StateUnlisted && v.state != StateNoMessage
+	})
 }
 
 // convertReading also converts a quote that does not count, for display.
@@ -162,7 +147,7 @@ func (e *evaluator) convertReading(planned *input) vote {
 	failure := StateOutOfRange
 	if planned.conversionIndex >= 0 {
 		rate := &e.rates[planned.conversionIndex]
-		v.value, v.vendors, v.rateMargin = v.value*rate.value, v.vendors|rate.vendors, rate.margin
+		v.value, v.vendors, v.rate, v.rateMargin = v.value*rate.value, v.vendors|rate.vendors, rate.value, rate.margin
 		if rate.outcome != OutcomePriced {
 			failure = StateNoConversion
 		}

@@ -41,7 +41,8 @@ func compileSettings(local Rules, sources []SourceConfig, shared *Policy) (*sett
 		return nil, fmt.Errorf("feed.min_sources is %d, but %d sources are configured", local.MinSources, len(sources))
 	}
 	s := &settings{limits: defaultLimits, pairs: map[string]PairPolicy{}, isPegged: map[string]bool{}, schedules: map[string]*tradingHours{}}
-	if !slices.ContainsFunc(sources, func(source SourceConfig) bool { return source.Vendor != sources[0].Vendor }) {
+	// Several sources of one domain may be independent vendors behind a proxy, so they are not trusted alone.
+	if len(sources) <= 1 {
 		s.limits.MinSources = 1
 	}
 	if err := s.applyRules(&shared.Rules); err != nil {
@@ -55,19 +56,28 @@ func compileSettings(local Rules, sources []SourceConfig, shared *Policy) (*sett
 			return nil, fmt.Errorf("pairs.%q: %w", pair, err)
 		}
 	}
-	unused := maps.Clone(shared.Sources)
-	for index := range sources {
-		key := sources[index].Name
-		if _, isNamed := shared.Sources[key]; !isNamed {
-			key = sources[index].Vendor
+	keys := map[string]string{}
+	for _, key := range slices.Sorted(maps.Keys(shared.Sources)) {
+		if other, isDuplicate := keys[strings.ToLower(key)]; isDuplicate {
+			return nil, fmt.Errorf("sources.%.50q and sources.%.50q are the same source, expected one of them", other, key)
 		}
+		keys[strings.ToLower(key)] = key
+	}
+	unused, vendors := maps.Clone(shared.Sources), map[string]bool{}
+	for index, source := range sources {
+		key := cmp.Or(keys[strings.ToLower(source.Name)], keys[source.Vendor], source.Name)
 		delete(unused, key)
+		vendors[source.Vendor] = true
 		if err := s.addSource(sources, index, shared.Sources[key]); err != nil {
 			return nil, fmt.Errorf("feed.sources[%d]: %w", index, err)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(unused)) {
 		s.warnings = append(s.warnings, fmt.Sprintf("policy_file: sources.%.50q matches no source's name or vendor", key))
+	}
+	if len(vendors) > 0 && s.limits.MinSources > len(vendors) {
+		s.warnings = append(s.warnings, fmt.Sprintf("min_sources is %d, but the number of vendors is %d, so only pairs with their own min_sources have a price",
+			s.limits.MinSources, len(vendors)))
 	}
 	return s, s.checkConversions()
 }

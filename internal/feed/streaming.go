@@ -59,7 +59,7 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 		activity: math.Float64bits(received.BidSize)*31 + math.Float64bits(received.AskSize),
 	}
 	if t.applyEntry(q, &parsed, after, received.ReceivedAt) && after > t.changes.after {
-		t.changes.recordChange(after, receivedAt)
+		t.changes.recordChange(after, receivedAt, t.stalledTime)
 	}
 }
 

@@ -91,3 +91,24 @@ func TestRelistedPairIsSubscribedAgain(t *testing.T) {
 		test.requirePricedRounds(t, 1)
 	})
 }
+
+func TestThirdFreezeOfStreamsIsDetected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config, vendors := market.NewStreamingConfig(), []int{0, 1, 2}
+		config.Pairs, config.Vendors, config.MaxQuietMs, config.PeggedFraction = 12, 3, 1000, 0
+		for _, startRound := range []time.Duration{8, 19, 30} {
+			config.Faults = append(config.Faults, market.Fault{
+				Kind: market.KindVendorFreeze, Vendors: vendors, Timestamps: market.TimestampsFresh,
+				Start: time.Now().Add(startRound * streamPeriod), Duration: tomlfile.Duration{Duration: 5 * streamPeriod},
+			})
+		}
+		test := newBookTest(t, config)
+		test.feed = feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", 0),
+			feed.Options{Period: streamPeriod, Transport: markettest.NewTransport(t, test.market.NewHandler())})
+		test.feed.SetPairs(test.pairs)
+		test.measureRounds(29)
+		test.requirePricedRounds(t, 1)
+		test.measureRounds(1)
+		require.Empty(t, test.measureRounds(3).errorsBps)
+	})
+}

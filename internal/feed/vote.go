@@ -7,10 +7,6 @@ import (
 	"time"
 )
 
-// minOverrulingBookCount live books outvote a single dissent however long they have been constant.
-// Otherwise each jump of one wrong vendor would unprice the quiet pairs.
-const minOverrulingBookCount = 3
-
 // vote is a reading in its pair's own currencies.
 type vote struct {
 	*reading
@@ -20,8 +16,8 @@ type vote struct {
 	// vendors are those that could each move the vote alone.
 	vendors  vendorSet
 	isStream bool
-	// rateMargin is the margin of the rate that converted the vote, or 0.
-	rateMargin float64
+	// rate converted the vote, and rateMargin is its margin. Both are 0 without a conversion.
+	rate, rateMargin float64
 }
 
 // decision is the result of a pair's votes. The other fields are zero unless outcome is OutcomePriced.
@@ -102,7 +98,6 @@ func getMedian(sorted []vote) float64 {
 }
 
 // decidePrice applies the voting rules of docs/sources.md to one vote per vendor. It reorders votes.
-// Changes that are less than window apart count as simultaneous.
 func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Duration) decision {
 	voterCount := 0
 	var suspectBefore instant
@@ -134,10 +129,9 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 	}) {
 		return decision{outcome: OutcomeNoLiveQuote}
 	}
-	dissentCount, dissentStart := findDissent(voters, result.value, maxRatio)
+	dissentCount, dissentStart := findDissent(voters, result.value, maxRatio, window)
 	for index := range voters {
-		// A quote that has not changed since a dissent began may have missed a real move.
-		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && (v.isPegged || dissentStart.sub(v.changedAfter) <= window) {
+		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && !v.predatesDissent(dissentStart, maxRatio) {
 			result.addSupport(v)
 		}
 	}
@@ -156,22 +150,6 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 		return decision{outcome: OutcomeTooFewVendors}
 	}
 	return result
-}
-
-// findDissent counts the voters that disagree with median, and returns when the latest began to. That time is 0 if they are overruled.
-func findDissent(voters []vote, median, maxRatio float64) (count int, start instant) {
-	bookCount := 0
-	for index := range voters {
-		if v := &voters[index]; !isWithin(v.value, median, maxRatio) {
-			count, start = count+1, max(start, cmp.Or(v.dissentingSince, v.changedAfter))
-		} else if v.isBook && v.state == StateLive {
-			bookCount++
-		}
-	}
-	if count == 1 && bookCount >= minOverrulingBookCount {
-		return count, 0
-	}
-	return count, start
 }
 
 func (d *decision) addSupport(v *vote) {

@@ -247,7 +247,7 @@ func TestUnitMultiplierDividesTheQuote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := StartMockFeed(t, time.Second, ParseConfig(t, FormatSources(`a
 			symbol_format = "{BASE}{QUOTE}"
-			symbols.SATS-USDT = { symbol = "1000SATSUSDT" }
+			symbols.SATS-USDT = { symbol = "1000satsUSDT" }
 			symbols.PEPE-USDT = { symbol = "1000PEPEUSDT", market = "PEPE-USDT" }
 			symbols.BABY-USDT = { symbol = "1MBABYUSDT" }
 			symbols.USD-JPY = { symbol = "yen", market = "JPY-USD", invert = true, unit_multiplier = 100 }`)),
@@ -264,4 +264,17 @@ func TestMisspelledPairIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	f.SetPairs([]string{"BTC-USD", "ETH-USD"})
 	require.Equal(t, []string{`source "a": exclude_pairs has entries that match no current or pending pair: BTC-UDS`}, f.Inspect().Warnings)
+}
+
+func TestVendorsBehindOneProxyAreNotTrustedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := ParseConfig(t, FormatSources("a", "b", "c"))
+		for index := range config.Sources {
+			config.Sources[index].URL = "http://proxy.example.com/" + config.Sources[index].Name
+		}
+		quiet := serveConstant("UMEE-USD", 1.05)
+		f := StartMockFeed(t, time.Second, config, MockVendors{"a": quiet, "b": quiet, "c": serveMoving(map[string]float64{"UMEE-USD": 105})})
+		requireRounds(t, f, "UMEE-USD", 0, 0)
+		require.Contains(t, strings.Join(f.Inspect().Warnings, "\n"), "min_sources is 2, but the number of vendors is 1")
+	})
 }
