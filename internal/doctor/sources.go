@@ -11,6 +11,7 @@ import (
 	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/store"
 )
 
 const maxNamedPairCount = 5
@@ -33,15 +34,16 @@ func InspectSources(ctx context.Context, h *home.Home, pairs []string, mustProbe
 	validator := admin.NewClient(h.Directory)
 	running, err := validator.GetFeed(adminCtx)
 	isRunning := err == nil && len(running.Pairs) > 0
-	networkPairs := h.Genesis.Committee.Pairs
+	var networkPairs []string
 	if isRunning {
-		networkPairs = nil
 		for _, status := range running.Pairs {
 			networkPairs = append(networkPairs, status.Pair)
 		}
 	} else if status, err := validator.GetStatus(adminCtx); err == nil {
 		// The check before an upgrade reaches a validator that cannot show its view.
 		networkPairs = status.Committee.Pairs
+	} else if networkPairs, err = store.ReadPairs(h.DataDirectory, h.Genesis); err != nil {
+		return SourceView{}, fmt.Errorf("read the current pairs from the data directory: %w", err)
 	}
 	if len(pairs) == 0 {
 		pairs = networkPairs
