@@ -93,3 +93,18 @@ that have more digits than a price. `Snapshot` no longer embeds the round, whose
 
 An average is refused until a round at or after its end exists. Treating the tail as a gap would make "the last hour" always
 incomplete, and filling it would give answers that change later; `GetRecentAverage` ends at the latest round instead.
+
+## An independent review of both SDKs
+
+Each row was a failing test first. The rows marked TS also held for the TypeScript SDK.
+
+| Counterexample | Cause | Fix |
+|---|---|---|
+| A read returns `ErrFork` on a header of long-retired keys | The client went on, but callers are told that this error is permanent | It is `ErrUnverifiable` |
+| One such header, with an inflated height, makes honest history of the current term fail (TS) | The first verified header won every contradiction | A header of a trusted term displaces one of an expired term. Never keeping expired headers is simpler, but accepts a forgery after the honest round was read |
+| A node's proof of a fork at a handover stops no client (TS) | One branch skips the round of the handover, so its header is outside the term on the other | Two certificates of one committee at one height need only one round in its term |
+| The fork file of a format 1 checkpoint cannot be read | A zero certificate has no JSON form | It is omitted |
+| The latest round precedes one that `SubscribeAfter` delivered | The bound was the checkpoint, which does not advance without the handovers | The bound is the newest accepted round |
+| A view never resumes on a gateway that restarted from a later checkpoint (TS) | It asked for its next round forever | After a pass over all endpoints with a `pruned` answer, it starts at the latest round |
+| `GetPairs` rejects an honest gateway that started after a delisting | The gateway listed the pair without `last_listed_round` | It omits the pair |
+| An endpoint makes a read of a time walk all history (TS only) | The start was checked within the first page, which can hold one round | Later pages are checked too |

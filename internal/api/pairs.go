@@ -73,12 +73,10 @@ func (s *Server) listPairs(round *encodedRound, index *termIndex) ([]schema.Pair
 		if round.committee.FindPair(pair) >= 0 || upcoming.FindPair(pair) >= 0 {
 			continue
 		}
-		if index.classifyUnlisted(pair, round.Header.Round) == schema.CodeDelisted {
-			listing := schema.PairListing{Pair: pair, Status: schema.CodeDelisted}
-			for ending := range index.iterateListingEnds(pair, round.Header.Round) {
-				listing.LastListedRound = max(listing.LastListedRound, ending.Round)
-			}
-			list = append(list, listing)
+		// A delisting before the first stored round has no known round, and a client could not verify it.
+		for ending := range index.iterateListingEnds(pair, round.Header.Round) {
+			list = append(list, schema.PairListing{Pair: pair, Status: schema.CodeDelisted, LastListedRound: ending.Round})
+			break
 		}
 	}
 	return list, nil
