@@ -188,6 +188,7 @@ it runs 24 rounds, on books, with one wrong vendor.
   were rejected without a trial: the first changes the tuning for heavy tails, and the second still grows fourfold per two freezes.
   A guess that two stream outages would do the same was wrong: a snapshot dates each quote's change before the gap.
 - **The tolerance of the dissent rule never ended.** Two thin venues that traded just before a crash outvoted it until their next trade. It now lasts one sample.
+  Treating changes between the same two polls as earlier priced only 99.51% of the depeg, whose bars change together, so they count as simultaneous.
 - **A depeg made the right quote the dissenter.** Two thin converted quotes moved 10% with their rate, and counted as newer than the direct one.
   Dating the dissent at the last sample of agreement was rejected: it also unprices a majority whose members moved in different rounds.
 - **Three vendors behind one proxy** were one vendor, so `min_sources` defaulted to 1, and the one that ticked published 105 against 1.05.

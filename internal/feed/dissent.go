@@ -35,9 +35,8 @@ func recordVotes(planned *pairPlan, votes []vote) {
 		history := &planned.inputs[index].history
 		if balance <= 0 {
 			history.dissentingSince = 0
-		} else if history.dissentingSince == 0 && v.changedAfter != 0 {
-			// The middle of the interval orders it against the intervals of other sources, which are polled almost simultaneously.
-			history.dissentingSince = v.changedAfter.add(v.changedBy.sub(v.changedAfter) / 2)
+		} else if history.dissentingSince == 0 {
+			history.dissentingSince = v.changedAfter
 		}
 		if history.rate == 0 || history.rateChangedAfter != v.changedAfter {
 			history.rate, history.rateChangedAfter = v.rate, v.changedAfter
@@ -51,7 +50,7 @@ func findDissent(voters []vote, median, maxRatio float64, window time.Duration) 
 	bookCount := 0
 	for index := range voters {
 		if v := &voters[index]; !isWithin(v.value, median, maxRatio) {
-			count, start = count+1, max(start, 1, cmp.Or(v.history.dissentingSince, v.changedAfter.add(-window)))
+			count, start = count+1, max(start, 1, cmp.Or(v.history.dissentingSince, v.changedAround.add(-window)))
 		} else if v.isBook && v.state == StateLive {
 			bookCount++
 		}
@@ -69,5 +68,5 @@ func (v *vote) predatesDissent(dissentStart instant, maxRatio float64) bool {
 		return false
 	}
 	hasRateMoved := v.history.rate != 0 && v.history.rateChangedAfter == v.changedAfter && !isWithin(v.rate, v.history.rate, (1+maxRatio)/2)
-	return hasRateMoved || max(v.changedAfter, 1) < dissentStart
+	return hasRateMoved || max(v.changedAround, 1) < dissentStart
 }

@@ -27,9 +27,10 @@ type reading struct {
 	showsFreeze bool
 	// changedAfter and updatedAfter are lower bounds on the times of the last change and update, or zero.
 	changedAfter, updatedAfter instant
-	// changedBy is an upper bound on the time of the last change.
-	changedBy, observedAt instant
-	history               voteHistory
+	// changedAround is midway between the observations around the last change, or zero. It exceeds the
+	// changedAfter of another source's change between the same two polls, which are almost simultaneous.
+	changedAround, observedAt instant
+	history                   voteHistory
 	// suspectBefore is set if the quote has stopped changing. Other vendors' quotes that last changed before it may share the freeze.
 	suspectBefore instant
 }
@@ -77,7 +78,10 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	q := planned.quote
 	result := reading{
 		isPegged: planned.isPegged(), isBook: q.bid != q.ask,
-		changedAfter: q.changes.after, updatedAfter: q.updates.after, changedBy: q.changes.seenAt, observedAt: r.getObservedAt(q), history: planned.history,
+		changedAfter: q.changes.after, updatedAfter: q.updates.after, observedAt: r.getObservedAt(q), history: planned.history,
+	}
+	if q.changes.changeCount > 0 {
+		result.changedAround = q.changes.after.add(q.changes.seenAt.sub(q.changes.after) / 2)
 	}
 	if q.dropReason == "" {
 		result.value = (q.bid + q.ask) / 2
