@@ -27,8 +27,10 @@ type reading struct {
 	showsFreeze bool
 	// changedAfter and updatedAfter are lower bounds on the times of the last change and update, or zero.
 	changedAfter, updatedAfter instant
-	observedAt                 instant
-	dissentingSince            instant
+	// changedAround is midway between the observations around the last change, or zero. It exceeds the
+	// changedAfter of another source's change between the same two polls, which are almost simultaneous.
+	changedAround, observedAt instant
+	history                   voteHistory
 	// suspectBefore is set if the quote has stopped changing. Other vendors' quotes that last changed before it may share the freeze.
 	suspectBefore instant
 }
@@ -76,7 +78,10 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	q := planned.quote
 	result := reading{
 		isPegged: planned.isPegged(), isBook: q.bid != q.ask,
-		changedAfter: q.changes.after, updatedAfter: q.updates.after, observedAt: r.getObservedAt(q), dissentingSince: q.dissentingSince,
+		changedAfter: q.changes.after, updatedAfter: q.updates.after, observedAt: r.getObservedAt(q), history: planned.history,
+	}
+	if q.changes.changeCount > 0 {
+		result.changedAround = q.changes.after.add(q.changes.seenAt.sub(q.changes.after) / 2)
 	}
 	if q.dropReason == "" {
 		result.value = (q.bid + q.ask) / 2
@@ -101,6 +106,8 @@ func (r *sourceReader) readQuote(planned *input, sourceState State) reading {
 	switch {
 	case isSilentBeyond(defaultMaxQuietSilence):
 		result.state = StateUnchanged
+	case q.frozenBy != 0 && q.isFreezeRefuted:
+		result.state = StateFrozen
 	case q.frozenBy != 0:
 		result.state, result.suspectBefore, result.showsFreeze = StateFrozen, q.frozenBy, q.showsFreeze
 	case sourceState == StateFrozen && (r.table.listedCount >= minGroupSize || result.isPegged || q.changes.changeCount == 0):
