@@ -3,9 +3,11 @@ package timer
 import "time"
 
 const (
-	// minRoundTrip is about the longest one between continents. Nearby faulty members lower the
+	// minRoundTrip is a usual one between continents. Nearby faulty members lower the
 	// measured value, which would exclude distant honest members and fail honest leaders.
 	minRoundTrip = 220 * time.Millisecond
+	// longestRoundTrip is that between antipodes. Faulty members gain no more by inflating theirs.
+	longestRoundTrip = 330 * time.Millisecond
 	// maxRoundTrip bounds what faulty members can cause while a quorum needs them.
 	maxRoundTrip = time.Second
 	// The margin covers processing, which grows with the committee.
@@ -32,6 +34,10 @@ type Timing struct {
 	// Grace runs from the start of a height. Timely members start within one delay of each other,
 	// and their entries take another.
 	Grace time.Duration
+	// MaxGrace replaces it for a member that is farther away than Unit covers: up to the antipodes.
+	MaxGrace time.Duration
+	// Margin covers processing.
+	Margin time.Duration
 	// MinGrace runs from enough entries, and stretches Grace on a loaded network.
 	MinGrace time.Duration
 	// FastPathMargin runs from the end of the grace interval to the slow path. It is zero unless sending
@@ -51,10 +57,11 @@ type Timing struct {
 func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	members := time.Duration(memberCount)
 	// Only a local network can run at a period below 4 * minRoundTrip.
-	unit := min(max(roundTrip, min(minRoundTrip, period/4)), maxRoundTrip) + baseMargin + marginPerMember*members
+	margin := baseMargin + marginPerMember*members
+	unit := min(max(roundTrip, min(minRoundTrip, period/4)), maxRoundTrip) + margin
 	return Timing{
 		Unit: unit, Lead: min(max(baseLead, leadPerMember*members), period/3), MaxTickDelay: period / 4,
-		Grace: unit, MinGrace: unit / 2, FastPathMargin: max(leadPerMember*members-unit, 0),
+		Grace: unit, MaxGrace: max(unit, longestRoundTrip+margin), Margin: margin, MinGrace: unit / 2, FastPathMargin: max(leadPerMember*members-unit, 0),
 		Cutoff: max(period/2, 4*unit), Overdue: unit / 2, Idle: unit / 8,
 		Retransmission: max(time.Second, 4*unit),
 	}

@@ -92,7 +92,7 @@ func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, a
 	// False claims must not lengthen the timeout that a real round then waits behind.
 	if m.IsHonestMemberAbove(height + 2) {
 		c.missCount += min(c.attemptCount, 1)
-		timeout <<= 1 + min(c.missCount, maxTimeoutShift)
+		timeout = min(timeout<<(1+min(c.missCount, maxTimeoutShift)), requestLifetime)
 	}
 	c.attemptCount, c.dueAt = c.attemptCount+1, m.Clock.Now+timeout
 	m.Clock.ScheduleAt(c.dueAt)

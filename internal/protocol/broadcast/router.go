@@ -1,7 +1,10 @@
 package broadcast
 
 import (
+	"slices"
+
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/consensus"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -45,7 +48,10 @@ func (r *Router) SendVote(vote *wire.Vote) {
 func (r *Router) AddCertificate(certificate *wire.Certificate) {
 	message := wire.NewCertificateMessage(r.height, certificate)
 	if r.isSlow {
-		r.unforwarded = append(r.unforwarded, message)
+		// A member that does not vote must not collect them without bound. Only the newest matter.
+		r.unforwarded = append(slices.DeleteFunc(r.unforwarded, func(earlier *wire.Message) bool {
+			return earlier.GetCertificate().GetKind() == certificate.GetKind() && earlier.GetCertificate().GetView()+consensus.ViewWindow < certificate.GetView()
+		}), message)
 	} else {
 		r.members.SendToMembers(r.findSubscribers(), message)
 	}

@@ -71,8 +71,10 @@ func (p *Pacemaker) findNominee(view uint32) (nominee int, isSettled bool) {
 	return e.candidates[0], true
 }
 
+// getAnnouncementDeadline allows for a candidate that has waited longer for a distant member than this one.
 func (p *Pacemaker) getAnnouncementDeadline(view uint32) time.Duration {
-	return p.slowAt + p.Members.Timing.ForView(view).Collection
+	timing := p.Members.Timing
+	return p.slowAt + timing.ForView(view).Collection + timing.MaxGrace - timing.Grace
 }
 
 // findLeader returns the winner of the election, or else the own nominee.

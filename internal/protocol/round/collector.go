@@ -76,12 +76,22 @@ func (c *Collector) Check(startAt, extraGrace time.Duration, awaited chain.Bitma
 		if c.pool.Members.Contains(awaited) {
 			return FreezeComplete
 		}
-		reason, freezeAt = FreezeGrace, c.GetGraceEnd(startAt)+extraGrace
+		reason, freezeAt = FreezeGrace, max(c.GetGraceEnd(startAt), startAt+c.findFarthestGrace(awaited))+extraGrace
 	}
 	if clock.ScheduleAt(freezeAt); !clock.HasReached(freezeAt) {
 		return ""
 	}
 	return reason
+}
+
+// findFarthestGrace covers the round trip to each missing member. That to a quorum can be much shorter.
+func (c *Collector) findFarthestGrace(awaited chain.Bitmap) (grace time.Duration) {
+	timing := c.members.Timing
+	for member := range awaited.Intersect(c.members.Others).Subtract(c.pool.Members).All() {
+		p := c.members.Peers[member]
+		grace = max(grace, min(p.MinRoundTrip, p.RoundTrip, timing.MaxGrace-timing.Margin)+timing.Margin)
+	}
+	return grace
 }
 
 // hasEnoughCommits reports whether one round has a quorum, or the awaited members cannot complete one.
