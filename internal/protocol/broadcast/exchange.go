@@ -75,7 +75,7 @@ func (e *Exchange) OfferBlock(leader int, frozen *pool.Block) {
 		return
 	}
 	e.offered.Set(leader)
-	if description := e.describeFor(frozen, e.senders[leader].announcement.Description, nil); len(description.GetEntries()) > 0 {
+	if description := e.describeFor(frozen, e.senders[leader].announcement.Description, e.getAttachedSizeLimit(1), nil); len(description.GetEntries()) > 0 {
 		e.sendBlock(leader, description)
 	}
 }
@@ -111,7 +111,7 @@ func (e *Exchange) SendProposal(view uint32, block *pool.Block) {
 	}
 	others := e.members.Others.Subtract(e.Announcers)
 	for member := range e.Announcers.All() {
-		if description := e.describeFor(block, e.senders[member].announcement.Description, nil); len(description.GetEntries()) > 0 {
+		if description := e.describeFor(block, e.senders[member].announcement.Description, e.getAttachedSizeLimit(view), nil); len(description.GetEntries()) > 0 {
 			send(e.members.NewBitmap(member), description)
 		} else {
 			others.Set(member)
@@ -162,7 +162,7 @@ func (e *Exchange) AnswerBlockRequest(member int, holdings *wire.Block) {
 	}
 	requester := e.members.Peers[member]
 	if block := e.pool.GetBlock(chain.Hash(holdings.GetHash())); block != nil && e.members.Admit(requester, peers.ReplyBlock) {
-		e.sendBlock(member, e.describeFor(block, holdings, requester))
+		e.sendBlock(member, e.describeFor(block, holdings, maxAttachedSize, requester))
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 const (
 	// maxRequestCount bounds the retry state over any number of views. A view needs three at most.
 	maxRequestCount = 16
-	// slowByteTime is 1 Mbit/s. Asking a third of the members while an answer is in transit would saturate such a link.
-	slowByteTime = 8 * time.Microsecond
+	// slowByteTime is 1 Mbit/s, shared with a proposal. Asking a third of the members while an answer is in transit would saturate such a link.
+	slowByteTime = 16 * time.Microsecond
 	// repairFanout neighbors are asked for overdue entries at a time.
 	repairFanout   = 2
 	maxRepairShift = 5

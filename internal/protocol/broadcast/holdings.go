@@ -19,6 +19,9 @@ const (
 	// Limits of the entries that travel with one description: to one member, and to all of them.
 	maxAttachedSize      = 96 << 10
 	maxTotalAttachedSize = 8 << 20
+	// maxTotalRepeatedSize applies after view 1. The voters have had most entries once, and an uplink of
+	// 100 Mbit/s would fail every leader that sent them again.
+	maxTotalRepeatedSize = 512 << 10
 )
 
 // describeHoldings returns hash with the first entries of members, so that a peer can tell what this member lacks.
@@ -47,9 +50,9 @@ func (e *Exchange) isWellFormedHoldings(holdings *wire.Block) bool {
 	return holdings.IsWellFormed(len(e.members.Peers)) && len(holdings.GetEntries()) == 0 && len(holdings.GetFingerprints()) == size
 }
 
-// describeFor returns block with the entries that holdings lack, as far as the limits allow.
+// describeFor returns block with the entries that holdings lack, up to sizeLimit.
 // Requested reveals count against the recipient's rate limit; requester is nil for unrequested ones.
-func (e *Exchange) describeFor(block *pool.Block, holdings *wire.Block, requester *peers.Peer) *wire.Block {
+func (e *Exchange) describeFor(block *pool.Block, holdings *wire.Block, sizeLimit int, requester *peers.Peer) *wire.Block {
 	held, size := slices.Collect(chain.Bitmap(holdings.GetMembers()).All()), 0
 	return block.Describe(func(entry *pool.Entry) bool {
 		index, isHeld := slices.BinarySearch(held, entry.Member)
@@ -61,7 +64,7 @@ func (e *Exchange) describeFor(block *pool.Block, holdings *wire.Block, requeste
 			return true
 		}
 		// One entry always fits, so that a request makes progress.
-		if size > 0 && size+len(entry.Encoded) > e.getAttachedSizeLimit(requester != nil) {
+		if size > 0 && size+len(entry.Encoded) > sizeLimit {
 			return false
 		}
 		size += len(entry.Encoded)
@@ -69,9 +72,10 @@ func (e *Exchange) describeFor(block *pool.Block, holdings *wire.Block, requeste
 	})
 }
 
-func (e *Exchange) getAttachedSizeLimit(isRequested bool) int {
-	if isRequested {
-		return maxAttachedSize
+// getAttachedSizeLimit returns one member's share of the unrequested entries of view.
+func (e *Exchange) getAttachedSizeLimit(view uint32) int {
+	if view > 1 {
+		return maxTotalRepeatedSize / len(e.members.Peers)
 	}
 	return min(maxAttachedSize, maxTotalAttachedSize/len(e.members.Peers))
 }

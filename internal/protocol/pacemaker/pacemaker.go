@@ -32,8 +32,8 @@ type Pacemaker struct {
 	Config
 	// proposals is indexed by member.
 	proposals []proposal
-	// slowAt is when this member entered the slow path.
-	slowAt time.Duration
+	// notarizedAt is when the fast path brought a notarization, and slowAt when this member left it.
+	notarizedAt, slowAt time.Duration
 	// promptMembers have announced by the deadline. A slower one would miss that of its proposal too.
 	promptMembers chain.Bitmap
 	// view is the last one that was entered on the slow path. views holds those within the window.
@@ -89,6 +89,10 @@ func (p *Pacemaker) Advance(graceEnd time.Duration) bool {
 	}
 	if !p.Router.IsSlow() {
 		isHonestMemberSlow := p.Members.Committee.ReachesThird(p.Members.Committee.SumWeights(p.Exchange.Announcers))
+		// Announcements would queue ahead of the reveals while the finalization is on its way.
+		if p.Agreement.Notarization() != nil {
+			graceEnd = max(graceEnd, clock.Mark(&p.notarizedAt)+p.Members.Timing.ForView(0).PostQuorum)
+		}
 		slowAt := graceEnd + p.Members.Timing.FastPathMargin
 		if clock.ScheduleAt(slowAt); !clock.HasReached(slowAt) && !isHonestMemberSlow {
 			return false

@@ -103,6 +103,9 @@ func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 func (r *Replica) answerDocumentRequest(p *peers.Peer, hash []byte) {
 	if len(hash) != len(chain.Hash{}) {
 		r.reportDrop(wire.DropMalformed)
+	} else if !r.isBetweenRounds() {
+		// Documents would queue ahead of the own reveal. The round of a handover brings its document by sync.
+		r.reportDrop(wire.DropRateLimited)
 	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.peers.Admit(p, peers.ReplyDocument) {
 		r.peers.Send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}})
 	}

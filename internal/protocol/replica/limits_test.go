@@ -86,10 +86,10 @@ func TestReconnectsResetTheLimitOnRepeatedSyncRequestsOnce(t *testing.T) {
 
 func TestRepeatedDocumentRequestsReceiveFewCopies(t *testing.T) {
 	var hash chain.Hash
-	config := newInjectionConfig(faultyMember, -20*time.Second, func() []*wire.Message {
+	config := newInjectionConfig(faultyMember, -21*time.Second, func() []*wire.Message {
 		return []*wire.Message{{Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}}}
 	})
-	for fault := config.Faults[0]; fault.At < 2*period; config.Faults = append(config.Faults, fault) {
+	for fault := config.Faults[0]; fault.At < 2*period-time.Second; config.Faults = append(config.Faults, fault) {
 		fault.At += time.Second
 	}
 	copyCount := 0

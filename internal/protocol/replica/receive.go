@@ -26,6 +26,11 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
+	// These replies are large, and the honest members are a quorum without the offenders.
+	if (message.GetSyncRequest() != nil || isEntriesRequest(message)) && r.offenders.Has(r.members.Committee.FindMember(key)) {
+		r.reportDrop(wire.DropOffender)
+		return
+	}
 	switch body := message.GetBody().(type) {
 	case nil:
 		r.reportDrop(wire.DropMalformed)
@@ -67,8 +72,7 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 	}
 	h := r.findHeight(message.GetHeight())
 	// Replies with the reveals of a published round would queue ahead of the next round's entries.
-	isRequest := message.GetEntryRequest() != nil || message.GetBlockRequest() != nil
-	if h == nil || isRequest && h.number <= r.tip.Header.Height && !r.isBetweenRounds() {
+	if h == nil || isEntriesRequest(message) && h.number <= r.tip.Header.Height && !r.isBetweenRounds() {
 		r.reportDrop(wire.DropOld)
 		return
 	}
@@ -77,6 +81,10 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 	} else {
 		r.reportDrop(wire.DropNonMember)
 	}
+}
+
+func isEntriesRequest(message *wire.Message) bool {
+	return message.GetEntryRequest() != nil || message.GetBlockRequest() != nil
 }
 
 func (r *Replica) findHeight(number uint64) *height {

@@ -1,0 +1,86 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Every link has 100 Mbit/s. Just before the targets reveal in round 2, each faulty member sends them
+// every kind of request, each within its own limit.
+func TestRepliesOfAllKindsCannotExcludeAReveal(t *testing.T) {
+	const memberCount, faultyCount, firstTarget, arrivalAt = 120, 39, 70, 2*period + 250*time.Millisecond
+	config, s := newAttack(memberCount, faultyCount)
+	config.Rounds, config.BandwidthMbit, config.Committees[0].PairCount = 2, 100, 400
+	isScheduled := false
+	s.observeMessage = func(_ int, message *wire.Message) {
+		if message.Height != 3 || message.GetVote() == nil || isScheduled {
+			return
+		}
+		isScheduled = true
+		hash := s.Result().Genesis.Committee.Hash()
+		holdings := &wire.Block{Hash: message.GetVote().GetBlockHash(), Members: chain.NewBitmap(memberCount), Fingerprints: make([]byte, 8)}
+		requests := slices.Repeat([]*wire.Message{
+			{Height: 3, Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}},
+			{Height: 3, Body: &wire.Message_BlockRequest{BlockRequest: holdings}},
+		}, 3)
+		for _, node := range s.faulty {
+			for _, target := range sim.ListNodes(firstTarget, s.faulty[0]) {
+				for _, request := range requests {
+					s.Schedule(arrivalAt-config.GetDelay(node, target), func() { s.Send(node, target, request) })
+				}
+			}
+		}
+	}
+	requireHonestMembersCounted(t, s, runAttack(t, config))
+}
+
+// In round 2 the faulty members send their reveals only to one honest member, just before it freezes, and cast
+// no vote. Each announces an empty set, so every leader attaches a full description to 39 proposals.
+func TestEmptyAnnouncementsCannotFailHonestLeaders(t *testing.T) {
+	const memberCount, faultyCount, attackedHeight, target = 120, 39, 4, 1
+	for name, test := range map[string]struct {
+		lateCount   int
+		isAnnounced bool
+	}{"38 late reveals": {38, false}, "both": {38, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config, s := newAttack(memberCount, faultyCount)
+			config.Rounds, config.BandwidthMbit, config.Committees[0].PairCount = 2, 100, 400
+			relay := s.faulty[0]
+			reveals, isScheduled := map[int]*wire.Message{}, false
+			s.observeMessage = func(from int, message *wire.Message) {
+				if from != target || message.Height != attackedHeight || message.GetEntry() == nil || isScheduled {
+					return
+				}
+				isScheduled = true
+				s.Schedule(s.Now()+255*time.Millisecond, func() {
+					for _, node := range s.faulty[1 : 1+test.lateCount] {
+						s.Send(relay, target, reveals[node])
+					}
+					empty := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: chain.NewBitmap(memberCount)}
+					for _, node := range s.faulty {
+						if test.isAnnounced {
+							s.sendToHonest(node, &wire.Message{Height: attackedHeight, Body: &wire.Message_Frozen{Frozen: empty}})
+						}
+					}
+				})
+			}
+			s.isDelivered = func(from, _ int, message *wire.Message) bool {
+				if message.Height == attackedHeight && message.GetEntry() != nil && reveals[from] == nil {
+					reveals[from] = message
+				}
+				return message.Height < attackedHeight
+			}
+			published := runAttack(t, config).FindRound(2)
+			t.Log("view", published.Round.Certificate.View, "age", getPriceAge(published), "counted", published.Round.Header.Counted.Count())
+			require.Less(t, getPriceAge(published), 3*time.Second)
+		})
+	}
+}
