@@ -180,7 +180,7 @@ func (s *simulation) admitRollback(n *node) bool {
 	return true
 }
 
-// Pause suspends the nodes. Their connections stay open and their inputs queue up.
+// Pause suspends the nodes. Their connections stay open and their inputs queue up, within a limit.
 type Pause struct{ Trigger Trigger }
 
 func (p Pause) apply(s *simulation, nodes []*node, duration time.Duration) {
@@ -190,6 +190,7 @@ func (p Pause) apply(s *simulation, nodes []*node, duration time.Duration) {
 		s.undoAfter(duration, func() {
 			s.tracef(n, "resumes")
 			n.pauseCount--
+			s.trimBacklog(n)
 			s.wakeNode(n, s.now)
 			s.maintainConnections(n)
 		})

@@ -1,14 +1,18 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// floodGap ends a run of delayed reads, as in package p2p.
-const floodGap = time.Second
+// As in package p2p, floodGap ends a run of delayed reads, and a paused reader catches up on at most maxBacklogCredit of frames.
+const (
+	floodGap         = time.Second
+	maxBacklogCredit = 20 * time.Second
+)
 
 // reader applies the transport's limits to one peer's messages. Its token buckets outlive a connection.
 type reader struct {
@@ -71,6 +75,20 @@ func (s *simulation) throttleRead(delivery *event) (readAt time.Duration, ok boo
 		}
 	})
 	return 0, false
+}
+
+// trimBacklog discards what a long pause has queued beyond the credit. The transport closes such a connection as a flood.
+func (s *simulation) trimBacklog(n *node) {
+	limit, counts := s.readLimits.FrameBurst+int(s.readLimits.FrameRate*(maxBacklogCredit+s.readLimits.FloodTimeout).Seconds()), map[*node]int{}
+	n.inbox = slices.DeleteFunc(n.inbox, func(in input) bool {
+		counts[in.peer]++
+		return in.kind == inputMessage && counts[in.peer] > limit
+	})
+	for _, peer := range s.nodes {
+		if counts[peer] > limit {
+			s.reconnect(n, peer)
+		}
+	}
 }
 
 func (s *simulation) reconnect(a, b *node) {
