@@ -1,0 +1,65 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+)
+
+func TestCandidateThatHasNotAnnouncedCostsNoView(t *testing.T) {
+	for isAnnounced, faultyClasses := range map[bool][]sim.Class{false: nil, true: {sim.ClassFrozen}} {
+		config := newSplitConfig(shortDelay, faultyClasses...)
+		config.Seed = faultyDrawSeed
+		view := runScenario(t, config).FindRound(1).SealView
+		require.Equal(t, isAnnounced, view > 1, "the seal is final in view %d", view)
+	}
+}
+
+// The faulty members announce and never propose, so each draw of one costs a view.
+func TestHonestIncumbentLeadsEveryLaterRound(t *testing.T) {
+	config := newSplitConfig(shortDelay, sim.ClassFrozen)
+	config.Seed, config.Rounds = faultyDrawSeed, 10
+	log := recordMessages(&config)
+	result := runScenario(t, config)
+	for round := uint64(2); round <= config.Rounds; round++ {
+		require.EqualValues(t, 1, result.FindRound(round).SealView, "round %d", round)
+		require.Equal(t, log.findProposer(t, 1), log.findProposer(t, round), "round %d", round)
+	}
+}
+
+// A faulty member leads rounds 1 and 2 in time. From then on the faulty members delay their proposals.
+func TestSlowIncumbentLosesTheRoleOrCostsAtMostHalfAUnit(t *testing.T) {
+	const lastTimelyRound, lastRound = 2, 8
+	// The quorum needs every honest member, so one late vote delays the decision.
+	everyMember, oneMember := sim.ListNodes(0, splitMemberCount), []int{1}
+	for name, test := range map[string]struct {
+		delay      time.Duration
+		recipients []int
+		isReplaced bool
+	}{
+		"for all, within the incumbency interval":     {100 * time.Millisecond, everyMember, false},
+		"for all, within the proposal timeout":        {130 * time.Millisecond, everyMember, true},
+		"for all, beyond the proposal timeout":        {time.Second, everyMember, true},
+		"for a tenth, within the incumbency interval": {100 * time.Millisecond, oneMember, false},
+		"for a tenth, within the proposal timeout":    {130 * time.Millisecond, oneMember, true},
+		"for a tenth, beyond the proposal timeout":    {time.Second, oneMember, true},
+		"for a tenth that holds the block":            {time.Second, []int{splitHolder}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := newSplitConfig(longDelay, sim.ClassFrozen, sim.ClassProposal)
+			config.Seed, config.Rounds = faultyDrawSeed, lastRound
+			overrideDelay(&config, test.delay, func(p sim.Packet) bool {
+				return p.Class == sim.ClassProposal && p.From >= splitHonestCount && slices.Contains(test.recipients, p.To) && p.Message.Height > 2*lastTimelyRound
+			})
+			log := recordMessages(&config)
+			result := runScenario(t, config)
+			require.GreaterOrEqual(t, log.findProposer(t, lastTimelyRound), splitHonestCount, "the incumbent must be faulty")
+			require.Equal(t, test.isReplaced, log.findProposer(t, lastRound) < splitHonestCount)
+			require.Less(t, getPriceAge(result.FindRound(lastRound)), getPriceAge(result.FindRound(lastTimelyRound))+getSplitUnit()/2)
+		})
+	}
+}
