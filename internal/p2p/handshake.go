@@ -97,7 +97,7 @@ func (n *Network) readPreamble(conn net.Conn, handshakeSlot *slot) (peer chain.M
 // authenticate runs TLS and the hello exchange until ctx ends, and registers the connection.
 func (n *Network) authenticate(ctx context.Context, conn net.Conn, peer chain.MemberKey, isOutbound bool) (err error) {
 	source := getSource(conn)
-	if conn = newNonblockingConn(conn); n.config.WrapConn != nil {
+	if conn = newDirectConn(conn); n.config.WrapConn != nil {
 		conn = n.config.WrapConn(conn, peer)
 	}
 	c := n.newConnection(conn, peer, source)

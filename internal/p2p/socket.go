@@ -3,9 +3,7 @@ package p2p
 import (
 	"errors"
 	"net"
-	"os"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -76,31 +74,4 @@ func configureSocket(conn net.Conn) {
 		_ = tcpConn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: time.Second, Count: 5})
 		setPlatformOptions(tcpConn)
 	}
-}
-
-// nonblockingConn adds NonblockingWriter to a TCP connection.
-type nonblockingConn struct{ *net.TCPConn }
-
-func newNonblockingConn(conn net.Conn) net.Conn {
-	if tcpConn, ok := conn.(*net.TCPConn); ok {
-		return nonblockingConn{tcpConn}
-	}
-	return conn
-}
-
-// TryWrite implements NonblockingWriter.
-func (c nonblockingConn) TryWrite(data []byte) (count int, err error) {
-	rawConn, err := c.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var writeErr error
-	err = rawConn.Write(func(descriptor uintptr) (isDone bool) {
-		count, writeErr = syscall.Write(int(descriptor), data)
-		return true
-	})
-	if err == nil && !errors.Is(writeErr, syscall.EAGAIN) && !errors.Is(writeErr, syscall.EINTR) {
-		err = os.NewSyscallError("write", writeErr)
-	}
-	return max(0, count), err
 }

@@ -1,7 +1,11 @@
 package p2p
 
 import (
+	"io"
 	"net"
+	"os"
+	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,4 +41,77 @@ func setPlatformOptions(conn *net.TCPConn) {
 		// Bulk data waits in the send queue, where votes can overtake it, and not in the kernel.
 		_ = setOption(unix.TCP_NOTSENT_LOWAT, 2*batchBytes)
 	})
+}
+
+// directConn reads and writes a nonblocking socket with raw system calls. The standard ones wake
+// the runtime's monitor thread on every transition from idle (journal/transport.md).
+type directConn struct {
+	*net.TCPConn
+	rawConn     syscall.RawConn
+	read, write operation
+}
+
+// operation holds the arguments and results of one system call, so that no closure is allocated per call.
+type operation struct {
+	trap     uintptr
+	data     []byte
+	count    int
+	errno    syscall.Errno
+	callback func(descriptor uintptr) (isDone bool)
+}
+
+func (o *operation) execute(descriptor uintptr) {
+	for o.errno = unix.EINTR; o.errno == unix.EINTR; {
+		var count uintptr
+		count, _, o.errno = syscall.RawSyscall(o.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(o.data))), uintptr(len(o.data)))
+		o.count = max(0, int(count))
+	}
+}
+
+func newDirectConn(conn net.Conn) net.Conn {
+	tcpConn, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	rawConn, err := tcpConn.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	c := &directConn{TCPConn: tcpConn, rawConn: rawConn}
+	c.read = operation{trap: unix.SYS_READ, callback: func(descriptor uintptr) bool {
+		c.read.execute(descriptor)
+		return c.read.errno != unix.EAGAIN
+	}}
+	c.write = operation{trap: unix.SYS_WRITE, callback: func(descriptor uintptr) bool {
+		c.write.execute(descriptor)
+		return true
+	}}
+	return c
+}
+
+func (c *directConn) Read(data []byte) (int, error) {
+	c.read.data = data
+	switch err := c.rawConn.Read(c.read.callback); {
+	case err != nil:
+		return 0, err
+	case c.read.errno != 0:
+		return 0, os.NewSyscallError("read", c.read.errno)
+	case c.read.count == 0 && len(data) > 0:
+		return 0, io.EOF
+	}
+	return c.read.count, nil
+}
+
+// TryWrite implements NonblockingWriter.
+func (c *directConn) TryWrite(data []byte) (int, error) {
+	c.write.data = data
+	err := c.rawConn.Write(c.write.callback)
+	c.write.data = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case c.write.errno != 0 && c.write.errno != unix.EAGAIN:
+		return 0, os.NewSyscallError("write", c.write.errno)
+	}
+	return c.write.count, nil
 }

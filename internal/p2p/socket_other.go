@@ -4,4 +4,6 @@ package p2p
 
 import "net"
 
+func newDirectConn(conn net.Conn) net.Conn { return conn }
+
 func setPlatformOptions(*net.TCPConn) {}
