@@ -132,3 +132,5 @@ I expected the controller to matter under a flood, where it had cut the peak fro
 | `GOGC=100` | 61, 65, 61 | 316, 309, 312 | 1,473, 1,462, 1,322 |
 
 All three are deleted. `variants/sysmon-timer-slack.patch` restores the first on 0db7721, `raw-system-calls.patch` the second on b8120db, and `gc-controller.patch` the third on cf0e2ac.
+
+With a core per validator that conclusion was wrong for the second and the third, which are restored, and their patches removed: see [waiting-and-leaders.md](waiting-and-leaders.md).
