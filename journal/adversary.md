@@ -77,7 +77,10 @@ On the first version of the new core, within minutes:
 | A member that held a later notarization refused the view-0 notarization by which the others had decided, and synced 1.5 s later | `slowest`, as a 3.5 s round | That notarization is kept separately |
 
 Later, with nodes crowded into few regions, it found that a healthy member more than about 240 ms from a quorum is never counted: the grace
-interval follows the quorum's round trip.
+interval followed the quorum's round trip, and now covers that member's. It also found two cases in which the round after a skipped one
+is spoiled: a tick for the skipped round splits the commits between two rounds, and a pulse from during a stall is sampled late.
+The first seemed fixed by an unrelated change, because its stored attack had drifted. A new search found it again in 3 minutes, so a
+stored attack that passes is weaker evidence than a search.
 
 No run of the new core forked, left the honest range or disclosed a report.
 
@@ -87,7 +90,7 @@ Reviews of the new core found five faults that the search had not:
 
 | Fault | Why | Since then |
 |---|---|---|
-| Ticks to one region only exclude the other's commits | Nodes took the regions in turn, and clocks were independent | Both are drawn now. With the fix reverted it was still not found in 435 s |
+| Ticks to one region only exclude the other's commits | Nodes took the regions in turn, and clocks were independent | Both are drawn now. With the fix reverted it was still not found in 1,400 s |
 | Descriptions with 120 signatures each delay a reveal; replies fill the uplink before it | Both need about 120 members, and the second a bandwidth cap | Caps and 400 pairs are drawn. A run of 120 members costs seconds, so these stay expensive to find |
 | Late honest announcements leave only faulty leaders; non-members starve a catch-up | Not investigated | Scripted tests |
 
