@@ -30,3 +30,10 @@ func TestFinalizationBelowTheWindowDecides(t *testing.T) {
 	h.deliverCertificates(newNullify(2*ViewWindow), newFinalize(0, blockA))
 	require.NotNil(t, h.Decision())
 }
+
+func TestLighterBlockDoesNotTakeTheLead(t *testing.T) {
+	h := newHarness(7)
+	h.deliverVotes(newNotarize(0, blockB), 2, 3)
+	h.deliverVotes(newNotarize(0, blockA), 1)
+	require.Equal(t, blockB, h.GetTally().LeadingHash)
+}
