@@ -13,12 +13,8 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// Bytes per second of stored rounds, to all peers together. History yields to a round in progress,
-// so a third of the members cannot delay prices by asking for it.
-const (
-	idleRate = 32 << 20
-	busyRate = 1 << 20
-)
+// busyRate is the bytes per second of stored rounds, to all peers together, while a round is in progress.
+const busyRate = 1 << 20
 
 // A peer that catches up asks for ever later rounds. For earlier ones, each peer gets one member's
 // share of repeatRate bytes per second, so that a faulty third consumes no more of a larger committee.
@@ -42,9 +38,8 @@ type Server struct {
 	requesters map[*peers.Peer]*requester
 	// waiting peers each have one request.
 	waiting []*peers.Peer
-	// releasedSize is the estimated size of the response that was admitted at releasedAt.
-	releasedSize int
-	releasedAt   time.Duration
+	// busyUntil is when the last response would end at busyRate.
+	busyUntil time.Duration
 }
 
 type requester struct {
@@ -90,12 +85,11 @@ func (s *Server) addRequester(m *peers.Members, p *peers.Peer) {
 
 // Release admits the waiting requests that are due, that of the lightest user first.
 func (s *Server) Release(m *peers.Members, storedHeight uint64, isRoundInProgress bool) (jobs []Job) {
-	bytesPerSecond := idleRate
-	if isRoundInProgress {
-		bytesPerSecond = busyRate
-	}
 	for len(s.waiting) > 0 {
-		releaseAt := s.releasedAt + computeTransferTime(s.releasedSize, bytesPerSecond)
+		releaseAt := m.HistorySentAt()
+		if isRoundInProgress {
+			releaseAt = max(releaseAt, s.busyUntil)
+		}
 		if m.Clock.ScheduleAt(releaseAt); !m.Clock.HasReached(releaseAt) {
 			break
 		}
@@ -107,13 +101,15 @@ func (s *Server) Release(m *peers.Members, storedHeight uint64, isRoundInProgres
 			continue
 		}
 		roundCount, size := estimateResponse(m.Committee, storedHeight, request)
-		s.releasedSize, s.releasedAt = size, m.Clock.Now
+		transferTime := time.Duration(size) * time.Second / busyRate
+		s.busyUntil = m.Clock.Now + transferTime
+		m.ChargeHistory(size)
 		if request.GetHeight() < r.servedHeight {
 			r.repeats.ReserveN(m.Clock.GetTime(), min(size, r.repeats.Burst()))
 		}
 		// A response has at least one round and an eighth of the estimated ones, at two heights each.
 		r.servedHeight, r.servedAt = max(r.servedHeight, min(request.GetHeight(), storedHeight)+uint64(roundCount+3)/4), m.Clock.Now
-		r.usedUntil = max(r.usedUntil, m.Clock.Now) + computeTransferTime(size, busyRate)
+		r.usedUntil = max(r.usedUntil, m.Clock.Now) + transferTime
 		jobs = append(jobs, Job{p.Key, request})
 	}
 	return jobs
@@ -126,10 +122,6 @@ func (s *Server) getRank(p *peers.Peer) time.Duration {
 		return s.requesters[p].usedUntil
 	}
 	return s.requesters[p].usedUntil + outsiderPenalty
-}
-
-func computeTransferTime(size, bytesPerSecond int) time.Duration {
-	return time.Duration(size) * time.Second / time.Duration(bytesPerSecond)
 }
 
 func estimateResponse(committee *chain.Committee, storedHeight uint64, request *wire.Message) (roundCount, size int) {

@@ -79,7 +79,8 @@ type Table struct {
 	byKey      map[chain.MemberKey]*Peer
 	outbox     []Envelope
 	// memberCount scales the limit on entries.
-	memberCount int
+	memberCount   int
+	historySentAt time.Duration
 }
 
 // NewTable returns an empty table. reportDrop counts the messages that are not acted on.

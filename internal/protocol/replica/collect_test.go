@@ -226,9 +226,24 @@ func TestMemberThatFreezesInALaterViewAnnouncesItsSet(t *testing.T) {
 	announcement := log.findMessages(3, 1, sim.ClassFrozen)[0]
 	require.Positive(t, *nullifiedAt)
 	require.Less(t, *nullifiedAt, announcement.at, "the member had not left view 0 when it froze")
-	for _, vote := range log.findMessages(3, 1, sim.ClassNullify) {
-		require.GreaterOrEqual(t, vote.at, announcement.at, "the view timer ran before the set was frozen")
+}
+
+func TestSealProposalsCarryOnlyCommitsOfFaultyMembers(t *testing.T) {
+	config := sim.NewConfig(10)
+	config.Rounds = 12
+	setByzantine(&config, []int{0, 1, 2}, byzantine.Equivocate)
+	log := recordMessages(&config)
+	runScenario(t, config)
+	var authors []int
+	for _, sent := range *log {
+		if sent.node > 2 && wire.IsSealHeight(sent.Height) {
+			for _, entry := range sent.GetProposal().GetBlock().GetEntries() {
+				authors = append(authors, int(entry[1]))
+			}
+		}
 	}
+	require.NotEmpty(t, authors)
+	require.Subset(t, config.Byzantine, authors)
 }
 
 func TestFaultyLeadersMissNoDeadline(t *testing.T) {

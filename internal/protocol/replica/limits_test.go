@@ -53,7 +53,7 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 func TestSyncRepliesArePacedBySizeAndYieldToARoundInProgress(t *testing.T) {
 	const window = 200 * time.Millisecond
 	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
-	for offset, bytesPerSecond := range map[time.Duration]float64{-5 * time.Second: 32 << 20, -250 * time.Millisecond: 1 << 20} {
+	for offset, bytesPerSecond := range map[time.Duration]float64{-5 * time.Second: 8 << 20, -250 * time.Millisecond: 1 << 20} {
 		config := newInjectionConfig(faultyMember, offset, func() []*wire.Message { return request })
 		config.Committees[0].PairCount = 8000
 		for fault := config.Faults[0]; fault.At < 2*period+offset+window; config.Faults = append(config.Faults, fault) {
@@ -82,6 +82,11 @@ func TestReconnectsResetTheLimitOnRepeatedSyncRequestsOnce(t *testing.T) {
 		reconnects = append(reconnects, sim.Fault{At: at, Nodes: []int{faultyMember}, Effect: sim.Disconnect{}})
 	}
 	require.InDelta(t, 288_000, measureRepeatedSyncSize(t, reconnects...)-measureRepeatedSyncSize(t), 10_000)
+}
+
+func TestOffenderReceivesNoStoredRounds(t *testing.T) {
+	offense := sim.Fault{At: 2*period - 6*time.Second, Nodes: []int{faultyMember}, Effect: sim.Inject{GetMessages: newForgedCertificate}}
+	require.Zero(t, measureRepeatedSyncSize(t, offense))
 }
 
 func TestRepeatedDocumentRequestsReceiveFewCopies(t *testing.T) {

@@ -39,7 +39,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case *wire.Message_SyncResponse:
 		r.receiveSyncResponse(p, body.SyncResponse)
 	case *wire.Message_CommitteeRequest:
-		r.answerDocumentRequest(p, body.CommitteeRequest)
+		r.peers.AnswerFromHistory(func() { r.answerDocumentRequest(p, body.CommitteeRequest) })
 	case *wire.Message_Committee:
 		r.receiveDocument(body.Committee)
 	case *wire.Message_RecoveryRequest:
@@ -72,14 +72,17 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 	}
 	h := r.findHeight(message.GetHeight())
 	// Replies with the reveals of a published round would queue ahead of the next round's entries.
-	if h == nil || isEntriesRequest(message) && h.number <= r.tip.Header.Height && !r.isBetweenRounds() {
+	isHistory := isEntriesRequest(message) && message.GetHeight() <= r.tip.Header.Height
+	if h == nil || isHistory && !r.isBetweenRounds() {
 		r.reportDrop(wire.DropOld)
 		return
 	}
-	if member := h.members.Committee.FindMember(p.Key); member >= 0 {
-		h.receive(member, message)
-	} else {
+	if member := h.members.Committee.FindMember(p.Key); member < 0 {
 		r.reportDrop(wire.DropNonMember)
+	} else if isHistory {
+		r.peers.AnswerFromHistory(func() { h.receive(member, message) })
+	} else {
+		h.receive(member, message)
 	}
 }
 
