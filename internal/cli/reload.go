@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 func newLogger(command *cobra.Command, level slog.Leveler) *slog.Logger {
@@ -21,7 +22,7 @@ func newLogger(command *cobra.Command, level slog.Leveler) *slog.Logger {
 // watchReloads returns a node's logger, whose level follows config.toml at each SIGHUP, and a
 // channel that holds a signal after each.
 func watchReloads(command *cobra.Command, loaded *home.Home) (*slog.Logger, <-chan struct{}) {
-	level, hangups, reloads := new(slog.LevelVar), make(chan os.Signal, 1), make(chan struct{}, 1)
+	level, hangups, reloads := new(slog.LevelVar), make(chan os.Signal, 1), wakeup.New()
 	level.Set(loaded.Config.LogLevel.Level)
 	// The outcome of a reload is logged at any level.
 	reloadLogger := newLogger(command, slog.LevelInfo)
@@ -34,10 +35,7 @@ func watchReloads(command *cobra.Command, loaded *home.Home) (*slog.Logger, <-ch
 			case <-hangups:
 			}
 			reloadConfig(loaded.Directory, loaded.Config, level, reloadLogger)
-			select {
-			case reloads <- struct{}{}:
-			default:
-			}
+			reloads.Notify()
 		}
 	}(command.Context())
 	return newLogger(command, level), reloads

@@ -154,10 +154,7 @@ func (f *Feed) rescheduleSources() {
 		if polled.client != nil {
 			polled.client.ExpectSample(f.schedule.expectedAt)
 		} else if f.schedule.findNextPoll(&polled.history, now).Before(polled.dueAt) {
-			select {
-			case polled.reschedule <- struct{}{}:
-			default:
-			}
+			polled.reschedule.Notify()
 		}
 	}
 }

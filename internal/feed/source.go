@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 // source is one configured endpoint or stream, and its quotes.
@@ -15,7 +16,7 @@ type source struct {
 	client   *stream.Client
 	// entries belongs to the polling goroutine.
 	entries    []entry
-	reschedule chan struct{}
+	reschedule wakeup.Signal
 
 	// table.mutex, which may be locked while Feed.mutex is held, also guards plannedQuotes.
 	table         quoteTable
@@ -32,7 +33,7 @@ type source struct {
 func (f *Feed) newSource(config SourceConfig, pollTransport, streamTransport http.RoundTripper) (created *source, err error) {
 	created = &source{config: config, history: pollHistory{minInterval: config.MinInterval.Duration}, table: quoteTable{quotes: map[string]*quote{}}}
 	if config.Stream == "" {
-		created.reschedule = make(chan struct{}, 1)
+		created.reschedule = wakeup.New()
 		created.endpoint, err = newEndpoint(&config, pollTransport)
 		return created, err
 	}

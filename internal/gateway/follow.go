@@ -168,7 +168,7 @@ func (g *gateway) appendRounds(u *upstream, rounds []*chain.Round, committees []
 		g.recordDelivery(u, len(rounds))
 	}
 	if len(rounds) > 1 {
-		defer g.historyChanged.notify()
+		defer g.historyChanged.Notify()
 	}
 	return g.store.Append(rounds...)
 }

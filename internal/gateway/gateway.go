@@ -25,6 +25,7 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/telemetry"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 // Options configure Run. The zero value is the production gateway.
@@ -55,7 +56,7 @@ type gateway struct {
 
 	upstreams []*upstream
 	// historyChanged wakes fillHistory.
-	historyChanged              signal
+	historyChanged              wakeup.Signal
 	transcriptMutex             sync.Mutex
 	repairWarning, storeWarning rate.Sometimes
 
@@ -72,7 +73,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err := h.RequireRole(home.RoleGateway); err != nil {
 		return err
 	}
-	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, historyChanged: newSignal()}
+	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, historyChanged: wakeup.New()}
 	g.repairWarning.Interval, g.storeWarning.Interval = warningInterval, warningInterval
 	g.lastDelivery.Store(new(delivery))
 	if g.now == nil {

@@ -63,7 +63,7 @@ func (g *gateway) fillHistory(ctx context.Context) {
 	// Every retained round below nextHeight has its transcript.
 	var nextHeight uint64
 	fullScanAt := time.Now().Add(fullScanInterval)
-	runWithRetries(ctx, g.historyChanged.getChannel, func() bool {
+	runWithRetries(ctx, func() <-chan struct{} { return g.historyChanged }, func() bool {
 		g.waitForCatchUp(ctx)
 		if time.Now().After(fullScanAt) {
 			nextHeight, fullScanAt = 0, time.Now().Add(fullScanInterval)
@@ -81,7 +81,7 @@ func (g *gateway) forwardDamage(ctx context.Context) {
 	for {
 		select {
 		case <-g.store.DamageFound():
-			g.historyChanged.notify()
+			g.historyChanged.Notify()
 		case <-ctx.Done():
 			return
 		}

@@ -34,17 +34,3 @@ func runWithRetries(ctx context.Context, getWakeSignal func() <-chan struct{}, a
 		}
 	}
 }
-
-// signal wakes one receiver. Notifications that it has not received yet count as one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) getChannel() <-chan struct{} { return s }

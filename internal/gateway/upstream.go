@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -33,7 +34,7 @@ type upstream struct {
 	client  atomic.Pointer[client.Client]
 	report  atomic.Pointer[statusReport]
 	// failed wakes monitorUpstream.
-	failed signal
+	failed wakeup.Signal
 	// Unverifiable answers have their own warning rate limit, so that timeouts cannot hide them.
 	unavailableWarning, unverifiableWarning rate.Sometimes
 }
@@ -80,7 +81,7 @@ func newHTTPClient(dial func(context.Context, string, string) (net.Conn, error))
 
 func (g *gateway) createUpstreams(urls []string, httpClient *http.Client) error {
 	for index, url := range urls {
-		u := &upstream{label: strconv.Itoa(index), failed: newSignal()}
+		u := &upstream{label: strconv.Itoa(index), failed: wakeup.New()}
 		u.unavailableWarning.Interval, u.unverifiableWarning.Interval = warningInterval, warningInterval
 		// The root of trust is the stored chain or the checkpoint, whose age Run has checked.
 		u.options = client.Options{Genesis: g.genesis, Now: g.now, Endpoints: []string{url}, HTTPClient: httpClient, TrustExpiredCheckpoint: true}
@@ -103,7 +104,7 @@ func (g *gateway) reportUpstreamError(u *upstream, err error) {
 	} else if errors.Is(err, client.ErrPruned) {
 		return
 	}
-	u.failed.notify()
+	u.failed.Notify()
 	g.metrics.upstreamErrors.WithLabelValues(u.label, reason).Inc()
 	warning.Do(func() { g.logger.Warn("upstream is "+reason, "upstream", u.label, "error", err) })
 }

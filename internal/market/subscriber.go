@@ -11,6 +11,8 @@ import (
 
 	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 // maxQueueLength disconnects a client that does not read, as exchanges do.
@@ -28,7 +30,7 @@ type subscriber struct {
 
 	mutex    sync.Mutex
 	queue    [][]byte
-	hasQueue chan struct{}
+	hasQueue wakeup.Signal
 }
 
 func (s *subscriber) send(messages ...[]byte) {
@@ -40,10 +42,7 @@ func (s *subscriber) send(messages ...[]byte) {
 	if s.queue = append(s.queue, messages...); len(s.queue) > maxQueueLength {
 		s.close()
 	}
-	select {
-	case s.hasQueue <- struct{}{}:
-	default:
-	}
+	s.hasQueue.Notify()
 }
 
 // sendText ignores an empty text.
@@ -74,7 +73,7 @@ func (h *hub) serveStream(writer http.ResponseWriter, request *http.Request) {
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	s := &subscriber{close: cancel, openedAt: time.Now(), isSubscribed: make([]bool, len(h.symbols)), hasQueue: make(chan struct{}, 1)}
+	s := &subscriber{close: cancel, openedAt: time.Now(), isSubscribed: make([]bool, len(h.symbols)), hasQueue: wakeup.New()}
 	limiter := rate.NewLimiter(rate.Inf, 0)
 	if limit := h.dialect.maxRequestsPerSecond; limit > 0 {
 		limiter = rate.NewLimiter(rate.Limit(limit), limit)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -33,14 +34,14 @@ type addressFile struct {
 // addressBook holds the newest verified record per key.
 type addressBook struct {
 	own     chain.AddressRecord
-	changed chan struct{}
+	changed wakeup.Signal
 
 	mutex   sync.Mutex
 	records map[chain.MemberKey]chain.AddressRecord
 }
 
 func openAddressBook(config Config) (*addressBook, error) {
-	book := &addressBook{changed: make(chan struct{}, 1), records: map[chain.MemberKey]chain.AddressRecord{}}
+	book := &addressBook{changed: wakeup.New(), records: map[chain.MemberKey]chain.AddressRecord{}}
 	saved, err := ReadAddressFile(config.AddressFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", config.AddressFile, "error", err)
@@ -95,7 +96,7 @@ func (b *addressBook) put(record *chain.AddressRecord) (isMoved bool) {
 		return false
 	}
 	b.records[record.PublicKey] = *record
-	notify(b.changed)
+	b.changed.Notify()
 	return previous.Address != record.Address
 }
 

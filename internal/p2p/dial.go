@@ -10,6 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 type dialer struct {
 	cancel context.CancelFunc
 	// addressChanged ends the delay before the next attempt.
-	addressChanged chan struct{}
+	addressChanged wakeup.Signal
 	// throttle outlives the peer's connections, so a reconnect earns no new burst. Their readers never overlap.
 	throttle readThrottle
 	record   peerRecord
@@ -38,7 +39,7 @@ type dialer struct {
 
 func (n *Network) startDialer(peer chain.MemberKey) *dialer {
 	ctx, cancel := context.WithCancel(n.ctx)
-	d := &dialer{cancel: cancel, addressChanged: make(chan struct{}, 1)}
+	d := &dialer{cancel: cancel, addressChanged: wakeup.New()}
 	n.goroutines.Go(func() { n.maintainConnection(ctx, peer, d.addressChanged) })
 	return d
 }

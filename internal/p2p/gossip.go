@@ -100,7 +100,7 @@ func (n *Network) receiveAddressRecords(data []byte) error {
 			return failureMalformed.wrap("%w", err)
 		}
 		if n.addresses.put(record) {
-			notify(dialer.addressChanged)
+			dialer.addressChanged.Notify()
 		}
 	}
 	return nil

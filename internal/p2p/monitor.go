@@ -28,7 +28,7 @@ func (n *Network) monitorPeers() {
 		}
 		if unresponsiveCount != previousCount {
 			previousCount = unresponsiveCount
-			notify(n.peersChanged)
+			n.peersChanged.Notify()
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 // Handler receives a network's events. Calls for one peer never overlap. Receive may block, which
@@ -88,8 +89,8 @@ type Network struct {
 	// meshSize is len(mesh), for readers that hold no lock.
 	meshSize atomic.Int64
 	// addressesNeeded wakes the address requester.
-	addressesNeeded chan struct{}
-	peersChanged    chan struct{}
+	addressesNeeded wakeup.Signal
+	peersChanged    wakeup.Signal
 	pauses          pauseDetector
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -118,8 +119,8 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 	rand.Read(session[:])
 	n := &Network{
 		config: config, self: config.Key.PublicKey(), certificate: certificate, session: binary.BigEndian.Uint64(session[:]),
-		limits: limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: make(chan struct{}, 1),
-		peersChanged: make(chan struct{}, 1), connections: map[chain.MemberKey]*connection{},
+		limits: limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: wakeup.New(),
+		peersChanged: wakeup.New(), connections: map[chain.MemberKey]*connection{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.acceptConnections)
@@ -170,8 +171,8 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 			n.updateMembership(c)
 		}
 	}
-	notify(n.addressesNeeded)
-	notify(n.peersChanged)
+	n.addressesNeeded.Notify()
+	n.peersChanged.Notify()
 }
 
 // register makes c the connection to its peer, unless a newer one exists, and starts it. If another
@@ -202,7 +203,7 @@ func (n *Network) register(c, replaceable *connection) (incumbent *connection, e
 	}
 	n.connections[c.peer] = c
 	n.updateMembership(c)
-	notify(n.peersChanged)
+	n.peersChanged.Notify()
 	isClaimed := n.isArbiter(c.peer) && c.enqueue(queuedFrame{frame: frame{frameHello, n.newHello(c.generation).encode()}})
 	n.mutex.Unlock()
 	if isClaimed {
@@ -249,8 +250,8 @@ func (n *Network) serve(c, previous *connection) {
 		if d := n.mesh[c.peer]; d != nil {
 			d.record.release, d.record.lastAnswerAt, d.record.refusedVersion = c.release, time.Duration(c.receivedAt.Load()), 0
 		}
-		notify(n.addressesNeeded)
-		notify(n.peersChanged)
+		n.addressesNeeded.Notify()
+		n.peersChanged.Notify()
 	}
 }
 
@@ -264,14 +265,6 @@ func (n *Network) getDialer(peer chain.MemberKey) *dialer {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return n.mesh[peer]
-}
-
-// notify signals a channel of capacity 1 without blocking.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 // sleepUnlessWoken waits for duration or a signal on wake, and returns false if ctx ends first.

@@ -70,6 +70,6 @@ func (n *Network) updatePeerRecord(peer chain.MemberKey, update func(*peerRecord
 	defer n.mutex.Unlock()
 	if d := n.mesh[peer]; d != nil {
 		update(&d.record)
-		notify(n.peersChanged)
+		n.peersChanged.Notify()
 	}
 }

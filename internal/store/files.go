@@ -15,6 +15,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/disk"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 // fileWriter writes files of one frame each. They appear atomically.
 type fileWriter struct {
 	temporaryDirectory string
-	written            chan struct{}
+	written            wakeup.Signal
 	mutex              sync.Mutex
 	// pendingPaths are the files and directories to sync.
 	pendingPaths map[string]bool
@@ -45,7 +46,7 @@ func newFileWriter(temporaryDirectory string) (*fileWriter, error) {
 			err = errors.Join(err, os.Remove(filepath.Join(temporaryDirectory, entry.Name())))
 		}
 	}
-	return &fileWriter{temporaryDirectory: temporaryDirectory, written: make(chan struct{}, 1), pendingPaths: map[string]bool{}}, err
+	return &fileWriter{temporaryDirectory: temporaryDirectory, written: wakeup.New(), pendingPaths: map[string]bool{}}, err
 }
 
 // writeFile replaces path at once, and syncs it later.
@@ -56,7 +57,7 @@ func (w *fileWriter) writeFile(path string, payload []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pendingPaths[path], w.pendingPaths[filepath.Dir(path)] = true, true
-	notify(w.written)
+	w.written.Notify()
 	return nil
 }
 

@@ -46,7 +46,7 @@ func (d *damageSet) list() []uint64 {
 func (s *Store) reportDamage(index uint64, cause error) {
 	if s.damage.add(index) {
 		s.options.Logger.Warn("found damaged history", "height", 2*index, "error", cause)
-		notify(s.damageFound)
+		s.damageFound.Notify()
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/disk"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 // The entries of a data directory.
@@ -62,7 +63,7 @@ type Store struct {
 	forks      forkSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage      damageSet
-	damageFound chan struct{}
+	damageFound wakeup.Signal
 	// damagedTranscripts holds the indexes of discarded transcripts.
 	damagedTranscripts damageSet
 
@@ -88,7 +89,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("transcript retention is %s, expected 0 (forever) or more", options.TranscriptRetention)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	s := &Store{directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: make(chan struct{}, 1)}
+	s := &Store{directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: wakeup.New()}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.lock.Close())
 	}
@@ -195,12 +196,4 @@ func (s *Store) startPeriodicTask(ctx context.Context, name string, interval tim
 			}
 		}
 	})
-}
-
-// notify signals a channel of capacity 1 without blocking.
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

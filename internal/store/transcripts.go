@@ -81,7 +81,7 @@ func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) 
 	if errors.Is(err, ErrDamaged) {
 		s.options.Logger.Warn("found a damaged transcript", "round", header.Round, "error", errors.Join(err, os.Rename(path, path+damagedSuffix)))
 		s.damagedTranscripts.add(header.Height / 2)
-		notify(s.damageFound)
+		s.damageFound.Notify()
 		err = ErrNotFound
 	}
 	if err != nil {

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -60,25 +62,13 @@ type Client struct {
 
 	messageCount, connectCount atomic.Uint64
 	dropCounts                 map[Reason]*atomic.Uint64
-	symbolsChanged             signal
+	symbolsChanged             wakeup.Signal
 
 	// mutex is never held during a Handler call. It also guards the fields of shard and connection that say so.
 	mutex       sync.Mutex
 	symbols     []string
 	shards      []*shard
 	connections map[*connection]bool
-}
-
-// signal wakes one goroutine. Notifications that it has not yet received merge into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // New validates config. Nothing is dialed before Run.
@@ -101,7 +91,7 @@ func New(config Config, handler Handler) (*Client, error) {
 		config: config, protocol: selected, handler: handler,
 		dialLimiter:    rate.NewLimiter(rate.Every(selected.dialInterval), dialBurst),
 		dropCounts:     map[Reason]*atomic.Uint64{},
-		symbolsChanged: newSignal(), connections: map[*connection]bool{},
+		symbolsChanged: wakeup.New(), connections: map[*connection]bool{},
 	}
 	c.httpClient = newHTTPClient(config.Transport, &c.pacer)
 	for _, reason := range DropReasons {
@@ -116,7 +106,7 @@ func (c *Client) SetSymbols(symbols []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.symbols = slices.Clone(symbols)
-	c.symbolsChanged.notify()
+	c.symbolsChanged.Notify()
 }
 
 // ExpectSample announces when the quotes are next used. Until shortly before, they may be 50 ms behind the socket.
@@ -167,7 +157,7 @@ func (c *Client) assignSymbols() []*shard {
 		symbols, unassigned = append(symbols, unassigned[:addedCount]...), unassigned[addedCount:]
 		if target := c.shards[index]; !slices.Equal(symbols, target.symbols) {
 			target.symbols = symbols
-			target.symbolsChanged.notify()
+			target.symbolsChanged.Notify()
 		}
 	}
 	return c.shards[len(kept):]

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -57,7 +58,7 @@ type connection struct {
 	confirmedAt time.Time
 
 	// subscribed is notified once the vendor has read the subscription requests.
-	subscribed, renewal, pong, rejection signal
+	subscribed, renewal, pong, rejection wakeup.Signal
 	hasSentRequests                      atomic.Bool
 	// renewalAge is a time.Duration. Only the reading goroutine changes it.
 	renewalAge atomic.Int64
@@ -69,7 +70,7 @@ func newConnection(owner *shard, symbols []string) *connection {
 	maxRate := owner.client.config.MaxMessageRate
 	c := &connection{
 		shard: owner, client: owner.client, symbols: symbols, workLimiter: rate.NewLimiter(rate.Limit(maxRate), burstSeconds*maxRate),
-		subscribed: newSignal(), renewal: newSignal(), pong: newSignal(), rejection: newSignal(),
+		subscribed: wakeup.New(), renewal: wakeup.New(), pong: wakeup.New(), rejection: wakeup.New(),
 	}
 	c.renewalAge.Store(int64(maxAge))
 	c.decoder = newDecoder(c.client.protocol, symbols, c, c)
@@ -183,14 +184,14 @@ func (c *connection) sendPings() error {
 		}
 		c.client.confirmConnection(c, sentAt)
 		if followsRequests {
-			c.subscribed.notify()
+			c.subscribed.Notify()
 		}
 		if c.hasNewQuote.Swap(false) {
 			lastQuoteAt = sentAt
 		}
 		c.isSilent.Store(sentAt.Sub(lastQuoteAt) > maxQuoteSilence)
 		if c.isSilent.Load() || sentAt.Sub(c.openedAt) >= time.Duration(c.renewalAge.Load()) {
-			c.renewal.notify()
+			c.renewal.Notify()
 		}
 		if !ctxtime.Sleep(c.ctx, time.Until(sentAt.Add(pingInterval))) {
 			return nil
@@ -236,7 +237,7 @@ func (c *connection) HandleWithdrawal(symbol string, reason Reason) {
 	}
 }
 
-func (c *connection) handlePong()             { c.pong.notify() }
+func (c *connection) handlePong()             { c.pong.Notify() }
 func (c *connection) countDrop(reason Reason) { c.client.dropCounts[reason].Add(1) }
 
 func (c *connection) requestRenewal(age time.Duration) {
@@ -252,5 +253,5 @@ func (c *connection) isCompleteUntil(at time.Time) bool {
 
 func (c *connection) handleRejection() {
 	c.requestRenewal(maxRejectionAge)
-	c.rejection.notify()
+	c.rejection.Notify()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // for any change, and before the vendor closes it, the shard opens a second one and then closes the first.
 type shard struct {
 	client         *Client
-	symbolsChanged signal
+	symbolsChanged wakeup.Signal
 	// Client.mutex guards these three.
 	symbols   []string
 	lastError string
@@ -35,7 +36,7 @@ type shard struct {
 }
 
 func newShard(client *Client) *shard {
-	return &shard{client: client, symbolsChanged: newSignal(), owners: map[string]*connection{}}
+	return &shard{client: client, symbolsChanged: wakeup.New(), owners: map[string]*connection{}}
 }
 
 func (s *shard) run(ctx context.Context) {
