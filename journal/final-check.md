@@ -64,7 +64,7 @@ Both rehearsals ran commit `217b9b7` for the schedule's 935 s.
 
 ## Second run on 168 machines
 
-Commit `2ef7d04`, run once, with the machines and faults listed in [Guarantees](../docs/guarantees.md#checked-run). The machines had idled for
+Commit `2ef7d04`, run once, with the machines and faults of [the third run](#machines-faults-and-figures-of-the-third-run). The machines had idled for
 6 minutes of a fixed budget, so the generated schedule was edited before the launch: 30 s less at the start, 30 s less of the partition
 without a quorum, and 28 s less of the mix. No log held a panic, and all 19 behaviors fired.
 
@@ -99,7 +99,7 @@ stopped processes got SIGHUP. In the second, every row held.
 ## Third run on 168 machines
 
 Commit `8d530ff`, run once, with the unedited schedule. The hosts started 52 s before the genesis time. All 32 rows held at both periods,
-and no log held a panic. [Guarantees](../docs/guarantees.md#checked-run) has the figures.
+and no log held a panic. The figures are [below](#machines-faults-and-figures-of-the-third-run).
 
 | Finding | Detail |
 |---|---|
@@ -113,6 +113,25 @@ and no log held a panic. [Guarantees](../docs/guarantees.md#checked-run) has the
 | Injection drifted | Each replacement took about 100 s instead of 40. The second began 54 s late, so it missed the second wipe, and overlapped the Byzantine members for only 16 s. Other external faults began up to 4.4 s late |
 
 All 16,692 forged answers were rejected, and 72 logs show an exit on a full disk.
+
+### Machines, faults and figures of the third run
+
+Commit `8d530ff` ran once on 168 virtual machines with the five regions' round trips of `wan5` and a 1,500-byte MTU: 120 validators with
+Zipf weights, 40 standbys and 5 gateways on one core each, and 3 four-core clients. Their processors differ by up to a factor of 2.
+Two networks, with periods of 30 s and 3 s, shared the machines for 1,012 s. **Every row held at both periods.**
+
+| | 30 s | 3 s |
+|---|--:|--:|
+| Rounds scheduled, published and [due](../docs/check.md#faults) | 34, 34, 30 | 342, 321, 299 |
+| From the sample time to the first client, in due rounds: median and maximum | 917 and 11,246 ms | 630 and 2,385 ms |
+| The same to the subscribers of each healthy node: p99 and maximum | 11,475 and 13,670 ms | 2,496 and 13,166 ms |
+| Widest spread of healthy members' samples | 379 ms | 442 ms |
+| Largest price error | 16.5 bps | 18.9 bps |
+
+The faults were power loss on 66 and on all 165 nodes, 12 s pauses, clock steps of ±15 s, slow and full disks, 2% packet loss, one-way and
+region partitions, 64 s without a quorum, 2 replaced machines, deleted and corrupted data directories, a freeze of 3 of 10 vendors, an outage of all
+vendors, 19 Byzantine members with 25% of the weight, a rotation of 40 members, and a rolling restart. Then came 150 s of random faults, with
+reordering, duplication, 1 Mbit/s links, and 31% of the weight down under 2% loss. Last, the clocks of 70% of the weight stepped 15 s forward.
 
 ## Limits of the check
 

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// testTimeout is below recentBackfillInterval, so that the periodic pass cannot hide a missed retry.
+	// testTimeout is below maxRetryDelay, so that the periodic pass cannot hide a missed retry.
 	testTimeout  = 50 * time.Second
 	pollInterval = 10 * time.Millisecond
 )

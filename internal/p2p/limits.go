@@ -24,9 +24,9 @@ type peerLimits struct {
 	// An unsolicited message is a reveal of up to 64 KiB, or a proposal with a commit per member.
 	messageBytes, messageBytesPerMember int
 	// readRate and readBurst are in bytes.
-	readRate, frameRate               rate.Limit
-	relayedReadRate, relayedFrameRate rate.Limit
-	readBurst, frameBurst             int
+	readRate, frameRate                   rate.Limit
+	forwardedReadRate, forwardedFrameRate rate.Limit
+	readBurst, frameBurst                 int
 	// queueBytes and queueLength bound the send queue.
 	queueBytes, queueLength int
 }
@@ -82,12 +82,12 @@ var defaultLimits = limits{
 }
 
 // A member's rates grow by these amounts per round. An honest one sends about 12 frames of its own, and a
-// reveal of up to 64 KiB. The relayed amounts, times the square root of the mesh size, are lower bounds.
+// reveal of up to 64 KiB. The amounts for forwarded messages, times the square root of the mesh size, are lower bounds.
 const (
-	relayedFramesPerRound = 8
-	relayedBytesPerRound  = 64 << 10
-	framesPerRound        = 24
-	bytesPerRound         = 128 << 10
+	forwardedFramesPerRound = 8
+	forwardedBytesPerRound  = 64 << 10
+	framesPerRound          = 24
+	bytesPerRound           = 128 << 10
 )
 
 func newLimits(period time.Duration) limits {
@@ -95,8 +95,8 @@ func newLimits(period time.Duration) limits {
 	scaled.idleTimeout += period
 	scaled.member.frameRate += rate.Limit(framesPerRound / period.Seconds())
 	scaled.member.readRate += rate.Limit(bytesPerRound / period.Seconds())
-	scaled.member.relayedFrameRate = rate.Limit(relayedFramesPerRound / period.Seconds())
-	scaled.member.relayedReadRate = rate.Limit(relayedBytesPerRound / period.Seconds())
+	scaled.member.forwardedFrameRate = rate.Limit(forwardedFramesPerRound / period.Seconds())
+	scaled.member.forwardedReadRate = rate.Limit(forwardedBytesPerRound / period.Seconds())
 	return scaled
 }
 

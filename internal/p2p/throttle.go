@@ -33,9 +33,9 @@ func GetReadLimits(period time.Duration, meshSize int, isMember bool) ReadLimits
 }
 
 func (l *limits) getReadLimits(peer *peerLimits, meshSize int) ReadLimits {
-	groupSize := rate.Limit(math.Sqrt(float64(meshSize)))
+	meshSizeRoot := rate.Limit(math.Sqrt(float64(meshSize)))
 	return ReadLimits{
-		FrameRate: float64(max(peer.frameRate, groupSize*peer.relayedFrameRate)), ByteRate: float64(max(peer.readRate, groupSize*peer.relayedReadRate)),
+		FrameRate: float64(max(peer.frameRate, meshSizeRoot*peer.forwardedFrameRate)), ByteRate: float64(max(peer.readRate, meshSizeRoot*peer.forwardedReadRate)),
 		// The answer to a request for entries has one frame per member.
 		FrameBurst: peer.frameBurst + meshSize/2, ByteBurst: peer.readBurst,
 		MessageBytes: max(peer.messageBytes, peer.messageBytesPerMember*meshSize), FloodTimeout: l.floodTimeout,

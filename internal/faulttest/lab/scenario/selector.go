@@ -104,7 +104,7 @@ func (c selection) takeInOrder(s Selector, candidates []int) ([]int, error) {
 	switch s.Order {
 	case "", "random":
 		c.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	// Lottery tickets are private, so public data predicts no proposer beyond its weight.
+	// Leaders are drawn by weight, so the heaviest members lead most often.
 	case "heaviest", "leaders":
 		slices.SortFunc(candidates, func(a, b int) int { return cmp.Or(cmp.Compare(weights[b], weights[a]), a-b) })
 	case "lightest":
