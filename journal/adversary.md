@@ -82,6 +82,10 @@ is spoiled: a tick for the skipped round splits the commits between two rounds, 
 The first seemed fixed by an unrelated change, because its stored attack had drifted. A new search found it again in 3 minutes, so a
 stored attack that passes is weaker evidence than a search.
 
+A longer search found a permanent halt. With clocks 14.7 s off in both directions, faulty ticks and one fast honest clock kept one member's echo a
+round ahead of every pulse, so it never committed, and the others needed it. The first form of the checker's allowance for a second period of recovery
+skipped every last check after a triggered fault, and passed that attack. Running the attack for 40 rounds without checks showed it.
+
 No run of the new core forked, left the honest range or disclosed a report.
 
 ## What it missed

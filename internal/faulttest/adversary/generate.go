@@ -177,7 +177,7 @@ func (g *generator) mutateRules(donor *Attack) {
 	}
 }
 
-// mutateNetwork changes the faults, the lotteries or the whole network.
+// mutateNetwork changes the faults, the draws of leaders or the whole network.
 func (g *generator) mutateNetwork(memberCount int) {
 	switch draw := g.IntN(12); {
 	case draw < 3 || len(g.Faults) == 0 && draw < 8:

@@ -80,6 +80,9 @@ func (n *node) isSittingOut(height uint64) bool {
 	return height < n.votingHeight
 }
 
+// isStillSittingOut uses the node's own height, because faulty members may have published a round among themselves.
+func (n *node) isStillSittingOut() bool { return n.isSittingOut(n.disk.LatestHeight() + 1) }
+
 // noteClockStep is called at the start and at the end of a step of n's clock. Clocks that are ahead at
 // about the same time can start rounds early, if they reach a third of the weight with the faulty members.
 func (s *simulation) noteClockStep(n *node) {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// deadlineRoundCount is the least number of rounds whose deadline is checked after the last fault.
-	deadlineRoundCount = 2
+	deadlineRoundCount = 3
 	// maxAwaitedRounds is how far wrong clocks beyond the budget may have taken the chain ahead, for a run to await it.
 	maxAwaitedRounds = 100
 	// defaultTimelyDelay is a third of the replica's shortest grace interval.
@@ -40,16 +40,15 @@ func (s *simulation) waitForStability() {
 	}
 	lastRound := max(s.config.Rounds, firstRound+deadlineRoundCount-1)
 	// Members that have lost votes must not help out, so the network may wait for its operators.
-	height := s.findNewestHeight()
-	mayWait := slices.ContainsFunc(s.nodes, func(n *node) bool { return n.isSittingOut(height) }) &&
-		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || n.isSittingOut(height) })
+	mayWait := slices.ContainsFunc(s.nodes, (*node).isStillSittingOut) &&
+		!s.isWithinBudget(func(n *node) bool { return n.isByzantine || s.isStoppedForever(n.id) || n.isStillSittingOut() })
 	switch {
 	case s.config.Liveness == LivenessNone:
 		s.schedule(s.config.GetSampleTime(s.config.Rounds+1), func() { s.isOver = true })
 	case mayWait || fastestClock > s.now+maxAwaitedRounds*s.config.Period:
 		s.schedule(s.now+(deadlineRoundCount+1)*s.config.Period, func() { s.isOver = true })
 	case s.config.Liveness == LivenessDeadlines:
-		s.scheduleDeadline(firstRound, lastRound)
+		s.scheduleDeadline(firstRound, firstRound, lastRound)
 	default:
 		round := max(s.config.Rounds, firstRound)
 		s.waitForRound(round, s.config.GetSampleTime(round)+progressTimeout)
@@ -93,11 +92,15 @@ func (s *simulation) findDeadline(round uint64, nodes []*node) time.Duration {
 	return deadline
 }
 
-func (s *simulation) scheduleDeadline(round, lastRound uint64) {
+// scheduleDeadline leaves out firstRound after a time beyond the budget. Recovery may take a second
+// period, because members can have ticked or committed for different rounds meanwhile.
+func (s *simulation) scheduleDeadline(round, firstRound, lastRound uint64) {
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isAnyNode)), func() {
-		s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
+		if round > firstRound || s.beyondBudgetRound == 0 {
+			s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
+		}
 		if s.isOver = round == lastRound; !s.isOver {
-			s.scheduleDeadline(round+1, lastRound)
+			s.scheduleDeadline(round+1, firstRound, lastRound)
 		}
 	})
 }
@@ -110,14 +113,14 @@ func (s *simulation) monitorRound(round uint64) {
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isTimely)), func() {
 		for _, n := range s.nodes {
 			// The heights of the round are among the last four.
-			if n.isSittingOut(max(uint64(len(s.heights)), 5) - 4) {
+			if n.isStillSittingOut() || n.isSittingOut(max(uint64(len(s.heights)), 5)-4) {
 				n.satOutAt = s.now
 			}
 		}
 		isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.satOutAt > max(0, start-s.config.Period) })
 		if !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2 {
-			s.wasBeyondBudget = true
-		} else {
+			s.beyondBudgetRound = round
+		} else if s.beyondBudgetRound == 0 || round > s.beyondBudgetRound+1 {
 			s.checkDeadline(round, s.listHealthyNodes(isTimely))
 		}
 		s.monitorRound(round + 1)
@@ -126,7 +129,7 @@ func (s *simulation) monitorRound(round uint64) {
 
 func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 	invariant := InvariantDeadline
-	if s.wasBeyondBudget {
+	if s.beyondBudgetRound > 0 {
 		invariant = InvariantRecovery
 	}
 	published := s.result.FindRound(round)

@@ -42,10 +42,11 @@ type simulation struct {
 	// fastestClock is the highest reading of wrong clocks that could start a round.
 	fastestClock time.Duration
 	// maxClockLead is the most by which a stepped clock has been ahead.
-	maxClockLead    time.Duration
-	wasBeyondBudget bool
-	partitions      []*activePartition
-	readLimits      p2p.ReadLimits
+	maxClockLead time.Duration
+	// beyondBudgetRound is the latest round that had no undisturbed quorum, or 0.
+	beyondBudgetRound uint64
+	partitions        []*activePartition
+	readLimits        p2p.ReadLimits
 
 	heights []*heightState
 	// reports holds the reports that honest members have committed to.
@@ -76,7 +77,7 @@ func newSimulation(config Config) (*simulation, error) {
 	s := &simulation{config: config, committees: committees, idCount: len(config.Committees[0].Weights),
 		entropy: rand.NewChaCha8(seed), random: rand.New(rand.NewPCG(config.Seed, 1)),
 		reports: map[chain.Salt]report{}, result: newResult()}
-	// The seed in the name varies the network ID, and with it every lottery.
+	// The seed in the name varies the network ID, and with it every draw of leaders.
 	s.genesis = &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: fmt.Sprintf("sim-%d", config.Seed),
 		GenesisTimeMs: genesisTime.UnixMilli(), PeriodMs: config.Period.Milliseconds(), EpochRounds: config.EpochRounds,
 		MaxClockSkewMs: chain.DefaultMaxClockSkewMs, Committee: committees[0]}
