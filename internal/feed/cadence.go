@@ -1,6 +1,9 @@
 package feed
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // journal/staleness.md has the measurements behind these constants.
 const (
@@ -12,6 +15,7 @@ const (
 	// have heavier tails, so each further second adds quietFactor seconds more.
 	maxBusySilence = 7 * time.Second
 	quietFactor    = 12
+	maxBusyLimit   = silenceFactor * maxBusySilence
 	// warmUpFactor, divided by the number of changes, is added to silenceFactor.
 	warmUpFactor = 16
 	// minRobustBucketCount is the history from which the longest silence, which may have been a freeze, is ignored.
@@ -47,13 +51,22 @@ func (c *cadence) recordChange(after, seenAt instant, stalledTime time.Duration)
 		return
 	}
 	c.silences[c.bucketCount%silenceBucketCount] = silence
-	var longest, secondLongest time.Duration
-	for _, recorded := range c.silences {
-		longest, secondLongest = max(longest, recorded), max(secondLongest, min(longest, recorded))
+	c.usualSilence = c.computeUsualSilence()
+}
+
+// computeUsualSilence returns the second longest silence. It ignores those above maxBusyLimit if they are at most a third
+// of the history and the rest is busy. They were freezes, and if they were learned, the next freeze would stay priced.
+func (c *cadence) computeUsualSilence() time.Duration {
+	sorted := c.silences
+	slices.Sort(sorted[:])
+	if c.bucketCount < minRobustBucketCount {
+		return sorted[silenceBucketCount-1]
 	}
-	if c.usualSilence = secondLongest; c.bucketCount < minRobustBucketCount {
-		c.usualSilence = longest
+	end, _ := slices.BinarySearch(sorted[:], maxBusyLimit)
+	if freezeCount := silenceBucketCount - end; freezeCount > 1 && 3*freezeCount <= min(c.bucketCount, silenceBucketCount) && sorted[end-2] <= maxBusySilence {
+		return sorted[end-2]
 	}
+	return sorted[silenceBucketCount-2]
 }
 
 // getGrace gives one more window to a value that no observation has repeated, so that one late poll

@@ -14,8 +14,9 @@ const minOverrulingBookCount = 3
 type voteHistory struct {
 	// dissentingSince dates the change with which the input left its pair's majority, or is zero.
 	dissentingSince instant
-	// rate converted the quote in the first sample after the change that rateChangedAfter dates, or is 0.
-	rate             float64
+	// rate is the conversion rate at the change that rateChangedAfter dates, and lastRate that of the last
+	// sample that had one. Both are 0 without a conversion.
+	rate, lastRate   float64
 	rateChangedAfter instant
 }
 
@@ -38,10 +39,25 @@ func recordVotes(planned *pairPlan, votes []vote) {
 		} else if history.dissentingSince == 0 {
 			history.dissentingSince = v.changedAfter
 		}
-		if history.rate == 0 || history.rateChangedAfter != v.changedAfter {
-			history.rate, history.rateChangedAfter = v.rate, v.changedAfter
+		history.recordRate(&v)
+	}
+}
+
+// recordRate pairs a change of the quote with the previous sample's rate, unless the current rate is no newer than that change.
+func (h *voteHistory) recordRate(v *vote) {
+	if h.rate == 0 || h.rateChangedAfter != v.changedAfter {
+		h.rate, h.rateChangedAfter = cmp.Or(h.lastRate, v.rate), v.changedAfter
+		if v.rate != 0 && v.changedAround >= v.rateChangedAfter {
+			h.rate = v.rate
 		}
 	}
+	h.lastRate = cmp.Or(v.rate, h.lastRate)
+}
+
+// predatesRate reports whether the rate has moved by half of maxRatio since the quote last changed.
+// Their product then assumes that the asset has followed the rate, which no quote shows.
+func (v *vote) predatesRate(maxRatio float64) bool {
+	return !v.isPegged && v.history.rate != 0 && v.history.rateChangedAfter == v.changedAfter && !isWithin(v.rate, v.history.rate, (1+maxRatio)/2)
 }
 
 // findDissent counts the voters that disagree with median, and returns when the latest began to. That time is 0
@@ -61,12 +77,7 @@ func findDissent(voters []vote, median, maxRatio float64, window time.Duration) 
 	return count, start
 }
 
-// predatesDissent reports whether v may have missed a real move: it has not changed since dissentStart,
-// or since its rate moved by half of maxRatio.
-func (v *vote) predatesDissent(dissentStart instant, maxRatio float64) bool {
-	if dissentStart == 0 || v.isPegged {
-		return false
-	}
-	hasRateMoved := v.history.rate != 0 && v.history.rateChangedAfter == v.changedAfter && !isWithin(v.rate, v.history.rate, (1+maxRatio)/2)
-	return hasRateMoved || max(v.changedAround, 1) < dissentStart
+// predatesDissent reports whether v may have missed a real move: it has not changed since dissentStart.
+func (v *vote) predatesDissent(dissentStart instant) bool {
+	return !v.isPegged && max(v.changedAround, 1) < dissentStart
 }

@@ -128,3 +128,54 @@ func TestEndOfOneVendorsFreezeLeavesQuietPairsPriced(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedFreezesOfOneBusyPairAreNotLearnedAsUsualSilence(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+		const cycleCount, healthyDuration, cycleDuration = 5, 2 * time.Minute, 3 * time.Minute
+		vendor := serveWithMovingPair(func() map[string]any {
+			elapsed := time.Since(virtualStart)
+			return computeBusyQuotes([]string{"BTC-USD"}, min(elapsed, (elapsed-1).Truncate(cycleDuration)+healthyDuration))
+		})
+		f := StartMockFeed(t, period, Config{}, MockVendors{"a": vendor, "b": vendor, "c": vendor})
+		for cycle := range cycleCount {
+			for round := range cycleDuration / period {
+				isPriced := SampleNextRound(f, "BTC-USD")[0] != chain.NoPrice
+				require.Equal(t, round < healthyDuration/period, isPriced, "cycle %d, round %d", cycle, round)
+			}
+		}
+	})
+}
+
+func TestThinConvertedQuotesAreNotMultipliedByALaterRate(t *testing.T) {
+	const period, depegAt = 30 * time.Second, 12*time.Minute + 15*time.Second
+	const converted, rateOnly = "\nconvert_via = 'USDT-USD'\nexclude_pairs = ['USDT-USD']", "\npairs = ['USDT-USD']"
+	for name, test := range map[string]struct {
+		tradeOffset       time.Duration
+		ignoredRoundCount time.Duration
+	}{
+		"trade in an earlier round": {time.Minute, 0},
+		// A sample does not show whether the rate moved before or after a change in the same round.
+		"trade in the same round": {2*time.Minute + 10*time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				tether := serveThinPair("X-USDT", test.tradeOffset)
+				rate := switchAfter(depegAt, serveMoving(map[string]float64{"USDT-USD": 1}), serveMoving(map[string]float64{"USDT-USD": 0.9}))
+				f := StartMockFeed(t, period, ParseConfig(t, FormatSources("a"+converted, "b"+converted, "x"+rateOnly, "y"+rateOnly)),
+					MockVendors{"a": tether, "b": tether, "x": rate, "y": rate})
+				for range depegAt/period - 1 {
+					SampleNextRound(f, "X-USD")
+				}
+				requireRounds(t, f, "X-USD", 100)
+				for range test.ignoredRoundCount {
+					SampleNextRound(f, "X-USD")
+				}
+				requireRounds(t, f, "X-USD", 0, 0, 0, 0, 0, 0)
+				require.Contains(t, listStates(f), StateRateMoved)
+				time.Sleep(2 * time.Minute)
+				SampleNextRound(f, "X-USD")
+				requireRounds(t, f, "X-USD", 90, 90)
+			})
+		})
+	}
+}

@@ -112,7 +112,7 @@ func (s *snapshot) newEvaluator(failedVendors vendorSet) *evaluator {
 func (e *evaluator) evaluatePair(planned *pairPlan, minSources int) decision {
 	e.votes, e.scratch = e.votes[:0], e.scratch[:0]
 	for _, current := range planned.inputs {
-		converted := e.convertReading(current)
+		converted := e.convertReading(current, planned.maxRatio)
 		e.votes = append(e.votes, converted)
 		if converted.getRank() > 0 {
 			e.scratch = append(e.scratch, converted)
@@ -132,7 +132,7 @@ func isClosedAtEveryVendor(votes []vote) bool {
 }
 
 // convertReading also converts a quote that does not count, for display.
-func (e *evaluator) convertReading(planned *input) vote {
+func (e *evaluator) convertReading(planned *input, maxRatio float64) vote {
 	read := &e.readings[planned.readingIndex]
 	v := vote{reading: read, value: read.value, state: read.state, vendors: planned.vendor, isStream: planned.isStream}
 	if planned.vendor&e.failedVendors != 0 {
@@ -148,8 +148,10 @@ func (e *evaluator) convertReading(planned *input) vote {
 	if planned.conversionIndex >= 0 {
 		rate := &e.rates[planned.conversionIndex]
 		v.value, v.vendors, v.rate, v.rateMargin = v.value*rate.value, v.vendors|rate.vendors, rate.value, rate.margin
-		if rate.outcome != OutcomePriced {
+		if v.rateChangedAfter = rate.changedAfter; rate.outcome != OutcomePriced {
 			failure = StateNoConversion
+		} else if v.canVote() && v.predatesRate(maxRatio) {
+			v.state = StateRateMoved
 		}
 	}
 	if v.value < minValue || v.value > maxValue {

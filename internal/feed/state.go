@@ -28,6 +28,8 @@ const (
 	StateNoMessage State = "no_message"
 	// StateNoConversion means that the member has no price for the convert_via pair.
 	StateNoConversion State = "no_conversion"
+	// StateRateMoved means that the convert_via rate has moved since the quote last changed.
+	StateRateMoved State = "rate_moved"
 
 	// The quote was dropped from the last response.
 
@@ -43,7 +45,7 @@ var (
 	dropReasons = []State{StateUnparsable, StateNotPositive, StateOutOfRange, StateInvalidTimestamp, StateDuplicate}
 	allStates   = append([]State{
 		StateLive, StateQuiet, StateOverdue, StateFrozen, StateUnchanged, StateStaleTimestamp, StateWideSpread, StateClosed,
-		StateFailed, StateExpired, StateUnlisted, StateNoMessage, StateNoConversion, StateInvalidBook,
+		StateFailed, StateExpired, StateUnlisted, StateNoMessage, StateNoConversion, StateRateMoved, StateInvalidBook,
 	}, dropReasons...)
 )
 

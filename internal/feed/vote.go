@@ -18,6 +18,8 @@ type vote struct {
 	isStream bool
 	// rate converted the vote, and rateMargin is its margin. Both are 0 without a conversion.
 	rate, rateMargin float64
+	// rateChangedAfter is the changedAfter of the rate's decision.
+	rateChangedAfter instant
 }
 
 // decision is the result of a pair's votes. The other fields are zero unless outcome is OutcomePriced.
@@ -29,6 +31,8 @@ type decision struct {
 	supportCount int
 	// margin is the relative distance by which one vendor may have moved value beyond the others' quotes.
 	margin float64
+	// changedAfter is the latest of the supporting votes.
+	changedAfter instant
 }
 
 // getRank orders the votes of one vendor by preference. It is 0 for those without an effect.
@@ -131,7 +135,7 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 	}
 	dissentCount, dissentStart := findDissent(voters, result.value, maxRatio, window)
 	for index := range voters {
-		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && !v.predatesDissent(dissentStart, maxRatio) {
+		if v := &voters[index]; isWithin(v.value, result.value, maxRatio) && !v.predatesDissent(dissentStart) {
 			result.addSupport(v)
 		}
 	}
@@ -155,4 +159,5 @@ func decidePrice(votes []vote, minSources int, maxRatio float64, window time.Dur
 func (d *decision) addSupport(v *vote) {
 	d.vendors |= v.vendors
 	d.supportCount++
+	d.changedAfter = max(d.changedAfter, v.changedAfter)
 }
