@@ -39,8 +39,19 @@ func MakeDirectory(path string) error {
 
 // WriteSynced writes data at offset and returns once it is durable.
 func WriteSynced(file *os.File, data []byte, offset int64) error {
+	return writeAndSync(file, data, offset, syncData)
+}
+
+// writeAndSync erases data if syncFile fails. Linux then marks the unwritten pages clean, so a
+// restarted process would read data from the page cache, and its own sync would succeed.
+func writeAndSync(file *os.File, data []byte, offset int64, syncFile func(*os.File) error) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	return syncData(file)
+	err := syncFile(file)
+	if err != nil {
+		_, eraseErr := file.WriteAt(make([]byte, len(data)), offset)
+		err = errors.Join(err, eraseErr)
+	}
+	return err
 }
