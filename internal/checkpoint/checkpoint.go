@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -21,6 +22,9 @@ func LoadRoot(path string, genesis *chain.Genesis, rounds *store.Store, now time
 			return nil, err
 		}
 		if trusted.Header.Height > root.Height {
+			if err := checkStoredCommittee(genesis, root, trusted, now); err != nil && !isExpiredTrusted {
+				return nil, err
+			}
 			root = &trusted.Header
 		}
 	}
@@ -28,6 +32,22 @@ func LoadRoot(path string, genesis *chain.Genesis, rounds *store.Store, now time
 		return nil, fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if you trust the nodes that this one follows", err)
 	}
 	return trusted, nil
+}
+
+// checkStoredCommittee applies the age limit to the retirement of the committee that extends tip. A store that
+// is not empty catches up under that committee's keys, and trusted fixes only the handovers, not the rounds between them.
+func checkStoredCommittee(genesis *chain.Genesis, tip *chain.Header, trusted *client.Checkpoint, now time.Time) error {
+	index := slices.IndexFunc(trusted.Terms, func(term client.Term) bool { return term.FirstRound > tip.Round+1 })
+	if tip.Height == 0 || index < 0 {
+		return nil
+	}
+	age := now.Sub(time.UnixMilli(genesis.SampleTimeMs(trusted.Terms[index].FirstRound)))
+	if age <= client.DefaultMaxCheckpointAge {
+		return nil
+	}
+	return fmt.Errorf("%w: the stored chain ends at round %d, whose committee retired %s ago, and the limit is %s; move the data directory away to start at "+
+		"the checkpoint, or start with --trust-expired-checkpoint if you trust the nodes that this one follows",
+		client.ErrCheckpointExpired, tip.Round, age.Round(time.Second), client.DefaultMaxCheckpointAge)
 }
 
 // loadFile fails if the stored chain contradicts the checkpoint at path.

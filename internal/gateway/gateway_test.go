@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -299,6 +301,39 @@ func TestCheckpointPinsAnExistingStore(t *testing.T) {
 	gateway.stop()
 	gateway.options.CheckpointFile = writeCheckpoint(t, fork, fork.StartNode(t, apitest.NodeOptions{}))
 	require.ErrorContains(t, Run(t.Context(), gateway.home, gateway.options), "contradicts checkpoint file")
+}
+
+func TestOldStoreDoesNotCatchUpUnderLongRetiredKeys(t *testing.T) {
+	t.Parallel()
+	for _, hasRetired := range []bool{false, true} {
+		network := newNetwork(1)
+		validator := network.StartNode(t, apitest.NodeOptions{})
+		gateway := newGateway(t, network, validator.URL).start()
+		gateway.waitForTip()
+		gateway.stop()
+		if hasRetired {
+			network.HandOver(1, chaintest.NewPairs(3))
+		}
+		network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 1000})
+		validator.Sync(t)
+		gateway.options.CheckpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
+		reader, err := client.New(client.Options{
+			Genesis: network.Genesis, Endpoints: []string{validator.URL}, Now: network.Now, RequestTimeout: testTimeout,
+			CheckpointFile: gateway.options.CheckpointFile, TrustExpiredCheckpoint: true,
+		})
+		require.NoError(t, err)
+		_, err = reader.GetLatestRound(t.Context())
+		require.NoError(t, errors.Join(err, reader.Close()))
+		if hasRetired {
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			err := Run(ctx, gateway.home, gateway.options)
+			cancel()
+			require.ErrorIs(t, err, client.ErrCheckpointExpired)
+			require.ErrorContains(t, err, "committee retired")
+			gateway.options.TrustExpiredCheckpoint = true
+		}
+		gateway.start().requireHistory(1)
+	}
 }
 
 func TestFailedStoreWriteStopsTheGateway(t *testing.T) {
