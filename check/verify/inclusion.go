@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/pico-markets/oracle/check/proof"
@@ -9,6 +10,9 @@ import (
 
 // maxUnpricedFraction allows for members that abstain on a busy pair whose quotes pause, which they cannot tell from a freeze.
 const maxUnpricedFraction = 0.02
+
+// Such a pause is rare and short, so one pair may lack a price in maxUnpricedRoundFraction of its rounds, or in minUnpricedRoundLimit.
+const maxUnpricedRoundFraction, minUnpricedRoundLimit = 0.1, 2
 
 // listPriceableRounds returns the due rounds in which a healthy quorum had live sources.
 func (v *verifier) listPriceableRounds() []*publishedRound {
@@ -42,12 +46,30 @@ func (v *verifier) checkInclusion(promise *Promise) {
 // checkCoverage bounds the pairs without a price, whatever the cause.
 func (v *verifier) checkCoverage(promise *Promise) {
 	var unpricedTotal, resultTotal int
-	for _, round := range v.listPriceableRounds() {
+	rounds := v.listPriceableRounds()
+	checkPairCoverage(promise, rounds)
+	for _, round := range rounds {
 		unpricedCount := len(slices.DeleteFunc(slices.Clone(round.Prices), func(result pairResult) bool { return result.Price != 0 }))
 		promise.expect(float64(unpricedCount) <= maxUnpricedFraction*float64(len(round.Prices)), "round %d has no price for %d of %d pairs", round.Round, unpricedCount, len(round.Prices))
 		unpricedTotal, resultTotal = unpricedTotal+unpricedCount, resultTotal+len(round.Prices)
 	}
 	v.addFigure("results without a price, in due rounds with live sources", fmt.Sprintf("%d of %d", unpricedTotal, resultTotal))
+}
+
+// checkPairCoverage keeps the allowance of each round from hiding a pair that is rarely or never priced.
+func checkPairCoverage(promise *Promise, rounds []*publishedRound) {
+	roundCounts, unpricedCounts := map[string]int{}, map[string]int{}
+	for _, round := range rounds {
+		for _, result := range round.Prices {
+			if roundCounts[result.Pair]++; result.Price == 0 {
+				unpricedCounts[result.Pair]++
+			}
+		}
+	}
+	for _, pair := range slices.Sorted(maps.Keys(unpricedCounts)) {
+		promise.expect(float64(unpricedCounts[pair]) <= max(minUnpricedRoundLimit, maxUnpricedRoundFraction*float64(roundCounts[pair])),
+			"%s has no price in %d of %d rounds", pair, unpricedCounts[pair], roundCounts[pair])
+	}
 }
 
 // hasLiveSources reports whether a healthy quorum has had the time to see every quote change before a round's lifetime.

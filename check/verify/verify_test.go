@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -333,5 +334,25 @@ func TestInvalidTimelineNamesTheValue(t *testing.T) {
 	} {
 		_, err := Run([]*record.Record{&buildFixture(defects{}).Record}, &Timeline{FormatVersion: 1, Faults: []Fault{fault}})
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestCoverageFailsOnOnePairThatIsOftenUnpriced(t *testing.T) {
+	const roundCount, pairCount = 40, 100
+	for unpricedRoundCount, expectedViolationCount := range map[int]int{4: 0, 5: 1, roundCount: 1} {
+		var rounds []*publishedRound
+		for index := range roundCount {
+			body := new(roundBody)
+			for pairIndex := range pairCount {
+				body.Prices = append(body.Prices, pairResult{Pair: fmt.Sprint("P", pairIndex, "-USD")})
+				if pairIndex > 0 || index >= unpricedRoundCount {
+					body.Prices[pairIndex].Price = truePrice
+				}
+			}
+			rounds = append(rounds, &publishedRound{roundBody: body})
+		}
+		var promise Promise
+		checkPairCoverage(&promise, rounds)
+		require.Equal(t, expectedViolationCount, promise.ViolationCount, unpricedRoundCount)
 	}
 }

@@ -81,6 +81,12 @@ func (a *auditor) checkEligibility() bool {
 		}
 		commits[commit.Member], a.audit.Commits[commit.Member] = commit, history.NewDigest(commit.Digest)
 	}
+	// The inclusion check excuses the reveals of members outside header.Sealed.
+	for member := range a.Members {
+		if commit, isFound := commits[member]; header.Sealed.Has(member) != (isFound && commit.Round == header.Round) {
+			return a.addViolation(eligibility, "the header's sealed bit of member %d contradicts the seal's commits", member)
+		}
+	}
 	for _, reveal := range a.Transcript.Reveals {
 		commit, isSealed := commits[reveal.Member]
 		delete(commits, reveal.Member)

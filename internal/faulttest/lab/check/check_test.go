@@ -257,6 +257,11 @@ func TestMutatedRounds(t *testing.T) {
 		"eligibility: without a sealed commit": func(_ *fixture, input *AuditInput) { input.Transcript.Reveals[2].Member = memberCount },
 		"eligibility: 5 have a reveal":         func(_ *fixture, input *AuditInput) { input.Transcript.Reveals = input.Transcript.Reveals[1:] },
 		"eligibility: the served seal":         func(_ *fixture, input *AuditInput) { input.Transcript.Seal.Commits[0].Round++ },
+		"eligibility: sealed bit of member 5": func(f *fixture, input *AuditInput) {
+			*input = f.buildRound(chaintest.Options{Withheld: newBitmap(5)})
+			input.Round.Header.Sealed = slices.Clone(input.Round.Header.Counted)
+			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, memberCount)
+		},
 		"durability: has weight 4 of 6": func(f *fixture, input *AuditInput) {
 			input.Round.Certificate = f.builder.Certify(&input.Round.Header, chain.Finalize, 4)
 		},
