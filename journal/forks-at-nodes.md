@@ -33,3 +33,10 @@ gateway stays `syncing`, and serves its last round as stale.
 
 Left: a failed `fdatasync` stops the node, but after a restart without a reboot the page cache can still hold the record, which then counts as durable. A committee
 whose two copies are lost while the node runs is found by the next scrub, not by a read.
+
+A second review closed the first of these: `disk.WriteSynced` overwrites data whose sync failed with zeros, which covers the log too. Rewriting the tail at each start
+needs the unknown length of the last batch, and `POSIX_FADV_DONTNEED` is only advice; neither was tried. The test injects the error, so no failing device was used.
+Left: a process that is killed before it handles the failure.
+
+It also found that a fresh checkpoint lifted the age limit for an old store, which then caught up under long-retired keys. The node now refuses to start.
+Verifying the gap backwards from the checkpoint by parent hashes would keep the history, but needs a store with gaps.

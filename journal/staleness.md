@@ -195,3 +195,26 @@ it runs 24 rounds, on books, with one wrong vendor.
 - **Two needless abstentions.** Pairs that share a symbol shared its dissent time. And a refuted suspicion returned when the busy quotes resumed.
 
 The healthy, freeze and replay figures did not change.
+
+## Two admitted limits, closed by a second review
+
+**A busy pair that froze alone twice** learned the freezes, and stayed priced during the third. Each rule below drops long silences from a history
+that is otherwise busy. The figures are priced shares at 30 s: FX at its worst offset, and the simulated books. The target is 99.9%.
+
+| Silences that are not learned | FX | Books |
+|---|--:|--:|
+| None | 99.952% | 99.977% |
+| Above 7 s, if two thirds are at most 3 s | 98.46% | 99.46% |
+| Above 15 s, if two thirds are at most 3 s | 99.89% | 99.946% |
+| Above 8 s, if four fifths and all the others are at most 4 s | 99.57% | 99.86% |
+| Above 15 s, if four fifths are at most 7 s | 99.952% | 99.953% |
+| Above 7 s and four times every shorter one, if two thirds are at most 7 s | 98.46% | 99.56% (40 rounds) |
+| **From 28 s, if they are at most a third and the second longest of the rest is at most 7 s** | **99.952%** | **99.975%** |
+
+The relative rule was the expected winner. The likely cause of its failure is that polls quantize silences, so healthy quotes show such gaps too.
+Pauses of 7 to 28 s are still learned: every rule that dropped those of under 15 s missed the target.
+
+**An old quote times a new rate** gave 90 instead of 100 when every vendor was converted, because the rate's move mattered only against a dissent.
+Such a quote now does not vote (`rate_moved`). The rate was also recorded at the first sample after a change, which hid a depeg in the same round for good.
+It is now the previous sample's, unless the quote changed no earlier than the rate. That round itself stays priced: otherwise a busy streamed quote,
+whose rate always has a later tick, would lose the round of every depeg. BTC from its thin USDC market alone fell from 97.4% to 95.7% priced; the other replays kept their shares.
