@@ -12,7 +12,7 @@ import (
 
 // Limits of a committee document.
 const (
-	// ProtocolVersion is the only protocol version that this release runs.
+	// ProtocolVersion is the only one that a committee document may name. The peer protocol has its own version.
 	ProtocolVersion = 1
 	MinMembers      = 4
 	MaxMembers      = 4096
