@@ -84,9 +84,9 @@ func TestReconnectsResetTheLimitOnRepeatedSyncRequestsOnce(t *testing.T) {
 	require.InDelta(t, 288_000, measureRepeatedSyncSize(t, reconnects...)-measureRepeatedSyncSize(t), 10_000)
 }
 
-func TestOffenderReceivesNoStoredRounds(t *testing.T) {
+func TestOffenderCanCatchUp(t *testing.T) {
 	offense := sim.Fault{At: 2*period - 6*time.Second, Nodes: []int{faultyMember}, Effect: sim.Inject{GetMessages: newForgedCertificate}}
-	require.Zero(t, measureRepeatedSyncSize(t, offense))
+	require.Positive(t, measureRepeatedSyncSize(t, offense))
 }
 
 func TestRepeatedDocumentRequestsReceiveFewCopies(t *testing.T) {

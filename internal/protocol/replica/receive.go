@@ -26,8 +26,8 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
-	// These replies are large, and the honest members are a quorum without the offenders.
-	if (message.GetSyncRequest() != nil || isEntriesRequest(message)) && r.offenders.Has(r.members.Committee.FindMember(key)) {
+	// These replies are large, and the honest members are a quorum without the offenders. Those catch up by sync.
+	if isEntriesRequest(message) && r.offenders.Has(r.members.Committee.FindMember(key)) {
 		r.reportDrop(wire.DropOffender)
 		return
 	}

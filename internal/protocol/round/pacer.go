@@ -70,10 +70,12 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 		p.ownTick = echoRound
 		_, quorumRound = p.countTicks()
 	}
-	// After an outage, faulty ticks could otherwise complete a quorum for any round in it.
 	now, echoRound := p.members.Clock.Now, min(echoRound, p.ownTick)
 	pulse := max(quorumRound, progress.CommitRound)
-	hasPulsed := pulse > max(p.pulse, progress.ParentRound) && pulse >= echoRound
+	// After an outage, faulty ticks could complete a quorum for any round in it. But they and one fast clock
+	// can keep the echo ahead for good, so a round that the slowest honest clock may be at is never stale.
+	isStale := pulse+1 < echoRound && pulse < p.genesis.RoundAt(wall.Add(-2*skew).UnixMilli()) && pulse != progress.CommitRound
+	hasPulsed := pulse > max(p.pulse, progress.ParentRound) && !isStale
 	if hasPulsed {
 		echoRound = pulse
 	}
@@ -82,6 +84,9 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	}
 	if hasPulsed {
 		p.pulse, p.pulseAt, p.ownTick = pulse, now, max(p.ownTick, pulse)
+		// After a skipped round the first ticks of the next can complete a pulse for it. Waiting for the
+		// rest keeps the commits from splitting between the two.
+		p.isEarly = p.isEarly || p.genesis.RoundAt(wall.Add(p.genesis.Period()/2).UnixMilli()) > pulse
 	}
 }
 
