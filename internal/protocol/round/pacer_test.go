@@ -71,6 +71,13 @@ func TestFaultyTickCannotPulseARoundOfThePast(t *testing.T) {
 	require.Zero(t, pacer.Pulse())
 }
 
+func TestRoundOfTheSlowestHonestClockPulsesBehindAnEcho(t *testing.T) {
+	pacer := newTestPacer()
+	deliverTicks(pacer, getWall(100), 100, 1, 2, 3)
+	deliverTicks(pacer, getWall(100), 70, 4)
+	require.EqualValues(t, 70, pacer.Pulse())
+}
+
 func TestMemberTicksOnlyWhenItIsReadyAndOnTime(t *testing.T) {
 	pacer := newTestPacer()
 	pacer.Advance(getWall(2), Progress{IsSealed: true})
