@@ -38,8 +38,9 @@ type Server struct {
 	requesters map[*peers.Peer]*requester
 	// waiting peers each have one request.
 	waiting []*peers.Peer
-	// busyUntil is when the last response would end at busyRate.
-	busyUntil time.Duration
+	// sentAt is when the last response ends in the history backlog, and busyUntil when it would at busyRate.
+	// Replies that are charged later do not move sentAt, so they cannot starve sync.
+	sentAt, busyUntil time.Duration
 }
 
 type requester struct {
@@ -86,7 +87,7 @@ func (s *Server) addRequester(m *peers.Members, p *peers.Peer) {
 // Release admits the waiting requests that are due, that of the lightest user first.
 func (s *Server) Release(m *peers.Members, storedHeight uint64, isRoundInProgress bool) (jobs []Job) {
 	for len(s.waiting) > 0 {
-		releaseAt := m.HistorySentAt()
+		releaseAt := s.sentAt
 		if isRoundInProgress {
 			releaseAt = max(releaseAt, s.busyUntil)
 		}
@@ -102,8 +103,7 @@ func (s *Server) Release(m *peers.Members, storedHeight uint64, isRoundInProgres
 		}
 		roundCount, size := estimateResponse(m.Committee, storedHeight, request)
 		transferTime := time.Duration(size) * time.Second / busyRate
-		s.busyUntil = m.Clock.Now + transferTime
-		m.ChargeHistory(size)
+		s.sentAt, s.busyUntil = m.ChargeHistory(size), m.Clock.Now+transferTime
 		if request.GetHeight() < r.servedHeight {
 			r.repeats.ReserveN(m.Clock.GetTime(), min(size, r.repeats.Burst()))
 		}

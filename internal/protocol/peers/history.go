@@ -17,12 +17,10 @@ const (
 	maxHistoryBacklog = 150 * time.Millisecond
 )
 
-// HistorySentAt returns when the replies charged so far have left at historyRate.
-func (t *Table) HistorySentAt() time.Duration { return t.historySentAt }
-
-// ChargeHistory adds size bytes to the backlog.
-func (t *Table) ChargeHistory(size int) {
+// ChargeHistory adds size bytes to the backlog, and returns when they have left at historyRate.
+func (t *Table) ChargeHistory(size int) time.Duration {
 	t.historySentAt = max(t.historySentAt, t.clock.Now) + time.Duration(size)*time.Second/historyRate
+	return t.historySentAt
 }
 
 // AnswerFromHistory calls answer and charges what it sends, or counts a drop if the backlog is full.

@@ -26,7 +26,7 @@ func (r *Replica) commit() {
 	h.ownCommit = &wire.OwnCommit{Commit: r.tip.SignCommit(r.config.Signer, h.round, reveal).Encode(), Reveal: reveal.Encode()}
 	r.recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
 	// If rounds follow back to back, a timely member may still be fetching the previous one.
-	h.dueAt, h.startAt = r.clock.Now, max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+2*r.members.Timing.Unit)
+	h.dueAt, h.startAt = r.clock.Now, max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.members.Timing.CatchUp)
 	h.addOwnEntry(h.ownCommit.GetCommit())
 	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.ownEntry))
 	h.reportEvent(EventEntry, "")
