@@ -136,10 +136,13 @@ func (v *verifier) checkStaleness(promise *Promise) {
 	}
 }
 
-// checkFreshness forbids the stale flag on a fresh latest value at a healthy node.
+// checkFreshness forbids the stale flag on a fresh latest value at a healthy node. A node that has
+// restarted since the value's timestamp cannot know that it served no later one, and may set it.
 func (v *verifier) checkFreshness(promise *Promise) {
 	for _, answer := range v.listLatestAnswers() {
-		if ageMs := answer.ReceivedMs - answer.body.TimestampMs; ageMs < v.getStalenessLimitMs()-clockMarginMs && v.isHealthy(answer.Node, getInterval(answer.Event)) {
+		ageMs := answer.ReceivedMs - answer.body.TimestampMs
+		hasRestarted := v.isAffected(answer.Node, Interval{answer.body.TimestampMs, answer.ReceivedMs}, Down, Wiped, Byzantine)
+		if ageMs < v.getStalenessLimitMs()-clockMarginMs && v.isHealthy(answer.Node, getInterval(answer.Event)) && !hasRestarted {
 			promise.expect(!answer.IsStale, "%s: a value of age %d ms is marked stale", describe{answer.Event}, ageMs)
 		}
 	}

@@ -44,12 +44,13 @@ func refuseDial(context.Context, chain.MemberKey, string) (net.Conn, error) {
 // BenchmarkCatchUp times an empty validator from its start until it serves the newest round. Its
 // peers are validators in the same process, so their work is included.
 func BenchmarkCatchUp(b *testing.B) {
+	const proofIndexName = "proofs-1.index"
 	builder := chaintest.NewBuilder(120, 400, time.Now().UnixMilli()-int64(*catchUpLength)*1000)
 	rounds := builder.ExtendWithoutTranscripts(*catchUpLength)
 	directory := b.TempDir()
 	history, err := store.Open(directory, store.Options{Genesis: builder.Tip.Genesis})
 	require.NoError(b, err)
-	require.NoError(b, errors.Join(history.Append(rounds...), history.Close()))
+	require.NoError(b, errors.Join(history.Append(rounds...), history.IndexProofs(b.Context()), history.Close()))
 	segments, err := filepath.Glob(filepath.Join(directory, "rounds", "*"))
 	require.NoError(b, err)
 	// The peers do not connect to each other, so the chain stays at its tip.
@@ -62,6 +63,8 @@ func BenchmarkCatchUp(b *testing.B) {
 		for _, segment := range segments {
 			require.NoError(b, os.Link(segment, filepath.Join(roundsDirectory, filepath.Base(segment))))
 		}
+		// Otherwise every peer would build this index during the measurement.
+		require.NoError(b, os.Link(filepath.Join(directory, proofIndexName), filepath.Join(peer.home.DataDirectory, proofIndexName)))
 		defer peer.runInBackground(peerOptions)()
 		peer.waitForResponse(peer.home.Config.API.Listen, "/v1/status", http.StatusOK, "")
 		seeds = append(seeds, chain.SignAddress(peer.home.Key, 1, peer.home.Config.Peer.Listen))
