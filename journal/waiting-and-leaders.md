@@ -36,7 +36,7 @@ The old design was not kept beside the new one in one tree; df30b80's simulator 
 
 ## Each heuristic removed by itself
 
-64 members, 1,000 rounds per cell, 1% loss, on 28e72f5. Cells are p99 in ms. Under the scripted mix p99 falls between two clusters of rounds, and moves by 15% for no reason.
+64 members, 1,000 rounds per cell, 1% loss, on f6fea51. Cells are p99 in ms. Under the scripted mix p99 falls between two clusters of rounds, and moves by 15% for no reason.
 
 | Without | Rotating faults | Scripted Byzantine third | Slowest searched attack | Verdict |
 |---|--:|--:|--:|---|
