@@ -113,3 +113,10 @@ Reviews of the new core found five faults that the search had not:
 The first run had 792 mutants and 56 survivors. 34 got a test. The most serious was evidence made of two members' commits, which would
 have framed the first. The other 22 change no result. After further changes there are 846 mutants, of which 23 survive with a reason in
 `cmd/oracle-sim/survivors.txt`. A run takes 3 minutes on 32 cores, and 8 on 6, both under other load.
+
+## The long search
+
+Two searches on 8-core VMs took about 30 and 25 core-hours, of which about 5 and 4 were at 40 or 120 members. Neither found a fork, a price outside the honest range or an early disclosure.
+The first left 122 findings, which all replay clean now; they led to the stale-pulse rule and to a limit on a paused node's backlog in the simulator. The second left 50 findings: 37 of `bounded_work`, 9 of `recovery` and 4 of `inclusion`. After the fix of the pacer, and with the checker's second
+period for recovery, 49 replay clean. In the last one, three faulty members fill the 100 Mbit/s downlink of an honest one with oversized announcements. The simulator has no TCP flow control, and a saturated member is not timely, so it is a stated limit.
+A further 41,504 runs on the fixed pacer found nothing. `slowest` gave p50 2,080 and at most 4,591 ms on 31 members, and 2,041 and 3,729 on 16.

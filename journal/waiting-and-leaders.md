@@ -102,3 +102,23 @@ Each is one run of 5 or 6 rounds. A fixed grid of √n rows would cut the packet
 
 On one shared machine the deletions had shown no cost. Here a few slow VMs stalled for 100 to 400 ms, and split the sets. The first two are restored, and were not measured apart.
 The handler stays deleted: it guesses which thread is the runtime's monitor. Late finalizations also sent members to the slow path, whose announcements then delayed their reveals; a notarization now defers it.
+
+## Late findings in the pacer and the replies
+
+| Finding | Source | Fix |
+|---|---|---|
+| Requests just before the tick queued 1.3 s of history ahead of a reveal at 100 Mbit/s | Second review | One budget of 8 MiB/s for all replies about published rounds. Two earlier fixes had each closed one kind of reply |
+| Documents requested under new keys then starved sync | Third review | Sync waits only for its own previous response |
+| Refusing the sync requests of offenders left them behind for good | A test of the Byzantine wrapper | The rule is deleted. All-behavior figures measured with it (p50 954 ms) described crashed members, and were measured again (2,170) |
+| The rule that a pulse behind the echo is stale let faulty ticks and fast clocks halt the chain | Search, on the cluster | A round that the slowest honest clock may be at is never stale. The rule had been a fix for a stale pulse, and lived for an hour |
+| A member that fetched the parent was excluded from a back-to-back round | Third review | The wait is an eighth of the period, between 2T and 12T. Such a round under attack takes 4.0 s instead of 1.6 |
+| With honest clocks over a period apart, faulty ticks split the commits: 10 of 20 rounds `no_price` at 10 s | Third review | **Open**, and stated as a limit. Not seen at 30 s. Untested idea: tick beyond the parent's successor only as far as a quorum's clocks have come |
+| A fast clock may tick early after a slow round | Second review, argued | Open. The late offset for every round beyond the parent's successor delays each round after a skipped one, and was dropped |
+| Each false description of a price block is built once: up to 117 builds | Second review, argued | Open |
+
+Three alternating runs on the VMs, 40 rounds each, p50 / p99 ms: 518 / 572, 520 / 568, 520 / 565 at 68 to 71 ms of CPU; df30b80 511 / 558, 514 / 549, 516 / 558 at 47 to 50.
+The 10 ms and the CPU are the price of deleting the relays and the signal handler. With streams, 300 rounds on the other 120 VMs (one was lost during the run): 566 / 1,259, with 134 ms of CPU and 200 ms of waiting for the core;
+8% of the price heights froze at the grace interval, and 6 rounds needed a second view. The vendors' simulator shares that core, so the figure is pessimistic; two cores were not tried.
+
+With 1% loss on the VMs, p50 / p99 / maximum ms: `mixed` 1,142 / 2,233 / 2,346 in 190 rounds (df30b80: 2,789 / 3,824 / 3,886 in 28, counting 91% of the honest weight), `attack-third` 2,259 / 3,224 / 3,303,
+`attack` 2,084 / 3,384 / 3,456, `attack-1s` 2,898 / 4,318 / 4,348. An earlier run of `mixed` had 40 rounds and a p99 of 1,139: too short to meet a failed view. Each p99 is set by one or two rounds that took a second longer.
