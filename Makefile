@@ -6,8 +6,9 @@ build:
 test:
 	go test ./...
 
+# A simulation runs on one goroutine, and the two packages of simulator tests take 6 minutes under the race detector.
 race:
-	go test -race ./...
+	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$)
 
 # Runs the small scenarios on real processes.
 lab:
