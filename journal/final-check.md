@@ -170,3 +170,20 @@ With the rebuilt core, a loopback run of the short schedule (11 validators, 400 
 honest members abstain on up to 65 pairs for two rounds, which the feed then fixed. The feed still abstains on about 1 result in 2,000 of the book model, when a busy book pauses. `inclusion` had blamed every
 `no_price` on the protocol, so it is now two rows: `inclusion` for pairs that a healthy quorum may have reported, and `coverage`, which allows 2% of a round for any cause. That is looser than a price for every pair,
 and both rows were checked against the record with the wrong vendor, which must still fail.
+
+## Two runs on 165 machines with protocol 2
+
+The short schedule, with the upgrade from df30b80: 120 validators, 40 standbys, 5 gateways and 3 clients in five regions. Each single-core host ran both networks, with streaming sources.
+No run violated a row of agreement, validity, inclusion, order or durability. Neither passed as a whole.
+
+| Row | First run, 568072d | Second run, bd12334 | Cause |
+|---|---|---|---|
+| `deadline`, 30 s | Held; p50 / p99 / maximum 2,285 / 4,536 / 5,616 ms | Held; 2,173 / 3,319 / 3,859 ms | The slowest rounds are those with Byzantine members and packet loss, during the handover or beside pauses |
+| `deadline`, 3 s | 30 violations | 47, some at the lost host | Under those faults a round takes 3 to 5.5 s, and skips the next. **Open** |
+| `clock-step`, 3 s | 1 violation | 1 | The first sample came 1.9 s or more after the step of a quorum's clocks, against a quarter period. Not traced. **Open** |
+| `freshness` | 471 and 700 | Held at 30 s; 7 at 3 s, all at the lost host | Restarted nodes marked a young round stale until they had caught up, as the API documents. The row now excuses a value from before a restart. That is looser, and was changed after the failure. On the first record it leaves 31 answers, those printed from a gateway 7 s after its start |
+| `availability` | Held | 83 and 120 | One VM was lost before the run, and its replacement joined after 77 s. All printed violations name it |
+| `retired-keys`, `injection` | Violated | Held | The probes began at 510 s, and the hosts were back from the power loss at 513 s |
+| `slow-subscriber` | Not shown | Held at 3 s; violated at 30 s | The same; then a wrong fix. Moved to 520 s, the probe ended at 550 s, before 13 s had passed since the round at 540 s. It is back at 510 s, and not shown at 30 s |
+
+The catch-up benchmark fell from 3,400 to 1,700 rounds/s. The cause was not the new limit on history replies: its 119 in-process peers were building their proof index. With a prepared index it gives 3,200 to 3,350.
