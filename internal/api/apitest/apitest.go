@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -153,15 +154,29 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 		defer close(stopped)
 		assert.NoError(t, server.Serve(ctx, listener, handler))
 	}()
-	node.Stop = func() {
+	node.Stop = sync.OnceFunc(func() {
 		cancel()
 		<-stopped
-	}
+		reserveAddress(t, listener.Addr().String())
+	})
 	t.Cleanup(func() {
-		node.Stop()
+		cancel()
+		<-stopped
 		assert.NoError(t, roundStore.Close())
 	})
 	return node
+}
+
+// reserveAddress closes every connection to a stopped node, whose port a parallel test could otherwise get.
+func reserveAddress(t Test, address string) {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, listener.Close()) })
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			_ = connection.Close()
+		}
+	}()
 }
 
 // Sync stores the rounds that the node lacks.
