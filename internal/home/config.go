@@ -50,6 +50,7 @@ type Config struct {
 	FormatVersion int           `toml:"format_version"`
 	Role          Role          `toml:"role" comment:"\"validator\" (run with oracle node) or \"gateway\" (run with oracle gateway)."`
 	LogLevel      LogLevel      `toml:"log_level" comment:"debug, info, warn or error."`
+	Checkpoint    string        `toml:"checkpoint" comment:"A file from oracle checkpoint. An empty node needs one to join a network that is over 14 days old."`
 	Peer          PeerConfig    `toml:"peer,omitempty"`
 	Gateway       GatewayConfig `toml:"gateway,omitempty"`
 	API           APIConfig     `toml:"api"`

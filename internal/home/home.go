@@ -35,8 +35,10 @@ type Home struct {
 	Directory string
 	// DataDirectory may not exist: Load creates nothing, so that a wiped log is recognized as lost.
 	DataDirectory string
-	Config        *Config
-	Genesis       *chain.Genesis
+	// CheckpointFile is the path of Config.Checkpoint, or empty.
+	CheckpointFile string
+	Config         *Config
+	Genesis        *chain.Genesis
 	// Key is nil for a gateway.
 	Key *chain.PrivateKey
 	// Seeds are the verified addresses of the records that Config.Peer.Seeds names.
@@ -54,6 +56,9 @@ func Load(directory string) (*Home, error) {
 		return nil, err
 	}
 	home.DataDirectory = home.Config.ResolveDataDirectory(directory)
+	if home.Config.Checkpoint != "" {
+		home.CheckpointFile = resolvePath(directory, home.Config.Checkpoint)
+	}
 	if home.Config.Role == RoleValidator {
 		if home.Key, err = ReadKey(filepath.Join(directory, KeyFileName)); err != nil {
 			return nil, err
