@@ -6,13 +6,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/httpclient"
 )
 
 // Defaults of Options.
@@ -125,21 +125,11 @@ func New(options Options) (*Client, error) {
 	return c, nil
 }
 
-// newHTTPClient bounds the connections to each host and the idle ones in total by maxConnections.
+// newHTTPClient bounds the connections to each host by maxConnections.
 // With 0 they are unbounded and never reused, which suits streams.
 func newHTTPClient(timeout time.Duration, maxConnections int) *http.Client {
-	return &http.Client{
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, MaxResponseHeaderBytes: maxErrorBytes,
-			// A dial or an HTTP/2 connection outlives its request, so each needs its own timeout.
-			DialContext: (&net.Dialer{Timeout: timeout}).DialContext, TLSHandshakeTimeout: timeout,
-			HTTP2:           &http.HTTP2Config{SendPingTimeout: 6 * timeout, PingTimeout: timeout},
-			MaxConnsPerHost: maxConnections, MaxIdleConns: maxConnections, MaxIdleConnsPerHost: maxConnections,
-			IdleConnTimeout: time.Minute, DisableKeepAlives: maxConnections == 0,
-		},
-		// An untrusted endpoint must not direct requests to other hosts.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	options := httpclient.Options{Timeout: timeout, MaxConnections: maxConnections, MaxIdleConnections: maxConnections}
+	return httpclient.NewClient(httpclient.NewTransport(options))
 }
 
 // Close writes the checkpoint file and closes idle connections. Subscriptions and views are closed separately.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/httpclient"
 	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
@@ -23,7 +23,6 @@ const (
 	warningInterval = 30 * time.Second
 	// upstreamConnectionCount covers the stream and one request of each task.
 	upstreamConnectionCount = 6
-	maxResponseHeaderBytes  = 64 << 10
 )
 
 // upstream is one followed node. Each has its own client, so that none can mislead another's.
@@ -70,13 +69,9 @@ func (u *upstream) fetchUnverified(ctx context.Context, path string, read func(i
 	return read(response.Body)
 }
 
-func newHTTPClient(dial func(context.Context, string, string) (net.Conn, error)) *http.Client {
-	return &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, ForceAttemptHTTP2: true,
-			MaxIdleConnsPerHost: upstreamConnectionCount, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseHeaderBytes},
-		// An untrusted upstream must not direct requests to other hosts.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+func newHTTPClient(dial httpclient.DialFunc) *http.Client {
+	options := httpclient.Options{Timeout: client.DefaultRequestTimeout, MaxIdleConnections: upstreamConnectionCount, Dial: dial}
+	return httpclient.NewClient(httpclient.NewTransport(options))
 }
 
 func (g *gateway) createUpstreams(urls []string, httpClient *http.Client) error {
