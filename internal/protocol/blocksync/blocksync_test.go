@@ -84,3 +84,38 @@ func TestMemberIsServedBeforeOutsidersWithNewKeys(t *testing.T) {
 		require.Equal(t, []Job{{m.Peers[1].Key, request}}, server.Release(m, 2, true))
 	}
 }
+
+// The bulk requests have waited for minutes and the prober has used the most, so no ranking by age or use would let it pass.
+func TestProbeWaitsOnlyForOneProbeOfEachOtherMember(t *testing.T) {
+	const storedHeight, memberCount = 10_000, 31
+	m, server := newMembers(chaintest.NewBuilder(memberCount, 400, 1000).Tip.Committee), Server{}
+	newRequest := func(height uint64, request *wire.SyncRequest) *wire.Message {
+		return &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}}
+	}
+	prober := m.Peers[1]
+	for height := uint64(2); height < 1000; height += 100 {
+		server.Enqueue(m, prober, newRequest(height, &wire.SyncRequest{}))
+		m.Clock.Now += 150 * time.Millisecond
+		require.Len(t, server.Release(m, storedHeight, false), 1)
+	}
+	for _, p := range m.Peers[2:10] {
+		server.Enqueue(m, p, newRequest(2, &wire.SyncRequest{WithTranscripts: true}))
+	}
+	for _, p := range m.Peers[10:20] {
+		server.Enqueue(m, p, newRequest(2, &wire.SyncRequest{IsProbe: true, WithTranscripts: true}))
+	}
+	m.Clock.Now += 10 * time.Minute
+
+	probe, rivals := newRequest(storedHeight, &wire.SyncRequest{IsProbe: true}), m.Peers[20:]
+	_, probeSize := estimateResponse(m.Committee, storedHeight, probe)
+	for _, p := range rivals {
+		server.Enqueue(m, p, probe)
+	}
+	server.Enqueue(m, prober, probe)
+	for range rivals {
+		released := server.Release(m, storedHeight, true)[0]
+		server.Enqueue(m, m.Get(released.Peer), probe)
+		m.Clock.Now += getTransferTime(probeSize)
+	}
+	require.Equal(t, []Job{{prober.Key, probe}}, server.Release(m, storedHeight, true))
+}
