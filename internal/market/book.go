@@ -10,61 +10,36 @@ const (
 	maxDailyTrades    = 2_091_582
 	medianDailyTrades = 33_393
 	minDailyTrades    = 2_268
+	// maxRank is the distance of the busiest and of the quietest market from the median, in standard deviations.
+	maxRank = 3
 )
 
 const (
 	// sizeChangesPerTrade is that of BTC and ETH in the Binance recording.
 	sizeChangesPerTrade = 3
-	// minHalfSpread belongs to the busiest market. Spreads grow as the rate to the power of -spreadExponent.
+	// minHalfSpread belongs to the busiest market. Narrow spreads grow as the rate to the power of -spreadExponent.
 	minHalfSpread  = 0.5e-4
 	spreadExponent = 0.35
-	// slotsPerEvent is the mean number of an eventClock's slots between events.
-	slotsPerEvent = 8
-	// An eventClock's intensity changes every burstSlots, and again every regimeMs.
-	burstSlots = 64
-	regimeMs   = 30_000
 )
 
-// venues holds the share of the busiest venue's rates and the multiple of its spreads, by vendor modulo 5.
-var venues = [...]struct{ rate, spread float64 }{{1, 1}, {1.0 / 5, 1.5}, {1.0 / 40, 2.5}, {1.0 / 5, 1.5}, {1.0 / 40, 2.5}}
+// The logarithm of a wide spread is normal, with one term for the pair's rank and one for the vendor. Together with the narrow
+// books the median spread is 29 bps and a quarter exceed 80 bps, as among Bybit's 384 USDT markets of October 2023.
+const (
+	medianWideHalfSpread = 23e-4
+	pairSpreadDeviation  = 0.9
+	venueSpreadDeviation = 0.9
+	// maxHalfSpread keeps a healthy book below a validator's default limit. KindVendorSpread makes wider ones.
+	maxHalfSpread = 94e-4
+)
 
-// eventClock is a bursty point process whose last event before any instant is found in O(1).
-type eventClock struct {
-	random key
-	slotMs int64
+// venue holds the share of the busiest venue's rates, and the multiple of its narrow spreads.
+type venue struct {
+	rate, spread float64
+	hasWideBooks bool
 }
 
-func newEventClock(random key, eventsPerSecond float64) eventClock {
-	return eventClock{random, max(1, int64(1000/(slotsPerEvent*eventsPerSecond)))}
-}
-
-// drawIntensity has a mean of 1.
-func drawIntensity(random key) float64 {
-	switch draw := random.toUniform(); {
-	case draw < 0.3:
-		return 0.16
-	case draw < 0.8:
-		return 0.8
-	}
-	return 2.76
-}
-
-// findLastEvent returns the last event at or before atMs, and an instant before which there is no other.
-func (c eventClock) findLastEvent(atMs int64) (eventMs, untilMs int64) {
-	untilMs = (atMs/c.slotMs + 1) * c.slotMs
-	slots, bursts, regimes := c.random.derive(0), c.random.derive(1), c.random.derive(2)
-	for slot := atMs / c.slotMs; ; slot-- {
-		draw := slots.derive(uint64(slot))
-		intensity := drawIntensity(bursts.derive(uint64(slot/burstSlots))) * drawIntensity(regimes.derive(uint64(slot*c.slotMs/regimeMs)))
-		if draw.toUniform()*slotsPerEvent >= intensity {
-			continue
-		}
-		if eventMs = slot*c.slotMs + int64(uint64(draw.derive(0))%uint64(c.slotMs)); eventMs <= atMs {
-			return eventMs, untilMs
-		}
-		untilMs = eventMs
-	}
-}
+// venues is indexed by vendor modulo 5.
+var venues = [...]venue{{1, 1, false}, {1.0 / 5, 1.5, true}, {1.0 / 40, 2.5, true}, {1.0 / 5, 1.5, true}, {1.0 / 40, 2.5, true}}
 
 // bookModel implements ModelBook. A pair's true price follows the walk only at that pair's events.
 // A venue moves its book when the true price leaves a band as wide as half its spread.
@@ -76,29 +51,51 @@ type bookModel struct {
 }
 
 type bookPair struct {
-	tradesPerSecond, halfSpread float64
-	moves                       eventClock
+	tradesPerSecond float64
+	// narrowHalfSpread is that of the busiest venue. wideHalfSpread is the median of the others, or 0 if all books are narrow.
+	narrowHalfSpread, wideHalfSpread float64
+	moves                            eventClock
 }
 
-func newBookModel(seed key, prices *walk, activity float64, maxQuietMs int64) *bookModel {
-	b := &bookModel{seed: seed, walk: prices, pairs: make([]bookPair, len(prices.basePrices)), maxQuietMs: maxQuietMs}
+func newBookModel(seed key, prices *walk, config *Config) *bookModel {
+	b := &bookModel{seed: seed, walk: prices, pairs: make([]bookPair, len(prices.basePrices)), maxQuietMs: int64(config.MaxQuietMs)}
 	for index := range b.pairs {
-		// The rates are log-normal on each side of the median, and descend with the index. The first is the busiest.
-		deviation, dailyTrades := math.Sqrt2*math.Erfinv(1-2*(float64(index)+0.5)/float64(len(b.pairs))), float64(maxDailyTrades)
-		if deviation < 0 {
-			dailyTrades = minDailyTrades
+		rank := computeRank(index, len(b.pairs))
+		dailyTrades := computeDailyTrades(rank)
+		pair := bookPair{narrowHalfSpread: minHalfSpread}
+		if prices.isPegged[index] {
+			// Only its sizes show that a pegged book is live, and no listed stablecoin is among the quietest markets.
+			dailyTrades = max(dailyTrades, medianDailyTrades)
+		} else {
+			pair.narrowHalfSpread *= math.Pow(maxDailyTrades/dailyTrades, spreadExponent)
 		}
-		if index > 0 {
-			dailyTrades = medianDailyTrades * math.Pow(dailyTrades/medianDailyTrades, min(1, math.Abs(deviation)/3))
+		if !prices.isPegged[index] && config.Spreads == SpreadsReal {
+			pair.wideHalfSpread = medianWideHalfSpread * math.Exp(-pairSpreadDeviation*rank)
 		}
-		pair := bookPair{tradesPerSecond: activity * dailyTrades / 86400, halfSpread: minHalfSpread}
-		if !prices.isPegged[index] {
-			pair.halfSpread *= math.Pow(maxDailyTrades/dailyTrades, spreadExponent)
-		}
+
+		pair.tradesPerSecond = config.Activity * dailyTrades / 86400
 		pair.moves = newEventClock(seed.derive(streamMoves).derive(uint64(index)), pair.tradesPerSecond)
 		b.pairs[index] = pair
 	}
 	return b
+}
+
+// computeRank returns a quantile of the standard normal distribution, which descends from maxRank at index 0.
+func computeRank(index, pairCount int) float64 {
+	if index == 0 {
+		return maxRank
+	}
+	rank := math.Sqrt2 * math.Erfinv(1-2*(float64(index)+0.5)/float64(pairCount))
+	return min(max(rank, -maxRank), maxRank)
+}
+
+// computeDailyTrades is log-normal on each side of the median.
+func computeDailyTrades(rank float64) float64 {
+	extreme := float64(maxDailyTrades)
+	if rank < 0 {
+		extreme = minDailyTrades
+	}
+	return medianDailyTrades * math.Pow(extreme/medianDailyTrades, math.Abs(rank)/maxRank)
 }
 
 // computePrice returns the true price of a pair without jumps, and an instant before which it is constant.
@@ -138,29 +135,66 @@ func (b *bookModel) computeQuotes(view *View, at time.Time) {
 	}
 }
 
+// bookGeometry places one vendor's book of one pair around a price. Its fields are fractions of the price, except phase.
+type bookGeometry struct {
+	halfSpread float64
+	// maxTickSize, skew and the band's halfSpread/2 leave the price between the bid and the ask.
+	maxTickSize, skew float64
+	// phase, in [0, 1), shifts the limits of the bands.
+	phase float64
+}
+
+func newBookGeometry(random key, quoting venue, pair *bookPair) bookGeometry {
+	narrow := pair.narrowHalfSpread * quoting.spread
+	geometry := bookGeometry{halfSpread: narrow, maxTickSize: narrow, phase: random.toUniform()}
+	if quoting.hasWideBooks {
+		wide := pair.wideHalfSpread * math.Exp(venueSpreadDeviation*random.derive(5).toNormal())
+		geometry.halfSpread = max(narrow, min(wide, maxHalfSpread))
+		geometry.skew = 0.9 * (geometry.halfSpread - narrow) * (random.derive(6).toUniform() - 0.5)
+	}
+	return geometry
+}
+
+func (g bookGeometry) computeBook(price float64) (bid, ask float64) {
+	band := math.Round(math.Log(limitPrice(price))/g.halfSpread+g.phase) - g.phase
+	center := math.Exp(band*g.halfSpread + g.skew)
+	tickSize := math.Pow(10, math.Floor(math.Log10(center*g.maxTickSize)))
+	bid = math.Round(center*(1-g.halfSpread)/tickSize) * tickSize
+	ask = math.Round(center*(1+g.halfSpread)/tickSize) * tickSize
+	return bid, ask
+}
+
+// findSizeChange is like eventClock.findLastEvent, with a further event every maxQuietMs.
+func (b *bookModel) findSizeChange(random key, tradesPerSecond float64, atMs int64) (changeMs, untilMs int64) {
+	changeMs, untilMs = newEventClock(random.derive(1), sizeChangesPerTrade*tradesPerSecond).findLastEvent(atMs)
+	if b.maxQuietMs == 0 {
+		return changeMs, untilMs
+	}
+	forcedMs := atMs - (atMs+int64(random.derive(4)>>32))%b.maxQuietMs
+	return max(changeMs, forcedMs), min(untilMs, forcedMs+b.maxQuietMs)
+}
+
 func (b *bookModel) computeState(vendor, index int, factor float64, atMs int64) bookState {
-	venue, pair := venues[vendor%len(venues)], &b.pairs[index]
+	quoting := venues[vendor%len(venues)]
 	random := b.seed.derive(streamBooks).derive(uint64(vendor)).derive(uint64(index))
-	computeBook := func(atMs int64) (bid, ask float64, untilMs int64) {
-		price, untilMs := b.computePrice(index, atMs)
-		price, halfSpread := limitPrice(price*factor), pair.halfSpread*venue.spread
-		phase := random.toUniform()
-		center := math.Exp((math.Round(math.Log(price)/halfSpread+phase) - phase) * halfSpread)
-		tickSize := math.Pow(10, math.Floor(math.Log10(center*halfSpread)))
-		return math.Round(center*(1-halfSpread)/tickSize) * tickSize, math.Round(center*(1+halfSpread)/tickSize) * tickSize, untilMs
-	}
-	bid, ask, bookUntilMs := computeBook(atMs)
-	sizeMs, sizeUntilMs := newEventClock(random.derive(1), sizeChangesPerTrade*venue.rate*pair.tradesPerSecond).findLastEvent(atMs)
-	if b.maxQuietMs > 0 {
-		forcedMs := atMs - (atMs+int64(random.derive(4)>>32))%b.maxQuietMs
-		sizeMs, sizeUntilMs = max(sizeMs, forcedMs), min(sizeUntilMs, forcedMs+b.maxQuietMs)
-	}
-	tradeMs, tradeUntilMs := newEventClock(random.derive(2), venue.rate*pair.tradesPerSecond).findLastEvent(atMs)
-	last, tradeAsk, _ := computeBook(tradeMs)
+	geometry := newBookGeometry(random, quoting, &b.pairs[index])
+	tradesPerSecond := quoting.rate * b.pairs[index].tradesPerSecond
+
+	var quote Quote
+	price, priceUntilMs := b.computePrice(index, atMs)
+	quote.Bid, quote.Ask = geometry.computeBook(price * factor)
+
+	tradeMs, tradeUntilMs := newEventClock(random.derive(2), tradesPerSecond).findLastEvent(atMs)
+	tradePrice, _ := b.computePrice(index, tradeMs)
+	tradeBid, tradeAsk := geometry.computeBook(tradePrice * factor)
+	quote.Last = tradeBid
 	if random.derive(3).derive(uint64(tradeMs))%2 == 0 {
-		last = tradeAsk
+		quote.Last = tradeAsk
 	}
-	revision := random.derive(uint64(sizeMs)).derive(math.Float64bits(bid)).derive(math.Float64bits(ask))
-	quote := Quote{Bid: bid, Ask: ask, Last: last, BidSize: float64(1+revision%100_000) / 100, AskSize: float64(1+revision>>32%100_000) / 100, revision: uint64(revision)}
-	return bookState{fromMs: atMs, untilMs: min(bookUntilMs, sizeUntilMs, tradeUntilMs), factor: factor, quote: quote}
+
+	sizeMs, sizeUntilMs := b.findSizeChange(random, tradesPerSecond, atMs)
+	revision := random.derive(uint64(sizeMs)).derive(math.Float64bits(quote.Bid)).derive(math.Float64bits(quote.Ask))
+	quote.revision = uint64(revision)
+	quote.drawSizes(revision)
+	return bookState{fromMs: atMs, untilMs: min(priceUntilMs, sizeUntilMs, tradeUntilMs), factor: factor, quote: quote}
 }

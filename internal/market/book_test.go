@@ -41,7 +41,8 @@ func TestBooksAreOftenUnchangedAndEncloseTheTruth(t *testing.T) {
 			at := testTime.Add(time.Duration(step+1) * time.Second)
 			quotes, truths := view.ComputeQuotes(at), m.computeTruePrices(at.Add(-m.vendors[vendor].lag))
 			for index, quote := range quotes {
-				require.True(t, quote.Bid < quote.Ask && quote.Ask < 1.01*quote.Bid && quote.Bid <= truths[index] && truths[index] <= quote.Ask, "%+v, %v", quote, truths[index])
+				require.True(t, quote.Bid < quote.Ask && quote.Ask < 1.02*quote.Bid, "%+v", quote)
+				require.True(t, quote.Bid <= truths[index] && truths[index] <= quote.Ask, "%+v, %v", quote, truths[index])
 				if quote.revision != previous[index].revision {
 					updateCounts[vendor]++
 				}
@@ -56,6 +57,65 @@ func TestBooksAreOftenUnchangedAndEncloseTheTruth(t *testing.T) {
 		assert.Equal(t, m.NewView(vendor, 0).ComputeQuotes(testTime), view.ComputeQuotes(testTime))
 	}
 	assert.IsDecreasing(t, updateCounts[:])
+}
+
+// listSpreadsBps returns the sorted spreads of five vendors.
+func listSpreadsBps(t *testing.T, config Config) (spreadsBps []float64) {
+	m, err := New(config)
+	require.NoError(t, err)
+	for vendor := range len(venues) {
+		for _, quote := range m.NewView(vendor, 0).ComputeQuotes(testTime) {
+			spreadsBps = append(spreadsBps, 1e4*(quote.Ask/quote.Bid-1))
+		}
+	}
+	slices.Sort(spreadsBps)
+	return spreadsBps
+}
+
+func TestSpreadsHaveTheQuantilesOfARealExchange(t *testing.T) {
+	config := NewStreamingConfig()
+	config.Pairs = 4000
+	spreadsBps := listSpreadsBps(t, config)
+	assert.InDelta(t, 29, spreadsBps[len(spreadsBps)/2], 1.5)
+	assert.InDelta(t, 80, spreadsBps[len(spreadsBps)*3/4], 4)
+
+	config.Spreads = SpreadsNarrow
+	assert.Less(t, slices.Max(listSpreadsBps(t, config)), 40.0)
+}
+
+func TestDispersedVendorsSpanTheRangeAroundTheTruth(t *testing.T) {
+	healthy := newBookMarket(t)
+	dispersed := newBookMarket(t, Fault{Kind: KindVendorDispersion, Start: testTime, Vendors: []int{0, 1, 2}, SpreadBps: 300})
+	factors := make([][]float64, len(healthy.pairs))
+	for vendor := range 3 {
+		expected := healthy.NewView(vendor, 0).ComputeQuotes(testTime)
+		for index, quote := range dispersed.NewView(vendor, 0).ComputeQuotes(testTime) {
+			factors[index] = append(factors[index], quote.Bid/expected[index].Bid)
+		}
+	}
+
+	lowestCounts := make([]int, 3)
+	for _, byVendor := range factors {
+		lowestCounts[slices.Index(byVendor, slices.Min(byVendor))]++
+		require.InEpsilonSlice(t, []float64{1 / math.Sqrt(1.03), 1, math.Sqrt(1.03)}, slices.Sorted(slices.Values(byVendor)), 1e-9)
+	}
+	assert.Greater(t, slices.Min(lowestCounts), 100)
+}
+
+func TestUSDTVendorsQuoteInUSDTAndOmitTheRate(t *testing.T) {
+	config := NewStreamingConfig()
+	config.USDTVendors = []int{0}
+	config.Faults = []Fault{{Kind: KindPriceJump, Start: testTime, Factor: 0.8, Pairs: []string{ratePair}}}
+	m, err := New(config)
+	require.NoError(t, err)
+
+	at := testTime.Add(time.Second)
+	truths := m.computeTruePrices(at)
+	quotes := m.NewView(0, 0).ComputeQuotes(at)
+	assert.False(t, quotes[ratePairIndex].IsListed())
+	assert.InEpsilon(t, truths[0]/0.8, quotes[0].Bid, 1e-3)
+	assert.InEpsilon(t, truths[4], quotes[4].Bid, 1e-3)
+	assert.Equal(t, []string{"BTCUSDT", "ETHUSDT", "SOLUSDT", "EURUSDT", "USDJPY"}, m.formatSymbols(true, "")[:5])
 }
 
 func TestMaxQuietBoundsTheTimeBetweenUpdates(t *testing.T) {
@@ -91,6 +151,12 @@ func TestEachFaultAltersTheQuoteAsDocumented(t *testing.T) {
 		{Fault{Kind: KindVendorDelist, Pairs: []string{"btc-usd"}}, Quote{}},
 		{Fault{Kind: KindVendorDelist, Pairs: []string{"ETH-USD"}}, current},
 		{Fault{Kind: KindVendorHalt}, alter(testTime, func(q *Quote) { q.IsHalted = true })},
+		{Fault{Kind: KindVendorCancelOnly}, alter(testTime, func(q *Quote) {
+			q.IsCancelOnly = true
+			q.BidSize /= 20
+			q.revision += 19
+			q.TimestampMs = current.TimestampMs
+		})},
 		{Fault{Kind: KindVendorFreeze, Timestamps: TimestampsFresh}, alter(testTime, func(q *Quote) { q.TimestampMs, q.revision = current.TimestampMs, current.revision })},
 		{Fault{Kind: KindVendorLag, Delay: minute}, getQuote(healthy, at.Add(-time.Minute))},
 		{Fault{Kind: KindVendorLag, Delay: minute, Timestamps: TimestampsFresh}, alter(at.Add(-time.Minute), func(q *Quote) { q.TimestampMs = current.TimestampMs })},

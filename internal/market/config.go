@@ -3,6 +3,7 @@
 package market
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -34,6 +35,14 @@ const (
 	ModelBook = "book"
 )
 
+// The values of Config.Spreads.
+const (
+	// SpreadsReal gives four venues in five the wide books of a real exchange.
+	SpreadsReal = "real"
+	// SpreadsNarrow keeps every spread between 1 and 27 bps.
+	SpreadsNarrow = "narrow"
+)
+
 // Config is the content of a market file. Start from DefaultConfig.
 type Config struct {
 	Version int    `toml:"version"`
@@ -51,6 +60,10 @@ type Config struct {
 	VolatilityBps float64 `toml:"volatility_bps"`
 	// PeggedFraction of the pairs have a constant true price and no noise.
 	PeggedFraction float64 `toml:"pegged_fraction"`
+	// USDTVendors list each USD pair in USDT instead, and do not list USDT-USD.
+	USDTVendors []int `toml:"usdt_vendors,omitempty"`
+	// Spreads applies to ModelBook.
+	Spreads string `toml:"spreads"`
 	// LagMs bounds how far a vendor is behind the true price, in ModelBook. Each is at least half as far.
 	LagMs int `toml:"lag_ms"`
 	// Activity multiplies the update rates of ModelBook.
@@ -77,7 +90,7 @@ type Recording struct {
 func DefaultConfig() Config {
 	return Config{
 		Version: configVersion, Seed: 1, Model: ModelNoise, Pairs: 400, Vendors: 10, SourcesPerValidator: 3,
-		NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05, LagMs: 10, Activity: 1,
+		NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05, Spreads: SpreadsReal, LagMs: 10, Activity: 1,
 	}
 }
 
@@ -141,6 +154,9 @@ func (c Config) Validate() error {
 	if c.Model != ModelNoise && c.Model != ModelBook {
 		return fmt.Errorf("model is %.50q, expected noise or book", c.Model)
 	}
+	if c.Spreads != SpreadsReal && c.Spreads != SpreadsNarrow {
+		return fmt.Errorf("spreads is %.50q, expected real or narrow", c.Spreads)
+	}
 	if index := slices.IndexFunc(c.Recordings, func(recorded Recording) bool { return recorded.Path == "" }); index >= 0 {
 		return fmt.Errorf("recording[%d] needs path", index)
 	}
@@ -154,6 +170,7 @@ func (c Config) Validate() error {
 		tomlfile.CheckRange("lag_ms", c.LagMs, 0, maxLagMs),
 		tomlfile.CheckRange("max_quiet_ms", c.MaxQuietMs, 0, maxQuietMs),
 		tomlfile.CheckRange("activity", c.Activity, 1.0/maxActivity, maxActivity),
+		c.checkUSDTVendors(),
 	} {
 		if err != nil {
 			return err
@@ -165,6 +182,18 @@ func (c Config) Validate() error {
 		}
 	}
 	return nil
+}
+
+func (c Config) checkUSDTVendors() error {
+	switch {
+	case len(c.USDTVendors) == 0:
+		return nil
+	case len(c.Recordings) > 0:
+		return errors.New("usdt_vendors is set, which excludes recordings")
+	case c.Pairs <= ratePairIndex || c.countPeggedPairs() == 0:
+		return fmt.Errorf("usdt_vendors is set, which needs %s: pairs above %d, and a pegged_fraction that includes one", ratePair, ratePairIndex)
+	}
+	return checkVendorIndexes("usdt_vendors", c.USDTVendors, c.Vendors)
 }
 
 func (c Config) countPeggedPairs() int { return int(math.Round(c.PeggedFraction * float64(c.Pairs))) }

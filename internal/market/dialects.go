@@ -25,6 +25,8 @@ type dialect struct {
 	// rejection is empty if unlisted symbols are ignored. With rejectsRequest it fails the other symbols too.
 	rejection      string
 	rejectsRequest bool
+	// status is nil if the protocol does not report the status of markets.
+	status *statusChannel
 	// restartNotice is empty if the vendor closes without one.
 	restartNotice string
 	// A client is disconnected above either limit, unless it is 0.
@@ -55,7 +57,7 @@ var dialects = []dialect{
 		restartNotice: `{"event":"notice","code":"64008","msg":"The connection will soon be closed for a service upgrade.","connId":"0"}`,
 	},
 	{
-		protocol: "kraken", separator: "/", step: 10 * time.Millisecond,
+		protocol: "kraken", separator: "/", status: &krakenStatus, step: 10 * time.Millisecond,
 		snapshot:      newTemplate(`{"channel":"ticker","type":"snapshot",` + krakenQuote),
 		update:        newTemplate(`{"channel":"ticker","type":"update",` + krakenQuote),
 		operationPath: "method", subscribe: "subscribe", topicsPath: "params.symbol",
@@ -64,7 +66,7 @@ var dialects = []dialect{
 		rejection: `{"method":"subscribe","error":"Currency pair not supported %[1]s","symbol":"%[1]s","success":false}`,
 	},
 	{
-		protocol: "coinbase", separator: "-", step: 50 * time.Millisecond,
+		protocol: "coinbase", separator: "-", status: &coinbaseStatus, step: 50 * time.Millisecond,
 		snapshot: newTemplate(`{"type":"snapshot","product_id":"$symbol","asks":[["$ask","$askSize"]],"bids":[["$bid","$bidSize"]],"time":"$time"}`),
 		update: newTemplate(`{"type":"l2update","product_id":"$symbol","changes":[["buy","$previousBid","0"],["sell","$previousAsk","0"],` +
 			`["buy","$bid","$bidSize"],["sell","$ask","$askSize"]],"time":"$time"}`),

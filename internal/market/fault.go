@@ -13,18 +13,20 @@ import (
 
 // The values of Fault.Kind. docs/market.md describes them.
 const (
-	KindVendorOutage  = "vendor_outage"
-	KindVendorFreeze  = "vendor_freeze"
-	KindVendorHalt    = "vendor_halt"
-	KindVendorDelist  = "vendor_delist"
-	KindVendorOutlier = "vendor_outlier"
-	KindVendorBias    = "vendor_bias"
-	KindVendorSpread  = "vendor_spread"
-	KindVendorLag     = "vendor_lag"
-	KindVendorCache   = "vendor_cache"
-	KindVendorFlap    = "vendor_flap"
-	KindVendorClock   = "vendor_clock"
-	KindPriceJump     = "price_jump"
+	KindVendorOutage     = "vendor_outage"
+	KindVendorFreeze     = "vendor_freeze"
+	KindVendorHalt       = "vendor_halt"
+	KindVendorCancelOnly = "vendor_cancel_only"
+	KindVendorDispersion = "vendor_dispersion"
+	KindVendorDelist     = "vendor_delist"
+	KindVendorOutlier    = "vendor_outlier"
+	KindVendorBias       = "vendor_bias"
+	KindVendorSpread     = "vendor_spread"
+	KindVendorLag        = "vendor_lag"
+	KindVendorCache      = "vendor_cache"
+	KindVendorFlap       = "vendor_flap"
+	KindVendorClock      = "vendor_clock"
+	KindPriceJump        = "price_jump"
 )
 
 // The values of Fault.Mode and Fault.Timestamps.
@@ -103,12 +105,12 @@ func (c Config) ValidateFault(fault Fault) error {
 	if len(c.Recordings) > 0 {
 		return nil
 	}
-	return fault.checkVendors(c.Vendors)
+	return checkVendorIndexes("vendors", fault.Vendors, c.Vendors)
 }
 
-func (f *Fault) checkVendors(vendorCount int) error {
-	for _, vendor := range f.Vendors {
-		if err := tomlfile.CheckRange("an element of vendors", vendor, 0, vendorCount-1); err != nil {
+func checkVendorIndexes(keyName string, vendors []int, vendorCount int) error {
+	for _, vendor := range vendors {
+		if err := tomlfile.CheckRange("an element of "+keyName, vendor, 0, vendorCount-1); err != nil {
 			return err
 		}
 	}
@@ -117,18 +119,20 @@ func (f *Fault) checkVendors(vendorCount int) error {
 
 // faultKeys lists the keys of each kind, separated by spaces.
 var faultKeys = map[string]struct{ required, optional string }{
-	KindVendorOutage:  {"vendors mode", "probability"},
-	KindVendorFreeze:  {"vendors timestamps", "pair_fraction pairs"},
-	KindVendorHalt:    {"vendors", "pair_fraction pairs"},
-	KindVendorDelist:  {"vendors", "pair_fraction pairs"},
-	KindVendorOutlier: {"vendors probability factor", "pair_fraction pairs"},
-	KindVendorBias:    {"vendors bias_bps", "pair_fraction pairs"},
-	KindVendorSpread:  {"vendors spread_bps", "pair_fraction pairs"},
-	KindVendorLag:     {"vendors delay", "probability timestamps"},
-	KindVendorCache:   {"vendors delay", "timestamps"},
-	KindVendorFlap:    {"vendors delay", "timestamps"},
-	KindVendorClock:   {"vendors delay", ""},
-	KindPriceJump:     {"factor", "pair_fraction pairs pegged"},
+	KindVendorOutage:     {"vendors mode", "probability"},
+	KindVendorFreeze:     {"vendors timestamps", "pair_fraction pairs"},
+	KindVendorHalt:       {"vendors", "pair_fraction pairs"},
+	KindVendorCancelOnly: {"vendors", "pair_fraction pairs"},
+	KindVendorDispersion: {"vendors spread_bps", "pair_fraction pairs"},
+	KindVendorDelist:     {"vendors", "pair_fraction pairs"},
+	KindVendorOutlier:    {"vendors probability factor", "pair_fraction pairs"},
+	KindVendorBias:       {"vendors bias_bps", "pair_fraction pairs"},
+	KindVendorSpread:     {"vendors spread_bps", "pair_fraction pairs"},
+	KindVendorLag:        {"vendors delay", "probability timestamps"},
+	KindVendorCache:      {"vendors delay", "timestamps"},
+	KindVendorFlap:       {"vendors delay", "timestamps"},
+	KindVendorClock:      {"vendors delay", ""},
+	KindPriceJump:        {"factor", "pair_fraction pairs pegged"},
 }
 
 func (f *Fault) checkKeys() error {

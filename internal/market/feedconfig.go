@@ -50,22 +50,30 @@ func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 		vendorURL := fmt.Sprintf("%s/vendors/%d", strings.TrimSuffix(marketURL, "/"), index)
 		source := m.newPolledSource(&shapes[described.shapeIndex], vendorURL, validatorIndex)
 		if m.config.Streams && described.protocol != "" {
-			source = feed.SourceConfig{Stream: described.protocol, URL: strings.Replace(vendorURL, "http", "ws", 1) + "/ws/" + described.protocol}
+			streamURL := strings.Replace(vendorURL, "http", "ws", 1) + "/ws/" + described.protocol
+			source = feed.SourceConfig{Stream: described.protocol, URL: streamURL}
 		}
-		source.Name, source.Pairs = described.name, described.pairs
+		source.Name = described.name
+		source.Pairs = described.pairs
+		if described.quotesUSDT {
+			source.ConvertVia = ratePair
+		}
 		config.Sources = append(config.Sources, source)
 	}
 	return config
 }
 
 func (m *Market) newPolledSource(polled *shape, vendorURL string, validatorIndex int) feed.SourceConfig {
-	path, generic := polled.tradePath, feed.ResponseFormat{QuotesPath: "quotes", SymbolPath: "symbol", PricePath: "price", TimestampPath: "timestamp_ms"}
+	path := polled.tradePath
 	if m.config.hasBooks() {
-		path, generic.BidPath, generic.AskPath, generic.ActivityPaths = polled.bookPath, "bid", "ask", []string{"bid_size", "ask_size"}
+		path = polled.bookPath
 	}
 	source := feed.SourceConfig{Preset: polled.preset, URL: fmt.Sprintf("%s%s?node=%d", vendorURL, path, validatorIndex)}
 	if polled.preset == "" {
-		source.ResponseFormat = generic
+		source.ResponseFormat = feed.ResponseFormat{
+			QuotesPath: "quotes", SymbolPath: "symbol", PricePath: "price", TimestampPath: "timestamp_ms",
+			BidPath: "bid", AskPath: "ask", ActivityPaths: []string{"bid_size", "ask_size"},
+		}
 	}
 	// The simulator has no rate limit, and the exchanges' limits would not suit short periods.
 	source.MinInterval.Duration = tickMs * time.Millisecond

@@ -45,17 +45,27 @@ type hub struct {
 	sent        []Quote
 	sentAt      []time.Time
 	logPosition int
+	// sentStatuses holds each pair's market status as of the last status message.
+	sentStatuses []string
 }
 
 // newHubs returns a hub for each vendor.
 func (m *Market) newHubs(spoken *dialect) []*hub {
-	symbols, pairIndexes := formatSymbols(m.pairs, spoken.separator), map[string]int{}
-	for index, symbol := range symbols {
-		pairIndexes[symbol] = index
+	symbols := map[bool][]string{}
+	pairIndexes := map[bool]map[string]int{false: {}, true: {}}
+	for quotesUSDT, bySymbol := range pairIndexes {
+		symbols[quotesUSDT] = m.formatSymbols(quotesUSDT, spoken.separator)
+		for index, symbol := range symbols[quotesUSDT] {
+			bySymbol[symbol] = index
+		}
 	}
+
 	hubs := make([]*hub, len(m.vendors))
 	for index, described := range m.vendors {
-		hubs[index] = &hub{market: m, vendor: index, dialect: spoken, symbols: symbols, pairIndexes: pairIndexes, subscribers: map[*subscriber]bool{}}
+		hubs[index] = &hub{
+			market: m, vendor: index, dialect: spoken, subscribers: map[*subscriber]bool{},
+			symbols: symbols[described.quotesUSDT], pairIndexes: pairIndexes[described.quotesUSDT],
+		}
 		// A fault that alters quotes needs formatted messages.
 		if described.protocol == spoken.protocol && !slices.ContainsFunc(m.faults, func(fault *scheduledFault) bool {
 			return fault.Kind == KindPriceJump || fault.Kind != KindVendorOutage && slices.Contains(fault.Vendors, index)
@@ -73,6 +83,8 @@ func (h *hub) addSubscriber(added *subscriber) {
 		now := time.Now()
 		h.stop, h.view = make(chan struct{}), h.market.NewView(h.vendor, 0)
 		h.sent, h.sentAt = slices.Clone(h.view.ComputeQuotes(now)), slices.Repeat([]time.Time{now}, len(h.symbols))
+		h.sentStatuses = make([]string, len(h.symbols))
+		h.formatStatusChange()
 		if h.log != nil {
 			h.logPosition = h.log.countDue(now)
 		}
@@ -119,8 +131,10 @@ func (h *hub) publishStep() {
 	} else {
 		updates = h.formatUpdates(now)
 	}
+	statusMessage := h.formatStatusChange()
 	for receiver := range h.subscribers {
 		if h.applyOutage(receiver, outage, variant, now) {
+			receiver.sendStatus(statusMessage)
 			receiver.sendUpdates(updates)
 		}
 	}
@@ -133,7 +147,7 @@ func (h *hub) readLog(now time.Time) (updates []update) {
 	return updates
 }
 
-func (h *hub) selectPriceAppender(now time.Time) func([]byte, float64) []byte {
+func (h *hub) selectPriceAppender(now time.Time) priceAppender {
 	if outage := h.market.findOutage(h.vendor, now); outage != nil && outage.Mode == ModeGarbage {
 		return newInvalidPriceAppender(outage.responseCount.Load())
 	}
@@ -205,6 +219,11 @@ func (h *hub) answerRequest(sender *subscriber, request []byte) bool {
 		sender.sendText(spoken.pong)
 		return true
 	}
+	if operation == spoken.subscribe && spoken.status != nil && gjson.GetBytes(request, spoken.status.channelPath).Str == spoken.status.channel {
+		h.subscribeToStatus(sender)
+		return true
+	}
+
 	topics := gjson.GetBytes(request, spoken.topicsPath).Array()
 	if operation != spoken.subscribe || len(topics) == 0 || spoken.maxTopicsPerRequest > 0 && len(topics) > spoken.maxTopicsPerRequest {
 		return false

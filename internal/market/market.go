@@ -26,6 +26,7 @@ type vendor struct {
 	// shapeIndex selects the HTTP API that FeedConfig polls.
 	shapeIndex int
 	lag        time.Duration
+	quotesUSDT bool
 	// pairs is nil if the vendor lists every pair.
 	pairs []string
 	// log is nil unless the vendor streams recorded messages.
@@ -58,10 +59,10 @@ func New(config Config) (*Market, error) {
 	}
 	for index, fault := range config.Faults {
 		pairIndexes, err := m.selectPairs(&fault)
-		if err = cmp.Or(err, fault.checkVendors(len(m.vendors))); err != nil {
+		if err = cmp.Or(err, checkVendorIndexes("vendors", fault.Vendors, len(m.vendors))); err != nil {
 			return nil, fmt.Errorf("fault[%d]: %w", index, err)
 		}
-		m.faults = append(m.faults, &scheduledFault{Fault: fault, random: m.seed.derive(streamFault).derive(uint64(index)), pairIndexes: pairIndexes})
+		m.faults = append(m.faults, newScheduledFault(fault, m.seed.derive(streamFault).derive(uint64(index)), pairIndexes))
 	}
 	return m, nil
 }
@@ -70,7 +71,7 @@ func (m *Market) generate() {
 	m.pairs, m.isPegged, m.vendors = Pairs(m.config.Pairs), selectPeggedPairs(m.config.Pairs, m.config.countPeggedPairs()), m.config.listVendors()
 	prices := newWalk(m.seed, m.config.VolatilityBps, m.isPegged)
 	if m.config.Model == ModelBook {
-		m.model = newBookModel(m.seed, prices, m.config.Activity, int64(m.config.MaxQuietMs))
+		m.model = newBookModel(m.seed, prices, &m.config)
 	} else {
 		m.model = &noiseModel{seed: m.seed, walk: prices, noise: m.config.NoiseBps / 1e4}
 	}
@@ -85,7 +86,10 @@ func (m *Market) generate() {
 func (c Config) listVendors() []vendor {
 	vendors := make([]vendor, c.Vendors)
 	for index := range vendors {
-		vendors[index] = vendor{name: fmt.Sprintf("vendor-%d", index), protocol: dialects[index%len(dialects)].protocol, shapeIndex: index % len(shapes)}
+		vendors[index] = vendor{
+			name: fmt.Sprintf("vendor-%d", index), protocol: dialects[index%len(dialects)].protocol, shapeIndex: index % len(shapes),
+			quotesUSDT: slices.Contains(c.USDTVendors, index),
+		}
 		if c.Model == ModelBook {
 			fraction := (1 + key(c.Seed).derive(streamLag).derive(uint64(index)).toUniform()) / 2
 			vendors[index].lag = time.Duration(fraction*float64(c.LagMs)) * time.Millisecond

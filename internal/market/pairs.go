@@ -3,6 +3,7 @@ package market
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 // listing is a pair and the price around which it moves.
@@ -15,6 +16,12 @@ type listing struct {
 const (
 	stablecoinInterval = 20
 	stablecoinOffset   = 9
+)
+
+// ratePair converts the markets of Config.USDTVendors. It is the first stablecoin, so it is pegged if any pair is.
+const (
+	ratePair      = "USDT-USD"
+	ratePairIndex = stablecoinOffset
 )
 
 var namedListings = []listing{
@@ -38,6 +45,9 @@ func Pairs(count int) []string {
 	}
 	return pairs
 }
+
+// isConverted reports whether a vendor of Config.USDTVendors lists pair in USDT.
+func isConverted(pair string) bool { return pair != ratePair && strings.HasSuffix(pair, "-USD") }
 
 func isStablecoin(index int) bool { return index%stablecoinInterval == stablecoinOffset }
 

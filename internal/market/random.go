@@ -17,6 +17,7 @@ const (
 	streamLag
 	streamMoves
 	streamBooks
+	streamSizes
 )
 
 // key is a position in a counter-based random sequence: any value is available in O(1).

@@ -141,7 +141,7 @@ func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, 
 		}
 	}
 	buffers.view.node = node
-	buffers.body = served.appendResponse(buffers.body[:0], buffers.view.ComputeQuotes(now), query.Get("symbolStatus") == "TRADING", appendPrice)
+	buffers.body = served.appendResponse(buffers.body[:0], buffers.view, now, query.Get("symbolStatus") == "TRADING", appendPrice)
 	if isTruncated {
 		buffers.body = buffers.body[:len(buffers.body)/2]
 	}

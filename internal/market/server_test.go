@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,6 +32,25 @@ func TestTruthServesDecimalStringsByPair(t *testing.T) {
 	assert.Len(t, prices, 400)
 	assert.Equal(t, m.TruePrices(testTime)[0].String(), prices["BTC-USD"])
 	assert.Equal(t, "1", prices["USDT-USD"])
+}
+
+func TestPeggedPairsHaveChangingSizesOnEveryEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := DefaultConfig()
+		config.PeggedFraction = 1
+		m, err := New(config)
+		require.NoError(t, err)
+
+		timestampPattern := regexp.MustCompile(`\d{12,}`)
+		for path := range m.listEndpoints() {
+			getBody := func() string {
+				time.Sleep(tickMs * time.Millisecond)
+				return timestampPattern.ReplaceAllString(serveRequest(t.Context(), m.NewHandler(), "/vendors/0"+path).Body.String(), "")
+			}
+			first := getBody()
+			assert.NotEqual(t, first, getBody(), path)
+		}
+	})
 }
 
 func TestInvalidRequestsNameTheParameter(t *testing.T) {

@@ -24,9 +24,9 @@ type subscriber struct {
 	openedAt time.Time
 	// isHung suppresses everything that the connection would send.
 	isHung atomic.Bool
-	// The hub's mutex guards isSubscribed, which is indexed by pair, and hasNotice.
-	isSubscribed []bool
-	hasNotice    bool
+	// The hub's mutex guards isSubscribed, which is indexed by pair, hasStatusChannel and hasNotice.
+	isSubscribed                []bool
+	hasStatusChannel, hasNotice bool
 
 	mutex    sync.Mutex
 	queue    [][]byte

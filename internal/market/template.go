@@ -19,13 +19,16 @@ func newTemplate(text string) template {
 	return template{fieldPattern.Split(text, -1), fieldPattern.FindAllString(text, -1)}
 }
 
+// priceAppender formats a price.
+type priceAppender func(body []byte, price float64) []byte
+
 // entry holds the values of a template's fields.
 type entry struct {
-	symbol string
-	quote  *Quote
+	symbol, status string
+	quote          *Quote
 	// previous is the quote that a stream has sent before.
 	previous    *Quote
-	appendPrice func([]byte, float64) []byte
+	appendPrice priceAppender
 }
 
 func (t *template) appendEntry(body []byte, values entry) []byte {
@@ -50,6 +53,8 @@ func (t *template) appendEntry(body []byte, values entry) []byte {
 			body = strconv.AppendFloat(body, values.quote.BidSize, 'f', -1, 64)
 		case "$askSize":
 			body = strconv.AppendFloat(body, values.quote.AskSize, 'f', -1, 64)
+		case "$status":
+			body = append(body, values.status...)
 		case "$sequence":
 			body = strconv.AppendInt(body, values.quote.sequence, 10)
 		case "$ms":
@@ -69,17 +74,20 @@ func appendDecimal(body []byte, value float64) []byte {
 var invalidPrices = []string{"0", "-1.5", "NaN", "", "1e40", "1e-40", "12,5"}
 
 // newInvalidPriceAppender returns a replacement for appendDecimal that rotates through invalidPrices.
-func newInvalidPriceAppender(variant uint64) func([]byte, float64) []byte {
+func newInvalidPriceAppender(variant uint64) priceAppender {
 	return func(body []byte, _ float64) []byte {
 		variant++
 		return append(body, invalidPrices[variant%uint64(len(invalidPrices))]...)
 	}
 }
 
-// formatSymbols replaces the hyphen of each pair.
-func formatSymbols(pairs []string, separator string) []string {
-	symbols := make([]string, len(pairs))
-	for index, pair := range pairs {
+// formatSymbols returns a vendor's symbol for each pair, with separator in place of the hyphen.
+func (m *Market) formatSymbols(quotesUSDT bool, separator string) []string {
+	symbols := make([]string, len(m.pairs))
+	for index, pair := range m.pairs {
+		if quotesUSDT && isConverted(pair) {
+			pair += "T"
+		}
 		symbols[index] = strings.Replace(pair, "-", separator, 1)
 	}
 	return symbols

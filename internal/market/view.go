@@ -3,13 +3,8 @@ package market
 import (
 	"cmp"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 )
-
-// drawMs is how long one draw of a fault's probability holds for a whole vendor.
-const drawMs = 100
 
 // Quote is what a vendor shows of one pair. The zero value is an unlisted pair.
 type Quote struct {
@@ -17,7 +12,8 @@ type Quote struct {
 	// Last is the price of the last trade.
 	Last        float64
 	TimestampMs int64
-	IsHalted    bool
+	// A halted market sends no updates. A cancel-only one matches no orders, but its sizes change.
+	IsHalted, IsCancelOnly bool
 	// revision changes whenever a stream sends an update, and sequence orders the updates.
 	revision uint64
 	sequence int64
@@ -26,29 +22,16 @@ type Quote struct {
 // IsListed reports whether the vendor shows the pair.
 func (q *Quote) IsListed() bool { return q.Bid != 0 }
 
+// IsTrading reports whether the vendor matches orders.
+func (q *Quote) IsTrading() bool { return !q.IsHalted && !q.IsCancelOnly }
+
+func (q *Quote) drawSizes(random key) {
+	q.BidSize = float64(1+random%100_000) / 100
+	q.AskSize = float64(1+random>>32%100_000) / 100
+}
+
 func (q *Quote) scale(factor float64) {
 	q.Bid, q.Ask, q.Last = q.Bid*factor, q.Ask*factor, q.Last*factor
-}
-
-type scheduledFault struct {
-	Fault
-	random      key
-	pairIndexes []int
-	// responseCount is the number of vendor responses and stream steps that the fault has altered.
-	responseCount atomic.Uint64
-	// frozenQuotes maps a vendor to its []Quote at Start.
-	frozenQuotes sync.Map
-}
-
-func (f *scheduledFault) isActive(vendor int, at time.Time) bool {
-	if at.Before(f.Start) || f.Duration.Duration > 0 && at.Sub(f.Start) >= f.Duration.Duration || !slices.Contains(f.Vendors, vendor) {
-		return false
-	}
-	return f.Probability == 0 || f.Kind == KindVendorOutlier || f.draw(vendor, at) < f.Probability
-}
-
-func (f *scheduledFault) draw(vendor int, at time.Time) float64 {
-	return f.random.derive(uint64(vendor)).derive(uint64(at.UnixMilli() / drawMs)).toUniform()
 }
 
 // View is one vendor's quotes as one node sees them. It is not safe for concurrent use.
@@ -98,7 +81,11 @@ func (v *View) computeHealthyQuotes(at time.Time) {
 	m := v.market
 	at = at.Add(-m.vendors[v.vendor].lag)
 	m.computeJumpFactors(v.factors, at)
+	if m.vendors[v.vendor].quotesUSDT {
+		v.convertFactors()
+	}
 	m.model.computeQuotes(v, at)
+
 	atMs := at.UnixMilli()
 	if m.probeIndex >= 0 {
 		price := limitPrice(getProbePrice(at) * v.factors[m.probeIndex])
@@ -107,62 +94,50 @@ func (v *View) computeHealthyQuotes(at time.Time) {
 	for index := range v.quotes {
 		v.quotes[index].sequence = atMs
 	}
-}
-
-// getStage orders the faults that replace a quote after those that alter it.
-func (f *scheduledFault) getStage() int {
-	return slices.Index([]string{KindVendorFreeze, KindVendorHalt, KindVendorClock, KindVendorDelist}, f.Kind)
-}
-
-// delayTime returns the instant whose quotes the vendor shows at another.
-func (f *scheduledFault) delayTime(vendor int, at time.Time) time.Time {
-	switch {
-	case f.Kind == KindVendorLag:
-		return at.Add(-f.Delay.Duration)
-	case f.Kind == KindVendorCache:
-		return f.Start.Add(at.Sub(f.Start).Truncate(f.Delay.Duration))
-	case f.Kind == KindVendorFlap && f.draw(vendor, at) < 0.5:
-		return f.Start.Add(-f.Delay.Duration)
-	case f.Kind == KindVendorFlap:
-		return f.Start
+	if m.vendors[v.vendor].quotesUSDT {
+		v.quotes[ratePairIndex] = Quote{}
 	}
-	return at
+}
+
+// convertFactors expresses the USD pairs in USDT, whose true price equals its jump factor.
+func (v *View) convertFactors() {
+	for index, pair := range v.market.pairs {
+		if isConverted(pair) {
+			v.factors[index] /= v.factors[ratePairIndex]
+		}
+	}
 }
 
 // applyFault reports whether fault has altered the response. delay is the age that all faults have added.
 func (v *View) applyFault(fault *scheduledFault, at time.Time, delay time.Duration) (isAltered bool) {
 	var frozen []Quote
-	if fault.Kind == KindVendorFreeze || fault.Kind == KindVendorHalt {
+	if fault.Kind == KindVendorFreeze || fault.Kind == KindVendorHalt || fault.Kind == KindVendorCancelOnly {
 		frozen = v.getFrozenQuotes(fault)
 	}
 	for _, index := range fault.pairIndexes {
 		switch quote := &v.quotes[index]; fault.Kind {
 		case KindVendorBias:
 			quote.scale(1 + fault.BiasBps/1e4)
+		case KindVendorDispersion:
+			quote.scale(fault.computeDispersionFactor(v.vendor, index))
 		case KindVendorOutlier:
-			switch draw := fault.random.derive(uint64(v.vendor)).derive(v.node).derive(quote.revision).derive(uint64(index)).toUniform(); {
-			case draw < fault.Probability/2:
-				quote.scale(fault.Factor)
-			case draw < fault.Probability:
-				quote.scale(1 / fault.Factor)
-			default:
+			factor := v.drawOutlierFactor(fault, index)
+			if factor == 1 {
 				continue
 			}
+			quote.scale(factor)
 		case KindVendorSpread:
-			ratio, middle := 1+fault.SpreadBps/1e4, (quote.Bid+quote.Ask)/2
-			quote.Bid = 2 * middle / (1 + ratio)
-			quote.Ask, quote.Last = quote.Bid*ratio, quote.Bid
+			ratio := 1 + fault.SpreadBps/1e4
+			quote.Bid = (quote.Bid + quote.Ask) / (1 + ratio)
+			quote.Ask = quote.Bid * ratio
+			quote.Last = quote.Bid
 		case KindVendorLag, KindVendorCache, KindVendorFlap:
 			if fault.Timestamps == TimestampsFresh {
-				quote.TimestampMs, quote.sequence = min(quote.TimestampMs+delay.Milliseconds(), at.UnixMilli()), at.UnixMilli()
+				quote.TimestampMs = min(quote.TimestampMs+delay.Milliseconds(), at.UnixMilli())
+				quote.sequence = at.UnixMilli()
 			}
-		case KindVendorFreeze, KindVendorHalt:
-			live := *quote
-			*quote = frozen[index]
-			if quote.IsHalted = fault.Kind == KindVendorHalt; fault.Timestamps == TimestampsFresh {
-				quote.TimestampMs, quote.revision = live.TimestampMs, live.revision
-			}
-			quote.sequence = live.sequence
+		case KindVendorFreeze, KindVendorHalt, KindVendorCancelOnly:
+			fault.stopQuote(quote, &frozen[index], at)
 		case KindVendorClock:
 			quote.TimestampMs -= fault.Delay.Milliseconds()
 		case KindVendorDelist:
@@ -171,6 +146,17 @@ func (v *View) applyFault(fault *scheduledFault, at time.Time, delay time.Durati
 		isAltered = true
 	}
 	return isAltered
+}
+
+func (v *View) drawOutlierFactor(fault *scheduledFault, pairIndex int) float64 {
+	random := fault.random.derive(uint64(v.vendor)).derive(v.node).derive(v.quotes[pairIndex].revision).derive(uint64(pairIndex))
+	switch draw := random.toUniform(); {
+	case draw < fault.Probability/2:
+		return fault.Factor
+	case draw < fault.Probability:
+		return 1 / fault.Factor
+	}
+	return 1
 }
 
 // getFrozenQuotes returns the quotes at the fault's start, identically for every node.
@@ -183,14 +169,4 @@ func (v *View) getFrozenQuotes(fault *scheduledFault) []Quote {
 		quotes, _ = fault.frozenQuotes.LoadOrStore(v.vendor, frozen.quotes)
 	}
 	return quotes.([]Quote)
-}
-
-// findOutage returns the first outage of vendor that is active at an instant, or nil.
-func (m *Market) findOutage(vendor int, at time.Time) *scheduledFault {
-	for _, fault := range m.faults {
-		if fault.Kind == KindVendorOutage && fault.isActive(vendor, at) {
-			return fault
-		}
-	}
-	return nil
 }

@@ -89,12 +89,22 @@ func (n *noiseModel) computeTruePrices(prices, factors []float64, at time.Time) 
 }
 
 func (n *noiseModel) computeQuotes(view *View, at time.Time) {
-	tick, atMs := getTick(at), at.UnixMilli()
+	tick := getTick(at)
+	atMs := at.UnixMilli()
 	noise := n.seed.derive(uint64(view.vendor)).derive(view.node).derive(tick).derive(streamNoise)
+	sizes := n.seed.derive(streamSizes).derive(uint64(view.vendor)).derive(tick)
 	for index, price := range n.getWalk(tick) {
-		if price = limitPrice(price * view.factors[index]); !n.walk.isPegged[index] && !view.omitsNoise {
+		price = limitPrice(price * view.factors[index])
+		if !n.walk.isPegged[index] && !view.omitsNoise {
 			price *= 1 + n.noise*noise.derive(uint64(index)).toNormal()
 		}
-		view.quotes[index] = Quote{Bid: price, Ask: price, Last: price, BidSize: 1, AskSize: 1, TimestampMs: atMs, revision: tick}
+
+		quote := &view.quotes[index]
+		*quote = Quote{Bid: price, Ask: price, Last: price, BidSize: 1, AskSize: 1, TimestampMs: atMs, revision: tick}
+		if n.walk.isPegged[index] {
+			// A constant price is no evidence that a market is live, so a pegged pair is a book whose sizes change.
+			quote.Bid, quote.Ask = price*(1-minHalfSpread), price*(1+minHalfSpread)
+			quote.drawSizes(sizes.derive(uint64(index)))
+		}
 	}
 }
