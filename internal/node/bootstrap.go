@@ -15,7 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -76,7 +76,7 @@ func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
 			d.logger.Info("fetching the checkpoint's round from the genesis members and peer.seeds", "round", trusted.Round, "peer_count", len(peers), "last_error", err)
 		})
 		if len(peers) > 0 {
-			var response *blocksync.Response
+			var response *verification.Response
 			if response, err = fetcher.fetchHistory(ctx, network, peers[rand.N(len(peers))], trusted.Height); err == nil {
 				var committees []*chain.Committee
 				if committees, err = verifyCheckpointRound(trusted, response); err == nil {
@@ -91,7 +91,7 @@ func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
 }
 
 // verifyCheckpointRound checks the first round of response, and returns its store.ListCommitteeHashes documents.
-func verifyCheckpointRound(trusted *chain.Header, response *blocksync.Response) (committees []*chain.Committee, err error) {
+func verifyCheckpointRound(trusted *chain.Header, response *verification.Response) (committees []*chain.Committee, err error) {
 	round := response.Rounds[0]
 	if round.Header.Hash() != trusted.Hash() {
 		return nil, fmt.Errorf("round at height %d has hash %s, the checkpoint has %s", trusted.Height, round.Header.Hash(), trusted.Hash())

@@ -11,12 +11,12 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
-func newResponse(round *chain.Round, committees []*chain.Committee) *blocksync.Response {
-	return &blocksync.Response{Rounds: []*chain.Round{round}, GetCommittees: func() []*chain.Committee { return committees }}
+func newResponse(round *chain.Round, committees []*chain.Committee) *verification.Response {
+	return &verification.Response{Rounds: []*chain.Round{round}, GetCommittees: func() []*chain.Committee { return committees }}
 }
 
 func TestCheckpointRoundIsVerified(t *testing.T) {
@@ -31,7 +31,7 @@ func TestCheckpointRoundIsVerified(t *testing.T) {
 	verified, err := verifyCheckpointRound(&round.Header, newResponse(round, committees))
 	require.NoError(t, err)
 	require.Equal(t, committees, verified)
-	for expectedError, response := range map[string]*blocksync.Response{
+	for expectedError, response := range map[string]*verification.Response{
 		"the checkpoint has": newResponse(forked, committees),
 		"lacks committee":    newResponse(round, nil),
 		"results_root":       newResponse(&repriced, committees),

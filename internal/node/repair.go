@@ -10,7 +10,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
@@ -79,7 +79,7 @@ func (r *repairer) repairFrom(ctx context.Context, network *p2p.Network, peer ch
 	return r.store.Repair(response.Rounds, response.GetCommittees()...)
 }
 
-func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (*blocksync.Response, error) {
+func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (*verification.Response, error) {
 	request := &repairRequest{peer, make(chan *wire.SyncResponse, 1)}
 	r.pending.Store(request)
 	defer r.pending.Store(nil)
@@ -93,6 +93,6 @@ func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case response := <-request.response:
-		return blocksync.DecodeResponse(response, height)
+		return verification.DecodeResponse(response, height)
 	}
 }

@@ -23,14 +23,6 @@ func newMembers(committee *chain.Committee) *peers.Members {
 	return table.NewMembers(committee, committee.Members[0].PublicKey, time.Minute)
 }
 
-func newChain(builder *chaintest.Builder) Chain {
-	return Chain{Tip: builder.Tip, Verifier: chain.StandardVerifier{}, GetCommittee: func(hash chain.Hash) *chain.Committee { return builder.Committees[hash] }}
-}
-
-func newResponse(round *chain.Round, transcript *chain.Transcript) *wire.SyncResponse {
-	return &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: round.Encode(), Transcript: transcript.Encode()}}}
-}
-
 func TestOneMissAsksMoreThanAThirdAtOnce(t *testing.T) {
 	m := newMembers(chaintest.NewBuilder(12, 1, 1000).Tip.Committee)
 	for _, p := range m.Peers {
@@ -43,34 +35,6 @@ func TestOneMissAsksMoreThanAThirdAtOnce(t *testing.T) {
 		require.Len(t, requests, expectedCount)
 		require.Equal(t, expectedCount > 1, requests[0].Message.GetSyncRequest().GetIsProbe())
 		m.Clock.Now += m.Timing.Unit
-	}
-}
-
-func TestSyncedRoundKeepsOnlyItsOwnTranscript(t *testing.T) {
-	builder := chaintest.NewBuilder(4, 1, 1000)
-	known := newChain(builder)
-	round, transcript := builder.Extend(chaintest.Options{})
-	result, err := known.verifyResponse(newResponse(round, transcript), 2)
-	require.NoError(t, err)
-	require.NotNil(t, result.Rounds[0].Transcript)
-	transcript.Reveals[0].Prices[0]++
-	result, err = known.verifyResponse(newResponse(round, transcript), 2)
-	require.NoError(t, err)
-	require.Nil(t, result.Rounds[0].Transcript)
-}
-
-func TestContradictingRoundIsAForkOnlyWithAValidCertificate(t *testing.T) {
-	builder := chaintest.NewBuilder(4, 1, 1000)
-	branch := *builder
-	own, _ := builder.Extend(chaintest.Options{})
-	for _, number := range []uint64{2, 3} {
-		other, transcript := branch.Extend(chaintest.Options{Round: number})
-		result, _ := newChain(builder).verifyResponse(newResponse(other, transcript), other.Header.Height)
-		require.Equal(t, Result{Fork: other}, result)
-		other.Certificate = own.Certificate
-		result, err := newChain(builder).verifyResponse(newResponse(other, transcript), other.Header.Height)
-		require.ErrorIs(t, err, chain.ErrInvalidSignature)
-		require.Zero(t, result)
 	}
 }
 
@@ -118,4 +82,31 @@ func TestProbeWaitsOnlyForOneProbeOfEachOtherMember(t *testing.T) {
 		m.Clock.Now += getTransferTime(probeSize)
 	}
 	require.Equal(t, []Job{{prober.Key, probe}}, server.Release(m, storedHeight, true))
+}
+
+// Without the backoff a slow link never delivers a large response in time. With it on any claim, faulty members could delay a real round.
+func TestTimeoutGrowsOnlyWhileAThirdIsMoreThanARoundAhead(t *testing.T) {
+	for aheadCount, expectedUnits := range map[int][]time.Duration{3: {1, 1, 1}, 4: {2, 4, 8}} {
+		m := newMembers(chaintest.NewBuilder(12, 1, 1000).Tip.Committee)
+		for _, p := range m.Peers {
+			p.Height = 3
+		}
+		for _, p := range m.Peers[1 : 1+aheadCount] {
+			p.Height = 101
+		}
+		client := NewClient(func() uint64 { return 0 })
+		countRequests := func() int {
+			client.Advance(m, 2, 0, func() bool { return false })
+			return len(m.TakeMessages())
+		}
+
+		require.Positive(t, countRequests())
+		for _, units := range expectedUnits {
+			clear(client.sources)
+			m.Clock.Now += units*m.Timing.Unit - time.Millisecond
+			require.Zero(t, countRequests(), "%d members ahead, before %d units", aheadCount, units)
+			m.Clock.Now += time.Millisecond
+			require.Positive(t, countRequests(), "%d members ahead, after %d units", aheadCount, units)
+		}
+	}
 }

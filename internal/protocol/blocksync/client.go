@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -56,54 +57,80 @@ func (c *Client) IsFetching() bool { return c.attemptCount == 1 }
 // Advance requests the round of height once a peer has claimed it for delay. Anyone can connect
 // from outside the mesh and serve large forgeries, so outsiders are asked only if acceptsOutsiders.
 func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, acceptsOutsiders func() bool) {
-	var claimers []*peers.Peer
+	var candidatePeers []*peers.Peer
 	for _, p := range m.List {
 		if p.Height > height && p.IsConnected && (p.IsInMesh || acceptsOutsiders()) {
-			claimers = append(claimers, p)
+			candidatePeers = append(candidatePeers, p)
 		}
 	}
-	if c.height != height || len(claimers) == 0 {
-		c.height, c.attemptCount, c.dueAt = height, 0, 0
+	if c.height != height || len(candidatePeers) == 0 {
+		c.height = height
+		c.attemptCount = 0
+		c.dueAt = 0
 	}
-	if len(claimers) == 0 {
+	if len(candidatePeers) == 0 {
 		return
 	}
+
 	if c.dueAt == 0 {
 		c.dueAt = m.Clock.Now + delay
 	}
-	if m.Clock.ScheduleAt(c.dueAt); !m.Clock.HasReached(c.dueAt) {
+	m.Clock.ScheduleAt(c.dueAt)
+	if !m.Clock.HasReached(c.dueAt) {
 		return
 	}
-	if claimers = slices.DeleteFunc(claimers, func(p *peers.Peer) bool { return !c.canAsk(m, p) }); len(claimers) == 0 {
+
+	candidatePeers = slices.DeleteFunc(candidatePeers, func(p *peers.Peer) bool { return !c.canAsk(m, p) })
+	if len(candidatePeers) == 0 {
 		return
 	}
-	first := int(c.drawRandom() % uint64(len(claimers)))
+	c.sendAttempt(m, candidatePeers)
+	c.startTimeout(m)
+}
+
+// sendAttempt asks one random candidate for many rounds, and after a miss probes candidates of more than W/3.
+func (c *Client) sendAttempt(m *peers.Members, candidatePeers []*peers.Peer) {
+	first := int(c.drawRandom() % uint64(len(candidatePeers)))
+	if c.attemptCount == 0 {
+		c.sendRequest(m, candidatePeers[first], c.height, false)
+		return
+	}
+
 	var weight uint64
-	for _, p := range slices.Concat(claimers[first:], claimers[:first]) {
-		c.request(m, p, height, c.attemptCount > 0)
+	for _, p := range slices.Concat(candidatePeers[first:], candidatePeers[:first]) {
+		c.sendRequest(m, p, c.height, true)
 		if member := m.Committee.FindMember(p.Key); member >= 0 {
 			weight += m.GetWeight(member)
 		}
-		if c.attemptCount == 0 || m.Committee.ExceedsThird(weight) {
-			break
+		if m.Committee.ExceedsThird(weight) {
+			return
 		}
 	}
+}
+
+// startTimeout backs off only while an honest member is more than a round ahead, so that responses are large.
+// False claims of a height must not lengthen the timeout that a real round then waits behind.
+func (c *Client) startTimeout(m *peers.Members) {
 	timeout := m.Timing.Unit
-	// False claims must not lengthen the timeout that a real round then waits behind.
-	if m.IsHonestMemberAbove(height + 2) {
-		c.missCount += min(c.attemptCount, 1)
+	if m.IsHonestMemberAbove(c.height + 2) {
+		if c.attemptCount > 0 {
+			c.missCount++
+		}
 		timeout = min(timeout<<(1+min(c.missCount, maxTimeoutShift)), requestLifetime)
 	}
-	c.attemptCount, c.dueAt = c.attemptCount+1, m.Clock.Now+timeout
+
+	c.attemptCount++
+	c.dueAt = m.Clock.Now + timeout
 	m.Clock.ScheduleAt(c.dueAt)
 }
 
 // ProbeFork requests the newest round of a member whose status cannot be on the chain of tip.
 func (c *Client) ProbeFork(m *peers.Members, p *peers.Peer, status *wire.Message, tip *chain.Header) {
-	height, round := (max(status.GetHeight(), 1)-1)&^1, status.GetStatus().GetTipRound()
+	height := (max(status.GetHeight(), 1) - 1) &^ 1
+	round := status.GetStatus().GetTipRound()
 	isContradictory := height == tip.Height && round != tip.Round || height < tip.Height && round >= tip.Round
 	if isContradictory && height > 0 && p.IsInMesh && c.canAsk(m, p) {
-		c.request(m, p, height, true)
+		c.sendRequest(m, p, height, true)
 		c.sources[p].allowedAt = m.Clock.Now + forgeryDelay
 	}
 }
@@ -113,37 +140,45 @@ func (c *Client) canAsk(m *peers.Members, p *peers.Peer) bool {
 	return s == nil || m.Clock.HasReached(s.allowedAt) || s.isOpen && p.ConnectedAt > s.requestedAt
 }
 
-func (c *Client) request(m *peers.Members, p *peers.Peer, height uint64, isProbe bool) {
+func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, isProbe bool) {
 	if c.sources[p] == nil {
 		maps.DeleteFunc(c.sources, func(p *peers.Peer, _ *source) bool { return m.Get(p.Key) != p })
 	}
-	c.sources[p] = &source{height, m.Clock.Now, true, isProbe, m.Clock.Now + requestLifetime}
+	now := m.Clock.Now
+	c.sources[p] = &source{height: height, requestedAt: now, isOpen: true, isProbe: isProbe, allowedAt: now + requestLifetime}
+
 	request := &wire.SyncRequest{IsProbe: isProbe, WithTranscripts: !isProbe && p.Height <= height+transcriptHeights}
 	m.Send(p, &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}})
 }
 
 // Receive verifies p's answer against the chain, also one that arrives after its timeout.
-func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncResponse, known Chain) Result {
+func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncResponse, known verification.Chain) verification.Result {
 	s := c.sources[p]
 	if s == nil || !s.isOpen || response.GetIsRepair() {
 		m.ReportDrop(wire.DropUnsolicited)
-		return Result{}
+		return verification.Result{}
 	}
 	s.isOpen = false
-	result, err := known.verifyResponse(response, s.height)
-	switch {
-	case err != nil:
+
+	result, err := known.VerifyResponse(response, s.height)
+	if err != nil {
 		// The claim is forgotten, so the peer is not asked again until it repeats it.
 		p.Height = 0
 		if errors.Is(err, chain.ErrInvalidSignature) || result.Fork != nil {
 			s.allowedAt = m.Clock.Now + forgeryDelay
 		}
 		m.ReportDrop(wire.DropInvalid)
-	case s.allowedAt <= s.requestedAt+requestLifetime:
+		return result
+	}
+
+	// A valid answer to ProbeFork does not shorten forgeryDelay.
+	isForkProbe := s.allowedAt > s.requestedAt+requestLifetime
+	if !isForkProbe {
 		s.allowedAt = 0
-		if !s.isProbe && c.height == s.height && c.attemptCount == 1 {
-			c.missCount = 0
-		}
+	}
+	isAnsweredInTime := !s.isProbe && c.height == s.height && c.attemptCount == 1
+	if isAnsweredInTime {
+		c.missCount = 0
 	}
 	return result
 }

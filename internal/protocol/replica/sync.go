@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -30,7 +30,7 @@ func (r *Replica) advanceSync() {
 }
 
 func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse) {
-	known := blocksync.Chain{Tip: r.tip, Verifier: r.config.Verifier, GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] }}
+	known := verification.Chain{Tip: r.tip, Verifier: r.config.Verifier, GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] }}
 	result := r.syncClient.Receive(r.members, p, response, known)
 	if result.Fork != nil {
 		r.output.Forks = append(r.output.Forks, Fork{Own: r.tipRound, Other: result.Fork})
