@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -71,4 +74,21 @@ func (d *disk) hasRecord(height uint64, isMatch func(record *wire.Record) bool) 
 		}
 	}
 	return false
+}
+
+// syncAnswer is a response, with the request and the stored data that it came from.
+type syncAnswer struct {
+	request, response *wire.Message
+	rounds            []replica.Published
+	committeeCount    int
+}
+
+// answerSyncJob reuses the previous response if it can. Encoding 1 MiB for each of many equal requests would dominate a run.
+func (n *node) answerSyncJob(request *wire.Message) *wire.Message {
+	last := &n.lastAnswer
+	if !proto.Equal(last.request, request) || !slices.Equal(last.rounds, n.disk.rounds) || last.committeeCount != len(n.disk.committees) {
+		response := blocksync.Answer(&n.disk, request, blocksync.ResponseSize)
+		*last = syncAnswer{request, response, slices.Clone(n.disk.rounds), len(n.disk.committees)}
+	}
+	return last.response
 }

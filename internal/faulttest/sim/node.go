@@ -7,7 +7,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
@@ -32,6 +31,7 @@ type node struct {
 	keys        fakeKeys
 	disk        disk
 	approvals   []*chain.Committee
+	lastAnswer  syncAnswer
 
 	// machine is nil while the process is down.
 	machine           replica.Machine
@@ -255,7 +255,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 		return
 	}
 	for _, job := range output.SyncJobs {
-		s.sendMessage(n, []chain.MemberKey{job.Peer}, blocksync.Answer(&n.disk, job.Message, blocksync.ResponseSize))
+		s.sendMessage(n, []chain.MemberKey{job.Peer}, n.answerSyncJob(job.Message))
 	}
 	for _, evidence := range output.Evidence {
 		s.checkEvidence(n, evidence)

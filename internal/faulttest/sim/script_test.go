@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"flag"
 	"maps"
 	"slices"
 	"testing"
@@ -18,6 +19,15 @@ import (
 
 // period is that of sim.NewConfig.
 const period = 30 * time.Second
+
+var isLong = flag.Bool("long", false, "also run the controls and the further cases of the attacks on 120 members")
+
+func skipUnlessLong(t *testing.T) {
+	t.Helper()
+	if !*isLong {
+		t.Skip("needs -long")
+	}
+}
 
 // script is a sim.Adversary with callbacks, which may be nil.
 type script struct {
