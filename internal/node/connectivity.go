@@ -87,31 +87,48 @@ func (m *peerMonitor) describeNode() api.Description {
 	return description
 }
 
-// run logs each change. It disconnects a duplicate for the life of the process, which would
-// otherwise take over with its old log as soon as the original restarts.
+// run logs each change, and suspends a duplicate.
 func (m *peerMonitor) run(ctx context.Context) {
-	logger := m.status.logger
 	for previous := (connectivity{neededWeight: 1}); ctxtime.Sleep(ctx, connectivityInterval); {
 		current := m.measureConnectivity()
-		switch {
-		case current.isDuplicate:
-			reason := fmt.Sprintf("another process runs with this key, at %s: this copy signs nothing until it is restarted. Stop one of the two", current.duplicateAddress)
-			logger.Error(reason)
-			m.status.markDuplicate(reason)
-			m.network.Close()
-			return
-		case current.duplicateAddress != "" && previous.duplicateAddress == "":
-			logger.Error("the peers have refused a second process with this key. If it is not yours, the key has leaked", "address", current.duplicateAddress)
+		if current.isDuplicate != previous.isDuplicate {
+			m.updateSuspension(&current)
 		}
-		if current.neededWeight == 0 && previous.neededWeight > 0 {
-			logger.Info("connected to a quorum", "connected_weight", current.connectedWeight)
-		} else if current.neededWeight > 0 && previous.neededWeight == 0 {
-			logger.Warn("lost the connection to a quorum", "needed_weight", current.neededWeight, "missing_members", current.listMissingNames())
-		}
+		m.logChanges(&previous, &current)
 		previous = current
+
 		select {
 		case <-m.network.PeersChanged():
+		case <-m.status.committeeChanged:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// updateSuspension stops a duplicate from sending anything that it signs. It keeps syncing from the peers that have
+// not refused it, because the refusals may come from a retired committee, and weigh nothing under a later one.
+func (m *peerMonitor) updateSuspension(current *connectivity) {
+	reason := ""
+	if current.isDuplicate {
+		reason = fmt.Sprintf("another process runs with this key, at %s: this copy does not vote until it is restarted. Stop one of the two",
+			current.duplicateAddress)
+		m.status.logger.Error(reason)
+	} else {
+		m.status.logger.Info("the members that refused this process as a duplicate hold at most a third of the current committee's weight")
+	}
+	m.status.setDuplicateReason(reason)
+	m.network.ExcludeRefusers(current.isDuplicate)
+}
+
+func (m *peerMonitor) logChanges(previous, current *connectivity) {
+	logger := m.status.logger
+	if !current.isDuplicate && current.duplicateAddress != "" && previous.duplicateAddress == "" {
+		logger.Error("the peers have refused a second process with this key. If it is not yours, the key has leaked",
+			"address", current.duplicateAddress)
+	}
+	if current.neededWeight == 0 && previous.neededWeight > 0 {
+		logger.Info("connected to a quorum", "connected_weight", current.connectedWeight)
+	} else if current.neededWeight > 0 && previous.neededWeight == 0 {
+		logger.Warn("lost the connection to a quorum", "needed_weight", current.neededWeight, "missing_members", current.listMissingNames())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,7 +65,7 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		config.Log = append(config.Log, record)
 	}
 	if config.IsLogLost = recovery.IsLost; recovery.IsLost {
-		d.logger.Warn("the write-ahead log is lost: this member sits out until its earlier votes cannot matter", "reason", recovery.Reason)
+		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason", recovery.Reason)
 	}
 	if config.IsVoteLossOverridden, err = restore.ConsumeOverride(h.DataDirectory); err != nil {
 		return err
@@ -156,6 +157,9 @@ func (d *driver) performOutput(output *replica.Output) error {
 	if output.Mesh != nil {
 		d.network.SetMesh(output.Mesh)
 	}
+	if d.status.isDuplicate() {
+		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool { return !isHistoryRequest(envelope.Message) })
+	}
 	d.exemptReplies(output)
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
 		return err
@@ -184,7 +188,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 // request with a false height, so that one is exempt only after verified progress.
 func (d *driver) exemptReplies(output *replica.Output) {
 	for _, envelope := range output.Messages {
-		if expectsLargeReply(envelope.Message) && (envelope.Message.GetSyncRequest() == nil || len(output.Rounds) > 0) {
+		if isHistoryRequest(envelope.Message) && (envelope.Message.GetSyncRequest() == nil || len(output.Rounds) > 0) {
 			for _, peer := range envelope.To {
 				d.network.ExemptReply(peer)
 			}
@@ -192,8 +196,8 @@ func (d *driver) exemptReplies(output *replica.Output) {
 	}
 }
 
-// expectsLargeReply leaves out blocks, which are no larger than an unsolicited proposal.
-func expectsLargeReply(message *wire.Message) bool {
+// isHistoryRequest reports whether message asks for rounds or a committee. Only those replies exceed the size of a proposal.
+func isHistoryRequest(message *wire.Message) bool {
 	switch message.GetBody().(type) {
 	case *wire.Message_SyncRequest, *wire.Message_CommitteeRequest:
 		return true
@@ -255,7 +259,7 @@ func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 		if err != nil {
 			return fmt.Errorf("encode a peer message: %w", err)
 		}
-		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(), ExpectsLargeReply: expectsLargeReply(envelope.Message)}
+		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(), ExpectsLargeReply: isHistoryRequest(envelope.Message)}
 	}
 	network.Send(messages...)
 	return nil

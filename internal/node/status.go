@@ -7,6 +7,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
 const (
@@ -27,10 +28,13 @@ type snapshot struct {
 	canServeLatest bool
 }
 
-// statusTracker publishes the replica's status and logs its changes. All but the getters and markDuplicate belong to the protocol loop.
+// statusTracker publishes the replica's status and logs its changes. All but the getters and setDuplicateReason
+// belong to the protocol loop.
 type statusTracker struct {
 	store  *store.Store
 	logger *slog.Logger
+	// committeeChanged wakes the peerMonitor.
+	committeeChanged wakeup.Signal
 
 	startedAt, refreshedAt, progressLoggedAt time.Time
 	// waitLogAt is when to log Status.WaitReason. It is zero while the member votes.
@@ -45,7 +49,10 @@ type statusTracker struct {
 
 func newStatusTracker(rounds *store.Store, logger *slog.Logger, status replica.Status) *statusTracker {
 	now := time.Now()
-	return &statusTracker{store: rounds, logger: logger, startedAt: now, progressLoggedAt: now, loggedHeight: rounds.LatestHeight(), current: snapshot{Status: status}}
+	return &statusTracker{
+		store: rounds, logger: logger, committeeChanged: wakeup.New(), startedAt: now, progressLoggedAt: now,
+		loggedHeight: rounds.LatestHeight(), current: snapshot{Status: status},
+	}
 }
 
 func (t *statusTracker) get() snapshot {
@@ -58,7 +65,7 @@ func (t *statusTracker) get() snapshot {
 	return current
 }
 
-func (t *statusTracker) markDuplicate(reason string) {
+func (t *statusTracker) setDuplicateReason(reason string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.duplicateReason = reason
@@ -92,6 +99,9 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 	t.mutex.Lock()
 	t.current = next
 	t.mutex.Unlock()
+	if next.Committee.Hash() != previous.Committee.Hash() {
+		t.committeeChanged.Notify()
+	}
 	t.logChanges(&previous.Status, &next.Status)
 }
 

@@ -238,6 +238,7 @@ func (c *connection) readHeader() (kind frameKind, size int, err error) {
 	c.receivedAt.Store(int64(now))
 	c.clock.observe(now, binary.BigEndian.Uint32(c.header[4:]), binary.BigEndian.Uint32(c.header[8:]))
 	size = int(binary.BigEndian.Uint32(c.header[:]) & (1<<24 - 1))
+	c.socket.records.allowFrame(size)
 	c.network.counters.receivedBytes.Add(uint64(headerBytes + size))
 	return frameKind(c.header[0]), size, nil
 }

@@ -59,7 +59,7 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 			}
 			startedAt = time.Now()
 			maxDelay = maxClosedRedialDelay
-		} else if record, isKnown := n.addresses.get(peer); !isKnown {
+		} else if record, isKnown := n.addresses.get(peer); !isKnown || n.isExcluded(peer) {
 			maxDelay = maxRefusedRedialDelay
 		} else if err := n.dial(ctx, peer, record.Address); err == nil {
 			continue
@@ -102,7 +102,7 @@ func (n *Network) dial(ctx context.Context, peer chain.MemberKey, address string
 	}
 	// The handshake gets its own goroutine, so that the long-lived one keeps a small stack.
 	result := make(chan error, 1)
-	n.goroutines.Go(func() { result <- n.establish(conn, &peer) })
+	n.goroutines.Go(func() { result <- n.establishOutbound(conn, peer) })
 	return <-result
 }
 
@@ -110,7 +110,8 @@ func (n *Network) acceptConnections() {
 	for {
 		conn, err := n.config.Listener.Accept()
 		if err == nil {
-			n.goroutines.Go(func() { _ = n.establish(conn, nil) }) // establish reports its own failures.
+			handshakeSlot := n.admitHandshake(conn)
+			n.goroutines.Go(func() { n.establishInbound(conn, handshakeSlot) })
 			continue
 		}
 		if n.ctx.Err() == nil && n.admission.warnings[failureAdmission].Allow() {

@@ -2,8 +2,11 @@ package p2p
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 // duplicateReportLifetime lets the running process raise an alert after the refused one has stopped dialing.
@@ -23,29 +26,29 @@ type DuplicateReport struct {
 func (n *Network) admitSession(ctx context.Context, c *connection, peerHello *hello) error {
 	c.session, c.generation, c.address, c.release = peerHello.session, peerHello.generation, peerHello.address, peerHello.release
 	for unresponsive := (*connection)(nil); ; {
-		incumbent, err := n.register(c, unresponsive)
-		if incumbent == nil {
+		existingConnection, err := n.register(c, unresponsive)
+		if existingConnection == nil {
 			return err
 		}
 		select {
-		case <-incumbent.sendPing():
-			return refuseDuplicate(c, incumbent)
-		case <-incumbent.closed:
+		case <-existingConnection.sendPing():
+			return refuseDuplicate(c, existingConnection)
+		case <-existingConnection.closed:
 		case <-time.After(n.limits.answerTimeout):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		unresponsive = incumbent
+		unresponsive = existingConnection
 	}
 }
 
 // refuseDuplicate tells each of the two processes about the other.
-func refuseDuplicate(c, incumbent *connection) error {
-	incumbent.send(frame{frameDuplicateNotice, appendRecord(nil, &c.address)})
-	c.send(frame{frameDuplicateRefusal, appendRecord(nil, &incumbent.address)})
+func refuseDuplicate(c, existingConnection *connection) error {
+	existingConnection.send(frame{frameDuplicateNotice, appendRecord(nil, &c.address)})
+	c.send(frame{frameDuplicateRefusal, appendRecord(nil, &existingConnection.address)})
 	// Closing with unread data would reset the connection, which can discard the refusal.
-	_, _ = io.CopyN(io.Discard, c.tls, int64(c.getMessageLimit()))
-	return failureDuplicate.wrap("a process with the peer's key is already connected from %s, refusing the one at %s", incumbent.address.Address, c.address.Address)
+	_, _ = io.CopyN(io.Discard, c.socket.Conn, int64(c.getMessageLimit()))
+	return failureDuplicate.wrap("a process with the peer's key is already connected from %s, refusing the one at %s", existingConnection.address.Address, c.address.Address)
 }
 
 // receiveDuplicateReport ends the connection after a refusal.
@@ -61,4 +64,34 @@ func (c *connection) receiveDuplicateReport(kind frameKind, payload []byte) erro
 		return failureDuplicate.wrap("the peer is connected to another process with this node's key, at %s", report.Address)
 	}
 	return nil
+}
+
+var (
+	errExcluded   = errors.New("the peer has refused this process as a duplicate")
+	errReadmitted = errors.New("this process no longer counts as a duplicate")
+)
+
+// ExcludeRefusers starts or ends the exclusion of each peer that has refused this process as a duplicate. An excluded
+// peer is neither dialed nor accepted, so this process cannot take over while the original restarts, and its refusal
+// does not expire. The end closes every connection, because the caller withholds messages during the exclusion.
+func (n *Network) ExcludeRefusers(isExcluding bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.excludesRefusers && !isExcluding {
+		for _, c := range n.connections {
+			c.close(errReadmitted)
+		}
+	}
+	n.excludesRefusers = isExcluding
+}
+
+func (n *Network) isExcluded(peer chain.MemberKey) bool {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	d := n.mesh[peer]
+	return d != nil && n.isExcludedLocked(d.record.duplicate)
+}
+
+func (n *Network) isExcludedLocked(report *DuplicateReport) bool {
+	return n.excludesRefusers && report != nil && report.IsRefused
 }

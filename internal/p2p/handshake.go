@@ -33,47 +33,65 @@ func newCertificate(key *chain.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey}, nil
 }
 
-// establish turns conn into a registered connection or closes it. dialedPeer is nil for an inbound conn.
-func (n *Network) establish(conn net.Conn, dialedPeer *chain.MemberKey) (err error) {
-	ctx, cancel := context.WithTimeout(n.ctx, n.limits.handshakeTimeout)
-	defer cancel()
+// admitHandshake runs on the accepting goroutine, and an eviction closes its socket before it returns.
+// So the slots bound the open files, however fast connections arrive.
+func (n *Network) admitHandshake(conn net.Conn) *slot {
+	handshakeSlot := &slot{source: getSource(conn), evict: func() { conn.Close() }}
+	n.admission.handshakes.acquire(handshakeSlot, n.limits.handshakeCount+int(n.meshSize.Load()))
+	return handshakeSlot
+}
+
+func (n *Network) establishInbound(conn net.Conn, handshakeSlot *slot) {
+	defer n.admission.handshakes.release(handshakeSlot)
 	var peer chain.MemberKey
-	keepOpen := context.AfterFunc(ctx, func() { conn.Close() })
-	defer func() {
-		if err == nil {
-			keepOpen()
-			return
+	err := n.runHandshake(conn, func(ctx context.Context) (err error) {
+		if peer, err = n.readPreamble(conn, handshakeSlot); err != nil {
+			return err
 		}
-		// Port probes and redundant dials end in EOF, which is no failure.
-		if _, isFailure := errors.AsType[failure](err); !isFailure && !errors.Is(err, errSuperseded) && !errors.Is(err, io.EOF) {
-			err = failureHandshake.wrap("%w", err)
+		err = n.authenticate(ctx, conn, peer, false)
+		if err == nil && n.getDialer(peer) != nil {
+			n.admission.keys.takeToken(peer)
+		} else {
+			n.admission.sources.takeToken(handshakeSlot.source)
 		}
+		return err
+	})
+	if err != nil {
 		n.reportFailure(peer, conn.RemoteAddr(), err)
-	}()
-	configureSocket(conn)
-	if dialedPeer != nil {
-		peer = *dialedPeer
+	}
+}
+
+func (n *Network) establishOutbound(conn net.Conn, peer chain.MemberKey) error {
+	err := n.runHandshake(conn, func(ctx context.Context) error {
 		if _, err := conn.Write(append([]byte(preambleMagic), n.self[:]...)); err != nil {
 			return err
 		}
 		return n.authenticate(ctx, conn, peer, true)
-	}
-	handshakeSlot := &slot{source: getSource(conn), evict: cancel}
-	n.mutex.RLock()
-	slotLimit := n.limits.handshakeCount + len(n.mesh)
-	n.mutex.RUnlock()
-	n.admission.handshakes.acquire(handshakeSlot, slotLimit)
-	defer n.admission.handshakes.release(handshakeSlot)
-	if peer, err = n.readPreamble(conn, handshakeSlot); err != nil {
-		return err
-	}
-	err = n.authenticate(ctx, conn, peer, false)
-	if err == nil && n.getDialer(peer) != nil {
-		n.admission.keys.takeToken(peer)
-	} else {
-		n.admission.sources.takeToken(handshakeSlot.source)
+	})
+	if err != nil {
+		n.reportFailure(peer, conn.RemoteAddr(), err)
 	}
 	return err
+}
+
+// runHandshake calls handshake under the handshake timeout, and closes conn if it fails.
+func (n *Network) runHandshake(conn net.Conn, handshake func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(n.ctx, n.limits.handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	configureSocket(conn)
+	err := handshake(ctx)
+	if err == nil {
+		return nil
+	}
+
+	conn.Close()
+	// Port probes and redundant dials end in EOF, which is no failure.
+	_, isFailure := errors.AsType[failure](err)
+	if isFailure || errors.Is(err, errSuperseded) || errors.Is(err, errExcluded) || errors.Is(err, io.EOF) {
+		return err
+	}
+	return failureHandshake.wrap("%w", err)
 }
 
 // readPreamble returns the key that the dialer claims, if the rate limits admit its handshake.
@@ -88,6 +106,8 @@ func (n *Network) readPreamble(conn net.Conn, handshakeSlot *slot) (peer chain.M
 	switch peer = chain.MemberKey(preamble[len(preambleMagic):]); {
 	case peer == n.self:
 		return peer, errors.New("the dialer claims this node's own key")
+	case n.isExcluded(peer):
+		return peer, errExcluded
 	case !n.admission.sources.hasToken(handshakeSlot.source) || !n.admission.keys.hasToken(peer):
 		return peer, failureAdmission.wrap("too many handshakes")
 	}

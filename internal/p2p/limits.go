@@ -44,6 +44,7 @@ type limits struct {
 	// allOutsidersReadRate is shared, with a burst of one second.
 	allOutsidersReadRate int
 	// handshakeCount bounds unfinished inbound handshakes, in addition to one per peer in the mesh.
+	// With outsiderCount it must leave the store a part of the 512 files that the API does not use.
 	handshakeCount   int
 	handshakeTimeout time.Duration
 	// writeTimeout is the time in which a peer must accept batchBytes. It exceeds the pauses that the protocol tolerates.
@@ -71,7 +72,7 @@ var defaultLimits = limits{
 	largeReplyCount:        4,
 	allMembersReplyBytes:   8 << 20,
 	allOutsidersReadRate:   16 << 20,
-	handshakeCount:         256,
+	handshakeCount:         128,
 	handshakeTimeout:       20 * time.Second,
 	writeTimeout:           20 * time.Second,
 	floodTimeout:           3 * time.Second,

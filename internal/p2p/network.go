@@ -100,6 +100,8 @@ type Network struct {
 	mesh        map[chain.MemberKey]*dialer
 	connections map[chain.MemberKey]*connection
 	generation  uint64
+	// excludesRefusers is the argument of the last ExcludeRefusers.
+	excludesRefusers bool
 }
 
 // Start accepts connections on config.Listener until Close. It dials after SetMesh.
@@ -181,7 +183,7 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 // The side with the lower key arbitrates: it numbers connections as it accepts them, and the other
 // side keeps the highest number. So simultaneous dials converge on one connection, and a redial
 // replaces a half-open one, whichever side dialed.
-func (n *Network) register(c, replaceable *connection) (incumbent *connection, err error) {
+func (n *Network) register(c, replaceable *connection) (existingConnection *connection, err error) {
 	n.mutex.Lock()
 	previous := n.connections[c.peer]
 	if previous != nil && previous != replaceable && previous.session != c.session {

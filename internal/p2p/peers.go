@@ -50,7 +50,7 @@ func (n *Network) GetPeers() map[chain.MemberKey]PeerStatus {
 		if lastAnswerAt != 0 {
 			status.LastAnswerAt = wallTime.Add(lastAnswerAt - now)
 		}
-		if report := d.record.duplicate; report != nil && now-report.receivedAt < duplicateReportLifetime {
+		if report := d.record.duplicate; n.isExcludedLocked(report) || report != nil && now-report.receivedAt < duplicateReportLifetime {
 			status.Duplicate = report
 		}
 		peers[key] = status

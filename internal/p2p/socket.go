@@ -17,7 +17,8 @@ type NonblockingWriter interface {
 // buffer, so that encryption never blocks and the records of a batch leave in one system call.
 type socket struct {
 	net.Conn
-	writer NonblockingWriter
+	writer  NonblockingWriter
+	records recordReader
 
 	mutex       sync.Mutex
 	isBuffering bool
@@ -28,7 +29,11 @@ type socket struct {
 func (s *socket) initialize(conn net.Conn) {
 	s.Conn = conn
 	s.writer, _ = conn.(NonblockingWriter)
+	s.records.source = conn
+	s.records.budgetBytes = handshakeBudgetBytes
 }
+
+func (s *socket) Read(data []byte) (int, error) { return s.records.Read(data) }
 
 func (s *socket) startBuffering() { s.isBuffering = true }
 
