@@ -17,6 +17,8 @@ const (
 	defaultTimelyDelay = 35 * time.Millisecond
 	// OrdinaryBandwidthMbit is the lowest cap at which every healthy member's report must count.
 	OrdinaryBandwidthMbit = 100
+	// Faulty members may leave maxCrowdedOutCount of any crowdedOutWindow rounds without a price, by excluding a slow honest member.
+	maxCrowdedOutCount, crowdedOutWindow = 2, 120
 	// progressTimeout bounds the wait for one new round under LivenessProgress.
 	progressTimeout = 10 * time.Minute
 )
@@ -48,7 +50,7 @@ func (s *simulation) waitForStability() {
 	case mayWait || fastestClock > s.now+maxAwaitedRounds*s.config.Period:
 		s.schedule(s.now+(deadlineRoundCount+1)*s.config.Period, func() { s.isOver = true })
 	case s.config.Liveness == LivenessDeadlines:
-		s.scheduleDeadline(firstRound, firstRound, lastRound)
+		s.scheduleDeadline(firstRound, lastRound)
 	default:
 		round := max(s.config.Rounds, firstRound)
 		s.waitForRound(round, s.config.GetSampleTime(round)+progressTimeout)
@@ -92,15 +94,13 @@ func (s *simulation) findDeadline(round uint64, nodes []*node) time.Duration {
 	return deadline
 }
 
-// scheduleDeadline leaves out firstRound after a time beyond the budget. Recovery may take a second
-// period, because members can have ticked or committed for different rounds meanwhile.
-func (s *simulation) scheduleDeadline(round, firstRound, lastRound uint64) {
+// scheduleDeadline checks the rounds from round to lastRound, and then ends the run.
+func (s *simulation) scheduleDeadline(round, lastRound uint64) {
 	s.schedule(s.findDeadline(round, s.listHealthyNodes(isAnyNode)), func() {
-		if round > firstRound || s.beyondBudgetRound == 0 {
-			s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
-		}
-		if s.isOver = round == lastRound; !s.isOver {
-			s.scheduleDeadline(round+1, firstRound, lastRound)
+		s.checkDeadline(round, s.listHealthyNodes(isAnyNode))
+		s.isOver = round == lastRound
+		if !s.isOver {
+			s.scheduleDeadline(round+1, lastRound)
 		}
 	})
 }
@@ -120,7 +120,7 @@ func (s *simulation) monitorRound(round uint64) {
 		isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.satOutAt > max(0, start-s.config.Period) })
 		if !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2 {
 			s.beyondBudgetRound = round
-		} else if s.beyondBudgetRound == 0 || round > s.beyondBudgetRound+1 {
+		} else {
 			s.checkDeadline(round, s.listHealthyNodes(isTimely))
 		}
 		s.monitorRound(round + 1)
@@ -146,10 +146,7 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 	header := &published.Round.Header
 	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.isSittingOut(header.Height - 1) })
 	areLinksTimely := s.areLinksTimely(voters)
-	// Faulty members can crowd out a slow honest one and then abstain, which the header records.
-	if areLinksTimely || header.Suspected.Count() == 0 {
-		s.checkPricesArePresent(published.Round, voters)
-	}
+	s.checkPricesArePresent(published.Round, voters, areLinksTimely)
 	for _, n := range voters {
 		if member := s.heights[header.Height].committee.FindMember(n.keys.key); areLinksTimely && member >= 0 && !header.Counted.Has(member) {
 			s.failf(InvariantInclusion, "round %d does not count the timely honest node %s", header.Round, n.name)
@@ -170,8 +167,9 @@ func (s *simulation) areLinksTimely(nodes []*node) bool {
 }
 
 // checkPricesArePresent requires a price for each pair that a quorum among nodes could have priced.
-func (s *simulation) checkPricesArePresent(round *chain.Round, nodes []*node) {
-	state := s.heights[round.Header.Height]
+func (s *simulation) checkPricesArePresent(round *chain.Round, nodes []*node, areLinksTimely bool) {
+	header := &round.Header
+	state := s.heights[header.Height]
 	for pair, result := range round.Results {
 		var weight uint64
 		for _, n := range nodes {
@@ -179,9 +177,26 @@ func (s *simulation) checkPricesArePresent(round *chain.Round, nodes []*node) {
 				weight += state.weights[n.id]
 			}
 		}
-		if state.isQuorum(weight) && !result.IsPriced() {
-			s.failf(InvariantInclusion, "round %d has no price for pair %d, although healthy members of weight %d of %d have one",
-				round.Header.Round, pair, weight, state.totalWeight)
+		if !state.isQuorum(weight) || result.IsPriced() {
+			continue
 		}
+
+		// Faulty members can crowd out a slow honest one and then abstain, which the header records.
+		if areLinksTimely || header.Suspected.Count() == 0 {
+			s.failf(InvariantInclusion, "round %d has no price for pair %d, although healthy members of weight %d of %d have one",
+				header.Round, pair, weight, state.totalWeight)
+		}
+		s.countCrowdedOutRound(header.Round)
+		return
+	}
+}
+
+// countCrowdedOutRound counts a round once, although it can be checked twice.
+func (s *simulation) countCrowdedOutRound(round uint64) {
+	isDropped := func(earlier uint64) bool { return earlier == round || earlier+crowdedOutWindow <= round }
+	s.crowdedOutRounds = append(slices.DeleteFunc(s.crowdedOutRounds, isDropped), round)
+	if len(s.crowdedOutRounds) > maxCrowdedOutCount {
+		s.failf(InvariantInclusion, "rounds %v have no price although a healthy quorum has one, expected at most %d of %d rounds",
+			s.crowdedOutRounds, maxCrowdedOutCount, crowdedOutWindow)
 	}
 }

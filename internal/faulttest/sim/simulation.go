@@ -45,8 +45,10 @@ type simulation struct {
 	maxClockLead time.Duration
 	// beyondBudgetRound is the latest round that had no undisturbed quorum, or 0.
 	beyondBudgetRound uint64
-	partitions        []*activePartition
-	readLimits        p2p.ReadLimits
+	// crowdedOutRounds are the recent rounds whose no_price a slow honest member has excused.
+	crowdedOutRounds []uint64
+	partitions       []*activePartition
+	readLimits       p2p.ReadLimits
 
 	heights []*heightState
 	// reports holds the reports that honest members have committed to.
