@@ -15,9 +15,9 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 func TestReadsReturnTheCertifiedValues(t *testing.T) {
@@ -157,7 +157,7 @@ func TestFailoverFindsTheFreshEndpoint(t *testing.T) {
 	hung := startDishonestNode(t, network, "/", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
 	network.AddRound(chaintest.Options{Round: 50})
 	restarted := startNode(t, network)
-	restarted.Status.Store(&replica.Status{State: replica.StateSyncing})
+	restarted.Status.Store(&api.Status{State: api.StateSyncing})
 	network.AddRounds(1)
 
 	var failed []string

@@ -42,11 +42,14 @@ groups:
           summary: A pair loses its price if another tenth of the weight stops reporting it. Run oracle members.
 
       - alert: OraclePairsUnpriced
-        expr: oracle_no_price_pairs - oracle_feed_closed_pairs > 0
+        # A gateway knows no trading hours. It alerts for each pair, so that Alertmanager can mute a closed market.
+        expr: |
+          oracle_no_price_pairs - oracle_feed_closed_pairs > 0
+            or oracle_pair_no_price == 1 unless ignoring (pair) oracle_feed_closed_pairs
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Pairs whose market is open have no price. Run oracle members.
+          summary: There is no price for {{ or $labels.pair "some pairs whose market is open" }}. Run oracle members.
 
       - alert: OracleNotVoting
         expr: oracle_not_voting == 1

@@ -33,6 +33,10 @@ tests:
       - {series: 'oracle_no_price_pairs{instance="bad"}', values: 81x30}
       - {series: 'oracle_feed_closed_pairs{instance="good"}', values: 80x30}
       - {series: 'oracle_feed_closed_pairs{instance="bad"}', values: 80x30}
+      - {series: 'oracle_pair_no_price{instance="good", pair="EUR-USD"}', values: 1x30}
+      - {series: 'oracle_no_price_pairs{instance="gateway"}', values: 1x30}
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD"}', values: 1x30}
+      - {series: 'oracle_no_price_pairs{instance="good-gateway"}', values: 0x30}
       - {series: 'oracle_not_voting{instance="good"}', values: 0x17 1x2 0x10}
       - {series: 'oracle_not_voting{instance="bad"}', values: 1x30}
       - {series: 'oracle_feed_policy_reload_failed{instance="good"}', values: 0x30}
@@ -81,6 +85,7 @@ tests:
           - {labels: '{alertname="OracleFork", instance="bad"}', value: 1}
           - {labels: '{alertname="OraclePairMarginLow", instance="bad"}', value: 1}
           - {labels: '{alertname="OraclePairsUnpriced", instance="bad"}', value: 1}
+          - {labels: '{alertname="OraclePairsUnpriced", instance="gateway"}', value: 1}
           - {labels: '{alertname="OracleNotVoting", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleSourcePolicyInvalid", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleDiskSpaceLow", instance="bad"}', value: 1}

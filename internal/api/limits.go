@@ -122,7 +122,7 @@ func (s *Server) acquireBulkSlots(ctx context.Context) (release func(), err erro
 }
 
 // limitBulk runs handle within the limit on responses that hold history in memory.
-func (s *Server) limitBulk(handle func(http.ResponseWriter, *request) error) func(http.ResponseWriter, *request) error {
+func (s *Server) limitBulk(handle handlerFunc) handlerFunc {
 	return func(w http.ResponseWriter, r *request) error {
 		release, err := s.acquireBulkSlots(r.Context())
 		if err != nil {
@@ -131,6 +131,23 @@ func (s *Server) limitBulk(handle func(http.ResponseWriter, *request) error) fun
 		defer release()
 		return handle(w, r)
 	}
+}
+
+// markUrgent keeps handle from waiting behind history.
+func markUrgent(handle handlerFunc) handlerFunc {
+	return func(w http.ResponseWriter, r *request) error {
+		r.isUrgent = true
+		return handle(w, r)
+	}
+}
+
+// limitRange schedules a response of roundCount rounds. A small one is urgent, because the SDKs check
+// an endpoint's branch with one past round before they accept its latest round.
+func (s *Server) limitRange(roundCount uint64, selected representation, handle handlerFunc) handlerFunc {
+	if selected.isSmallRange(roundCount) {
+		return markUrgent(handle)
+	}
+	return s.limitBulk(handle)
 }
 
 func countHeaderFieldBytes(header http.Header) (byteCount int) {

@@ -14,9 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/chaintest"
 )
 
 func startLimitedNode(t *testing.T, options api.Options, change func(*api.Limits)) *apitest.Node {
@@ -77,6 +78,40 @@ func TestBulkLimitLeavesLatestValuesAvailable(t *testing.T) {
 	require.Equal(t, http.StatusOK, getResponse(t, node.URL+"/v1/members/stats").status)
 }
 
+func TestHistoryLoadDoesNotBlockTheLatestPrice(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2)
+	entered := make(chan struct{})
+	options := api.Options{Limits: api.NewValidatorLimits(), AwaitTranscript: func(ctx context.Context, _ uint64) { close(entered); <-ctx.Done() }}
+	options.Limits.MaxBulkRequests = 1
+	node := network.StartNode(t, apitest.NodeOptions{API: options})
+	reader, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: []string{node.URL}, Now: network.Now})
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = reader.GetPrice(t.Context(), "BTC-USD")
+	require.NoError(t, err)
+
+	connection, err := net.Dial("tcp", strings.TrimPrefix(node.URL, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	fmt.Fprint(connection, "GET /v1/rounds/1/reveals HTTP/1.1\r\nHost: node\r\n\r\n")
+	<-entered
+	network.HandOver(1, chaintest.NewPairs(5))
+	network.AddRounds(20)
+	node.Sync(t)
+
+	latestRound := network.Tip.Header.Round
+	price, err := reader.GetPrice(t.Context(), "BTC-USD")
+	require.NoError(t, err)
+	require.Equal(t, latestRound, price.Round)
+	// The released SDKs send these for their branch check and for the last price.
+	for _, query := range []string{"format=binary&from=2&limit=1", "from=2&limit=1&pairs=BTC-USD", "pairs=BTC-USD&limit=16&from=9"} {
+		require.Equal(t, http.StatusOK, getResponse(t, node.URL+"/v1/rounds?"+query).status, query)
+	}
+	openStream(t, fmt.Sprint(node.URL, "/v1/stream?from=", latestRound-2)).requireRounds(t, latestRound-2, latestRound-1, latestRound)
+	getResponse(t, node.URL+"/v1/rounds?format=binary&limit=2").requireError(t, http.StatusServiceUnavailable, "overloaded")
+}
+
 func TestRangesThatAreNotReadDoNotBlockAudits(t *testing.T) {
 	t.Parallel()
 	network := apitest.NewNetwork(4, 400, time.Now())
@@ -130,7 +165,7 @@ func FuzzRequest(f *testing.F) {
 	}
 	network := newEventfulNetwork()
 	options := api.Options{Genesis: network.Genesis, Store: network.StartNode(f, apitest.NodeOptions{}).Store, Limits: api.Limits{MaxConnections: 1}}
-	options.Status = func() replica.Status { return replica.Status{IsRecovered: true} }
+	options.Status = func() api.Status { return api.Status{IsRecovered: true} }
 	_, err := api.New(options)
 	require.ErrorContains(f, err, "MaxSubscribers:0")
 	options.Limits = api.NewGatewayLimits()

@@ -249,7 +249,7 @@ components:
                     enum: [bad_request, not_found, method_not_allowed, not_published, unknown_pair, never_priced, skipped, pruned,
                       delisted, no_round, syncing, behind, stale, overloaded, unavailable, before_first_round, fork]
                   message: {type: string}
-                  next_round: {type: integer, description: "With the code skipped, the first published round after the gap"}
+                  next_round: {type: integer, description: "With the code skipped, the first published round after the gap. With pruned, the first round that this node holds"}
   schemas:
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Bitmap: {type: string, pattern: "^([0-9a-f]{2})+$", description: Member i is bit i%8 of byte i/8}
@@ -304,7 +304,7 @@ components:
           required: [prices]
           properties:
             prices: {type: array, items: &result {$ref: "#/components/schemas/PairResult"}}
-            stale: &stale {type: boolean, description: Present for the latest value and in stream events}
+            stale: &stale {type: boolean, description: "Present for the latest value, in stream events, and with time_ms, where it applies to that time"}
     Price:
       allOf:
         - *header

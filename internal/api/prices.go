@@ -35,6 +35,7 @@ func (s *Server) selectRound(r *request, pairs []string) (selected selectedRound
 	case timeMs != noTime:
 		selected, err = s.loadRoundAtTime(r.Context(), timeMs, representation{pairs: pairs})
 	default:
+		r.isUrgent = true
 		selected.encodedRound, selected.age, err = s.getLatestRound(minRound)
 	}
 	return selected, err
@@ -47,8 +48,8 @@ func (s *Server) loadRoundAtTime(ctx context.Context, timeMs int64, parts repres
 		if err != nil {
 			return selected, err
 		}
-		if genesis := s.options.Genesis; selected.Header.TimestampMs <= timeMs {
-			if genesis.IsStale(genesis.QuoteTimeMs(&selected.Header), timeMs) {
+		if selected.Header.TimestampMs <= timeMs {
+			if s.isStaleAt(&selected.Header, timeMs) {
 				selected.age = stale
 			}
 			return selected, nil
@@ -64,7 +65,9 @@ func (s *Server) loadRoundAtTime(ctx context.Context, timeMs int64, parts repres
 		if err != nil {
 			return err
 		}
-		selected.extraFields = append([]byte(`,"next":`), encodeJSON(chain.NewCertifiedHeader(next))...)
+		// The age at timeMs is final too, so the answer stays historical for caches.
+		nextJSON := encodeJSON(chain.NewCertifiedHeader(next))
+		selected.extraFields = fmt.Appendf(nil, `,"next":%s,"stale":%t`, nextJSON, s.isStaleAt(&round.Header, timeMs))
 		if selected.encodedRound, err = s.rounds.encodeRound(round); err == nil {
 			selected.encodeParts(parts)
 		}

@@ -120,6 +120,11 @@ func (s *Server) serveRange(w http.ResponseWriter, r *request) error {
 	if r.err != nil {
 		return r.err
 	}
+	respond := func(w http.ResponseWriter, r *request) error { return s.respondWithRange(w, r, query, selected) }
+	return s.limitRange(query.limit, selected, respond)(w, r)
+}
+
+func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query rangeQuery, selected representation) error {
 	var span heightSpan
 	var isFinal bool
 	err := s.workers.RunStep(r.Context(), func() (err error) {

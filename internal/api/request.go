@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/httpserver"
 )
 
 // request parses parameters. It keeps the first error in err, which a handler checks once.
@@ -17,6 +19,16 @@ type request struct {
 	err   error
 	// wasRecovered is read before the store, so that it never applies to a lookup from before the recovery.
 	wasRecovered bool
+	// isUrgent is true if a client may need the answer to read or verify the latest price.
+	isUrgent bool
+}
+
+// Context returns the context for the request's worker steps.
+func (r *request) Context() context.Context {
+	if r.isUrgent {
+		return httpserver.MarkUrgent(r.Request.Context())
+	}
+	return r.Request.Context()
 }
 
 // parseQuery rejects unknown parameters: a misspelled min_round must not pass unnoticed.
@@ -134,6 +146,17 @@ const maxSmallSelection = 8
 
 func (r representation) isSmallSelection() bool {
 	return r.pairs != nil && len(r.pairs) <= maxSmallSelection
+}
+
+// maxSmallRangeResults proven results take under 32 KiB.
+const maxSmallRangeResults = 16
+
+// isSmallRange reports whether roundCount rounds need no more memory than one latest round does.
+func (r representation) isSmallRange(roundCount uint64) bool {
+	if r.pairs != nil {
+		return roundCount*uint64(len(r.pairs)) <= maxSmallRangeResults
+	}
+	return roundCount == 1 && r.isBinary && !r.withTranscripts
 }
 
 func (r *request) getRepresentation() representation {

@@ -67,7 +67,11 @@ func (s *Server) classifyError(r *request, err error) *apiError {
 	case errors.Is(err, store.ErrNotPublished):
 		return newError(http.StatusNotFound, schema.CodeNotPublished, "the round is not published: the latest is %d", s.store.LatestHeader().Round)
 	case errors.Is(err, store.ErrPruned):
-		return newError(http.StatusGone, schema.CodePruned, "%s", err)
+		refusal := newError(http.StatusGone, schema.CodePruned, "%s", err)
+		if errors.Is(err, store.ErrBeforeCheckpoint) {
+			refusal.body.NextRound = s.store.FirstRound()
+		}
+		return refusal
 	case r.Context().Err() == nil && !errors.Is(err, store.ErrDamaged):
 		s.options.Logger.Warn("API read failed", "path", r.URL.Path, "error", err)
 	}

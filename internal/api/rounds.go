@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -27,7 +28,7 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 	switch {
 	case err != nil:
 		return nil, stale, err
-	case !status.IsRecovered && status.IsFetching:
+	case !status.IsRecovered && status.RefusesLatest:
 		return nil, stale, errSyncing
 	case round == nil:
 		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeNoRound, "this node has no round yet")
@@ -37,8 +38,12 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 	return round, s.computeStaleness(round, status.IsRecovered), nil
 }
 
+func (s *Server) isStaleAt(header *chain.Header, timeMs int64) bool {
+	return s.options.Genesis.IsStale(s.options.Genesis.QuoteTimeMs(header), timeMs)
+}
+
 func (s *Server) computeStaleness(round *encodedRound, isRecovered bool) staleness {
-	if genesis := s.options.Genesis; !isRecovered || genesis.IsStale(genesis.QuoteTimeMs(&round.Header), s.options.Now().UnixMilli()) {
+	if !isRecovered || s.isStaleAt(&round.Header, s.options.Now().UnixMilli()) {
 		return stale
 	}
 	return fresh
@@ -46,6 +51,11 @@ func (s *Server) computeStaleness(round *encodedRound, isRecovered bool) stalene
 
 // isHistory reports whether the first published round from number on precedes the latest one.
 func (s *Server) isHistory(number uint64) bool { return number <= s.store.LatestHeader().PreviousRound }
+
+// isRecent reports whether the rounds from number on fit in the cache, whose memory all requests share.
+func (s *Server) isRecent(number uint64) bool {
+	return !s.isHistory(number) || number+uint64(s.options.Limits.CachedRounds) > s.store.LatestHeader().Round
+}
 
 // loadAtOrAfter returns the first published round from number on. Only the latest round is served
 // without a worker, so that history never delays it.
@@ -152,7 +162,7 @@ func (s *Server) serveRound(w http.ResponseWriter, r *request) error {
 		return s.respondWithRound(w, r, round, selected, historical)
 	}
 	if s.isHistory(number) {
-		respond = s.limitBulk(respond)
+		respond = s.limitRange(1, selected, respond)
 	}
 	return respond(w, r)
 }

@@ -13,9 +13,9 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 func TestRoundsEqualTheStoredOnes(t *testing.T) {
@@ -182,13 +182,13 @@ func TestLatestValueDependsOnRecoveryAndAge(t *testing.T) {
 
 	network.AddRounds(2)
 	node.Sync(t)
-	node.Status.Store(&replica.Status{State: replica.StateSyncing, IsFetching: true})
+	node.Status.Store(&api.Status{State: api.StateSyncing, RefusesLatest: true})
 	requireRefusal("syncing")
 	require.EqualValues(t, 2, getJSON[schema.Round](t, node.URL+"/v1/rounds/2").Round)
 
-	node.Status.Store(&replica.Status{State: replica.StateSyncing})
+	node.Status.Store(&api.Status{State: api.StateSyncing})
 	requireStale(true)
-	node.Status.Store(&replica.Status{State: replica.StateActive, IsRecovered: true, IsFetching: true, ClockOffset: -time.Second})
+	node.Status.Store(&api.Status{State: api.StateActive, IsRecovered: true, RefusesLatest: true, ClockOffset: -time.Second})
 	network.AdvanceClock(17 * time.Second)
 	requireStale(false)
 	network.AdvanceClock(time.Millisecond)

@@ -17,7 +17,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/dashboard"
 	"github.com/pico-markets/oracle/internal/httpserver"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/telemetry"
 )
@@ -26,10 +25,8 @@ import (
 type Options struct {
 	Genesis *chain.Genesis
 	Store   *store.Store
-	// Status is called for every request, concurrently, and must not block. Until
-	// IsRecovered, latest values are marked stale, or refused while IsFetching. A gateway sets
-	// only State, WaitReason and those two fields.
-	Status func() replica.Status
+	// Status is called for every request, concurrently, and must not block.
+	Status func() Status
 	// Describe supplies the details of /v1/status. It is called concurrently, and must not block.
 	Describe func() Description
 	// Now is the wall clock. The default is time.Now.
@@ -129,26 +126,28 @@ func newLRU[K comparable, V any](size int) *lru.Cache[K, V] {
 type route struct {
 	pattern    string
 	parameters []string
-	handle     func(http.ResponseWriter, *request) error
+	handle     handlerFunc
 }
+
+type handlerFunc func(http.ResponseWriter, *request) error
 
 func (s *Server) listRoutes() []route {
 	return []route{
-		{"/v1/status", nil, s.serveStatus},
-		{"/v1/rounds/latest", []string{"min_round", "pairs", "format"}, s.serveLatestRound},
+		{"/v1/status", nil, markUrgent(s.serveStatus)},
+		{"/v1/rounds/latest", []string{"min_round", "pairs", "format"}, markUrgent(s.serveLatestRound)},
 		{"/v1/rounds/{round}", []string{"pairs", "format"}, s.serveRound},
-		{"/v1/rounds", []string{"from", "from_ms", "to_ms", "limit", "pairs", "format", "transcripts"}, s.limitBulk(s.serveRange)},
+		{"/v1/rounds", []string{"from", "from_ms", "to_ms", "limit", "pairs", "format", "transcripts"}, s.serveRange},
 		{"/v1/rounds/{round}/reveals", nil, s.limitBulk(s.serveReveals)},
 		{"/v1/prices/{pair...}", []string{"round", "time_ms", "min_round", "last_priced"}, s.servePrice},
 		{"/v1/rates/{pair...}", []string{"round", "time_ms", "min_round"}, s.serveRate},
 		{"/v1/averages/{pair...}", []string{"from_ms", "to_ms"}, s.limitBulk(s.serveAverage)},
-		{"/v1/pairs", []string{"min_round"}, s.servePairs},
-		{"/v1/committees/{hash}", nil, s.serveCommittee},
-		{"/v1/handovers", []string{"committee"}, s.serveHandovers},
+		{"/v1/pairs", []string{"min_round"}, markUrgent(s.servePairs)},
+		{"/v1/committees/{hash}", nil, markUrgent(s.serveCommittee)},
+		{"/v1/handovers", []string{"committee"}, markUrgent(s.serveHandovers)},
 		{"/v1/stream", []string{"from", "min_round", "pairs", "format", "transcripts"}, s.serveStream},
 		{"/v1/members/stats", []string{"from", "to"}, s.limitBulk(s.serveMemberStats)},
 		{"/v1/evidence", nil, s.serveEvidence},
-		{"/v1/forks", nil, s.serveForks},
+		{"/v1/forks", nil, markUrgent(s.serveForks)},
 		{"/v1/openapi.json", nil, serveOpenAPI},
 		{"/healthz", nil, serveHealth},
 		{"/readyz", nil, s.serveReadiness},

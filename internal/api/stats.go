@@ -38,6 +38,10 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	if to-from >= limit {
 		return newBadRequestError("from=%d and to=%d span %d rounds, the limit is %d", from, to, to-from+1, limit)
 	}
+	if firstRound := s.store.FirstRound(); firstRound <= to {
+		from = max(from, firstRound)
+	}
+
 	var span heightSpan
 	err := s.workers.RunStep(r.Context(), func() (err error) {
 		span, err = s.findRoundSpan(from, to)

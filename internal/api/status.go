@@ -5,6 +5,7 @@ import (
 	_ "embed" // For openapi.yaml.
 	"net/http"
 	"sync"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
@@ -13,6 +14,26 @@ import (
 )
 
 var probeBody = []byte(`{"status":"ok"}`)
+
+// The values of Status.State.
+const (
+	StateSyncing  = "syncing"
+	StateActive   = "active"
+	StateObserver = "observer"
+	StateRetired  = "retired"
+)
+
+// Status is the state of the node that runs a Server.
+type Status struct {
+	State string
+	// IsRecovered is true once the node has caught up since its start. Until then, latest values
+	// are marked stale, or refused if RefusesLatest.
+	IsRecovered, RefusesLatest bool
+	// WaitReason says why a member does not vote, or why a gateway is syncing.
+	WaitReason string
+	// ClockOffset is the local wall clock minus the members' median. It is 0 at a gateway.
+	ClockOffset time.Duration
+}
 
 // Description holds what only the node that runs a Server knows about itself and its peers.
 type Description struct {
@@ -62,8 +83,8 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 	}
 	description := s.options.Describe()
 	body := schema.Status{
-		State: string(status.State), LatestRound: latest.Round, LatestTimestampMs: latest.TimestampMs,
-		Stale:       !status.IsRecovered || genesis.IsStale(genesis.QuoteTimeMs(latest), nowMs),
+		State: status.State, LatestRound: latest.Round, LatestTimestampMs: latest.TimestampMs,
+		Stale:       !status.IsRecovered || s.isStaleAt(latest, nowMs),
 		TotalWeight: committee.TotalWeight(), ClockOffsetMs: status.ClockOffset.Milliseconds(),
 		TimeMs: nowMs, CommitteeHash: committee.Hash(), NetworkID: s.networkID, NetworkName: genesis.NetworkName,
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MaxClockSkewMs: genesis.MaxClockSkewMs,

@@ -14,7 +14,6 @@ import (
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -28,7 +27,7 @@ func TestStatusNamesTheMissingMembersAndTheNeededWeight(t *testing.T) {
 			getKey(1): {IsConnected: true, LastAnswerMs: 7, Release: "v1"}, getKey(2): {LastAnswerMs: 5, RefusedVersion: 1}}}
 	}
 	node := network.StartNode(t, apitest.NodeOptions{API: api.Options{Describe: describe}})
-	node.Status.Store(&replica.Status{State: replica.StateActive, IsRecovered: true, WaitReason: "votes are lost"})
+	node.Status.Store(&api.Status{State: api.StateActive, IsRecovered: true, WaitReason: "votes are lost"})
 	status := getJSON[schema.Status](t, node.URL+"/v1/status")
 	require.Equal(t, []any{"validator", "member-0", false, "votes are lost", []string{"member-2", "member-3"}},
 		[]any{status.Role, status.MemberName, *status.Counted, status.WaitReason, status.MissingMembers})
@@ -43,7 +42,7 @@ func TestWipedNodeDoesNotCallARoundUnpublished(t *testing.T) {
 	t.Parallel()
 	for _, roundCount := range []int{0, 1} {
 		node := newNetwork(roundCount).StartNode(t, apitest.NodeOptions{})
-		node.Status.Store(&replica.Status{State: replica.StateSyncing})
+		node.Status.Store(&api.Status{State: api.StateSyncing})
 		for _, path := range []string{"/v1/rounds/2", "/v1/rounds/2/reveals", "/v1/rounds?from=2", "/v1/prices/BTC-USD?round=2", "/v1/members/stats?from=2",
 			"/v1/averages/BTC-USD?from_ms=0&to_ms=" + formatTime(2000), "/v1/committees/" + chain.Hash{1}.String(),
 			"/v1/handovers?committee=" + chain.Hash{1}.String(), "/v1/stream?pairs=NEW-USD"} {

@@ -76,7 +76,7 @@ func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 		return newOverloadError(fmt.Sprintf("%d subscribers", s.options.Limits.MaxSubscribers))
 	}
 	defer s.subscriberSlots.Release(1)
-	if err := s.checkPairsExist(r.Context(), stream.selected.pairs); err != nil {
+	if err := s.checkPairsExist(stream.prioritizeSteps(r.Context()), stream.selected.pairs); err != nil {
 		return err
 	}
 	// The binary form is the cheapest way to learn of an error before the status is sent.
@@ -114,10 +114,13 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 	for err == nil {
 		changed, wasRecovered := u.server.store.Changed(), u.server.options.Status().IsRecovered
 		var isSent bool
-		if isSent, err = u.sendNextRound(ctx); isSent || err != nil {
+		isSent, err = u.sendNextRound(ctx)
+		if isSent || err != nil {
 			continue
 		}
-		if heartbeat.Reset(heartbeatInterval); u.from == 0 && !wasRecovered {
+
+		heartbeat.Reset(heartbeatInterval)
+		if u.from == 0 && !wasRecovered {
 			heartbeat.Reset(recoveryPollInterval)
 		}
 		u.isLive = true
@@ -128,6 +131,16 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// isAtRecentRound holds for a live stream, and for one that resumes after a short disconnection.
+func (u *subscriber) isAtRecentRound() bool { return u.from == 0 || u.server.isRecent(u.from) }
+
+func (u *subscriber) prioritizeSteps(ctx context.Context) context.Context {
+	if u.isAtRecentRound() {
+		return httpserver.MarkUrgent(ctx)
+	}
+	return ctx
 }
 
 // findNextRound returns nil if the stream has to wait.
@@ -143,7 +156,7 @@ func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*
 		return round, age, err
 	}
 	isRecovered := u.server.options.Status().IsRecovered
-	round, err := u.server.loadAtOrAfter(ctx, u.from, parts)
+	round, err := u.server.loadAtOrAfter(u.prioritizeSteps(ctx), u.from, parts)
 	if errors.Is(err, store.ErrNotPublished) {
 		return nil, stale, nil
 	} else if err != nil {
@@ -154,29 +167,33 @@ func (u *subscriber) findNextRound(ctx context.Context, parts representation) (*
 
 func (u *subscriber) sendNextRound(ctx context.Context) (isSent bool, err error) {
 	s := u.server
-	isShared := u.from == 0 || !s.isHistory(u.from)
-	if !isShared {
+	isLatest := u.from == 0 || !s.isHistory(u.from)
+	isBulk := !u.isAtRecentRound()
+	if isBulk {
 		release, err := s.acquireBulkSlots(ctx)
 		if err != nil {
 			return false, err
 		}
 		defer release()
 	}
+
 	round, age, err := u.findNextRound(ctx, u.selected)
 	if round == nil {
 		return false, err
 	}
-	index, err := s.loadIndexFor(ctx, round, u.selected)
+	index, err := s.loadIndexFor(u.prioritizeSteps(ctx), round, u.selected)
 	if err != nil {
 		return false, err
 	}
-	httpserver.GetConnection(ctx).SetExempt(u.isLive && isShared)
-	u.from, u.isLive = round.Header.Round+1, false
+
+	httpserver.GetConnection(ctx).SetExempt(u.isLive && isLatest)
+	u.from = round.Header.Round + 1
+	u.isLive = false
 	if u.selected.isBinary {
 		if err := u.writeAndFlush(round.getFrame()); err != nil || !u.selected.withTranscripts {
 			return true, err
 		}
-		return true, u.sendTranscript(ctx, round.Header.Round, !isShared)
+		return true, u.sendTranscript(ctx, round.Header.Round, isBulk)
 	}
 	u.extendDeadline()
 	err = writeBuffered(u.writer, func(body *bodyWriter) {

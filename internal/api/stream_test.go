@@ -15,7 +15,6 @@ import (
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 type eventStream struct {
@@ -85,11 +84,11 @@ func TestStreamOfASyncingNodeStartsAtItsRecovery(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(2)
 	node := network.StartNode(t, apitest.NodeOptions{})
-	node.Status.Store(&replica.Status{State: replica.StateSyncing, IsFetching: true})
+	node.Status.Store(&api.Status{State: api.StateSyncing, RefusesLatest: true})
 	stream := openStream(t, node.URL+"/v1/stream")
 	network.AddRounds(2)
 	node.Sync(t)
-	node.Status.Store(&replica.Status{State: replica.StateActive, IsRecovered: true})
+	node.Status.Store(&api.Status{State: api.StateActive, IsRecovered: true})
 	event := stream.readEvent(t)
 	require.Equal(t, []any{uint64(4), false}, []any{event.Round, *event.Stale})
 }

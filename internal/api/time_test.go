@@ -25,7 +25,7 @@ func TestPriceAtATimeCarriesItsSuccessor(t *testing.T) {
 		requireProof(t, network, &price.CertifiedHeader, &price.PairResult)
 		require.Equal(t, expected[0], price.Round)
 		require.Equal(t, chain.NewCertifiedHeader(network.Rounds[expected[1]]), *price.Next)
-		require.Nil(t, price.Stale)
+		require.False(t, *price.Stale)
 	}
 	for offsetMs, isStale := range map[int64]bool{9000: false, 26_000: false, 26_001: true} {
 		price := getJSON[schema.Price](t, url+"BTC-USD?time_ms="+formatTime(offsetMs))
@@ -39,6 +39,20 @@ func TestPriceAtATimeCarriesItsSuccessor(t *testing.T) {
 	}
 	fromCheckpoint := network.StartNode(t, apitest.NodeOptions{FirstRound: 3})
 	getResponse(t, fromCheckpoint.URL+"/v1/prices/BTC-USD?time_ms="+formatTime(2999)).requireError(t, http.StatusGone, "pruned")
+}
+
+func TestValueFromInsideAHaltIsStale(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	network.AddRound(chaintest.Options{Round: 60})
+	url := network.StartNode(t, apitest.NodeOptions{}).URL
+	for offsetMs, isStale := range map[int64]bool{18_000: false, 18_001: true, 59_999: true} {
+		query := "?time_ms=" + formatTime(offsetMs)
+		price := getJSON[schema.Price](t, url+"/v1/prices/BTC-USD"+query)
+		require.Equal(t, uint64(60), price.Next.Round)
+		require.Equal(t, isStale, *price.Stale)
+		require.Equal(t, isStale, *getJSON[schema.CrossRate](t, url+"/v1/rates/T1-BTC"+query).Stale)
+	}
 }
 
 func TestRangeByTimeEndsWithItsProof(t *testing.T) {

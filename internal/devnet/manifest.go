@@ -65,15 +65,28 @@ func (m *Manifest) listAPIURLs(role home.Role) (urls []string) {
 	return urls
 }
 
-// selectUpstreams spreads over all validator IDs from offset on, so that a reader soon finds a
-// live one when a range of them is killed, paused or rotated out.
+// selectUpstreams spreads over all validator IDs from offset on, so that a reader soon finds a live one
+// when a range of them is killed, paused or rotated out. Regions are assigned round robin, so the stride
+// is coprime with each region count up to upstreamCount.
 func (m *Manifest) selectUpstreams(offset int) (urls []string) {
+	const primorial = 2 * 3 * 5 * 7
 	validatorURLs := m.listAPIURLs(home.RoleValidator)
 	count := min(upstreamCount, len(validatorURLs))
+	stride := len(validatorURLs) / upstreamCount
+	for count > 0 && computeGCD(stride, primorial*len(validatorURLs)) != 1 {
+		stride++
+	}
 	for index := range count {
-		urls = append(urls, validatorURLs[(offset+index*len(validatorURLs)/count)%len(validatorURLs)])
+		urls = append(urls, validatorURLs[(offset+index*stride)%len(validatorURLs)])
 	}
 	return urls
+}
+
+func computeGCD(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // StartNodes starts every local node and records its PID. The result is indexed by node ID, with

@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,6 @@ import (
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/checkpoint"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/telemetry"
 	"github.com/pico-markets/oracle/internal/wakeup"
@@ -31,7 +31,7 @@ import (
 // Options configure Run. The zero value is the production gateway.
 type Options struct {
 	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
-	// at its successor instead of genesis, and no round may contradict it.
+	// at its successor instead of genesis, and no round may contradict it. The default is the home's.
 	CheckpointFile string
 	// TrustExpiredCheckpoint lets the gateway start from a genesis file, checkpoint or stored chain of any age.
 	TrustExpiredCheckpoint bool
@@ -82,12 +82,16 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if g.logger == nil {
 		g.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Config.LogLevel.Level}))
 	}
-	g.store, err = store.Open(h.DataDirectory, store.Options{Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: g.logger})
+	g.store, err = store.Open(h.DataDirectory, store.Options{
+		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: g.logger, Now: g.now,
+	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, g.store.Close()) }()
-	if g.checkpoint, err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, g.store, g.now(), options.TrustExpiredCheckpoint); err != nil {
+	checkpointFile := cmp.Or(options.CheckpointFile, h.CheckpointFile)
+	g.checkpoint, err = checkpoint.LoadRoot(checkpointFile, h.Genesis, g.store, g.now(), options.TrustExpiredCheckpoint)
+	if err != nil {
 		return err
 	}
 	httpClient := newHTTPClient(options.Dial)
@@ -142,9 +146,9 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	return nil
 }
 
-func (g *gateway) getStatus() replica.Status {
+func (g *gateway) getStatus() api.Status {
 	if g.isRecovered.Load() {
-		return replica.Status{State: replica.StateObserver, IsRecovered: true}
+		return api.Status{State: api.StateObserver, IsRecovered: true}
 	}
-	return replica.Status{State: replica.StateSyncing, IsFetching: !g.canServeLatest.Load(), WaitReason: "no upstream has delivered a current round since this gateway started"}
+	return api.Status{State: api.StateSyncing, RefusesLatest: !g.canServeLatest.Load(), WaitReason: "no upstream has delivered a current round since this gateway started"}
 }

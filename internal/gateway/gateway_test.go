@@ -17,7 +17,6 @@ import (
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -179,7 +178,7 @@ func TestRestartWithoutARecoveredUpstreamServesStale(t *testing.T) {
 	gateway.waitForTip()
 	gateway.stop()
 
-	recovered := validator.Status.Swap(&replica.Status{State: replica.StateSyncing})
+	recovered := validator.Status.Swap(&api.Status{State: api.StateSyncing})
 	gateway.start().waitForResponse("/v1/rounds/latest?min_round=3", http.StatusOK, `"stale":true`)
 	validator.Status.Store(recovered)
 	gateway.waitForTip()

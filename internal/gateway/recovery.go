@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/ctxtime"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
 
 const (
@@ -38,7 +38,7 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 		}
 		latestRound := g.store.LatestHeader().Round
 		for _, status := range statuses {
-			if status.State != string(replica.StateSyncing) && status.LatestRound <= latestRound && latestRound >= scheduledRound {
+			if status.State != api.StateSyncing && status.LatestRound <= latestRound && latestRound >= scheduledRound {
 				g.isRecovered.Store(true)
 				g.canServeLatest.Store(true)
 				g.logger.Info("caught up with the upstreams", "latest_round", latestRound)

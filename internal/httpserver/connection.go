@@ -18,9 +18,9 @@ const (
 	systemCallCost  = 15 * time.Microsecond
 	readByteCost    = 50 * time.Nanosecond
 	writtenByteCost = time.Nanosecond
-	// requestCredit is the I/O that the limit on requests already pays for. It covers the read of one
+	// exemptCPUTime is the I/O that the limit on requests already accounts for. It covers the read of one
 	// price or binary round, which therefore never waits behind expensive requests.
-	requestCredit = 200 * time.Microsecond
+	exemptCPUTime = 200 * time.Microsecond
 )
 
 type connectionKey struct{}
@@ -30,8 +30,8 @@ type connectionKey struct{}
 type Connection struct {
 	net.Conn
 	server *Server
-	// unpaidCost is the estimated CPU time, in nanoseconds, that has not been charged yet.
-	unpaidCost atomic.Int64
+	// unchargedCPUTime is the estimated CPU time, in nanoseconds, that has not been charged yet.
+	unchargedCPUTime atomic.Int64
 	// writeStart is the server's uptime at the start of the chunk being written, or 0.
 	writeStart atomic.Int64
 	isExempt   atomic.Bool
@@ -88,8 +88,13 @@ func (c *Connection) CloseWrite() error {
 }
 
 func (c *Connection) chargeCPU(cost time.Duration) {
-	if workers := c.server.options.Workers; workers.dutyCycle != nil && c.unpaidCost.Add(int64(cost)) > int64(requestCredit) {
-		time.Sleep(workers.reserveCPU(time.Duration(c.unpaidCost.Swap(0))))
+	workers := c.server.options.Workers
+	if workers.dutyCycle == nil {
+		return
+	}
+	uncharged := time.Duration(c.unchargedCPUTime.Add(int64(cost)))
+	if uncharged > exemptCPUTime {
+		time.Sleep(workers.reserveCPU(time.Duration(c.unchargedCPUTime.Swap(0))))
 	}
 }
 

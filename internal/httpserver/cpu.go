@@ -18,17 +18,26 @@ const (
 	maxStepCost = 20 * time.Millisecond
 )
 
-// Workers bounds the CPU time of expensive requests. It runs their steps in arrival order. A step
-// should take about a millisecond and must not write to a client, so that no client can hold a worker.
+type urgencyKey struct{}
+
+// MarkUrgent returns a context whose steps overtake the waiting steps of all other contexts.
+func MarkUrgent(ctx context.Context) context.Context {
+	return context.WithValue(ctx, urgencyKey{}, true)
+}
+
+// Workers bounds the CPU time of expensive requests. A step should take about a millisecond and
+// must not write to a client, so that no client can hold a worker.
 type Workers struct {
-	idle *semaphore.Weighted
+	// Both semaphores are FIFO and have one unit per worker. A step that is not urgent holds a unit of
+	// admitted while it waits for idle, so at most one such step per worker precedes an urgent one.
+	admitted, idle *semaphore.Weighted
 	// dutyCycle has one token per nanosecond of CPU time. It is nil if workers never pause.
 	dutyCycle *rate.Limiter
 }
 
 // NewWorkers returns count workers that each run for at most dutyPercent of the time.
 func NewWorkers(count, dutyPercent int) *Workers {
-	workers := &Workers{idle: semaphore.NewWeighted(int64(count))}
+	workers := &Workers{admitted: semaphore.NewWeighted(int64(count)), idle: semaphore.NewWeighted(int64(count))}
 	if dutyPercent < 100 {
 		workers.dutyCycle = rate.NewLimiter(rate.Limit(float64(time.Second)*float64(count*dutyPercent)/100), int(maxCPUBurst))
 	}
@@ -37,10 +46,17 @@ func NewWorkers(count, dutyPercent int) *Workers {
 
 // RunStep waits for a worker and runs step on the caller's goroutine.
 func (w *Workers) RunStep(ctx context.Context, step func() error) error {
+	if ctx.Value(urgencyKey{}) == nil {
+		if err := w.admitted.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer w.admitted.Release(1)
+	}
 	if err := w.idle.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer w.idle.Release(1)
+
 	if delay := w.reserveCPU(0); delay > 0 && !ctxtime.Sleep(ctx, delay) {
 		return ctx.Err()
 	}
@@ -50,7 +66,7 @@ func (w *Workers) RunStep(ctx context.Context, step func() error) error {
 	return err
 }
 
-// reserveCPU accounts for CPU time that was used, and returns the pause that repays it.
+// reserveCPU accounts for CPU time that was used, and returns the pause that restores the duty cycle.
 func (w *Workers) reserveCPU(cost time.Duration) time.Duration {
 	if w.dutyCycle == nil {
 		return 0

@@ -34,10 +34,10 @@ const (
 	// acceptRetryDelay follows a failed accept, such as at the system's open-file limit.
 	acceptRetryDelay = 100 * time.Millisecond
 
-	// Beyond maxBlockedWrites, a connection is reset once its client has read nothing for maxCrowdedWriteTime.
-	maxBlockedWrites    = 1024
-	maxCrowdedWriteTime = 300 * time.Millisecond
-	sweepInterval       = 100 * time.Millisecond
+	// Beyond maxBlockedWrites, a connection is reset once its client has read nothing for maxOverloadWriteTime.
+	maxBlockedWrites     = 1024
+	maxOverloadWriteTime = 300 * time.Millisecond
+	sweepInterval        = 100 * time.Millisecond
 )
 
 // Event is a change in the connections, for metrics.
@@ -125,7 +125,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.requestLimiter != nil && s.requestLimiter.Wait(r.Context()) != nil {
 		panic(http.ErrAbortHandler)
 	}
-	GetConnection(r.Context()).unpaidCost.Store(0)
+	GetConnection(r.Context()).unchargedCPUTime.Store(0)
 	s.options.Handler.ServeHTTP(w, r)
 }
 
@@ -193,7 +193,7 @@ func (s *Server) sweepBlockedWrites(ctx context.Context) {
 		blocked = slices.DeleteFunc(blocked, func(c *Connection) bool { return !c.isBlocked(0) })
 		excessCount := len(blocked) - maxBlockedWrites
 		for _, connection := range blocked {
-			if excessCount > 0 && connection.isBlocked(maxCrowdedWriteTime) && !hasDataInFlight(connection.Conn) {
+			if excessCount > 0 && connection.isBlocked(maxOverloadWriteTime) && !hasDataInFlight(connection.Conn) {
 				connection.abort()
 				excessCount--
 			}

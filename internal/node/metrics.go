@@ -21,7 +21,7 @@ type metrics struct {
 	phases                                 *prometheus.HistogramVec
 	freezes, failedViews, drops, ownRounds *prometheus.CounterVec
 	publishedRounds, skippedRounds         prometheus.Counter
-	ownRevealCounted, unpricedPairs        prometheus.Gauge
+	ownRevealCounted                       prometheus.Gauge
 	logSyncs                               prometheus.Histogram
 }
 
@@ -45,7 +45,6 @@ func newMetrics(registry prometheus.Registerer, genesis *chain.Genesis, rounds *
 		ownRounds:       newCounters("oracle_member_rounds_total", "Published rounds of this member, by what became of its report.", "result"),
 		publishedRounds: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_rounds_published_total", Help: "Rounds stored since the start."}),
 		skippedRounds:   factory.NewCounter(prometheus.CounterOpts{Name: "oracle_rounds_skipped_total", Help: "Round numbers that the stored rounds skip."}),
-		unpricedPairs:   factory.NewGauge(prometheus.GaugeOpts{Name: "oracle_no_price_pairs", Help: "Pairs without a price in the newest round."}),
 		ownRevealCounted: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "oracle_own_reveal_counted", Help: "0 if the newest round left out this member's reveal, otherwise 1.",
 		}),
@@ -116,15 +115,8 @@ func (m *metrics) observeRounds(rounds []*chain.Round, now time.Time) {
 		}
 		m.ownRounds.WithLabelValues(result).Inc()
 	}
-	newest, unpricedCount := rounds[len(rounds)-1], 0
-	for _, result := range newest.Results {
-		if !result.IsPriced() {
-			unpricedCount++
-		}
-	}
-	m.unpricedPairs.Set(float64(unpricedCount))
 	// A batch is history from catch-up.
 	if len(rounds) == 1 {
-		m.observePhase("price", "published", newest.Header.Round, now)
+		m.observePhase("price", "published", rounds[0].Header.Round, now)
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	startGCTuning()
 	// The store's lock covers the log, the address file and the admin socket, so it comes first.
 	rounds, err := store.Open(h.DataDirectory, store.Options{
-		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: options.Logger,
+		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: options.Logger, Now: options.Now,
 	})
 	if err != nil {
 		return err
@@ -82,6 +83,7 @@ func (o *Options) applyDefaults(h *home.Home) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: h.Config.LogLevel.Level}))
 	}
+	o.CheckpointFile = cmp.Or(o.CheckpointFile, h.CheckpointFile)
 	if o.Now == nil {
 		o.Now = time.Now
 	}

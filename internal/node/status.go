@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/wakeup"
@@ -77,11 +78,12 @@ func (t *statusTracker) isDuplicate() bool {
 	return t.duplicateReason != ""
 }
 
-// getAPIStatus reports IsFetching, on which the API refuses latest values, for as long as the node may not serve them.
-func (t *statusTracker) getAPIStatus() replica.Status {
+func (t *statusTracker) getAPIStatus() api.Status {
 	current := t.get()
-	current.IsFetching = !current.canServeLatest
-	return current.Status
+	return api.Status{
+		State: string(current.State), IsRecovered: current.IsRecovered, RefusesLatest: !current.canServeLatest,
+		WaitReason: current.WaitReason, ClockOffset: current.ClockOffset,
+	}
 }
 
 // invalidate makes the next refresh take a snapshot.

@@ -15,6 +15,8 @@ var (
 	ErrNotPublished = errors.New("not published")
 	// ErrPruned means that a transcript is past its retention, or that a round precedes the store's checkpoint.
 	ErrPruned = errors.New("pruned")
+	// ErrBeforeCheckpoint is the ErrPruned of a round.
+	ErrBeforeCheckpoint = fmt.Errorf("precedes the store's checkpoint: %w", ErrPruned)
 	// ErrNotFound means that the store does not hold a transcript, a committee, or a price of a pair.
 	ErrNotFound = errors.New("not found")
 	// ErrDamaged means that stored data is unreadable. DamagedHeights then lists what to Repair.

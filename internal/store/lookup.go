@@ -94,7 +94,7 @@ func (s *Store) RoundAtOrAfter(number uint64) (*chain.Round, error) {
 			low, high = max(low, index-1-min(index-1, header.PreviousRound-number)), index-1
 		}
 	}
-	return nil, fmt.Errorf("round %d precedes the store's checkpoint: %w", number, ErrPruned)
+	return nil, fmt.Errorf("round %d %w", number, ErrBeforeCheckpoint)
 }
 
 // RoundAtTime returns the newest stored round whose timestamp is at most timeMs, or
@@ -130,7 +130,7 @@ func (s *Store) RoundAtTime(timeMs int64) (*chain.Round, error) {
 	case found != nil:
 		return found, nil
 	case current.checkpoint.firstIndex() > 1:
-		return nil, fmt.Errorf("time %d precedes the store's checkpoint: %w", timeMs, ErrPruned)
+		return nil, fmt.Errorf("time %d %w", timeMs, ErrBeforeCheckpoint)
 	}
 	return nil, fmt.Errorf("time %d is %w", timeMs, ErrBeforeFirstRound)
 }
@@ -168,7 +168,7 @@ func (s *Store) getRecord(current *tip, index uint64) (*record, error) {
 	case index > current.header.Height/2:
 		return nil, fmt.Errorf("round at height %d: %w, the newest has height %d", 2*index, ErrNotPublished, current.header.Height)
 	case index < current.checkpoint.firstIndex():
-		return nil, fmt.Errorf("round at height %d precedes the first stored round: %w", 2*index, ErrPruned)
+		return nil, fmt.Errorf("round at height %d %w", 2*index, ErrBeforeCheckpoint)
 	case index == current.record.index():
 		return current.record, nil
 	}

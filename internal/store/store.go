@@ -43,6 +43,8 @@ type Options struct {
 	TranscriptRetention time.Duration
 	// Logger receives damage reports and background errors. The default is slog.Default().
 	Logger *slog.Logger
+	// Now is the wall clock, against which retired keys expire. The default is time.Now.
+	Now func() time.Time
 }
 
 // Store is an open data directory. It implements replica.History.
@@ -89,6 +91,9 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 		return nil, fmt.Errorf("transcript retention is %s, expected 0 (forever) or more", options.TranscriptRetention)
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Now == nil {
+		options.Now = time.Now
+	}
 	s := &Store{directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: wakeup.New()}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.lock.Close())

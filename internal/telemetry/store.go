@@ -4,27 +4,76 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
+func describeGauge(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc(name, help, labels, nil)
+}
+
 var (
-	damagedRunsDescription = prometheus.NewDesc("oracle_damaged_history_runs", "Runs of stored rounds that await repair.", nil, nil)
-	forksDescription       = prometheus.NewDesc("oracle_forks", "Unresolved pairs of contradicting certificates. Any value above 0 is a fork.", nil, nil)
-	latestRoundDescription = prometheus.NewDesc("oracle_latest_round", "The newest stored round.", nil, nil)
-	roundAgeDescription    = prometheus.NewDesc("oracle_latest_round_age_seconds", "Time since the timestamp of the newest round.", nil, nil)
+	damagedRunsGauge = describeGauge("oracle_damaged_history_runs", "Runs of stored rounds that await repair.")
+	diskFreeGauge    = describeGauge("oracle_disk_free_bytes", "Space that is available in the data directory.")
+	evidenceGauge    = describeGauge("oracle_evidence_proofs", "Stored proofs of equivocation.")
+	forksGauge       = describeGauge("oracle_forks", "Unresolved pairs of contradicting certificates. Any value above 0 is a fork.")
+	latestRoundGauge = describeGauge("oracle_latest_round", "The newest stored round.")
+	roundAgeGauge    = describeGauge("oracle_latest_round_age_seconds", "Time since the timestamp of the newest round.")
+
+	unpricedCountGauge = describeGauge("oracle_no_price_pairs", "Pairs without a price in the newest round.")
+	unpricedPairGauge  = describeGauge("oracle_pair_no_price", "1 for each pair without a price in the newest round.", "pair")
+	spareWeightGauge   = describeGauge("oracle_pair_spare_weight_min_ratio",
+		"Share of the total weight that can stop reporting before a pair that the newest round prices has no price.")
 )
+
+type gaugeSink chan<- prometheus.Metric
+
+func (s gaugeSink) emitGauge(description *prometheus.Desc, value float64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+}
 
 // NewStoreCollector returns the gauges of a store. The age is absent while there is no round.
 func NewStoreCollector(rounds *store.Store, now func() time.Time) prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		header := rounds.LatestHeader()
-		metrics <- prometheus.MustNewConstMetric(damagedRunsDescription, prometheus.GaugeValue, float64(len(rounds.DamagedHeights())))
-		metrics <- prometheus.MustNewConstMetric(latestRoundDescription, prometheus.GaugeValue, float64(header.Round))
-		metrics <- prometheus.MustNewConstMetric(forksDescription, prometheus.GaugeValue, float64(len(rounds.Forks())))
-		collectHealth(rounds, metrics)
-		if header.Round > 0 {
-			metrics <- prometheus.MustNewConstMetric(roundAgeDescription, prometheus.GaugeValue, now().Sub(time.UnixMilli(header.TimestampMs)).Seconds())
+		sink := gaugeSink(metrics)
+		sink.emitGauge(damagedRunsGauge, float64(len(rounds.DamagedHeights())))
+		sink.emitGauge(evidenceGauge, float64(len(rounds.Evidence())))
+		sink.emitGauge(forksGauge, float64(len(rounds.Forks())))
+		sink.emitGauge(latestRoundGauge, float64(rounds.LatestHeader().Round))
+
+		var filesystem unix.Statfs_t
+		if unix.Statfs(rounds.Directory(), &filesystem) == nil {
+			sink.emitGauge(diskFreeGauge, float64(filesystem.Bavail)*float64(filesystem.Bsize))
+		}
+
+		latest := rounds.Latest()
+		if latest == nil {
+			sink.emitGauge(unpricedCountGauge, 0)
+			return
+		}
+		sink.emitGauge(roundAgeGauge, now().Sub(time.UnixMilli(latest.Header.TimestampMs)).Seconds())
+		if committee, err := rounds.Committee(latest.Header.CommitteeHash); err == nil {
+			sink.emitPairGauges(committee, latest.Results)
 		}
 	})
+}
+
+func (s gaugeSink) emitPairGauges(committee *chain.Committee, results []chain.Result) {
+	unpricedCount := 0
+	leastWeight := committee.TotalWeight()
+	for index, result := range results {
+		if result.IsPriced() {
+			leastWeight = min(leastWeight, result.CountedWeight)
+			continue
+		}
+		unpricedCount++
+		s.emitGauge(unpricedPairGauge, 1, committee.Pairs[index])
+	}
+
+	s.emitGauge(unpricedCountGauge, float64(unpricedCount))
+	if unpricedCount < len(results) {
+		s.emitGauge(spareWeightGauge, float64(leastWeight-committee.QuorumWeight())/float64(committee.TotalWeight()))
+	}
 }

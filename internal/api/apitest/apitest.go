@@ -20,7 +20,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -119,7 +118,7 @@ type NodeOptions struct {
 type Node struct {
 	URL     string
 	Store   *store.Store
-	Status  atomic.Pointer[replica.Status]
+	Status  atomic.Pointer[api.Status]
 	Stop    func()
 	network *Network
 	options NodeOptions
@@ -127,16 +126,16 @@ type Node struct {
 
 // StartNode starts a node that stops with the test.
 func (n *Network) StartNode(t Test, options NodeOptions) *Node {
-	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: n.Genesis, TranscriptRetention: options.TranscriptRetention})
+	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: n.Genesis, TranscriptRetention: options.TranscriptRetention, Now: n.Now})
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	node := &Node{URL: "http://" + listener.Addr().String(), Store: roundStore, network: n, options: options}
-	node.Status.Store(&replica.Status{State: replica.StateObserver, IsRecovered: true})
+	node.Status.Store(&api.Status{State: api.StateObserver, IsRecovered: true})
 	node.Sync(t)
 
 	options.API.Genesis, options.API.Store, options.API.Now = n.Genesis, roundStore, n.Now
-	options.API.Status = func() replica.Status { return *node.Status.Load() }
+	options.API.Status = func() api.Status { return *node.Status.Load() }
 	// Tests run many nodes in one process.
 	defaultLimits := api.NewGatewayLimits()
 	defaultLimits.MinHeapBytes = 0
