@@ -43,7 +43,8 @@ func (r *Replica) collect() {
 			return
 		}
 		// A member's tick for this round can come after a quorum of commits, if its clock is slow.
-		awaited, extraGrace = r.members.FindResponsive(r.tip.Header.Round), r.crowding.GetExtraGrace(r.config.Genesis.Period())
+		awaited = r.members.FindResponsive(r.tip.Header.Round)
+		extraGrace = r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, awaited.Subtract(h.pool.Members))
 	} else {
 		awaited = r.members.Select(func(p *peers.Peer) bool { return p.IsConnected }).Intersect(h.pool.Possible)
 	}

@@ -25,7 +25,7 @@ func TestMemberRarelyStepsBetweenRounds(t *testing.T) {
 func TestStepOfAllClocksIsNoticedWithinAQuarterPeriod(t *testing.T) {
 	const steppedAt = period + time.Second
 	config := newLANConfig(4)
-	config.Faults = []sim.Fault{{At: steppedAt, Nodes: []int{0, 1, 2, 3}, Effect: sim.ClockStep{Min: period - 5*time.Second, Max: period - 5*time.Second}}}
+	config.Faults = []sim.Fault{{At: steppedAt, Nodes: []int{0, 1, 2, 3}, Effect: sim.ClockStep{Min: period, Max: period}}}
 	require.Less(t, runScenario(t, config).FindRound(2).SampledAt, steppedAt+period/4)
 }
 

@@ -144,6 +144,6 @@ func TestOffenderIsIgnoredUntilTheQuorumNeedsIt(t *testing.T) {
 	require.Positive(t, result.Events["drop "+wire.DropOffender])
 	for _, round := range []uint64{4, 5} {
 		require.True(t, result.FindRound(round).Round.Certificate.Signers.Has(faultyMember))
-		require.Less(t, getPriceAge(result.FindRound(round)), 1500*time.Millisecond)
+		require.Less(t, getPriceAge(result.FindRound(round)), 1100*time.Millisecond)
 	}
 }

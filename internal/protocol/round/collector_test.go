@@ -67,20 +67,3 @@ func TestRevealsWaitForTheCutoffOnlyIfMostPairsDependOnIt(t *testing.T) {
 		require.Equal(t, map[string]time.Duration{FreezeGrace: members.Timing.Grace, FreezeCutoff: members.Timing.Cutoff}[expected], elapsed)
 	}
 }
-
-func TestOnlyACrowdedOutRoundLengthensTheGraceAndNotForever(t *testing.T) {
-	committee := chaintest.NewBuilder(4, 1, 1000).Tip.Committee
-	observe := func(c *Crowding, height uint64, sealed, suspected byte, price chain.Price) time.Duration {
-		header := chain.Header{Height: height, Sealed: chain.Bitmap{sealed}, Suspected: chain.Bitmap{suspected}}
-		c.ObserveRound(&chain.Round{Header: header, Results: []chain.Result{{Price: price}}}, committee)
-		return c.GetExtraGrace(time.Minute)
-	}
-	var c Crowding
-	require.Zero(t, observe(&c, 2, 0b0111, 0b0001, 1), "the round has prices")
-	require.Zero(t, observe(&c, 4, 0b0111, 0, chain.NoPrice), "the market is closed")
-	require.Zero(t, observe(&c, 6, 0b1111, 0b0011, chain.NoPrice), "nobody was unsealed")
-	require.Zero(t, observe(&c, 8, 0b0011, 0b1100, chain.NoPrice), "the members committed for different rounds")
-	require.Equal(t, time.Second, observe(&c, 10, 0b0111, 0b0001, chain.NoPrice))
-	require.Equal(t, 4*time.Second, observe(&c, 12, 0b0111, 0b0001, chain.NoPrice))
-	require.Zero(t, observe(&c, 12+CrowdingHeights, 0b1111, 0, 1))
-}

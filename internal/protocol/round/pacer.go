@@ -86,7 +86,9 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 		p.pulse, p.pulseAt, p.ownTick = pulse, now, max(p.ownTick, pulse)
 		// After a skipped round the first ticks of the next can complete a pulse for it. Waiting for the
 		// rest keeps the commits from splitting between the two.
-		p.isEarly = p.isEarly || p.genesis.RoundAt(wall.Add(p.genesis.Period()/2).UnixMilli()) > pulse
+		if p.genesis.RoundAt(wall.Add(p.genesis.Period()/2).UnixMilli()) > pulse {
+			p.isEarly, p.echoAt = true, max(p.echoAt, now-p.members.Timing.Unit/2)
+		}
 	}
 }
 
@@ -106,9 +108,6 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	}
 	round := min(p.genesis.RoundAt(wall.Add(offset).UnixMilli()), chain.MaxRound)
 	clock.ScheduleAt(p.toMonotonic(max(round, p.ownTick)+1, wall) - offset)
-	if clock.HasReached(p.toMonotonic(round, wall) + max(timing.MaxTickDelay, 2*-offset)) {
-		return 0
-	}
 	return round
 }
 

@@ -78,14 +78,24 @@ func TestRoundOfTheSlowestHonestClockPulsesBehindAnEcho(t *testing.T) {
 	require.EqualValues(t, 70, pacer.Pulse())
 }
 
-func TestMemberTicksOnlyWhenItIsReadyAndOnTime(t *testing.T) {
+func TestMemberTicksTheRoundOfItsClockOnceItIsReady(t *testing.T) {
 	pacer := newTestPacer()
 	pacer.Advance(getWall(2), Progress{IsSealed: true})
 	require.Zero(t, pacer.OwnTick(), "a round is in progress")
 	pacer.Advance(getWall(2).Add(300*time.Millisecond), Progress{ParentRound: 1})
-	require.EqualValues(t, 1, pacer.OwnTick(), "round 2 is too late")
-	pacer.Advance(getWall(3).Add(200*time.Millisecond), Progress{ParentRound: 1})
-	require.EqualValues(t, 3, pacer.OwnTick())
+	require.EqualValues(t, 2, pacer.OwnTick())
+	pacer.Advance(getWall(5).Add(200*time.Millisecond), Progress{ParentRound: 2})
+	require.EqualValues(t, 5, pacer.OwnTick(), "rounds 3 and 4 must leave no backlog")
+}
+
+func TestOldPulseIsNotSampledAtOnceAfterAnEarlierEcho(t *testing.T) {
+	pacer := newTestPacer()
+	clock, timing := pacer.members.Clock, pacer.members.Timing
+	wall := getWall(1).Add(600 * time.Millisecond)
+	deliverTicks(pacer, wall, 1, 1, 2, 3)
+	clock.Now += time.Minute
+	deliverTicks(pacer, wall, 1, 4)
+	require.Equal(t, clock.Now+timing.Lead-timing.Unit/2, pacer.GetSampleTime(wall))
 }
 
 func TestSampleTimeIsClampedToTheLeadAfterTheEcho(t *testing.T) {

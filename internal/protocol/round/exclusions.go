@@ -1,0 +1,75 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const (
+	// ExclusionHeights is how long an exclusion lengthens the commits' grace interval: 120 rounds.
+	ExclusionHeights = 2 * 120
+	// exclusionGrace covers a member whose link adds 600 ms, to the pulse and again to its commit.
+	exclusionGrace = time.Second
+)
+
+// ExclusionHistory lists the recent rounds that lost their prices because faulty members committed promptly, so that a
+// slow honest member stayed unsealed, and then abstained. It follows from the chain, so all members wait alike.
+// Within budget it stays empty, because the timely honest quorum prices the round.
+type ExclusionHistory []exclusion
+
+type exclusion struct {
+	height        uint64
+	committeeHash chain.Hash
+	sealed        chain.Bitmap
+}
+
+// ObserveRound takes in the next published round, which committee certified. loadTranscript may return nil.
+func (h *ExclusionHistory) ObserveRound(round *chain.Round, committee *chain.Committee, loadTranscript func() *chain.Transcript) {
+	header := &round.Header
+	*h = slices.DeleteFunc(*h, func(e exclusion) bool { return e.height+ExclusionHeights <= header.Height })
+
+	// Below a quorum the members committed for different rounds, which no wait prevents.
+	sealedWeight := committee.SumWeights(header.Sealed)
+	hasUnsealedMember := committee.IsQuorum(sealedWeight) && sealedWeight < committee.TotalWeight()
+	needsSuspects := !committee.IsQuorum(committee.SumWeights(header.Sealed.Subtract(header.Suspected)))
+	if !hasUnsealedMember || !needsSuspects {
+		return
+	}
+
+	transcript := loadTranscript()
+	if transcript == nil {
+		return
+	}
+	pairs := newPairCoverage(committee)
+	for _, reveal := range transcript.Reveals {
+		pairs.addReveal(reveal)
+	}
+	if pairs.isMostlyPending(committee.TotalWeight() - sealedWeight) {
+		*h = append(*h, exclusion{height: header.Height, committeeHash: committee.Hash(), sealed: header.Sealed})
+	}
+}
+
+// GetExtraGrace returns how much longer the commits of the missing members of committee are awaited. Every member gets
+// up to period/8, so that faulty members cannot exclude another one in each round. A member that was itself unsealed
+// gets up to period/3, which still leaves the slowest honest clock time for the deadline.
+func (h ExclusionHistory) GetExtraGrace(period time.Duration, committee *chain.Committee, missing chain.Bitmap) time.Duration {
+	grace := min(square(len(h))*exclusionGrace, period/8)
+	for member := range missing.All() {
+		grace = max(grace, min(square(h.countExclusions(committee, member))*period/8, period/3))
+	}
+	return grace
+}
+
+func (h ExclusionHistory) countExclusions(committee *chain.Committee, member int) int {
+	count := 0
+	for _, e := range h {
+		if e.committeeHash == committee.Hash() && !e.sealed.Has(member) {
+			count++
+		}
+	}
+	return count
+}
+
+func square(count int) time.Duration { return time.Duration(count * count) }

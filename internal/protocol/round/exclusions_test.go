@@ -1,0 +1,43 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+func TestOnlyACrowdedOutRoundLengthensTheGraceAndNotForever(t *testing.T) {
+	committee := chaintest.NewBuilder(4, 1, 1000).Tip.Committee
+	var history ExclusionHistory
+	// observeRound returns the extra grace of member 2.
+	observeRound := func(height uint64, sealed, suspected, pricing byte) time.Duration {
+		transcript := new(chain.Transcript)
+		for member := range (chain.Bitmap{sealed}).All() {
+			reveal := &chain.Reveal{Member: member, Prices: []chain.Price{chain.NoPrice}}
+			if (chain.Bitmap{pricing}).Has(member) {
+				reveal.Prices[0] = 1
+			}
+			transcript.Reveals = append(transcript.Reveals, reveal)
+		}
+		header := chain.Header{Height: height, Sealed: chain.Bitmap{sealed}, Suspected: chain.Bitmap{suspected}}
+		history.ObserveRound(&chain.Round{Header: header}, committee, func() *chain.Transcript { return transcript })
+		return history.GetExtraGrace(time.Minute, committee, chain.Bitmap{0b0100})
+	}
+	getUnsealedGrace := func() time.Duration { return history.GetExtraGrace(time.Minute, committee, chain.Bitmap{0b1000}) }
+
+	require.Zero(t, observeRound(2, 0b0111, 0b0001, 0b0111), "the round has prices")
+	require.Zero(t, observeRound(4, 0b0111, 0, 0), "the market is closed")
+	require.Zero(t, observeRound(4, 0b0111, 0b0001, 0), "the market is closed, and a member is suspected")
+	require.Zero(t, observeRound(6, 0b1111, 0b0011, 0b1100), "nobody was unsealed")
+	require.Zero(t, observeRound(8, 0b0011, 0b1100, 0b0011), "the members committed for different rounds")
+	require.Equal(t, time.Second, observeRound(10, 0b0111, 0b0001, 0b0110))
+	require.Equal(t, time.Minute/8, getUnsealedGrace())
+	require.Equal(t, 4*time.Second, observeRound(12, 0b0111, 0b0001, 0b0110))
+	require.Equal(t, time.Minute/3, getUnsealedGrace())
+	require.Zero(t, observeRound(12+ExclusionHeights, 0b1111, 0, 0b1111))
+	require.Zero(t, getUnsealedGrace())
+}
