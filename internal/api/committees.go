@@ -3,10 +3,8 @@ package api
 import (
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -21,7 +19,8 @@ func (s *Server) serveCommittee(w http.ResponseWriter, r *request) error {
 	if !isCached {
 		err := s.workers.RunStep(r.Context(), func() error {
 			// Every subscriber asks at a handover, and all but the first find it cached by now.
-			if body, isCached = s.committeeBodies.Get(hash); isCached {
+			body, isCached = s.committeeBodies.Get(hash)
+			if isCached {
 				return nil
 			}
 			committee, err := s.store.Committee(hash)
@@ -56,13 +55,11 @@ func (s *Server) serveHandovers(w http.ResponseWriter, r *request) error {
 	if err != nil {
 		return err
 	}
-	var handovers []chain.CertifiedHeader
-	switch first := slices.IndexFunc(index.handovers, func(handover chain.CertifiedHeader) bool { return handover.CommitteeHash == hash }); {
-	case first >= 0:
-		handovers = index.handovers[first:]
-	case hash == index.committee.Hash():
+	handovers := s.history.listHandoversFrom(index, hash)
+	switch {
+	case len(handovers) > 0 || hash == index.committee.Hash():
 	case s.store.FirstHeight() > firstRoundHeight:
-		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no round of committee %s", hash)
+		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no handover of committee %s", hash)
 	case !r.wasRecovered:
 		return errSyncing
 	default:

@@ -101,6 +101,27 @@ func (h *committeeHistory) loadIndex(ctx context.Context) (*termIndex, error) {
 	}
 }
 
+// listHandoversFrom returns the handovers from the one that a committee signed on, also those before the store's checkpoint.
+func (h *committeeHistory) listHandoversFrom(index *termIndex, committeeHash chain.Hash) []chain.CertifiedHeader {
+	if committeeHash == index.committee.Hash() {
+		return nil
+	}
+	isSigned := func(handover chain.CertifiedHeader) bool { return handover.CommitteeHash == committeeHash }
+	if first := slices.IndexFunc(index.handovers, isSigned); first >= 0 {
+		return index.handovers[first:]
+	}
+
+	firstCommitteeHash := index.committee.Hash()
+	if len(index.handovers) > 0 {
+		firstCommitteeHash = index.handovers[0].CommitteeHash
+	}
+	earlier := h.store.ListHandoversBefore(firstCommitteeHash)
+	if first := slices.IndexFunc(earlier, isSigned); first >= 0 {
+		return slices.Concat(earlier[first:], index.handovers)
+	}
+	return nil
+}
+
 func (t *termIndex) isCurrent(latest *chain.Header) bool {
 	return latest.Height == 0 || t.termHeight != 0 && latest.NextCommitteeHash == t.committee.Hash()
 }

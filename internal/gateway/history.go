@@ -184,26 +184,29 @@ func (g *gateway) repairRounds(ctx context.Context) (isComplete bool) {
 	}
 }
 
+// repairFrom takes a whole run from one upstream, so that another's forged rounds cannot prevent the link.
 func (g *gateway) repairFrom(ctx context.Context, height uint64) error {
-	firstRound := g.store.FirstRound()
-	if height > g.store.FirstHeight() {
-		parent, err := g.store.RoundAtHeight(height - 2)
-		if err != nil {
-			return err
-		}
-		firstRound = parent.Header.Round + 1
-	}
 	return g.fetchFromUpstreams(ctx, func(source *client.Client) error {
-		snapshots, err := source.GetRounds(ctx, firstRound, repairBatchSize)
+		repair, err := g.store.StartRepair(height)
 		if err != nil {
 			return err
 		}
-		rounds := extractRounds(snapshots)
-		committees, err := g.fetchMissingCommittees(ctx, source, rounds)
-		if err != nil {
-			return err
+		defer repair.Close()
+		for {
+			snapshots, err := source.GetRounds(ctx, repair.GetNextRound(), repairBatchSize)
+			if err != nil {
+				return err
+			}
+			rounds := extractRounds(snapshots)
+			committees, err := g.fetchMissingCommittees(ctx, source, rounds)
+			if err != nil {
+				return err
+			}
+			isComplete, err := repair.AddRounds(rounds, committees...)
+			if isComplete || err != nil {
+				return err
+			}
 		}
-		return g.store.Repair(rounds, committees...)
 	})
 }
 

@@ -46,9 +46,19 @@ func (t *peerTracker) listPeers() []chain.MemberKey {
 	return slices.Collect(maps.Keys(t.peers))
 }
 
-// bootstrapStore fetches the checkpoint's round and committees into the empty store, so that the
-// replica starts there and never trusts an earlier committee. It returns nil if ctx ends first.
+// bootstrapStore fetches what the replica cannot start without: the checkpoint's round for an empty store, so that
+// it never trusts an earlier committee, or the lost committees of the newest round. It returns nil if ctx ends first.
 func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
+	if d.store.LatestHeight() == 0 && d.checkpoint != nil && d.checkpoint.Header.Height > 0 {
+		return d.fetchTrustedRound(ctx, h, &d.checkpoint.Header)
+	}
+	if d.store.CheckLatestCommittees() != nil {
+		return d.fetchTrustedRound(ctx, h, d.store.LatestHeader())
+	}
+	return nil
+}
+
+func (d *driver) fetchTrustedRound(ctx context.Context, h *home.Home, trusted *chain.Header) error {
 	listener, err := net.Listen("tcp", h.Config.Peer.Listen)
 	if err != nil {
 		return fmt.Errorf("peer.listen: %w", err)
@@ -69,25 +79,28 @@ func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
 	}
 	network.SetMesh(mesh)
 
-	trusted, progress := &d.checkpoint.Header, rate.Sometimes{Interval: progressInterval}
-	for {
+	progress := rate.Sometimes{Interval: progressInterval}
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, bootstrapRetryInterval) {
 		peers := tracker.listPeers()
 		progress.Do(func() {
-			d.logger.Info("fetching the checkpoint's round from the genesis members and peer.seeds", "round", trusted.Round, "peer_count", len(peers), "last_error", err)
+			d.logger.Info("fetching the checkpoint's round or lost committees from the genesis members and peer.seeds",
+				"round", trusted.Round, "peer_count", len(peers), "last_error", err)
 		})
-		if len(peers) > 0 {
-			var response *verification.Response
-			if response, err = fetcher.fetchHistory(ctx, network, peers[rand.N(len(peers))], trusted.Height); err == nil {
-				var committees []*chain.Committee
-				if committees, err = verifyCheckpointRound(trusted, response); err == nil {
-					return d.startStoreAt(response.Rounds[0], committees)
-				}
-			}
+		if len(peers) == 0 {
+			continue
 		}
-		if !ctxtime.Sleep(ctx, bootstrapRetryInterval) {
-			return nil
+
+		var response *verification.Response
+		var committees []*chain.Committee
+		response, err = fetcher.fetchHistory(ctx, network, peers[rand.N(len(peers))], trusted.Height)
+		if err == nil {
+			committees, err = verifyCheckpointRound(trusted, response)
+		}
+		if err == nil {
+			return d.storeTrustedRound(response.Rounds[0], committees)
 		}
 	}
+	return nil
 }
 
 // verifyCheckpointRound checks the first round of response, and returns its store.ListCommitteeHashes documents.
@@ -106,11 +119,14 @@ func verifyCheckpointRound(trusted *chain.Header, response *verification.Respons
 	return committees, round.Verify(trusted.NetworkID, committees[0])
 }
 
-func (d *driver) startStoreAt(round *chain.Round, committees []*chain.Committee) error {
+func (d *driver) storeTrustedRound(round *chain.Round, committees []*chain.Committee) error {
 	for _, committee := range committees {
 		if err := d.store.PutCommittee(committee); err != nil {
 			return err
 		}
+	}
+	if d.store.LatestHeight() > 0 {
+		return nil
 	}
 	return d.store.StartAt(round)
 }

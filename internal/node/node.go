@@ -60,10 +60,8 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if d.checkpoint, err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now(), options.TrustExpiredCheckpoint); err != nil {
 		return err
 	}
-	if d.checkpoint != nil && rounds.LatestHeight() == 0 && d.checkpoint.Header.Height > 0 {
-		if err := d.bootstrapStore(ctx, h); err != nil || ctx.Err() != nil {
-			return err
-		}
+	if err := d.bootstrapStore(ctx, h); err != nil || ctx.Err() != nil {
+		return err
 	}
 	listeners, err := openListeners(h.Config)
 	defer listeners.close()

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -21,6 +23,8 @@ const (
 	// repairInterval keeps a long repair within the rate at which a peer admits sync requests.
 	repairInterval = 50 * time.Millisecond
 	repairTimeout  = 5 * time.Second
+	// maxRepairFailures in a row end a repair, whose staged rounds may be forged.
+	maxRepairFailures = 32
 )
 
 // repairer refetches damaged history from random members. The store verifies what they send.
@@ -47,36 +51,67 @@ func (r *repairer) offerResponse(peer chain.MemberKey, response *wire.SyncRespon
 
 func (r *repairer) run(ctx context.Context, network *p2p.Network) {
 	for interval := repairRetryInterval; ctxtime.Sleep(ctx, interval); {
-		interval = repairRetryInterval
+		interval = repairInterval
 		heights := r.store.DamagedHeights()
 		if len(heights) == 0 {
 			select {
 			case <-r.store.DamageFound():
 			case <-ctx.Done():
 			}
-			interval = repairInterval
 			continue
 		}
-		members := network.ListConnectedMembers()
-		if len(members) == 0 {
-			continue
-		}
+
 		// A random run keeps one that no peer can serve from blocking the others.
-		height, peer := heights[rand.N(len(heights))], members[rand.N(len(members))]
-		if err := r.repairFrom(ctx, network, peer, height); err == nil {
-			interval = repairInterval
-		} else if ctx.Err() == nil {
-			r.logger.Warn("cannot repair damaged history from a peer, retrying", "from_height", height, "peer", peer, "error", err)
+		height := heights[rand.N(len(heights))]
+		if err := r.repairRun(ctx, network, height); err != nil && ctx.Err() == nil {
+			interval = repairRetryInterval
+			r.logger.Warn("cannot repair damaged history from a peer, retrying", "from_height", height, "error", err)
 		}
 	}
 }
 
-func (r *repairer) repairFrom(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) error {
-	response, err := r.fetchHistory(ctx, network, peer, height)
+// repairRun stays with a member until it fails or is slow, because few may hold old rounds.
+func (r *repairer) repairRun(ctx context.Context, network *p2p.Network, height uint64) error {
+	repair, err := r.store.StartRepair(height)
 	if err != nil {
 		return err
 	}
-	return r.store.Repair(response.Rounds, response.GetCommittees()...)
+	defer repair.Close()
+
+	var peer chain.MemberKey
+	mustChangePeer := true
+	for failureCount := 0; ctx.Err() == nil; ctxtime.Sleep(ctx, repairInterval) {
+		members := network.ListConnectedMembers()
+		if len(members) == 0 {
+			return errors.New("no member is connected")
+		}
+		if mustChangePeer {
+			peer = members[rand.N(len(members))]
+		}
+
+		requestedAt := time.Now()
+		isComplete, err := r.extendRepair(ctx, network, peer, repair)
+		mustChangePeer = err != nil || time.Since(requestedAt) > repairRetryInterval
+		switch {
+		case isComplete:
+			return nil
+		case err == nil:
+			failureCount = 0
+		case repair.GetNextHeight() == height || failureCount == maxRepairFailures:
+			return fmt.Errorf("peer %s: %w", peer, err)
+		default:
+			failureCount++
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *repairer) extendRepair(ctx context.Context, network *p2p.Network, peer chain.MemberKey, repair *store.RunRepair) (bool, error) {
+	response, err := r.fetchHistory(ctx, network, peer, repair.GetNextHeight())
+	if err != nil {
+		return false, err
+	}
+	return repair.AddRounds(response.Rounds, response.GetCommittees()...)
 }
 
 func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (*verification.Response, error) {

@@ -59,7 +59,6 @@ func (s *Store) extendTip(parent *record, rounds []*chain.Round, start checkpoin
 
 func (s *Store) newRecords(parent *record, rounds []*chain.Round) (records []*record, err error) {
 	for _, round := range rounds {
-		// Open would drop a tip whose committees are missing.
 		if err := s.checkCommittees(&round.Header); err != nil {
 			return nil, fmt.Errorf("store round %d: %w", round.Header.Round, err)
 		}

@@ -71,6 +71,15 @@ func ListCommitteeHashes(header *chain.Header) []chain.Hash {
 	return slices.Compact([]chain.Hash{header.CommitteeHash, header.NextCommitteeHash})
 }
 
+// CheckLatestCommittees returns ErrNotFound or ErrDamaged if a committee of the newest round is lost.
+// Its hash is in that round, so any node can supply it for PutCommittee.
+func (s *Store) CheckLatestCommittees() error {
+	if latest := s.Latest(); latest != nil {
+		return s.checkCommittees(&latest.Header)
+	}
+	return nil
+}
+
 func (s *Store) checkCommittees(header *chain.Header) error {
 	for _, hash := range ListCommitteeHashes(header) {
 		if _, err := s.Committee(hash); err != nil {

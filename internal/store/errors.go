@@ -19,7 +19,7 @@ var (
 	ErrBeforeCheckpoint = fmt.Errorf("precedes the store's checkpoint: %w", ErrPruned)
 	// ErrNotFound means that the store does not hold a transcript, a committee, or a price of a pair.
 	ErrNotFound = errors.New("not found")
-	// ErrDamaged means that stored data is unreadable. DamagedHeights then lists what to Repair.
+	// ErrDamaged means that stored data is unreadable. DamagedHeights then lists what to repair.
 	ErrDamaged = disk.ErrDamaged
 	// ErrDuplicate means that an appended round is already stored.
 	ErrDuplicate = errors.New("already stored")

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -68,20 +67,7 @@ func (s *Store) PutEvidence(evidence *chain.Evidence) error {
 }
 
 func (s *Store) loadEvidence() error {
-	directory := filepath.Join(s.directory, evidenceDirectoryName)
-	entries, err := os.ReadDir(directory)
-	sorted := make([]*chain.Evidence, 0, len(entries))
-	for _, entry := range entries {
-		evidence, err := readFile(filepath.Join(directory, entry.Name()), decodeJSON[chain.Evidence])
-		switch {
-		case err == nil:
-			sorted = append(sorted, evidence)
-		case errors.Is(err, ErrDamaged):
-			s.options.Logger.Warn("skipped damaged evidence", "file", entry.Name(), "error", err)
-		default:
-			return fmt.Errorf("evidence %s: %w", entry.Name(), err)
-		}
-	}
+	sorted, err := readDirectory[chain.Evidence](filepath.Join(s.directory, evidenceDirectoryName), s.options.Logger)
 	slices.SortFunc(sorted, compareEvidence)
 	s.evidence.sorted.Store(&sorted)
 	return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,10 +44,17 @@ func newFileWriter(temporaryDirectory string) (*fileWriter, error) {
 	entries, err := os.ReadDir(temporaryDirectory)
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), temporaryPrefix) {
-			err = errors.Join(err, os.Remove(filepath.Join(temporaryDirectory, entry.Name())))
+			err = errors.Join(err, os.RemoveAll(filepath.Join(temporaryDirectory, entry.Name())))
 		}
 	}
 	return &fileWriter{temporaryDirectory: temporaryDirectory, written: wakeup.New(), pendingPaths: map[string]bool{}}, err
+}
+
+func (w *fileWriter) createTemporaryDirectory() (string, error) {
+	if err := disk.MakeDirectory(w.temporaryDirectory); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(w.temporaryDirectory, temporaryPrefix)
 }
 
 // writeFile replaces path at once, and syncs it later.
@@ -70,7 +78,7 @@ func (w *fileWriter) writeSyncedFile(path string, payload []byte) error {
 }
 
 func (w *fileWriter) replaceFile(path string, payload []byte, syncFile func(*os.File) error) error {
-	if err := disk.MakeDirectory(filepath.Dir(path)); err != nil {
+	if err := errors.Join(disk.MakeDirectory(filepath.Dir(path)), disk.MakeDirectory(w.temporaryDirectory)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(w.temporaryDirectory, temporaryPrefix)
@@ -78,7 +86,8 @@ func (w *fileWriter) replaceFile(path string, payload []byte, syncFile func(*os.
 		return err
 	}
 	_, err = file.Write(disk.AppendFrame(nil, payload))
-	if err = errors.Join(err, syncFile(file), file.Close()); err == nil {
+	err = errors.Join(err, syncFile(file), file.Close())
+	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
@@ -134,6 +143,27 @@ func readFile[T any](path string, decode func([]byte) (*T, error)) (*T, error) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return value, nil
+}
+
+// readDirectory decodes the JSON files in directory, and skips the damaged ones.
+func readDirectory[T any](directory string, logger *slog.Logger) (values []*T, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.IsDir() {
+			continue
+		}
+		path := filepath.Join(directory, entry.Name())
+		value, err := readFile(path, decodeJSON[T])
+		switch {
+		case err == nil:
+			values = append(values, value)
+		case errors.Is(err, ErrDamaged):
+			logger.Warn("skipped a damaged file", "file", path, "error", err)
+		default:
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return values, err
 }
 
 func decodeJSON[T any](payload []byte) (*T, error) {

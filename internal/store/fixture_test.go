@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,6 +32,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	builder := chaintest.NewBuilder(4, 2, 1_000_000)
 	f := &fixture{Builder: builder, t: t, directory: t.TempDir(), options: Options{Genesis: builder.Tip.Genesis, Logger: slog.New(slog.DiscardHandler)}}
+	f.options.Now = func() time.Time { return time.UnixMilli(builder.Tip.Genesis.GenesisTimeMs) }
 	f.reopen()
 	t.Cleanup(func() { require.NoError(t, f.store.Close()) })
 	return f
@@ -111,13 +113,31 @@ func (f *fixture) damageRound(index uint64) {
 	f.flipBit(f.store.segments.getPath(target), target.getOffset(index)+100)
 }
 
+// repairWith repairs the run that starts with rounds, which must complete it.
+func (f *fixture) repairWith(rounds []*chain.Round, committees ...*chain.Committee) error {
+	repair, err := f.store.StartRepair(rounds[0].Header.Height)
+	if err != nil {
+		return err
+	}
+	defer repair.Close()
+	isComplete, err := repair.AddRounds(rounds, committees...)
+	require.Equal(f.t, err == nil, isComplete)
+	return err
+}
+
 // restore does what a node does after a start: scrub, repair one round at a time, and catch up.
 func (f *fixture) restore() {
 	f.t.Helper()
 	require.NoError(f.t, f.store.scrubHistory(context.Background()))
 	for heights := f.store.DamagedHeights(); len(heights) > 0; heights = f.store.DamagedHeights() {
-		round := f.rounds[heights[0]/2-1]
-		require.NoError(f.t, f.store.Repair([]*chain.Round{round}, f.Committees[round.Header.NextCommitteeHash], f.Tip.Committee))
+		repair, err := f.store.StartRepair(heights[0])
+		require.NoError(f.t, err)
+		for isComplete := false; !isComplete; {
+			round := f.rounds[repair.GetNextHeight()/2-1]
+			isComplete, err = repair.AddRounds([]*chain.Round{round}, f.Committees[round.Header.NextCommitteeHash], f.Tip.Committee)
+			require.NoError(f.t, err)
+		}
+		repair.Close()
 	}
 	f.putCommittees()
 	require.NoError(f.t, f.store.Append(f.rounds[f.store.LatestHeight()/2:]...))

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +25,8 @@ const (
 	// resolvedSuffix marks a fork file that an operator has dealt with.
 	resolvedSuffix = ".resolved"
 )
+
+var unresolvedForkName = regexp.MustCompile(`^\d+-[0-9a-f]{64}$`)
 
 // ForkError holds two valid certificates that no chain can hold together.
 type ForkError struct {
@@ -75,7 +77,7 @@ func (s *Store) RecordFork(other *chain.Round) error {
 	if sameHeight, err := s.RoundAtHeight(header.Height); err == nil && sameHeight.Header.CommitteeHash == header.CommitteeHash {
 		stored = sameHeight
 	}
-	committee, err := s.findForkCommittee(stored, latest, header)
+	committee, err := s.findForkCommittee(stored, header)
 	if err == nil {
 		err = header.Verify(latest.Header.NetworkID, committee, &other.Certificate)
 	}
@@ -86,21 +88,31 @@ func (s *Store) RecordFork(other *chain.Round) error {
 }
 
 // findForkCommittee returns the committee of header if the stored chain authorizes it beside stored.
-func (s *Store) findForkCommittee(stored, latest *chain.Round, header *chain.Header) (*chain.Committee, error) {
+func (s *Store) findForkCommittee(stored *chain.Round, header *chain.Header) (*chain.Committee, error) {
 	isSuccessor := header.Round > stored.Header.Round && header.CommitteeHash == stored.Header.NextCommitteeHash
 	if !isSuccessor && header.CommitteeHash != stored.Header.CommitteeHash {
 		return nil, fmt.Errorf("committee %s is not active in that round", header.CommitteeHash)
 	}
-	if cutoffMs := latest.Header.TimestampMs - maxRetirementAge.Milliseconds(); stored.Header.TimestampMs < cutoffMs {
-		atCutoff, err := s.RoundAtTime(cutoffMs)
-		if err != nil {
-			return nil, err
-		}
-		if atCutoff.Header.NextCommitteeHash != header.CommitteeHash {
-			return nil, fmt.Errorf("committee %s retired more than %s ago", header.CommitteeHash, maxRetirementAge)
-		}
+	if err := s.checkKeysUnexpired(header.CommitteeHash, stored.Header.TimestampMs); err != nil {
+		return nil, err
 	}
 	return s.Committee(header.CommitteeHash)
+}
+
+// checkKeysUnexpired fails if a committee that was active at activeAtMs retired more than maxRetirementAge ago.
+func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) error {
+	cutoffMs := max(s.options.Now().UnixMilli(), s.LatestHeader().TimestampMs) - maxRetirementAge.Milliseconds()
+	if activeAtMs >= cutoffMs {
+		return nil
+	}
+	atCutoff, err := s.RoundAtTime(cutoffMs)
+	if err != nil {
+		return err
+	}
+	if atCutoff.Header.NextCommitteeHash != committeeHash {
+		return fmt.Errorf("committee %s retired more than %s ago", committeeHash, maxRetirementAge)
+	}
+	return nil
 }
 
 // saveFork raises the alarm even if the write fails.
@@ -113,7 +125,8 @@ func (s *Store) saveFork(stored, conflicting *chain.Round) error {
 	s.forks.writeMutex.Lock()
 	defer s.forks.writeMutex.Unlock()
 	forks := s.Forks()
-	if len(forks) >= maxForkCount || slices.ContainsFunc(forks, func(known *ForkError) bool { return known.Conflicting.HeaderHash == fork.Conflicting.HeaderHash }) {
+	isSameFork := func(known *ForkError) bool { return known.Conflicting.HeaderHash == fork.Conflicting.HeaderHash }
+	if len(forks) >= maxForkCount || slices.ContainsFunc(forks, isSameFork) {
 		return fork
 	}
 	payload, err := json.Marshal(fork)
@@ -143,7 +156,7 @@ func (s *Store) loadForks() error {
 	entries, err := os.ReadDir(directory)
 	forks := []*ForkError{}
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), resolvedSuffix) {
+		if !unresolvedForkName.MatchString(entry.Name()) {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())

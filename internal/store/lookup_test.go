@@ -68,8 +68,7 @@ func TestARunOfDamageIsSearchedOnce(t *testing.T) {
 	}
 	require.Equal(t, []uint64{4}, f.store.DamagedHeights())
 	require.Equal(t, []uint64{2}, f.store.damage.list())
-	for heights := f.store.DamagedHeights(); len(heights) > 0; heights = f.store.DamagedHeights() {
-		require.NoError(t, f.store.Repair(f.rounds[heights[0]/2-1:][:1]))
-	}
+	require.NoError(t, f.repairWith(f.rounds[1:7]))
+	require.Empty(t, f.store.DamagedHeights())
 	f.requireAllRounds()
 }

@@ -3,168 +3,223 @@ package store
 import (
 	"errors"
 	"fmt"
-	"maps"
+	"os"
 	"slices"
-	"sync"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
-// maxDamagedCount bounds the damage set. Repair and the next scrub find what did not fit.
-const maxDamagedCount = 1024
+// commitBatchSize bounds the staged records in memory.
+const commitBatchSize = 256
 
-// damageSet is a bounded set of round indexes.
-type damageSet struct {
-	mutex   sync.Mutex
-	indexes map[uint64]bool
+// RunRepair replaces one run of damaged rounds with rounds from untrusted sources. Certificates do not
+// suffice, because retired keys can certify any round of their term. So the rounds are staged in a
+// temporary directory until they link by hash to an intact round. It is not safe for concurrent use.
+type RunRepair struct {
+	store *Store
+	tip   *tip
+	// parent precedes nextIndex. It is nil at the store's first round.
+	parent                *record
+	firstIndex, nextIndex uint64
+	// staged holds the records from firstIndex to nextIndex-1. It is nil while there are none.
+	staged *segmentSet
 }
 
-func (d *damageSet) add(index uint64) (isAdded bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.indexes == nil {
-		d.indexes = map[uint64]bool{}
+// StartRepair begins at a height of DamagedHeights. The caller closes the result.
+func (s *Store) StartRepair(height uint64) (_ *RunRepair, err error) {
+	r := &RunRepair{store: s, tip: s.tip.Load(), firstIndex: height / 2, nextIndex: height / 2}
+	if r.firstIndex != r.tip.checkpoint.firstIndex() {
+		r.parent, err = s.getRecord(r.tip, r.firstIndex-1)
 	}
-	if isAdded = !d.indexes[index] && len(d.indexes) < maxDamagedCount; isAdded {
-		d.indexes[index] = true
+	if err != nil {
+		return nil, fmt.Errorf("repair from height %d: %w", height, err)
 	}
-	return isAdded
+	return r, nil
 }
 
-func (d *damageSet) remove(index uint64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	delete(d.indexes, index)
+// GetNextHeight returns the height at which the argument of AddRounds must start.
+func (r *RunRepair) GetNextHeight() uint64 { return 2 * r.nextIndex }
+
+// GetNextRound returns the lowest number that the round at GetNextHeight can have.
+func (r *RunRepair) GetNextRound() uint64 {
+	if r.parent == nil {
+		return r.store.FirstRound()
+	}
+	return r.parent.round.Header.Round + 1
 }
 
-func (d *damageSet) list() []uint64 {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return slices.Sorted(maps.Keys(d.indexes))
+// AddRounds verifies consecutive rounds, and reports whether they have completed the run, which is then durable.
+// committees supplies lost documents that the rounds name. After an error, another source's rounds may be added.
+func (r *RunRepair) AddRounds(rounds []*chain.Round, committees ...*chain.Committee) (isComplete bool, err error) {
+	if len(rounds) == 0 || rounds[0].Header.Height != r.GetNextHeight() || r.GetNextHeight() > r.tip.header.Height {
+		return false, fmt.Errorf("the replacement does not start at the stored height %d", r.GetNextHeight())
+	}
+	rounds = rounds[:min(uint64(len(rounds)), r.tip.record.index()+1-r.nextIndex)]
+	if err := r.verifyRounds(rounds, committees); err != nil {
+		return false, fmt.Errorf("repair from height %d: %w", r.GetNextHeight(), err)
+	}
+	linkedCount, err := r.countLinkedRounds(rounds)
+	if err != nil {
+		return false, err
+	}
+	if linkedCount > 0 {
+		rounds = rounds[:linkedCount]
+	}
+
+	if err := r.storeNamedCommittees(rounds, committees); err != nil {
+		return false, err
+	}
+	records, err := r.store.newRecords(r.parent, rounds)
+	if err != nil {
+		return false, err
+	}
+	if linkedCount == 0 {
+		return false, r.stageRecords(records)
+	}
+	err = r.commitRecords(records)
+	return err == nil, err
 }
 
-func (s *Store) reportDamage(index uint64, cause error) {
-	if s.damage.add(index) {
-		s.options.Logger.Warn("found damaged history", "height", 2*index, "error", cause)
-		s.damageFound.Notify()
+// Close removes the staged rounds. The next start of the store removes what is left after an error.
+func (r *RunRepair) Close() {
+	if r.staged != nil {
+		_ = os.RemoveAll(r.staged.directory)
 	}
 }
 
-// DamageFound holds a signal, for one receiver, once DamagedHeights or TakeDamagedTranscripts has a new round.
-func (s *Store) DamageFound() <-chan struct{} { return s.damageFound }
-
-// DamagedHeights returns, in increasing order, the first height of each run of damaged rounds that
-// reads or the scrub have found. Fetch rounds from such a height on, and pass them to Repair.
-// It does no I/O if nothing is damaged.
-func (s *Store) DamagedHeights() (heights []uint64) {
-	firstIndex, previous := s.FirstHeight()/2, uint64(0)
-	for _, index := range s.damage.list() {
-		start := index
-		for ; start > max(firstIndex, previous+1); start-- {
-			if _, err := s.segments.readRecord(start - 1); !errors.Is(err, ErrDamaged) {
-				break
-			}
-		}
-		// Moving the entry to the start of its run keeps the next call from reading the run again.
-		// Repair reports the rest of the run.
-		if start < index {
-			if _, err := s.segments.readRecord(index); errors.Is(err, ErrDamaged) {
-				s.damage.remove(index)
-				if previous == 0 || start > previous+1 {
-					s.damage.add(start)
-				}
-			}
-		}
-		if previous == 0 || start > previous+1 {
-			heights = append(heights, 2*start)
-		}
-		previous = index
-	}
-	return heights
-}
-
-// Repair verifies consecutive rounds from an untrusted source against the stored parent of the
-// first, and durably replaces the stored ones. Rounds beyond the newest stored one are ignored.
-// committees supplies lost documents that the rounds name; the others are ignored.
-func (s *Store) Repair(rounds []*chain.Round, committees ...*chain.Committee) error {
-	current := s.tip.Load()
-	if end := slices.IndexFunc(rounds, func(round *chain.Round) bool { return round.Header.Height > current.header.Height }); end >= 0 {
-		rounds = rounds[:end]
-	}
-	if len(rounds) == 0 {
-		return nil
-	}
+func (r *RunRepair) verifyRounds(rounds []*chain.Round, committees []*chain.Committee) error {
 	getCommittee := func(hash chain.Hash) (*chain.Committee, error) {
 		if index := slices.IndexFunc(committees, func(c *chain.Committee) bool { return c.Hash() == hash }); index >= 0 {
 			return committees[index], nil
 		}
-		return s.Committee(hash)
+		return r.store.Committee(hash)
 	}
-	parent, err := s.verifyReplacement(current, rounds, getCommittee)
+	if r.parent != nil {
+		return chain.VerifyChain(chain.StandardVerifier{}, &r.parent.round.Header, rounds, getCommittee)
+	}
+	if r.tip.checkpoint.index == 0 {
+		return chain.VerifyChain(chain.StandardVerifier{}, r.store.options.Genesis.Header(), rounds, getCommittee)
+	}
+
+	first := &rounds[0].Header
+	if first.Hash() != r.tip.checkpoint.hash {
+		return newReplacementConflict(first)
+	}
+	committee, err := getCommittee(first.CommitteeHash)
 	if err != nil {
-		return fmt.Errorf("repair from height %d: %w", rounds[0].Header.Height, err)
+		return err
 	}
+	return errors.Join(rounds[0].Verify(first.NetworkID, committee), chain.VerifyChain(chain.StandardVerifier{}, first, rounds[1:], getCommittee))
+}
+
+func newReplacementConflict(header *chain.Header) error {
+	return fmt.Errorf("replacement of round %d with hash %s %w", header.Round, header.Hash(), ErrConflict)
+}
+
+// countLinkedRounds returns the length of the longest prefix of rounds that an intact round authenticates by hash.
+func (r *RunRepair) countLinkedRounds(rounds []*chain.Round) (linkedCount int, err error) {
+	for position := range len(rounds) + 1 {
+		stored, err := r.readStoredRecord(r.nextIndex + uint64(position))
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotPublished) {
+			continue
+		}
+		if err != nil {
+			return 0, err
+		}
+
+		linkedCount = min(position+1, len(rounds))
+		header, expectedHash := &rounds[linkedCount-1].Header, stored.round.Header.Hash()
+		if position == len(rounds) {
+			expectedHash = stored.round.Header.PreviousHash
+		}
+		if header.Hash() != expectedHash {
+			return 0, newReplacementConflict(header)
+		}
+	}
+	return linkedCount, nil
+}
+
+// readStoredRecord reports no damage, which would fill the damage set with the rounds of one run.
+func (r *RunRepair) readStoredRecord(index uint64) (*record, error) {
+	if index >= r.tip.record.index() {
+		return r.store.getRecord(r.tip, index)
+	}
+	return r.store.segments.readRecord(index)
+}
+
+func (r *RunRepair) storeNamedCommittees(rounds []*chain.Round, committees []*chain.Committee) error {
 	for _, committee := range committees {
 		isNamed := func(round *chain.Round) bool {
 			return slices.Contains(ListCommitteeHashes(&round.Header), committee.Hash())
 		}
-		if slices.ContainsFunc(rounds, isNamed) {
-			if err := s.PutCommittee(committee); err != nil {
-				return err
-			}
+		if !slices.ContainsFunc(rounds, isNamed) {
+			continue
+		}
+		if err := r.store.PutCommittee(committee); err != nil {
+			return err
 		}
 	}
-	records, err := s.newRecords(parent, rounds)
-	if err != nil {
+	return nil
+}
+
+func (r *RunRepair) stageRecords(records []*record) error {
+	if r.staged == nil {
+		directory, err := r.store.files.createTemporaryDirectory()
+		if err != nil {
+			return err
+		}
+		if r.staged, err = openSegments(directory); err != nil {
+			return err
+		}
+	}
+	if err := r.staged.writeRecords(records); err != nil {
 		return err
 	}
-	return s.replaceRecords(current, records)
+	r.parent = records[len(records)-1]
+	r.nextIndex = r.parent.index() + 1
+	return nil
 }
 
-// verifyReplacement returns the parent of rounds, or nil if they start at the first stored round.
-func (s *Store) verifyReplacement(current *tip, rounds []*chain.Round, getCommittee func(chain.Hash) (*chain.Committee, error)) (*record, error) {
-	first := &rounds[0].Header
-	if current.checkpoint.index != 0 && first.Hash() == current.checkpoint.hash {
-		committee, err := getCommittee(first.CommitteeHash)
+// commitRecords stores the staged records, and then linked, which follow them.
+func (r *RunRepair) commitRecords(linked []*record) error {
+	var batch []*record
+	for index := r.firstIndex; index < r.nextIndex; index++ {
+		staged, err := r.staged.readRecord(index)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		return nil, errors.Join(rounds[0].Verify(current.header.NetworkID, committee), chain.VerifyChain(chain.StandardVerifier{}, first, rounds[1:], getCommittee))
+		batch = append(batch, staged)
+		if len(batch) < commitBatchSize {
+			continue
+		}
+		if err := r.store.replaceDamagedRecords(batch); err != nil {
+			return err
+		}
+		batch = nil
 	}
-	if first.Height <= 2 && current.checkpoint.index == 0 {
-		return nil, chain.VerifyChain(chain.StandardVerifier{}, s.options.Genesis.Header(), rounds, getCommittee)
-	}
-	parent, err := s.getRecord(current, first.Height/2-1)
-	if err != nil {
-		return nil, err
-	}
-	return parent, chain.VerifyChain(chain.StandardVerifier{}, &parent.round.Header, rounds, getCommittee)
+	return r.store.replaceDamagedRecords(append(batch, linked...))
 }
 
-// replaceRecords writes only the records that are unreadable, so that a torn write harms no intact one.
-func (s *Store) replaceRecords(current *tip, records []*record) error {
-	var damagedRun []*record
-	for index, replacement := range records {
-		stored, err := s.segments.readRecord(replacement.index())
-		if err != nil {
-			damagedRun = append(damagedRun, replacement)
-		} else if header := &replacement.round.Header; stored.round.Header.Hash() != header.Hash() {
-			return fmt.Errorf("replacement of round %d with hash %s %w", header.Round, header.Hash(), ErrConflict)
+// replaceDamagedRecords leaves readable records alone, so that a torn write harms no intact one.
+func (s *Store) replaceDamagedRecords(records []*record) error {
+	for start := 0; start < len(records); {
+		end := start
+		for end < len(records) && s.isRecordDamaged(records[end].index()) {
+			end++
 		}
-		if len(damagedRun) > 0 && (err == nil || index == len(records)-1) {
-			if err := s.segments.writeRecords(damagedRun); err != nil {
+		if end > start {
+			if err := s.segments.writeRecords(records[start:end]); err != nil {
 				return err
 			}
-			s.options.Logger.Info("repaired damaged history", "height", 2*damagedRun[0].index(), "round_count", len(damagedRun))
-			damagedRun = nil
+			s.options.Logger.Info("repaired damaged history", "height", 2*records[start].index(), "round_count", end-start)
 		}
+		start = end + 1
 	}
+
 	for _, replacement := range records {
 		s.damage.remove(replacement.index())
 	}
-	// Reading the successor reports it if the run of damage continues.
-	if _, err := s.getRecord(current, records[len(records)-1].index()+1); !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrNotPublished) {
-		return err
-	}
+	// Reading the successor reports it if another run begins there.
+	_, _ = s.getRecord(s.tip.Load(), records[len(records)-1].index()+1)
 	return nil
 }

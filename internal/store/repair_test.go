@@ -79,8 +79,8 @@ func TestDamagedTailIsDroppedAndOlderDamageIsReported(t *testing.T) {
 	_, err := f.store.RoundAtHeight(6)
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Equal(t, []uint64{4}, f.store.DamagedHeights())
-	require.ErrorIs(t, f.store.Repair(f.rounds[2:]), ErrDamaged, "the parent is damaged")
-	require.NoError(t, f.store.Repair(f.rounds[1:]))
+	require.ErrorIs(t, f.repairWith(f.rounds[2:]), ErrDamaged, "the parent is damaged")
+	require.NoError(t, f.repairWith(f.rounds[1:]))
 	require.Empty(t, f.store.DamagedHeights())
 	require.Equal(t, f.rounds[4], f.store.Latest())
 	require.NoError(t, f.store.Append(f.rounds[5]))
@@ -99,7 +99,7 @@ func TestRepairRejectsAForgedReplacement(t *testing.T) {
 		forged, err := chain.DecodeRound(f.rounds[1].Encode())
 		require.NoError(t, err)
 		forge(forged)
-		require.Error(t, f.store.Repair([]*chain.Round{forged}), name)
+		require.Error(t, f.repairWith([]*chain.Round{forged}), name)
 		_, err = f.store.Round(2)
 		require.ErrorIs(t, err, ErrDamaged)
 	}
@@ -114,14 +114,17 @@ func TestOneCommitteeCopyRestoresTheOther(t *testing.T) {
 	}
 }
 
-func TestLostCommitteeOfTheTipDropsItsRounds(t *testing.T) {
+func TestLostCommitteeOfTheTipIsReportedAndKeepsItsRounds(t *testing.T) {
 	f := newHandoverFixture(t)
 	for _, path := range f.findFiles("committees/*") {
 		f.flipBit(path, 50)
 	}
 	f.reopen()
-	require.Equal(t, f.rounds[1], f.store.Latest())
+	require.Equal(t, f.rounds[5], f.store.Latest())
+	require.ErrorIs(t, f.store.CheckLatestCommittees(), ErrDamaged)
+	require.Contains(t, f.store.DamagedHeights(), f.store.LatestHeight())
 	f.restore()
+	require.NoError(t, f.store.CheckLatestCommittees())
 	f.requireAllRounds()
 }
 
@@ -135,8 +138,8 @@ func TestScrubReportsTheRoundThatHandsOverToALostCommittee(t *testing.T) {
 	f.reopen()
 	require.NoError(t, f.store.scrubHistory(t.Context()))
 	require.Equal(t, []uint64{6}, f.store.DamagedHeights())
-	require.ErrorIs(t, f.store.Repair(f.rounds[2:3]), ErrNotFound)
-	require.NoError(t, f.store.Repair(f.rounds[2:3], lost))
+	require.ErrorIs(t, f.repairWith(f.rounds[2:3]), ErrNotFound)
+	require.NoError(t, f.repairWith(f.rounds[2:3], lost))
 	require.Empty(t, f.store.DamagedHeights())
 	f.reopen()
 	f.requireLastPriced("T1-USD", 10, 2)

@@ -23,13 +23,29 @@ const (
 // scrubHistory reads all rounds with their committees, and then all transcripts, so that damage is
 // found before a client asks.
 func (s *Store) scrubHistory(ctx context.Context) error {
+	if err := s.checkRounds(ctx, scrubPause); err != nil {
+		return err
+	}
+	return s.scrubRounds(ctx, scrubPause, func(round *chain.Round) int {
+		transcript, err := s.readTranscript(&round.Header)
+		if err != nil || len(transcript.Reveals) == 0 {
+			return 0
+		}
+		return 4 * len(transcript.Reveals) * len(transcript.Reveals[0].Prices)
+	})
+}
+
+// FindDamage reads all rounds and committees without a pause, and updates DamagedHeights.
+func (s *Store) FindDamage(ctx context.Context) error { return s.checkRounds(ctx, 0) }
+
+func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
 	var child *chain.Round
 	committeeErrors := map[chain.Hash]error{s.options.Genesis.Committee.Hash(): nil}
-	err := s.scrubRounds(ctx, func(round *chain.Round) int {
-		// Files that were restored from two branches are each intact.
+	err := s.scrubRounds(ctx, pause, func(round *chain.Round) int {
 		if child != nil && chain.CheckSameChain(&round.Header, &child.Header) != nil {
-			_ = s.saveFork(round, child) // It logs the fork.
+			s.reportContradiction(round, child)
 		}
+
 		hashes := ListCommitteeHashes(&round.Header)
 		for _, hash := range hashes {
 			if _, isChecked := committeeErrors[hash]; !isChecked {
@@ -40,17 +56,20 @@ func (s *Store) scrubHistory(ctx context.Context) error {
 		child = round
 		return 0
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		s.reportLostCommittees(child, nil, committeeErrors)
 	}
-	s.reportLostCommittees(child, nil, committeeErrors)
-	return s.scrubRounds(ctx, func(round *chain.Round) int {
-		transcript, err := s.readTranscript(&round.Header)
-		if err != nil || len(transcript.Reveals) == 0 {
-			return 0
-		}
-		return 4 * len(transcript.Reveals) * len(transcript.Reveals[0].Prices)
-	})
+	return err
+}
+
+// reportContradiction handles intact rounds of two branches, as after a restore from two backups.
+// Expired keys prove no fork, so their round counts as damage.
+func (s *Store) reportContradiction(round, child *chain.Round) {
+	if err := s.checkKeysUnexpired(round.Header.CommitteeHash, round.Header.TimestampMs); err != nil {
+		s.reportDamage(round.Header.Height/2, errors.Join(chain.CheckSameChain(&round.Header, &child.Header), err))
+		return
+	}
+	_ = s.saveFork(round, child) // It logs the fork.
 }
 
 // reportLostCommittees reports the round that hands over to a lost committee, because peers send
@@ -67,7 +86,7 @@ func (s *Store) reportLostCommittees(round *chain.Round, parentHashes []chain.Ha
 }
 
 // scrubRounds visits the intact rounds, newest first. visit returns the number of bytes that it read.
-func (s *Store) scrubRounds(ctx context.Context, visit func(*chain.Round) int) error {
+func (s *Store) scrubRounds(ctx context.Context, pause time.Duration, visit func(*chain.Round) int) error {
 	current, byteCount := s.tip.Load(), 0
 	for index := current.header.Height / 2; index >= current.checkpoint.firstIndex() && ctx.Err() == nil; index-- {
 		stored, err := s.readRecord(index)
@@ -77,10 +96,9 @@ func (s *Store) scrubRounds(ctx context.Context, visit func(*chain.Round) int) e
 			return err
 		}
 		source, _ := s.segments.findSegment(index)
-		if byteCount += max(int(source.recordSize), minScrubReadBytes); byteCount >= scrubBurstBytes {
-			if !ctxtime.Sleep(ctx, scrubPause) {
-				return ctx.Err()
-			}
+		byteCount += max(int(source.recordSize), minScrubReadBytes)
+		if byteCount >= scrubBurstBytes {
+			ctxtime.Sleep(ctx, pause)
 			byteCount = 0
 		}
 	}

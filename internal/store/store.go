@@ -31,6 +31,7 @@ const (
 	committeesDirectoryName  = "committees"
 	transcriptsDirectoryName = "transcripts"
 	evidenceDirectoryName    = "evidence"
+	handoversDirectoryName   = "handovers"
 	forksDirectoryName       = "forks"
 	temporaryDirectoryName   = "tmp"
 )
@@ -63,6 +64,7 @@ type Store struct {
 	committees committeeCache
 	evidence   evidenceSet
 	forks      forkSet
+	handovers  handoverSet
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage      damageSet
 	damageFound wakeup.Signal
@@ -129,7 +131,9 @@ func (s *Store) load() error {
 	if !isLocked {
 		return ErrLocked
 	}
-	for _, name := range []string{roundsDirectoryName, committeesDirectoryName, transcriptsDirectoryName, evidenceDirectoryName, forksDirectoryName} {
+	for _, name := range []string{
+		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, transcriptsDirectoryName, evidenceDirectoryName, forksDirectoryName,
+	} {
 		if err := disk.MakeDirectory(filepath.Join(s.directory, name)); err != nil {
 			return err
 		}
@@ -143,14 +147,13 @@ func (s *Store) load() error {
 	if err := s.loadTip(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadEvidence(), s.loadForks()); err != nil {
+	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers()); err != nil {
 		return err
 	}
 	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
 }
 
-// loadTip selects the newest round that is readable together with its committees. Later records
-// stay on disk until catch-up overwrites them.
+// loadTip selects the newest readable round. Later records stay on disk until catch-up overwrites them.
 func (s *Store) loadTip() error {
 	start, err := s.loadCheckpoint()
 	if err != nil {
@@ -168,9 +171,6 @@ func (s *Store) loadTip() error {
 			return fmt.Errorf("it holds rounds of network %s, the genesis file is of network %s", newest.round.Header.NetworkID, genesisHeader.NetworkID)
 		}
 		if err == nil {
-			err = s.checkCommittees(&newest.round.Header)
-		}
-		if err == nil {
 			current.record, current.header, current.checkpoint = newest, &newest.round.Header, start
 		} else if !isLost(err) {
 			return err
@@ -180,6 +180,11 @@ func (s *Store) loadTip() error {
 		s.options.Logger.Warn("dropped the damaged tail of the round store", "height", current.header.Height, "dropped_rounds", lastIndex-current.header.Height/2)
 	}
 	s.tip.Store(current)
+	if err := s.CheckLatestCommittees(); isLost(err) {
+		s.reportDamage(current.record.index(), err)
+	} else if err != nil {
+		return err
+	}
 	if current.checkpoint != start {
 		return s.removeCheckpoint(start)
 	}

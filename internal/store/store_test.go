@@ -241,3 +241,16 @@ func TestCloseReportsAFailedSync(t *testing.T) {
 	s.files.mutex.Unlock()
 	require.ErrorContains(t, s.Close(), "not a directory")
 }
+
+func TestStrayFilesAndADeletedTemporaryDirectoryAreHarmless(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, name := range []string{forksDirectoryName, evidenceDirectoryName, handoversDirectoryName, roundsDirectoryName} {
+		require.NoError(t, os.WriteFile(filepath.Join(f.directory, name, ".DS_Store"), []byte("stray"), 0o600))
+		require.NoError(t, os.Mkdir(filepath.Join(f.directory, name, "lost+found"), 0o700))
+	}
+	f.reopen()
+	require.NoError(t, os.Remove(filepath.Join(f.directory, temporaryDirectoryName)))
+	f.appendRounds(chaintest.Options{})
+	require.True(t, f.store.HasTranscript(1))
+}

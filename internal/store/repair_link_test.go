@@ -1,0 +1,103 @@
+package store
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+)
+
+func TestRepairRejectsARoundThatItsStoredChildDoesNotName(t *testing.T) {
+	t.Parallel()
+	f, branch := newFixture(t), newFixture(t)
+	successor := f.NewCommittee(4, 4, chaintest.NewPairs(2))
+	f.appendRounds(chaintest.Options{}, chaintest.Options{}, chaintest.Options{}, chaintest.Options{Approve: successor}, chaintest.Options{Round: 8})
+	f.appendRounds(chaintest.Options{}, chaintest.Options{Round: 30 * 86_400})
+	require.Equal(t, successor, f.Tip.Committee)
+
+	// The genesis committee retired 30 days before the newest round, so its round 2 proves no fork.
+	branch.buildRound(chaintest.Options{})
+	forged := branch.buildRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+	require.ErrorIs(t, f.store.RecordFork(forged), ErrConflict)
+
+	f.damageRound(2)
+	assert.Error(t, f.repairWith([]*chain.Round{forged}), "round 3 is intact, and has another previous_hash")
+	require.NoError(t, f.store.scrubHistory(context.Background()))
+	assert.Empty(t, f.store.Forks())
+}
+
+func TestStagedRoundsAreServedOnlyOnceTheyLink(t *testing.T) {
+	t.Parallel()
+	f, branch := newFixture(t), newFixture(t)
+	f.appendRounds(make([]chaintest.Options, 5)...)
+	branch.buildRound(chaintest.Options{})
+	for range 3 {
+		branch.buildRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+	}
+	for index := range uint64(3) {
+		f.damageRound(2 + index)
+	}
+
+	repair, err := f.store.StartRepair(4)
+	require.NoError(t, err)
+	isComplete, err := repair.AddRounds(branch.rounds[1:3])
+	require.NoError(t, err)
+	require.False(t, isComplete)
+	f.requireNoWrongAnswer()
+	_, err = repair.AddRounds(branch.rounds[3:])
+	require.ErrorIs(t, err, ErrConflict)
+	f.requireNoWrongAnswer()
+
+	// A crash leaves the staged rounds behind.
+	f.reopen()
+	leftovers, err := os.ReadDir(f.store.files.temporaryDirectory)
+	require.NoError(t, err)
+	require.Empty(t, leftovers)
+	f.restore()
+	f.requireAllRounds()
+}
+
+func TestRunThatExceedsACommitBatchIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.rounds = f.ExtendWithoutTranscripts(commitBatchSize + 50)
+	require.NoError(t, f.store.Append(f.rounds...))
+	require.NoError(t, os.Remove(f.findFiles("rounds/*.rounds")[0]))
+
+	repair, err := f.store.StartRepair(2)
+	require.NoError(t, err)
+	defer repair.Close()
+	for batch := range slices.Chunk(f.rounds, 100) {
+		isComplete, err := repair.AddRounds(batch)
+		require.NoError(t, err)
+		require.Equal(t, len(batch) < 100, isComplete)
+	}
+	f.reopen()
+	f.requireAllRounds()
+	require.Empty(t, f.store.DamagedHeights())
+}
+
+func TestKeysExpireByTheClockInAStoreThatIsBehind(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	f, forged := newHandoverFixture(t), buildBranch(t, 2)
+	f.appendRounds(chaintest.Options{Round: uint64(13 * day / time.Second)})
+	f.options.Now = func() time.Time { return time.UnixMilli(f.Tip.Header.TimestampMs).Add(13 * day) }
+	f.reopen()
+	require.ErrorContains(t, f.store.RecordFork(forged), "retired more than")
+
+	// An earlier release could have stored such a round in a repair.
+	stored, err := f.store.newRecord(nil, buildBranch(t, 2, 3))
+	require.NoError(t, err)
+	require.NoError(t, f.store.segments.writeRecords([]*record{stored}))
+	require.NoError(t, f.store.scrubHistory(t.Context()))
+	require.Empty(t, f.store.Forks())
+	require.NotEmpty(t, f.store.DamagedHeights())
+}
