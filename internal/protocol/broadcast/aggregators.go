@@ -46,7 +46,9 @@ func ElectRoles(m *peers.Members, responsive chain.Bitmap) Roles {
 			roles.Subscriptions.Set(member)
 		}
 	}
-	if roles.IsAggregator = preferredCount < aggregatorCount; roles.IsAggregator {
+
+	roles.IsAggregator = preferredCount < aggregatorCount
+	if roles.IsAggregator {
 		clear(roles.Subscriptions)
 	}
 	return roles

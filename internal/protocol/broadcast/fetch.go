@@ -13,7 +13,8 @@ import (
 const (
 	// maxRequestCount bounds the retry state over any number of views. A view needs three at most.
 	maxRequestCount = 16
-	// slowByteTime is 1 Mbit/s, shared with a proposal. Asking a third of the members while an answer is in transit would saturate such a link.
+	// slowByteTime is 1 Mbit/s, shared with a proposal. Asking a third of the members while an answer
+	// is in transit would saturate such a link.
 	slowByteTime = 16 * time.Microsecond
 	// repairFanout neighbors are asked for overdue entries at a time.
 	repairFanout   = 2
@@ -34,52 +35,72 @@ type repair struct {
 }
 
 // RequireBlock reports whether a block is held, and otherwise fetches it from holders.
-func (e *Exchange) RequireBlock(hash chain.Hash, holders chain.Bitmap) bool {
-	if e.pool.GetBlock(hash) != nil || e.resolveBlock(hash) {
+func (e *Exchange) RequireBlock(hash chain.Hash, holders chain.Bitmap) (isHeld bool) {
+	if e.pool.GetBlock(hash) == nil {
+		e.resolveBlock(hash)
+	}
+	if e.pool.GetBlock(hash) != nil {
 		return true
 	}
+	e.requestBlock(hash, holders)
+	return false
+}
+
+func (e *Exchange) requestBlock(hash chain.Hash, holders chain.Bitmap) {
 	var transferTime time.Duration
 	if !e.pool.IsSeal() && len(e.pool.Arrivals) > 0 {
 		// While reveals keep arriving the missing ones are in transit, and copies would delay them.
 		idleAt := e.findIdleTime()
-		if e.members.Clock.ScheduleAt(idleAt); !e.members.Clock.HasReached(idleAt) {
-			return false
+		e.members.Clock.ScheduleAt(idleAt)
+		if !e.members.Clock.HasReached(idleAt) {
+			return
 		}
 		missingSize := (e.pool.Possible.Count() - len(e.pool.Arrivals)) * len(e.pool.Arrivals[0].Encoded)
 		transferTime = time.Duration(min(missingSize, maxAttachedSize)) * slowByteTime
 	}
-	request := blockRequest{hash, holders.Count() == 1}
+
+	retry := e.getRetry(blockRequest{hash, holders.Count() == 1})
+	chosen := retry.ChooseHolders(e.members, holders, transferTime)
+	if chosen.Count() == 0 {
+		return
+	}
+	for member := range chosen.All() {
+		e.senders[member].unansweredCount++
+	}
+	holdings := e.describeHoldings(hash, e.pool.Members)
+	e.members.SendToMembers(chosen, &wire.Message{Height: e.height, Body: &wire.Message_BlockRequest{BlockRequest: holdings}})
+}
+
+func (e *Exchange) getRetry(request blockRequest) *peers.Retry {
 	if e.requests[request] == nil {
 		if len(e.requests) == maxRequestCount {
 			clear(e.requests)
 		}
 		e.requests[request] = new(peers.Retry)
 	}
-	if chosen := e.requests[request].ChooseHolders(e.members, holders, transferTime); chosen.Count() > 0 {
-		for member := range chosen.All() {
-			e.senders[member].unansweredCount++
-		}
-		e.members.SendToMembers(chosen, &wire.Message{Height: e.height, Body: &wire.Message_BlockRequest{BlockRequest: e.describeHoldings(hash, e.pool.Members)}})
-	}
-	return false
+	return e.requests[request]
 }
 
-// resolveBlock tries every description of hash.
-func (e *Exchange) resolveBlock(hash chain.Hash) bool {
+// resolveBlock tries the descriptions of hash until one gives the block.
+func (e *Exchange) resolveBlock(hash chain.Hash) {
 	for _, from := range e.senders {
 		for _, candidate := range [...]*pool.Candidate{from.proposal, from.block, from.announcement} {
-			if candidate != nil && bytes.Equal(candidate.Description.GetHash(), hash[:]) && e.pool.Resolve(candidate) != nil {
-				return true
+			if candidate == nil || !bytes.Equal(candidate.Description.GetHash(), hash[:]) {
+				continue
+			}
+			block := e.pool.Resolve(candidate)
+			if block != nil {
+				return
 			}
 		}
 	}
-	return false
 }
 
 // NoteArrivals must follow each batch of messages.
 func (e *Exchange) NoteArrivals() {
 	if count := len(e.pool.Arrivals); count > e.arrivalCount {
-		e.arrivalCount, e.lastArrivalAt = count, e.members.Clock.Now
+		e.arrivalCount = count
+		e.lastArrivalAt = e.members.Clock.Now
 	}
 }
 
@@ -88,17 +109,27 @@ func (e *Exchange) findIdleTime() time.Duration { return e.lastArrivalAt + e.mem
 // RepairEntries asks neighbors for the awaited entries that were due at dueAt and are overdue. That
 // repairs packet loss and selective sending before the frozen sets can differ.
 func (e *Exchange) RepairEntries(dueAt time.Duration, awaited chain.Bitmap) {
-	m, state := e.members, &e.repair
-	repairAt := max(dueAt+m.Timing.Overdue, state.dueAt, e.findIdleTime())
+	m := e.members
+	repairAt := max(dueAt+m.Timing.Overdue, e.repair.dueAt, e.findIdleTime())
+	m.Clock.ScheduleAt(repairAt)
 	missing := awaited.Intersect(m.Others).Subtract(e.pool.Members)
-	if m.Clock.ScheduleAt(repairAt); !m.Clock.HasReached(repairAt) || missing.Count() == 0 {
+	if !m.Clock.HasReached(repairAt) || missing.Count() == 0 {
 		return
 	}
+
+	m.SendToMembers(e.takeNeighbors(), &wire.Message{Height: e.height, Body: &wire.Message_EntryRequest{EntryRequest: missing}})
+	e.repair.dueAt = m.Clock.Now + m.Timing.Idle<<min(e.repair.attemptCount, maxRepairShift)
+	e.repair.attemptCount++
+	m.Clock.ScheduleAt(e.repair.dueAt)
+}
+
+// takeNeighbors returns the next repairFanout members by distance. A member whose own entry is missing is probably paused.
+func (e *Exchange) takeNeighbors() chain.Bitmap {
+	m := e.members
 	neighbors := m.NewBitmap()
 	for range m.ByDistance {
-		member := m.ByDistance[state.askedCount%len(m.ByDistance)]
-		state.askedCount++
-		// A neighbor whose own entry is missing is probably paused.
+		member := m.ByDistance[e.repair.askedCount%len(m.ByDistance)]
+		e.repair.askedCount++
 		if m.Peers[member].IsConnected && e.pool.Members.Has(member) {
 			neighbors.Set(member)
 		}
@@ -106,8 +137,5 @@ func (e *Exchange) RepairEntries(dueAt time.Duration, awaited chain.Bitmap) {
 			break
 		}
 	}
-	m.SendToMembers(neighbors, &wire.Message{Height: e.height, Body: &wire.Message_EntryRequest{EntryRequest: missing}})
-	state.dueAt = m.Clock.Now + m.Timing.Idle<<min(state.attemptCount, maxRepairShift)
-	state.attemptCount++
-	m.Clock.ScheduleAt(state.dueAt)
+	return neighbors
 }

@@ -31,8 +31,11 @@ type Members struct {
 // NewMembers returns committee as the node with key sees it.
 func (t *Table) NewMembers(committee *chain.Committee, key chain.MemberKey, period time.Duration) *Members {
 	count := len(committee.Members)
-	m := &Members{Table: t, Committee: committee, Self: committee.FindMember(key), Clock: t.clock, period: period, Timing: timer.NewTiming(period, 0, count)}
 	t.memberCount = count
+	m := &Members{
+		Table: t, Committee: committee, Self: committee.FindMember(key),
+		Clock: t.clock, Timing: timer.NewTiming(period, 0, count), period: period,
+	}
 	for offset, member := range committee.Members {
 		m.Peers = append(m.Peers, t.getOrAdd(member.PublicKey))
 		// Starting after this member spreads requests over peers at equal distance.

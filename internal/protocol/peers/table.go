@@ -2,6 +2,7 @@
 package peers
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -102,13 +103,17 @@ func (t *Table) getOrAdd(key chain.MemberKey) *Peer {
 // Connect starts a new connection, on which no earlier claim of a height holds.
 func (t *Table) Connect(key chain.MemberKey) *Peer {
 	p := t.getOrAdd(key)
-	p.IsConnected, p.ConnectedAt, p.Height, p.MinRoundTrip = true, t.clock.Now, 0, math.MaxInt64
+	p.IsConnected = true
+	p.ConnectedAt = t.clock.Now
+	p.Height = 0
+	p.MinRoundTrip = math.MaxInt64
 	return p
 }
 
 // Disconnect ends a connection, and forgets a peer outside the mesh.
 func (t *Table) Disconnect(p *Peer) {
-	if p.IsConnected = false; !p.IsInMesh {
+	p.IsConnected = false
+	if !p.IsInMesh {
 		t.removeUnused()
 	}
 }
@@ -121,8 +126,10 @@ func (t *Table) SetMesh(committees []*chain.Committee) []chain.MemberKey {
 	var keys []chain.MemberKey
 	for _, committee := range committees {
 		for _, member := range committee.Members {
-			if p := t.getOrAdd(member.PublicKey); !p.IsInMesh {
-				p.IsInMesh, keys = true, append(keys, p.Key)
+			p := t.getOrAdd(member.PublicKey)
+			if !p.IsInMesh {
+				p.IsInMesh = true
+				keys = append(keys, p.Key)
 			}
 		}
 	}
@@ -131,13 +138,9 @@ func (t *Table) SetMesh(committees []*chain.Committee) []chain.MemberKey {
 }
 
 func (t *Table) removeUnused() {
-	t.List = slices.DeleteFunc(t.List, func(p *Peer) bool {
-		isUnused := !p.IsConnected && !p.IsInMesh
-		if isUnused {
-			delete(t.byKey, p.Key)
-		}
-		return isUnused
-	})
+	isUnused := func(p *Peer) bool { return !p.IsConnected && !p.IsInMesh }
+	t.List = slices.DeleteFunc(t.List, isUnused)
+	maps.DeleteFunc(t.byKey, func(_ chain.MemberKey, p *Peer) bool { return isUnused(p) })
 }
 
 // Admit charges one reply to p's limit, or counts a drop and returns false.

@@ -20,41 +20,47 @@ const (
 type Collector struct {
 	members *peers.Members
 	pool    *pool.Pool
-	// countedCount arrivals of the pool are in the sums below.
-	countedCount int
-	weight       uint64
-	// roundWeights has the commits' weight by round, and thirdRound the first to exceed W/3.
+	// addedCount arrivals of the pool are in roundWeights or coverage.
+	addedCount int
+	// roundWeights has the commits' weight by round. commitRound is the highest round with more than W/3.
 	roundWeights map[uint64]uint64
-	thirdRound   uint64
-	// abstainedWeights is indexed by pair.
-	abstainedWeights []uint64
-	enoughAt         time.Duration
+	commitRound  uint64
+	// coverage is nil at a seal height.
+	coverage *pairCoverage
+	enoughAt time.Duration
 }
 
 // NewCollector returns the collector of entries.
 func NewCollector(members *peers.Members, entries *pool.Pool) *Collector {
-	return &Collector{members: members, pool: entries, roundWeights: map[uint64]uint64{}, abstainedWeights: make([]uint64, len(members.Committee.Pairs))}
+	c := &Collector{members: members, pool: entries, roundWeights: map[uint64]uint64{}}
+	if !entries.IsSeal() {
+		c.coverage = newPairCoverage(members.Committee)
+	}
+	return c
 }
 
-// CountArrivals takes in the pool's new entries. It returns the round with commits of more than W/3, or 0.
+// CountArrivals returns the highest round with commits of more than W/3, or 0.
 func (c *Collector) CountArrivals() uint64 {
-	for _, entry := range c.pool.Arrivals[c.countedCount:] {
-		weight := c.members.GetWeight(entry.Member)
-		c.weight += weight
-		if commit := entry.Commit; commit != nil {
-			if c.roundWeights[commit.Round] += weight; c.members.Committee.ExceedsThird(c.roundWeights[commit.Round]) {
-				c.thirdRound = max(c.thirdRound, commit.Round)
-			}
-			continue
-		}
-		for pair, price := range entry.Reveal.Prices {
-			if price == chain.NoPrice {
-				c.abstainedWeights[pair] += weight
-			}
+	c.addArrivals()
+	return c.commitRound
+}
+
+func (c *Collector) addArrivals() {
+	for _, entry := range c.pool.Arrivals[c.addedCount:] {
+		if entry.Commit != nil {
+			c.addCommit(entry.Commit)
+		} else {
+			c.coverage.addReveal(entry.Reveal)
 		}
 	}
-	c.countedCount = len(c.pool.Arrivals)
-	return c.thirdRound
+	c.addedCount = len(c.pool.Arrivals)
+}
+
+func (c *Collector) addCommit(commit *chain.Commit) {
+	c.roundWeights[commit.Round] += c.members.GetWeight(commit.Member)
+	if c.members.Committee.ExceedsThird(c.roundWeights[commit.Round]) {
+		c.commitRound = max(c.commitRound, commit.Round)
+	}
 }
 
 // GetGraceEnd returns when the entries of all timely members have arrived, if they were due at startAt.
@@ -64,21 +70,27 @@ func (c *Collector) GetGraceEnd(startAt time.Duration) time.Duration {
 
 // Check returns the reason to freeze now, or "". awaited members get the grace interval and extraGrace.
 func (c *Collector) Check(startAt, extraGrace time.Duration, awaited chain.Bitmap) string {
-	c.CountArrivals()
-	clock, isSeal := c.members.Clock, c.pool.IsSeal()
-	if isSeal && !c.pool.HasQuorum() {
+	c.addArrivals()
+	// A seal needs a quorum of commits. A price block may have fewer reveals, and then has no prices.
+	if c.pool.IsSeal() && !c.pool.HasQuorum() {
 		return ""
 	}
-	isEnough := isSeal && c.hasEnoughCommits(awaited) || !isSeal && c.hasEnoughReveals()
-	reason, freezeAt := FreezeCutoff, startAt+c.members.Timing.Cutoff
-	if isEnough {
-		clock.Mark(&c.enoughAt)
-		if c.pool.Members.Contains(awaited) {
-			return FreezeComplete
-		}
-		reason, freezeAt = FreezeGrace, max(c.GetGraceEnd(startAt), startAt+c.findFarthestGrace(awaited))+extraGrace
+	if !c.hasEnoughEntries(awaited) {
+		return c.freezeAt(startAt+c.members.Timing.Cutoff, FreezeCutoff)
 	}
-	if clock.ScheduleAt(freezeAt); !clock.HasReached(freezeAt) {
+
+	c.members.Clock.Mark(&c.enoughAt)
+	if c.pool.Members.Contains(awaited) {
+		return FreezeComplete
+	}
+	graceEnd := max(c.GetGraceEnd(startAt), startAt+c.findFarthestGrace(awaited))
+	return c.freezeAt(graceEnd+extraGrace, FreezeGrace)
+}
+
+// freezeAt returns reason from the time at on, and schedules a step for that time.
+func (c *Collector) freezeAt(at time.Duration, reason string) string {
+	c.members.Clock.ScheduleAt(at)
+	if !c.members.Clock.HasReached(at) {
 		return ""
 	}
 	return reason
@@ -88,41 +100,36 @@ func (c *Collector) Check(startAt, extraGrace time.Duration, awaited chain.Bitma
 func (c *Collector) findFarthestGrace(awaited chain.Bitmap) (grace time.Duration) {
 	timing := c.members.Timing
 	for member := range awaited.Intersect(c.members.Others).Subtract(c.pool.Members).All() {
-		p := c.members.Peers[member]
-		grace = max(grace, min(p.MinRoundTrip, p.RoundTrip, timing.MaxGrace-timing.Margin)+timing.Margin)
+		peer := c.members.Peers[member]
+		grace = max(grace, min(peer.MinRoundTrip, peer.RoundTrip, timing.MaxGrace-timing.Margin)+timing.Margin)
 	}
 	return grace
 }
 
-// hasEnoughCommits reports whether one round has a quorum, or the awaited members cannot complete one.
-func (c *Collector) hasEnoughCommits(awaited chain.Bitmap) bool {
+func (c *Collector) hasEnoughEntries(awaited chain.Bitmap) bool {
+	if c.pool.IsSeal() {
+		return c.canFreezeCommits(awaited)
+	}
+	return c.canFreezeReveals()
+}
+
+// canFreezeCommits reports whether one round has a quorum, or the awaited members cannot complete one.
+func (c *Collector) canFreezeCommits(awaited chain.Bitmap) bool {
+	committee := c.members.Committee
 	var weight uint64
 	for _, roundWeight := range c.roundWeights {
 		weight = max(weight, roundWeight)
 	}
-	return !c.isPending(weight, c.members.Committee.SumWeights(awaited.Subtract(c.pool.Members)))
+	missingWeight := committee.SumWeights(awaited.Subtract(c.pool.Members))
+	return committee.IsQuorum(weight) || !committee.IsQuorum(weight+missingWeight)
 }
 
-// hasEnoughReveals reports whether at least as many pairs have a quorum as could still get one. A few
+// canFreezeReveals reports whether at least as many pairs have a quorum as could still get one. A few
 // pairs must not hold up the rest, and within budget most pairs never wait beyond the grace interval.
-func (c *Collector) hasEnoughReveals() bool {
-	committee := c.members.Committee
+func (c *Collector) canFreezeReveals() bool {
 	if c.pool.Members.Contains(c.pool.Possible) {
 		return true
 	}
-	// Unsealed weight counts too. The header then shows that it was crowded out; see Crowding.
-	missingWeight := committee.TotalWeight() - c.weight
-	var pricedCount, pendingCount int
-	for _, abstainedWeight := range c.abstainedWeights {
-		if committee.IsQuorum(c.weight - abstainedWeight) {
-			pricedCount++
-		} else if c.isPending(c.weight-abstainedWeight, missingWeight) {
-			pendingCount++
-		}
-	}
-	return pendingCount <= pricedCount
-}
-
-func (c *Collector) isPending(weight, missingWeight uint64) bool {
-	return !c.members.Committee.IsQuorum(weight) && c.members.Committee.IsQuorum(weight+missingWeight)
+	// Unsealed weight counts as missing too. The round then shows the exclusion; see ExclusionHistory.
+	return !c.coverage.isMostlyPending(c.members.Committee.TotalWeight() - c.coverage.revealedWeight)
 }

@@ -16,8 +16,8 @@ const (
 	stalledUnitCount = 20
 )
 
-// Pacer synchronizes sampling without trusting any one clock (Srikanth and Toueg). A member ticks a
-// round by its own clock or once more than W/3 have, and a quorum of ticks is the round's pulse.
+// Pacer synchronizes sampling without trusting any one clock (Srikanth and Toueg). A member ticks a round by its own
+// clock, or echoes the round that more than W/3 have ticked. A quorum of ticks is the round's pulse.
 type Pacer struct {
 	genesis *chain.Genesis
 	members *peers.Members
@@ -25,11 +25,11 @@ type Pacer struct {
 	// pulse is the highest round that has pulsed, at pulseAt.
 	pulse   uint64
 	pulseAt time.Duration
-	// echoRound is the highest round that more than W/3 have ticked, first seen at echoAt. isEarly is
-	// true if that was well under a period after the previous pulse.
+	// echoRound is the highest round that more than W/3 have ticked. The sample follows echoAt by one lead at most.
 	echoRound uint64
 	echoAt    time.Duration
-	isEarly   bool
+	// usesWholeLead is true if the sample must not be taken earlier than that.
+	usesWholeLead bool
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
@@ -56,11 +56,11 @@ type Progress struct {
 
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time, progress Progress) {
-	// A clock that was wrong leaves no tick behind. Those of many members would add up to a pulse in the future.
-	skew := time.Duration(p.genesis.MaxClockSkewMs) * time.Millisecond
-	plausibleRound := p.genesis.RoundAt(wall.Add(p.genesis.Period() + 2*skew).UnixMilli())
+	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
+	// The ticks that wrong clocks have left behind at many members would add up to a pulse in the future.
 	if p.ownTick > plausibleRound {
-		p.ownTick, p.echoRound = 0, p.pulse
+		p.ownTick = 0
+		p.echoRound = p.pulse
 	}
 	p.ownTick = max(p.ownTick, progress.ParentRound, p.pulse)
 	p.ownTick = max(p.ownTick, p.readClock(wall, progress))
@@ -70,43 +70,68 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 		p.ownTick = echoRound
 		_, quorumRound = p.countTicks()
 	}
-	now, echoRound := p.members.Clock.Now, min(echoRound, p.ownTick)
+	echoRound = min(echoRound, p.ownTick)
+
 	pulse := max(quorumRound, progress.CommitRound)
-	// After an outage, faulty ticks could complete a quorum for any round in it. But they and one fast clock
-	// can keep the echo ahead for good, so a round that the slowest honest clock may be at is never stale.
-	isStale := pulse+1 < echoRound && pulse < p.genesis.RoundAt(wall.Add(-2*skew).UnixMilli()) && pulse != progress.CommitRound
-	hasPulsed := pulse > max(p.pulse, progress.ParentRound) && !isStale
-	if hasPulsed {
-		echoRound = pulse
-	}
-	if echoRound > p.echoRound {
-		p.echoRound, p.echoAt, p.isEarly = echoRound, now, p.pulse > 0 && now-p.pulseAt < p.genesis.Period()-earlyPulseMargin
-	}
-	if hasPulsed {
-		p.pulse, p.pulseAt, p.ownTick = pulse, now, max(p.ownTick, pulse)
-		// After a skipped round the first ticks of the next can complete a pulse for it. Waiting for the
-		// rest keeps the commits from splitting between the two.
-		if p.genesis.RoundAt(wall.Add(p.genesis.Period()/2).UnixMilli()) > pulse {
-			p.isEarly, p.echoAt = true, max(p.echoAt, now-p.members.Timing.Unit/2)
-		}
+	isNew := pulse > max(p.pulse, progress.ParentRound)
+	isStale := pulse != progress.CommitRound && p.isStale(pulse, echoRound, wall)
+	if isNew && !isStale {
+		p.recordEcho(pulse)
+		p.recordPulse(pulse, wall)
+	} else {
+		p.recordEcho(echoRound)
 	}
 }
 
-// readClock returns the round to tick by the own clock, or 0. A member ticks only when it is ready
-// to commit, so a slow round makes the members skip the next together instead of sampling it late.
+// isStale refuses a quorum for an old round, which faulty ticks can complete after an outage. Faulty ticks and one fast
+// clock can keep echoRound ahead of every pulse, so a round that the slowest honest clock may be at is never stale.
+func (p *Pacer) isStale(pulse, echoRound uint64, wall time.Time) bool {
+	return pulse+1 < echoRound && pulse < p.getRoundAt(wall.Add(-p.getClockSpread()))
+}
+
+func (p *Pacer) recordEcho(round uint64) {
+	if round <= p.echoRound {
+		return
+	}
+	p.echoRound = round
+	p.echoAt = p.members.Clock.Now
+	// The feed needs the lead to poll for a sample that it did not expect yet.
+	p.usesWholeLead = p.pulse > 0 && p.echoAt-p.pulseAt < p.genesis.Period()-earlyPulseMargin
+}
+
+func (p *Pacer) recordPulse(round uint64, wall time.Time) {
+	p.pulse = round
+	p.pulseAt = p.members.Clock.Now
+	p.ownTick = max(p.ownTick, round)
+
+	// The first ticks of the next round can complete the pulse of an old one. Waiting for the other ticks keeps the commits
+	// from splitting between the two. Faulty ticks can make echoAt seconds old, and honest ones at most one delay.
+	isOld := p.getRoundAt(wall.Add(p.genesis.Period()/2)) > round
+	if isOld {
+		p.usesWholeLead = true
+		p.echoAt = max(p.echoAt, p.pulseAt-p.members.Timing.Unit/2)
+	}
+}
+
+// readClock returns the round to tick by the own clock, or 0. A member ticks only when it is ready to commit, and then
+// the round that its clock is in, so a slow round leaves no backlog.
 func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
-	clock, timing := p.members.Clock, p.members.Timing
+	clock := p.members.Clock
+	timing := p.members.Timing
+
 	// Members that missed the pulse move on to later rounds, and a stalled seal needs their commits.
 	stalledAt := p.pulseAt + p.genesis.Period() + stalledUnitCount*timing.Unit
-	if progress.IsSealed || p.pulse > progress.ParentRound && !clock.HasReached(stalledAt) {
+	isCollectingCommits := p.pulse > progress.ParentRound && !clock.HasReached(stalledAt)
+	if progress.IsSealed || isCollectingCommits {
 		return 0
 	}
+
 	// A clock that is a period ahead of the slowest must not overtake the round that those are ticking.
 	offset := timing.Lead
 	if p.ownTick > progress.ParentRound {
 		offset = -timing.Lead
 	}
-	round := min(p.genesis.RoundAt(wall.Add(offset).UnixMilli()), chain.MaxRound)
+	round := min(p.getRoundAt(wall.Add(offset)), chain.MaxRound)
 	clock.ScheduleAt(p.toMonotonic(max(round, p.ownTick)+1, wall) - offset)
 	return round
 }
@@ -114,29 +139,31 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 // countTicks returns the highest rounds that more than W/3, and a quorum, have ticked; or 0 if neither is above the pulse.
 func (p *Pacer) countTicks() (echoRound, quorumRound uint64) {
 	committee := p.members.Committee
-	getTick := func(member int) uint64 {
-		if member == p.members.Self {
-			return p.ownTick
-		}
-		return min(p.members.Peers[member].Status.GetTick(), chain.MaxRound)
-	}
 	var weight uint64
 	for member := range committee.Members {
-		if getTick(member) > p.pulse {
+		if p.getTick(member) > p.pulse {
 			weight += p.members.GetWeight(member)
 		}
 	}
 	if !committee.ExceedsThird(weight) {
 		return 0, 0
 	}
+
 	// Negated ticks sort from the highest.
 	ticks := make([]chain.Weighted[int64], len(committee.Members))
 	for member := range ticks {
-		ticks[member] = chain.Weighted[int64]{Value: -int64(getTick(member)), Weight: p.members.GetWeight(member)}
+		ticks[member] = chain.Weighted[int64]{Value: -int64(p.getTick(member)), Weight: p.members.GetWeight(member)}
 	}
 	echoTick, _ := chain.FindWeightedQuantile(ticks, committee.ExceedsThird)
 	quorumTick, _ := chain.FindWeightedQuantile(ticks, committee.IsQuorum)
 	return uint64(-echoTick), uint64(-quorumTick)
+}
+
+func (p *Pacer) getTick(member int) uint64 {
+	if member == p.members.Self {
+		return p.ownTick
+	}
+	return min(p.members.Peers[member].Status.GetTick(), chain.MaxRound)
 }
 
 // GetCollectionStart returns a time that every timely member's sample follows by one delay at most.
@@ -146,11 +173,17 @@ func (p *Pacer) GetCollectionStart() time.Duration { return p.pulseAt + p.member
 // most one lead after the echo. Echoes follow the first pulse within one delay, and pulses within two.
 func (p *Pacer) GetSampleTime(wall time.Time) time.Duration {
 	sampleAt := p.echoAt + p.members.Timing.Lead
-	// The feed needs the lead to poll for a sample that it did not expect yet.
-	if !p.isEarly {
+	if !p.usesWholeLead {
 		sampleAt = min(sampleAt, p.toMonotonic(p.echoRound, wall))
 	}
 	return max(sampleAt, p.pulseAt)
+}
+
+func (p *Pacer) getRoundAt(wall time.Time) uint64 { return p.genesis.RoundAt(wall.UnixMilli()) }
+
+// getClockSpread returns how far apart two honest clocks can be.
+func (p *Pacer) getClockSpread() time.Duration {
+	return 2 * time.Duration(p.genesis.MaxClockSkewMs) * time.Millisecond
 }
 
 // toMonotonic converts round's sample time. It is capped at a day away, far beyond any timer.
