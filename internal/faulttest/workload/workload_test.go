@@ -65,6 +65,17 @@ func TestFaultyNodesAreMeasuredOnlyInTheirHealthyRounds(t *testing.T) {
 	require.Zero(t, measurement.Counts[ExcludedReports]+measurement.Counts[SkippedRounds])
 }
 
+func TestStallsAreShortAndExcludeNoTimelyMember(t *testing.T) {
+	w := newWorkload(10, 20)
+	w.StalledCount = 2
+	faults := w.Draw(1).Config.Faults
+	require.Len(t, faults, 2*20)
+	for _, fault := range faults {
+		require.InDelta(t, (minStall+maxStall)/2, fault.Duration, float64(maxStall-minStall)/2)
+	}
+	require.Zero(t, measureWorkload(t, w).Counts[ExcludedReports])
+}
+
 func TestMassPauseIsMeasuredFromItsEnd(t *testing.T) {
 	w := newWorkload(7, 4)
 	w.MassPauseShare, w.MassPauseInterval = 0.45, 2
