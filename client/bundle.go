@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -65,22 +66,33 @@ func recomputeRound(snapshot *Snapshot, parent *chain.Header, transcript *chain.
 	return &Audit{snapshot, transcript}, nil
 }
 
-// ExportBundle audits a round, and returns it with its proofs.
+// ExportBundle audits a round, and returns it with its proofs. If the endpoints have pruned the early
+// handovers, the bundle starts at the round's own committee, and its audit needs a checkpoint from that term on.
 func (c *Client) ExportBundle(ctx context.Context, round uint64) (*Bundle, error) {
 	audit, parent, err := c.auditWithParent(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	return tryEndpoints(ctx, c, func(e *endpoint) (*Bundle, error) {
-		bundle := &Bundle{bundleFormatVersion, *schema.NewRound(audit.round, audit.Committee.Pairs), *parent,
-			*schema.NewTranscript(audit.Transcript), []chain.CertifiedHeader{}, []*chain.Committee{}}
+	unlinked := Bundle{
+		FormatVersion: bundleFormatVersion, Round: *schema.NewRound(audit.round, audit.Committee.Pairs), Parent: *parent,
+		Transcript: *schema.NewTranscript(audit.Transcript), Handovers: []chain.CertifiedHeader{}, Committees: []*chain.Committee{},
+	}
+
+	bundle, err := tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) (*Bundle, error) {
 		// A verifier that starts from genesis requests exactly the proofs that an offline audit needs.
 		fresh, err := newVerifier(Options{Genesis: c.genesis, TrustExpiredCheckpoint: true})
-		if err == nil {
-			_, err = fresh.followHandovers(ctx, &bundleRecorder{e, bundle}, &audit.Header)
+		if err != nil {
+			return nil, err
 		}
+		bundle := new(unlinked)
+		_, err = fresh.followHandovers(ctx, &bundleRecorder{e, bundle}, &audit.Header)
 		return bundle, err
 	})
+	if errors.Is(err, ErrPruned) && ctx.Err() == nil {
+		unlinked.Committees = append(unlinked.Committees, audit.Committee)
+		return &unlinked, nil
+	}
+	return bundle, err
 }
 
 // AuditBundle verifies and recomputes a bundle offline. It does not use options.Endpoints, and
@@ -93,7 +105,7 @@ func AuditBundle(options Options, bundle *Bundle) (*Audit, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.trust.file.path = ""
+	v.trust.file.path = "" // A fork is not saved either.
 	snapshot, err := v.verifyDecodedRound(context.Background(), bundle, &bundle.Round)
 	if err != nil {
 		return nil, err
@@ -120,11 +132,8 @@ func (b *Bundle) getHandovers(_ context.Context, committeeHash chain.Hash) ([]ch
 			return b.Handovers[index:], nil
 		}
 	}
-	return nil, nil
-}
-
-func (b *Bundle) getFirstRoundFrom(context.Context, uint64) (*chain.Round, error) {
-	return nil, ErrPruned
+	return nil, newUnverifiableError("no handover leads on from committee %s in the bundle; audit it with a checkpoint from round %d on",
+		committeeHash, b.Round.Round)
 }
 
 // bundleRecorder adds to a bundle the proofs that it fetches for the bundle's round.

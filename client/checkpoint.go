@@ -65,8 +65,9 @@ func CheckRootAge(genesis *chain.Genesis, root *chain.Header, maxAge time.Durati
 	if root.Round == 0 {
 		name = "the genesis file"
 	}
-	return fmt.Errorf("%w: the root of trust, %s, is %s old and the limit is %s; copy a recent checkpoint file from a client that you trust, "+
-		"or create one from a node that you trust with `oracle checkpoint --trust-expired-checkpoint --url URL --genesis FILE [--checkpoint FILE]`",
+	return fmt.Errorf("%w: the root of trust, %s, is %s old and the limit is %s; "+
+		"copy a recent checkpoint file from a client that you trust, or create one from a node that you trust with "+
+		"`oracle checkpoint --trust-expired-checkpoint --url URL --genesis FILE [--checkpoint FILE]`",
 		ErrCheckpointExpired, name, age.Round(time.Second), maxAge)
 }
 
@@ -78,7 +79,7 @@ func (c *Checkpoint) validate(genesis *chain.Genesis) error {
 		return fmt.Errorf("header.network_id is %s, the genesis file has %s", c.Header.NetworkID, genesis.NetworkID())
 	case len(c.Terms) == 0 || c.Terms[0] != Term{1, genesis.Committee.Hash()}:
 		return errors.New("terms does not start with the genesis committee in round 1")
-	case c.findTerm(c.Header.Round+1) != c.Terms[len(c.Terms)-1] || c.Terms[len(c.Terms)-1].CommitteeHash != c.Header.NextCommitteeHash:
+	case c.findTermIndex(c.Header.Round+1) != len(c.Terms)-1 || c.Terms[len(c.Terms)-1].CommitteeHash != c.Header.NextCommitteeHash:
 		return fmt.Errorf("terms does not end with header.next_committee_hash %s", c.Header.NextCommitteeHash)
 	}
 	for index, term := range c.Terms[1:] {
@@ -90,8 +91,10 @@ func (c *Checkpoint) validate(genesis *chain.Genesis) error {
 }
 
 // findTerm returns the newest known term that began by round.
-func (c *Checkpoint) findTerm(round uint64) Term {
-	return c.Terms[sort.Search(len(c.Terms)-1, func(index int) bool { return c.Terms[index+1].FirstRound > round })]
+func (c *Checkpoint) findTerm(round uint64) Term { return c.Terms[c.findTermIndex(round)] }
+
+func (c *Checkpoint) findTermIndex(round uint64) int {
+	return sort.Search(len(c.Terms)-1, func(index int) bool { return c.Terms[index+1].FirstRound > round })
 }
 
 func (c *Checkpoint) hasCommittee(hash chain.Hash) bool {
@@ -102,6 +105,21 @@ func (c *Checkpoint) getCertifiedHeader() *chain.CertifiedHeader {
 	return &chain.CertifiedHeader{Header: c.Header, HeaderHash: c.Header.Hash(), Certificate: c.Certificate}
 }
 
+// checkTimestamp returns an error if header claims a time after the end of its term. Keys that have
+// retired could otherwise answer for the present, with an old round number and a new timestamp.
+func (c *Checkpoint) checkTimestamp(genesis *chain.Genesis, header *chain.Header) error {
+	nextIndex := c.findTermIndex(header.Round) + 1
+	if nextIndex == len(c.Terms) {
+		return nil
+	}
+	endMs := genesis.SampleTimeMs(c.Terms[nextIndex].FirstRound)
+	if header.TimestampMs > endMs+genesis.MaxPriceAgeMs() {
+		return fmt.Errorf("round %d has the timestamp %s, but its committee retired at %s",
+			header.Round, formatTime(header.TimestampMs), formatTime(endMs))
+	}
+	return nil
+}
+
 // CheckHeader returns an error if header contradicts the checkpoint. It does not verify a
 // certificate, and accepts any later header of a committee that the checkpoint does not know.
 func (c *Checkpoint) CheckHeader(header *chain.Header) error {
@@ -109,7 +127,8 @@ func (c *Checkpoint) CheckHeader(header *chain.Header) error {
 		return err
 	}
 	if header.Round <= c.Header.Round && header.NextCommitteeHash != c.findTerm(header.Round+1).CommitteeHash {
-		return fmt.Errorf("round %d has next_committee_hash %s, which contradicts the verified handovers", header.Round, header.NextCommitteeHash)
+		return fmt.Errorf("round %d has next_committee_hash %s, which contradicts the verified handovers",
+			header.Round, header.NextCommitteeHash)
 	}
 	return chain.CheckSameChain(&c.Header, header)
 }

@@ -63,9 +63,6 @@ type trustedHeader struct {
 func (f checkpointFile) getForkPath() string { return f.path + ".fork" }
 
 func (f checkpointFile) checkWritable() error {
-	if f.path == "" {
-		return nil
-	}
 	probe, err := renameio.TempFile(filepath.Dir(f.path), f.path)
 	if err != nil {
 		return fmt.Errorf("checkpoint file %s is not writable: %w", f.path, err)
@@ -89,17 +86,15 @@ func (f checkpointFile) load() (*Checkpoint, *ForkError, error) {
 	case err != nil:
 		return nil, nil, fmt.Errorf("read fork file: %w", err)
 	case record.FormatVersion != forkFormatVersion:
-		return nil, nil, fmt.Errorf("fork file %s has format_version %d, expected %d", f.getForkPath(), record.FormatVersion, forkFormatVersion)
+		return nil, nil, fmt.Errorf("fork file %s has format_version %d, expected %d",
+			f.getForkPath(), record.FormatVersion, forkFormatVersion)
 	}
 	return checkpoint, &ForkError{chain.CertifiedHeader(record.Trusted), record.Conflicting, f.getForkPath()}, nil
 }
 
 // save writes checkpoint, unless another process has stored a newer one, or a contradicting one, which it returns.
-func (f checkpointFile) save(checkpoint *Checkpoint) (contradicting *Checkpoint, err error) {
-	if f.path == "" {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+func (f checkpointFile) save(ctx context.Context, checkpoint *Checkpoint) (contradicting *Checkpoint, err error) {
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	lock := flock.New(f.path + ".lock")
 	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
@@ -128,7 +123,8 @@ func (f checkpointFile) saveFork(fork *ForkError) error {
 	if f.path == "" {
 		return nil
 	}
-	if err := jsonfile.Create(f.getForkPath(), forkRecord{forkFormatVersion, trustedHeader(fork.Trusted), fork.Conflicting}, 0o644); err != nil {
+	record := forkRecord{forkFormatVersion, trustedHeader(fork.Trusted), fork.Conflicting}
+	if err := jsonfile.Create(f.getForkPath(), record, 0o644); err != nil {
 		return fmt.Errorf("write fork file: %w", err)
 	}
 	fork.File = f.getForkPath()

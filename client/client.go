@@ -4,6 +4,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,13 +20,13 @@ import (
 const (
 	DefaultRequestTimeout   = 5 * time.Second
 	DefaultHedgeDelay       = 500 * time.Millisecond
-	DefaultMaxCheckpointAge = 14 * 24 * time.Hour
+	DefaultMaxCheckpointAge = chain.MaxRetirementAge
 )
 
 const (
 	// maxConcurrentReads bounds the reads other than that of the latest round. Further ones wait.
 	maxConcurrentReads = 32
-	// maxReadConnections adds the read of the latest round and a probe.
+	// maxReadConnections adds the read of the latest round and a background task.
 	maxReadConnections = maxConcurrentReads + 2
 	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
 	maxConcurrentConnects = 512
@@ -44,16 +45,19 @@ type Options struct {
 	MaxCheckpointAge time.Duration
 	// TrustExpiredCheckpoint lifts that bound. It is safe only with endpoints that you trust.
 	TrustExpiredCheckpoint bool
-	// RequestTimeout bounds one HTTP request to one endpoint.
+	// RequestTimeout bounds one attempt: all the requests that a read sends to one endpoint.
 	RequestTimeout time.Duration
-	// HedgeDelay is how long a read of the latest value waits for an endpoint before it also asks the next.
-	// By default it is shorter under continuous load, where it follows the endpoint's latency.
+	// HedgeDelay is how long a small read, such as that of the latest value, waits for an endpoint before it
+	// also asks the next. By default it is shorter under continuous load, where it follows the endpoint's latency.
 	HedgeDelay time.Duration
 	// HTTPClient must have no Timeout, which would end subscriptions.
 	HTTPClient *http.Client
 	// OnEndpointError observes each failure that causes a failover. It may be called concurrently,
 	// and must not read from the client.
 	OnEndpointError func(endpoint string, err error)
+	// OnCheckpointError observes each failed write of CheckpointFile, which stops no read. It must not
+	// call Close. By default the failure is a warning of slog.Default.
+	OnCheckpointError func(err error)
 	// Now is the wall clock for the age of values and checkpoints.
 	Now func() time.Time
 }
@@ -64,6 +68,7 @@ type Client struct {
 	options         Options
 	isHedgeAdaptive bool
 	pool            *endpointPool
+	saver           *checkpointSaver
 	// These hold one element per running read, and per subscription that is connecting.
 	readSlots, connectSlots chan struct{}
 	// readClient is nil if the caller supplied the HTTP client.
@@ -96,32 +101,40 @@ func New(options Options) (*Client, error) {
 		return nil, errors.New("Options.Endpoints is empty, expected at least one URL")
 	}
 	if min(options.HedgeDelay, options.RequestTimeout) < 0 {
-		return nil, fmt.Errorf("Options.HedgeDelay is %s and Options.RequestTimeout is %s, expected positive durations", options.HedgeDelay, options.RequestTimeout)
+		return nil, fmt.Errorf("Options.HedgeDelay is %s and Options.RequestTimeout is %s, expected positive durations",
+			options.HedgeDelay, options.RequestTimeout)
 	}
 	isHedgeAdaptive := options.HedgeDelay == 0
-	options.HedgeDelay, options.RequestTimeout = cmp.Or(options.HedgeDelay, DefaultHedgeDelay), cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+	options.HedgeDelay = cmp.Or(options.HedgeDelay, DefaultHedgeDelay)
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, DefaultRequestTimeout)
+
 	verifier, err := newVerifier(options)
 	if err != nil {
 		return nil, err
 	}
-	// Found later, this would fail every read as if the endpoints were at fault.
-	if err := verifier.trust.file.checkWritable(); err != nil {
+	saver, err := newCheckpointSaver(verifier.trust, verifier.tasks, options.OnCheckpointError)
+	if err != nil {
 		return nil, err
 	}
-	c := &Client{verifier: verifier, options: options, isHedgeAdaptive: isHedgeAdaptive,
-		readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects)}
+	c := &Client{
+		verifier: verifier, options: options, isHedgeAdaptive: isHedgeAdaptive, saver: saver,
+		readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects),
+	}
 	c.lastPrices.entries = map[string]lastPriceEntry{}
+
 	streamClient := options.HTTPClient
 	if streamClient == nil {
-		c.readClient, streamClient = newHTTPClient(options.RequestTimeout, maxReadConnections), newHTTPClient(options.RequestTimeout, 0)
+		c.readClient = newHTTPClient(options.RequestTimeout, maxReadConnections)
+		streamClient = newHTTPClient(options.RequestTimeout, 0)
 	}
 	endpoints := make([]*endpoint, len(options.Endpoints))
 	for index, baseURL := range options.Endpoints {
-		if endpoints[index], err = newEndpoint(baseURL, cmp.Or(c.readClient, streamClient), streamClient, options.RequestTimeout); err != nil {
+		endpoints[index], err = newEndpoint(baseURL, cmp.Or(c.readClient, streamClient), streamClient, options.RequestTimeout)
+		if err != nil {
 			return nil, err
 		}
 	}
-	c.pool = newEndpointPool(endpoints, c.probeEndpoint)
+	c.pool = newEndpointPool(endpoints, c.tasks, c.probeEndpoint)
 	return c, nil
 }
 
@@ -134,11 +147,11 @@ func newHTTPClient(timeout time.Duration, maxConnections int) *http.Client {
 
 // Close writes the checkpoint file and closes idle connections. Subscriptions and views are closed separately.
 func (c *Client) Close() error {
-	c.pool.stopProbes()
+	c.tasks.stop()
 	if c.readClient != nil {
 		c.readClient.CloseIdleConnections()
 	}
-	return c.trust.saveCheckpoint()
+	return c.saver.save(context.Background())
 }
 
 // Checkpoint returns what the client has verified so far.

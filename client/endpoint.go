@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -22,9 +20,6 @@ import (
 
 const (
 	maxErrorBytes = 64 << 10
-	// maxJSONBytes admits the largest valid committee document.
-	maxJSONBytes    = 4 << 20
-	readBufferBytes = 16 << 10
 	// latencyMargin exceeds the jitter of a healthy link.
 	latencyMargin = 10 * time.Millisecond
 )
@@ -43,7 +38,8 @@ type endpoint struct {
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
 	committeeReads sharedReads[chain.Hash, *chain.Committee]
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]
-	roundReads     sharedReads[uint64, *chain.Round]
+	// responseCount counts the responses that were read to their end.
+	responseCount atomic.Uint64
 }
 
 // latestAnswer is an endpoint's unverified latest round.
@@ -70,7 +66,9 @@ func newEndpoint(baseURL string, readClient, streamClient *http.Client, timeout 
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || strings.ContainsAny(baseURL, "?#") {
 		return nil, fmt.Errorf("endpoint %.200q is not an http or https URL without a query, such as http://127.0.0.1:8080", baseURL)
 	}
-	return &endpoint{baseURL: parsed.String(), name: parsed.Redacted(), readClient: readClient, streamClient: streamClient, timeout: timeout}, nil
+	return &endpoint{
+		baseURL: parsed.String(), name: parsed.Redacted(), readClient: readClient, streamClient: streamClient, timeout: timeout,
+	}, nil
 }
 
 // open returns a response with status 200, or 304 if entityTag is current. The caller closes its body.
@@ -90,8 +88,10 @@ func (e *endpoint) open(ctx context.Context, httpClient *http.Client, path, enti
 		return response, nil
 	}
 	defer response.Body.Close()
+
 	var body schema.ErrorResponse
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body) != nil || body.Error == nil {
+	err = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body)
+	if err != nil || body.Error == nil {
 		return nil, fmt.Errorf("%w: HTTP status %d", ErrUnavailable, response.StatusCode)
 	}
 	switch body.Error.Code {
@@ -123,45 +123,48 @@ func (e *endpoint) get(ctx context.Context, path, entityTag string, read func(*h
 		return err
 	}
 	defer response.Body.Close()
-	return read(response)
+
+	if err := read(response); err != nil {
+		return err
+	}
+	e.responseCount.Add(1)
+	return nil
 }
 
-func getJSON[T any](ctx context.Context, e *endpoint, path string) (*T, error) {
+// getJSON decodes a response of at most maxElements array elements.
+func getJSON[T any](ctx context.Context, e *endpoint, path string, maxElements int) (*T, error) {
 	value := new(T)
-	return value, e.get(ctx, path, "", func(response *http.Response) error {
-		body, err := io.ReadAll(io.LimitReader(response.Body, maxJSONBytes+1))
-		if err != nil {
-			return markUnavailable(err)
-		}
-		if len(body) > maxJSONBytes {
-			return newUnverifiableError("response to %s exceeds %d bytes", path, maxJSONBytes)
-		}
-		return markUnverifiable(json.Unmarshal(body, value))
+	err := e.get(ctx, path, "", func(response *http.Response) error {
+		return classifyReadError(schema.Decode(response.Body, value, maxElements))
 	})
+	return value, err
 }
 
 func (e *endpoint) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
 	return e.committeeReads.share(ctx, hash, func(ctx context.Context) (*chain.Committee, error) {
-		return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String())
+		return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String(), schema.MaxCommitteeElements)
 	})
 }
 
 func (e *endpoint) getHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error) {
 	handovers, err := e.handoverReads.share(ctx, committeeHash, func(ctx context.Context) ([]chain.CertifiedHeader, error) {
-		list, err := getJSON[schema.HandoverList](ctx, e, "/v1/handovers?committee="+committeeHash.String())
+		list, err := getJSON[schema.HandoverList](ctx, e, "/v1/handovers?committee="+committeeHash.String(), schema.MaxHandoverElements)
 		return list.Handovers, err
 	})
 	return slices.Clone(handovers), err
 }
 
+// getFirstRoundFrom asks for single rounds, because a range competes with history downloads.
 func (e *endpoint) getFirstRoundFrom(ctx context.Context, round uint64) (*chain.Round, error) {
-	return e.roundReads.share(ctx, round, func(ctx context.Context) (*chain.Round, error) {
-		rounds, err := e.getRounds(ctx, formatRangePath(round, 1), 1)
-		if err != nil {
-			return nil, err
-		}
-		return rounds[0], nil
-	})
+	const pathFormat = "/v1/rounds/%d?format=binary"
+	rounds, err := e.getRounds(ctx, fmt.Sprintf(pathFormat, round), 1)
+	if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodeSkipped {
+		rounds, err = e.getRounds(ctx, fmt.Sprintf(pathFormat, refusal.NextRound), 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rounds[0], nil
 }
 
 // getRounds returns 1 to limit rounds.
@@ -174,73 +177,24 @@ func (e *endpoint) getRounds(ctx context.Context, path string, limit int) (round
 }
 
 func (e *endpoint) getLatestRound(ctx context.Context, minRound uint64) (*latestAnswer, error) {
-	answer, start := *cmp.Or(e.latest.Load(), &latestAnswer{}), time.Now()
-	err := e.get(ctx, fmt.Sprintf("/v1/rounds/latest?format=binary&min_round=%d", minRound), answer.entityTag, func(response *http.Response) error {
+	answer := *cmp.Or(e.latest.Load(), &latestAnswer{})
+	start := time.Now()
+	path := fmt.Sprintf("/v1/rounds/latest?format=binary&min_round=%d", minRound)
+	err := e.get(ctx, path, answer.entityTag, func(response *http.Response) error {
 		if response.StatusCode == http.StatusNotModified {
 			return nil
 		}
 		rounds, err := readRounds(response.Body, 1)
-		if err == nil {
-			answer = latestAnswer{round: rounds[0], entityTag: response.Header.Get("ETag"), isFlaggedStale: response.Header.Get(schema.StaleHeader) == "true"}
+		if err != nil {
+			return err
 		}
-		return err
+		answer.round = rounds[0]
+		answer.entityTag = response.Header.Get("ETag")
+		answer.isFlaggedStale = response.Header.Get(schema.StaleHeader) == "true"
+		return nil
 	})
-	answer.receivedAt, answer.latency = time.Now(), time.Since(start)
+
+	answer.receivedAt = time.Now()
+	answer.latency = answer.receivedAt.Sub(start)
 	return &answer, err
-}
-
-var errEmptyRange = fmt.Errorf("the round is %w", ErrNotPublished)
-
-func readRounds(body io.Reader, limit int) (rounds []*chain.Round, err error) {
-	for frames := newFrameReader(body); ; {
-		round, err := frames.readRound()
-		switch {
-		case errors.Is(err, io.EOF) && len(rounds) == 0:
-			return nil, errEmptyRange
-		case errors.Is(err, io.EOF):
-			return rounds, nil
-		case err != nil:
-			return nil, err
-		case len(rounds) == limit:
-			return nil, newUnverifiableError("response has more than %d rounds", limit)
-		}
-		rounds = append(rounds, round)
-	}
-}
-
-// frameReader decodes a binary response. Its errors match io.EOF at the end of the response.
-type frameReader struct {
-	reader  *bufio.Reader
-	payload bytes.Buffer
-}
-
-func newFrameReader(body io.Reader) *frameReader {
-	return &frameReader{reader: bufio.NewReaderSize(body, readBufferBytes)}
-}
-
-func (r *frameReader) readFrame(kind schema.FrameKind, maxBytes int) error {
-	err := schema.ReadFrame(r.reader, &r.payload, kind, maxBytes)
-	if _, isMalformed := errors.AsType[*schema.FrameError](err); isMalformed || err == nil {
-		return markUnverifiable(err)
-	}
-	return markUnavailable(err)
-}
-
-func (r *frameReader) readRound() (*chain.Round, error) {
-	if err := r.readFrame(schema.FrameRound, schema.MaxRoundBytes); err != nil {
-		return nil, err
-	}
-	round, err := chain.DecodeRound(r.payload.Bytes())
-	return round, markUnverifiable(err)
-}
-
-// readTranscript returns nil if the endpoint lacks the transcript.
-func (r *frameReader) readTranscript(committee *chain.Committee) (*chain.Transcript, error) {
-	// A member's commit, salt and approvals take less than 1 KiB.
-	maxBytes := len(committee.Members) * (1024 + 4*len(committee.Pairs))
-	if err := r.readFrame(schema.FrameTranscript, maxBytes); err != nil || r.payload.Len() == 0 {
-		return nil, err
-	}
-	transcript, err := chain.DecodeTranscript(r.payload.Bytes())
-	return transcript, markUnverifiable(err)
 }

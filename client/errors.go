@@ -62,7 +62,7 @@ type StaleError struct {
 	Round uint64
 	// Age is negative for a round in the future.
 	Age time.Duration
-	// Price is set by the methods that return a price, and Snapshot by those that have a whole round.
+	// Price is set by the methods that return a price, if the round has one, and Snapshot by those that have a whole round.
 	Snapshot *Snapshot
 	Price    *Price
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,104 +13,192 @@ import (
 	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
-const (
-	// noHedging is the hedge delay under which attempts never overlap.
-	noHedging = time.Duration(math.MaxInt64)
-	// maxForkClaims bounds the pairing checks that an endpoint causes by claiming forks.
-	maxForkClaims = 4
-)
+// noHedging is the hedge delay under which attempts never overlap.
+const noHedging = time.Duration(math.MaxInt64)
 
 var errOvertaken = fmt.Errorf("%w: no answer before the next endpoint's", ErrUnavailable)
 
 // requestErrorCodes are refusals that say nothing about the health of the endpoint.
-var requestErrorCodes = []string{schema.CodeBadRequest, schema.CodeNotFound, schema.CodeUnknownPair, schema.CodeDelisted, schema.CodeNeverPriced}
-
-// tryEndpoints waits for a read slot, and calls attempt for one endpoint at a time until it
-// succeeds. attempt must not wait for another slot.
-func tryEndpoints[T any](ctx context.Context, c *Client, attempt func(*endpoint) (T, error)) (value T, err error) {
-	select {
-	case c.readSlots <- struct{}{}:
-		defer func() { <-c.readSlots }()
-	case <-ctx.Done():
-		return value, ctx.Err()
-	}
-	return hedgeEndpoints(ctx, c, noHedging, func(_ context.Context, e *endpoint) (T, error) { return attempt(e) })
+var requestErrorCodes = []string{
+	schema.CodeBadRequest, schema.CodeNotFound, schema.CodeUnknownPair, schema.CodeDelisted, schema.CodeNeverPriced,
 }
 
-// hedgeEndpoints returns the first successful attempt. It starts with the best endpoint, and adds
-// the next one after each failure and after each hedgeDelay without a result, or sooner if the first
-// endpoint is late by its own standard. No attempt outlives the call.
-func hedgeEndpoints[T any](ctx context.Context, c *Client, hedgeDelay time.Duration, attempt func(context.Context, *endpoint) (T, error)) (zero T, _ error) {
+// readKind decides when a read also asks the next endpoint.
+type readKind int
+
+const (
+	// bulkRead uses one endpoint at a time, because its responses can be large.
+	bulkRead readKind = iota
+	// smallRead adds an endpoint after each HedgeDelay without a result.
+	smallRead
+	// latestRead is a smallRead that needs no read slot, and may add the second endpoint sooner.
+	latestRead
+)
+
+// attemptFunc sends all the requests of one read to one endpoint.
+type attemptFunc[T any] func(context.Context, *endpoint) (T, error)
+
+// tryEndpoints returns the result of the first attempt that succeeds. attempt must not start another read.
+func tryEndpoints[T any](ctx context.Context, c *Client, kind readKind, attempt attemptFunc[T]) (T, error) {
+	var zero T
+	if kind != latestRead {
+		select {
+		case c.readSlots <- struct{}{}:
+			defer func() { <-c.readSlots }()
+		case <-ctx.Done():
+			return zero, ctx.Err()
+		}
+	}
 	endpoints, backoff := c.pool.orderEndpoints()
-	if backoff > 0 && !ctxtime.Sleep(ctx, backoff) {
-		return zero, markUnavailable(ctx.Err())
+	if backoff > 0 {
+		ctxtime.Sleep(ctx, backoff)
+		if ctx.Err() != nil {
+			return zero, markUnavailable(ctx.Err())
+		}
 	}
-	type result struct {
-		endpoint *endpoint
-		value    T
-		err      error
+
+	read := failover[T]{client: c, kind: kind, attempt: attempt, start: time.Now()}
+	for _, e := range endpoints {
+		read.waiting = append(read.waiting, plannedAttempt{e, e.timeout})
 	}
+	value, err := read.run(ctx)
+	c.saver.saveIfDue(ctx)
+	return value, err
+}
+
+// plannedAttempt has one timeout for all its requests, so that an endpoint cannot stretch a read by causing more of them.
+type plannedAttempt struct {
+	endpoint *endpoint
+	timeout  time.Duration
+}
+
+type attemptResult[T any] struct {
+	plannedAttempt
+	value T
+	err   error
+	// needsMoreTime is set if the attempt timed out although the endpoint was answering.
+	needsMoreTime bool
+}
+
+// failover is the state of one read. Each endpoint is in at most one of waiting and running.
+type failover[T any] struct {
+	client   *Client
+	kind     readKind
+	attempt  attemptFunc[T]
+	start    time.Time
+	waiting  []plannedAttempt
+	running  []*endpoint
+	failures []error
+}
+
+// run starts the next attempt after each failure and after each hedge delay. No attempt outlives the call.
+func (f *failover[T]) run(ctx context.Context) (T, error) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	start := time.Now()
-	var failures []error
-	var running []*endpoint
-	results := make(chan result, len(endpoints))
-	for len(endpoints) > 0 || len(running) > 0 {
-		if len(endpoints) > 0 {
-			e := endpoints[0]
-			endpoints, running = endpoints[1:], append(running, e)
-			attempts.Go(func() {
-				value, err := attempt(ctx, e)
-				results <- result{e, value, err}
-			})
+	var zero T
+	results := make(chan attemptResult[T], len(f.waiting))
+	for len(f.waiting) > 0 || len(f.running) > 0 {
+		if len(f.waiting) > 0 {
+			planned := f.waiting[0]
+			f.waiting = f.waiting[1:]
+			f.running = append(f.running, planned.endpoint)
+			attempts.Go(func() { results <- f.runAttempt(ctx, planned) })
 		}
-		timeout := hedgeDelay
-		if hedgeDelay != noHedging && c.isHedgeAdaptive && len(running) == 1 && len(failures) == 0 {
-			timeout = min(timeout, running[0].predictLatestLatency())
-		}
-		var finished result
+
 		select {
-		case finished = <-results:
-		case <-time.After(timeout):
-			continue
-		}
-		index := slices.Index(running, finished.endpoint)
-		switch {
-		case finished.err == nil:
-			c.pool.recordSuccess(finished.endpoint)
-			for _, e := range running[:index] {
-				if time.Since(start) >= hedgeDelay {
-					_ = c.reportFailure(e, errOvertaken)
-				} else {
-					c.pool.recordFailure(e, minRetryDelay)
-				}
+		case result := <-results:
+			if result.err == nil {
+				f.recordSuccess(result.endpoint)
+				return result.value, nil
 			}
-			return finished.value, nil
-		case ctx.Err() != nil:
-			// The next call must not spend its whole deadline on the same hung endpoints.
-			for _, e := range running {
-				c.pool.recordFailure(e, minRetryDelay)
+			if err := f.recordFailure(ctx, result); err != nil {
+				return zero, err
 			}
-			return zero, errors.Join(append(failures, ctx.Err())...)
-		case errors.Is(finished.err, ErrCheckpointExpired):
-			return zero, finished.err
-		}
-		running, failures = slices.Delete(running, index, index+1), append(failures, c.reportFailure(finished.endpoint, finished.err))
-		if errors.Is(finished.err, ErrFork) {
-			return zero, finished.err
+		case <-time.After(f.computeHedgeDelay()):
 		}
 	}
-	return zero, errors.Join(failures...)
+	return zero, errors.Join(f.failures...)
+}
+
+func (f *failover[T]) runAttempt(ctx context.Context, planned plannedAttempt) attemptResult[T] {
+	responseCount := planned.endpoint.responseCount.Load()
+	value, err := runWithTimeout(ctx, planned.timeout, func(ctx context.Context) (T, error) { return f.attempt(ctx, planned.endpoint) })
+	isAnswering := planned.endpoint.responseCount.Load() > responseCount
+	return attemptResult[T]{planned, value, err, isAnswering && errors.Is(err, errAttemptTimeout)}
+}
+
+var errAttemptTimeout = fmt.Errorf("%w: no complete answer", ErrUnavailable)
+
+// runWithTimeout blames the endpoint if attempt fails because timeout has passed.
+func runWithTimeout[T any](ctx context.Context, timeout time.Duration, attempt func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errAttemptTimeout)
+	defer cancel()
+	value, err := attempt(ctx)
+	// An HTTP request fails with the cause of its context, and a shared one with that context's error.
+	isInterrupted := errors.Is(err, errAttemptTimeout) || errors.Is(err, context.DeadlineExceeded)
+	if isInterrupted && errors.Is(context.Cause(ctx), errAttemptTimeout) {
+		return value, fmt.Errorf("%w within %s: %w", errAttemptTimeout, timeout, context.DeadlineExceeded)
+	}
+	return value, err
+}
+
+func (f *failover[T]) computeHedgeDelay() time.Duration {
+	isFirstAttempt := len(f.running) == 1 && len(f.failures) == 0
+	switch {
+	case f.kind == bulkRead:
+		return noHedging
+	case f.kind == latestRead && isFirstAttempt && f.client.isHedgeAdaptive:
+		return min(f.client.options.HedgeDelay, f.running[0].predictLatestLatency())
+	}
+	return f.client.options.HedgeDelay
+}
+
+// recordSuccess also demotes the endpoints that were asked before winner and have not answered.
+func (f *failover[T]) recordSuccess(winner *endpoint) {
+	c := f.client
+	c.pool.recordSuccess(winner)
+	for _, e := range f.running[:slices.Index(f.running, winner)] {
+		if time.Since(f.start) >= c.options.HedgeDelay {
+			_ = c.reportFailure(e, errOvertaken)
+		} else {
+			c.pool.recordFailure(e, minRetryDelay)
+		}
+	}
+}
+
+// recordFailure returns the error that ends the read, or nil if it goes on.
+func (f *failover[T]) recordFailure(ctx context.Context, result attemptResult[T]) error {
+	if ctx.Err() != nil {
+		// The next read must not spend its whole deadline on the same hung endpoints.
+		for _, e := range f.running {
+			f.client.pool.recordFailure(e, minRetryDelay)
+		}
+		return errors.Join(append(f.failures, ctx.Err())...)
+	}
+	if errors.Is(result.err, ErrCheckpointExpired) {
+		return result.err
+	}
+
+	f.running = slices.DeleteFunc(f.running, func(e *endpoint) bool { return e == result.endpoint })
+	f.failures = append(f.failures, f.client.reportFailure(result.endpoint, result.err))
+	if errors.Is(result.err, ErrFork) {
+		return result.err
+	}
+	if result.needsMoreTime {
+		// Some reads need many requests, as after hundreds of handovers. Each request must bring
+		// verified progress within its own timeout, so the retries end.
+		f.waiting = append(f.waiting, plannedAttempt{result.endpoint, 2 * result.timeout})
+	}
+	return nil
 }
 
 // reportFailure records the failure of e, and returns err with its name.
 func (c *Client) reportFailure(e *endpoint, err error) error {
 	switch {
-	case errors.Is(err, ErrStale), errors.Is(err, errSilent):
+	case errors.Is(err, ErrStale), errors.Is(err, errSilent), errors.Is(err, errStaleStream):
 		// In a halt this holds for every endpoint, and reads must still report it promptly.
 		c.pool.recordFailure(e, minRetryDelay)
 	case errors.Is(err, ErrUnverifiable), errors.Is(err, ErrUnavailable) && !slices.Contains(requestErrorCodes, getErrorCode(err)):
@@ -121,20 +208,4 @@ func (c *Client) reportFailure(e *endpoint, err error) error {
 		c.options.OnEndpointError(e.name, err)
 	}
 	return fmt.Errorf("%s: %w", e.name, err)
-}
-
-// findHiddenFork returns the *ForkError behind the unsigned refusal of an endpoint that has seen a
-// fork, if its certificates prove one, and else err.
-func (c *Client) findHiddenFork(ctx context.Context, e *endpoint, err error) error {
-	if getErrorCode(err) != schema.CodeFork {
-		return err
-	}
-	list, listErr := getJSON[schema.ForkList](ctx, e, "/v1/forks")
-	for index := 0; listErr == nil && index < min(len(list.Forks), maxForkClaims); index++ {
-		stored, conflicting := &list.Forks[index].Stored, &list.Forks[index].Conflicting
-		if fork := cmp.Or(c.findFork(ctx, e, stored, conflicting), c.findEquivocation(ctx, e, stored, conflicting)); fork != nil {
-			return fork
-		}
-	}
-	return err
 }

@@ -32,7 +32,9 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 	if err := cmp.Or(err, checkRange(from, limit)); err != nil {
 		return nil, err
 	}
-	results, err := readHistory(ctx, c, func(e *endpoint) ([]pairResult, error) { return c.fetchPairRange(ctx, e, pair, from, limit) })
+	results, err := readHistory(ctx, c, selectReadKind(limit), func(ctx context.Context, e *endpoint) ([]pairResult, error) {
+		return c.fetchPairRange(ctx, e, pair, from, limit)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +64,8 @@ func (c *Client) fetchPairRange(ctx context.Context, e *endpoint, pair string, f
 
 // fetchPairResults returns 1 to limit consecutive results. The caller checks that they start where query says.
 func (c *Client) fetchPairResults(ctx context.Context, e *endpoint, pair, query string, limit int) ([]pairResult, error) {
-	list, err := getJSON[schema.RoundList](ctx, e, fmt.Sprintf("/v1/rounds?pairs=%s&limit=%d&%s", pair, limit, query))
+	path := fmt.Sprintf("/v1/rounds?pairs=%s&limit=%d&%s", pair, limit, query)
+	list, err := getJSON[schema.RoundList](ctx, e, path, limit*schema.MaxPairRoundElements)
 	switch {
 	case err != nil:
 		return nil, err
@@ -77,24 +80,10 @@ func (c *Client) fetchPairResults(ctx context.Context, e *endpoint, pair, query 
 // verifyPairRange checks that rounds are consecutive and hold the results of pair. It verifies one
 // certificate per committee, the last, because each header authenticates its parent by hash.
 func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair string, rounds []schema.Round) ([]pairResult, error) {
-	for index := range rounds {
-		header := &rounds[index].CertifiedHeader
-		if v.trust.isContradicted(&header.Header) {
-			if fork := v.findFork(ctx, source, header); fork != nil {
-				return nil, fork
-			}
-			// A valid certificate displaces a header that expired keys have signed.
-			if v.trust.isContradicted(&header.Header) {
-				return nil, newUnverifiableError("round %d contradicts a verified round", header.Round)
-			}
-		}
-		if index == 0 {
-			continue
-		}
-		if parent := &rounds[index-1].CertifiedHeader; header.CheckParent(&parent.Header) != nil {
-			return nil, cmp.Or(v.findFork(ctx, source, parent, header), markUnverifiable(header.CheckParent(&parent.Header)))
-		}
+	if err := v.checkLinks(ctx, source, rounds); err != nil {
+		return nil, err
 	}
+
 	results := make([]pairResult, 0, len(rounds))
 	for index := range rounds {
 		last := &rounds[index].CertifiedHeader
@@ -120,6 +109,30 @@ func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair
 	return results, nil
 }
 
+// checkLinks checks that rounds are consecutive and contradict no verified header. If not, it looks for a fork.
+func (v *verifier) checkLinks(ctx context.Context, source proofSource, rounds []schema.Round) error {
+	for index := range rounds {
+		header := &rounds[index].CertifiedHeader
+		if v.trust.isContradicted(&header.Header) {
+			if fork := v.findFork(ctx, source, header); fork != nil {
+				return fork
+			}
+			// A valid certificate displaces a header that expired keys have signed.
+			if v.trust.isContradicted(&header.Header) {
+				return newUnverifiableError("round %d contradicts a verified round", header.Round)
+			}
+		}
+		if index == 0 {
+			continue
+		}
+		parent := &rounds[index-1].CertifiedHeader
+		if err := header.CheckParent(&parent.Header); err != nil {
+			return cmp.Or(v.findFork(ctx, source, parent, header), markUnverifiable(err))
+		}
+	}
+	return nil
+}
+
 // verifyPairResult takes from the committee, not from the answer, whether pair is listed.
 func verifyPairResult(committee *chain.Committee, pair string, round *schema.Round) (result chain.Result, err error) {
 	if committee.FindPair(pair) < 0 {
@@ -128,7 +141,8 @@ func verifyPairResult(committee *chain.Committee, pair string, round *schema.Rou
 	if len(round.Prices) != 1 {
 		return result, fmt.Errorf("round %d has %d prices, expected 1", round.Round, len(round.Prices))
 	}
-	if result, err = round.Prices[0].ToResult(); err != nil {
+	result, err = round.Prices[0].ToResult()
+	if err != nil {
 		return result, err
 	}
 	return result, round.VerifyResult(committee, pair, result, round.Prices[0].MerklePath)

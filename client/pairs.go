@@ -39,11 +39,9 @@ func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	if err != nil {
 		return nil, err
 	}
-	header, current := &latest.Header, latest.Committee
-	upcomingHash, effectiveRound := cmp.Or(header.PendingCommitteeHash, header.CommitteeHash), header.ActivationRound
-	if header.IsHandover() {
-		upcomingHash, effectiveRound = header.NextCommitteeHash, header.Round+1
-	}
+	header := &latest.Header
+	current := latest.Committee
+	upcomingHash, effectiveRound := findUpcomingCommittee(header)
 	upcoming, err := c.GetCommittee(ctx, upcomingHash)
 	if err != nil {
 		return nil, err
@@ -56,7 +54,8 @@ func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	for _, pair := range current.Pairs {
 		listing := PairListing{Pair: pair, Status: schema.StatusListed}
 		if upcoming.FindPair(pair) < 0 {
-			listing.Status, listing.EffectiveRound = schema.StatusPendingDelisting, effectiveRound
+			listing.Status = schema.StatusPendingDelisting
+			listing.EffectiveRound = effectiveRound
 		}
 		list.Pairs = append(list.Pairs, listing)
 	}
@@ -75,12 +74,50 @@ func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	return list, nil
 }
 
+// findUpcomingCommittee returns the next committee that header names with its first round, or else the current one.
+func findUpcomingCommittee(header *chain.Header) (hash chain.Hash, firstRound uint64) {
+	if header.IsHandover() {
+		return header.NextCommitteeHash, header.Round + 1
+	}
+	return cmp.Or(header.PendingCommitteeHash, header.CommitteeHash), header.ActivationRound
+}
+
 // findDelisting lets snapshot tell ErrDelisted from ErrNotListed for pair, if an endpoint can prove
 // it. The answer is right without it, so a failure is ignored.
 func (c *Client) findDelisting(ctx context.Context, snapshot *Snapshot, pair string) {
-	if snapshot.Committee.FindPair(pair) < 0 && !c.wasListedBefore(pair, snapshot.Header.Round) {
-		_, _ = c.getDelistings(ctx, &c.trust.current.Load().Header)
+	round := snapshot.Header.Round
+	if snapshot.Committee.FindPair(pair) >= 0 || c.wasListedBefore(pair, round) {
+		return
 	}
+	checkpoint := c.trust.current.Load()
+	delisted, _ := c.getDelistings(ctx, &checkpoint.Header)
+	if c.wasListedBefore(pair, round) {
+		return
+	}
+
+	// An endpoint reports only a pair's last listing, so an earlier one needs a search of the committees.
+	isDelistedLater := slices.ContainsFunc(delisted, func(listing PairListing) bool { return listing.Pair == pair })
+	if !isDelistedLater && !c.isListedNowOrNext(ctx, &checkpoint.Header, pair) {
+		return
+	}
+	for _, term := range slices.Backward(checkpoint.Terms[:checkpoint.findTermIndex(round)]) {
+		committee, err := c.GetCommittee(ctx, term.CommitteeHash)
+		if err != nil {
+			return
+		}
+		if committee.FindPair(pair) >= 0 {
+			c.recordListing(term.FirstRound, pair)
+			return
+		}
+	}
+}
+
+func (c *Client) isListedNowOrNext(ctx context.Context, header *chain.Header, pair string) bool {
+	upcomingHash, _ := findUpcomingCommittee(header)
+	return slices.ContainsFunc([]chain.Hash{header.CommitteeHash, upcomingHash}, func(hash chain.Hash) bool {
+		committee, err := c.GetCommittee(ctx, hash)
+		return err == nil && committee.FindPair(pair) >= 0
+	})
 }
 
 // getDelistings returns pairs that were delisted before the verified header.
@@ -92,7 +129,9 @@ func (c *Client) getDelistings(ctx context.Context, header *chain.Header) ([]Pai
 		return cached.pairs, nil
 	}
 	return c.delistings.fetches.share(ctx, header.CommitteeHash, func(ctx context.Context) ([]PairListing, error) {
-		pairs, err := tryEndpoints(ctx, c, func(e *endpoint) ([]PairListing, error) { return c.fetchDelistings(ctx, e, header.Round) })
+		pairs, err := tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) ([]PairListing, error) {
+			return c.fetchDelistings(ctx, e, header.Round)
+		})
 		if err == nil {
 			c.delistings.newest.Store(&delistings{header.CommitteeHash, pairs})
 		}
@@ -102,7 +141,7 @@ func (c *Client) getDelistings(ctx context.Context, header *chain.Header) ([]Pai
 
 // fetchDelistings checks each delisting before round against the committees on both sides of its handover.
 func (c *Client) fetchDelistings(ctx context.Context, e *endpoint, round uint64) (pairs []PairListing, err error) {
-	list, err := getJSON[schema.PairList](ctx, e, fmt.Sprintf("/v1/pairs?min_round=%d", round))
+	list, err := getJSON[schema.PairList](ctx, e, fmt.Sprintf("/v1/pairs?min_round=%d", round), schema.MaxReportElements)
 	if err != nil {
 		return nil, err
 	}

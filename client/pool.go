@@ -22,10 +22,7 @@ func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(dela
 type endpointPool struct {
 	endpoints []*endpoint
 	probe     func(context.Context, *endpoint) (isHealthy bool)
-
-	probeCtx     context.Context
-	cancelProbes context.CancelFunc
-	probes       sync.WaitGroup
+	tasks     *backgroundTasks
 
 	mutex    sync.Mutex
 	failures map[*endpoint]*failureState
@@ -38,10 +35,8 @@ type failureState struct {
 	isProbing         bool
 }
 
-func newEndpointPool(endpoints []*endpoint, probe func(context.Context, *endpoint) bool) *endpointPool {
-	p := &endpointPool{endpoints: endpoints, probe: probe, failures: map[*endpoint]*failureState{}}
-	p.probeCtx, p.cancelProbes = context.WithCancel(context.Background())
-	return p
+func newEndpointPool(endpoints []*endpoint, tasks *backgroundTasks, probe func(context.Context, *endpoint) bool) *endpointPool {
+	return &endpointPool{endpoints: endpoints, probe: probe, tasks: tasks, failures: map[*endpoint]*failureState{}}
 }
 
 // orderEndpoints returns the healthy endpoints in order of preference, and then the others from the
@@ -81,12 +76,13 @@ func (p *endpointPool) hasBetterEndpoint(e *endpoint) bool {
 
 // startProbe requires the mutex.
 func (p *endpointPool) startProbe(e *endpoint, state *failureState) {
-	if state.isProbing || time.Now().Before(state.retryAt) || p.probeCtx.Err() != nil {
+	if state.isProbing || time.Now().Before(state.retryAt) {
 		return
 	}
 	state.isProbing = true
-	p.probes.Go(func() {
-		if p.probe(p.probeCtx, e) {
+	p.tasks.start(func(ctx context.Context) {
+		isHealthy := p.probe(ctx, e)
+		if isHealthy {
 			p.recordSuccess(e)
 			return
 		}
@@ -95,13 +91,6 @@ func (p *endpointPool) startProbe(e *endpoint, state *failureState) {
 		defer p.mutex.Unlock()
 		state.isProbing = false
 	})
-}
-
-func (p *endpointPool) stopProbes() {
-	p.mutex.Lock()
-	p.cancelProbes()
-	p.mutex.Unlock()
-	p.probes.Wait()
 }
 
 func (p *endpointPool) recordSuccess(e *endpoint) {
@@ -119,7 +108,8 @@ func (p *endpointPool) recordFailure(e *endpoint, maxDelay time.Duration) {
 		state = &failureState{}
 		p.failures[e] = state
 	}
-	if state.failedAt = time.Now(); !state.failedAt.Before(state.retryAt) {
+	state.failedAt = time.Now()
+	if !state.failedAt.Before(state.retryAt) {
 		state.delay = min(max(2*state.delay, minRetryDelay), maxDelay)
 	}
 	state.retryAt = state.failedAt.Add(addJitter(state.delay))

@@ -13,7 +13,7 @@ import (
 )
 
 // GetPrice returns the price of pair in the newest round, never one older than the client had seen
-// before the call. It fails with a *NoPriceError, a *StaleError, ErrDelisted or ErrNotListed.
+// before the call. It fails with a *StaleError, or else a *NoPriceError, ErrDelisted or ErrNotListed.
 func (c *Client) GetPrice(ctx context.Context, pair string) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
@@ -91,16 +91,12 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 		// On this clock an older price could pass as fresh.
 		return latest.GetPrice(pair)
 	}
-	price, _ := latest.GetHistoricalPrice(pair)
-	if price == nil && c.lastPrices.update(pair, nil, 0).latestRound < latest.Header.Round {
-		price, err = c.lastPrices.searches.share(ctx, lastPriceKey{pair, latest.Header.Round}, func(ctx context.Context) (*Price, error) {
-			return tryEndpoints(ctx, c, func(e *endpoint) (*Price, error) { return c.searchLastPrice(ctx, e, pair, latest.Header.Round) })
-		})
-		if err != nil {
-			return nil, err
-		}
+
+	price, err := c.findLastPrice(ctx, latest, pair)
+	if err != nil {
+		return nil, err
 	}
-	if price = c.lastPrices.update(pair, price, latest.Header.Round).price; price == nil {
+	if price == nil {
 		c.findDelisting(ctx, latest, pair)
 		return latest.GetPrice(pair)
 	}
@@ -110,6 +106,26 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 		return nil, stale
 	}
 	return price, nil
+}
+
+// findLastPrice returns the shared newest price of pair up to the round latest, or nil if there is none.
+func (c *Client) findLastPrice(ctx context.Context, latest *Snapshot, pair string) (*Price, error) {
+	key := lastPriceKey{pair, latest.Header.Round}
+	price, _ := latest.GetHistoricalPrice(pair)
+	cached := c.lastPrices.update(pair, nil, 0)
+	if price == nil && cached.latestRound < key.latestRound {
+		search := func(ctx context.Context, e *endpoint) (*Price, error) {
+			return c.searchLastPrice(ctx, e, pair, key.latestRound)
+		}
+		var err error
+		price, err = c.lastPrices.searches.share(ctx, key, func(ctx context.Context) (*Price, error) {
+			return tryEndpoints(ctx, c, smallRead, search)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.lastPrices.update(pair, price, key.latestRound).price, nil
 }
 
 // searchLastPrice returns nil if e finds no price. It verifies every round that may still be fresh,
@@ -123,19 +139,23 @@ func (c *Client) searchLastPrice(ctx context.Context, e *endpoint, pair string, 
 		}
 		for _, result := range results {
 			price, _ := c.getPairPrice(pair, result)
-			newest, from = cmp.Or(price, newest), result.header.Round+1
+			newest = cmp.Or(price, newest)
+			from = result.header.Round + 1
 		}
 	}
 	if newest != nil {
 		return newest, nil
 	}
-	decoded, err := getJSON[schema.Price](ctx, e, fmt.Sprintf("/v1/prices/%s?last_priced=true&min_round=%d", pair, latestRound))
+
+	path := fmt.Sprintf("/v1/prices/%s?last_priced=true&min_round=%d", pair, latestRound)
+	decoded, err := getJSON[schema.Price](ctx, e, path, schema.MaxPairRoundElements)
 	if slices.Contains([]string{schema.CodeDelisted, schema.CodeUnknownPair, schema.CodeNeverPriced}, getErrorCode(err)) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	results, err := c.verifyPairRange(ctx, e, pair, []schema.Round{{CertifiedHeader: decoded.CertifiedHeader, Prices: []schema.PairResult{decoded.PairResult}}})
+	round := schema.Round{CertifiedHeader: decoded.CertifiedHeader, Prices: []schema.PairResult{decoded.PairResult}}
+	results, err := c.verifyPairRange(ctx, e, pair, []schema.Round{round})
 	if err != nil {
 		return nil, err
 	}

@@ -28,13 +28,10 @@ func (c *Client) GetRate(ctx context.Context, pair string) (*Rate, error) {
 	return snapshot.GetRate(pair)
 }
 
-// GetRate returns the current rate of pair. It fails as GetHistoricalRate and CheckAge do.
+// GetRate returns the current rate of pair. It fails as CheckAge does, or else as GetHistoricalRate.
 func (s *Snapshot) GetRate(pair string) (*Rate, error) {
 	rate, err := s.GetHistoricalRate(pair)
-	if err == nil {
-		err = s.CheckAge()
-	}
-	if err != nil {
+	if err := s.checkFreshRead(err); err != nil {
 		return nil, err
 	}
 	return rate, nil
@@ -45,7 +42,8 @@ func (s *Snapshot) GetRate(pair string) (*Rate, error) {
 func (s *Snapshot) GetHistoricalRate(pair string) (rate *Rate, err error) {
 	rate, isCached := s.rates.get(pair)
 	if !isCached {
-		if rate, err = s.computeRate(pair); err != nil {
+		rate, err = s.computeRate(pair)
+		if err != nil {
 			return nil, err
 		}
 		s.rates.add(pair, rate)

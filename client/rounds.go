@@ -1,9 +1,8 @@
 package client
 
 import (
-	"cmp"
+	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -54,7 +53,7 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 	}
 	var newest *Snapshot
 	var newestMutex sync.Mutex
-	_, err := hedgeEndpoints(ctx, c, c.options.HedgeDelay, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
+	_, err := tryEndpoints(ctx, c, latestRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
 		snapshot, isFresh, err := c.fetchLatestRound(ctx, e)
 		if err != nil {
 			return nil, err
@@ -84,10 +83,11 @@ func (c *Client) fetchLatestRound(ctx context.Context, e *endpoint) (snapshot *S
 	if err != nil {
 		return nil, false, c.findHiddenFork(ctx, e, err)
 	}
-	if err := checkMinRound(&answer.round.Header, minRound); err != nil {
-		return nil, false, cmp.Or(c.findFork(ctx, e, new(chain.NewCertifiedHeader(answer.round))), err)
+	if err := c.checkMinRound(ctx, e, answer.round, minRound); err != nil {
+		return nil, false, err
 	}
-	if snapshot, err = c.verifyRound(ctx, e, answer.round); err != nil {
+	snapshot, err = c.verifyRound(ctx, e, answer.round)
+	if err != nil {
 		return nil, false, err
 	}
 	e.latest.Store(answer)
@@ -96,6 +96,8 @@ func (c *Client) fetchLatestRound(ctx context.Context, e *endpoint) (snapshot *S
 
 // probeEndpoint reports whether e is fit to be asked first again.
 func (c *Client) probeEndpoint(ctx context.Context, e *endpoint) bool {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
 	start := time.Now()
 	_, isFresh, _ := c.fetchLatestRound(ctx, e)
 	return isFresh && time.Since(start) < c.options.HedgeDelay
@@ -107,7 +109,8 @@ func (c *Client) prepareHistoryRead(ctx context.Context) error {
 	if err := c.trust.checkRoot(nil); err != nil {
 		return err
 	}
-	last, now := c.refreshedAt.Load(), c.now()
+	last := c.refreshedAt.Load()
+	now := c.now()
 	if !c.isStale(&c.trust.current.Load().Header) || last != nil && now.Sub(*last) < rootRefreshInterval {
 		return nil
 	}
@@ -119,11 +122,15 @@ func (c *Client) prepareHistoryRead(ctx context.Context) error {
 	return nil
 }
 
-func checkMinRound(header *chain.Header, minRound uint64) error {
-	if header.Round < minRound {
-		return newUnverifiableError("round %d is a replay: round %d is already verified", header.Round, minRound)
+// checkMinRound rejects an unverified latest round below minRound, with the *ForkError if it proves one.
+func (c *Client) checkMinRound(ctx context.Context, e *endpoint, round *chain.Round, minRound uint64) error {
+	if round.Header.Round >= minRound {
+		return nil
 	}
-	return nil
+	if fork := c.findFork(ctx, e, new(chain.NewCertifiedHeader(round))); fork != nil {
+		return fork
+	}
+	return newUnverifiableError("round %d is a replay, expected at least round %d", round.Header.Round, minRound)
 }
 
 // GetRound returns a past round, whatever its age. It fails with a *SkippedError or ErrNotPublished.
@@ -152,7 +159,7 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 	if err := checkRange(from, limit); err != nil {
 		return nil, err
 	}
-	return readHistory(ctx, c, func(e *endpoint) ([]*Snapshot, error) {
+	return readHistory(ctx, c, selectReadKind(limit), func(ctx context.Context, e *endpoint) ([]*Snapshot, error) {
 		rounds, err := e.getRounds(ctx, formatRangePath(from, limit), limit)
 		if err != nil {
 			return nil, fmt.Errorf("round %d: %w", from, err)
@@ -161,11 +168,18 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 	})
 }
 
-func readHistory[T any](ctx context.Context, c *Client, attempt func(*endpoint) (T, error)) (value T, err error) {
+func readHistory[T any](ctx context.Context, c *Client, kind readKind, attempt attemptFunc[T]) (value T, err error) {
 	if err := c.prepareHistoryRead(ctx); err != nil {
 		return value, err
 	}
-	return tryEndpoints(ctx, c, attempt)
+	return tryEndpoints(ctx, c, kind, attempt)
+}
+
+func selectReadKind(roundCount int) readKind {
+	if roundCount == 1 {
+		return smallRead
+	}
+	return bulkRead
 }
 
 func checkRange(from uint64, limit int) error {
@@ -183,13 +197,17 @@ func formatRangePath(from uint64, limit int) string {
 // whatever its age. It contacts the endpoints only for handovers and committees that it lacks.
 func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, error) {
 	var decoded schema.Round
-	if err := json.Unmarshal(data, &decoded); err != nil {
+	if err := schema.Decode(bytes.NewReader(data), &decoded, chain.MaxPairs); err != nil {
 		return nil, markUnverifiable(err)
 	}
-	return tryEndpoints(ctx, c, func(e *endpoint) (*Snapshot, error) { return c.verifyDecodedRound(ctx, e, &decoded) })
+	return tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
+		return c.verifyDecodedRound(ctx, e, &decoded)
+	})
 }
 
 // GetCommittee returns the document with the given hash.
 func (c *Client) GetCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
-	return tryEndpoints(ctx, c, func(e *endpoint) (*chain.Committee, error) { return c.loadCommittee(ctx, e, hash) })
+	return tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*chain.Committee, error) {
+		return c.loadCommittee(ctx, e, hash)
+	})
 }

@@ -58,7 +58,7 @@ func (s *Snapshot) CheckAge() error {
 	return nil
 }
 
-// GetPrice returns the current price of pair. It fails as GetHistoricalPrice and CheckAge do.
+// GetPrice returns the current price of pair. It fails as CheckAge does, or else as GetHistoricalPrice.
 func (s *Snapshot) GetPrice(pair string) (*Price, error) { return s.readFreshPrice(pair, new(Price)) }
 
 // GetHistoricalPrice returns the price of pair in this round, whatever its age. It fails with a
@@ -68,16 +68,27 @@ func (s *Snapshot) GetHistoricalPrice(pair string) (*Price, error) {
 }
 
 func (s *Snapshot) readFreshPrice(pair string, price *Price) (*Price, error) {
-	if _, err := s.readPrice(pair, price); err != nil {
-		return nil, err
+	_, readErr := s.readPrice(pair, price)
+	err := s.checkFreshRead(readErr)
+	if err == nil {
+		return price, nil
+	}
+	if stale, ok := errors.AsType[*StaleError](err); ok && readErr == nil {
+		stale.Price = new(*price)
+	}
+	return nil, err
+}
+
+// checkFreshRead puts the error of CheckAge before a certified readErr: that a stale round has no
+// price for a pair says nothing about the present.
+func (s *Snapshot) checkFreshRead(readErr error) error {
+	if readErr != nil && !errors.Is(readErr, ErrNoPrice) && !errors.Is(readErr, ErrNotListed) {
+		return readErr
 	}
 	if err := s.CheckAge(); err != nil {
-		if stale, ok := errors.AsType[*StaleError](err); ok {
-			stale.Price = new(*price)
-		}
-		return nil, err
+		return err
 	}
-	return price, nil
+	return readErr
 }
 
 // readPrice fills and returns price. The exported methods allocate it and are small enough to be
@@ -86,7 +97,8 @@ func (s *Snapshot) readPrice(pair string, price *Price) (*Price, error) {
 	index := s.Committee.FindPair(pair)
 	if index < 0 {
 		var err error
-		if index, err = s.findRespelledPair(pair); err != nil {
+		index, err = s.findRespelledPair(pair)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -123,12 +135,17 @@ func (s *Snapshot) HistoricalPrices() iter.Seq[*Price] {
 	}
 }
 
-func (v *verifier) fillPrice(price *Price, header *chain.Header, committee *chain.Committee, pairIndex int, result chain.Result) (*Price, error) {
-	pair, timestampMs := committee.Pairs[pairIndex], v.genesis.QuoteTimeMs(header)
+func (v *verifier) fillPrice(price *Price, header *chain.Header, committee *chain.Committee, index int, result chain.Result) (*Price, error) {
+	pair := committee.Pairs[index]
+	timestampMs := v.genesis.QuoteTimeMs(header)
 	if !result.IsPriced() {
 		return nil, &NoPriceError{pair, header.Round, timestampMs}
 	}
-	*price = Price{pair, header.Round, timestampMs, result.Price.Value(), result.Low.Value(), result.High.Value(), result.CountedWeight, committee.TotalWeight()}
+	*price = Price{
+		Pair: pair, Round: header.Round, TimestampMs: timestampMs,
+		Value: result.Price.Value(), Low: result.Low.Value(), High: result.High.Value(),
+		CountedWeight: result.CountedWeight, TotalWeight: committee.TotalWeight(),
+	}
 	return price, nil
 }
 

@@ -23,11 +23,11 @@ type (
 
 // GetStatus returns the uncertified status of the first endpoint that answers for this network.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return tryEndpoints(ctx, c, func(e *endpoint) (*Status, error) { return c.fetchStatus(ctx, e) })
+	return tryEndpoints(ctx, c, smallRead, c.fetchStatus)
 }
 
 func (c *Client) fetchStatus(ctx context.Context, e *endpoint) (*Status, error) {
-	status, err := getJSON[Status](ctx, e, "/v1/status")
+	status, err := getJSON[Status](ctx, e, "/v1/status", schema.MaxReportElements)
 	if err == nil && status.NetworkID != c.networkID {
 		return nil, newUnverifiableError("endpoint has network_id %s, the genesis file has %s", status.NetworkID, c.networkID)
 	}
@@ -46,19 +46,19 @@ func (c *Client) GetMemberStats(ctx context.Context, from, to uint64) (*StatsRep
 			query.Set(name, strconv.FormatUint(round, 10))
 		}
 	}
-	return tryEndpoints(ctx, c, func(e *endpoint) (*StatsReport, error) {
+	return tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) (*StatsReport, error) {
 		if _, err := c.fetchStatus(ctx, e); err != nil {
 			return nil, err
 		}
-		return getJSON[StatsReport](ctx, e, "/v1/members/stats?"+query.Encode())
+		return getJSON[StatsReport](ctx, e, "/v1/members/stats?"+query.Encode(), schema.MaxReportElements)
 	})
 }
 
 // GetEvidence returns one endpoint's verified proofs of equivocation; nodes hold different ones.
 // A proof that a filter rejects is dropped before it is verified.
 func (c *Client) GetEvidence(ctx context.Context, filters ...func(*chain.Evidence) bool) ([]*chain.Evidence, error) {
-	return tryEndpoints(ctx, c, func(e *endpoint) ([]*chain.Evidence, error) {
-		list, err := getJSON[schema.EvidenceList](ctx, e, "/v1/evidence")
+	return tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) ([]*chain.Evidence, error) {
+		list, err := getJSON[schema.EvidenceList](ctx, e, "/v1/evidence", schema.MaxEvidenceElements)
 		if err != nil {
 			return nil, err
 		}
@@ -80,6 +80,9 @@ func (c *Client) GetEvidence(ctx context.Context, filters ...func(*chain.Evidenc
 
 // verifyEvidence requires a committee that has been active, because anyone can invent another.
 func (c *Client) verifyEvidence(ctx context.Context, e *endpoint, evidence *chain.Evidence) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if !c.trust.current.Load().hasCommittee(evidence.CommitteeHash) {
 		if _, _, err := c.fetchLatestRound(ctx, e); err != nil {
 			return err

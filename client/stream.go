@@ -5,123 +5,215 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pico-markets/oracle/chain"
 )
 
+// These bound the unverified rounds that a stream reads ahead, and that are verified together.
+const (
+	maxBatchRounds = 256
+	maxBatchBytes  = 8 << 20
+)
+
+// stream is one connection of a subscription.
+type stream struct {
+	*Subscription
+	endpoint *endpoint
+	// nextRound is the lowest round still to come. It is 0 before the first round of a subscription from the latest round.
+	nextRound uint64
+	// minRound is set until a stream from the latest round has its first one.
+	minRound   uint64
+	isAtLatest bool
+
+	rounds chan receivedRound
+	// bufferedBytes is the size of the rounds in that channel.
+	bufferedBytes *semaphore.Weighted
+	lag           lagMonitor
+	returnTime    time.Time
+}
+
+type receivedRound struct {
+	round     *chain.Round
+	byteCount int64
+}
+
 // followStream delivers the rounds of one connection, and returns why it ended. It releases the
 // caller's connect slot.
 func (s *Subscription) followStream(e *endpoint) error {
-	from, minRound := s.from, uint64(0)
+	connection := &stream{
+		Subscription: s, endpoint: e, nextRound: s.from,
+		rounds: make(chan receivedRound, maxBatchRounds), bufferedBytes: semaphore.NewWeighted(maxBatchBytes),
+		lag: lagMonitor{window: e.timeout}, returnTime: time.Now().Add(addJitter(s.returnDelay)),
+	}
 	if s.parent != nil {
-		from = s.parent.Round + 1
+		connection.nextRound = s.parent.Round + 1
 	}
-	path := fmt.Sprintf("/v1/stream?format=binary&from=%d", from)
-	if from == 0 {
-		minRound = s.client.trust.newestRound.Load()
-		path = fmt.Sprintf("/v1/stream?format=binary&min_round=%d", minRound)
+	path := fmt.Sprintf("/v1/stream?format=binary&from=%d", connection.nextRound)
+	if connection.nextRound == 0 || s.skipsBacklog {
+		connection.isAtLatest = true
+		connection.minRound = max(connection.nextRound, s.client.trust.newestRound.Load())
+		path = fmt.Sprintf("/v1/stream?format=binary&min_round=%d", connection.minRound)
 	}
+	return connection.follow(path)
+}
+
+func (s *stream) follow(path string) error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	rounds := make(chan *chain.Round, maxBatchRounds)
 	go func() {
-		defer close(rounds)
-		cancel(s.client.readStream(ctx, e, path, rounds))
+		defer close(s.rounds)
+		cancel(s.readRounds(ctx, path))
 	}()
 	defer func() {
 		cancel(nil)
-		for range rounds { //nolint:revive // The channel closes when readStream returns.
+		for range s.rounds { //nolint:revive // The channel closes when readRounds returns.
 		}
 	}()
-	returnTime := time.Now().Add(addJitter(s.returnDelay))
-	for lag := (lagMonitor{window: e.timeout}); ; {
-		waitStart := time.Now()
-		batch := receiveBatch(rounds, s.computeSilenceTimeout(from))
-		if len(batch) == 0 && from != 0 && e.streamedRound.Load() >= from {
+
+	for {
+		start := time.Now()
+		batch := s.receiveBatch(s.computeSilenceTimeout())
+		if len(batch) == 0 && s.nextRound != 0 && s.endpoint.streamedRound.Load() >= s.nextRound {
 			// Another subscription has that round from this endpoint, so the link is only congested.
-			batch = receiveBatch(rounds, e.timeout)
+			batch = s.receiveBatch(s.endpoint.timeout)
 		}
-		waitTime := time.Since(waitStart)
 		if len(batch) == 0 {
 			cancel(errSilent)
 			return context.Cause(ctx)
 		}
-		snapshots, err := s.verifyBatch(e, minRound, batch)
-		if err != nil {
-			return err
-		}
-		s.parent, s.extraDelay = &batch[len(batch)-1].Header, s.extraDelay-s.extraDelay/8
-		from = s.parent.Round + 1
-		if s.parent.Round > e.streamedRound.Load() {
-			e.streamedRound.Store(s.parent.Round)
-		}
-		isStale := s.client.isStale(s.parent)
-		if !isStale {
-			s.client.pool.recordSuccess(e)
-		}
-		select {
-		case s.batches <- snapshots:
-		case <-s.ctx.Done():
-			return s.ctx.Err()
-		}
-		if lag.recordBatch(isStale, waitTime, time.Duration(len(batch))*s.client.genesis.Period()) {
-			return errLagging
+		s.lag.waitTime += time.Since(start)
+
+		// One term at a time, because each needs a request for its committee.
+		for len(batch) > 0 {
+			count := slices.IndexFunc(batch, func(round *chain.Round) bool { return round.Header.IsHandover() }) + 1
+			count = cmp.Or(count, len(batch))
+			if err := s.deliverRounds(batch[:count]); err != nil {
+				return err
+			}
+			batch = batch[count:]
 		}
 		// Right after a round, the next one is furthest away.
-		if !isStale && time.Now().After(returnTime) && s.client.pool.hasBetterEndpoint(e) {
+		if !s.client.isStale(s.parent) && time.Now().After(s.returnTime) && s.client.pool.hasBetterEndpoint(s.endpoint) {
 			return errReturning
 		}
 	}
 }
 
+// deliverRounds verifies rounds and passes them to the consumer. An error ends the stream.
+func (s *stream) deliverRounds(rounds []*chain.Round) error {
+	c, e := s.client, s.endpoint
+	start := time.Now()
+	snapshots, err := runWithTimeout(s.ctx, e.timeout, func(ctx context.Context) ([]*Snapshot, error) { return s.verifyRounds(ctx, rounds) })
+	if err != nil {
+		return err
+	}
+	s.lag.waitTime += time.Since(start)
+
+	last := rounds[len(rounds)-1]
+	s.parent = &last.Header
+	s.nextRound = last.Header.Round + 1
+	s.isAtLatest = false
+	s.extraDelay -= s.extraDelay / 8
+	if s.parent.Round > e.streamedRound.Load() {
+		e.streamedRound.Store(s.parent.Round)
+	}
+	isStale := c.isStale(s.parent)
+	if !isStale {
+		c.pool.recordSuccess(e)
+	}
+
+	select {
+	case s.batches <- snapshots:
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+	c.advanceCheckpoint(s.ctx, e, last)
+	c.saver.saveIfDue(s.ctx)
+
+	isLagging := s.lag.recordBatch(isStale, time.Duration(len(rounds))*c.genesis.Period())
+	switch {
+	case isStale && s.skipsBacklog:
+		return errStaleStream
+	case isLagging:
+		return errLagging
+	}
+	return nil
+}
+
+func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
+	c, e := s.client, s.endpoint
+	switch {
+	case s.isAtLatest:
+		if err := c.checkMinRound(ctx, e, rounds[0], s.minRound); err != nil {
+			return nil, err
+		}
+		return c.verifyRange(ctx, e, 0, rounds)
+	case s.parent == nil:
+		return c.verifyRange(ctx, e, s.from, rounds)
+	}
+	return c.verifySuccessors(ctx, e, s.parent, rounds)
+}
+
+// advanceCheckpoint follows the handovers up to the verified round, if SubscribeAfter has started in a
+// later term than the checkpoint's. The checkpoint of a client that is in use would otherwise expire.
+func (c *Client) advanceCheckpoint(ctx context.Context, e *endpoint, round *chain.Round) {
+	if c.options.TrustExpiredCheckpoint || round.Header.Round <= c.trust.current.Load().Header.Round {
+		return
+	}
+	// The next round repeats a failed attempt.
+	_ = c.runCheck(ctx, e, handoverCheck, func(ctx context.Context) error {
+		return c.findFork(ctx, e, new(chain.NewCertifiedHeader(round)))
+	})
+}
+
 // lagMonitor detects an endpoint that keeps a subscriber stale by sending each round just before
-// the silence timeout. It counts only the time spent waiting for the endpoint, not for the consumer.
+// the silence timeout. waitTime excludes the time spent waiting for the consumer.
 type lagMonitor struct{ window, waitTime, chainTime time.Duration }
 
 // recordBatch reports whether stale rounds have arrived at under twice the chain's rate for a whole window.
-func (m *lagMonitor) recordBatch(isStale bool, waitTime, chainTime time.Duration) (isLagging bool) {
-	m.waitTime += waitTime
+func (m *lagMonitor) recordBatch(isStale bool, chainTime time.Duration) (isLagging bool) {
 	m.chainTime += chainTime
-	if !isStale || m.waitTime >= m.window {
-		isLagging = isStale && m.chainTime < 2*m.waitTime
-		m.waitTime, m.chainTime = 0, 0
+	if isStale && m.waitTime < m.window {
+		return false
 	}
+	isLagging = isStale && m.chainTime < 2*m.waitTime
+	*m = lagMonitor{window: m.window}
 	return isLagging
 }
 
-func (s *Subscription) verifyBatch(e *endpoint, minRound uint64, batch []*chain.Round) ([]*Snapshot, error) {
-	if s.parent != nil {
-		return s.client.verifySuccessors(s.ctx, e, s.parent, batch)
-	}
-	if err := checkMinRound(&batch[0].Header, minRound); err != nil {
-		return nil, cmp.Or(s.client.findFork(s.ctx, e, new(chain.NewCertifiedHeader(batch[0]))), err)
-	}
-	return s.client.verifyRange(s.ctx, e, s.from, batch)
-}
-
-// computeSilenceTimeout returns how long to wait for round before trying another endpoint.
+// computeSilenceTimeout returns how long to wait for the next round before trying another endpoint.
 // Heartbeats do not count, because an endpoint that is cut off from the network still sends them.
-// The upper bound limits the effect of a slow local clock.
-func (s *Subscription) computeSilenceTimeout(round uint64) time.Duration {
+// The bound of one period limits the effect of a slow local clock.
+func (s *stream) computeSilenceTimeout() time.Duration {
 	genesis := s.client.genesis
-	untilSampleTime := time.UnixMilli(genesis.SampleTimeMs(min(round, chain.MaxRound))).Sub(s.client.now())
-	return min(max(untilSampleTime, 0), genesis.Period()) + min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay) + s.extraDelay
+	sampleTime := time.UnixMilli(genesis.SampleTimeMs(min(s.nextRound, chain.MaxRound)))
+	untilSampleTime := min(max(sampleTime.Sub(s.client.now()), 0), genesis.Period())
+	overdueDelay := min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay)
+	return untilSampleTime + overdueDelay + s.extraDelay
 }
 
-func (c *Client) readStream(ctx context.Context, e *endpoint, path string, rounds chan<- *chain.Round) error {
-	response, err := e.open(ctx, e.streamClient, path, "")
-	<-c.connectSlots
+func (s *stream) readRounds(ctx context.Context, path string) error {
+	response, err := s.endpoint.open(ctx, s.endpoint.streamClient, path, "")
+	<-s.client.connectSlots
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+
 	for frames := newFrameReader(response.Body); ; {
 		round, err := frames.readRound()
 		if err != nil {
 			return err
 		}
+		received := receivedRound{round, int64(frames.payload.Len())}
+		if err := s.bufferedBytes.Acquire(ctx, received.byteCount); err != nil {
+			return markUnavailable(err)
+		}
 		select {
-		case rounds <- round:
+		case s.rounds <- received:
 		case <-ctx.Done():
 			return errors.Join(ErrUnavailable, ctx.Err())
 		}
@@ -129,16 +221,21 @@ func (c *Client) readStream(ctx context.Context, e *endpoint, path string, round
 }
 
 // receiveBatch returns the rounds that have arrived, or none after timeout or the end of the stream.
-func receiveBatch(rounds <-chan *chain.Round, timeout time.Duration) (batch []*chain.Round) {
+func (s *stream) receiveBatch(timeout time.Duration) []*chain.Round {
+	var batch []*chain.Round
+	addRound := func(received receivedRound) {
+		batch = append(batch, received.round)
+		s.bufferedBytes.Release(received.byteCount)
+	}
 	select {
-	case round, isOpen := <-rounds:
+	case received, isOpen := <-s.rounds:
 		if isOpen {
-			batch = append(batch, round)
+			addRound(received)
 		}
 	case <-time.After(timeout):
 	}
-	for range len(rounds) {
-		batch = append(batch, <-rounds)
+	for range len(s.rounds) {
+		addRound(<-s.rounds)
 	}
 	return batch
 }

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxBatchRounds bounds the rounds that are read ahead and verified together.
-	maxBatchRounds = 256
 	// A round is overdue half a period after its sample time, within these bounds.
 	minOverdueDelay = time.Second
 	maxOverdueDelay = 3 * time.Second
@@ -26,8 +24,9 @@ const (
 )
 
 var (
-	errSilent  = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
-	errLagging = fmt.Errorf("%w: the stream is stale and is not catching up", ErrUnavailable)
+	errSilent      = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
+	errLagging     = fmt.Errorf("%w: the stream is stale and is not catching up", ErrUnavailable)
+	errStaleStream = fmt.Errorf("%w: its latest round is stale", ErrUnavailable)
 	// errReturning ends a healthy stream.
 	errReturning = errors.New("a preferred endpoint has recovered")
 )
@@ -50,8 +49,8 @@ type Subscription struct {
 	// after parent if there is one, and else at from.
 	parent *chain.Header
 	from   uint64
-	// canSkipPruned starts again at the latest round if no endpoint has the successor of parent any more.
-	canSkipPruned bool
+	// skipsBacklog starts each stream at the endpoint's latest round after parent, and ends it after a stale round.
+	skipsBacklog bool
 	// extraDelay grows with each silence and decays with each delivery. Reconnecting repeats a
 	// round, so subscribers that left a congested link promptly would keep it congested.
 	extraDelay  time.Duration
@@ -72,7 +71,8 @@ func (c *Client) SubscribeAfter(ctx context.Context, parent *chain.Header) *Subs
 }
 
 func (c *Client) startSubscription(ctx context.Context, s *Subscription) *Subscription {
-	s.client, s.batches = c, make(chan []*Snapshot)
+	s.client = c
+	s.batches = make(chan []*Snapshot)
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(s.batches)
@@ -131,7 +131,8 @@ func (s *Subscription) followEndpoints() error {
 		if err := cmp.Or(s.client.trust.checkRoot(s.parent), s.ctx.Err()); err != nil {
 			return err
 		}
-		if s.followEachEndpoint() {
+		hasDelivered := s.followEachEndpoint()
+		if hasDelivered {
 			retryDelay = minRetryDelay
 			continue
 		}
@@ -141,9 +142,8 @@ func (s *Subscription) followEndpoints() error {
 	}
 }
 
-// followEachEndpoint returns after the first stream that has delivered a round, or false if none has.
+// followEachEndpoint returns after the first stream that has delivered a useful round, or false if none has.
 func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
-	isPruned := false
 	for tried := []*endpoint(nil); len(tried) < len(s.client.pool.endpoints); {
 		select {
 		case s.client.connectSlots <- struct{}{}:
@@ -154,31 +154,38 @@ func (s *Subscription) followEachEndpoint() (hasDelivered bool) {
 		endpoints, _ := s.client.pool.orderEndpoints()
 		e := endpoints[slices.IndexFunc(endpoints, func(e *endpoint) bool { return !slices.Contains(tried, e) })]
 		tried = append(tried, e)
-		previous, start := s.parent, time.Now()
-		err := s.client.findHiddenFork(s.ctx, e, s.followStream(e))
-		if errors.Is(err, errSilent) {
-			s.extraDelay = min(2*s.extraDelay+minOverdueDelay, s.client.options.RequestTimeout)
-		}
-		if time.Since(start) > maxReturnDelay {
-			s.returnDelay = minReturnDelay
-		}
-		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.
-		isBeforeGenesis := errors.Is(err, errSilent) && s.client.genesis.RoundAt(s.client.now().Add(-maxOverdueDelay).UnixMilli()) == 0
-		switch {
-		case s.ctx.Err() != nil && !errors.Is(err, ErrFork):
+
+		previous := s.parent
+		start := time.Now()
+		err := s.followStream(e)
+		err = s.client.findHiddenFork(s.ctx, e, err)
+		if s.ctx.Err() != nil && !errors.Is(err, ErrFork) {
 			return false
-		case errors.Is(err, errReturning):
-			s.returnDelay = min(2*s.returnDelay, maxReturnDelay)
-		case !isBeforeGenesis:
-			s.lastFailure.Store(new(s.client.reportFailure(e, err)))
 		}
-		if s.parent != previous {
+		s.recordStreamEnd(e, err, time.Since(start))
+		if s.parent != previous && !errors.Is(err, errStaleStream) {
 			return true
 		}
-		isPruned = isPruned || errors.Is(err, ErrPruned)
-	}
-	if isPruned && s.canSkipPruned {
-		s.parent = nil
 	}
 	return false
+}
+
+// recordStreamEnd adapts the delays to a stream that err has ended after duration, and reports a failure.
+func (s *Subscription) recordStreamEnd(e *endpoint, err error, duration time.Duration) {
+	c := s.client
+	if duration > maxReturnDelay {
+		s.returnDelay = minReturnDelay
+	}
+	if errors.Is(err, errReturning) {
+		s.returnDelay = min(2*s.returnDelay, maxReturnDelay)
+		return
+	}
+	if errors.Is(err, errSilent) {
+		s.extraDelay = min(2*s.extraDelay+minOverdueDelay, c.options.RequestTimeout)
+		// Silence before round 1 is overdue is no failure. The endpoints still rotate, because the local clock may be slow.
+		if c.genesis.RoundAt(c.now().Add(-maxOverdueDelay).UnixMilli()) == 0 {
+			return
+		}
+	}
+	s.lastFailure.Store(new(c.reportFailure(e, err)))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,25 +26,40 @@ func (c *Client) GetTranscript(ctx context.Context, header *chain.Header) (*chai
 // endpoint supplied are nil; if it matches ErrPruned and not ErrUnavailable, no endpoint has them.
 func (c *Client) GetTranscripts(ctx context.Context, headers []*chain.Header) ([]*chain.Transcript, error) {
 	transcripts := make([]*chain.Transcript, len(headers))
-	_, err := tryEndpoints(ctx, c, func(e *endpoint) (struct{}, error) {
-		for start := 0; start < len(headers); {
-			end := start + 1
-			if transcripts[start] == nil {
-				for end < min(len(headers), start+transcriptsPerRequest) && transcripts[end] == nil && headers[end].PreviousRound == headers[end-1].Round {
-					end++
-				}
-				if err := c.fetchTranscripts(ctx, e, headers[start:end], transcripts[start:end]); err != nil {
-					return struct{}{}, err
-				}
+	var failure error
+	for start := 0; start < len(headers); start += transcriptsPerRequest {
+		end := min(start+transcriptsPerRequest, len(headers))
+		_, err := tryEndpoints(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) (struct{}, error) {
+			return struct{}{}, c.fetchMissingTranscripts(ctx, e, headers[start:end], transcripts[start:end])
+		})
+		if err != nil && (!errors.Is(err, ErrPruned) || errors.Is(err, ErrUnavailable)) {
+			return transcripts, errors.Join(failure, err)
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return transcripts, failure
+}
+
+// fetchMissingTranscripts fills the nil transcripts, with one request for each run of consecutive headers.
+func (c *Client) fetchMissingTranscripts(ctx context.Context, e *endpoint, headers []*chain.Header, transcripts []*chain.Transcript) error {
+	for start := 0; start < len(headers); {
+		end := start + 1
+		if transcripts[start] == nil {
+			for end < len(headers) && transcripts[end] == nil && headers[end].PreviousRound == headers[end-1].Round {
+				end++
 			}
-			start = end
+			if err := c.fetchTranscripts(ctx, e, headers[start:end], transcripts[start:end]); err != nil {
+				return err
+			}
 		}
-		if index := slices.Index(transcripts, nil); index >= 0 {
-			return struct{}{}, fmt.Errorf("transcript of round %d is %w or was never received; ask a gateway, which backfills and keeps transcripts", headers[index].Round, ErrPruned)
-		}
-		return struct{}{}, nil
-	})
-	return transcripts, err
+		start = end
+	}
+
+	if index := slices.Index(transcripts, nil); index >= 0 {
+		return fmt.Errorf("transcript of round %d is %w or was never received; ask a gateway, which backfills and keeps transcripts",
+			headers[index].Round, ErrPruned)
+	}
+	return nil
 }
 
 // fetchTranscripts fills transcripts with those that e has for the consecutive headers.
@@ -51,10 +67,11 @@ func (c *Client) fetchTranscripts(ctx context.Context, e *endpoint, headers []*c
 	// A request while the response is open would need a second connection.
 	committees := make([]*chain.Committee, len(headers))
 	for index, header := range headers {
-		var err error
-		if committees[index], err = c.loadCommittee(ctx, e, header.CommitteeHash); err != nil {
+		committee, err := c.loadCommittee(ctx, e, header.CommitteeHash)
+		if err != nil {
 			return err
 		}
+		committees[index] = committee
 	}
 	return e.get(ctx, formatRangePath(headers[0].Round, len(headers))+"&transcripts=true", "", func(response *http.Response) error {
 		frames := newFrameReader(response.Body)

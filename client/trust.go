@@ -14,12 +14,8 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-const (
-	// checkpointSaveInterval keeps a synced write off the path of most rounds.
-	checkpointSaveInterval = time.Minute
-	// keptHeaderCount bounds the verified headers, other than handovers, that new ones are compared with.
-	keptHeaderCount = 1024
-)
+// keptHeaderCount bounds the verified headers, other than handovers, that new ones are compared with.
+const keptHeaderCount = 1024
 
 // trustStore holds what one client has verified: its checkpoint, which only advances, and recent
 // headers, any of which can become one half of the proof of a fork.
@@ -28,6 +24,7 @@ type trustStore struct {
 	now              func() time.Time
 	maxAge           time.Duration
 	isExpiredTrusted bool
+	file             checkpointFile
 
 	current atomic.Pointer[Checkpoint]
 	// newestRound exceeds the checkpoint's round if SubscribeAfter has started in a later term.
@@ -38,24 +35,28 @@ type trustStore struct {
 	markForked context.CancelFunc
 
 	mutex sync.Mutex
-	file  checkpointFile
 	// headers are in order of height.
 	headers []*chain.CertifiedHeader
-	saved   *Checkpoint
-	savedAt time.Time
 }
 
 func newTrustStore(options Options) (*trustStore, error) {
-	t := &trustStore{genesis: options.Genesis, now: options.Now, maxAge: cmp.Or(options.MaxCheckpointAge, DefaultMaxCheckpointAge),
-		isExpiredTrusted: options.TrustExpiredCheckpoint, file: checkpointFile{options.CheckpointFile, options.Genesis}}
+	genesis := options.Genesis
+	t := &trustStore{
+		genesis: genesis, now: options.Now, file: checkpointFile{options.CheckpointFile, genesis},
+		maxAge: cmp.Or(options.MaxCheckpointAge, DefaultMaxCheckpointAge), isExpiredTrusted: options.TrustExpiredCheckpoint,
+	}
 	t.forked, t.markForked = context.WithCancel(context.Background())
 	loaded, fork, err := t.file.load()
 	if err != nil {
 		return nil, err
 	}
-	t.saved = cmp.Or(loaded, &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *t.genesis.Header(), Terms: []Term{{1, t.genesis.Committee.Hash()}}})
-	t.current.Store(t.saved)
-	t.newestRound.Store(t.saved.Header.Round)
+
+	root := loaded
+	if root == nil {
+		root = &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: []Term{{1, genesis.Committee.Hash()}}}
+	}
+	t.current.Store(root)
+	t.newestRound.Store(root.Header.Round)
 	if loaded != nil {
 		// An old genesis file fails only the verified reads, so that such a client can still ask for a status.
 		if err := t.checkRoot(nil); err != nil {
@@ -89,7 +90,6 @@ func (t *trustStore) checkRoot(parent *chain.Header) error {
 }
 
 // acceptHeader records a header whose certificate is valid, unless it contradicts an earlier one.
-// A handover is on disk before the caller can act on it.
 func (t *trustStore) acceptHeader(header *chain.CertifiedHeader) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -116,9 +116,6 @@ func (t *trustStore) acceptHeader(header *chain.CertifiedHeader) error {
 			current.Terms = append(slices.Clip(current.Terms), Term{header.Round + 1, header.NextCommitteeHash})
 		}
 		t.current.Store(current)
-	}
-	if len(current.Terms) > len(t.saved.Terms) || time.Since(t.savedAt) >= checkpointSaveInterval {
-		return t.writeFile()
 	}
 	return nil
 }
@@ -148,7 +145,9 @@ func (t *trustStore) isContradicted(header *chain.Header) bool {
 }
 
 func (t *trustStore) findHeight(height uint64) (index int, isKept bool) {
-	return slices.BinarySearchFunc(t.headers, height, func(kept *chain.CertifiedHeader, height uint64) int { return cmp.Compare(kept.Height, height) })
+	return slices.BinarySearchFunc(t.headers, height, func(kept *chain.CertifiedHeader, height uint64) int {
+		return cmp.Compare(kept.Height, height)
+	})
 }
 
 // findContradiction compares header with its neighbors only, because the kept headers agree with each other.
@@ -180,8 +179,8 @@ func (t *trustStore) hasExpiredKeys(round uint64) bool {
 	return round < t.current.Load().findTerm(t.genesis.RoundAt(t.now().Add(-t.maxAge).UnixMilli())).FirstRound
 }
 
-// recordEquivocation takes two headers that one committee has certified at one height.
-func (t *trustStore) recordEquivocation(trusted, conflicting *chain.CertifiedHeader) error {
+// recordContradiction takes two certified headers that no chain can hold together.
+func (t *trustStore) recordContradiction(trusted, conflicting *chain.CertifiedHeader) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if fork := t.getFork(); fork != nil {
@@ -190,36 +189,16 @@ func (t *trustStore) recordEquivocation(trusted, conflicting *chain.CertifiedHea
 	return t.recordFork(trusted, conflicting)
 }
 
-// recordFork stops the client, unless expired keys signed one of the headers: nobody relies on
-// them any more, so they must not be able to stop the client or its caller.
+// recordFork requires the mutex. It stops the client, unless expired keys signed one of the headers:
+// nobody relies on those keys any more, so they must not be able to stop the client or its caller.
 func (t *trustStore) recordFork(trusted, conflicting *chain.CertifiedHeader) error {
 	fork := &ForkError{Trusted: *trusted, Conflicting: *conflicting}
 	if round := min(trusted.Round, conflicting.Round); t.hasExpiredKeys(round) {
-		return newUnverifiableError("%v, and the committee of round %d retired more than %s ago", chain.CheckSameChain(&trusted.Header, &conflicting.Header), round, t.maxAge)
+		return newUnverifiableError("%v, and the committee of round %d retired more than %s ago",
+			chain.CheckSameChain(&trusted.Header, &conflicting.Header), round, t.maxAge)
 	}
 	err := t.file.saveFork(fork)
 	t.fork.Store(fork)
 	t.markForked()
 	return errors.Join(fork, err)
-}
-
-func (t *trustStore) saveCheckpoint() error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.writeFile()
-}
-
-func (t *trustStore) writeFile() error {
-	current := t.current.Load()
-	if current == t.saved || t.getFork() != nil {
-		return nil //nolint:nilerr // The reads have reported the fork.
-	}
-	contradicting, err := t.file.save(current)
-	if contradicting != nil {
-		return t.recordFork(contradicting.getCertifiedHeader(), current.getCertifiedHeader())
-	}
-	if err == nil {
-		t.saved, t.savedAt = current, time.Now()
-	}
-	return err
 }

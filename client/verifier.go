@@ -23,7 +23,6 @@ type proofSource interface {
 	getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error)
 	// getHandovers returns the first few handovers, from the one that the given committee signed on.
 	getHandovers(ctx context.Context, committeeHash chain.Hash) ([]chain.CertifiedHeader, error)
-	getFirstRoundFrom(ctx context.Context, round uint64) (*chain.Round, error)
 }
 
 // verifier checks answers against the root of trust, and advances it.
@@ -37,6 +36,9 @@ type verifier struct {
 	// of roundMutexes, so that all subscriptions of a client share one pairing check.
 	snapshots    *lru.Cache[uint64, *Snapshot]
 	roundMutexes [cachedRoundCount]sync.Mutex
+
+	tasks  *backgroundTasks
+	checks sharedReads[checkKey, struct{}]
 
 	// spellings maps spellings such as btc/usd to their pair.
 	spellings spellingCache[string]
@@ -53,7 +55,10 @@ func newVerifier(options Options) (*verifier, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	v := &verifier{genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now, listedRounds: map[string]uint64{}}
+	v := &verifier{
+		genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now,
+		tasks: newBackgroundTasks(), listedRounds: map[string]uint64{},
+	}
 	// These fail only for a size below 1.
 	v.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount)
 	v.snapshots, _ = lru.New[uint64, *Snapshot](cachedRoundCount)
@@ -104,33 +109,17 @@ func (v *verifier) wasListedBefore(pair string, round uint64) bool {
 
 // findCommittee returns the committee that must have certified header.
 func (v *verifier) findCommittee(ctx context.Context, source proofSource, header *chain.Header) (*chain.Committee, error) {
-	checkpoint := v.trust.current.Load()
-	if err := v.trust.checkRoot(&checkpoint.Header); err != nil {
+	trusted := &v.trust.current.Load().Header
+	if err := v.trust.checkRoot(trusted); err != nil {
 		return nil, err
 	}
-	if trusted := &checkpoint.Header; trusted.Height > 0 && header.Height > trusted.Height && header.CheckParent(trusted) != nil {
-		if err := v.checkBranch(ctx, source, trusted); err != nil {
+	e, isOnline := source.(*endpoint)
+	if isOnline && trusted.Height > 0 && header.Height > trusted.Height && header.CheckParent(trusted) != nil {
+		if err := v.checkBranch(ctx, e, trusted); err != nil {
 			return nil, err
 		}
 	}
 	return v.followHandovers(ctx, source, header)
-}
-
-// checkBranch requires source to hold trusted. A branch that has outgrown the checkpoint's does not
-// contradict it by its newest header alone.
-func (v *verifier) checkBranch(ctx context.Context, source proofSource, trusted *chain.Header) error {
-	round, err := source.getFirstRoundFrom(ctx, trusted.Round)
-	if errors.Is(err, ErrPruned) || err == nil && round.Header.Hash() == trusted.Hash() {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	header := chain.NewCertifiedHeader(round)
-	committee, err := v.followHandovers(ctx, source, &header.Header)
-	if err == nil && chain.CheckSameChain(trusted, &header.Header) != nil {
-		err = v.verifyHeader(committee, &header)
-	}
-	return cmp.Or(err, newUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, trusted.Round))
 }
 
 // followHandovers verifies handovers until it reaches the committee of header, which must be active.
@@ -143,14 +132,9 @@ func (v *verifier) followHandovers(ctx context.Context, source proofSource, head
 		if checkpoint.findTerm(header.Round).CommitteeHash == header.CommitteeHash {
 			return v.loadCommittee(ctx, source, header.CommitteeHash)
 		}
-		handovers, err := source.getHandovers(ctx, checkpoint.Header.NextCommitteeHash)
-		if err != nil {
+
+		if err := v.verifyHandovers(ctx, source, checkpoint.Header.NextCommitteeHash, header.Round); err != nil {
 			return nil, err
-		}
-		for index := range handovers {
-			if err := v.verifyHandover(ctx, source, &handovers[index], header.Round); err != nil {
-				return nil, err
-			}
 		}
 		if len(v.trust.current.Load().Terms) == len(checkpoint.Terms) {
 			return nil, newUnverifiableError("no handover leads to committee %s of round %d", header.CommitteeHash, header.Round)
@@ -158,66 +142,50 @@ func (v *verifier) followHandovers(ctx context.Context, source proofSource, head
 	}
 }
 
-// verifyHandover ignores a handover in or after targetRound, so that a walk ends at the round that caused it.
-func (v *verifier) verifyHandover(ctx context.Context, source proofSource, handover *chain.CertifiedHeader, targetRound uint64) error {
-	if handover.Round >= targetRound {
-		return nil
-	}
-	committee, err := v.loadCommittee(ctx, source, v.trust.current.Load().findTerm(handover.Round).CommitteeHash)
+// verifyHandovers verifies one page of handovers, from that of committeeHash up to targetRound. Each
+// pairing check either proves one more term or ends the walk, so source cannot cause any other work.
+func (v *verifier) verifyHandovers(ctx context.Context, source proofSource, committeeHash chain.Hash, targetRound uint64) error {
+	handovers, err := source.getHandovers(ctx, committeeHash)
 	if err != nil {
 		return err
 	}
-	return v.verifyHeader(committee, handover)
+	for index := range handovers {
+		handover := &handovers[index]
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case handover.Round >= targetRound:
+			return nil
+		case handover.CommitteeHash != committeeHash:
+			return newUnverifiableError("handovers[%d] has committee_hash %s, expected %s", index, handover.CommitteeHash, committeeHash)
+		case !handover.IsHandover():
+			return newUnverifiableError("handovers[%d], round %d, names no new committee", index, handover.Round)
+		}
+
+		committee, err := v.loadCommittee(ctx, source, committeeHash)
+		if err != nil {
+			return err
+		}
+		if err := v.verifyHeader(committee, handover); err != nil {
+			return err
+		}
+		committeeHash = handover.NextCommitteeHash
+	}
+	return nil
 }
 
 // verifyHeader checks the certificate under a committee from findCommittee, and records the header.
 func (v *verifier) verifyHeader(committee *chain.Committee, header *chain.CertifiedHeader) error {
 	if !v.trust.hasVerified(header) {
-		if err := errors.Join(header.CheckHash(), header.Verify(v.networkID, committee, &header.Certificate)); err != nil {
-			return markUnverifiable(err)
+		if err := v.checkCertificate(committee, header); err != nil {
+			return err
 		}
 	}
 	return v.trust.acceptHeader(header)
 }
 
-// findFork verifies headers that are suspected to contradict each other or an earlier one, and
-// returns the *ForkError, or nil if they prove none.
-func (v *verifier) findFork(ctx context.Context, source proofSource, headers ...*chain.CertifiedHeader) error {
-	for _, header := range headers {
-		committee, err := v.findCommittee(ctx, source, &header.Header)
-		if err == nil {
-			err = v.verifyHeader(committee, header)
-		}
-		if errors.Is(err, ErrFork) {
-			return err
-		}
-	}
-	return nil
-}
-
-// findEquivocation returns the *ForkError if one committee has certified both headers at one height,
-// or nil. The term of that committee need hold only one of them: a branch that skips the round of
-// a handover keeps the old committee for a later round.
-func (v *verifier) findEquivocation(ctx context.Context, source proofSource, first, second *chain.CertifiedHeader) error {
-	if first.Height != second.Height || first.CommitteeHash != second.CommitteeHash || first.Hash() == second.Hash() {
-		return nil
-	}
-	if second.Round < first.Round {
-		first, second = second, first
-	}
-	committee, err := v.findCommittee(ctx, source, &first.Header)
-	for _, header := range []*chain.CertifiedHeader{first, second} {
-		if err == nil {
-			err = errors.Join(header.CheckHash(), header.Verify(v.networkID, committee, &header.Certificate))
-		}
-	}
-	if err == nil {
-		err = v.trust.recordEquivocation(first, second)
-	}
-	if errors.Is(err, ErrFork) {
-		return err
-	}
-	return nil
+func (v *verifier) checkCertificate(committee *chain.Committee, header *chain.CertifiedHeader) error {
+	return markUnverifiable(errors.Join(header.CheckHash(), header.Verify(v.networkID, committee, &header.Certificate)))
 }
 
 // checkAge returns an error without a value if round, with the given quote time, is stale or in

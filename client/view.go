@@ -33,7 +33,7 @@ type viewState struct {
 // OpenView follows the network until ctx ends or Close is called. It returns at once; WaitForRound
 // waits for the first round.
 func (c *Client) OpenView(ctx context.Context) *View {
-	v := &View{subscription: c.startSubscription(ctx, &Subscription{canSkipPruned: true}), done: make(chan struct{})}
+	v := &View{subscription: c.startSubscription(ctx, &Subscription{skipsBacklog: true}), done: make(chan struct{})}
 	v.state.Store(&viewState{replaced: make(chan struct{})})
 	go func() {
 		defer close(v.done)
@@ -109,7 +109,8 @@ func (v *View) GetRate(pair string) (*Rate, error) {
 func (v *View) WaitForRound(ctx context.Context, after uint64) (*Snapshot, error) {
 	c := v.subscription.client
 	for isReportDue := false; ; {
-		state, timeout := v.state.Load(), min(c.genesis.Period(), maxHaltReportInterval)
+		state := v.state.Load()
+		timeout := min(c.genesis.Period(), maxHaltReportInterval)
 		snapshot, err := v.getFreshSnapshot(state)
 		switch {
 		case err == nil && snapshot.Header.Round > after:

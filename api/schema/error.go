@@ -30,7 +30,7 @@ const StaleHeader = "Oracle-Stale"
 type Error struct {
 	Code    string `json:"code"`
 	Message string `json:"message"`
-	// NextRound is the first published round after a skipped one.
+	// NextRound is the first published round after a skipped one, or the node's first round after a pruned one.
 	NextRound uint64 `json:"next_round,omitzero"`
 }
 

@@ -29,6 +29,8 @@ const (
 
 const (
 	frameHeaderBytes = 5
+	// maxHeartbeats between two frames last for hours on an idle stream, and bound the cost of a flood.
+	maxHeartbeats = 4096
 	// MaxRoundBytes bounds the encoding of a round under any valid committee.
 	MaxRoundBytes = 4096 + 20*chain.MaxPairs
 )
@@ -42,15 +44,21 @@ func AppendFrame(buffer []byte, kind FrameKind, payload []byte) []byte {
 // have the expected kind and at most maxBytes. It returns io.EOF only between frames.
 func ReadFrame(reader io.Reader, payload *bytes.Buffer, expected FrameKind, maxBytes int) error {
 	var header [frameHeaderBytes]byte
-	for header == [frameHeaderBytes]byte{} {
+	for heartbeatCount := 0; header == [frameHeaderBytes]byte{}; heartbeatCount++ {
+		if heartbeatCount > maxHeartbeats {
+			return &FrameError{fmt.Sprintf("more than %d heartbeats in a row", maxHeartbeats)}
+		}
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
 			return err
 		}
 	}
+
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	if FrameKind(header[0]) != expected || size > int64(maxBytes) {
-		return &FrameError{fmt.Sprintf("frame has kind %d and %d bytes, expected kind %d and at most %d", header[0], size, expected, maxBytes)}
+		const format = "frame has kind %d and %d bytes, expected kind %d and at most %d"
+		return &FrameError{fmt.Sprintf(format, header[0], size, expected, maxBytes)}
 	}
+
 	payload.Reset()
 	if _, err := io.CopyN(payload, reader, size); !errors.Is(err, io.EOF) {
 		return err

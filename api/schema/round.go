@@ -35,7 +35,9 @@ func NewPairResult(pair string, result chain.Result) PairResult {
 	if result.IsPriced() {
 		status = StatusPriced
 	}
-	return PairResult{Pair: pair, Status: status, Price: result.Price, Low: result.Low, High: result.High, CountedWeight: result.CountedWeight}
+	return PairResult{
+		Pair: pair, Status: status, Price: result.Price, Low: result.Low, High: result.High, CountedWeight: result.CountedWeight,
+	}
 }
 
 // ToResult returns the hashed fields, and checks that Status agrees with them.
@@ -91,7 +93,7 @@ type Price struct {
 	Next *CertifiedHeader `json:"next,omitempty"`
 	// LastListedRound is set if last_priced has returned the price of a delisted pair.
 	LastListedRound uint64 `json:"last_listed_round,omitzero"`
-	// Stale is set unless the answer is final: the request names a round, or Next is set.
+	// Stale is set unless the request names a round. In an answer for a time, it applies to that time.
 	Stale *bool `json:"stale,omitempty"`
 }
 

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -118,7 +119,7 @@ func readPrice(ctx context.Context, genesis *chain.Genesis, sdk *client.Client, 
 	}
 	read.Latency = time.Since(time.UnixMilli(genesis.GenesisTimeMs)) - read.At
 	if stale, ok := errors.AsType[*client.StaleError](err); ok {
-		price, err = stale.Price, nil
+		price, err = cmp.Or(stale.Price, &client.Price{Round: stale.Round}), nil
 	}
 	if missing, ok := errors.AsType[*client.NoPriceError](err); ok {
 		price, err = &client.Price{Round: missing.Round}, nil

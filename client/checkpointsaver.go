@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// checkpointSaveInterval spaces the writes other than those of a handover, and the retries of a failed one.
+const checkpointSaveInterval = time.Minute
+
+// checkpointSaver writes the checkpoint file in the background. A lost write is harmless while the
+// older checkpoint has not expired, so neither a failed nor a slow write stops a read.
+type checkpointSaver struct {
+	trust   *trustStore
+	tasks   *backgroundTasks
+	onError func(error)
+
+	// mutex guards the fields below, and is not held during a write.
+	mutex     sync.Mutex
+	saved     *Checkpoint
+	isWriting bool
+	// These describe the last write that was started. termCount is 0 while no file exists.
+	startedAt time.Time
+	termCount int
+}
+
+func newCheckpointSaver(trust *trustStore, tasks *backgroundTasks, onError func(error)) (*checkpointSaver, error) {
+	if onError == nil {
+		onError = func(err error) { slog.Warn("cannot save the oracle checkpoint, reads continue", "error", err) }
+	}
+	s := &checkpointSaver{trust: trust, tasks: tasks, onError: onError, saved: trust.current.Load()}
+	switch {
+	case s.saved.Header.Round > 0:
+		s.termCount = len(s.saved.Terms)
+	case trust.file.path != "":
+		// A file that cannot be created is probably a wrong path. One that exists must not prevent a restart on a full disk.
+		return s, trust.file.checkWritable()
+	}
+	return s, nil
+}
+
+// saveIfDue starts a write after a handover, and otherwise once per checkpointSaveInterval. It waits
+// briefly for a write that creates the file or adds a handover, so that a short-lived process keeps that.
+func (s *checkpointSaver) saveIfDue(ctx context.Context) {
+	if s.trust.file.path == "" {
+		return
+	}
+	isDue, hasNewTerm := s.beginWrite()
+	if !isDue {
+		return
+	}
+
+	done := s.tasks.start(func(ctx context.Context) {
+		err := s.save(ctx)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrFork) {
+			s.onError(err)
+		}
+		s.mutex.Lock()
+		s.isWriting = false
+		s.mutex.Unlock()
+	})
+	if hasNewTerm {
+		waitForTask(ctx, done, maxBackgroundWait)
+	}
+}
+
+func (s *checkpointSaver) beginWrite() (isDue, hasNewTerm bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.trust.current.Load()
+	hasNewTerm = len(current.Terms) > s.termCount
+	if s.isWriting || current == s.saved || !hasNewTerm && time.Since(s.startedAt) < checkpointSaveInterval {
+		return false, false
+	}
+	s.isWriting = true
+	s.startedAt = time.Now()
+	s.termCount = len(current.Terms)
+	return true, hasNewTerm
+}
+
+// save writes the current checkpoint, unless it is saved or a fork has stopped the client.
+func (s *checkpointSaver) save(ctx context.Context) error {
+	s.mutex.Lock()
+	saved := s.saved
+	s.mutex.Unlock()
+	current := s.trust.current.Load()
+	if s.trust.file.path == "" || current == saved || s.trust.fork.Load() != nil {
+		return nil
+	}
+
+	contradicting, err := s.trust.file.save(ctx, current)
+	if err != nil {
+		return err
+	}
+	if contradicting != nil {
+		return s.trust.recordContradiction(contradicting.getCertifiedHeader(), current.getCertifiedHeader())
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.saved = current
+	return nil
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+)
+
+// maxForkClaims bounds the pairing checks that an endpoint causes by claiming forks.
+const maxForkClaims = 4
+
+type checkKind int
+
+const (
+	branchCheck checkKind = iota
+	forkClaimCheck
+	handoverCheck
+)
+
+// checkKey identifies the one check of a kind that runs for an endpoint.
+type checkKey struct {
+	endpoint *endpoint
+	kind     checkKind
+}
+
+// runCheck runs check in the background under one request timeout, or joins the running one. It
+// returns the result if that comes soon, and else nil. A fork that check proves later still stops the client.
+func (v *verifier) runCheck(ctx context.Context, e *endpoint, kind checkKind, check func(context.Context) error) error {
+	var err error
+	done := v.tasks.start(func(ctx context.Context) {
+		_, err = v.checks.share(ctx, checkKey{e, kind}, func(ctx context.Context) (struct{}, error) {
+			ctx, cancel := context.WithTimeout(ctx, e.timeout)
+			defer cancel()
+			return struct{}{}, check(ctx)
+		})
+	})
+	// The other half of the timeout remains for the caller's attempt.
+	if waitForTask(ctx, done, min(maxBackgroundWait, e.timeout/2)) {
+		return err
+	}
+	return nil
+}
+
+// checkBranch returns an error if e shows another round in place of trusted. A branch that has outgrown
+// the checkpoint's does not contradict it by its newest header alone. A refusal is no error, because a
+// dishonest endpoint could as well send trusted.
+func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.Header) error {
+	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error { return v.compareRound(ctx, e, trusted) })
+	if errors.Is(err, ErrUnverifiable) {
+		return err
+	}
+	return nil
+}
+
+func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.Header) error {
+	round, err := e.getFirstRoundFrom(ctx, trusted.Round)
+	if err != nil || round.Header.Hash() == trusted.Hash() {
+		return err
+	}
+
+	header := chain.NewCertifiedHeader(round)
+	if chain.CheckSameChain(trusted, &header.Header) != nil {
+		committee, err := v.followHandovers(ctx, e, &header.Header)
+		if err == nil {
+			err = v.verifyHeader(committee, &header)
+		}
+		if errors.Is(err, ErrUnverifiable) {
+			return err
+		}
+	}
+	return newUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, trusted.Round)
+}
+
+// findHiddenFork returns the *ForkError behind the unsigned refusal of an endpoint that has seen a
+// fork, if its certificates prove one, and else refusal.
+func (v *verifier) findHiddenFork(ctx context.Context, e *endpoint, refusal error) error {
+	if getErrorCode(refusal) != schema.CodeFork {
+		return refusal
+	}
+	err := v.runCheck(ctx, e, forkClaimCheck, func(ctx context.Context) error { return v.verifyForkClaims(ctx, e) })
+	if errors.Is(err, ErrFork) {
+		return err
+	}
+	return refusal
+}
+
+func (v *verifier) verifyForkClaims(ctx context.Context, e *endpoint) error {
+	list, err := getJSON[schema.ForkList](ctx, e, "/v1/forks", schema.MaxForkElements)
+	if err != nil {
+		return err
+	}
+	for _, claim := range list.Forks[:min(len(list.Forks), maxForkClaims)] {
+		if fork := v.findFork(ctx, e, &claim.Stored, &claim.Conflicting); fork != nil {
+			return fork
+		}
+		if err := v.verifyEquivocation(ctx, e, &claim.Stored, &claim.Conflicting); errors.Is(err, ErrFork) {
+			return err
+		}
+	}
+	return nil
+}
+
+// findFork verifies headers that are suspected to contradict each other or an earlier one, and
+// returns the *ForkError, or nil if they prove none.
+func (v *verifier) findFork(ctx context.Context, source proofSource, headers ...*chain.CertifiedHeader) error {
+	for _, header := range headers {
+		committee, err := v.findCommittee(ctx, source, &header.Header)
+		if err == nil {
+			err = v.verifyHeader(committee, header)
+		}
+		if errors.Is(err, ErrFork) {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyEquivocation returns the *ForkError if one committee has certified both headers at one height.
+// The term of that committee need hold only one of them: a branch that skips the round of a handover
+// keeps the old committee for a later round.
+func (v *verifier) verifyEquivocation(ctx context.Context, source proofSource, first, second *chain.CertifiedHeader) error {
+	if first.Height != second.Height || first.CommitteeHash != second.CommitteeHash || first.Hash() == second.Hash() {
+		return nil
+	}
+	if second.Round < first.Round {
+		first, second = second, first
+	}
+
+	committee, err := v.findCommittee(ctx, source, &first.Header)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(v.checkCertificate(committee, first), v.checkCertificate(committee, second)); err != nil {
+		return err
+	}
+	return v.trust.recordContradiction(first, second)
+}
