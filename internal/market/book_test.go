@@ -95,7 +95,8 @@ func TestDispersedVendorsSpanTheRangeAroundTheTruth(t *testing.T) {
 	}
 
 	lowestCounts := make([]int, 3)
-	for _, byVendor := range factors {
+	for _, index := range dispersed.FaultPairs(0) {
+		byVendor := factors[index]
 		lowestCounts[slices.Index(byVendor, slices.Min(byVendor))]++
 		require.InEpsilonSlice(t, []float64{1 / math.Sqrt(1.03), 1, math.Sqrt(1.03)}, slices.Sorted(slices.Values(byVendor)), 1e-9)
 	}

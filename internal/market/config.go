@@ -3,7 +3,6 @@
 package market
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -62,6 +61,8 @@ type Config struct {
 	PeggedFraction float64 `toml:"pegged_fraction"`
 	// USDTVendors list each USD pair in USDT instead, and do not list USDT-USD.
 	USDTVendors []int `toml:"usdt_vendors,omitempty"`
+	// RateVendors are polled by FeedConfig, and only for USDT-USD and USDC-USD.
+	RateVendors []int `toml:"rate_vendors,omitempty"`
 	// Spreads applies to ModelBook.
 	Spreads string `toml:"spreads"`
 	// LagMs bounds how far a vendor is behind the true price, in ModelBook. Each is at least half as far.
@@ -170,7 +171,8 @@ func (c Config) Validate() error {
 		tomlfile.CheckRange("lag_ms", c.LagMs, 0, maxLagMs),
 		tomlfile.CheckRange("max_quiet_ms", c.MaxQuietMs, 0, maxQuietMs),
 		tomlfile.CheckRange("activity", c.Activity, 1.0/maxActivity, maxActivity),
-		c.checkUSDTVendors(),
+		c.checkRateKey("usdt_vendors", c.USDTVendors),
+		c.checkRateKey("rate_vendors", c.RateVendors),
 	} {
 		if err != nil {
 			return err
@@ -184,16 +186,17 @@ func (c Config) Validate() error {
 	return nil
 }
 
-func (c Config) checkUSDTVendors() error {
+// checkRateKey validates a list of vendors that depends on ratePair.
+func (c Config) checkRateKey(keyName string, vendors []int) error {
 	switch {
-	case len(c.USDTVendors) == 0:
+	case len(vendors) == 0:
 		return nil
 	case len(c.Recordings) > 0:
-		return errors.New("usdt_vendors is set, which excludes recordings")
+		return fmt.Errorf("%s is set, which excludes recordings", keyName)
 	case c.Pairs <= ratePairIndex || c.countPeggedPairs() == 0:
-		return fmt.Errorf("usdt_vendors is set, which needs %s: pairs above %d, and a pegged_fraction that includes one", ratePair, ratePairIndex)
+		return fmt.Errorf("%s is set, which needs %s: pairs above %d, and a pegged_fraction that includes one", keyName, ratePair, ratePairIndex)
 	}
-	return checkVendorIndexes("usdt_vendors", c.USDTVendors, c.Vendors)
+	return checkVendorIndexes(keyName, vendors, c.Vendors)
 }
 
 func (c Config) countPeggedPairs() int { return int(math.Round(c.PeggedFraction * float64(c.Pairs))) }

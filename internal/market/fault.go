@@ -64,7 +64,7 @@ type Fault struct {
 	BiasBps     float64           `toml:"bias_bps,omitempty"`
 	SpreadBps   float64           `toml:"spread_bps,omitempty"`
 	Delay       tomlfile.Duration `toml:"delay,omitempty"`
-	// Pegged makes a price jump select among the pegged pairs instead of the others.
+	// Pegged makes a price jump or a dispersion select among the pegged pairs instead of the others.
 	Pegged bool `toml:"pegged,omitempty"`
 }
 
@@ -123,7 +123,7 @@ var faultKeys = map[string]struct{ required, optional string }{
 	KindVendorFreeze:     {"vendors timestamps", "pair_fraction pairs"},
 	KindVendorHalt:       {"vendors", "pair_fraction pairs"},
 	KindVendorCancelOnly: {"vendors", "pair_fraction pairs"},
-	KindVendorDispersion: {"vendors spread_bps", "pair_fraction pairs"},
+	KindVendorDispersion: {"vendors spread_bps", "pair_fraction pairs pegged"},
 	KindVendorDelist:     {"vendors", "pair_fraction pairs"},
 	KindVendorOutlier:    {"vendors probability factor", "pair_fraction pairs"},
 	KindVendorBias:       {"vendors bias_bps", "pair_fraction pairs"},

@@ -2,6 +2,7 @@ package market
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,16 +50,23 @@ func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 		described := &m.vendors[index]
 		vendorURL := fmt.Sprintf("%s/vendors/%d", strings.TrimSuffix(marketURL, "/"), index)
 		source := m.newPolledSource(&shapes[described.shapeIndex], vendorURL, validatorIndex)
-		if m.config.Streams && described.protocol != "" {
+		isRateVendor := slices.Contains(m.config.RateVendors, index)
+		if m.config.Streams && described.protocol != "" && !isRateVendor {
 			streamURL := strings.Replace(vendorURL, "http", "ws", 1) + "/ws/" + described.protocol
 			source = feed.SourceConfig{Stream: described.protocol, URL: streamURL}
 		}
 		source.Name = described.name
 		source.Pairs = described.pairs
+		if isRateVendor {
+			source.Pairs = []string{ratePair, "USDC-USD"}
+		}
 		if described.quotesUSDT {
 			source.ConvertVia = ratePair
 		}
 		config.Sources = append(config.Sources, source)
+	}
+	if len(config.Sources) == 1 {
+		config.MinSources = 1
 	}
 	return config
 }

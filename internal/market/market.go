@@ -156,7 +156,7 @@ func (m *Market) selectPairs(fault *Fault) (selected []int, err error) {
 	}
 	if selected == nil {
 		candidates := m.seed.derive(streamFrozenPairs).toPermutation(len(m.pairs))
-		if fault.Kind == KindPriceJump {
+		if fault.Kind == KindPriceJump || fault.Kind == KindVendorDispersion {
 			candidates = m.seed.derive(streamJumpPairs).toPermutation(len(m.pairs))
 			candidates = slices.DeleteFunc(candidates, func(index int) bool { return m.isPegged[index] != fault.Pegged })
 		}

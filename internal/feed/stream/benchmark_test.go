@@ -43,7 +43,10 @@ var benchmarkPairs = market.Pairs(400)
 
 func TestMain(m *testing.M) {
 	if path := os.Getenv(certificateVariable); path != "" {
-		server := httptest.NewTLSServer(http.HandlerFunc(serveBookTickers))
+		routes := http.NewServeMux()
+		routes.HandleFunc("/", serveBookTickers)
+		routes.Handle("/vendors/", newRoundMarket().NewHandler())
+		server := httptest.NewTLSServer(routes)
 		if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
 			panic(err)
 		}
@@ -62,11 +65,7 @@ func serveBookTickers(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer func() { _ = socket.CloseNow() }()
-	go func() {
-		for err := error(nil); err == nil; {
-			_, _, err = socket.Read(context.Background())
-		}
-	}()
+	discardMessages(context.Background(), socket)
 	var clockSentAt time.Time
 	for sequence, dueAt := 1, time.Now(); err == nil; sequence, dueAt = sequence+1, dueAt.Add(time.Second/time.Duration(messageRate)) {
 		// Go's timers would merge the messages of a millisecond.

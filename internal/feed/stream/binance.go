@@ -9,6 +9,7 @@ import (
 // included, and 300 connections per 5 minutes. It accepts unlisted symbols without an error.
 var binanceProtocol = protocol{
 	Vendor:               Vendor{URL: "wss://stream.binance.com:9443/stream", SymbolFormat: "{BASE}{QUOTE}"},
+	symbolPath:           "data.s",
 	symbolsPerConnection: 1000,
 	// Binance ignores requests above about 4 KiB.
 	symbolsPerRequest: 140,
@@ -42,7 +43,7 @@ func decodeBinance(d *Decoder, text []byte) error {
 	switch data := &message.Data; {
 	case strings.HasSuffix(message.Stream, "@bookTicker"):
 		if state := d.acceptUpdate(data.Symbol, data.UpdateID, time.Time{}); state != nil {
-			d.deliverQuote(state, level{data.Bid, data.BidSize}, level{data.Ask, data.AskSize})
+			d.updateQuote(state, level{data.Bid, data.BidSize}, level{data.Ask, data.AskSize}, time.Time{})
 		}
 	case message.Stream == "!serverShutdown":
 		d.events.requestRenewal(0)

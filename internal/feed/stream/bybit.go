@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"strings"
 	"time"
 )
@@ -8,11 +9,13 @@ import (
 const bybitTopicPrefix = "orderbook.1."
 
 // Bybit allows 10 topics per request, 21,000 characters of topics per connection, and 500
-// connections per 5 minutes. One unlisted symbol fails its whole request.
+// connections per 5 minutes. One unlisted symbol fails its whole request. An unchanged book is repeated every 3 s.
 var bybitProtocol = protocol{
 	Vendor:               Vendor{URL: "wss://stream.bybit.com/v5/public/spot", SymbolFormat: "{BASE}{QUOTE}", HasTimestamps: true},
 	hasSnapshots:         true,
 	ping:                 `{"op":"ping"}`,
+	symbolPath:           "data.s",
+	maxSymbolSilence:     7 * time.Second,
 	symbolsPerConnection: 500,
 	symbolsPerRequest:    10,
 	dialInterval:         time.Second,
@@ -26,13 +29,14 @@ var bybitProtocol = protocol{
 
 func decodeBybit(d *Decoder, text []byte) error {
 	var message struct {
-		Operation   string `json:"op"`
-		IsSuccess   bool   `json:"success"`
-		Text        string `json:"ret_msg"`
-		Topic       string `json:"topic"`
-		Type        string `json:"type"`
-		TimestampMs int64  `json:"ts"`
-		Data        struct {
+		Operation string `json:"op"`
+		IsSuccess bool   `json:"success"`
+		Text      string `json:"ret_msg"`
+		Topic     string `json:"topic"`
+		Type      string `json:"type"`
+		SentMs    int64  `json:"ts"`
+		EngineMs  int64  `json:"cts"`
+		Data      struct {
 			Symbol   string  `json:"s"`
 			Bids     []level `json:"b"`
 			Asks     []level `json:"a"`
@@ -53,8 +57,8 @@ func decodeBybit(d *Decoder, text []byte) error {
 		if message.Type != "snapshot" {
 			return errMalformed
 		}
-		if state := d.acceptUpdate(data.Symbol, data.UpdateID, toTime(message.TimestampMs)); state != nil {
-			d.deliverQuote(state, getFirstLevel(data.Bids), getFirstLevel(data.Asks))
+		if state := d.acceptUpdate(data.Symbol, data.UpdateID, toTime(message.SentMs)); state != nil {
+			d.updateQuote(state, getFirstLevel(data.Bids), getFirstLevel(data.Asks), toTime(cmp.Or(message.EngineMs, message.SentMs)))
 		}
 	}
 	return nil

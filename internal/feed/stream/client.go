@@ -32,7 +32,7 @@ type Config struct {
 	URL string
 	// Transport replaces the network, for simulations.
 	Transport http.RoundTripper
-	// MaxMessageBytes defaults to 128 KiB, or to 8 MiB for Coinbase's order books.
+	// MaxMessageBytes defaults to 128 KiB, or to 8 MiB for Coinbase's order books and Kraken's list of markets.
 	MaxMessageBytes int64
 	// MaxMessageRate is per second and connection, and defaults to 50,000. Each 512 bytes count as a further message.
 	MaxMessageRate int
@@ -65,10 +65,11 @@ type Client struct {
 	symbolsChanged             wakeup.Signal
 
 	// mutex is never held during a Handler call. It also guards the fields of shard and connection that say so.
-	mutex       sync.Mutex
-	symbols     []string
-	shards      []*shard
-	connections map[*connection]bool
+	mutex   sync.Mutex
+	symbols []string
+	shards  []*shard
+	// activeConnections holds at most one connection of each shard, except during a handover.
+	activeConnections map[*connection]bool
 }
 
 // New validates config. Nothing is dialed before Run.
@@ -85,13 +86,14 @@ func New(config Config, handler Handler) (*Client, error) {
 	case err != nil || address.Scheme != "ws" && address.Scheme != "wss" || address.Hostname() == "":
 		return nil, errors.New("url is not a ws:// or wss:// URL")
 	case config.MaxMessageBytes < 0 || config.MaxMessageRate < 0:
-		return nil, fmt.Errorf("message limits are %d bytes and %d per second, expected positive numbers", config.MaxMessageBytes, config.MaxMessageRate)
+		return nil, fmt.Errorf("message limits are %d bytes and %d per second, expected positive numbers",
+			config.MaxMessageBytes, config.MaxMessageRate)
 	}
 	c := &Client{
 		config: config, protocol: selected, handler: handler,
 		dialLimiter:    rate.NewLimiter(rate.Every(selected.dialInterval), dialBurst),
 		dropCounts:     map[Reason]*atomic.Uint64{},
-		symbolsChanged: wakeup.New(), connections: map[*connection]bool{},
+		symbolsChanged: wakeup.New(), activeConnections: map[*connection]bool{},
 	}
 	c.httpClient = newHTTPClient(config.Transport, &c.pacer)
 	for _, reason := range DropReasons {
@@ -154,7 +156,8 @@ func (c *Client) assignSymbols() []*shard {
 			c.shards = append(c.shards, newShard(c))
 		}
 		addedCount := min(len(unassigned), c.protocol.symbolsPerConnection-len(symbols))
-		symbols, unassigned = append(symbols, unassigned[:addedCount]...), unassigned[addedCount:]
+		symbols = append(symbols, unassigned[:addedCount]...)
+		unassigned = unassigned[addedCount:]
 		if target := c.shards[index]; !slices.Equal(symbols, target.symbols) {
 			target.symbols = symbols
 			target.symbolsChanged.Notify()
@@ -172,27 +175,56 @@ func (c *Client) Status() Status {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isOpen := map[*shard]bool{}
-	for open := range c.connections {
+	for open := range c.activeConnections {
 		isOpen[open.shard] = true
 	}
 	status.IsConnected = len(isOpen) > 0
 	for _, existing := range c.shards {
 		if len(existing.symbols) > 0 && !isOpen[existing] {
-			status.IsConnected, status.Error, status.RetryAt = false, existing.lastError, existing.retryAt
+			status.IsConnected = false
+			status.Error = existing.lastError
+			status.RetryAt = existing.retryAt
 		}
 	}
 	return status
+}
+
+func (c *Client) setActive(changed *connection, isActive bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isActive {
+		c.activeConnections[changed] = true
+	} else {
+		delete(c.activeConnections, changed)
+	}
+}
+
+func (c *Client) hasActiveConnection() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.activeConnections) > 0
 }
 
 // confirmConnection records the answer to a ping that was sent at an instant.
 func (c *Client) confirmConnection(confirmed *connection, at time.Time) {
 	c.mutex.Lock()
 	confirmed.confirmedAt = at
-	for open := range c.connections {
-		if open.confirmedAt.Before(at) {
-			at = open.confirmedAt
+	c.mutex.Unlock()
+	c.sendHeartbeat()
+}
+
+// sendHeartbeat reports the oldest confirmation of the active connections, if there are any.
+func (c *Client) sendHeartbeat() {
+	var oldest time.Time
+	c.mutex.Lock()
+	for active := range c.activeConnections {
+		if oldest.IsZero() || active.confirmedAt.Before(oldest) {
+			oldest = active.confirmedAt
 		}
 	}
 	c.mutex.Unlock()
-	c.handler.HandleHeartbeat(at)
+
+	if !oldest.IsZero() {
+		c.handler.HandleHeartbeat(oldest)
+	}
 }

@@ -22,27 +22,41 @@ import (
 	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
-// vendorTest connects a client to a simulated vendor whose quotes change every 25 ms.
+// vendorTest connects a client to a simulated vendor, whose quotes change every 25 ms by default.
 type vendorTest struct {
 	*recorder
-	client  *stream.Client
-	market  *market.Market
-	symbols []string
+	client   *stream.Client
+	market   *market.Market
+	protocol string
+	symbols  []string
 }
 
-func startVendorTest(t *testing.T, protocol string, pairCount int, configure func(*market.Config)) *vendorTest {
+func newVendorTest(t *testing.T, protocol string, pairCount int, configure func(*market.Config)) *vendorTest {
 	config := market.DefaultConfig()
-	config.Pairs, config.NoiseBps, config.PeggedFraction = pairCount, 0, 0
+	config.Pairs = pairCount
+	config.NoiseBps = 0
+	config.PeggedFraction = 0
 	configure(&config)
 	simulator, err := market.New(config)
 	require.NoError(t, err)
-	test := &vendorTest{market: simulator}
+
+	test := &vendorTest{market: simulator, protocol: protocol}
 	vendor, _ := stream.Describe(protocol)
 	for _, pair := range simulator.Pairs() {
 		base, quote, _ := strings.Cut(pair, "-")
 		test.symbols = append(test.symbols, strings.NewReplacer("{BASE}", base, "{QUOTE}", quote).Replace(vendor.SymbolFormat))
 	}
-	test.client, test.recorder = startClient(t, stream.Config{Protocol: protocol, URL: "ws://vendor/vendors/0/ws/" + protocol, MaxMessageRate: 1000}, simulator.NewHandler(), test.symbols)
+	return test
+}
+
+func (v *vendorTest) start(t *testing.T, server http.Handler) {
+	config := stream.Config{Protocol: v.protocol, URL: "ws://vendor/vendors/0/ws/" + v.protocol, MaxMessageRate: 1000}
+	v.client, v.recorder = startClient(t, config, server, v.symbols)
+}
+
+func startVendorTest(t *testing.T, protocol string, pairCount int, configure func(*market.Config)) *vendorTest {
+	test := newVendorTest(t, protocol, pairCount, configure)
+	test.start(t, test.market.NewHandler())
 	return test
 }
 
@@ -62,8 +76,12 @@ func (v *vendorTest) requireQuotes(t *testing.T, symbols ...string) {
 
 func runForEachProtocol(t *testing.T, run func(t *testing.T, protocol string)) {
 	for _, protocol := range stream.Protocols() {
-		t.Run(protocol, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { run(t, protocol) }) })
+		runForProtocol(t, protocol, run)
 	}
+}
+
+func runForProtocol(t *testing.T, protocol string, run func(t *testing.T, protocol string)) {
+	t.Run(protocol, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { run(t, protocol) }) })
 }
 
 func newOutage(mode string, after, duration time.Duration) market.Fault {
@@ -183,7 +201,8 @@ func TestSilentConnectionIsReplacedAndPingsAreAnswered(t *testing.T) {
 			defer func() { _ = socket.CloseNow() }()
 			_, subscription, _ := socket.Read(request.Context())
 			assert.JSONEq(t, `{"method":"SUBSCRIBE","params":["btcusdt@bookTicker"],"id":1}`, string(subscription))
-			ctx := socket.CloseRead(request.Context())
+			// The client repeats its request, because no quote answers it.
+			ctx := discardMessages(request.Context(), socket)
 			if ctxtime.Sleep(ctx, 20500*time.Millisecond) && socket.Ping(ctx) == nil {
 				pongCount.Add(1)
 			}

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/go-json-experiment/json"
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/internal/ctxtime"
@@ -26,11 +24,13 @@ const (
 	maxAge = 23 * time.Hour
 	// maxRejectionAge is how long a rejected symbol waits for another attempt, in case it has been listed.
 	maxRejectionAge = time.Hour
+	// An inconsistent symbol, such as a crossed auction, replaces a whole connection once that has its resyncAge.
+	// The age doubles from minResyncAge to maxResyncAge while each new connection has one too.
+	minResyncAge = 4 * time.Second
+	maxResyncAge = time.Minute
 	// maxQuoteSilence exceeds OKX's 60 s between repeated snapshots. A connection can lose its
 	// subscriptions and still answer pings.
 	maxQuoteSilence = 90 * time.Second
-	// resubscribeDelay lets the snapshots and rejections of earlier requests arrive.
-	resubscribeDelay = time.Second
 	// burstSeconds of Config.MaxMessageRate may arrive at once, as snapshots do.
 	burstSeconds = 4
 	// maxRetainedBytes bounds the read buffer between messages.
@@ -39,51 +39,56 @@ const (
 
 var errPongTimeout = &failure{reason: ReasonDisconnected, message: fmt.Sprintf("no answer to a ping within %s", pongTimeout)}
 
-// connection is one WebSocket with a fixed set of symbols. It is the QuoteHandler of its decoder.
+// connection is one WebSocket with a fixed set of symbols. Its events reach the handler only while it is active.
 type connection struct {
-	shard       *shard
-	client      *Client
-	symbols     []string
-	decoder     *Decoder
+	shard   *shard
+	client  *Client
+	symbols []string
+	// wasRejected holds the symbols that the shard's earlier connections could not subscribe to.
+	wasRejected map[string]bool
 	workLimiter *rate.Limiter
 
 	socket *websocket.Conn
 	// ctx ends with the connection, and has the cause.
-	ctx  context.Context
-	fail context.CancelCauseFunc
-	// number is higher for a later connection.
-	number   uint64
+	ctx      context.Context
+	fail     context.CancelCauseFunc
 	openedAt time.Time
 	// confirmedAt is when the last answered ping was sent. Client.mutex guards it.
 	confirmedAt time.Time
 
-	// subscribed is notified once the vendor has read the subscription requests.
-	subscribed, renewal, pong, rejection wakeup.Signal
-	hasSentRequests                      atomic.Bool
-	// renewalAge is a time.Duration. Only the reading goroutine changes it.
-	renewalAge atomic.Int64
-	// hasNewQuote is reset after each ping. isSilent is set after maxQuoteSilence.
-	hasNewQuote, isSilent atomic.Bool
+	renewal, pong, rejection wakeup.Signal
+	hasSentRequests          atomic.Bool
+
+	// mutex guards the remaining fields, and orders the handler calls. A newer connection's mutex is locked first.
+	mutex   sync.Mutex
+	decoder *Decoder
+	// subscribedAt is when a pong first showed that the vendor has read the subscription requests.
+	subscribedAt          time.Time
+	renewalAge, resyncAge time.Duration
+	// hasEarlyResync is set by an inconsistent symbol before resyncAge.
+	hasEarlyResync bool
+	// hasRefusal is set by an error message that names no symbol.
+	hasRefusal bool
 }
 
 func newConnection(owner *shard, symbols []string) *connection {
 	maxRate := owner.client.config.MaxMessageRate
 	c := &connection{
-		shard: owner, client: owner.client, symbols: symbols, workLimiter: rate.NewLimiter(rate.Limit(maxRate), burstSeconds*maxRate),
-		subscribed: wakeup.New(), renewal: wakeup.New(), pong: wakeup.New(), rejection: wakeup.New(),
+		shard: owner, client: owner.client, symbols: symbols, wasRejected: map[string]bool{},
+		workLimiter: rate.NewLimiter(rate.Limit(maxRate), burstSeconds*maxRate),
+		renewal:     wakeup.New(), pong: wakeup.New(), rejection: wakeup.New(), renewalAge: maxAge, resyncAge: minResyncAge,
 	}
-	c.renewalAge.Store(int64(maxAge))
-	c.decoder = newDecoder(c.client.protocol, symbols, c, c)
+	c.decoder = newDecoder(c.client.protocol, symbols, c)
 	return c
 }
 
 func (c *connection) open(ctx context.Context, socket *websocket.Conn) {
 	socket.SetReadLimit(-1)
-	c.socket, c.number, c.openedAt = socket, c.client.connectCount.Add(1), time.Now()
+	c.socket = socket
+	c.openedAt = time.Now()
+	c.confirmedAt = c.openedAt
 	c.ctx, c.fail = context.WithCancelCause(ctx)
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	c.confirmedAt, c.client.connections[c] = c.openedAt, true
+	c.client.connectCount.Add(1)
 }
 
 // close accepts a nil connection.
@@ -102,12 +107,9 @@ func (c *connection) serve() {
 		<-c.ctx.Done()
 		_ = c.socket.CloseNow()
 	})
+
 	c.fail(c.readMessages())
-	// The withdrawal comes first, or another connection's heartbeat would vouch for these quotes.
-	c.shard.withdrawSymbols(c)
-	c.client.mutex.Lock()
-	delete(c.client.connections, c)
-	c.client.mutex.Unlock()
+	c.deactivate()
 	running.Wait()
 }
 
@@ -120,9 +122,8 @@ func (c *connection) readMessages() error {
 		if err != nil {
 			return err
 		}
-		if buffer.Reset(); buffer.Cap() > maxRetainedBytes {
-			buffer = bytes.Buffer{}
-		}
+
+		buffer.Reset()
 		limited = io.LimitedReader{R: reader, N: c.client.config.MaxMessageBytes + 1}
 		if _, err := buffer.ReadFrom(&limited); err != nil {
 			return err
@@ -130,14 +131,32 @@ func (c *connection) readMessages() error {
 		if limited.N == 0 {
 			return &failure{reason: ReasonTooLarge, message: fmt.Sprintf("received a message above %d bytes", c.client.config.MaxMessageBytes)}
 		}
-		c.client.messageCount.Add(1)
-		now := time.Now()
-		if err := c.decoder.Decode(buffer.Bytes(), now); err != nil {
+
+		if err := c.handleMessage(buffer.Bytes()); err != nil {
 			return err
 		}
-		c.admitWork(c.decoder.work, now)
+		if buffer.Cap() > maxRetainedBytes {
+			buffer = bytes.Buffer{}
+		}
 	}
 	return nil
+}
+
+func (c *connection) handleMessage(message []byte) error {
+	c.client.messageCount.Add(1)
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := c.decoder.Decode(message, now)
+	c.admitWork(c.decoder.work, now)
+
+	// Missing snapshots show which symbols a refusal concerns, so the others stay subscribed.
+	if errors.Is(err, errRequestRefused) && c.client.protocol.hasSnapshots {
+		c.hasRefusal = true
+		c.countDrop(ReasonRejected)
+		return nil
+	}
+	return err
 }
 
 // admitWork ends a connection that exceeds the rate. Skipping messages instead would leave old quotes standing.
@@ -145,58 +164,53 @@ func (c *connection) admitWork(work int, now time.Time) bool {
 	if c.workLimiter.AllowN(now, work) {
 		return true
 	}
-	c.fail(&failure{reason: ReasonFlood, message: fmt.Sprintf("received more than %d messages per second", c.client.config.MaxMessageRate), retryAfter: maxBackoff})
+	message := fmt.Sprintf("received more than %d messages per second", c.client.config.MaxMessageRate)
+	c.fail(&failure{reason: ReasonFlood, message: message, retryAfter: maxBackoff})
 	return false
-}
-
-// sendSubscriptions repeats the request for the unanswered symbols after each rejection, because a
-// vendor may refuse a whole request for one symbol.
-func (c *connection) sendSubscriptions() error {
-	selected := c.client.protocol
-	limiter := rate.NewLimiter(rate.Every(selected.requestInterval), selected.requestBurst)
-	for {
-		unanswered := slices.DeleteFunc(slices.Clone(c.symbols), func(symbol string) bool { return c.decoder.symbols[symbol].isAnswered.Load() })
-		for symbols := range slices.Chunk(unanswered, selected.symbolsPerRequest) {
-			request, err := json.Marshal(selected.newRequest(symbols), json.Deterministic(true))
-			if err := errors.Join(err, limiter.Wait(c.ctx)); err != nil {
-				return err
-			}
-			if err := c.socket.Write(c.ctx, websocket.MessageText, request); err != nil {
-				return err
-			}
-		}
-		c.hasSentRequests.Store(true)
-		select {
-		case <-c.ctx.Done():
-			return nil
-		case <-c.rejection:
-			ctxtime.Sleep(c.ctx, resubscribeDelay)
-		}
-	}
 }
 
 // sendPings keeps one ping outstanding. The pong queues behind the quotes, so a backlog delays the heartbeat.
 func (c *connection) sendPings() error {
-	for lastQuoteAt := c.openedAt; ; {
-		sentAt, followsRequests := time.Now(), c.hasSentRequests.Load()
+	for {
+		sentAt := time.Now()
+		followsRequests := c.hasSentRequests.Load()
 		if err := c.exchangePing(); err != nil {
 			return err
 		}
-		c.client.confirmConnection(c, sentAt)
-		if followsRequests {
-			c.subscribed.Notify()
-		}
-		if c.hasNewQuote.Swap(false) {
-			lastQuoteAt = sentAt
-		}
-		c.isSilent.Store(sentAt.Sub(lastQuoteAt) > maxQuoteSilence)
-		if c.isSilent.Load() || sentAt.Sub(c.openedAt) >= time.Duration(c.renewalAge.Load()) {
-			c.renewal.Notify()
-		}
+
+		c.handleConfirmation(sentAt, followsRequests)
 		if !ctxtime.Sleep(c.ctx, time.Until(sentAt.Add(pingInterval))) {
 			return nil
 		}
 	}
+}
+
+// handleConfirmation follows the answer to the ping of sentAt.
+func (c *connection) handleConfirmation(sentAt time.Time, followsRequests bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// The withdrawals come first, or the heartbeat would confirm these quotes.
+	c.decoder.discardSilentSymbols(sentAt)
+	c.client.confirmConnection(c, sentAt)
+
+	if followsRequests && c.subscribedAt.IsZero() {
+		c.subscribedAt = time.Now()
+	}
+	if c.isSilent() || sentAt.Sub(c.openedAt) >= c.renewalAge {
+		c.renewal.Notify()
+	}
+}
+
+func (c *connection) getConfirmedAt() time.Time {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	return c.confirmedAt
+}
+
+// isSilent reports whether no symbol has had a quote for maxQuoteSilence. It requires c.mutex.
+func (c *connection) isSilent() bool {
+	deadline := c.getConfirmedAt().Add(-maxQuoteSilence)
+	return c.openedAt.Before(deadline) && c.decoder.quotedAt.Before(deadline)
 }
 
 func (c *connection) exchangePing() error {
@@ -220,35 +234,13 @@ func (c *connection) exchangePing() error {
 	}
 }
 
-func (c *connection) HandleQuote(quote Quote) {
-	c.hasNewQuote.Store(true)
-	c.shard.deliveryMutex.Lock()
-	defer c.shard.deliveryMutex.Unlock()
-	if c.shard.claimSymbol(quote.Symbol, c) {
-		c.client.handler.HandleQuote(quote)
-	}
-}
+func (c *connection) handlePong()                      { c.pong.Notify() }
+func (c *connection) countDrop(reason Reason)          { c.client.dropCounts[reason].Add(1) }
+func (c *connection) requestRenewal(age time.Duration) { c.renewalAge = min(c.renewalAge, age) }
 
-func (c *connection) HandleWithdrawal(symbol string, reason Reason) {
-	c.shard.deliveryMutex.Lock()
-	defer c.shard.deliveryMutex.Unlock()
-	if c.shard.claimSymbol(symbol, c) {
-		c.client.handler.HandleWithdrawal(symbol, reason)
-	}
-}
-
-func (c *connection) handlePong()             { c.pong.Notify() }
-func (c *connection) countDrop(reason Reason) { c.client.dropCounts[reason].Add(1) }
-
-func (c *connection) requestRenewal(age time.Duration) {
-	c.renewalAge.Store(min(c.renewalAge.Load(), int64(age)))
-}
-
-// isCompleteUntil reports whether the connection has delivered every update before an instant.
-func (c *connection) isCompleteUntil(at time.Time) bool {
-	c.client.mutex.Lock()
-	defer c.client.mutex.Unlock()
-	return !c.confirmedAt.Before(at) && !c.isSilent.Load()
+func (c *connection) requestResync() {
+	c.hasEarlyResync = c.hasEarlyResync || time.Since(c.openedAt) < c.resyncAge
+	c.requestRenewal(c.resyncAge)
 }
 
 func (c *connection) handleRejection() {

@@ -2,8 +2,9 @@ package stream
 
 import (
 	"strings"
-	"sync/atomic"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -11,8 +12,6 @@ import (
 const (
 	// maxOutOfOrderCount consecutive older updates show that the highest sequence number was wrong or has been reset.
 	maxOutOfOrderCount = 3
-	// resyncAge limits how often one inconsistent symbol, such as a crossed auction, replaces a whole connection.
-	resyncAge = time.Minute
 	// bytesPerWorkUnit makes a long message count as several.
 	bytesPerWorkUnit = 512
 )
@@ -28,6 +27,8 @@ type connectionEvents interface {
 	handleRejection()
 	// requestRenewal asks for a new connection once this one has the given age.
 	requestRenewal(age time.Duration)
+	// requestResync asks for a new connection, because a symbol needs a new snapshot.
+	requestResync()
 	countDrop(reason Reason)
 }
 
@@ -36,28 +37,47 @@ type noConnection struct{}
 func (noConnection) handlePong()                  {}
 func (noConnection) handleRejection()             {}
 func (noConnection) requestRenewal(time.Duration) {}
+func (noConnection) requestResync()               {}
 func (noConnection) countDrop(Reason)             {}
 
 // symbolState is one symbol on one connection.
 type symbolState struct {
-	symbol string
-	// isAnswered is set by the first update or rejection. The goroutine that subscribes reads it.
-	isAnswered      atomic.Bool
+	// quote always has its Symbol. The other fields are valid if hasQuote.
+	quote    Quote
+	hasQuote bool
+	// withdrawal is why hasQuote is false, and is empty until the first event.
+	withdrawal Reason
+	// isAnswered is set by the first update or rejection.
+	isAnswered bool
+	// isHalted is true while the vendor reports that the market matches no orders.
+	isHalted bool
+	// receivedAt is the time of the last message about the symbol, with or without a change.
+	receivedAt time.Time
+
+	// sequence and sentAt order the updates.
 	sequence        uint64
-	timestamp       time.Time
+	sentAt          time.Time
 	outOfOrderCount int
 	// book is nil except at Coinbase after a snapshot.
 	book *book
 }
 
+// isQuoted reports whether the last event of the symbol was a quote.
+func (s *symbolState) isQuoted() bool { return s.hasQuote && !s.isHalted }
+
 // Decoder turns the messages of one connection into events. It is not safe for concurrent use.
 type Decoder struct {
 	protocol *protocol
 	symbols  map[string]*symbolState
-	handler  QuoteHandler
-	events   connectionEvents
+	// handler is nil while the connection is not active. The states still follow the messages.
+	handler QuoteHandler
+	events  connectionEvents
 	// levelCount is the size of all books.
 	levelCount int
+	// hasStatuses is set by the first message of the protocol's status channel.
+	hasStatuses bool
+	// quotedAt is the receipt of the last valid quote of any symbol, or zero.
+	quotedAt time.Time
 	// receivedAt and work belong to the current message. A short message is one unit of work.
 	receivedAt time.Time
 	work       int
@@ -69,13 +89,17 @@ func NewDecoder(protocolName string, symbols []string, handler QuoteHandler) (*D
 	if err != nil {
 		return nil, err
 	}
-	return newDecoder(selected, symbols, handler, noConnection{}), nil
+	d := newDecoder(selected, symbols, noConnection{})
+	d.handler = handler
+	return d, nil
 }
 
-func newDecoder(selected *protocol, symbols []string, handler QuoteHandler, events connectionEvents) *Decoder {
-	d := &Decoder{protocol: selected, symbols: make(map[string]*symbolState, len(symbols)), handler: handler, events: events}
-	for _, symbol := range symbols {
-		d.symbols[symbol] = &symbolState{symbol: symbol}
+func newDecoder(selected *protocol, symbols []string, events connectionEvents) *Decoder {
+	d := &Decoder{protocol: selected, symbols: make(map[string]*symbolState, len(symbols)), events: events}
+	states := make([]symbolState, len(symbols))
+	for index, symbol := range symbols {
+		states[index].quote.Symbol = symbol
+		d.symbols[symbol] = &states[index]
 	}
 	return d
 }
@@ -83,53 +107,137 @@ func newDecoder(selected *protocol, symbols []string, handler QuoteHandler, even
 // Decode delivers the events of one message, and ignores unknown message types. After an error
 // an update may be missing, so no earlier quote can be trusted.
 func (d *Decoder) Decode(message []byte, receivedAt time.Time) error {
-	d.receivedAt, d.work = receivedAt, 1+len(message)/bytesPerWorkUnit
-	return d.protocol.decode(d, message)
+	d.receivedAt = receivedAt
+	d.work = 1 + len(message)/bytesPerWorkUnit
+	err := d.protocol.decode(d, message)
+	if err != errMalformed || !isValidJSON(message) { //nolint:errorlint // The adapters do not wrap it.
+		return err
+	}
+
+	// A malformed message that names its symbols can hide no update of another.
+	named := gjson.GetBytes(message, d.protocol.symbolPath).Array()
+	if len(named) == 0 {
+		return err
+	}
+	for _, symbol := range named {
+		if state := d.symbols[symbol.Str]; state != nil {
+			d.discardState(state, ReasonMalformed)
+		}
+	}
+	return nil
 }
 
 // acceptUpdate returns nil for a symbol that is not subscribed, and for an update that is out of order.
-// A lower sequence number with a later timestamp is a restart of the vendor's service.
-func (d *Decoder) acceptUpdate(symbol string, sequence uint64, timestamp time.Time) *symbolState {
+// A lower sequence number with a later sentAt is a restart of the vendor's service.
+func (d *Decoder) acceptUpdate(symbol string, sequence uint64, sentAt time.Time) *symbolState {
 	state := d.symbols[symbol]
 	if state == nil {
 		return nil
 	}
-	if sequence < state.sequence && !timestamp.After(state.timestamp) {
-		d.events.countDrop(ReasonOutOfOrder)
-		if state.outOfOrderCount++; state.outOfOrderCount == maxOutOfOrderCount {
-			d.handler.HandleWithdrawal(state.symbol, ReasonOutOfOrder)
-			d.events.requestRenewal(resyncAge)
+
+	if sequence < state.sequence && !sentAt.After(state.sentAt) {
+		state.outOfOrderCount++
+		if state.outOfOrderCount == maxOutOfOrderCount {
+			d.discardState(state, ReasonOutOfOrder)
+		} else {
+			d.events.countDrop(ReasonOutOfOrder)
 		}
 		return nil
 	}
-	state.sequence, state.timestamp, state.outOfOrderCount = sequence, timestamp, 0
+
+	state.sequence = sequence
+	state.sentAt = sentAt
+	state.outOfOrderCount = 0
 	return state
 }
 
-func (d *Decoder) deliverQuote(state *symbolState, bid, ask level) {
-	state.isAnswered.Store(true)
+// updateQuote takes the matching engine's timestamp.
+func (d *Decoder) updateQuote(state *symbolState, bid, ask level, timestamp time.Time) {
+	state.receivedAt = d.receivedAt
 	if !(minPrice <= bid[0] && bid[0] <= ask[0] && ask[0] <= maxPrice && bid[1] > 0 && ask[1] > 0) {
-		d.events.countDrop(ReasonInvalidQuote)
-		d.handler.HandleWithdrawal(state.symbol, ReasonInvalidQuote)
+		d.withdrawQuote(state, ReasonInvalidQuote)
 		return
 	}
-	d.handler.HandleQuote(Quote{
-		Symbol: state.symbol, Bid: float64(bid[0]), Ask: float64(ask[0]), BidSize: float64(bid[1]), AskSize: float64(ask[1]),
-		Sequence: state.sequence, Timestamp: state.timestamp, ReceivedAt: d.receivedAt,
-	})
+
+	state.quote = Quote{
+		Symbol: state.quote.Symbol, Bid: float64(bid[0]), Ask: float64(ask[0]), BidSize: float64(bid[1]), AskSize: float64(ask[1]),
+		Sequence: state.sequence, Timestamp: timestamp, ReceivedAt: d.receivedAt,
+	}
+	state.hasQuote = true
+	state.isAnswered = true
+	d.quotedAt = d.receivedAt
+	if !state.isHalted {
+		d.publishState(state)
+	}
+}
+
+func (d *Decoder) withdrawQuote(state *symbolState, reason Reason) {
+	d.events.countDrop(reason)
+	state.hasQuote = false
+	state.isAnswered = true
+	state.withdrawal = reason
+	d.publishState(state)
+}
+
+// discardState withdraws a symbol that may have missed an update, and asks for a new snapshot.
+func (d *Decoder) discardState(state *symbolState, reason Reason) {
+	d.setBook(state, nil)
+	d.withdrawQuote(state, reason)
+	d.events.requestResync()
+}
+
+// publishState sends the symbol's current state to the handler.
+func (d *Decoder) publishState(state *symbolState) {
+	switch {
+	case d.handler == nil:
+	case state.isHalted:
+		d.handler.HandleWithdrawal(state.quote.Symbol, ReasonHalted)
+	case state.hasQuote:
+		d.handler.HandleQuote(state.quote)
+	case state.withdrawal != "":
+		d.handler.HandleWithdrawal(state.quote.Symbol, state.withdrawal)
+	}
+}
+
+// updateStatus records whether a market matches orders.
+func (d *Decoder) updateStatus(symbol string, isTrading bool) {
+	d.hasStatuses = true
+	state := d.symbols[symbol]
+	if state == nil || state.isHalted != isTrading {
+		return
+	}
+
+	state.isHalted = !isTrading
+	state.receivedAt = d.receivedAt
+	if state.isHalted {
+		d.events.countDrop(ReasonHalted)
+	}
+	d.publishState(state)
+}
+
+// discardSilentSymbols takes an instant until which all messages have been decoded.
+func (d *Decoder) discardSilentSymbols(completeUntil time.Time) {
+	if d.protocol.maxSymbolSilence == 0 {
+		return
+	}
+	deadline := completeUntil.Add(-d.protocol.maxSymbolSilence)
+	for _, state := range d.symbols {
+		if state.isQuoted() && state.receivedAt.Before(deadline) {
+			d.discardState(state, ReasonSilent)
+		}
+	}
 }
 
 // rejectSymbols withdraws the symbols that an error message names, because only Kraken has a field
-// for them. An error that names none concerns the whole connection.
+// for them. It returns errRequestRefused if the message names none.
 func (d *Decoder) rejectSymbols(errorText string) error {
 	namesSymbol := false
 	for word := range strings.FieldsFuncSeq(errorText, func(character rune) bool { return strings.ContainsRune(` ,:[]"'`, character) }) {
 		state := d.symbols[word]
 		namesSymbol = namesSymbol || state != nil
 		// An error for a symbol that has been answered is a repeated subscription.
-		if state != nil && !state.isAnswered.Swap(true) {
-			d.events.countDrop(ReasonRejected)
-			d.handler.HandleWithdrawal(state.symbol, ReasonRejected)
+		if state != nil && !state.isAnswered {
+			d.withdrawQuote(state, ReasonRejected)
 			d.events.handleRejection()
 		}
 	}

@@ -21,8 +21,9 @@ var (
 
 // quoteFormats take a bid and an ask. They have every field that the vendors document, unlike the simulator's messages.
 var quoteFormats = map[string]string{
-	"binance":  `{"stream":"btcusdt@bookTicker","data":{"u":7,"s":"BTCUSDT","b":"%s","B":"2.0","a":"%s","A":"3.0"}}`,
-	"bybit":    `{"topic":"orderbook.1.BTCUSDT","type":"snapshot","ts":1800000000123,"data":{"s":"BTCUSDT","b":[["%s","2"]],"a":[["%s","3"]],"u":7,"seq":99},"cts":1800000000120}`,
+	"binance": `{"stream":"btcusdt@bookTicker","data":{"u":7,"s":"BTCUSDT","b":"%s","B":"2.0","a":"%s","A":"3.0"}}`,
+	"bybit": `{"topic":"orderbook.1.BTCUSDT","type":"snapshot","ts":1800000000126,` +
+		`"data":{"s":"BTCUSDT","b":[["%s","2"]],"a":[["%s","3"]],"u":7,"seq":99},"cts":1800000000123}`,
 	"coinbase": `{"type":"snapshot","product_id":"BTC-USDT","bids":[["%s","2"]],"asks":[["%s","3"]],"time":"2027-01-15T08:00:00.123Z"}`,
 	"kraken": `{"channel":"ticker","type":"update","data":[{"symbol":"BTC/USDT","bid":%s,"bid_qty":2.0,"ask":%s,"ask_qty":3.0,"last":90,` +
 		`"volume":1.5,"vwap":91,"low":80,"high":110,"change":-1.2,"change_pct":-0.1,"timestamp":"2027-01-15T08:00:00.123000Z"}]}`,
@@ -101,12 +102,55 @@ func TestVendorErrorEndsTheConnection(t *testing.T) {
 	for _, failure := range [][2]string{
 		{"binance", `{"code":2,"msg":"Invalid request: too many parameters"}`},
 		{"binance", `{"error":{"code":2,"msg":"Invalid request"},"id":1}`},
-		{"bybit", `{"topic":"orderbook.1.BTCUSDT","type":"delta","ts":1,"data":{"s":"BTCUSDT","b":[["1","2"]],"a":[["3","4"]],"u":8}}`},
 		{"kraken", `{"channel":"status","type":"update","data":[{"system":"cancel_only"}]}`},
 		{"okx", `{"event":"error","code":"60014","msg":"Requests too frequent."}`},
 	} {
 		_, err := decodeMessages(t, failure[0], failure[1])
 		assert.Error(t, err, failure[1])
+	}
+}
+
+func TestMalformedUpdateWithdrawsOnlyItsSymbol(t *testing.T) {
+	for _, test := range []struct{ protocol, symbol, message string }{
+		{"binance", "BTCUSDT", `{"stream":"btcusdt@bookTicker","data":{"u":"8","s":"BTCUSDT"}}`},
+		{"bybit", "BTCUSDT", `{"topic":"orderbook.1.BTCUSDT","type":"delta","ts":1,"data":{"s":"BTCUSDT","b":[["1","2"]],"a":[["3","4"]],"u":8}}`},
+		{"coinbase", "BTC-USDT", formatChanges(`["hold","1","1"]`)},
+		{"coinbase", "BTC-USDT", `{"type":"snapshot","product_id":"BTC-USDT","bids":[["1","1"],["0.-25","1"]],"asks":[["2","1"]]}`},
+		{"kraken", "BTC/USDT", `{"channel":"ticker","data":[{"symbol":"BTC/USDT","timestamp":"yesterday"}]}`},
+		{"okx", "BTC-USDT", `{"arg":{"channel":"bbo-tbt","instId":"BTC-USDT"},"data":[{"bids":{}}]}`},
+	} {
+		state, err := decodeMessages(t, test.protocol, fmt.Sprintf(quoteFormats[test.protocol], "1", "2"), test.message)
+		require.NoError(t, err, test.message)
+		assert.Empty(t, state.quotes, test.message)
+		assert.Equal(t, map[string]stream.Reason{test.symbol: stream.ReasonMalformed}, state.withdrawals)
+	}
+}
+
+func TestMarketThatMatchesNoOrdersHasNoQuoteUntilItResumes(t *testing.T) {
+	const (
+		kraken   = `{"channel":"instrument","type":"update","data":{"assets":[],"pairs":[{"symbol":"BTC/USDT","status":%s}]}}`
+		coinbase = `{"type":"status","products":[{"id":"BTC-USDT","status_message":null,"status":%s}],"currencies":[]}`
+	)
+	for _, test := range []struct {
+		protocol, format, trading string
+		halted                    []string
+	}{
+		{"kraken", kraken, `"limit_only"`, []string{`"cancel_only"`, `"post_only"`, `"maintenance"`, `"delisted"`}},
+		{"coinbase", coinbase, `"online","limit_only":true`, []string{
+			`"offline"`, `"online","cancel_only":true`, `"online","post_only":true`, `"online","auction_mode":true`,
+		}},
+	} {
+		quote := fmt.Sprintf(quoteFormats[test.protocol], "1", "2")
+		for _, status := range test.halted {
+			halt := fmt.Sprintf(test.format, status)
+			state, err := decodeMessages(t, test.protocol, quote, halt, quote)
+			require.NoError(t, err)
+			assert.Empty(t, state.quotes, halt)
+
+			state, err = decodeMessages(t, test.protocol, halt, quote, fmt.Sprintf(test.format, test.trading))
+			require.NoError(t, err)
+			assert.Len(t, state.quotes, 1, halt)
+		}
 	}
 }
 
@@ -142,6 +186,9 @@ func TestCoinbaseBookFollowsItsChanges(t *testing.T) {
 		{`["buy","97.0","5"]`, []float64{99, 1, 101, 3}},
 		{`["buy","99.00","0"],["sell","100","6"]`, []float64{98, 2, 100, 6}},
 		{`["buy","98","0.0"],["sell","100","7"],["sell","77","0"]`, []float64{97, 5, 100, 7}},
+		{`["buy","96","0.-25"]`, []float64{97, 5, 100, 7}},
+		{`["buy","97","0"]`, []float64{0, 0, 0, 0}},
+		{`["buy","96","8"]`, []float64{96, 8, 100, 7}},
 		{`["buy","100.5","1"]`, []float64{0, 0, 0, 0}},
 	} {
 		messages = append(messages, formatChanges(step.changes))

@@ -2,29 +2,26 @@ package stream
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/pico-markets/oracle/internal/httpclient"
 )
 
 const (
-	dialTimeout    = 5 * time.Second
-	maxRetryAfter  = 5 * time.Minute
-	maxHeaderBytes = 64 << 10
+	dialTimeout   = 5 * time.Second
+	maxRetryAfter = 5 * time.Minute
 )
 
-// newHTTPClient returns a client that follows no redirect.
 func newHTTPClient(transport http.RoundTripper, reads *pacer) *http.Client {
 	if transport == nil {
-		transport = &http.Transport{DialContext: reads.dial, Proxy: http.ProxyFromEnvironment, MaxResponseHeaderBytes: maxHeaderBytes, DisableKeepAlives: true}
+		transport = httpclient.NewTransport(httpclient.Options{Timeout: dialTimeout, DisableHTTP2: true, Dial: reads.dial})
 	}
-	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return httpclient.NewClient(transport)
 }
 
 // dial opens a connection, which ends with ctx.
@@ -51,16 +48,14 @@ func (s *shard) dial(ctx context.Context, symbols []string) (*connection, error)
 // classifyDialError keeps only messages that cannot quote the URL or the response.
 func classifyDialError(response *http.Response, err error) *failure {
 	result := &failure{reason: ReasonDisconnected, message: "connection closed without a WebSocket handshake"}
-	if networkError, ok := errors.AsType[*net.OpError](err); ok {
-		result.message = networkError.Error()
-	} else if certificateError, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		result.message = certificateError.Error()
-	} else if errors.Is(err, context.DeadlineExceeded) {
+	switch networkMessage, isNetworkError := httpclient.DescribeNetworkError(err); {
+	case isNetworkError:
+		result.message = networkMessage
+	case errors.Is(err, context.DeadlineExceeded):
 		result.message = fmt.Sprintf("no WebSocket handshake within %s", dialTimeout)
-	} else if response != nil {
+	case response != nil:
 		result.message = fmt.Sprintf("WebSocket handshake failed with HTTP status %d", response.StatusCode)
-		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32)
-		result.retryAfter = min(time.Duration(seconds)*time.Second, maxRetryAfter)
+		result.retryAfter = httpclient.ParseRetryAfter(response.Header, maxRetryAfter)
 	}
 	return result
 }

@@ -1,12 +1,14 @@
 package stream_test
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/feed/stream"
@@ -66,4 +68,18 @@ func startClient(t *testing.T, config stream.Config, server http.Handler, symbol
 	running.Go(func() { client.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 	return client, handler
+}
+
+// discardMessages reads socket in the background, and returns a context that ends with it.
+func discardMessages(ctx context.Context, socket *websocket.Conn) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for {
+			if _, _, err := socket.Read(ctx); err != nil {
+				return
+			}
+		}
+	}()
+	return ctx
 }

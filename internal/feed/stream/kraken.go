@@ -1,17 +1,26 @@
 package stream
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
+)
 
 // Kraken bans an address above 150 connections per 10 minutes, and asks for 5 s between attempts
 // after maintenance.
 var krakenProtocol = protocol{
-	Vendor:               Vendor{URL: "wss://ws.kraken.com/v2", SymbolFormat: "{BASE}/{QUOTE}", HasTimestamps: true},
-	hasSnapshots:         true,
-	ping:                 `{"method":"ping"}`,
+	Vendor:        Vendor{URL: "wss://ws.kraken.com/v2", SymbolFormat: "{BASE}/{QUOTE}", HasTimestamps: true},
+	hasSnapshots:  true,
+	ping:          `{"method":"ping"}`,
+	symbolPath:    "data.#.symbol",
+	statusRequest: object{"method": "subscribe", "params": object{"channel": "instrument"}},
+	// The instrument channel sends all markets in one message.
+	maxMessageBytes:      8 << 20,
 	symbolsPerConnection: 1000,
 	symbolsPerRequest:    100,
 	dialInterval:         5 * time.Second,
-	requestBurst:         10,
+	requestBurst:         11,
 	requestInterval:      time.Second,
 	newRequest: func(symbols []string) any {
 		// The default trigger is a trade, which would leave the bid and ask of a thin market behind.
@@ -22,7 +31,32 @@ var krakenProtocol = protocol{
 
 var errKrakenOffline = &failure{reason: ReasonDisconnected, message: "the vendor's trading engine is not online", retryAfter: 5 * time.Second}
 
+// krakenTradingStatuses are those in which a market matches orders.
+var krakenTradingStatuses = []string{"online", "limit_only", "reduce_only"}
+
+func decodeKrakenStatuses(d *Decoder, text []byte) error {
+	var message struct {
+		Data struct {
+			Pairs []struct {
+				Symbol string `json:"symbol"`
+				Status string `json:"status"`
+			} `json:"pairs"`
+		} `json:"data"`
+	}
+	if err := unmarshalMessage(text, &message); err != nil {
+		return err
+	}
+	for _, pair := range message.Data.Pairs {
+		d.updateStatus(pair.Symbol, slices.Contains(krakenTradingStatuses, pair.Status))
+	}
+	return nil
+}
+
 func decodeKraken(d *Decoder, text []byte) error {
+	if gjson.GetBytes(text, "channel").Str == "instrument" {
+		return decodeKrakenStatuses(d, text)
+	}
+
 	var message struct {
 		Method  string `json:"method"`
 		Error   string `json:"error"`
@@ -54,7 +88,7 @@ func decodeKraken(d *Decoder, text []byte) error {
 	case message.Channel == "ticker":
 		for _, data := range message.Data {
 			if state := d.acceptUpdate(data.Symbol, 0, data.Timestamp); state != nil {
-				d.deliverQuote(state, level{data.Bid, data.BidSize}, level{data.Ask, data.AskSize})
+				d.updateQuote(state, level{data.Bid, data.BidSize}, level{data.Ask, data.AskSize}, data.Timestamp)
 			}
 		}
 	}

@@ -4,11 +4,13 @@ import "time"
 
 const okxUpgradeNotice = "64008"
 
-// OKX allows 3 connections per second, and 480 requests per hour on each.
+// OKX allows 3 connections per second, and 480 requests per hour on each. An unchanged book is repeated every 60 s.
 var okxProtocol = protocol{
 	Vendor:               Vendor{URL: "wss://ws.okx.com/ws/v5/public", SymbolFormat: "{BASE}-{QUOTE}", HasTimestamps: true},
 	hasSnapshots:         true,
 	ping:                 "ping",
+	symbolPath:           "arg.instId",
+	maxSymbolSilence:     maxQuoteSilence,
 	symbolsPerConnection: 400,
 	symbolsPerRequest:    20,
 	dialInterval:         1500 * time.Millisecond,
@@ -52,7 +54,7 @@ func decodeOKX(d *Decoder, text []byte) error {
 	case message.Argument.Channel == "bbo-tbt":
 		for _, data := range message.Data {
 			if state := d.acceptUpdate(message.Argument.Symbol, data.Sequence, toTime(data.TimestampMs)); state != nil {
-				d.deliverQuote(state, getOKXBest(data.Bids), getOKXBest(data.Asks))
+				d.updateQuote(state, getOKXBest(data.Bids), getOKXBest(data.Asks), state.sentAt)
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Vendor holds the defaults of a protocol.
@@ -27,6 +28,12 @@ type protocol struct {
 	hasSnapshots bool
 	// ping is the vendor's text message, or empty for a WebSocket ping frame.
 	ping string
+	// symbolPath selects the symbols of an update, in GJSON syntax.
+	symbolPath string
+	// maxSymbolSilence exceeds the interval at which the vendor repeats an unchanged symbol, or is 0 if it does not.
+	maxSymbolSilence time.Duration
+	// statusRequest subscribes to the statuses of all markets, or is nil if the protocol has none.
+	statusRequest any
 
 	// maxMessageBytes is 0 for the default.
 	maxMessageBytes                         int64
@@ -82,6 +89,8 @@ func unmarshalMessage(message []byte, value any) error {
 	}
 	return nil
 }
+
+func isValidJSON(message []byte) bool { return jsontext.Value(message).IsValid() }
 
 // decimal is a JSON number or a string that holds one. Any other value is NaN, which invalidates
 // one quote instead of the whole message.

@@ -15,8 +15,6 @@ const (
 	maxBackoff = 16 * time.Second
 	// A connection that has lasted for stableAge resets the backoff.
 	stableAge = 30 * time.Second
-	// overlap is how long a replaced connection stays open, so that it answers one more ping and the snapshots of the new one arrive.
-	overlap = 2 * pingInterval
 )
 
 // shard keeps the symbols that fit on one connection subscribed. A connection's symbols are fixed:
@@ -28,15 +26,10 @@ type shard struct {
 	symbols   []string
 	lastError string
 	retryAt   time.Time
-
-	// deliveryMutex orders the handler calls of overlapping connections.
-	deliveryMutex sync.Mutex
-	// owners holds the newest connection that has reported on each symbol.
-	owners map[string]*connection
 }
 
 func newShard(client *Client) *shard {
-	return &shard{client: client, symbolsChanged: wakeup.New(), owners: map[string]*connection{}}
+	return &shard{client: client, symbolsChanged: wakeup.New()}
 }
 
 func (s *shard) run(ctx context.Context) {
@@ -47,27 +40,36 @@ func (s *shard) run(ctx context.Context) {
 		symbols := s.takeSymbols()
 		if len(symbols) == 0 {
 			current.close()
-			select {
-			case <-ctx.Done():
-			case <-s.symbolsChanged:
-			}
+			s.waitForSymbols(ctx)
 			continue
 		}
+
 		next, err := s.dial(ctx, symbols)
 		if err == nil {
+			next.inheritMarkets(current)
 			serving.Go(next.serve)
-			if err = s.replaceConnection(current, next); err == nil {
-				current, err = next, s.waitForRenewal(next)
-			}
-			if time.Since(next.openedAt) >= stableAge {
-				backoff = minBackoff
-			}
+			err = replaceConnection(current, next)
+		}
+		if err == nil {
+			current = next
+			err = s.waitForRenewal(current)
+		}
+
+		if next != nil && time.Since(next.openedAt) >= stableAge {
+			backoff = minBackoff
 		}
 		if err != nil && ctx.Err() == nil {
 			// The jitter separates the validators that one outage has disconnected together.
 			s.waitToRetry(ctx, toFailure(err), backoff/2+rand.N(backoff/2))
 			backoff = min(2*backoff, maxBackoff)
 		}
+	}
+}
+
+func (s *shard) waitForSymbols(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-s.symbolsChanged:
 	}
 }
 
@@ -79,34 +81,6 @@ func (s *shard) takeSymbols() []string {
 	default:
 	}
 	return s.symbols
-}
-
-// replaceConnection closes previous once next is subscribed. It keeps previous if next fails.
-func (s *shard) replaceConnection(previous, next *connection) error {
-	if previous == nil || previous.ctx.Err() != nil {
-		return nil
-	}
-	select {
-	case <-next.ctx.Done():
-	case <-next.subscribed:
-	}
-	subscribedAt := time.Now()
-	if !ctxtime.Sleep(next.ctx, overlap) {
-		return context.Cause(next.ctx)
-	}
-	hasNoGap := previous.isCompleteUntil(subscribedAt)
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
-	// Without snapshots a quiet symbol would have no quote, so it keeps the one that it has.
-	if !s.client.protocol.hasSnapshots && hasNoGap && next.ctx.Err() == nil {
-		for symbol, owner := range s.owners {
-			if owner == previous && next.decoder.symbols[symbol] != nil {
-				s.owners[symbol] = next
-			}
-		}
-	}
-	previous.close()
-	return nil
 }
 
 // waitForRenewal returns nil if current is still open.
@@ -125,31 +99,11 @@ func (s *shard) waitToRetry(ctx context.Context, cause *failure, backoff time.Du
 	s.client.dropCounts[cause.reason].Add(1)
 	s.client.mutex.Lock()
 	isRepeated := s.lastError == cause.message && time.Since(s.retryAt) < stableAge
-	s.lastError, s.retryAt = cause.message, time.Now().Add(delay)
+	s.lastError = cause.message
+	s.retryAt = time.Now().Add(delay)
 	s.client.mutex.Unlock()
 	if !isRepeated {
 		s.client.config.Logger.Warn("stream is down", "reason", cause.reason, "error", cause.message, "retry_after", delay)
 	}
 	ctxtime.Sleep(ctx, delay)
-}
-
-// claimSymbol reports whether source may report on symbol. The caller holds deliveryMutex.
-func (s *shard) claimSymbol(symbol string, source *connection) bool {
-	owner := s.owners[symbol]
-	if owner != source && (owner == nil || owner.number < source.number) {
-		owner, s.owners[symbol] = source, source
-	}
-	return owner == source
-}
-
-// withdrawSymbols withdraws the quotes of a connection that has ended.
-func (s *shard) withdrawSymbols(ended *connection) {
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
-	for symbol, owner := range s.owners {
-		if owner == ended {
-			delete(s.owners, symbol)
-			s.client.handler.HandleWithdrawal(symbol, ReasonDisconnected)
-		}
-	}
 }

@@ -16,9 +16,14 @@ type Quote struct {
 	BidSize, AskSize float64
 	// Sequence is the vendor's update number for the symbol, or 0 if it sends none.
 	Sequence uint64
-	// Timestamp is from the vendor's clock, or zero if it sends none.
-	Timestamp  time.Time
+	// Timestamp is the matching engine's time of the book's last update, or zero if the vendor sends none.
+	Timestamp time.Time
+	// ReceivedAt is when the socket was read, which may be later than the arrival (see Client.ExpectSample).
 	ReceivedAt time.Time
+}
+
+func (q *Quote) hasSameBook(other *Quote) bool {
+	return q.Bid == other.Bid && q.Ask == other.Ask && q.BidSize == other.BidSize && q.AskSize == other.AskSize
 }
 
 // QuoteHandler receives the events of symbols. Calls for one symbol are ordered, but calls from
@@ -32,7 +37,7 @@ type QuoteHandler interface {
 // Handler receives a Client's events.
 type Handler interface {
 	QuoteHandler
-	// HandleHeartbeat reports that every open connection has answered a ping sent at or after an
+	// HandleHeartbeat reports that every connection that delivers quotes has answered a ping sent at or after an
 	// instant, so all that the vendor sent before that instant has been delivered.
 	HandleHeartbeat(at time.Time)
 }
@@ -42,7 +47,8 @@ type Reason string
 
 // The values of Reason.
 const (
-	// ReasonMalformed is a message that does not follow the protocol. It ends the connection, because it may hide an update.
+	// ReasonMalformed is a message that does not follow the protocol. It may hide an update,
+	// so it withdraws the symbols that it names, or else ends the connection.
 	ReasonMalformed Reason = "malformed"
 	// ReasonTooLarge is a message above Config.MaxMessageBytes, or an order book with too many levels.
 	ReasonTooLarge Reason = "too_large"
@@ -54,13 +60,18 @@ const (
 	ReasonInvalidQuote Reason = "invalid_quote"
 	// ReasonRejected is a subscription that the vendor refused, usually for an unlisted symbol.
 	ReasonRejected Reason = "rejected"
+	// ReasonHalted is a market that matches no orders, such as one that only allows cancellations.
+	ReasonHalted Reason = "halted"
+	// ReasonSilent is a symbol that has missed the repeated messages that its vendor documents.
+	ReasonSilent Reason = "silent"
 	// ReasonDisconnected is the end of a connection.
 	ReasonDisconnected Reason = "disconnected"
 )
 
 // DropReasons are the keys of Status.DropCounts.
 var DropReasons = []Reason{
-	ReasonMalformed, ReasonTooLarge, ReasonFlood, ReasonOutOfOrder, ReasonInvalidQuote, ReasonRejected, ReasonDisconnected,
+	ReasonMalformed, ReasonTooLarge, ReasonFlood, ReasonOutOfOrder, ReasonInvalidQuote, ReasonRejected,
+	ReasonHalted, ReasonSilent, ReasonDisconnected,
 }
 
 // failure ends a connection. Its message never contains the URL or the vendor's bytes.

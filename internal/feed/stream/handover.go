@@ -1,0 +1,158 @@
+package stream
+
+import (
+	"context"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/ctxtime"
+)
+
+const (
+	// maxHandoverTime bounds the wait of a new connection for its last symbols, or for the end of its backlog.
+	maxHandoverTime       = time.Minute
+	handoverCheckInterval = 100 * time.Millisecond
+	// maxCurrentLag is the age of a connection's last heartbeat up to which it has no backlog.
+	maxCurrentLag = pingInterval
+)
+
+// inheritMarkets copies what previous, which may be nil, has learned about the markets of c. Coinbase sends statuses
+// only at intervals, so a halted market would otherwise be quoted again for some seconds.
+func (c *connection) inheritMarkets(previous *connection) {
+	if previous == nil {
+		return
+	}
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	if previous.hasEarlyResync && previous.isActive() {
+		c.resyncAge = min(2*previous.resyncAge, maxResyncAge)
+	}
+	for symbol, known := range previous.decoder.symbols {
+		if state := c.decoder.symbols[symbol]; state != nil {
+			state.isHalted = known.isHalted
+			c.wasRejected[symbol] = !known.hasQuote && (known.withdrawal == ReasonRejected || previous.wasRejected[symbol])
+		}
+	}
+}
+
+// replaceConnection activates next and closes previous, which may be nil. If next fails first, previous stays active.
+// The heartbeat is the oldest of the active connections, so next waits until it would expire none of their quotes.
+func replaceConnection(previous, next *connection) error {
+	for next.client.hasActiveConnection() && time.Since(next.openedAt) < maxHandoverTime && !next.canReplace(previous) {
+		if !ctxtime.Sleep(next.ctx, handoverCheckInterval) {
+			break
+		}
+	}
+
+	next.mutex.Lock()
+	defer next.mutex.Unlock()
+	if next.ctx.Err() != nil {
+		return context.Cause(next.ctx)
+	}
+	next.activate(previous)
+	previous.close()
+	next.client.sendHeartbeat()
+	return nil
+}
+
+// canReplace reports whether c has no backlog, and no symbol of previous would lose its quote.
+func (c *connection) canReplace(previous *connection) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.subscribedAt.IsZero() || time.Since(c.getConfirmedAt()) > maxCurrentLag {
+		return false
+	}
+	if previous == nil {
+		return true
+	}
+
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	if !previous.isActive() {
+		return true
+	}
+	if !c.client.protocol.hasSnapshots {
+		return previous.getConfirmedAt().After(c.subscribedAt)
+	}
+	for symbol, state := range c.decoder.symbols {
+		if replaced := previous.decoder.symbols[symbol]; replaced != nil && replaced.isQuoted() && !state.isAnswered {
+			return false
+		}
+	}
+	return true
+}
+
+// activate makes c report on its symbols instead of previous, which may be nil. It requires c.mutex.
+func (c *connection) activate(previous *connection) {
+	var replacedQuotes map[string]Quote
+	if previous != nil {
+		replacedQuotes = previous.handOverQuotes(c)
+	}
+
+	c.decoder.handler = c.client.handler
+	for symbol, state := range c.decoder.symbols {
+		replaced, isReplaced := replacedQuotes[symbol]
+		if isReplaced && state.isQuoted() && state.quote.hasSameBook(&replaced) {
+			continue
+		}
+		if isReplaced && replaced.ReceivedAt.After(state.quote.ReceivedAt) {
+			state.quote.ReceivedAt = replaced.ReceivedAt
+		}
+		c.decoder.publishState(state)
+	}
+	c.client.setActive(c, true)
+	if previous != nil {
+		c.client.setActive(previous, false)
+	}
+}
+
+// handOverQuotes stops the events of c. It returns the quotes that next replaces, and withdraws the others. It requires next.mutex.
+func (c *connection) handOverQuotes(next *connection) map[string]Quote {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isActive() {
+		return nil
+	}
+
+	// Without snapshots a quiet symbol would have no quote. It keeps that of c if neither connection can have missed an update.
+	isContinuous := !c.client.protocol.hasSnapshots && !next.subscribedAt.IsZero() &&
+		c.getConfirmedAt().After(next.subscribedAt) && !c.isSilent()
+	replacedQuotes := map[string]Quote{}
+	for symbol, state := range c.decoder.symbols {
+		successor := next.decoder.symbols[symbol]
+		switch {
+		case !state.isQuoted():
+			continue
+		case successor != nil && successor.isAnswered:
+		case successor != nil && isContinuous:
+			successor.quote = state.quote
+			successor.hasQuote = true
+		default:
+			c.client.handler.HandleWithdrawal(symbol, ReasonDisconnected)
+			continue
+		}
+		replacedQuotes[symbol] = state.quote
+	}
+	c.decoder.handler = nil
+	return replacedQuotes
+}
+
+// deactivate withdraws the quotes of a connection that has ended.
+func (c *connection) deactivate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isActive() {
+		return
+	}
+
+	for symbol, state := range c.decoder.symbols {
+		if state.isQuoted() {
+			c.client.handler.HandleWithdrawal(symbol, ReasonDisconnected)
+		}
+	}
+	c.decoder.handler = nil
+	// The withdrawals come first, or another connection's heartbeat would confirm these quotes.
+	c.client.setActive(c, false)
+}
+
+// isActive reports whether the events of c reach the handler. It requires c.mutex.
+func (c *connection) isActive() bool { return c.decoder.handler != nil }

@@ -1,0 +1,70 @@
+package stream_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+const (
+	roundPeriod      = 2 * time.Second
+	warmUpRoundCount = 3
+)
+
+// newRoundMarket returns the market of scenarios/production-streams.toml, with one vendor of each protocol.
+func newRoundMarket() *market.Market {
+	config := market.NewStreamingConfig()
+	config.Vendors = 5
+	config.SourcesPerValidator = 5
+	config.MaxQuietMs = 1000
+	config.LagMs = 0
+	config.Probe = true
+	simulator, err := market.New(config)
+	if err != nil {
+		panic(err)
+	}
+	return simulator
+}
+
+// BenchmarkRound measures a feed of five simulated exchanges over TLS, at a period of 2 s. Run it with -cpu 1 -benchtime 10x.
+// The age of a quote includes a mean wait of 5 ms for the simulator's next step.
+func BenchmarkRound(b *testing.B) {
+	simulator := newRoundMarket()
+	sampled, err := feed.New(simulator.FeedConfig(fmt.Sprint("https://", startVendorProcess(b)), 0), feed.Options{Period: roundPeriod})
+	require.NoError(b, err)
+	var running sync.WaitGroup
+	running.Go(func() { sampled.Run(b.Context()) })
+	b.Cleanup(running.Wait)
+
+	var agesMs []float64
+	sampleRound := func() {
+		sampled.ExpectSample(time.Now().Add(roundPeriod))
+		time.Sleep(roundPeriod)
+		now := time.Now()
+		if quotedAt, ok := simulator.FindProbeTime(sampled.Sample(benchmarkPairs), now); ok {
+			agesMs = append(agesMs, now.Sub(quotedAt).Seconds()*1e3)
+		}
+	}
+	for range warmUpRoundCount {
+		sampleRound()
+	}
+
+	agesMs = nil
+	startCPUTime := getCPUTime()
+	for b.Loop() {
+		sampleRound()
+	}
+	b.ReportMetric((getCPUTime()-startCPUTime).Seconds()*1e3/float64(b.N), "cpu-ms/round")
+	require.Len(b, agesMs, b.N, "rounds in which the probe pair has a price")
+	slices.Sort(agesMs)
+	b.ReportMetric(agesMs[len(agesMs)/2], "age-p50-ms")
+	b.ReportMetric(slices.Max(agesMs), "age-max-ms")
+	b.ReportMetric(0, "ns/op")
+}

@@ -1,0 +1,105 @@
+package stream
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/go-json-experiment/json"
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/internal/ctxtime"
+)
+
+const (
+	// resubscribeDelay, after a rejection, lets the snapshots and rejections of the other requests arrive.
+	resubscribeDelay = time.Second
+	// The timeout of an unanswered request doubles from minAnswerTimeout to maxAnswerTimeout.
+	minAnswerTimeout = 4 * time.Second
+	maxAnswerTimeout = 5 * time.Minute
+)
+
+// sendSubscriptions requests every unanswered symbol until the connection ends. A vendor may drop a request,
+// or refuse a whole request for one symbol.
+func (c *connection) sendSubscriptions() error {
+	selected := c.client.protocol
+	limiter := rate.NewLimiter(rate.Every(selected.requestInterval), selected.requestBurst)
+	for timeout := minAnswerTimeout; ; {
+		if err := c.sendRequests(limiter, c.listRequests(false)); err != nil {
+			return err
+		}
+		c.hasSentRequests.Store(true)
+		if err := c.sendRequests(limiter, c.listRequests(true)); err != nil {
+			return err
+		}
+
+		if c.waitForRejection(timeout) {
+			ctxtime.Sleep(c.ctx, resubscribeDelay)
+			continue
+		}
+		if c.ctx.Err() != nil {
+			return nil
+		}
+		if c.isRefused() {
+			return errRequestRefused
+		}
+		timeout = min(2*timeout, maxAnswerTimeout)
+	}
+}
+
+// listRequests returns the requests for the unanswered symbols that the previous connection's vendor
+// has rejected, or for all others. Sharing a request with a rejected symbol would delay a listed one.
+func (c *connection) listRequests(wasRejected bool) (requests []any) {
+	selected := c.client.protocol
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if selected.statusRequest != nil && !c.decoder.hasStatuses && !wasRejected {
+		requests = append(requests, selected.statusRequest)
+	}
+
+	unanswered := slices.DeleteFunc(slices.Clone(c.symbols), func(symbol string) bool {
+		return c.decoder.symbols[symbol].isAnswered || c.wasRejected[symbol] != wasRejected
+	})
+	for symbols := range slices.Chunk(unanswered, selected.symbolsPerRequest) {
+		requests = append(requests, selected.newRequest(symbols))
+	}
+	return requests
+}
+
+func (c *connection) sendRequests(limiter *rate.Limiter, requests []any) error {
+	for _, request := range requests {
+		text, err := json.Marshal(request, json.Deterministic(true))
+		if err := errors.Join(err, limiter.Wait(c.ctx)); err != nil {
+			return err
+		}
+		if err := c.socket.Write(c.ctx, websocket.MessageText, text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForRejection returns false once timeout has passed and a later ping has been answered, which
+// shows that the answers are missing and not queued. It also returns false if the connection ends.
+func (c *connection) waitForRejection(timeout time.Duration) bool {
+	for sentAt := time.Now(); ; timeout = pingInterval {
+		select {
+		case <-c.ctx.Done():
+			return false
+		case <-c.rejection:
+			return true
+		case <-time.After(timeout):
+		}
+		if c.getConfirmedAt().After(sentAt) {
+			return false
+		}
+	}
+}
+
+// isRefused reports whether the vendor has answered with an error that names no symbol, and with no quote.
+func (c *connection) isRefused() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hasRefusal && c.decoder.quotedAt.IsZero()
+}
