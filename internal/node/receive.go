@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -50,11 +51,36 @@ func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 
 // decodeMessage copies all that it keeps from payload.
 func decodeMessage(payload []byte) (*wire.Message, error) {
+	if message := decodeEntryMessage(payload); message != nil {
+		return message, nil
+	}
 	message := new(wire.Message)
 	if len(payload) > 2*maxFieldCount && countFields(payload, message.ProtoReflect().Descriptor()) > maxFieldCount {
 		return nil, errTooManyFields
 	}
 	return message, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(payload, message)
+}
+
+// decodeEntryMessage returns nil unless payload is exactly a height and an entry. Most messages of a round are,
+// and proto.Unmarshal decodes their oneof through reflection.
+func decodeEntryMessage(payload []byte) *wire.Message {
+	const heightTag, entryTag = 1<<3 | byte(protowire.VarintType), 3<<3 | byte(protowire.BytesType)
+	if len(payload) == 0 || payload[0] != heightTag {
+		return nil
+	}
+	height, heightSize := protowire.ConsumeVarint(payload[1:])
+	if heightSize < 0 {
+		return nil
+	}
+	field := payload[1+heightSize:]
+	if len(field) == 0 || field[0] != entryTag {
+		return nil
+	}
+	entry, entrySize := protowire.ConsumeBytes(field[1:])
+	if entrySize < 0 || 1+entrySize != len(field) {
+		return nil
+	}
+	return &wire.Message{Height: height, Body: &wire.Message_Entry{Entry: bytes.Clone(entry)}}
 }
 
 // countFields counts the fields of data and of its nested messages, until the first malformed one or just above maxFieldCount.
