@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // MaxApprovals is the number of committee documents that one report can approve.
@@ -23,10 +24,16 @@ type Reveal struct {
 
 // Digest returns the commitment to r in the seal at height, for round. r.Member must be in committee.
 func (r *Reveal) Digest(networkID Hash, committee *Committee, height, round uint64) Hash {
-	e := newMessage("commitment").fixed(networkID[:]).fixed(committee.hash[:]).uint64(height).uint64(round).
+	buffer := digestBuffers.Get().(*encoder)
+	defer digestBuffers.Put(buffer)
+	e := (*buffer)[:0].fixed(newMessage("commitment")).fixed(networkID[:]).fixed(committee.hash[:]).uint64(height).uint64(round).
 		fixed(committee.Members[r.Member].PublicKey[:])
-	return r.encodeOpening(e).hash()
+	*buffer = r.encodeOpening(e)
+	return buffer.hash()
 }
+
+// digestBuffers save a copy of each reveal, which is megabytes of garbage per round at 4,000 pairs.
+var digestBuffers = sync.Pool{New: func() any { return new(encoder) }}
 
 // Validate checks that r is a well-formed report of a member of committee.
 func (r *Reveal) Validate(committee *Committee) error {
@@ -68,10 +75,11 @@ func (r *Reveal) encodeOpening(e encoder) encoder {
 		e = e.fixed(approval[:])
 	}
 	e = e.uint16(len(r.Prices))
-	for _, price := range r.Prices {
-		e = e.uint32(uint32(price))
+	codes := e[len(e) : len(e)+4*len(r.Prices)]
+	for index, price := range r.Prices {
+		binary.BigEndian.PutUint32(codes[4*index:4*index+4], uint32(price))
 	}
-	return e
+	return e[:len(e)+len(codes)]
 }
 
 func (r *Reveal) decode(d *decoder) {

@@ -35,12 +35,11 @@ const (
 	frameDuplicateRefusal
 )
 
-const (
-	// readChunkBytes is the most that a peer can make the reader allocate without sending it.
-	readChunkBytes = 64 << 10
-	// retainedBufferBytes is the largest read buffer that an idle connection keeps.
-	retainedBufferBytes = 4 << 10
-)
+// readChunkBytes is the most that a peer can make the reader allocate without sending it.
+const readChunkBytes = 64 << 10
+
+// payloadPool lends a buffer for one frame. Few connections are inside a frame at once, so the buffer stays in the cache.
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 
 type frame struct {
 	kind    frameKind
@@ -124,8 +123,8 @@ func (c *connection) getCloseCause() error {
 
 // readBuffers hold a reader's unfinished messages. A bulk message moves to reply when it exceeds the size limit.
 type readBuffers struct {
-	urgent, bulk []byte
-	reply        *largeReply
+	bulk  []byte
+	reply *largeReply
 }
 
 // readMessages delivers messages until the connection fails or is closed.
@@ -155,29 +154,33 @@ func (c *connection) readMessages() error {
 
 // readFrame reads a payload of size bytes, and delivers the message that it completes.
 func (c *connection) readFrame(buffers *readBuffers, kind frameKind, size int) (err error) {
-	target, isBulk := &buffers.urgent, kind == frameBulkPart || kind == frameBulkEnd
-	if kind == frameBulkPart || isBulk && len(buffers.bulk) > 0 {
-		target = &buffers.bulk
+	isBulk := kind == frameBulkPart || kind == frameBulkEnd
+	totalSize := size
+	if isBulk {
+		totalSize += len(buffers.bulk)
 	}
-	totalSize, limit := len(*target)+size, c.getMessageLimit()
+	limit := c.getMessageLimit()
 	if isBulk && (buffers.reply != nil || totalSize > limit && c.replyCredits.Load() > 0) {
 		return c.readReplyFrame(buffers, kind, size)
 	}
 	if totalSize > limit {
 		return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, limit)
 	}
-	for len(*target) < totalSize {
-		if *target, err = c.readPayload(*target, min(totalSize-len(*target), readChunkBytes)); err != nil {
+
+	if !isBulk {
+		payload := payloadPool.Get().(*[]byte)
+		defer payloadPool.Put(payload)
+		if *payload, err = c.readPayload((*payload)[:0], size); err != nil {
 			return err
 		}
+		return c.deliver(kind, *payload)
 	}
-	if kind == frameBulkPart {
-		return nil
+
+	if buffers.bulk, err = c.readPayload(buffers.bulk, size); err != nil || kind == frameBulkPart {
+		return err
 	}
-	payload := *target
-	if *target = payload[:0]; cap(payload) > retainedBufferBytes {
-		*target = nil
-	}
+	payload := buffers.bulk
+	buffers.bulk = nil
 	return c.deliver(kind, payload)
 }
 
@@ -245,10 +248,15 @@ func (c *connection) readHeader() (kind frameKind, size int, err error) {
 
 // readPayload appends the next size bytes to buffer.
 func (c *connection) readPayload(buffer []byte, size int) ([]byte, error) {
-	start := len(buffer)
-	buffer = slices.Grow(buffer, size)[:start+size]
-	_, err := io.ReadFull(c.tls, buffer[start:])
-	return buffer, err
+	for end := len(buffer) + size; len(buffer) < end; {
+		start := len(buffer)
+		chunkSize := min(end-start, readChunkBytes)
+		buffer = slices.Grow(buffer, chunkSize)[:start+chunkSize]
+		if _, err := io.ReadFull(c.tls, buffer[start:]); err != nil {
+			return buffer, err
+		}
+	}
+	return buffer, nil
 }
 
 func (c *connection) appendFrame(buffer []byte, f frame, now time.Duration) []byte {
