@@ -17,7 +17,7 @@ const (
 // quote packs price<<32 | reveal index, so that plain integers sort by price.
 type quote uint64
 
-func (q quote) price() Price { return Price(q >> 32) }
+func (q quote) getPrice() Price { return Price(q >> 32) }
 
 // quantile is the smallest price whose cumulative weight is at least weight.
 type quantile struct {
@@ -25,68 +25,109 @@ type quantile struct {
 	price  Price
 }
 
+// selector finds weighted quantiles by radix selection. Its slices are indexed by reveal.
+type selector struct {
+	weights []uint64
+	// next links the quotes of one bucket. The zero quote, which has no price, ends a list.
+	next []quote
+}
+
+// quoteSet holds quotes with the bounds of their prices.
+type quoteSet struct {
+	quotes          []quote
+	lowest, highest Price
+}
+
 // ComputeResults returns each pair's result from valid reveals of distinct members.
 func ComputeResults(committee *Committee, reveals []*Reveal) []Result {
-	weights := make([]uint64, len(reveals))
+	s := selector{weights: make([]uint64, len(reveals)), next: make([]quote, len(reveals))}
+	rows := make([][]Price, len(reveals))
 	for index, reveal := range reveals {
-		weights[index] = committee.Members[reveal.Member].Weight
+		s.weights[index] = committee.Members[reveal.Member].Weight
+		rows[index] = reveal.Prices
 	}
+
 	thirdWeight := (committee.totalWeight + 2) / 3
 	results := make([]Result, len(committee.Pairs))
-	column, scratch := make([]quote, 0, len(reveals)), make([]quote, maxPassCount*len(reveals))
+	scratch := make([]quote, (1+maxPassCount)*len(reveals))
 	for pair := range results {
-		column = column[:0]
-		var countedWeight uint64
-		for index, reveal := range reveals {
-			if price := reveal.Prices[pair]; price != NoPrice {
-				column = append(column, quote(price)<<32|quote(index))
-				countedWeight += weights[index]
-			}
+		column, countedWeight := s.gatherColumn(rows, pair, scratch)
+		if !committee.IsQuorum(countedWeight) {
+			continue
 		}
-		if committee.IsQuorum(countedWeight) {
-			quantiles := [...]quantile{{weight: thirdWeight}, {weight: computeMedianWeight(countedWeight)}, {weight: countedWeight - thirdWeight + 1}}
-			selectQuantiles(quantiles[:], column, weights, 0, scratch)
-			results[pair] = Result{Low: quantiles[0].price, Price: quantiles[1].price, High: quantiles[2].price, CountedWeight: countedWeight}
-		}
+		quantiles := [...]quantile{{weight: thirdWeight}, {weight: computeMedianWeight(countedWeight)}, {weight: countedWeight - thirdWeight + 1}}
+		s.selectQuantiles(quantiles[:], column, 0)
+		results[pair] = Result{Low: quantiles[0].price, Price: quantiles[1].price, High: quantiles[2].price, CountedWeight: countedWeight}
 	}
 	return results
 }
 
-// selectQuantiles fills in quantiles, which are in increasing order and lie within quotes, by radix
-// selection. cumulative is the weight of all lower quotes, and weights is indexed by reveal.
-func selectQuantiles(quantiles []quantile, quotes []quote, weights []uint64, cumulative uint64, scratch []quote) {
-	lowest, highest := quotes[0].price(), quotes[0].price()
-	for _, q := range quotes {
-		lowest, highest = min(lowest, q.price()), max(highest, q.price())
-	}
-	if len(quotes) <= maxSortedCount || lowest == highest {
-		slices.Sort(quotes)
-		for _, q := range quotes {
-			for cumulative += weights[uint32(q)]; len(quantiles) > 0 && cumulative >= quantiles[0].weight; quantiles = quantiles[1:] {
-				quantiles[0].price = q.price()
-			}
+// gatherColumn stores the quotes of pair at the start of scratch.
+func (s *selector) gatherColumn(rows [][]Price, pair int, scratch []quote) (column quoteSet, countedWeight uint64) {
+	lowest, highest := MaxPrice, MinPrice
+	count := 0
+	for index, row := range rows {
+		if price := row[pair]; price != NoPrice {
+			scratch[count] = quote(price)<<32 | quote(index)
+			count++
+			countedWeight += s.weights[index]
+			lowest, highest = min(lowest, price), max(highest, price)
 		}
+	}
+	return quoteSet{scratch[:count], lowest, highest}, countedWeight
+}
+
+// selectQuantiles fills in quantiles, which are in increasing order and lie within set. cumulative is the weight
+// of all lower quotes. The spare capacity of set.quotes is scratch space.
+func (s *selector) selectQuantiles(quantiles []quantile, set quoteSet, cumulative uint64) {
+	if len(set.quotes) <= maxSortedCount || set.lowest == set.highest {
+		s.selectBySorting(quantiles, set, cumulative)
 		return
 	}
-	shift := uint(max(0, bits.Len32(uint32(highest-lowest))-bucketBits)) % 32
+
+	shift := uint(max(0, bits.Len32(uint32(set.highest-set.lowest))-bucketBits)) % 32
 	var bucketWeights [bucketCount]uint64
-	for _, q := range quotes {
-		bucketWeights[(q.price()-lowest)>>shift%bucketCount] += weights[uint32(q)]
+	var heads [bucketCount]quote
+	for _, q := range set.quotes {
+		bucket := (q.getPrice() - set.lowest) >> shift % bucketCount
+		bucketWeights[bucket] += s.weights[uint32(q)]
+		s.next[uint32(q)] = heads[bucket]
+		heads[bucket] = q
 	}
-	for bucket := Price(0); len(quantiles) > 0; bucket++ {
-		quantileCount := 0
-		for quantileCount < len(quantiles) && cumulative+bucketWeights[bucket] >= quantiles[quantileCount].weight {
-			quantileCount++
+
+	for bucket := 0; len(quantiles) > 0; bucket++ {
+		end := cumulative + bucketWeights[bucket]
+		count := 0
+		for count < len(quantiles) && end >= quantiles[count].weight {
+			count++
 		}
-		if quantileCount > 0 {
-			quoteCount := 0
-			for _, q := range quotes {
-				if scratch[quoteCount] = q; (q.price()-lowest)>>shift == bucket {
-					quoteCount++
-				}
-			}
-			selectQuantiles(quantiles[:quantileCount], scratch[:quoteCount], weights, cumulative, scratch[quoteCount:])
+		if count > 0 {
+			s.selectQuantiles(quantiles[:count], s.collectBucket(heads[bucket], set.quotes[len(set.quotes):]), cumulative)
+			quantiles = quantiles[count:]
 		}
-		quantiles, cumulative = quantiles[quantileCount:], cumulative+bucketWeights[bucket]
+		cumulative = end
+	}
+}
+
+// collectBucket appends the list that starts at head to quotes.
+func (s *selector) collectBucket(head quote, quotes []quote) quoteSet {
+	lowest, highest := MaxPrice, MinPrice
+	for q := head; q != 0; q = s.next[uint32(q)] {
+		quotes = append(quotes, q)
+		lowest, highest = min(lowest, q.getPrice()), max(highest, q.getPrice())
+	}
+	return quoteSet{quotes, lowest, highest}
+}
+
+func (s *selector) selectBySorting(quantiles []quantile, set quoteSet, cumulative uint64) {
+	if set.lowest != set.highest {
+		slices.Sort(set.quotes)
+	}
+	for _, q := range set.quotes {
+		cumulative += s.weights[uint32(q)]
+		for len(quantiles) > 0 && cumulative >= quantiles[0].weight {
+			quantiles[0].price = q.getPrice()
+			quantiles = quantiles[1:]
+		}
 	}
 }
