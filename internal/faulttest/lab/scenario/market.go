@@ -19,6 +19,8 @@ type Market struct {
 	NoiseBps            float64 `toml:"noise_bps"`
 	VolatilityBps       float64 `toml:"volatility_bps"`
 	PeggedFraction      float64 `toml:"pegged_fraction"`
+	USDTVendors         []int   `toml:"usdt_vendors"`
+	Spreads             string  `toml:"spreads"`
 	LagMs               int     `toml:"lag_ms"`
 	Activity            float64 `toml:"activity"`
 	MaxQuietMs          int     `toml:"max_quiet_ms"`
@@ -29,23 +31,26 @@ type Market struct {
 func newDefaultMarket() Market {
 	defaults := market.DefaultConfig()
 	return Market{Model: defaults.Model, Vendors: defaults.Vendors, SourcesPerValidator: defaults.SourcesPerValidator, NoiseBps: defaults.NoiseBps,
-		VolatilityBps: defaults.VolatilityBps, PeggedFraction: defaults.PeggedFraction, LagMs: defaults.LagMs, Activity: defaults.Activity}
+		VolatilityBps: defaults.VolatilityBps, PeggedFraction: defaults.PeggedFraction, LagMs: defaults.LagMs, Activity: defaults.Activity,
+		Spreads: defaults.Spreads}
 }
 
 // marketKeysByKind holds the fault kinds that the market simulator applies.
 var marketKeysByKind = map[string]KeySet{
-	VendorOutage:            {"vendors", "mode probability"},
-	VendorFreeze:            {"vendors", "timestamps pair_fraction"},
-	VendorOutlier:           {"vendors probability factor", "pair_fraction"},
-	VendorBias:              {"vendors bias_bps", "pair_fraction"},
-	market.KindVendorHalt:   {"vendors", "pair_fraction"},
-	market.KindVendorDelist: {"vendors", "pair_fraction"},
-	market.KindVendorSpread: {"vendors spread_bps", "pair_fraction"},
-	market.KindVendorLag:    {"vendors delay", "timestamps probability"},
-	market.KindVendorCache:  {"vendors delay", "timestamps"},
-	market.KindVendorFlap:   {"vendors delay", "timestamps"},
-	market.KindVendorClock:  {"vendors delay", ""},
-	PriceJump:               {"factor", "pair_fraction pegged"},
+	VendorOutage:                {"vendors", "mode probability"},
+	VendorFreeze:                {"vendors", "timestamps pair_fraction"},
+	VendorOutlier:               {"vendors probability factor", "pair_fraction"},
+	VendorBias:                  {"vendors bias_bps", "pair_fraction"},
+	market.KindVendorHalt:       {"vendors", "pair_fraction"},
+	market.KindVendorCancelOnly: {"vendors", "pair_fraction"},
+	market.KindVendorDispersion: {"vendors spread_bps", "pair_fraction"},
+	market.KindVendorDelist:     {"vendors", "pair_fraction"},
+	market.KindVendorSpread:     {"vendors spread_bps", "pair_fraction"},
+	market.KindVendorLag:        {"vendors delay", "timestamps probability"},
+	market.KindVendorCache:      {"vendors delay", "timestamps"},
+	market.KindVendorFlap:       {"vendors delay", "timestamps"},
+	market.KindVendorClock:      {"vendors delay", ""},
+	PriceJump:                   {"factor", "pair_fraction pegged"},
 }
 
 // NewMarketConfig returns the simulator's configuration. Its faults are those of ListMarketOccurrences, in order.
@@ -55,6 +60,8 @@ func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 	config.Model, config.Streams, config.Vendors, config.SourcesPerValidator = table.Model, table.Streams, table.Vendors, table.SourcesPerValidator
 	config.NoiseBps, config.VolatilityBps, config.PeggedFraction = table.NoiseBps, table.VolatilityBps, table.PeggedFraction
 	config.LagMs, config.Activity, config.MaxQuietMs, config.Recordings = table.LagMs, table.Activity, table.MaxQuietMs, table.Recordings
+	config.USDTVendors = table.USDTVendors
+	config.Spreads = table.Spreads
 	for _, o := range p.ListMarketOccurrences() {
 		fault := market.Fault{Kind: o.Kind, Start: genesisTime.Add(o.Start), Duration: o.Duration, Vendors: o.Vendors,
 			Probability: o.Probability, Factor: o.Factor, BiasBps: o.BiasBps, SpreadBps: o.SpreadBps, Delay: o.Delay, Pegged: o.Pegged}
