@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -84,6 +85,33 @@ func newRunCommand() *cobra.Command {
 	return requireFlags(command, "out")
 }
 
+func checkHostOptions(options *harness.Options) error {
+	for _, address := range options.VendorAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--vendors: %w", err)
+		}
+	}
+	lastPort := options.FirstPort + devnet.PortsPerNode*options.Plan.NodeCount() - 1
+	switch {
+	case slices.Contains(options.Hosts, ""):
+		return fmt.Errorf("--hosts is %q, expected no empty name", options.Hosts)
+	case options.HostIndex < 0 || options.HostIndex >= len(options.Hosts):
+		return fmt.Errorf("--host-index is %d, expected 0 to %d", options.HostIndex, len(options.Hosts)-1)
+	case options.FirstPort < 1 || lastPort > 65535:
+		return fmt.Errorf("--first-port is %d, which gives ports up to %d, expected 1 to 65535", options.FirstPort, lastPort)
+	case len(options.VendorAddresses) > 0 && len(options.Plan.ListMarketOccurrences()) > 0:
+		return errors.New("--vendors needs a scenario without market faults, because only a host's own vendors record their effects")
+	}
+	return checkGenesisTime(options.Plan, options.GenesisTime)
+}
+
+func checkGenesisTime(plan *scenario.Plan, genesisTime time.Time) error {
+	if untilFirstRound := time.Until(genesisTime.Add(plan.GetSampleTime(1))); untilFirstRound <= 0 || untilFirstRound > 24*time.Hour {
+		return fmt.Errorf("--genesis-time is %d, expected Unix seconds that put round 1 within the next 24 hours", genesisTime.Unix())
+	}
+	return nil
+}
+
 func newHostCommand() *cobra.Command {
 	var options harness.Options
 	var genesisSeconds int64
@@ -96,16 +124,8 @@ func newHostCommand() *cobra.Command {
 				return err
 			}
 			options.GenesisTime = time.Unix(genesisSeconds, 0)
-			lastPort := options.FirstPort + devnet.PortsPerNode*options.Plan.NodeCount() - 1
-			switch untilFirstRound := time.Until(options.GenesisTime.Add(options.Plan.GetSampleTime(1))); {
-			case slices.Contains(options.Hosts, ""):
-				return fmt.Errorf("--hosts is %q, expected no empty name", options.Hosts)
-			case options.HostIndex < 0 || options.HostIndex >= len(options.Hosts):
-				return fmt.Errorf("--host-index is %d, expected 0 to %d", options.HostIndex, len(options.Hosts)-1)
-			case options.FirstPort < 1 || lastPort > 65535:
-				return fmt.Errorf("--first-port is %d, which gives ports up to %d, expected 1 to 65535", options.FirstPort, lastPort)
-			case untilFirstRound <= 0 || untilFirstRound > 24*time.Hour:
-				return fmt.Errorf("--genesis-time is %d, expected Unix seconds that put round 1 within the next 24 hours", genesisSeconds)
+			if err := checkHostOptions(&options); err != nil {
+				return err
 			}
 			return runScenario(command, options)
 		},
@@ -115,6 +135,8 @@ func newHostCommand() *cobra.Command {
 	flags.IntVar(&options.HostIndex, "host-index", 0, "position of this host in --hosts, from 0")
 	flags.Int64Var(&genesisSeconds, "genesis-time", 0, "Unix seconds, equal on all hosts; round 1 is one period later")
 	flags.IntVar(&options.FirstPort, "first-port", defaultFirstPort, "node i listens on three ports from this one + 3i on")
+	flags.StringSliceVar(&options.VendorAddresses, "vendors", nil,
+		"addresses of the vendors command on other machines; node i reads address i mod their count")
 	flags.BoolVar(&options.EmulatesTopology, "emulate-topology", false, "apply the scenario's topology and loss_percent, for hosts on one local network")
 	flags.StringVar(&options.DataDirectory, "data", "", "directory for the nodes' homes and logs; those of an earlier run are replaced")
 	flags.StringVar(&options.OutputDirectory, "out", "", "directory for "+history.CompressedFileName)

@@ -16,7 +16,8 @@ func main() {
 	defer stop()
 	root := &cobra.Command{Use: "oracle-lab", Short: "Run fault scenarios on real processes, and check every invariant", SilenceUsage: true}
 	root.SetErrPrefix("oracle-lab:")
-	root.AddCommand(newRunCommand(), newSuiteCommand(), newHostCommand(), newCheckCommand(), newByzantineCommand(), newLoadCommand(), newChildCommand())
+	root.AddCommand(newRunCommand(), newSuiteCommand(), newHostCommand(), newVendorsCommand(), newCheckCommand(),
+		newByzantineCommand(), newLoadCommand(), newChildCommand())
 	if root.ExecuteContext(ctx) != nil {
 		stop()
 		os.Exit(1) //nolint:gocritic // The deferred call has run.

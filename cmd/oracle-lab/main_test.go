@@ -129,16 +129,22 @@ func TestByzantineRejectsBadFlags(t *testing.T) {
 func TestHostsAndCheck(t *testing.T) {
 	t.Parallel()
 	// One block of the reservation is contiguous, unless another program holds a port in it.
-	reservation, err := devnet.ReservePorts(5 * devnet.PortsPerNode)
+	reservation, err := devnet.ReservePorts(5*devnet.PortsPerNode + 1)
 	require.NoError(t, err)
 	defer reservation.Release()
 	directory, genesisTime := t.TempDir(), strconv.FormatInt(time.Now().Unix()+5, 10)
+	vendorAddress := devnet.JoinAddress(devnet.LoopbackHost, reservation.Ports[5*devnet.PortsPerNode])
+	vendors := newCommand(t, "vendors", "testdata/hosts.toml", "--genesis-time", genesisTime, "--listen", vendorAddress)
+	require.NoError(t, vendors.Start())
 	var hosts []*exec.Cmd
 	var outputs []string
 	for index := range 2 {
 		outputs = append(outputs, filepath.Join(directory, fmt.Sprint("out", index)))
 		hosts = append(hosts, newCommand(t, "host", "testdata/hosts.toml", "--hosts", "127.0.0.1,127.0.0.1", "--host-index", strconv.Itoa(index), "--genesis-time", genesisTime,
 			"--first-port", strconv.Itoa(reservation.Ports[0]), "--data", filepath.Join(directory, fmt.Sprint("data", index)), "--out", outputs[index]))
+		if index == 0 {
+			hosts[index].Args = append(hosts[index].Args, "--vendors", vendorAddress)
+		}
 		require.NoError(t, hosts[index].Start())
 	}
 	for _, host := range hosts {
@@ -147,6 +153,9 @@ func TestHostsAndCheck(t *testing.T) {
 	require.NoError(t, newCommand(t, "check", outputs[0], outputs[1]).Run())
 	report := readReport(t, outputs[0])
 	require.Empty(t, report.Warnings)
+	require.Equal(t, 2, report.HostClockOffsetMs.Count)
+	require.Less(t, report.NoPriceRounds, report.RoundsPublished)
+	require.NoError(t, vendors.Wait())
 	require.Equal(t, 4, report.CPUMsPerRound.Count)
 	require.Error(t, newCommand(t, "check", outputs[0], outputs[0]).Run())
 }

@@ -13,7 +13,9 @@ import (
 
 // A benchmark whose faults exceed the budget measures no round, which would show only after a run on 120 machines.
 func TestMixedBenchmarksStayWithinBudget(t *testing.T) {
-	for _, name := range []string{"production-mixed.toml", "production-attack.toml", "rotating-pauses.toml"} {
+	for _, name := range []string{
+		"production-mixed.toml", "production-mixed-2s.toml", "production-300-mixed.toml", "production-attack.toml", "rotating-pauses.toml",
+	} {
 		text, err := os.ReadFile(filepath.Join("../../../../scenarios", name))
 		require.NoError(t, err)
 		plan, err := scenario.Parse(text)

@@ -39,7 +39,7 @@ var (
 	faultInvariants = []string{partition, recovery, evidenceProof}
 )
 
-// hostClockTolerance bounds the clock differences between the hosts of one run.
+// hostClockTolerance bounds the error of the correction of the hosts' clocks.
 const hostClockTolerance = 100 * time.Millisecond
 
 type checker struct {
@@ -54,6 +54,8 @@ type checker struct {
 	isRecorded     []bool
 	isComplete     bool
 	clockTolerance time.Duration
+	// clockOffsets, by node, were subtracted from the stamps of the history.
+	clockOffsets map[int]time.Duration
 	// rounds is indexed by round number, and ends with the plan's last round or the last one published.
 	rounds []*round
 	// published holds the audited rounds in order.
@@ -63,7 +65,8 @@ type checker struct {
 	seenViolations map[history.Violation]bool
 }
 
-// Check returns the report on h. It fails only if h is not the history of one run.
+// Check corrects the stamps of h for the hosts' clock offsets, and returns the report.
+// It fails only if h is not the history of one run.
 func Check(h *history.History) (*Report, error) {
 	c, err := newChecker(h)
 	if err != nil {
@@ -86,6 +89,7 @@ func Check(h *history.History) (*Report, error) {
 	c.measureRounds()
 	c.measureRecovery()
 	c.measurePhases()
+	c.explainSlowestRounds()
 	c.measureUsage()
 	if err := c.measurePrices(); err != nil {
 		return nil, err
@@ -124,6 +128,7 @@ func newChecker(h *history.History) (*checker, error) {
 	if !c.isComplete {
 		c.addFailure("the histories of %d of %d hosts are missing, so no invariant is shown for their nodes", run.HostCount-len(h.Runs), run.HostCount)
 	}
+	c.correctClocks()
 	c.timeline = newTimeline(plan, h.Processes)
 	c.market, err = plan.NewMarket(c.genesisTime)
 	return c, err

@@ -111,7 +111,7 @@ func (c *checker) measurePhases() {
 	rounds, offsets := c.indexByHeight(), map[string][]float64{}
 	for _, step := range c.Steps {
 		r := rounds[step.Height]
-		if r == nil || int(r.number) > c.plan.Rounds || !r.isHealthy[step.Node] || step.Kind == history.StepRelease || step.Kind == history.StepFinalize {
+		if r == nil || int(r.number) > c.plan.Rounds || !r.isHealthy[step.Node] || !isProtocolStep(step) {
 			continue
 		}
 		name := "price_" + step.Kind

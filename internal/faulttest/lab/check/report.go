@@ -72,6 +72,7 @@ type Report struct {
 	CPUMsPerRound     Distribution `json:"cpu_ms_per_round"`
 	CPUWaitMsPerRound Distribution `json:"cpu_wait_ms_per_round"`
 	SentBytesPerRound Distribution `json:"sent_bytes_per_round"`
+	HostClockOffsetMs Distribution `json:"host_clock_offset_ms"`
 	PeakRSSMB         Distribution `json:"peak_rss_mb"`
 
 	VerificationMs  Distribution            `json:"verification_ms"`
@@ -80,6 +81,7 @@ type Report struct {
 	RoundTripMs     map[string]float64      `json:"round_trip_ms"`
 	BehaviorFirings map[string]uint64       `json:"behavior_firings"`
 	Faults          []FaultRow              `json:"faults"`
+	SlowestRounds   []RoundBreakdown        `json:"slowest_rounds"`
 	Rounds          []RoundRow              `json:"rounds"`
 }
 
@@ -104,7 +106,8 @@ type RoundRow struct {
 
 func newReport(plan *scenario.Plan) *Report {
 	report := &Report{FormatVersion: reportFormatVersion, Violations: []history.Violation{}, Failures: []string{}, Warnings: []string{},
-		Cases: map[string]int{}, NotShown: []string{}, CountedWeightByRegion: map[string]float64{}, PhaseMs: map[string]Distribution{}, FreezeCounts: map[string]int{},
+		SlowestRounds: []RoundBreakdown{},
+		Cases:         map[string]int{}, NotShown: []string{}, CountedWeightByRegion: map[string]float64{}, PhaseMs: map[string]Distribution{}, FreezeCounts: map[string]int{},
 		RoundTripMs: map[string]float64{}, BehaviorFirings: map[string]uint64{}, Faults: make([]FaultRow, len(plan.Faults))}
 	for _, invariant := range slices.Concat(generalInvariants, faultInvariants) {
 		report.Cases[invariant] = 0
@@ -171,13 +174,8 @@ func (r *Report) checkExpectations(s *scenario.Scenario) error {
 	return nil
 }
 
-func (r *Report) formatSlowestRounds() string {
-	rows := slices.SortedStableFunc(slices.Values(r.Rounds), func(a, b RoundRow) int { return cmp.Compare(b.PriceAgeMs.Max, a.PriceAgeMs.Max) })
-	var parts []string
-	for _, row := range rows[:min(len(rows), slowestRoundCount)] {
-		parts = append(parts, fmt.Sprintf("%d (first node %.0f ms, last %.0f ms)", row.Round, row.PriceAgeMs.Min, row.PriceAgeMs.Max))
-	}
-	return strings.Join(parts, ", ")
+func (r *Report) listRoundsBySlowness() []RoundRow {
+	return slices.SortedStableFunc(slices.Values(r.Rounds), func(a, b RoundRow) int { return cmp.Compare(b.PriceAgeMs.Max, a.PriceAgeMs.Max) })
 }
 
 // WriteSummary prints the main figures and the reasons for a failure.
@@ -187,7 +185,14 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	printRow("rounds", "%d published, %d skipped, %d due, %d deadline misses, %d handovers", r.RoundsPublished, r.RoundsSkipped, r.RoundsDue, r.DeadlineMisses, r.Handovers)
 	printRow("price age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms; recovery %.0f ms", r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.PriceAgeMs.Max, r.RecoveryMs)
-	printRow("slowest rounds", "%s", r.formatSlowestRounds())
+	for _, slow := range r.SlowestRounds[:min(len(r.SlowestRounds), slowestRoundCount)] {
+		printRow("slow round", "%d: first node %.0f ms, last %.0f ms", slow.Round, slow.PriceAgeMs.Min, slow.PriceAgeMs.Max)
+		printRow("  seal", "%s", slow.Seal)
+		printRow("  price", "%s", slow.Price)
+	}
+	if offsets := r.HostClockOffsetMs; offsets.Count > 0 {
+		printRow("host clocks", "corrected by %.0f to %.0f ms on %d hosts", offsets.Min, offsets.Max, offsets.Count)
+	}
 	printRow("market move", "p50 %.0f ms before the sample, p99 %.0f ms; p50 %.0f ms until a verified round, p99 %.0f ms",
 		r.QuoteLeadMs.P50, r.QuoteLeadMs.P99, r.MoveToRoundMs.P50, r.MoveToRoundMs.P99)
 	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max, 100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)

@@ -177,7 +177,8 @@ func (c *checker) checkFreshness() {
 		header, newest := &r.audit.Header, -scenario.Forever
 		for index, node := range r.committee.Members {
 			if report := r.reports[node]; report != nil && header.Counted.Has(index) {
-				newest = max(newest, report.At+max(0, scenario.SumClockOffsets(skews, node, report.At), scenario.SumClockOffsets(skews, node, report.At-freshnessTolerance)))
+				at := report.At + c.clockOffsets[node]
+				newest = max(newest, at+max(0, scenario.SumClockOffsets(skews, node, at), scenario.SumClockOffsets(skews, node, at-freshnessTolerance)))
 			}
 		}
 		// Timestamps must increase, also after the clocks have stepped back.

@@ -81,13 +81,25 @@ func (t *tracer) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 
 func (t *tracer) Receive(now replica.Instant, peer chain.MemberKey, message *wire.Message) {
 	members, member := t.status.Committee.Members, getEntryMember(message)
-	if member >= 0 && member < len(members) && (members[member].PublicKey == peer || !t.attackers[peer]) && message.Height-t.status.Height < trackedHeightCount {
+	isTracked := member >= 0 && member < len(members) && message.Height-t.status.Height < trackedHeightCount
+	if isTracked && (members[member].PublicKey == peer || !t.attackers[peer]) {
 		if t.received[message.Height] == nil {
 			t.received[message.Height] = chain.NewBitmap(len(members))
+		}
+		if members[member].PublicKey == peer && !t.received[message.Height].Has(member) {
+			t.traceArrival(peer, message.Height)
 		}
 		t.received[message.Height].Set(member)
 	}
 	t.Machine.Receive(now, peer, message)
+}
+
+// traceArrival leaves out attackers, which may send a commit later than they trace it.
+func (t *tracer) traceArrival(sender chain.MemberKey, height uint64) {
+	partner := history.GetClockPartner(t.child.id, height, len(t.child.Keys))
+	if wire.IsSealHeight(height) && t.child.Keys[partner] == sender && !t.attackers[sender] {
+		t.addStep(height, history.StepArrival).Detail = strconv.Itoa(partner)
+	}
 }
 
 func (t *tracer) Advance(now replica.Instant) *replica.Output {

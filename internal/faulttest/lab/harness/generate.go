@@ -116,7 +116,12 @@ func (h *harness) newSpec(ports []int, marketURL string) *devnet.Spec {
 		if own.Role == home.RoleGateway {
 			return
 		}
-		config.Peer.Listen, config.Feed = devnet.JoinAddress(bindHost, own.PeerPort), h.market.FeedConfig(marketURL, id)
+		config.Peer.Listen = devnet.JoinAddress(bindHost, own.PeerPort)
+		vendorURL := marketURL
+		if len(h.VendorAddresses) > 0 {
+			vendorURL = "http://" + h.VendorAddresses[id%len(h.VendorAddresses)]
+		}
+		config.Feed = h.market.FeedConfig(vendorURL, id)
 		for _, seed := range h.listSeeds() {
 			if seed != id {
 				config.Peer.Seeds = append(config.Peer.Seeds, filepath.Join("..", formatSeedFileName(seed)))

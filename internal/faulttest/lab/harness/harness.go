@@ -45,6 +45,8 @@ type Options struct {
 	HostIndex   int
 	FirstPort   int
 	GenesisTime time.Time
+	// VendorAddresses, if not empty, replace this host's simulated vendors. Node i reads VendorAddresses[i % len(VendorAddresses)].
+	VendorAddresses []string
 	// EmulatesTopology applies the delays and the packet loss of the scenario between Hosts too.
 	EmulatesTopology bool
 	// ProfiledNodes write a CPU profile to OutputDirectory when they stop.
@@ -162,8 +164,7 @@ func (h *harness) runSchedule(parent context.Context) error {
 			})
 		}
 	}
-	// The load runs beside the first gateway, or else beside the first validator.
-	if h.nodes[h.Plan.ValidatorCount()%h.Plan.NodeCount()] != nil {
+	if h.nodes[h.Plan.GetLoadNode()] != nil {
 		h.scheduler.Go(h.recorder.RunLoad)
 	}
 	h.scheduleFaults()

@@ -107,7 +107,15 @@ const (
 	StepRelease = "release"
 	// StepFinalize is a member's finalize vote on a seal. Its detail is the view.
 	StepFinalize = "finalize"
+	// StepArrival is the first arrival of the commit of a node's GetClockPartner. Its detail is the partner's ID.
+	StepArrival = "arrival"
 )
+
+// GetClockPartner pairs the validators anew at each seal height, so that one traced arrival per node and round
+// compares every two clocks in time. The partner of the partner is node.
+func GetClockPartner(node int, height uint64, validatorCount int) int {
+	return (int(height/2%uint64(validatorCount)) + validatorCount - node) % validatorCount
+}
 
 // Step is one protocol step of a validator.
 type Step struct {

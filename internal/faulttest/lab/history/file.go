@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 )
 
 // The names of a history in an output directory.
@@ -170,5 +171,24 @@ func (h *History) Decode(reader io.Reader) error {
 func appendIfSet[T any](list *[]*T, event *T) {
 	if event != nil {
 		*list = append(*list, event)
+	}
+}
+
+// SubtractOffsets moves the stamp of each event back by the offset of its node.
+func (h *History) SubtractOffsets(offsets map[int]time.Duration) {
+	subtractOffsets(h.Processes, offsets)
+	subtractOffsets(h.Reports, offsets)
+	subtractOffsets(h.Steps, offsets)
+	subtractOffsets(h.Usages, offsets)
+	subtractOffsets(h.Receipts, offsets)
+	subtractOffsets(h.Reads, offsets)
+}
+
+func (s *Stamp) getStamp() *Stamp { return s }
+
+func subtractOffsets[T interface{ getStamp() *Stamp }](events []T, offsets map[int]time.Duration) {
+	for _, event := range events {
+		stamp := event.getStamp()
+		stamp.At -= offsets[stamp.Node]
 	}
 }

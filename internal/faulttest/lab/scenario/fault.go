@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -73,6 +74,11 @@ type Fault struct {
 	Block        string            `toml:"block"`
 	Select       *Selector         `toml:"select"`
 
+	// Each repetition draws Offset, Duration and Delay uniformly up to these, if they are set.
+	MaxOffset   tomlfile.Duration `toml:"max_offset"`
+	MaxDuration tomlfile.Duration `toml:"max_duration"`
+	MaxDelay    tomlfile.Duration `toml:"max_delay"`
+
 	Disk           string `toml:"disk"`
 	RollbackRounds int    `toml:"rollback_rounds"`
 
@@ -114,9 +120,9 @@ var (
 	commonKeys = KeySet{"kind round", "offset duration repeat_rounds last_round"}
 	keysByKind = map[string]KeySet{
 		Crash:     {"select", "disk rollback_rounds after block"},
-		Pause:     {"select", "after block"},
+		Pause:     {"select", "after block max_offset max_duration"},
 		Partition: {"sides", "one_way bridge"},
-		Link:      {"select", "delay jitter bandwidth_mbit"},
+		Link:      {"select", "delay max_delay jitter bandwidth_mbit"},
 		ClockSkew: {"select", "min max"},
 		Byzantine: {"select behaviors", "skew_bps"},
 		Rotate:    {"select", "stop"},
@@ -142,11 +148,18 @@ func (f *Fault) applyDefaultsAndValidate(s *Scenario, table map[string]any, kind
 	setDefault(table, "pair_fraction", &f.PairFraction, 1)
 	setDefault(table, "stop", &f.Stop, StopNever)
 	setDefault(table, "last_round", &f.LastRound, max(f.Round, s.Rounds))
+	setDefault(table, "max_offset", &f.MaxOffset, f.Offset)
+	setDefault(table, "max_duration", &f.MaxDuration, f.Duration)
+	setDefault(table, "max_delay", &f.MaxDelay, f.Delay)
 	_, hasOffset := table["offset"]
 	_, hasBlock := table["block"]
 	_, hasDuration := table["duration"]
 	switch {
-	case f.After != "" && hasOffset:
+	case f.MaxOffset.Duration < f.Offset.Duration || f.MaxDuration.Duration < f.Duration.Duration || f.MaxDelay.Duration < f.Delay.Duration:
+		return errors.New("max_offset, max_duration and max_delay must be at least offset, duration and delay")
+	case f.MaxDuration != f.Duration && !hasDuration:
+		return errors.New("max_duration requires duration")
+	case f.After != "" && (hasOffset || f.MaxOffset != f.Offset):
 		return errors.New("after and offset exclude each other")
 	case f.After == "" && hasBlock:
 		return errors.New("block requires after")
@@ -170,6 +183,18 @@ func (f *Fault) applyDefaultsAndValidate(s *Scenario, table map[string]any, kind
 		tomlfile.CheckRange("pair_fraction", f.PairFraction, 1e-9, 1),
 		f.checkKindValues(),
 	)
+}
+
+// drawTimes returns a copy of f with the times of one repetition.
+func (f *Fault) drawTimes(random *rand.Rand) *Fault {
+	draw := func(low, high tomlfile.Duration) time.Duration {
+		return low.Duration + time.Duration(random.Uint64N(uint64(high.Duration-low.Duration)/uint64(time.Millisecond)+1))*time.Millisecond
+	}
+	drawn := *f
+	drawn.Offset.Duration = draw(f.Offset, f.MaxOffset)
+	drawn.Duration.Duration = draw(f.Duration, f.MaxDuration)
+	drawn.Delay.Duration = draw(f.Delay, f.MaxDelay)
+	return &drawn
 }
 
 func setDefault[T any](table map[string]any, key string, field *T, value T) {
@@ -208,7 +233,7 @@ func (f *Fault) checkKindValues() error {
 	}
 	switch f.Kind {
 	case Link:
-		if min(f.Delay.Duration, f.Jitter.Duration) < 0 || f.Delay.Duration+f.Jitter.Duration == 0 && f.BandwidthMbit == 0 {
+		if min(f.Delay.Duration, f.Jitter.Duration) < 0 || f.MaxDelay.Duration+f.Jitter.Duration == 0 && f.BandwidthMbit == 0 {
 			return fmt.Errorf("delay is %s, jitter %s and bandwidth_mbit %v, expected none negative and one positive", f.Delay, f.Jitter, f.BandwidthMbit)
 		}
 	case ClockSkew:

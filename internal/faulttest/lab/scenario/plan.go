@@ -154,10 +154,12 @@ func (p *Plan) expandRepeats() error {
 		if start := p.GetSampleTime(fault.Round) + fault.Offset.Duration; start >= end {
 			return fmt.Errorf("fault[%d]: offset %s starts the fault after the end of the run", index, fault.Offset)
 		}
+		random := rand.New(rand.NewPCG(uint64(p.Seed), uint64(index)<<32))
 		for round := fault.Round; round <= min(fault.LastRound, p.Rounds); round += cmp.Or(fault.RepeatRounds, maxRounds) {
-			o := &Occurrence{Fault: fault, FaultIndex: index, StartRound: round, Start: p.GetSampleTime(round) + fault.Offset.Duration, End: Forever}
-			if fault.Duration.Duration > 0 {
-				o.End = o.Start + min(fault.Duration.Duration, Forever/2)
+			o := &Occurrence{Fault: fault.drawTimes(random), FaultIndex: index, StartRound: round, End: Forever}
+			o.Start = p.GetSampleTime(round) + o.Offset.Duration
+			if o.Duration.Duration > 0 {
+				o.End = o.Start + min(o.Duration.Duration, Forever/2)
 			}
 			if o.Start < end {
 				p.Occurrences = append(p.Occurrences, o)

@@ -27,7 +27,7 @@ func TestDefaults(t *testing.T) {
 	plan := mustParse(t, formatFault(Crash, "select = { all = true }"))
 	require.Equal(t, 121, plan.NodeCount())
 	require.Equal(t, 400, plan.Network.Pairs)
-	require.Equal(t, Market{Model: "noise", Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05, LagMs: 10, Activity: 1}, plan.Market)
+	require.Equal(t, Market{Model: "noise", Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05, Spreads: "real", LagMs: 10, Activity: 1}, plan.Market)
 	require.Equal(t, Load{Subscribers: 1, PairZipf: 1.1}, plan.Load)
 	require.Equal(t, 21*30*time.Second, plan.GetEnd())
 	o := plan.Occurrences[0]
@@ -154,4 +154,23 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestEachRepetitionDrawsItsTimes(t *testing.T) {
+	const text = "rounds = 200\n[[fault]]\nkind = 'pause'\nround = 1\nrepeat_rounds = 1\nselect = { count = 1 }\nduration = '100ms'\n"
+	plan, err := Parse([]byte(text + "max_duration = '500ms'\nmax_offset = '600ms'\n"))
+	require.NoError(t, err)
+	var offsets, durations []time.Duration
+	for _, o := range plan.Occurrences {
+		offsets = append(offsets, o.Start-plan.GetSampleTime(o.StartRound))
+		durations = append(durations, o.End-o.Start)
+	}
+	const tolerance = float64(10 * time.Millisecond)
+	require.InDelta(t, 10*time.Millisecond, slices.Min(offsets), tolerance)
+	require.InDelta(t, 590*time.Millisecond, slices.Max(offsets), tolerance)
+	require.InDelta(t, 110*time.Millisecond, slices.Min(durations), tolerance)
+	require.InDelta(t, 490*time.Millisecond, slices.Max(durations), tolerance)
+
+	_, err = Parse([]byte(text + "max_duration = '50ms'\n"))
+	require.ErrorContains(t, err, "must be at least")
 }

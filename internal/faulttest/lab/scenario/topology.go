@@ -44,3 +44,6 @@ func (s *Scenario) ListEndpoints(index int) (nodes []int) {
 	}
 	return nodes
 }
+
+// GetLoadNode returns the node beside which the load runs: the first gateway, or else the first validator.
+func (s *Scenario) GetLoadNode() int { return s.ValidatorCount() % s.NodeCount() }

@@ -1,0 +1,117 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+)
+
+const (
+	// minClockSampleCount lets the median of a host's samples outweigh a stall.
+	minClockSampleCount = 3
+	clockIterationCount = 30
+)
+
+// clockSample is one measurement of how far a host's clock is ahead of that of otherHost.
+type clockSample struct {
+	otherHost int
+	lead      time.Duration
+}
+
+// correctClocks moves the stamps of every host to the clock of the median host.
+func (c *checker) correctClocks() {
+	hostOf := map[int]int{}
+	for _, run := range c.Runs {
+		for _, node := range run.Nodes {
+			hostOf[node] = run.HostIndex
+		}
+	}
+	hostOffsets := solveClockOffsets(c.listClockSamples(hostOf))
+
+	var offsetsMs []float64
+	for _, offset := range hostOffsets {
+		offsetsMs = append(offsetsMs, toMs(offset))
+	}
+	c.report.HostClockOffsetMs = summarize(offsetsMs)
+	if len(c.Runs) > 1 && len(hostOffsets) == 0 {
+		c.addWarning("the history has too few exchanges to estimate the hosts' clock offsets, so its times are uncorrected")
+	}
+
+	c.clockOffsets = map[int]time.Duration{}
+	for node, host := range hostOf {
+		c.clockOffsets[node] = hostOffsets[host]
+	}
+	c.clockOffsets[history.UnknownNode] = c.clockOffsets[c.plan.GetLoadNode()]
+	c.SubtractOffsets(c.clockOffsets)
+}
+
+// listClockSamples returns each host's samples. As in NTP, two nodes that trace the arrival of each other's commits
+// measure the offset of their clocks as half the difference of the two apparent delays.
+func (c *checker) listClockSamples(hostOf map[int]int) map[int][]clockSample {
+	type commit struct {
+		height uint64
+		sender int
+	}
+	type delivery struct {
+		commit
+		receiver int
+	}
+	sentAt, arrivedAt := map[commit]time.Duration{}, map[delivery]time.Duration{}
+	for _, step := range c.Steps {
+		if step.Kind == string(replica.EventEntry) {
+			sentAt[commit{step.Height, step.Node}] = step.At
+		} else if sender, err := strconv.Atoi(step.Detail); step.Kind == history.StepArrival && err == nil {
+			arrivedAt[delivery{commit{step.Height, sender}, step.Node}] = step.At
+		}
+	}
+
+	getDelay := func(d delivery) (delay time.Duration, isKnown bool) {
+		sent, isSent := sentAt[d.commit]
+		arrived, hasArrived := arrivedAt[d]
+		return arrived - sent, isSent && hasArrived
+	}
+	samples := map[int][]clockSample{}
+	for d := range arrivedAt {
+		inbound, hasInbound := getDelay(d)
+		outbound, hasOutbound := getDelay(delivery{commit{d.height, d.receiver}, d.sender})
+		if host, otherHost := hostOf[d.receiver], hostOf[d.sender]; hasInbound && hasOutbound && host != otherHost {
+			samples[host] = append(samples[host], clockSample{otherHost, (inbound - outbound) / 2})
+		}
+	}
+	maps.DeleteFunc(samples, func(_ int, hostSamples []clockSample) bool { return len(hostSamples) < minClockSampleCount })
+	return samples
+}
+
+// solveClockOffsets repeatedly sets each host's offset to the median of what its samples imply.
+func solveClockOffsets(samples map[int][]clockSample) map[int]time.Duration {
+	offsets := map[int]time.Duration{}
+	hosts := slices.Sorted(maps.Keys(samples))
+	for range clockIterationCount {
+		for _, host := range hosts {
+			var estimates []time.Duration
+			for _, sample := range samples[host] {
+				estimates = append(estimates, offsets[sample.otherHost]+sample.lead)
+			}
+			offsets[host] = findMedian(estimates)
+		}
+	}
+
+	reference := findMedian(slices.Collect(maps.Values(offsets)))
+	for host := range offsets {
+		offsets[host] -= reference
+	}
+	return offsets
+}
+
+// findMedian sorts values, and returns 0 if there are none.
+func findMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
