@@ -72,7 +72,15 @@ func (h *harness) deliverVotes(vote chain.Vote, members ...int) {
 	for _, member := range members {
 		h.ReceiveVote(member, h.signVote(member, vote))
 	}
-	h.Advance()
+	h.runSteps()
+}
+
+// runSteps runs one step, and more until no verification is pending.
+func (h *harness) runSteps() {
+	for isPending := true; isPending; isPending = h.HasPendingVerification() {
+		h.Advance()
+		h.RenewPairingBudget()
+	}
 }
 
 func (h *harness) signCertificate(vote chain.Vote, members ...int) *wire.Certificate {
@@ -90,7 +98,7 @@ func (h *harness) signCertificate(vote chain.Vote, members ...int) *wire.Certifi
 func (h *harness) deliverCertificates(votes ...chain.Vote) {
 	for _, vote := range votes {
 		h.ReceiveCertificate(1, h.signCertificate(vote, 1, 2, 3))
-		h.Advance()
+		h.runSteps()
 	}
 }
 
@@ -108,5 +116,5 @@ func (h *harness) RecordCertificate(certificate *wire.Certificate) {
 	h.records = append(h.records, &wire.Record{Body: &wire.Record_Certificate{Certificate: certificate}})
 }
 
-func (h *harness) ReportEvidence(evidence *chain.Evidence) { h.evidence = append(h.evidence, evidence) }
+func (h *harness) ReportConflict(evidence *chain.Evidence) { h.evidence = append(h.evidence, evidence) }
 func (h *harness) ReportDrop(reason string)                { h.drops = append(h.drops, reason) }
