@@ -11,12 +11,25 @@ const oracle = new OracleClient({
   endpoints,
 });
 
+/** @type {Promise<void> | undefined} */
+let saving;
+
+/** Runs beside the loop, so that a full or slow disk stops no read. */
+async function saveCheckpoint() {
+  try {
+    await writeFile(`${checkpointFile}.new`, oracle.exportCheckpoint(), { flush: true });
+    await rename(`${checkpointFile}.new`, checkpointFile);
+  } catch (error) {
+    console.error(`checkpoint not saved: ${String(error)}`);
+  }
+  saving = undefined;
+}
+
 const view = oracle.openView({ pairs: ["BTC-USD"] });
 for (let round = 0; ;) {
   try {
     ({ round } = await view.waitForRound(round));
-    await writeFile(`${checkpointFile}.new`, oracle.exportCheckpoint(), { flush: true });
-    await rename(`${checkpointFile}.new`, checkpointFile);
+    saving ??= saveCheckpoint();
     console.log(`round ${round}: BTC-USD ${view.getPrice("BTC-USD").value}`);
   } catch (error) {
     // These can pass. A fork or an expired checkpoint needs an operator.

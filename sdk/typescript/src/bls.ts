@@ -1,5 +1,6 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { yieldToEventLoop } from "./cancellation.js";
 import { UnverifiableError } from "./errors.js";
 
 export const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
@@ -22,6 +23,14 @@ function decodePublicKey(hex: string): PublicKey {
     decodedKeys.set(hex, key);
   }
   return key;
+}
+
+/** Decodes the keys for `verifyAggregate`, which would block the event loop for all of them at once. */
+export async function preloadPublicKeys(publicKeys: string[], signal: AbortSignal | undefined): Promise<void> {
+  for (const hex of publicKeys.filter((key) => !decodedKeys.has(key))) {
+    decodePublicKey(hex);
+    await yieldToEventLoop(signal);
+  }
 }
 
 /** Reports whether `signature` is the aggregate signature of all `publicKeys` on `message`. */

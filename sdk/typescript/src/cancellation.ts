@@ -1,3 +1,7 @@
+import { UnavailableError } from "./errors.js";
+
+const TIME_SLICE_MS = 10;
+
 /** The lifetime of a request or a wait: it ends on the caller's signal, on a timeout or on `close`. */
 export class RequestScope {
   readonly #controller = new AbortController();
@@ -16,7 +20,7 @@ export class RequestScope {
 
   startTimeout(timeoutMs: number): void {
     this.#timer = setTimeout(() => {
-      this.#controller.abort(new Error(`timeout after ${Math.round(timeoutMs)} ms`));
+      this.#controller.abort(new UnavailableError(`timeout after ${Math.round(timeoutMs)} ms`));
     }, timeoutMs);
   }
 
@@ -27,8 +31,43 @@ export class RequestScope {
   readonly close = (): void => {
     this.stopTimeout();
     this.#parentSignal?.removeEventListener("abort", this.close);
-    this.#controller.abort();
+    this.#controller.abort(this.#parentSignal?.reason);
   };
+}
+
+/** Runs `run` with a signal that aborts with `parentSignal`, after `timeoutMs`, or once `run` has ended. */
+export async function runWithTimeout<Value>(
+  parentSignal: AbortSignal | undefined,
+  timeoutMs: number,
+  run: (signal: AbortSignal) => Promise<Value>,
+): Promise<Value> {
+  const scope = new RequestScope(parentSignal);
+  scope.startTimeout(timeoutMs);
+  try {
+    return await run(scope.signal);
+  } finally {
+    scope.close();
+  }
+}
+
+let timeSliceEndMs = 0;
+
+/**
+ * Lets timers and I/O run once per time slice of a long computation; an `await` alone queues only a microtask.
+ * Throws the reason of `signal` if it has aborted.
+ */
+export async function yieldToEventLoop(signal: AbortSignal | undefined): Promise<void> {
+  if (performance.now() >= timeSliceEndMs) {
+    // Browsers have no setImmediate, and delay the setTimeout of a hidden tab by a second or more.
+    const { port1, port2 } = new MessageChannel();
+    await new Promise((resolve) => {
+      port1.onmessage = resolve;
+      port2.postMessage(undefined);
+    });
+    port1.close();
+    timeSliceEndMs = performance.now() + TIME_SLICE_MS;
+  }
+  signal?.throwIfAborted();
 }
 
 /** Settles as `promise` does, or rejects with the reason of `signal` as soon as it aborts. */

@@ -3,6 +3,7 @@ import { Endpoint } from "./endpoint.js";
 import { BeforeFirstRoundError, GapError, StaleError, UnverifiableError } from "./errors.js";
 import { EndpointPool } from "./failover.js";
 import { Genesis } from "./genesis.js";
+import { parseFile } from "./json.js";
 import {
   checkInteger,
   type ClientOptions,
@@ -14,11 +15,11 @@ import {
   type SubscribeOptions,
 } from "./options.js";
 import { type PairListing, readPairs } from "./pairs.js";
-import { MAX_RANGE_ROUNDS, readAverage, readRoundAtTime, readRounds } from "./ranges.js";
+import { readAverage, readRoundAtTime, readRounds } from "./ranges.js";
 import type { Rate } from "./rate.js";
 import { Reader } from "./reader.js";
-import { readLastPricedRound, readLatestRound } from "./reads.js";
-import { checkpointSchema, MAX_ROUND, parseDocument, parsePair } from "./schema.js";
+import { readLatestRound } from "./reads.js";
+import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./schema.js";
 import type { Price, Snapshot } from "./snapshot.js";
 import { Subscription } from "./subscription.js";
 import { TrustState } from "./trust.js";
@@ -36,8 +37,7 @@ function createTrustState(options: ClientOptions): TrustState {
   checkInteger("maxCheckpointAgeMs", maxCheckpointAgeMs, Number.MAX_SAFE_INTEGER);
   if (typeof options.genesis !== "string")
     throw new TypeError(`genesis has type ${typeof options.genesis}, expected the text of the file`);
-  const checkpoint =
-    options.checkpoint === undefined ? undefined : parseDocument(checkpointSchema, options.checkpoint, "checkpoint");
+  const checkpoint = options.checkpoint === undefined ? undefined : parseFile(checkpointSchema, options.checkpoint, "checkpoint");
   const genesis = new Genesis(options.genesis);
   if (options.networkId !== undefined && options.networkId !== genesis.networkId) {
     throw new UnverifiableError(`genesis has network ID ${genesis.networkId}, expected networkId ${options.networkId}`);
@@ -63,13 +63,17 @@ export class OracleClient {
     checkInteger("hedgeDelayMs", hedgeDelayMs, MAX_TIMER_MS);
     if (options.endpoints.length === 0) throw new RangeError("endpoints is empty, expected at least one URL");
     const endpoints = options.endpoints.map((url) => new Endpoint(url, requestTimeoutMs));
-    const verifier = new Verifier(createTrustState(options));
+
+    // History can be large, so it is hedged only after a whole timeout.
+    const hedgeDelaysMs = { latest: Math.min(hedgeDelayMs, requestTimeoutMs), history: requestTimeoutMs };
+    // A search for a fork must not cost a read more than a silent endpoint does.
+    const verifier = new Verifier(createTrustState(options), hedgeDelaysMs.latest / 2);
     this.#verifier = verifier;
     this.#pool = new EndpointPool(endpoints, {
-      hedgeDelayMs,
+      hedgeDelaysMs,
       onEndpointError,
       probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
-      verifyForks: (source) => verifier.verifyForks(source),
+      verifyForks: (source) => verifier.checkForkReport(source),
     });
     this.#reader = new Reader(verifier, this.#pool);
   }
@@ -154,12 +158,8 @@ export class OracleClient {
       if (error instanceof StaleError && error.code === "stale") return error.snapshot;
       throw error;
     });
-    if (snapshot.findHistoricalPrice(pair) === undefined) {
-      const latest = snapshot;
-      snapshot = await this.#reader.runRead("history", signal, (source) =>
-        readLastPricedRound(this.#verifier, source, pair, latest),
-      );
-    }
+    if (snapshot.findHistoricalPrice(pair) === undefined)
+      snapshot = await this.#reader.getLastPricedRound(pair, snapshot, signal);
     const price = snapshot.getHistoricalPrice(pair);
     snapshot.checkAge();
     return price;

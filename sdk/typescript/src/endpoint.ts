@@ -1,11 +1,11 @@
 import { createParser } from "eventsource-parser";
 import type * as v from "valibot";
-import { RequestScope } from "./cancellation.js";
+import { runWithTimeout } from "./cancellation.js";
 import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
-import { apiErrorSchema, parseDocument, quoteText } from "./schema.js";
+import { MAX_JSON_LENGTH, parseResponse, quoteText, ResponseTooLargeError } from "./json.js";
+import { apiErrorSchema } from "./schema.js";
 
-/** Bounds one response or stream event, in characters. A round of 16,384 pairs needs about 2 Mi. */
-export const MAX_JSON_LENGTH = 4 * 1024 * 1024;
+const MAX_ERROR_LENGTH = 64 * 1024;
 
 export type Query = Record<string, number | string[] | string | undefined>;
 
@@ -18,10 +18,12 @@ export interface Source {
 export const hasApiCode = (error: unknown, ...codes: string[]) =>
   error instanceof UnavailableError && error.apiCode !== undefined && codes.includes(error.apiCode);
 
-function convertApiError(status: number, body: string): EndpointError {
+async function readApiError(response: Response, signal: AbortSignal): Promise<EndpointError> {
+  const { status } = response;
   let code: string, message: string;
   try {
-    ({ code, message } = parseDocument(apiErrorSchema, body, "error response").error);
+    const body = await readBody(response, signal, MAX_ERROR_LENGTH);
+    ({ code, message } = parseResponse(apiErrorSchema, body, "error response").error);
   } catch (cause) {
     return new UnavailableError(`HTTP status ${status}`, { cause });
   }
@@ -56,11 +58,11 @@ async function* readChunks(response: Response, signal: AbortSignal): AsyncGenera
   }
 }
 
-async function readBody(response: Response, signal: AbortSignal, maxLength = MAX_JSON_LENGTH): Promise<string> {
+async function readBody(response: Response, signal: AbortSignal, maxLength: number): Promise<string> {
   let body = "";
   for await (const chunk of readChunks(response, signal)) {
     body += chunk;
-    if (body.length > maxLength) throw new UnverifiableError(`response exceeds ${maxLength} characters`);
+    if (body.length > maxLength) throw new ResponseTooLargeError(`response exceeds ${maxLength} characters`);
   }
   return body;
 }
@@ -84,16 +86,11 @@ export class Endpoint {
     path: string,
     query: Query,
     signal: AbortSignal | undefined,
-    maxLength = MAX_JSON_LENGTH,
   ): Promise<v.InferOutput<Schema>> {
-    const scope = new RequestScope(signal);
-    scope.startTimeout(this.requestTimeoutMs);
-    try {
-      const body = await readBody(await this.#sendRequest(path, query, scope.signal), scope.signal, maxLength);
-      return parseDocument(schema, body, `response to /v1/${path}`);
-    } finally {
-      scope.close();
-    }
+    const body = await runWithTimeout(signal, this.requestTimeoutMs, async (requestSignal) =>
+      readBody(await this.#sendRequest(path, query, requestSignal), requestSignal, MAX_JSON_LENGTH),
+    );
+    return parseResponse(schema, body, `response to /v1/${path}`);
   }
 
   /** Yields the data of each server-sent event. The caller aborts `signal` to release the connection. */
@@ -122,7 +119,7 @@ export class Endpoint {
     const response = await fetch(url, { signal, redirect: "error", cache: "no-store" }).catch((cause: unknown) => {
       throw convertTransportError(cause);
     });
-    if (!response.ok) throw convertApiError(response.status, await readBody(response, signal));
+    if (!response.ok) throw await readApiError(response, signal);
     return response;
   }
 }

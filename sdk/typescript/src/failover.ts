@@ -1,10 +1,11 @@
-import { addJitter, RequestScope, sleep } from "./cancellation.js";
+import { addJitter, RequestScope, runWithTimeout, sleep } from "./cancellation.js";
 import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, PrunedError, StaleError, UnavailableError, UnverifiableError } from "./errors.js";
 
 const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 
+export type ReadKind = "latest" | "history";
 export type EndpointErrorHandler = (endpoint: string, error: EndpointError | StaleError) => void;
 
 export interface Failure {
@@ -13,11 +14,12 @@ export interface Failure {
 }
 
 export interface PoolOptions {
-  hedgeDelayMs: number;
+  /** How long an attempt runs before the next endpoint is asked too. */
+  hedgeDelaysMs: Record<ReadKind, number>;
   onEndpointError: EndpointErrorHandler | undefined;
   /** Resolves if the endpoint has a fresh, verified round. */
   probeEndpoint: (source: Source) => Promise<unknown>;
-  /** Throws ForkError if an endpoint that reports a fork can prove it. */
+  /** Throws ForkError if an endpoint that reports a fork proves it promptly, and never throws EndpointError. */
   verifyForks: (source: Source) => Promise<void>;
 }
 
@@ -75,11 +77,7 @@ export class EndpointPool {
   /** Reports a failure that permits a failover, and rethrows an abort, a fork or any other error. */
   async recordFailure(source: Source, error: unknown, isLatestRead: boolean): Promise<Failure> {
     const { endpoint, signal } = source;
-    if (hasApiCode(error, "fork")) {
-      await this.options.verifyForks(source).catch((forkError: unknown) => {
-        if (!(forkError instanceof EndpointError)) throw forkError;
-      });
-    }
+    if (hasApiCode(error, "fork")) await this.options.verifyForks(source);
     signal?.throwIfAborted();
     if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
     // A working endpoint can lack a round, and the last price of a pair can be stale everywhere.
@@ -89,11 +87,11 @@ export class EndpointPool {
   }
 
   /**
-   * Returns the first successful attempt, and tries each endpoint at most once. A read of the latest value is hedged:
-   * it adds the next endpoint after each `hedgeDelayMs` without an answer. History can be large, so it is not.
+   * Returns the first successful attempt, and tries each endpoint at most once. An attempt has one deadline for all its
+   * requests, after which the next endpoint is asked. It keeps running then, because a long read can be honest.
    */
   async readWithFailover<Value>(
-    kind: "latest" | "history",
+    kind: ReadKind,
     signal: AbortSignal | undefined,
     read: (source: Source) => Promise<Value>,
   ): Promise<Value> {
@@ -113,8 +111,7 @@ export class EndpointPool {
           );
           attempts.set(endpoint, attempt);
         }
-        const canHedge = kind === "latest" && remainingEndpoints.length > 0;
-        const hedgeTimers = canHedge ? [sleep(this.options.hedgeDelayMs, scope.signal)] : [];
+        const hedgeTimers = remainingEndpoints.length > 0 ? [sleep(this.options.hedgeDelaysMs[kind], scope.signal)] : [];
         const outcome = await Promise.race([...attempts.values(), ...hedgeTimers]);
         if (outcome === undefined) continue;
         if ("value" in outcome) {
@@ -156,17 +153,15 @@ export class EndpointPool {
   }
 
   async #runProbe(endpoint: Endpoint): Promise<void> {
-    const scope = new RequestScope(undefined);
-    scope.startTimeout(this.options.hedgeDelayMs);
+    const { hedgeDelaysMs, probeEndpoint } = this.options;
     this.#probedEndpoints.add(endpoint);
     try {
-      await this.options.probeEndpoint({ endpoint, signal: scope.signal });
+      await runWithTimeout(undefined, hedgeDelaysMs.latest, (signal) => probeEndpoint({ endpoint, signal }));
       this.recordSuccess(endpoint);
     } catch {
       this.#extendBackoff(endpoint);
     } finally {
       this.#probedEndpoints.delete(endpoint);
-      scope.close();
     }
   }
 }

@@ -2,7 +2,8 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Committee } from "./committee.js";
 import { encodeTag, encodeText, encodeU64, hashBytes, ZERO_HASH } from "./encoding.js";
 import { UnverifiableError } from "./errors.js";
-import { type GenesisDocument, genesisSchema, type Header, parseDocument } from "./schema.js";
+import { parseFile } from "./json.js";
+import { type GenesisDocument, genesisSchema, type Header } from "./schema.js";
 
 /** A parsed genesis file: the root of trust. */
 export class Genesis {
@@ -18,7 +19,7 @@ export class Genesis {
   readonly #document: GenesisDocument;
 
   constructor(text: string) {
-    const document = parseDocument(genesisSchema, text, "genesis");
+    const document = parseFile(genesisSchema, text, "genesis");
     if (document.committee.previous_hash !== ZERO_HASH) {
       throw new UnverifiableError(`genesis committee has a non-zero previous_hash ${document.committee.previous_hash}`);
     }

@@ -97,6 +97,15 @@ export function findContradiction(first: TrustedHeader, second: TrustedHeader): 
   return provesRetirement(lower, higher) ? `committee ${higher.committee_hash} had handed over` : undefined;
 }
 
+/** Checks that `handovers` are consecutive, from the one that committee `committeeHash` signed. It verifies no certificate. */
+export function checkHandoverSequence(handovers: Header[], committeeHash: string): void {
+  for (const [index, header] of handovers.entries()) {
+    const expectedHash = handovers[index - 1]?.next_committee_hash ?? committeeHash;
+    if (!isHandover(header) || header.committee_hash !== expectedHash)
+      throw new UnverifiableError(`handovers[${index}], round ${header.round}, is not a handover of committee ${expectedHash}`);
+  }
+}
+
 /** Checks that `header` is the first published round from round `from` on. */
 export function checkFirstFrom(header: Header, from: number): void {
   if (header.previous_round >= from || header.round < from) {

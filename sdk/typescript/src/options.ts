@@ -20,7 +20,7 @@ export interface ClientOptions {
   trustExpiredCheckpoint?: boolean;
   /** How long a read of the latest value waits before it also asks the next endpoint. Default: 500 ms. */
   hedgeDelayMs?: number;
-  /** The timeout of each HTTP request. Default: 5 s. */
+  /** The timeout of each HTTP request, and how long a read of history waits before it also asks the next endpoint. Default: 5 s. */
   requestTimeoutMs?: number;
   /** Observes the failures that a failover hides. */
   onEndpointError?: EndpointErrorHandler;

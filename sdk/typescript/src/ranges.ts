@@ -1,17 +1,16 @@
 import { type Average, Averager } from "./average.js";
-import { MAX_JSON_LENGTH, type Source } from "./endpoint.js";
+import type { Query, Source } from "./endpoint.js";
 import { BeforeFirstRoundError, NotPublishedError, UnverifiableError } from "./errors.js";
 import { checkExtends, checkFirstFrom } from "./header.js";
-import { type Header, rangeSchema, type Round } from "./schema.js";
+import { MAX_JSON_LENGTH, ResponseTooLargeError } from "./json.js";
+import { type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
-export const MAX_RANGE_ROUNDS = 1000;
-// Typical lengths in JSON, which size a page to about MAX_JSON_LENGTH.
-const HEADER_LENGTH = 1500;
-const RESULT_LENGTH = 150;
-const PROVEN_RESULT_LENGTH = 1000;
-const MAX_PAGE_LENGTH = 8 * MAX_JSON_LENGTH;
+// The greatest lengths in JSON. A header has one more character per member, in its four bitmaps.
+const MAX_HEADER_LENGTH = 1300;
+const MAX_RESULT_LENGTH = 220;
+const MAX_PROVEN_RESULT_LENGTH = 1200;
 
 /** At most `limit` rounds from a number on, or those from the round in force at `fromMs` to the first with a timestamp of `toMs` or more. */
 type Range = { from: number; limit: number } | { fromMs: number; toMs: number };
@@ -33,6 +32,27 @@ function createNotNewestError({ round }: Header, timeMs: number): UnverifiableEr
   return new UnverifiableError(`round ${round} is not the newest at time ${timeMs}`);
 }
 
+/** Returns how many rounds of any known committee fit in one response. */
+function computePageLimit({ committees }: Verifier, pairs: string[] | undefined): number {
+  const roundLengths = committees.map((committee) => {
+    const resultsLength = pairs ? pairs.length * MAX_PROVEN_RESULT_LENGTH : committee.pairs.length * MAX_RESULT_LENGTH;
+    return MAX_HEADER_LENGTH + committee.members.length + resultsLength;
+  });
+  return Math.min(MAX_RANGE_ROUNDS, Math.floor(MAX_JSON_LENGTH / Math.max(...roundLengths)));
+}
+
+/** Lowers `limit` while the response is too large, because a committee that is not loaded yet can be larger than the known ones. */
+async function fetchPage(source: Source, query: Query, limit: number): Promise<{ rounds: Round[]; isFull: boolean }> {
+  try {
+    const { rounds } = await source.endpoint.getJson(rangeSchema, "rounds", { ...query, limit }, source.signal);
+    if (rounds.length > limit) throw new UnverifiableError(`range has ${rounds.length} rounds, expected at most ${limit}`);
+    return { rounds, isFull: rounds.length === limit };
+  } catch (error) {
+    if (!(error instanceof ResponseTooLargeError) || limit === 1) throw error;
+    return fetchPage(source, query, Math.ceil(limit / 8));
+  }
+}
+
 /** Yields consecutive verified rounds, from as many pages as it takes. Throws NotPublishedError if a time range is not final. */
 async function* readRange(
   verifier: Verifier,
@@ -44,12 +64,10 @@ async function* readRange(
   let remainingCount = "limit" in range ? range.limit : Infinity;
   let last: Round | undefined;
   while (remainingCount > 0 && (last?.timestamp_ms ?? -1) < toMs) {
-    const roundLength = HEADER_LENGTH + (pairs ? pairs.length * PROVEN_RESULT_LENGTH : verifier.maxPairCount * RESULT_LENGTH);
-    const limit = Math.min(remainingCount, MAX_RANGE_ROUNDS, Math.ceil(MAX_JSON_LENGTH / roundLength));
+    const limit = Math.min(remainingCount, computePageLimit(verifier, pairs));
     const start = last ? { from: last.round + 1 } : "from" in range ? { from: range.from } : { from_ms: range.fromMs };
-    const query = { ...start, to_ms: "toMs" in range ? Math.max(toMs - 1, range.fromMs) : undefined, limit, pairs };
-    const { rounds } = await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal, MAX_PAGE_LENGTH);
-    if (rounds.length > limit) throw new UnverifiableError(`range has ${rounds.length} rounds, expected at most ${limit}`);
+    const query = { ...start, to_ms: "toMs" in range ? Math.max(toMs - 1, range.fromMs) : undefined, pairs };
+    const { rounds, isFull } = await fetchPage(source, query, limit);
     const [first, second] = rounds;
     if (first === undefined) break;
     if (last === undefined) checkRangeStart(first, second, range);
@@ -61,7 +79,7 @@ async function* readRange(
     yield* await verifier.verifyRange(rounds, pairs, source);
     last = rounds.at(-1);
     remainingCount -= rounds.length;
-    if ("limit" in range && rounds.length < limit) break;
+    if ("limit" in range && !isFull) break;
   }
   if ("from" in range && last === undefined) throw new NotPublishedError(`round ${range.from} is not published`);
   if ("toMs" in range && (last?.timestamp_ms ?? -1) < toMs)

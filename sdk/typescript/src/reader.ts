@@ -2,9 +2,9 @@ import pLimit from "p-limit";
 import { setBounded } from "./bounded-map.js";
 import { raceSignal } from "./cancellation.js";
 import type { Source } from "./endpoint.js";
-import { EndpointError, SkippedError, StaleError } from "./errors.js";
-import type { EndpointPool } from "./failover.js";
-import { readLatestRound, readRound } from "./reads.js";
+import { EndpointError, NotPublishedError, SkippedError, StaleError } from "./errors.js";
+import type { EndpointPool, ReadKind } from "./failover.js";
+import { readLastPricedRound, readLatestRound, readRound } from "./reads.js";
 import { SharedRequests } from "./shared-requests.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
@@ -34,7 +34,7 @@ export class Reader {
 
   /** Runs `read` on one endpoint after another, once a slot is free. */
   async runRead<Value>(
-    kind: "latest" | "history",
+    kind: ReadKind,
     signal: AbortSignal | undefined,
     read: (source: Source) => Promise<Value>,
   ): Promise<Value> {
@@ -59,6 +59,21 @@ export class Reader {
     }
   }
 
+  /** Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if no endpoint knows one. */
+  async getLastPricedRound(pair: string, latest: Snapshot, signal: AbortSignal | undefined): Promise<Snapshot> {
+    let denialCount = 0;
+    return this.runRead("history", signal, async (source) => {
+      const snapshot = await readLastPricedRound(this.verifier, source, pair, latest);
+      if (snapshot !== undefined) return snapshot;
+      // The denial is unsigned, so the other endpoints are asked too.
+      denialCount++;
+      throw new NotPublishedError(`the endpoint has no round that prices pair ${pair}`);
+    }).catch((error: unknown) => {
+      if (error instanceof EndpointError && denialCount > 0) return latest;
+      throw error;
+    });
+  }
+
   /** A lone read transfers only its pairs. Concurrent reads of one round share the whole round instead. */
   async #getSharedRound(round: RoundSelector, pairs: string[] | undefined, signal: AbortSignal | undefined): Promise<Snapshot> {
     const isCached = round !== "latest" && this.#cachedRounds.has(round);
@@ -77,14 +92,25 @@ export class Reader {
   #requestRound(round: RoundSelector, pairs: string[] | undefined, callerSignal: AbortSignal | undefined): Promise<Snapshot> {
     const { verifier } = this;
     return this.#requests.join(pairs ? `${round} ${pairs.join()}` : String(round), callerSignal, async (signal) => {
-      const known = pairs ? undefined : this.#cachedRounds.get(verifier.newestRound);
       const result = await (round === "latest"
-        ? this.runRead("latest", signal, (source) => readLatestRound(verifier, source, pairs, known))
+        ? this.#requestLatestRound(pairs, signal)
         : this.runRead("history", signal, (source) => readRound(verifier, source, round, pairs)));
       if (result instanceof SkippedError) throw result;
       if (pairs === undefined) setBounded(this.#cachedRounds, result.round, result, MAX_CACHED_ROUND_COUNT);
       return result;
     });
+  }
+
+  async #requestLatestRound(pairs: string[] | undefined, signal: AbortSignal): Promise<Snapshot> {
+    const { verifier } = this;
+    const known = pairs ? undefined : this.#cachedRounds.get(verifier.newestRound);
+    try {
+      return await this.runRead("latest", signal, (source) => readLatestRound(verifier, source, pairs, known));
+    } catch (error) {
+      // Only its endpoint has flagged this round as stale, and no other has a better answer. The local clock decides.
+      if (error instanceof StaleError && !error.snapshot.isStale) return error.snapshot;
+      throw error;
+    }
   }
 
   /** Reads the latest round if it can, so that a client which reads only history does not keep an old checkpoint. */

@@ -1,6 +1,6 @@
 import type { Committee } from "./committee.js";
 import { hasApiCode, type Query, type Source } from "./endpoint.js";
-import { SkippedError, UnverifiableError } from "./errors.js";
+import { SkippedError, StaleError, UnverifiableError } from "./errors.js";
 import { checkFirstFrom } from "./header.js";
 import { readRounds } from "./ranges.js";
 import { type CertifiedHeader, pairAnswerSchema, type Round, roundSchema } from "./schema.js";
@@ -60,7 +60,10 @@ export async function verifyLatestRound(
   return snapshot;
 }
 
-/** `known` is a verified snapshot of `pairs`, which is returned again while it is the latest. */
+/**
+ * `known` is a verified snapshot of `pairs`, which is returned again while it is the latest. An answer that its endpoint
+ * flags as stale throws StaleError, so that the other endpoints are asked, although its snapshot may be fresh.
+ */
 export async function readLatestRound(
   verifier: Verifier,
   source: Source,
@@ -69,8 +72,10 @@ export async function readLatestRound(
 ): Promise<Snapshot> {
   const minRound = Math.max(verifier.newestRound, 1);
   const round = await fetchRound(source, pairs, { min_round: minRound });
-  if (round.hash === known?.hash && known.round >= minRound && !known.isStale) return known;
-  return verifyLatestRound(verifier, source, round, pairs, minRound);
+  const isKnown = round.hash === known?.hash && known.round >= minRound && !known.isStale;
+  const snapshot = isKnown ? known : await verifyLatestRound(verifier, source, round, pairs, minRound);
+  if (round.stale) throw new StaleError(snapshot, snapshot.ageMs, `the endpoint flags round ${round.round} as stale`);
+  return snapshot;
 }
 
 /** Returns the round, or the certified proof that it was skipped. */
@@ -93,10 +98,15 @@ export async function readRound(
 }
 
 /**
- * Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if the endpoint knows none.
+ * Returns the newest round that prices `pair`, given that `latest` does not, or undefined if the endpoint knows none.
  * It verifies every round that may still be fresh. For an older one it takes the endpoint's word, and throws StaleError.
  */
-export async function readLastPricedRound(verifier: Verifier, source: Source, pair: string, latest: Snapshot): Promise<Snapshot> {
+export async function readLastPricedRound(
+  verifier: Verifier,
+  source: Source,
+  pair: string,
+  latest: Snapshot,
+): Promise<Snapshot | undefined> {
   const { genesis, options } = verifier.trust;
   const minPricedRound = verifier.getNewestPricedRound(pair);
   const isPriced = (candidate: Snapshot) => candidate.findHistoricalPrice(pair) !== undefined;
@@ -115,7 +125,7 @@ export async function readLastPricedRound(verifier: Verifier, source: Source, pa
       source,
     );
   } catch (error) {
-    if (minPricedRound === 0 && hasApiCode(error, "never_priced", "unknown_pair", "delisted")) return latest;
+    if (minPricedRound === 0 && hasApiCode(error, "never_priced", "unknown_pair", "delisted")) return undefined;
     throw error;
   }
   if (!isPriced(snapshot)) throw new UnverifiableError(`last_priced round ${snapshot.round} has no price for pair ${pair}`);

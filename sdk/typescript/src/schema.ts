@@ -1,8 +1,10 @@
-import { isSafeNumber, parse as parseLosslessJson } from "lossless-json";
 import * as v from "valibot";
-import { UnverifiableError } from "./errors.js";
 
 export const MAX_ROUND = 2 ** 36;
+export const MAX_RANGE_ROUNDS = 1000;
+const MAX_COMMITTEE_PAIR_COUNT = 16_384;
+const MAX_MERKLE_PATH_LENGTH = Math.log2(MAX_COMMITTEE_PAIR_COUNT);
+const MAX_HANDOVER_PAGE_LENGTH = 256;
 const PAIR_PATTERN = /^[A-Z0-9]{1,20}-[A-Z0-9]{1,20}$/;
 
 const canonicalizePair = (text: string) => text.trim().toUpperCase().replace("/", "-");
@@ -17,6 +19,8 @@ export function parsePair(text: string): string {
 const defineInteger = (min = 0, max = Number.MAX_SAFE_INTEGER) =>
   v.pipe(v.number(), v.integer(), v.minValue(min), v.maxValue(max));
 const defineHex = (byteCount: number) => v.pipe(v.string(), v.length(2 * byteCount), v.regex(/^[0-9a-f]*$/));
+const defineList = <Item extends v.GenericSchema>(item: Item, maxLength: number) => v.pipe(v.array(item), v.maxLength(maxLength));
+const uint64Schema = v.pipe(v.bigint(), v.minValue(0n), v.maxValue(2n ** 64n - 1n));
 const hashSchema = defineHex(32);
 const bitmapSchema = v.pipe(v.string(), v.maxLength(1024), v.regex(/^(?:[0-9a-f]{2})*$/));
 const nameSchema = v.pipe(v.string(), v.regex(/^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/));
@@ -34,14 +38,18 @@ const defineMembers = <Member extends v.GenericSchema>(member: Member) =>
 const committeeFields = {
   protocol_version: v.literal(1),
   previous_hash: hashSchema,
-  expiry_round: v.union([defineInteger(), v.pipe(v.bigint(), v.minValue(0n), v.maxValue(2n ** 64n - 1n))]),
   pairs: v.pipe(
     v.array(v.pipe(v.string(), v.transform(canonicalizePair), v.regex(PAIR_PATTERN))),
     v.minLength(1),
-    v.maxLength(16384),
+    v.maxLength(MAX_COMMITTEE_PAIR_COUNT),
   ),
 };
-export const committeeSchema = v.object({ ...committeeFields, members: defineMembers(v.object(memberFields)) });
+export const committeeSchema = v.object({
+  ...committeeFields,
+  // parseResponse quotes a large one.
+  expiry_round: v.union([defineInteger(), v.pipe(v.string(), v.regex(/^\d{16,20}$/), v.toBigint(), uint64Schema)]),
+  members: defineMembers(v.object(memberFields)),
+});
 
 export const genesisSchema = v.strictObject({
   format_version: v.literal(1),
@@ -50,7 +58,11 @@ export const genesisSchema = v.strictObject({
   period_ms: defineInteger(100, 86_400_000),
   epoch_rounds: defineInteger(1, 2 ** 32),
   max_clock_skew_ms: defineInteger(0, 86_400_000),
-  committee: v.strictObject({ ...committeeFields, members: defineMembers(v.strictObject(memberFields)) }),
+  committee: v.strictObject({
+    ...committeeFields,
+    expiry_round: v.union([defineInteger(), uint64Schema]),
+    members: defineMembers(v.strictObject(memberFields)),
+  }),
   addresses: v.optional(v.unknown()), // Outside the network ID, and of no use to a client.
 });
 
@@ -90,13 +102,15 @@ const resultSchema = v.object({
   low: priceSchema,
   high: priceSchema,
   counted_weight: v.optional(defineInteger()),
-  merkle_path: v.optional(v.array(hashSchema)),
+  merkle_path: v.optional(defineList(hashSchema, MAX_MERKLE_PATH_LENGTH)),
 });
 
-export const roundSchema = v.object({ ...certifiedHeaderSchema.entries, prices: v.array(resultSchema) });
-export const pairAnswerSchema = v.object({ ...certifiedHeaderSchema.entries, ...resultSchema.entries });
-export const rangeSchema = v.object({ rounds: v.array(roundSchema) });
-export const handoversSchema = v.object({ handovers: v.array(certifiedHeaderSchema) });
+/** `stale` is unsigned: the endpoint admits that it may lack the latest round. */
+const answerFields = { ...certifiedHeaderSchema.entries, stale: v.optional(v.boolean()) };
+export const roundSchema = v.object({ ...answerFields, prices: defineList(resultSchema, MAX_COMMITTEE_PAIR_COUNT) });
+export const pairAnswerSchema = v.object({ ...answerFields, ...resultSchema.entries });
+export const rangeSchema = v.object({ rounds: defineList(roundSchema, MAX_RANGE_ROUNDS) });
+export const handoversSchema = v.object({ handovers: defineList(certifiedHeaderSchema, MAX_HANDOVER_PAGE_LENGTH) });
 export const forksSchema = v.object({
   forks: v.array(v.object({ stored: certifiedHeaderSchema, conflicting: certifiedHeaderSchema })),
 });
@@ -124,38 +138,3 @@ export type TrustedHeader = Header & { hash: string; certificate?: CertifiedHead
 export type Result = v.InferOutput<typeof resultSchema>;
 export type Round = v.InferOutput<typeof roundSchema>;
 export type Checkpoint = v.InferOutput<typeof checkpointSchema>;
-
-const MAX_MESSAGE_LENGTH = 300;
-
-/** Quotes and truncates untrusted text for an error message. */
-export const quoteText = (text: string) => JSON.stringify(text.slice(0, MAX_MESSAGE_LENGTH));
-
-// JSON.parse would round an expiry_round above 2^53, and so change the committee hash.
-const parseNumber = (text: string) => (isSafeNumber(text) || !/^\d{1,20}$/.test(text) ? Number(text) : BigInt(text));
-
-/** These need exact numbers or the rejection of duplicate keys. The others take the faster JSON.parse. */
-const LOSSLESS_SCHEMAS: unknown[] = [committeeSchema, genesisSchema, checkpointSchema];
-
-/** Parses JSON `text` against `schema`. `subject` names the document in the UnverifiableError. */
-export function parseDocument<Schema extends v.GenericSchema>(
-  schema: Schema,
-  text: string,
-  subject: string,
-): v.InferOutput<Schema> {
-  let value: unknown;
-  try {
-    value = LOSSLESS_SCHEMAS.includes(schema)
-      ? parseLosslessJson(text.replace(/^\uFEFF/, ""), null, parseNumber)
-      : JSON.parse(text);
-  } catch (cause) {
-    throw new UnverifiableError(`${subject} is not JSON: ${quoteText(String(cause))}`, { cause });
-  }
-  const result = v.safeParse(schema, value, { abortEarly: true });
-  if (!result.success) {
-    const [issue] = result.issues;
-    throw new UnverifiableError(
-      `${subject} has an invalid field ${quoteText(v.getDotPath(issue) ?? "")}: ${quoteText(issue.message)}`,
-    );
-  }
-  return result.output;
-}

@@ -1,10 +1,11 @@
-import { addJitter, RequestScope, sleep } from "./cancellation.js";
+import { addJitter, RequestScope, runWithTimeout, sleep } from "./cancellation.js";
 import { hasApiCode, type Source } from "./endpoint.js";
 import { PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
 import { combineFailures, type EndpointPool, type Failure } from "./failover.js";
 import { checkExtends, checkFirstFrom } from "./header.js";
+import { parseResponse } from "./json.js";
 import { readLatestRound, verifyLatestRound } from "./reads.js";
-import { parseDocument, type Round, roundSchema, type TrustedHeader } from "./schema.js";
+import { type Round, roundSchema, type TrustedHeader } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
@@ -65,11 +66,11 @@ export class Subscription {
     if (failures.every(({ error }) => error instanceof UnverifiableError)) throw combineFailures(failures);
     const { pairs = [] } = this.options;
     for (const { endpoint } of failures.filter(({ error }) => hasApiCode(error, "unknown_pair"))) {
-      const snapshot = await readLatestRound(this.verifier, { endpoint, signal }, this.options.pairs).catch(
-        async (error: unknown) => {
-          await this.pool.recordFailure({ endpoint, signal }, error, true);
-        },
-      );
+      const snapshot = await runWithTimeout(signal, endpoint.requestTimeoutMs, (attemptSignal) =>
+        readLatestRound(this.verifier, { endpoint, signal: attemptSignal }, this.options.pairs),
+      ).catch(async (error: unknown) => {
+        await this.pool.recordFailure({ endpoint, signal }, error, true);
+      });
       // Throws the certified NotListedError.
       for (const pair of pairs) if (snapshot?.isListed(pair) === false) snapshot.getHistoricalPrice(pair);
     }
@@ -118,14 +119,17 @@ export class Subscription {
         const waitStartMs = performance.now();
         scope.startTimeout(Math.max(this.#getRoundTimeoutMs(), isFirstEvent ? source.endpoint.requestTimeoutMs : 0));
         const { value: data } = await events.next();
-        scope.stopTimeout();
         const waitMs = performance.now() - waitStartMs;
 
-        const snapshot = await this.#verifyEvent(parseDocument(roundSchema, data, "stream event"), source, minRound);
+        // The deadline also covers the handovers and committees that the round needs. Those that arrive in time stay verified.
+        const round = parseResponse(roundSchema, data, "stream event");
+        const snapshot = await this.#verifyEvent(round, { endpoint: source.endpoint, signal: scope.signal }, minRound);
+        scope.stopTimeout();
+
         const isOld = snapshot.ageMs > genesis.maxAgeMs;
         this.#lastHeader = isOld && this.options.skipsBacklog ? undefined : snapshot.header;
         this.#yieldedCount++;
-        if (!isOld) this.pool.recordSuccess(source.endpoint);
+        if (!isOld && !round.stale) this.pool.recordSuccess(source.endpoint);
         yield snapshot;
         source.signal?.throwIfAborted();
         if (isOld && !isFirstEvent && waitMs > genesis.periodMs / 2)

@@ -39,6 +39,8 @@ function validateCheckpoint({ header, terms }: Checkpoint, genesis: Genesis): vo
  */
 export class TrustState {
   #newestHeader: TrustedHeader;
+  /** The checkpoint's header. A branch check that ends after a newer header was added compares with it. */
+  readonly #rootHeader: TrustedHeader;
   readonly #terms: Checkpoint["terms"];
   /** The headers whose certificates were verified last, by hash, the oldest entry first. */
   readonly #recentHeaders = new Map<string, CertifiedHeader>();
@@ -52,6 +54,7 @@ export class TrustState {
     if (checkpoint !== undefined) validateCheckpoint(checkpoint, genesis);
     const header = checkpoint?.header ?? genesis.header;
     this.#newestHeader = { ...header, hash: hashHeader(header), certificate: checkpoint?.certificate };
+    this.#rootHeader = this.#newestHeader;
     this.#terms = checkpoint?.terms ?? [{ first_round: 1, committee_hash: genesis.committee.hash }];
   }
 
@@ -94,11 +97,22 @@ export class TrustState {
     return this.#terms.findLast((term) => term.first_round <= round)?.committee_hash;
   }
 
-  /** Restricts each committee to its term, so that retired keys cannot certify a later round. */
+  /** Restricts each committee to its term, so that retired keys cannot certify a later round or answer for a later time. */
   checkTerm(header: Header): void {
     if (header.committee_hash !== this.findCommitteeHash(header.round) || provesRetirement(this.#newestHeader, header)) {
       throw new UnverifiableError(`round ${header.round} is outside the term of committee ${header.committee_hash}`);
     }
+
+    const maxTimestampMs = this.#getTermEndMs(header) + this.genesis.maxAgeMs;
+    if (header.timestamp_ms > maxTimestampMs) {
+      throw new UnverifiableError(
+        `round ${header.round} has timestamp_ms ${header.timestamp_ms}, expected at most ${maxTimestampMs} in its term`,
+      );
+    }
+  }
+
+  hasTerm(committeeHash: string): boolean {
+    return this.#terms.some((term) => term.committee_hash === committeeHash);
   }
 
   hasVerified(hash: string): boolean {
@@ -107,7 +121,7 @@ export class TrustState {
 
   /** Returns a verified header that no chain can hold together with `header`, and why. */
   findConflict(header: TrustedHeader): { trusted: TrustedHeader; reason: string } | undefined {
-    for (const trusted of [...this.#recentHeaders.values(), this.#newestHeader]) {
+    for (const trusted of [...this.#recentHeaders.values(), this.#newestHeader, this.#rootHeader]) {
       const reason = trusted.round > 0 ? findContradiction(trusted, header) : undefined;
       if (reason !== undefined) return { trusted, reason };
     }
@@ -144,9 +158,13 @@ export class TrustState {
     throw (this.#fork ??= fork);
   }
 
-  #hasExpiredKeys({ round }: Header): boolean {
+  /** Returns the sample time of the first round after the term of `header`, or Infinity in the current term. */
+  #getTermEndMs({ round }: Header): number {
     const nextTerm = this.#terms.find((term) => term.first_round > round);
-    const { now, maxCheckpointAgeMs } = this.options;
-    return nextTerm !== undefined && now() - this.genesis.getSampleTimeMs(nextTerm.first_round) > maxCheckpointAgeMs;
+    return nextTerm === undefined ? Infinity : this.genesis.getSampleTimeMs(nextTerm.first_round);
+  }
+
+  #hasExpiredKeys(header: Header): boolean {
+    return this.options.now() - this.#getTermEndMs(header) > this.options.maxCheckpointAgeMs;
   }
 }

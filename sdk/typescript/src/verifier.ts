@@ -1,9 +1,12 @@
 import * as v from "valibot";
+import { BackgroundChecks } from "./background-checks.js";
+import { preloadPublicKeys } from "./bls.js";
+import { yieldToEventLoop } from "./cancellation.js";
 import { Committee } from "./committee.js";
 import type { Source } from "./endpoint.js";
-import { PrunedError, UnverifiableError } from "./errors.js";
+import { UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { checkExtends, checkFirstFrom, checkHash, isHandover, verifyCertificate } from "./header.js";
+import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
 import { verifyResults } from "./results.js";
 import {
   type CertifiedHeader,
@@ -24,8 +27,16 @@ export class Verifier {
   readonly genesis: Genesis;
   readonly #committees = new Map<string, Committee>();
   readonly #newestPricedRounds = new Map<string, number>();
+  readonly #branchChecks: BackgroundChecks;
+  readonly #forkReportChecks: BackgroundChecks;
 
-  constructor(readonly trust: TrustState) {
+  /** A read waits at most `maxCheckWaitMs` for a search for a fork. */
+  constructor(
+    readonly trust: TrustState,
+    maxCheckWaitMs: number,
+  ) {
+    this.#branchChecks = new BackgroundChecks(maxCheckWaitMs);
+    this.#forkReportChecks = new BackgroundChecks(maxCheckWaitMs);
     this.genesis = trust.genesis;
     this.#committees.set(this.genesis.committee.hash, this.genesis.committee);
   }
@@ -34,8 +45,9 @@ export class Verifier {
     return this.trust.newestHeader.round;
   }
 
-  get maxPairCount(): number {
-    return Math.max(...Array.from(this.#committees.values(), (committee) => committee.pairs.length));
+  /** The committees whose documents are loaded. */
+  get committees(): Committee[] {
+    return [...this.#committees.values()];
   }
 
   /** Any one pair, which keeps an answer small if only its header matters. */
@@ -62,6 +74,7 @@ export class Verifier {
   /** Verifies consecutive rounds with one certificate per term: the hash links prove the rounds before it. */
   async verifyRange(rounds: Round[], requestedPairs: string[] | undefined, source: Source): Promise<Snapshot[]> {
     for (const [index, round] of rounds.entries()) {
+      await yieldToEventLoop(source.signal);
       checkHash(round);
       const parent = rounds[index - 1];
       if (parent === undefined) {
@@ -72,14 +85,25 @@ export class Verifier {
       // The certificate of a conflicting round is the proof of a fork.
       if (isLastOfTerm || this.trust.findConflict(round) !== undefined) await this.#verifyAcrossHandovers(round, source);
     }
+
     const snapshots: Snapshot[] = [];
-    for (const round of rounds)
-      snapshots.push(this.#verifyResults(round, await this.getCommittee(round.committee_hash, source), requestedPairs));
+    for (const round of rounds) {
+      await yieldToEventLoop(source.signal);
+      // The certified last header of a term does not bound the timestamps of those that it links to.
+      const committee = await this.#getActiveCommittee(round, source);
+      snapshots.push(this.#verifyResults(round, committee, requestedPairs));
+    }
     return snapshots;
   }
 
+  /** Checks an endpoint's report of a fork in the background. Throws ForkError if it is proven promptly. */
+  async checkForkReport(source: Source): Promise<void> {
+    await this.#forkReportChecks.runCheck(source, (checkSource) => this.#verifyForks(checkSource));
+    this.trust.checkNotForked();
+  }
+
   /** Throws ForkError if the first fork that the endpoint lists is real. */
-  async verifyForks(source: Source): Promise<void> {
+  async #verifyForks(source: Source): Promise<void> {
     const [fork] = (await source.endpoint.getJson(forksSchema, "forks", {}, source.signal)).forks;
     if (fork === undefined) return;
     const { stored, conflicting } = fork;
@@ -102,6 +126,7 @@ export class Verifier {
     const committee = await this.#getActiveCommittee(first, source);
     for (const header of [first, second]) {
       this.#checkNetwork(header);
+      await this.#prepareVerification(header, committee, source);
       verifyCertificate(header, committee);
       checkHash(header);
     }
@@ -144,16 +169,14 @@ export class Verifier {
   async #checkBranch(header: Header, source: Source): Promise<void> {
     const from = this.newestRound;
     if (from === 0 || header.previous_round <= from) return;
-    try {
+
+    await this.#branchChecks.runCheck(source, async (checkSource) => {
       const query = { from, limit: 1, pairs: this.probePairs };
-      const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal)).rounds;
-      if (round === undefined)
-        throw new UnverifiableError(`the endpoint has round ${header.round}, but none from round ${from} on`);
-      checkFirstFrom(round, from);
-      await this.#verifyAcrossHandovers(round, source);
-    } catch (error) {
-      if (!(error instanceof PrunedError)) throw error;
-    }
+      const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, checkSource.signal)).rounds;
+      // A later round would advance the newest header without showing a fork.
+      if (round !== undefined && round.previous_round < from) await this.#verifyAcrossHandovers(round, checkSource);
+    });
+    this.trust.checkNotForked();
   }
 
   async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {
@@ -164,11 +187,16 @@ export class Verifier {
   /** Verifies handovers until a term has the committee that `header` names. */
   async #followHandovers(header: Header, source: Source): Promise<void> {
     const { trust } = this;
-    while (header.round > this.newestRound && !trust.terms.some((term) => term.committee_hash === header.committee_hash)) {
+    while (header.round > this.newestRound && !trust.hasTerm(header.committee_hash)) {
       const termCount = trust.terms.length;
       const query = { committee: trust.newestHeader.next_committee_hash };
       const { handovers } = await source.endpoint.getJson(handoversSchema, "handovers", query, source.signal);
-      for (const handover of handovers) await this.#verifyInTerm(handover, source);
+      checkHandoverSequence(handovers, query.committee);
+
+      for (const handover of handovers) {
+        // A concurrent attempt may have added this term.
+        if (!trust.hasTerm(handover.next_committee_hash)) await this.#verifyInTerm(handover, source);
+      }
       if (trust.terms.length === termCount) {
         throw new UnverifiableError(`no handover leads to committee ${header.committee_hash} of round ${header.round}`);
       }
@@ -181,10 +209,18 @@ export class Verifier {
     return this.getCommittee(header.committee_hash, source);
   }
 
+  /** Keeps the synchronous part of `verifyCertificate` to one pairing check, in a task of its own. */
+  async #prepareVerification(header: CertifiedHeader, committee: Committee, { signal }: Source): Promise<void> {
+    await preloadPublicKeys(committee.selectQuorumKeys(header.certificate.signers), signal);
+    await yieldToEventLoop(signal);
+  }
+
   async #verifyInTerm(header: CertifiedHeader, source: Source): Promise<Committee> {
     const { trust } = this;
     const committee = await this.#getActiveCommittee(header, source);
-    // A concurrent read may have added a term or found a fork during the await. The rest of this method is atomic.
+    if (!trust.hasVerified(header.hash)) await this.#prepareVerification(header, committee, source);
+
+    // A concurrent read may have added a term or found a fork during the awaits. The rest of this method is atomic.
     trust.checkUsable();
     trust.checkTerm(header);
     const isVerified = trust.hasVerified(header.hash);

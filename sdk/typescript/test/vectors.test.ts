@@ -7,7 +7,8 @@ import { encodeVoteMessage, hashHeader } from "../src/header.js";
 import { UnverifiableError } from "../src/index.js";
 import { parsePriceCode } from "../src/price.js";
 import { verifyResults } from "../src/results.js";
-import { committeeSchema, parseDocument, roundSchema } from "../src/schema.js";
+import { parseResponse } from "../src/json.js";
+import { committeeSchema, roundSchema } from "../src/schema.js";
 import { createClient, startMockNode } from "./support/mock-node.js";
 import { convertVectorRound, getItem, vectors } from "./support/vectors.js";
 
@@ -48,7 +49,7 @@ test("an expiry_round above 2^53 is not rounded", () => {
     '"expiry_round":7',
     '"expiry_round":18446744073709551615',
   );
-  assert.equal(parseDocument(committeeSchema, text, "committee").expiry_round, 2n ** 64n - 1n);
+  assert.equal(parseResponse(committeeSchema, text, "committee").expiry_round, 2n ** 64n - 1n);
 });
 
 test("each Merkle path verifies, but not truncated, extended or for another pair", () => {
@@ -119,7 +120,7 @@ test("seeded mutations of a round's JSON give an UnverifiableError or the same r
     const mutatedText =
       text.slice(0, offset) + alphabet.charAt(nextRandom(alphabet.length + 1)) + text.slice(offset + nextRandom(3));
     try {
-      const mutatedRound = parseDocument(roundSchema, mutatedText, "round");
+      const mutatedRound = parseResponse(roundSchema, mutatedText, "round");
       hashHeader(mutatedRound);
       verifyResults(mutatedRound, committee, undefined);
       assert.deepEqual(mutatedRound.prices, round.prices);

@@ -1,0 +1,182 @@
+import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { ForkError } from "../src/index.js";
+import * as chain from "./support/chain.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import { getItem } from "./support/vectors.js";
+
+const { extendChain, firstCommittee, thirdCommittee, genesis, signRound, validChain, round1, round2, round6, round7, round8 } =
+  chain;
+const sendJson = (response: ServerResponse, value: unknown) => Boolean(response.end(JSON.stringify(value)));
+const setClock = (round: number) => ({ now: () => genesis.getSampleTimeMs(round) });
+
+const inflatedLists: [string, string][] = [
+  ["numbers", `[${"0,".repeat(2_000_000)}0]`],
+  ["objects", `[${"{},".repeat(1_300_000)}{}]`],
+  ["nested lists", "[".repeat(2_000_000) + "]".repeat(2_000_000)],
+];
+
+for (const [name, list] of inflatedLists) {
+  test(`an inflated list is rejected before it is parsed: ${name}`, async (context) => {
+    for (const resource of ["rounds", "handovers", "committees", "pairs"]) {
+      const endpoint = await startMockNode(context, validChain, {
+        intercept: ({ pathname }, response) => pathname.startsWith(`/v1/${resource}`) && Boolean(response.end(`{"a":${list}}`)),
+      });
+      const { client } = createClient([endpoint]);
+      await assert.rejects(resource === "pairs" ? client.getPairs() : client.getRounds(7, 2), /exceeds 200000 JSON values/);
+    }
+  });
+}
+
+test("a range whose rounds are larger than expected is read in smaller pages", async (context) => {
+  const endpoint = await startMockNode(context, validChain, {
+    intercept: ({ searchParams }, response) => Number(searchParams.get("limit")) > 2 && sendJson(response, " ".repeat(5 << 20)),
+  });
+  assert.equal((await createClient([endpoint]).client.getRounds(1, 100)).length, validChain.length);
+});
+
+const historyFailures: [string, (response: ServerResponse) => boolean][] = [
+  ["refused", (response) => sendError(response, 503, "overloaded")],
+  ["never answered", () => true],
+];
+
+for (const [name, failRequest] of historyFailures) {
+  test(
+    `a client that has missed rounds reads the latest price while history is ${name}`,
+    { timeout: 30_000 },
+    async (context) => {
+      const checkpoint = await createCheckpoint(context, [round1]);
+      const endpoint = await startMockNode(context, validChain, {
+        intercept: ({ pathname }, response) => pathname === "/v1/rounds" && failRequest(response),
+      });
+      const options = { checkpoint, hedgeDelayMs: 100, requestTimeoutMs: 60_000 };
+      assert.equal((await createClient([endpoint], options).client.getPrice("BTC-USD")).value, "8");
+      assert.equal((await createClient([endpoint], options).client.subscribe().next()).value.round, 8);
+    },
+  );
+}
+
+test("a branch check that ends after its read still stops the client", { timeout: 30_000 }, async (context) => {
+  const branch = [...validChain.slice(0, -1), ...extendChain(round7, thirdCommittee, [[8, { price: "666" }], [9], [10], [11]])];
+  let releaseAnswer: (() => void) | undefined;
+  const endpoint = await startMockNode(context, branch, {
+    intercept: ({ pathname }, response) => {
+      if (pathname === "/v1/rounds") releaseAnswer = () => sendJson(response, { rounds: [getItem(branch, -4)] });
+      return pathname === "/v1/rounds";
+    },
+  });
+  const checkpoint = await createCheckpoint(context, validChain);
+  const { client } = createClient([endpoint], { checkpoint, hedgeDelayMs: 100, requestTimeoutMs: 60_000, ...setClock(11) });
+  const snapshot = await client.getLatestRound();
+
+  while (releaseAnswer === undefined) await setTimeout(5);
+  releaseAnswer();
+  while (!((await client.getLatestRound().catch((error: unknown) => error)) instanceof ForkError)) await setTimeout(5);
+  assert.throws(() => snapshot.getPrice("BTC-USD"), ForkError);
+});
+
+test("a view leaves an endpoint that claims a fork and never proves it", { timeout: 30_000 }, async (context) => {
+  let checkCount = 0;
+  const claimant = await startMockNode(context, validChain, {
+    intercept: ({ pathname }, response) => {
+      if (pathname === "/v1/forks") checkCount++;
+      return pathname === "/v1/forks" || sendError(response, 503, "fork");
+    },
+  });
+  const { client } = createClient([claimant, await startMockNode(context, validChain)], {
+    hedgeDelayMs: 500,
+    requestTimeoutMs: 60_000,
+  });
+  const views = [client.openView(), client.openView()];
+  for (const view of views) context.after(view.close.bind(view));
+  for (const view of views) assert.equal((await view.waitForRound()).round, 8);
+  assert.equal(checkCount, 1);
+});
+
+test("the requests that one stream event causes share its deadline", { timeout: 30_000 }, async (context) => {
+  const honest = await startMockNode(context, validChain);
+  const slow = await startMockNode(context, validChain, {
+    intercept: (url, response) => {
+      if (url.pathname === "/v1/stream") return false;
+      void fetch(honest + url.pathname + url.search)
+        .then(async (answer) => response.end(await setTimeout(700, await answer.text())))
+        .catch(() => response.destroy());
+      return true;
+    },
+  });
+  const { client, errors } = createClient([slow, honest], { requestTimeoutMs: 1000 });
+  assert.equal((await client.subscribe().next()).value.round, 8);
+  assert.match(getItem(errors, 0).message, /timeout after 1000 ms/);
+});
+
+test("a view skips the backlog of an endpoint that starts at an old round", async (context) => {
+  const rounds = extendChain(genesis.header, firstCommittee, [[1], [2], [3], [1000]]);
+  const replaying = await startMockNode(context, rounds, {
+    intercept: ({ searchParams }) => {
+      searchParams.set("from", "1");
+      return false;
+    },
+    sendEvents: (events, response) => response.write(events[0]),
+  });
+  const view = createClient([replaying, await startMockNode(context, rounds)], setClock(1000)).client.openView();
+  context.after(view.close.bind(view));
+  const signal = AbortSignal.timeout(30_000);
+  while ((await view.waitForRound().catch(() => undefined)) === undefined) signal.throwIfAborted();
+  assert.equal(view.getLatestRound().round, 1000);
+});
+
+test("an average fails over from a lagging endpoint, and does not blame the current one", async (context) => {
+  const endpoints = [await startMockNode(context, [round1, round2]), await startMockNode(context, validChain)];
+  const { client, errors } = createClient(endpoints, { checkpoint: await createCheckpoint(context, validChain) });
+  assert.equal((await client.getAverage("BTC-USD", round6.timestamp_ms, round8.timestamp_ms)).value, "6.5");
+  assert.deepEqual(
+    errors.map(({ code }) => code),
+    ["not_published"],
+  );
+});
+
+test("a list of handovers is checked before its first certificate", async (context) => {
+  const readWithHandovers = async (handovers: unknown[]) => {
+    const endpoint = await startMockNode(context, validChain, {
+      intercept: ({ pathname }, response) => pathname === "/v1/handovers" && sendJson(response, { handovers }),
+    });
+    return createClient([endpoint]).client.getLatestRound();
+  };
+  assert.equal((await readWithHandovers([round2, round6])).round, 8);
+  await assert.rejects(readWithHandovers([round1]), /handovers\[0\], round 1, is not a handover/);
+  await assert.rejects(readWithHandovers([round2, round2]), /handovers\[1\], round 2, is not a handover/);
+  await assert.rejects(readWithHandovers(Array(257).fill(round2)), /invalid field "handovers".*256/);
+});
+
+test("a linked round of a past term cannot have a later timestamp either", async (context) => {
+  const first = signRound(genesis.header, 1, firstCommittee, { header: { timestamp_ms: round8.timestamp_ms } });
+  const rounds = [first, signRound(first, 2, firstCommittee, { next: chain.secondCommittee })];
+  const checkpoint = await createCheckpoint(context, validChain);
+  const { client } = createClient([await startMockNode(context, rounds)], { checkpoint });
+  await assert.rejects(client.getRounds(1, 2), { code: "unverifiable", message: /round 1 has timestamp_ms/ });
+});
+
+test("an answer that is flagged as stale yields to a newer one, and is used if there is none", async (context) => {
+  const flagged = await startMockNode(context, [...validChain.slice(0, -2), { ...round7, stale: true }]);
+  const { client, errors } = createClient([flagged, await startMockNode(context, validChain)]);
+  assert.equal((await client.getPrice("BTC-USD")).round, 8);
+  assert.equal(getItem(errors, 0).code, "stale");
+  assert.equal((await createClient([flagged]).client.getPrice("BTC-USD")).round, 7);
+  await assert.rejects(createClient([flagged], setClock(20)).client.getPrice("BTC-USD"), { code: "stale" });
+});
+
+test("a round that is both stale and unpriced is stale", async (context) => {
+  const { client } = createClient([await startMockNode(context, validChain)], setClock(20));
+  await assert.rejects(client.getPrice("NIL-USD"), { code: "stale" });
+  await assert.rejects(client.getPriceAtTime("NIL-USD", round6.timestamp_ms - 1), { code: "stale" });
+});
+
+test("one endpoint's denial does not hide a last price", async (context) => {
+  const denyLastPrice: MockOptions = {
+    intercept: ({ searchParams }, response) => searchParams.has("last_priced") && sendError(response, 404, "never_priced"),
+  };
+  const endpoints = [await startMockNode(context, validChain, denyLastPrice), await startMockNode(context, validChain)];
+  await assert.rejects(createClient(endpoints).client.getLastPrice("OLD-USD"), { code: "stale", message: /round 2 / });
+});
