@@ -185,3 +185,12 @@ func TestOnlyOpenApprovalsCountTowardTheLimit(t *testing.T) {
 	require.Len(t, f.getApproved(), chain.MaxApprovals)
 	require.Contains(t, f.getApproved(), last.Hash())
 }
+
+func TestTruncatedApprovalsFileNamesTheRemedy(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "admin", "approvals.json")
+	require.NoError(t, os.Mkdir(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 1, "docu`), 0o600))
+	_, err := ReadApprovals(directory)
+	require.ErrorContains(t, err, "delete "+path+", and approve the open proposals again")
+}

@@ -19,37 +19,58 @@ type approvalsFile struct {
 	Documents     []*chain.Committee `json:"documents"`
 }
 
-func (s *Server) approvalsPath() string {
-	return filepath.Join(s.options.HomeDirectory, directoryName, "approvals.json")
+func getApprovalsPath(homeDirectory string) string {
+	return filepath.Join(homeDirectory, directoryName, "approvals.json")
 }
 
-func (s *Server) loadApprovals() error {
+// ReadApprovals returns the documents that the validator of a home has approved. An error prevents its start.
+func ReadApprovals(homeDirectory string) ([]*chain.Committee, error) {
+	path := getApprovalsPath(homeDirectory)
 	file := approvalsFile{FormatVersion: approvalsFormatVersion}
-	if err := jsonfile.Read(s.approvalsPath(), &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := jsonfile.Read(path, &file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err == nil {
+		err = file.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the approvals: %w; delete %s, and approve the open proposals again", err, path)
+	}
+	return file.Documents, nil
+}
+
+func (f *approvalsFile) validate() error {
+	if f.FormatVersion != approvalsFormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", f.FormatVersion, approvalsFormatVersion)
+	}
+	if len(f.Documents) > chain.MaxApprovals || slices.Contains(f.Documents, nil) {
+		return fmt.Errorf("documents has %d entries, expected at most %d and no null", len(f.Documents), chain.MaxApprovals)
+	}
+	for _, document := range f.Documents {
+		if err := document.VerifyKeys(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) loadApprovals() (err error) {
+	if s.documents, err = ReadApprovals(s.options.HomeDirectory); err != nil {
 		return err
 	}
-	if file.FormatVersion != approvalsFormatVersion {
-		return fmt.Errorf("%s: format_version is %d, expected %d", s.approvalsPath(), file.FormatVersion, approvalsFormatVersion)
-	}
-	if len(file.Documents) > chain.MaxApprovals || slices.Contains(file.Documents, nil) {
-		return fmt.Errorf("%s: documents has %d entries, expected at most %d and no null", s.approvalsPath(), len(file.Documents), chain.MaxApprovals)
-	}
-	for _, document := range file.Documents {
-		if err := document.VerifyKeys(); err != nil {
-			return fmt.Errorf("%s: %w", s.approvalsPath(), err)
-		}
+	for _, document := range s.documents {
 		if err := s.options.Store.PutCommittee(document); err != nil {
 			return err
 		}
 	}
-	s.documents = file.Documents
 	s.options.SetApprovals(slices.Clone(s.documents))
 	return nil
 }
 
 // replaceApprovals hands documents to the node only once they are durable.
 func (s *Server) replaceApprovals(documents []*chain.Committee) error {
-	if err := jsonfile.Write(s.approvalsPath(), approvalsFile{approvalsFormatVersion, documents}, 0o600); err != nil {
+	if err := jsonfile.Write(getApprovalsPath(s.options.HomeDirectory), approvalsFile{approvalsFormatVersion, documents}, 0o600); err != nil {
 		return err
 	}
 	s.documents = documents

@@ -29,7 +29,8 @@ func LoadRoot(path string, genesis *chain.Genesis, rounds *store.Store, now time
 		}
 	}
 	if err := client.CheckRootAge(genesis, root, client.DefaultMaxCheckpointAge, now); err != nil && !isExpiredTrusted {
-		return nil, fmt.Errorf("%w; pass that file with --checkpoint, or start with --trust-expired-checkpoint if you trust the nodes that this one follows", err)
+		return nil, fmt.Errorf("%w; name that file as checkpoint in config.toml or with --checkpoint, "+
+			"or start with --trust-expired-checkpoint if you trust the nodes that this one follows", err)
 	}
 	return trusted, nil
 }

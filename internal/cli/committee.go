@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,10 +31,11 @@ func newCommitteeCommand() *cobra.Command {
 
 // adminSession is a committee command's view of the local validator.
 type adminSession struct {
-	output  io.Writer
-	genesis *chain.Genesis
-	client  *admin.Client
-	status  *admin.Status
+	homeDirectory string
+	output        io.Writer
+	genesis       *chain.Genesis
+	client        *admin.Client
+	status        *admin.Status
 }
 
 // attachAdminSession adds --home to command, and makes it call run once the validator has answered.
@@ -40,7 +43,7 @@ func attachAdminSession(command *cobra.Command, run func(session *adminSession, 
 	var directory string
 	registerHomeFlag(command, &directory)
 	command.RunE = func(_ *cobra.Command, args []string) (err error) {
-		session := &adminSession{output: command.OutOrStdout(), client: admin.NewClient(directory)}
+		session := &adminSession{homeDirectory: directory, output: command.OutOrStdout(), client: admin.NewClient(directory)}
 		if session.genesis, err = client.LoadGenesis(filepath.Join(directory, home.GenesisFileName)); err != nil {
 			return err
 		}
@@ -134,13 +137,34 @@ func newApproveCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		current := session.status.Committee
 		if session.status, err = session.client.Approve(command.Context(), document); err != nil {
 			return err
 		}
 		fmt.Fprintf(session.output, "Approved %s\n", document.Hash())
 		session.printStatus()
+
+		addedPairs := slices.DeleteFunc(slices.Clone(document.Pairs), func(pair string) bool { return current.FindPair(pair) >= 0 })
+		if err := checkAddedPairs(command.Context(), session.homeDirectory, addedPairs); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "oracle: warning: this validator may abstain on added pairs: %v; "+
+				"add sources, or run `oracle committee revoke %s`\n", err, document.Hash())
+		}
 		return nil
 	})
+}
+
+func checkAddedPairs(ctx context.Context, homeDirectory string, pairs []string) error {
+	if len(pairs) == 0 {
+		return nil
+	}
+	view, err := checkFeed(ctx, homeDirectory, pairs, false, defaultFeedTimeout)
+	if err != nil {
+		return err
+	}
+	if unpriced := view.ListUnpricedPairs(); len(unpriced) > 0 {
+		return fmt.Errorf("its sources have no price for %s", summarizeNames(unpriced))
+	}
+	return nil
 }
 
 func newRevokeCommand() *cobra.Command {

@@ -20,6 +20,8 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 )
 
+const defaultFeedTimeout = 10 * time.Second
+
 func newFeedCommand() *cobra.Command {
 	var homeDirectory string
 	var timeout time.Duration
@@ -44,7 +46,7 @@ func newFeedCommand() *cobra.Command {
 	}
 	check.Flags().StringVar(&homeDirectory, "home", "", "the validator's home directory")
 	check.Flags().BoolVar(&mustProbe, "probe", false, "read the sources directly even if the validator is running, to test edited files")
-	check.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "how long to wait for the quotes to be seen to change")
+	check.Flags().DurationVar(&timeout, "timeout", defaultFeedTimeout, "how long to wait for the quotes to be seen to change")
 	check.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	_ = check.MarkFlagRequired("home")
 	return newCommandGroup("feed", "Inspect a validator's price sources", check)

@@ -20,6 +20,7 @@ func newGatewayCommand() *cobra.Command {
 			"validators or other gateways, verifies and stores every round, and serves the HTTP API.",
 		Example: "  oracle gateway --home /var/lib/oracle-gateway",
 		Args:    cobra.NoArgs,
+		PreRun:  warnAboutOwner,
 		RunE: func(command *cobra.Command, _ []string) error {
 			loaded, err := home.Load(directory)
 			if err != nil {
@@ -32,7 +33,7 @@ func newGatewayCommand() *cobra.Command {
 	}
 	registerHomeFlag(command, &directory)
 	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
-		"trusted checkpoint `file`: an empty gateway starts after it instead of at genesis, and no round may contradict it")
+		"trusted checkpoint `file`: an empty gateway starts after it instead of at genesis (default: checkpoint in config.toml)")
 	command.Flags().BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
 		"start from a genesis file, checkpoint or stored history of any age; safe only if you trust every upstream")
 	return command

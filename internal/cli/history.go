@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 )
@@ -42,21 +43,36 @@ func newHistoryCommand() *cobra.Command {
 		},
 	}
 	reader.register(command)
-	command.Flags().Uint64Var(&options.from, "from", 0, "the first round (default: 99 before the last)")
+	command.Flags().Uint64Var(&options.from, "from", 0, "the first round (default: 99 before the last, or the node's first)")
 	command.Flags().Uint64Var(&options.to, "to", 0, "the last round (default: the latest)")
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print one JSON object per line")
 	return command
 }
 
-func (o historyOptions) printHistory(ctx context.Context, oracle *client.Client, output io.Writer) error {
+// completeRange sets the default bounds. The default start is no earlier than the history of the endpoints.
+func (o *historyOptions) completeRange(ctx context.Context, oracle *client.Client) error {
 	if o.to == 0 {
 		if _, err := oracle.GetLatestRound(ctx); err != nil && !errors.Is(err, client.ErrStale) {
 			return err
 		}
 		o.to = max(oracle.Checkpoint().Header.Round, o.from)
 	}
-	if o.from == 0 {
-		o.from = max(o.to, defaultHistoryRounds) - defaultHistoryRounds + 1
+	if o.from != 0 {
+		return nil
+	}
+
+	o.from = max(o.to, defaultHistoryRounds) - defaultHistoryRounds + 1
+	_, err := oracle.GetPriceHistory(ctx, o.pair, o.from, 1)
+	if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodePruned && refusal.NextRound <= o.to {
+		o.from = max(o.from, refusal.NextRound)
+	}
+	return nil
+}
+
+// printHistory fails with client.ErrNotListed if no round of the range lists the pair.
+func (o *historyOptions) printHistory(ctx context.Context, oracle *client.Client, output io.Writer) error {
+	if err := o.completeRange(ctx, oracle); err != nil {
+		return err
 	}
 	var notListed error
 	isListed := false
@@ -66,22 +82,16 @@ func (o historyOptions) printHistory(ctx context.Context, oracle *client.Client,
 			return err
 		}
 		for _, entry := range entries {
-			if !o.isJSON && from <= o.to {
-				fmt.Fprint(output, formatSkippedRounds(from-1, min(entry.Round, o.to+1)))
-			}
-			if from = entry.Round + 1; entry.Round > o.to {
-				break
-			}
-			if errors.Is(entry.Reason, client.ErrNotListed) {
-				notListed = entry.Reason
-			} else {
-				isListed = true
-			}
-			result := newPairOutput(o.pair, entry.Price, entry.Reason)
-			if !o.isJSON {
-				fmt.Fprintf(output, "%s  %s\n", formatRound(entry.Round, entry.TimestampMs, false), formatResult(result))
-			} else if err := printJSON(output, priceOutput{pairOutput: result, Round: entry.Round, TimestampMs: entry.TimestampMs}, nil); err != nil {
+			if err := o.printEntry(output, from, entry); err != nil {
 				return err
+			}
+			from = entry.Round + 1
+			switch {
+			case entry.Round > o.to:
+			case errors.Is(entry.Reason, client.ErrNotListed):
+				notListed = entry.Reason
+			default:
+				isListed = true
 			}
 		}
 	}
@@ -89,4 +99,20 @@ func (o historyOptions) printHistory(ctx context.Context, oracle *client.Client,
 		return nil
 	}
 	return notListed
+}
+
+// printEntry prints the skipped rounds from round from on, and then entry, as far as they are in the range.
+func (o *historyOptions) printEntry(output io.Writer, from uint64, entry client.HistoryEntry) error {
+	if !o.isJSON {
+		fmt.Fprint(output, formatSkippedRounds(from-1, min(entry.Round, o.to+1)))
+	}
+	if entry.Round > o.to {
+		return nil
+	}
+	result := newPairOutput(o.pair, entry.Price, entry.Reason)
+	if o.isJSON {
+		return printJSON(output, priceOutput{pairOutput: result, Round: entry.Round, TimestampMs: entry.TimestampMs}, nil)
+	}
+	_, err := fmt.Fprintf(output, "%s  %s\n", formatRound(entry.Round, entry.TimestampMs, false), formatResult(result))
+	return err
 }

@@ -3,11 +3,17 @@ package cli
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"os/user"
 	"path/filepath"
+	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
@@ -15,9 +21,12 @@ import (
 	"github.com/pico-markets/oracle/internal/jsonfile"
 )
 
+const checkpointFileName = "checkpoint.json"
+
 type initOptions struct {
 	directory, name, address, genesisFile string
 	peerListen, apiListen, metricsListen  string
+	checkpointFile                        string
 	upstreams                             []string
 }
 
@@ -30,8 +39,9 @@ func newInitCommand() *cobra.Command {
 			"a private key and a signed public member record. A gateway (--upstream) has no key. Nothing is overwritten.",
 		Example: "  oracle init --home /var/lib/oracle --name alice --address alice.example.com:7400\n" +
 			"  oracle init --home /var/lib/oracle-gateway --upstream http://127.0.0.1:7401 --genesis genesis.json",
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return options.createHome(command) },
+		Args:   cobra.NoArgs,
+		PreRun: warnAboutOwner,
+		RunE:   func(command *cobra.Command, _ []string) error { return options.createHome(command) },
 	}
 	registerHomeFlag(command, &options.directory)
 	flags := command.Flags()
@@ -39,6 +49,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&options.address, "address", "", "the host:port that other validators dial")
 	flags.StringArrayVar(&options.upstreams, "upstream", nil, "create a gateway that follows this API URL (repeatable)")
 	flags.StringVar(&options.genesisFile, "genesis", "", "the genesis file to copy, if the network has one already")
+	flags.StringVar(&options.checkpointFile, "checkpoint", "", "a checkpoint `file` to copy; the empty node starts there")
 	flags.StringVar(&options.peerListen, "peer-listen", "", "the peer listener (default: every interface, on the port of --address)")
 	flags.StringVar(&options.apiListen, "api-listen", "", "the API listener (default: on loopback)")
 	flags.StringVar(&options.metricsListen, "metrics-listen", "", "the metrics listener (default: on loopback)")
@@ -55,6 +66,21 @@ func registerHomeFlag(command *cobra.Command, directory *string) {
 	cobra.CheckErr(command.MarkFlagDirname("home"))
 }
 
+// warnAboutOwner runs before a command that writes to a home. The node could not open the files of another user.
+func warnAboutOwner(command *cobra.Command, _ []string) {
+	directory := command.Flag("home").Value.String()
+	var info unix.Stat_t
+	if unix.Stat(directory, &info) != nil || int(info.Uid) == os.Geteuid() {
+		return
+	}
+	owner := strconv.Itoa(int(info.Uid))
+	if account, err := user.LookupId(owner); err == nil {
+		owner = account.Username
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "oracle: warning: %[1]s belongs to user %[2]s, who cannot open the files that this command creates; "+
+		"run it with `sudo -u %[2]s`, or run `sudo chown -R %[2]s: %[1]s` afterwards\n", directory, owner)
+}
+
 func (o *initOptions) newConfig() *home.Config {
 	config := home.NewConfig(home.RoleValidator)
 	if len(o.upstreams) > 0 {
@@ -67,17 +93,32 @@ func (o *initOptions) newConfig() *home.Config {
 	config.Peer.Listen = cmp.Or(o.peerListen, config.Peer.Listen)
 	config.API.Listen = cmp.Or(o.apiListen, config.API.Listen)
 	config.Metrics.Listen = cmp.Or(o.metricsListen, config.Metrics.Listen)
+	if o.checkpointFile != "" {
+		config.Checkpoint = checkpointFileName
+	}
 	return config
 }
 
-func (o *initOptions) createHome(command *cobra.Command) error {
-	var genesis *chain.Genesis
-	if o.genesisFile != "" {
-		var err error
-		if genesis, err = client.LoadGenesis(o.genesisFile); err != nil {
-			return err
-		}
+// loadRoots returns nil for each file that was not given.
+func (o *initOptions) loadRoots() (genesis *chain.Genesis, checkpoint *client.Checkpoint, err error) {
+	if o.genesisFile == "" && o.checkpointFile != "" {
+		return nil, nil, errors.New("--checkpoint needs --genesis")
 	}
+	if o.genesisFile != "" {
+		genesis, err = client.LoadGenesis(o.genesisFile)
+	}
+	if err == nil && o.checkpointFile != "" {
+		checkpoint, err = client.LoadCheckpoint(o.checkpointFile, genesis, client.DefaultMaxCheckpointAge, time.Now())
+	}
+	return genesis, checkpoint, err
+}
+
+func (o *initOptions) createHome(command *cobra.Command) error {
+	genesis, checkpoint, err := o.loadRoots()
+	if err != nil {
+		return err
+	}
+
 	config, identity := o.newConfig(), home.Identity{Name: o.name}
 	_, _ = rand.Read(identity.Seed[:]) // It never fails.
 	if err := home.Create(o.directory, config, identity); err != nil {
@@ -95,15 +136,28 @@ func (o *initOptions) createHome(command *cobra.Command) error {
 		fmt.Fprintf(output, "- Copy the network's genesis file to %s.\n", genesisPath)
 		return nil
 	}
-	return jsonfile.Write(genesisPath, genesis, 0o644)
+
+	if err := jsonfile.Write(genesisPath, genesis, 0o644); err != nil {
+		return err
+	}
+	checkpointPath := filepath.Join(o.directory, checkpointFileName)
+	if checkpoint != nil {
+		return jsonfile.Write(checkpointPath, checkpoint, 0o644)
+	}
+	if client.CheckRootAge(genesis, genesis.Header(), client.DefaultMaxCheckpointAge, time.Now()) != nil {
+		fmt.Fprintf(output, "- The network is over 14 days old: create %s with `oracle checkpoint`, and set checkpoint = %q in %s.\n",
+			checkpointPath, checkpointFileName, home.ConfigFileName)
+	}
+	return nil
 }
 
 func newRecordCommand() *cobra.Command {
 	var directory string
 	command := &cobra.Command{
-		Use:   "record",
-		Short: "Sign member.json again, after a change of peer.advertised_address",
-		Args:  cobra.NoArgs,
+		Use:    "record",
+		Short:  "Sign member.json again, after a change of peer.advertised_address",
+		Args:   cobra.NoArgs,
+		PreRun: warnAboutOwner,
 		RunE: func(command *cobra.Command, _ []string) error {
 			record, err := home.RenewRecord(directory)
 			if err == nil {

@@ -18,6 +18,7 @@ func newNodeCommand() *cobra.Command {
 			"SIGHUP reloads log_level and the feed's policy file.",
 		Example: "  oracle node --home /var/lib/oracle",
 		Args:    cobra.NoArgs,
+		PreRun:  warnAboutOwner,
 		RunE: func(command *cobra.Command, _ []string) error {
 			loaded, err := home.Load(directory)
 			if err != nil {
@@ -29,7 +30,7 @@ func newNodeCommand() *cobra.Command {
 	}
 	registerHomeFlag(command, &directory)
 	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
-		"trusted checkpoint `file`: an empty node starts at it instead of at genesis, and no round may contradict it")
+		"trusted checkpoint `file`: an empty node starts at it instead of at genesis (default: checkpoint in config.toml)")
 	command.Flags().BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
 		"start from a genesis file or stored history of any age; safe only if no retired member since then has kept its key")
 	return command

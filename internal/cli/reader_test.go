@@ -202,3 +202,12 @@ func TestOldGenesisFileNeedsAnExplicitOptOutOnce(t *testing.T) {
 	f.requireOutput("price BTC-USD", nil, "BTC-USD")
 	f.requireOutput("checkpoint", nil, "Committee: "+f.network.Tip.Committee.Hash().String())
 }
+
+func TestDefaultRangesStartAtTheCheckpointOfANode(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.requireOutput("checkpoint", nil, "Round: 7")
+	f.node = f.network.StartNode(t, apitest.NodeOptions{FirstRound: 7})
+	f.requireOutput("history BTC-USD", nil, "round 7")
+	f.requireOutput("history BTC-USD --from 3", client.ErrPruned)
+	f.requireOutput("members", nil, "Rounds 7 to 7", "No member reports T1-USD", "Least spare weight in the last 1 rounds")
+}

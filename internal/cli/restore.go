@@ -27,6 +27,7 @@ func newRestoreCommand() *cobra.Command {
 			"only if no other validator has them. It signs nothing and leaves the log of votes alone, so it cannot fork the chain.",
 		Example: "  oracle restore --home /var/lib/oracle --url https://gateway.example.com",
 		Args:    cobra.NoArgs,
+		PreRun:  warnAboutOwner,
 		RunE: func(command *cobra.Command, _ []string) error {
 			loaded, err := home.Load(directory)
 			if err != nil {
@@ -51,10 +52,11 @@ func newOverrideCommand() *cobra.Command {
 	const roundFlag = "accept-fork-after-round"
 	var directory string
 	command := &cobra.Command{
-		Use:   "override-lost-votes",
-		Short: "CAN FORK THE CHAIN: let a stopped validator vote although it has lost its votes",
-		Long:  overrideWarning,
-		Args:  cobra.NoArgs,
+		Use:    "override-lost-votes",
+		Short:  "CAN FORK THE CHAIN: let a stopped validator vote although it has lost its votes",
+		Long:   overrideWarning,
+		Args:   cobra.NoArgs,
+		PreRun: warnAboutOwner,
 	}
 	registerHomeFlag(command, &directory)
 	latestRound := command.Flags().Uint64(roundFlag, 0, "the newest `round` that the operators have found anywhere; it must be this node's newest")

@@ -32,7 +32,8 @@ func fetchRisk(ctx context.Context, oracle *client.Client, from, to uint64) (*ri
 		}
 		snapshots, from = append(snapshots, page...), page[len(page)-1].Header.Round+1
 	}
-	if snapshots = slices.DeleteFunc(snapshots, func(snapshot *client.Snapshot) bool { return snapshot.Header.Round > to }); len(snapshots) == 0 {
+	snapshots = slices.DeleteFunc(snapshots, func(snapshot *client.Snapshot) bool { return snapshot.Header.Round > to })
+	if len(snapshots) == 0 {
 		return nil, fmt.Errorf("no round was published up to round %d", to)
 	}
 	last := snapshots[len(snapshots)-1]
@@ -58,20 +59,25 @@ func fetchRisk(ctx context.Context, oracle *client.Client, from, to uint64) (*ri
 
 func printRisk(output io.Writer, report *risk.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "\nLeast spare weight in the last %d rounds (a price needs %d of %d)\n\nPAIR\tSPARE\tROUND\tABSTAINING\n", report.RoundCount, report.QuorumWeight, report.TotalWeight)
+	if len(report.UnreportedPairs) > 0 {
+		fmt.Fprintf(table, "\nNo member reports %s: no price, spare weight -%d\n", summarizeNames(report.UnreportedPairs), report.QuorumWeight)
+	}
+	fmt.Fprintf(table, "\nLeast spare weight in the last %d rounds (a price needs %d of %d)\n\n",
+		report.RoundCount, report.QuorumWeight, report.TotalWeight)
+	fmt.Fprintln(table, "PAIR\tSPARE\tROUND\tABSTAINING")
 	for _, pair := range report.Pairs[:min(len(report.Pairs), maxListedRiskCount)] {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", pair.Name, pair.SpareWeight, pair.Round, summarizeNames(pair.AbstainingMembers))
 	}
-	if len(report.UnreportedPairs) > 0 {
-		fmt.Fprintf(table, "\nNo member reports %s\n", summarizeNames(report.UnreportedPairs))
-	}
+
 	if len(report.Groups) == 0 {
-		fmt.Fprintln(table, "\nNo members abstain or freeze together")
+		fmt.Fprintln(table, "\nNo members abstain or freeze together on a pair that others report")
 		return table.Flush()
 	}
 	fmt.Fprint(table, "\nMembers that abstain or freeze together, and probably share a vendor\n\nWEIGHT\tROUNDS\tPAIRS\tMEMBERS\n")
 	for _, group := range report.Groups[:min(len(report.Groups), maxListedRiskCount)] {
-		fmt.Fprintf(table, "%d (%.1f%%)\t%d\t%d\t%s\n", group.Weight, 100*float64(group.Weight)/float64(report.TotalWeight), group.RoundCount, len(group.Pairs), strings.Join(group.Members, ", "))
+		percentage := 100 * float64(group.Weight) / float64(report.TotalWeight)
+		fmt.Fprintf(table, "%d (%.1f%%)\t%d\t%d\t%s\n",
+			group.Weight, percentage, group.RoundCount, len(group.Pairs), strings.Join(group.Members, ", "))
 	}
 	return table.Flush()
 }

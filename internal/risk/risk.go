@@ -56,7 +56,7 @@ func Analyze(committee *chain.Committee, rounds []Round) *Report {
 	return report
 }
 
-// measurePair skips the rounds in which no member reports the pair.
+// measurePair reports whether any member has reported the pair in any of the rounds.
 func measurePair(committee *chain.Committee, rounds []Round, pairIndex int) (pair Pair, isReported bool) {
 	var worst *Round
 	var leastWeight uint64
@@ -67,14 +67,19 @@ func measurePair(committee *chain.Committee, rounds []Round, pairIndex int) (pai
 				weight += committee.Members[reveal.Member].Weight
 			}
 		}
-		if weight > 0 && (worst == nil || weight <= leastWeight) {
+		isReported = isReported || weight > 0
+		if worst == nil || weight <= leastWeight {
 			worst, leastWeight = &rounds[index], weight
 		}
 	}
-	if worst == nil {
+	if !isReported {
 		return pair, false
 	}
-	pair = Pair{Name: committee.Pairs[pairIndex], Round: worst.Number, SpareWeight: int64(leastWeight) - int64(committee.QuorumWeight()), AbstainingMembers: []string{}}
+
+	pair = Pair{
+		Name: committee.Pairs[pairIndex], Round: worst.Number, AbstainingMembers: []string{},
+		SpareWeight: int64(leastWeight) - int64(committee.QuorumWeight()),
+	}
 	for _, reveal := range worst.Reveals {
 		if reveal.Prices[pairIndex] == chain.NoPrice {
 			pair.AbstainingMembers = append(pair.AbstainingMembers, committee.Members[reveal.Member].Name)

@@ -77,3 +77,14 @@ func TestClosedMarketsPeggedPairsRestartsAndAbsentMembersFormNoGroup(t *testing.
 	require.Equal(t, committee.Pairs[1:2], report.UnreportedPairs)
 	require.EqualValues(t, -1, report.Pairs[0].SpareWeight)
 }
+
+func TestPairOnWhichEveryMemberHasJustAbstainedComesFirst(t *testing.T) {
+	committee, report := analyzeRounds(func(round, _, pair int, price chain.Price) chain.Price {
+		if round == 10 && pair == 3 {
+			return chain.NoPrice
+		}
+		return price
+	})
+	everyMember := listNames(committee, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+	require.Equal(t, Pair{Name: committee.Pairs[3], Round: 10, SpareWeight: -7, AbstainingMembers: everyMember}, report.Pairs[0])
+}
