@@ -4,6 +4,10 @@
 version: 2
 project_name: oracle
 
+before:
+  hooks:
+    - go run ./deploy/packagedocs out/manual
+
 builds:
   - &oracle
     id: linux-amd64
@@ -28,7 +32,12 @@ builds:
 archives:
   - formats: [tar.gz]
     wrap_in_directory: true
-    files: [LICENSE, README.md, CHANGELOG.md, docs/**, deploy/*.service, deploy/alerts.yml, deploy/grafana.json]
+    files:
+      - LICENSE
+      - {src: out/manual/archive/**/*, dst: .}
+      - deploy/*.service
+      - deploy/alerts.yml
+      - deploy/grafana.json
 
 nfpms:
   - package_name: pico-oracle
@@ -42,13 +51,13 @@ nfpms:
     dependencies: [systemd, ca-certificates, procps]
     contents:
       - {src: deploy/oracle.service, dst: /usr/lib/systemd/system/oracle.service}
+      - {src: deploy/oracle-gateway.service, dst: /usr/lib/systemd/system/oracle-gateway.service}
       - {src: deploy/debian/oracle.sysusers, dst: /usr/lib/sysusers.d/oracle.conf}
       - {src: deploy/debian/oracle.tmpfiles, dst: /usr/lib/tmpfiles.d/oracle.conf}
       - {src: deploy/alerts.yml, dst: /usr/share/pico-oracle/alerts.yml}
       - {src: deploy/grafana.json, dst: /usr/share/pico-oracle/grafana.json}
       - {src: LICENSE, dst: /usr/share/doc/pico-oracle/copyright}
-      - {src: CHANGELOG.md, dst: /usr/share/doc/pico-oracle/CHANGELOG.md}
-      - {src: docs/*.md, dst: /usr/share/doc/pico-oracle/}
+      - {src: out/manual/debian/*, dst: /usr/share/doc/pico-oracle/}
     scripts:
       postinstall: deploy/debian/postinst.sh
       preremove: deploy/debian/prerm.sh

@@ -9,8 +9,11 @@ cd "$root"
 
 mkdir -p etc var/lib/dpkg
 dpkg --root "$root" --log /dev/null --force-script-chrootless --force-depends --install "$package"
-grep -q '^oracle:' etc/passwd
-[[ "$(stat -c %a var/lib/oracle)" == 750 && -f usr/lib/systemd/system/oracle.service ]]
+for name in oracle oracle-gateway; do
+  grep -q "^$name:" etc/passwd
+  [[ "$(stat -c %a "var/lib/$name")" == 750 && -f "usr/lib/systemd/system/$name.service" ]]
+done
+[[ -f usr/share/doc/pico-oracle/operations.md ]]
 
 usr/bin/oracle version
 XDG_STATE_HOME="$root/state" usr/bin/oracle devnet --validators 4 --period 1s --dir devnet >devnet.log 2>&1 &

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Creates the user and its home. It never starts or restarts the node: the operator chooses the
+# Creates the users and their homes. It never starts or restarts the node: the operator chooses the
 # moment, because every stopped validator reduces the network's spare weight.
 set -e
 if [ "$1" = configure ]; then

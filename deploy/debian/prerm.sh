@@ -1,6 +1,6 @@
 #!/bin/sh
-# Stops the node when the package is removed. The home stays, also after a purge, because it holds the key.
+# Stops the nodes when the package is removed. The home stays, also after a purge, because it holds the key.
 set -e
 if [ "$1" = remove ] && [ -z "$DPKG_ROOT" ] && [ -d /run/systemd/system ]; then
-  systemctl disable --now oracle.service
+  systemctl disable --now oracle.service oracle-gateway.service
 fi
