@@ -65,15 +65,23 @@ func newSearchCommand() *cobra.Command {
 	var o searchOptions
 	command := &cobra.Command{Use: "search", Short: "Search for attacks that violate an invariant, shrink them and store them", Args: cobra.NoArgs}
 	o.addFlags(command)
-	memberCount := command.Flags().Int("members", 0, "size of the genesis committee; 0 draws 4 to 13")
+	var size adversary.NetworkSize
+	command.Flags().IntVar(&size.MemberCount, "members", 0, "size of the genesis committee; 0 draws 4 to 13")
+	command.Flags().IntVar(&size.PairCount, "pairs", 0, "pairs, on links of 100 Mbit/s; 0 draws a few, or 400 in large committees")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := checkMemberCount(*memberCount); err != nil && *memberCount != 0 {
+		if err := checkMemberCount(size.MemberCount); err != nil && size.MemberCount != 0 {
 			return err
 		}
+		if size.PairCount < 0 {
+			return fmt.Errorf("--pairs is %d, expected at least 0", size.PairCount)
+		}
+
 		out := command.OutOrStdout()
-		search := adversary.Search{Seed: o.seed, MemberCount: *memberCount, WorkerCount: o.workerCount, RunCount: o.runCount, Report: func(finding adversary.Finding) error {
+		search := adversary.Search{Seed: o.seed, Size: size, WorkerCount: o.workerCount, RunCount: o.runCount}
+		search.Report = func(finding adversary.Finding) error {
+			fmt.Fprintf(out, "run %d violates an invariant, after %v of CPU time\n", finding.RunCount, finding.CPUTime.Round(time.Second))
 			return o.writeAttack(out, fmt.Sprintf("%s-%d", finding.Violation.Invariant, finding.RunCount), finding.Attack)
-		}}
+		}
 		return o.runSearch(command.Context(), func(ctx context.Context) error {
 			summary, err := search.Run(ctx)
 			for _, name := range slices.Sorted(maps.Keys(summary.Peaks)) {

@@ -18,7 +18,7 @@ import (
 
 func drawAttack(seed uint64, memberCount int) *Attack {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
-	g.drawNetwork(memberCount)
+	g.drawNetwork(NetworkSize{MemberCount: memberCount})
 	g.drawRules()
 	return &g.Attack
 }

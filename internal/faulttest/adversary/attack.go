@@ -49,6 +49,8 @@ const (
 	SourceOwn Source = "own"
 	// SourceHonest is the first honest message of each type, height, view and kind in each period.
 	SourceHonest Source = "honest"
+	// SourceQuorum is the honest vote with which the adversary first has the shares for a certificate.
+	SourceQuorum Source = "quorum"
 	// SourceTimer is the time Rule.From.
 	SourceTimer Source = "timer"
 )
@@ -66,6 +68,15 @@ const (
 	ActionReconnect      Action = "reconnect"
 )
 
+// Target restricts the recipients of a rule by their role when the message is sent.
+type Target string
+
+// The targets. The leader is the member that an honest one has last nominated at the height of the trigger.
+const (
+	TargetLeader    Target = "leader"
+	TargetFollowers Target = "followers"
+)
+
 // Rule makes faulty members act when a trigger matches. A zero field does not restrict it.
 type Rule struct {
 	On Source
@@ -81,6 +92,9 @@ type Rule struct {
 	Action Action
 	// Senders are indexes into Attack.Faulty. Recipients are nodes.
 	Senders, Recipients []int
+	Target              Target
+	// SendersPerView, unless 0, lets only that many of the senders act, and the next ones in the next view.
+	SendersPerView int
 	// IsReply triggers SourceHonest once per honest sender, and makes that the only recipient.
 	IsReply bool
 	// Delay postpones the action, which IsHeld first postpones to Until.
@@ -159,7 +173,7 @@ func (a *Attack) Apply(config *sim.Config) { a.adapt(config).installEngine(confi
 // senders and recipients repeat.
 func (a *Attack) adapt(config *sim.Config) *Attack {
 	adapted := &Attack{Seed: config.Seed, Committees: config.Committees, EpochRounds: config.EpochRounds, Rounds: config.Rounds, Period: config.Period, Jitter: config.Jitter,
-		LossProbability: config.LossProbability, Faulty: config.Byzantine, RoundTrip: a.RoundTrip, Prices: a.Prices}
+		LossProbability: config.LossProbability, BandwidthMbit: config.BandwidthMbit, Faulty: config.Byzantine, RoundTrip: a.RoundTrip, Prices: a.Prices}
 	repeat := func(indexes []int, oldCount, newCount int) []int {
 		if indexes == nil {
 			return nil
@@ -168,6 +182,9 @@ func (a *Attack) adapt(config *sim.Config) *Attack {
 	}
 	for _, rule := range a.Rules {
 		rule.Senders, rule.Recipients = repeat(rule.Senders, len(a.Faulty), len(adapted.Faulty)), repeat(rule.Recipients, a.getNodeCount(), adapted.getNodeCount())
+		if rule.SendersPerView > 0 {
+			rule.SendersPerView = max(1, rule.SendersPerView*len(adapted.Faulty)/max(1, len(a.Faulty)))
+		}
 		adapted.Rules = append(adapted.Rules, rule)
 	}
 	return adapted
@@ -208,9 +225,12 @@ func (a *Attack) validate() error {
 }
 
 func (r *Rule) validate() error {
-	if !slices.Contains([]Source{SourceOwn, SourceHonest, SourceTimer}, r.On) ||
+	if !slices.Contains([]Source{SourceOwn, SourceHonest, SourceQuorum, SourceTimer}, r.On) ||
 		!slices.Contains([]Action{ActionDrop, ActionReplace, ActionSend, ActionSendAsOutsider, ActionReconnect}, r.Action) {
 		return fmt.Errorf("source %q or action %q is unknown", r.On, r.Action)
+	}
+	if !slices.Contains([]Target{"", TargetLeader, TargetFollowers}, r.Target) || r.SendersPerView < 0 {
+		return fmt.Errorf("target %q is unknown, or SendersPerView %d is negative", r.Target, r.SendersPerView)
 	}
 	for _, name := range append(slices.Clip(r.Types), r.Message) {
 		if name != "" && !slices.Contains(messageTypes, name) {

@@ -62,7 +62,7 @@ var (
 		choice{"recipient", func(b *builder) any { return b.nodes[b.recipient].height }},
 		choice{"rising", func(b *builder) any { return b.getMatchingHeight() + uint64(b.repetition) }})}
 
-	viewRole = role{choices: append(newOffsets((*builder).getMatchingView, []string{"matching", "next", "previous", "two_ahead", "five_ahead", "far"}, 0, 1, -1, 2, 5, 1<<30),
+	viewRole = role{choices: append(newOffsets((*builder).getMatchingView, []string{"matching", "next", "previous", "two_ahead", "two_behind", "five_ahead", "far"}, 0, 1, -1, 2, -2, 5, 1<<30),
 		choice{"rising", func(b *builder) any { return b.getMatchingView() + uint64(b.repetition) }})}
 
 	kindRole = role{choices: []choice{

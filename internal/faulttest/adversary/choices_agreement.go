@@ -20,6 +20,10 @@ var bitmapRole = role{choices: []choice{
 	{"recipient", func(b *builder) any { return []byte(b.findHeldMembers(b.height, b.recipient, b.tip.Committee)) }},
 	{"other", func(b *builder) any { return []byte(b.findHeldMembers(b.height, b.drawHonestNode(), b.tip.Committee)) }},
 	{"bare_quorum", (*builder).selectBareQuorum},
+	{"most_voted_and_sender", func(b *builder) any {
+		members := b.known.members[b.findMostVotedHash(b.known, chain.Notarize, 0)]
+		return []byte(selectMembers(b.tip.Committee, func(member, node int) bool { return members.Has(member) || node == b.sender }))
+	}},
 	newMemberChoice("all", func(*builder, int, int) bool { return true }),
 	newMemberChoice("none", func(*builder, int, int) bool { return false }),
 	newMemberChoice("existing", func(b *builder, member, _ int) bool { return b.known.entries[member] != nil }),
@@ -150,6 +154,13 @@ var hashRole = role{phase: phaseHash, choices: []choice{
 		})
 		return encodeHash(b.known.hashes[b.honestNodes[max(0, index)]])
 	}},
+	{"most_voted", func(b *builder) any {
+		statement := b.getStatement()
+		if statement.Kind == chain.Nullify {
+			return []byte{}
+		}
+		return encodeHash(b.findMostVotedHash(b.known, statement.Kind, statement.View))
+	}},
 	{"last_built", func(b *builder) any { return encodeHash(b.known.builtHash) }},
 	{"built_conflicting", func(b *builder) any { return b.buildBlockHash(b.listBlockEntries(true)) }},
 	{"built_from_bare_quorum", func(b *builder) any {
@@ -205,8 +216,7 @@ var shareRole = role{phase: phaseSignature, choices: []choice{
 
 // signersRole starts with the members whose shares the adversary has. They may be no quorum.
 var signersRole = role{phase: phaseSigners, choices: slices.Concat([]choice{newMemberChoice("available", func(b *builder, _, node int) bool {
-	_, hasVoted := b.known.shares[b.getStatement()][node]
-	return hasVoted || b.isFaulty[node]
+	return b.hasShare(b.known, b.getStatement(), node)
 })}, bitmapRole.choices)}
 
 var signatureRole = role{phase: phaseSignature, choices: []choice{{"aggregate", func(b *builder) any {

@@ -97,24 +97,32 @@ func (e *engine) FilterMessage(from int, to []int, message *wire.Message) []int 
 		}
 		return e.filterOwnMessage(from, to, t)
 	}
+	e.learnNominee(message)
 	e.coverMessage(from, t)
 	e.openForgedCommits(message)
 	for _, rule := range e.rules {
-		if rule.On != SourceHonest || !rule.matches(t, e.Now()) {
-			continue
-		}
-		key, recipients := t.triggerKey, rule.recipients
-		if rule.IsReply {
-			if key.sender, recipients = from, []int{from}; !slices.Contains(rule.recipients, from) {
-				continue
-			}
-		}
-		if !rule.triggered[key] {
-			rule.triggered[key] = true
-			e.fireRule(rule, t, rule.senders, recipients)
+		if rule.matches(t, e.Now()) && (rule.On == SourceHonest || rule.On == SourceQuorum && e.canCertify(message)) {
+			e.triggerOnce(rule, from, t)
 		}
 	}
 	return to
+}
+
+// triggerOnce fires rule for the honest message of t, unless it has fired for an equal triggerKey.
+func (e *engine) triggerOnce(rule *ruleState, from int, t *trigger) {
+	key, recipients := t.triggerKey, rule.recipients
+	if rule.IsReply {
+		if !slices.Contains(rule.recipients, from) {
+			return
+		}
+		key.sender = from
+		recipients = []int{from}
+	}
+
+	if !rule.triggered[key] {
+		rule.triggered[key] = true
+		e.fireRule(rule, t, rule.senders, recipients)
+	}
 }
 
 func (e *engine) newTrigger(message *wire.Message) *trigger {
@@ -152,6 +160,8 @@ func (e *engine) fireRule(rule *ruleState, t *trigger, senders, recipients []int
 	}
 	if rule.Action == ActionSendAsOutsider {
 		senders = senders[:1]
+	} else if rule.SendersPerView > 0 {
+		senders = slices.DeleteFunc(slices.Clone(senders), func(node int) bool { return !rule.isSenderOfView(node, t.view) })
 	}
 	at, repetition := e.Now(), 0
 	if rule.IsHeld {
@@ -171,9 +181,23 @@ func (e *engine) fireRule(rule *ruleState, t *trigger, senders, recipients []int
 	e.Schedule(at+rule.Delay, act)
 }
 
+// isSenderOfView divides the senders into groups of SendersPerView, which take the views in turn.
+func (r *ruleState) isSenderOfView(node int, view uint32) bool {
+	groupCount := (len(r.senders) + r.SendersPerView - 1) / r.SendersPerView
+	return slices.Index(r.senders, node)/r.SendersPerView == int(view)%groupCount
+}
+
+func (b *builder) isTargeted() bool {
+	if b.rule.Target == "" {
+		return true
+	}
+	isLeader := b.getHeight(b.getMatchingHeight()).nominee == b.recipient
+	return isLeader == (b.rule.Target == TargetLeader)
+}
+
 func (e *engine) performAction(b *builder) {
 	rule := b.rule
-	if rule.remainingCount <= 0 {
+	if rule.remainingCount <= 0 || !b.isTargeted() {
 		return
 	}
 	// A delay alone costs no more than the message that it replaces.

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -35,8 +36,17 @@ func (g *generator) drawSubset(count, size int) []int {
 	return slices.Sorted(slices.Values(g.Perm(count)[:size]))
 }
 
-// drawNetwork draws everything but the lies. A memberCount of 0 draws a small committee.
-func (g *generator) drawNetwork(memberCount int) {
+// NetworkSize fixes parts of the generated networks. A zero field is drawn.
+type NetworkSize struct {
+	// MemberCount is the size of the genesis committee. The drawn sizes are 4 to 13.
+	MemberCount int
+	// PairCount also limits each node to sim.OrdinaryBandwidthMbit.
+	PairCount int
+}
+
+// drawNetwork draws everything but the lies.
+func (g *generator) drawNetwork(size NetworkSize) {
+	memberCount := size.MemberCount
 	if memberCount == 0 {
 		memberCount = drawOne(g, 4, 4, 4, 5, 6, 7, 7, 7, 7, 8, 10, 10, 13)
 	}
@@ -48,8 +58,9 @@ func (g *generator) drawNetwork(memberCount int) {
 		g.Committees = []sim.Committee{sim.NewCommittee(g.getNodeCount(), sim.ListNodes(0, memberCount))}
 	}
 	// Replies can fill a link only with large reports, and in proportion to the committee's size.
-	if g.drawChance(float64(memberCount) / 200) {
-		g.Committees[0].PairCount, g.BandwidthMbit = 400, sim.OrdinaryBandwidthMbit
+	if size.PairCount > 0 || g.drawChance(float64(memberCount)/200) {
+		g.Committees[0].PairCount = cmp.Or(size.PairCount, 400)
+		g.BandwidthMbit = sim.OrdinaryBandwidthMbit
 	}
 	for _, fault := range base.Faults {
 		if _, isApproval := fault.Effect.(sim.Approve); isApproval {
@@ -178,7 +189,7 @@ func (g *generator) mutateRules(donor *Attack) {
 }
 
 // mutateNetwork changes the faults, the draws of leaders or the whole network.
-func (g *generator) mutateNetwork(memberCount int) {
+func (g *generator) mutateNetwork(size NetworkSize) {
 	switch draw := g.IntN(12); {
 	case draw < 3 || len(g.Faults) == 0 && draw < 8:
 		g.addFault()
@@ -195,7 +206,7 @@ func (g *generator) mutateNetwork(memberCount int) {
 		g.Seed = uint64(g.Uint32())
 	default:
 		previous := g.Attack
-		g.drawNetwork(memberCount)
+		g.drawNetwork(size)
 		g.Rules, g.RoundTrip, g.Prices = previous.Rules, previous.RoundTrip, previous.Prices
 	}
 }

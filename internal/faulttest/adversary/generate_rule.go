@@ -50,6 +50,10 @@ func (g *generator) drawRule() Rule {
 		return g.drawSplitRule()
 	case draw < 4:
 		return g.drawLieRule()
+	case draw < 5:
+		rule := g.drawCertificateRule(g.IntN(2))
+		g.drawNodes(&rule)
+		return rule
 	}
 	rule := Rule{On: SourceOwn, Types: []string{g.drawType()}, Action: ActionSend}
 	switch draw := g.IntN(100); {
@@ -122,6 +126,7 @@ func (g *generator) drawWindow(rule *Rule) {
 
 func (g *generator) drawNodes(rule *Rule) {
 	rule.Senders, rule.Recipients = nil, nil
+	rule.Target = drawOne(g, append(make([]Target, 18), TargetLeader, TargetFollowers)...)
 	if count := len(g.Faulty); count > 1 && g.drawChance(0.35) {
 		rule.Senders = g.drawSubset(count, drawOne(g, 1, 1+g.IntN(count)))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -37,6 +38,8 @@ type heightKnowledge struct {
 	// members holds the members of each block that a replica has described.
 	members map[chain.Hash]chain.Bitmap
 	shares  map[chain.Vote]map[int]chain.Share
+	// nominee is the node that an honest member has last nominated, or -1.
+	nominee int
 	// firstRound is the round of the first commit.
 	firstRound uint64
 	// finalHash has a finalize vote. seal is its block, once the adversary has rebuilt it.
@@ -60,7 +63,7 @@ func newKnowledge(nodeCount int) knowledge {
 func (k *knowledge) getHeight(height uint64) *heightKnowledge {
 	if k.heights[height] == nil {
 		k.heights[height] = &heightKnowledge{entries: map[int][][]byte{}, delivered: map[delivery][]byte{}, views: map[int]uint32{},
-			hashes: map[int]chain.Hash{}, members: map[chain.Hash]chain.Bitmap{}, shares: map[chain.Vote]map[int]chain.Share{}}
+			hashes: map[int]chain.Hash{}, members: map[chain.Hash]chain.Bitmap{}, shares: map[chain.Vote]map[int]chain.Share{}, nominee: -1}
 	}
 	return k.heights[height]
 }
@@ -103,6 +106,52 @@ func (k *knowledge) learnMessage(from int, t *trigger) {
 			h.finalHash = vote.BlockHash
 		}
 	}
+}
+
+// learnNominee takes a message of an honest member.
+func (e *engine) learnNominee(message *wire.Message) {
+	if nomination := message.GetNomination(); nomination != nil {
+		nominee := e.FindTip(message.Height).Committee.Members[nomination.Member]
+		e.getHeight(message.Height).nominee = sim.GetKeyNode(nominee.PublicKey)
+	}
+}
+
+// hasShare reports whether the adversary has observed node's share of vote, or can sign it.
+func (e *engine) hasShare(h *heightKnowledge, vote chain.Vote, node int) bool {
+	_, hasVoted := h.shares[vote][node]
+	return hasVoted || e.isFaulty[node]
+}
+
+// canCertify reports whether message is a vote for which the adversary has the shares of a quorum.
+func (e *engine) canCertify(message *wire.Message) bool {
+	vote, isVote := message.GetVote().Parse()
+	if !isVote {
+		return false
+	}
+	h, committee := e.getHeight(message.Height), e.FindTip(message.Height).Committee
+	signers := selectMembers(committee, func(_, node int) bool { return e.hasShare(h, vote, node) })
+	return committee.IsQuorum(committee.SumWeights(signers))
+}
+
+// findMostVotedHash returns the block with the most honest votes of a kind and view, or zero. The lower hash wins a tie.
+func (e *engine) findMostVotedHash(h *heightKnowledge, kind chain.VoteKind, view uint32) (hash chain.Hash) {
+	bestCount := 0
+	for vote, shares := range h.shares {
+		if vote.Kind != kind || vote.View != view {
+			continue
+		}
+		count := 0
+		for node := range shares {
+			if !e.isFaulty[node] {
+				count++
+			}
+		}
+		if count > bestCount || count == bestCount && bytes.Compare(vote.BlockHash[:], hash[:]) < 0 {
+			bestCount = count
+			hash = vote.BlockHash
+		}
+	}
+	return hash
 }
 
 func (h *heightKnowledge) addEntry(entry []byte) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,9 +28,9 @@ const (
 
 // Search looks for attacks that violate an invariant. With one worker it is deterministic.
 type Search struct {
-	Seed uint64
-	// MemberCount is the size of the genesis committee. 0 draws sizes from 4 to 13.
-	MemberCount, WorkerCount int
+	Seed        uint64
+	Size        NetworkSize
+	WorkerCount int
 	// RunCount, unless 0, ends the search before its context does.
 	RunCount int
 	// Report receives each shrunk attack that differs in kind from the earlier ones. Its error ends the search.
@@ -51,8 +52,9 @@ type Search struct {
 type Finding struct {
 	Attack    *Attack
 	Violation *sim.Violation
-	// RunCount is the number of runs before the search met it.
+	// RunCount runs and CPUTime of the process had passed when the search met it.
 	RunCount int
+	CPUTime  time.Duration
 }
 
 // Summary counts what a search did.
@@ -108,11 +110,17 @@ func (s *Search) Run(ctx context.Context) (Summary, error) {
 		}
 		runCount, shouldShrink := s.recordResult(attack, &config.Adversary.(*engine).coverage, result)
 		if shouldShrink {
-			err = s.reportFinding(ctx, Finding{attack, result.Violation, runCount})
+			err = s.reportFinding(ctx, Finding{attack, result.Violation, runCount, readCPUTime()})
 		}
 		return s.RunCount == 0 || runCount < s.RunCount, err
 	})
 	return s.summary, err
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // drawAttack returns a new attack, or a variation of one that showed a feature or came close to a limit.
@@ -125,14 +133,17 @@ func (s *Search) drawAttack(g *generator) *Attack {
 		}
 		return drawOne(g, s.elites[drawOne(g, slices.Sorted(maps.Keys(s.elites))...)]...).attack
 	}
-	if len(s.elites) == 0 || g.drawChance(0.4) {
-		g.drawNetwork(s.MemberCount)
+	switch draw := g.IntN(100); {
+	case draw < 35:
+		g.drawTacticAttack(s.Size)
+	case draw < 55 || len(s.elites) == 0:
+		g.drawNetwork(s.Size)
 		g.drawRules()
-	} else {
+	default:
 		g.Attack = *drawParent()
 		for range 1 + g.IntN(4) {
 			if g.drawChance(0.25) {
-				g.mutateNetwork(s.MemberCount)
+				g.mutateNetwork(s.Size)
 			} else {
 				g.mutateRules(drawParent())
 			}

@@ -46,7 +46,7 @@ func listSimplifications(a *Attack) []func(*Attack) {
 	for index, rule := range a.Rules {
 		ruleEdits := []func(*Rule){func(r *Rule) { r.RepeatCount, r.Interval = 0, 0 }, func(r *Rule) { r.Delay = 0 }, func(r *Rule) { r.Until, r.IsHeld = 0, false },
 			func(r *Rule) { r.From = 0 }, func(r *Rule) { r.Senders = nil }, func(r *Rule) { r.Recipients = nil }, func(r *Rule) { r.Kind, r.Heights, r.Views = 0, "", "" },
-			func(r *Rule) { r.Cycle = "" }}
+			func(r *Rule) { r.Cycle = "" }, func(r *Rule) { r.Target = "" }, func(r *Rule) { r.SendersPerView = 0 }}
 		if rule.Action == ActionReplace {
 			ruleEdits = slices.Insert(ruleEdits, 0, func(r *Rule) { r.Action, r.Fields = ActionDrop, nil })
 		}

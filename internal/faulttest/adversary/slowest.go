@@ -91,7 +91,11 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 	case len(s.elites) < eliteCount || g.drawChance(0.2):
 		g.Attack = Attack{}
 		s.drawScenario(g)
-		g.drawRules()
+		if g.drawChance(0.5) {
+			g.drawTacticRules(drawOne(g, tactics...))
+		} else {
+			g.drawRules()
+		}
 	default:
 		g.Attack = *drawOne(g, s.elites...).attack
 		for range 1 + g.IntN(3) {

@@ -147,6 +147,9 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 	voters := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.isSittingOut(header.Height - 1) })
 	areLinksTimely := s.areLinksTimely(voters)
 	s.checkPricesArePresent(published.Round, voters, areLinksTimely)
+	if areLinksTimely {
+		s.checkHonestLeaders(header, voters)
+	}
 	for _, n := range voters {
 		if member := s.heights[header.Height].committee.FindMember(n.keys.key); areLinksTimely && member >= 0 && !header.Counted.Has(member) {
 			s.failf(InvariantInclusion, "round %d does not count the timely honest node %s", header.Round, n.name)

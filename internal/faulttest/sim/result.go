@@ -23,6 +23,7 @@ const (
 	InvariantDurability   Invariant = "durability"
 	InvariantOrder        Invariant = "order"
 	InvariantDeadline     Invariant = "deadline"
+	InvariantProgress     Invariant = "progress"
 	InvariantPartition    Invariant = "partition"
 	InvariantFreshness    Invariant = "freshness"
 	InvariantRecovery     Invariant = "recovery"

@@ -69,6 +69,22 @@ func Run(config Config) (*Result, error) {
 	return s.result, nil
 }
 
+// BuildGenesis returns the genesis of the run of config.
+func BuildGenesis(config *Config) (*chain.Genesis, error) {
+	committees, err := buildCommittees(config.Committees[:1])
+	if err != nil {
+		return nil, err
+	}
+	return newGenesis(config, committees[0]), nil
+}
+
+// newGenesis puts the seed in the name, which varies the network ID, and with it every draw of leaders.
+func newGenesis(config *Config, committee *chain.Committee) *chain.Genesis {
+	return &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: fmt.Sprintf("sim-%d", config.Seed),
+		GenesisTimeMs: genesisTime.UnixMilli(), PeriodMs: config.Period.Milliseconds(), EpochRounds: config.EpochRounds,
+		MaxClockSkewMs: chain.DefaultMaxClockSkewMs, Committee: committee}
+}
+
 func newSimulation(config Config) (*simulation, error) {
 	committees, err := buildCommittees(config.Committees)
 	if err != nil {
@@ -79,10 +95,7 @@ func newSimulation(config Config) (*simulation, error) {
 	s := &simulation{config: config, committees: committees, idCount: len(config.Committees[0].Weights),
 		entropy: rand.NewChaCha8(seed), random: rand.New(rand.NewPCG(config.Seed, 1)),
 		reports: map[chain.Salt]report{}, result: newResult()}
-	// The seed in the name varies the network ID, and with it every draw of leaders.
-	s.genesis = &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: fmt.Sprintf("sim-%d", config.Seed),
-		GenesisTimeMs: genesisTime.UnixMilli(), PeriodMs: config.Period.Milliseconds(), EpochRounds: config.EpochRounds,
-		MaxClockSkewMs: chain.DefaultMaxClockSkewMs, Committee: committees[0]}
+	s.genesis = newGenesis(&config, committees[0])
 	s.result.Genesis, s.result.Committees = s.genesis, committees
 	s.config.Plan.Colluders = nil
 	for _, id := range config.Byzantine {

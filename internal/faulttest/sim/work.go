@@ -24,13 +24,14 @@ const (
 
 // The names in Result.Peaks.
 const (
-	PeakPriceAge     = "price age ms within budget"
-	PeakFrames       = "frames to one peer in one step"
-	PeakCPU          = "CPU ms in 30 s"
-	PeakMemory       = "KiB of memory"
-	PeakView         = "view"
-	PeakSampleSpread = "seconds between the samples of one round"
-	PeakTickLead     = "rounds that a tick is ahead"
+	PeakPriceAge          = "price age ms within budget"
+	PeakFrames            = "frames to one peer in one step"
+	PeakCPU               = "CPU ms in 30 s"
+	PeakMemory            = "KiB of memory"
+	PeakView              = "view"
+	PeakSampleSpread      = "seconds between the samples of one round"
+	PeakFailedHonestViews = "failed views under honest leaders"
+	PeakTickLead          = "rounds that a tick is ahead"
 )
 
 func (s *simulation) notePeak(name string, value int) {
