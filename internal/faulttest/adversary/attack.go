@@ -83,6 +83,8 @@ type Rule struct {
 	// Types are names of message bodies in wire.proto. Kind is a chain.VoteKind.
 	Types []string
 	Kind  uint32
+	// Authors are indexes into Attack.Faulty, and select the entries of those members, whoever sends them.
+	Authors []int
 	// Heights is "seal" or "price", and Views is "first" or "later".
 	Heights, Views string
 	From, Until    time.Duration

@@ -133,7 +133,7 @@ func (e *engine) newTrigger(message *wire.Message) *trigger {
 
 func (e *engine) filterOwnMessage(from int, to []int, t *trigger) []int {
 	for _, rule := range e.rules {
-		if rule.On != SourceOwn || !rule.matches(t, e.Now()) || !slices.Contains(rule.senders, from) {
+		if rule.On != SourceOwn || !rule.matches(t, e.Now()) || !slices.Contains(rule.senders, from) || !e.matchesAuthor(rule.Rule, t.message) {
 			continue
 		}
 		isRecipient := func(node int) bool { return slices.Contains(rule.recipients, node) }
@@ -146,6 +146,15 @@ func (e *engine) filterOwnMessage(from int, to []int, t *trigger) []int {
 		e.learnDelivery(node, t.message)
 	}
 	return to
+}
+
+// matchesAuthor takes a message of a faulty member's replica.
+func (e *engine) matchesAuthor(rule *Rule, message *wire.Message) bool {
+	if rule.Authors == nil || message.GetEntry() == nil {
+		return true
+	}
+	author := e.FindTip(message.Height).Committee.Members[getEntryMember(message.GetEntry())]
+	return slices.Contains(rule.Authors, slices.Index(e.attack.Faulty, sim.GetKeyNode(author.PublicKey)))
 }
 
 func (r *Rule) matches(t *trigger, now time.Duration) bool {

@@ -231,6 +231,9 @@ func (g *generator) drawBulkRequests() []Rule {
 	from := g.Period * time.Duration(max(1, int(g.Rounds)-1-g.IntN(3)))
 	onVote := Rule{On: SourceHonest, Types: []string{"vote"}, Kind: uint32(chain.Notarize), Heights: "seal", From: from, Action: ActionSend}
 
+	// A target that asks a faulty member first gets the block from nobody, because the others have moved on.
+	g.RoundTrip = drawOne(g, "zero", "zero", g.RoundTrip)
+
 	request := onVote
 	request.Message = "sync_request"
 	request.Delay = g.drawShortDelay()
@@ -241,7 +244,7 @@ func (g *generator) drawBulkRequests() []Rule {
 	tick.Message = "status"
 	tick.Fields = map[string]string{"status.tick": "next"}
 
-	return []Rule{request, tick,
-		{On: SourceOwn, Types: []string{"entry"}, Heights: "price", From: from, Action: ActionDrop, Recipients: g.drawTargets()},
-		{On: SourceOwn, Types: []string{"block", "sync_response"}, Action: ActionDrop}}
+	reveal := Rule{On: SourceOwn, Types: []string{"entry"}, Heights: "price", From: from, Action: ActionDrop, Recipients: g.drawTargets(),
+		Authors: []int{0}}
+	return []Rule{request, tick, reveal, {On: SourceOwn, Types: []string{"block", "sync_response"}, Action: ActionDrop}}
 }
