@@ -13,6 +13,7 @@ import { decodeFrames } from "./decode.js";
  * @property {number} latest_timestamp_ms
  * @property {number} connected_weight
  * @property {number} needed_weight
+ * @property {number} quorum_weight
  * @property {number} total_weight
  * @property {string[]} missing_members
  * @property {number} time_ms
@@ -35,30 +36,51 @@ const LARGE_RESPONSE_TIMEOUT_MS = 20_000;
 /** @type {Map<string, Committee>} */
 const committees = new Map();
 
-/** @param {string} path @param {AbortSignal} signal */
-async function fetchResponse(path, signal, timeoutMs = TIMEOUT_MS) {
-  // Rounds are cacheable forever, but a new devnet can reuse the origin of an old one.
-  const response = await fetch(`v1/${path}`, {
-    cache: "no-store",
-    signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMs)]),
-  });
-  if (response.ok) return response;
-  /** @type {unknown} */
-  const body = await response.json().catch(() => ({}));
-  throw new Error(/** @type {{error?: {message: string}}} */ (body).error?.message ?? `HTTP status ${response.status}`);
+/** @param {ArrayBuffer} body @returns {unknown} Undefined if `body` is not JSON. */
+function parseJson(body) {
+  try {
+    return JSON.parse(new TextDecoder().decode(body));
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * The page shows the message of each error, so it replaces those of the browser.
+ * @param {string} path
+ * @param {AbortSignal} signal
+ */
+async function fetchBody(path, signal, timeoutMs = TIMEOUT_MS) {
+  const timeout = AbortSignal.timeout(timeoutMs);
+  let response, body;
+  try {
+    // Rounds are cacheable forever, but a new devnet can reuse the origin of an old one.
+    response = await fetch(`v1/${path}`, { cache: "no-store", signal: AbortSignal.any([signal, timeout]) });
+    body = await response.arrayBuffer();
+  } catch (cause) {
+    throw new Error(timeout.aborted ? `the node sent no answer for ${timeoutMs / 1000} s` : "the connection failed", { cause });
+  }
+  if (response.ok) return body;
+
+  const answer = /** @type {{error?: {message: string}} | undefined} */ (parseJson(body));
+  throw new Error(answer?.error?.message ?? `HTTP status ${response.status} came back`);
 }
 
 /** @param {string} path @param {AbortSignal} signal @param {number} [timeoutMs] @returns {Promise<unknown>} */
-const fetchJson = async (path, signal, timeoutMs) => (await fetchResponse(path, signal, timeoutMs)).json();
+async function fetchJson(path, signal, timeoutMs) {
+  const value = parseJson(await fetchBody(path, signal, timeoutMs));
+  if (value === undefined) throw new Error("the answer is not JSON");
+  return value;
+}
 
 /** @param {AbortSignal} signal */
 export const fetchStatus = async (signal) => /** @type {Status} */ (await fetchJson("status", signal));
 
 /** @param {string} path @param {AbortSignal} signal @returns {Promise<Snapshot>} */
 async function fetchSnapshot(path, signal, hasTranscript = false) {
-  const response = await fetchResponse(`${path}format=binary`, signal, hasTranscript ? LARGE_RESPONSE_TIMEOUT_MS : TIMEOUT_MS);
-  const buffer = await response.arrayBuffer();
+  const buffer = await fetchBody(`${path}format=binary`, signal, hasTranscript ? LARGE_RESPONSE_TIMEOUT_MS : TIMEOUT_MS);
   if (buffer.byteLength === 0) throw new Error("it is not published yet");
+
   const round = decodeFrames(buffer, hasTranscript);
   const committee =
     committees.get(round.committeeHash) ??
@@ -67,19 +89,31 @@ async function fetchSnapshot(path, signal, hasTranscript = false) {
   return { ...round, committee, byteCount: buffer.byteLength };
 }
 
-/** Unlike a range, it needs none of the node's few slots for large responses. @param {number} round A published one. @param {AbortSignal} signal */
+/**
+ * Unlike a range, it needs none of the node's few slots for large responses.
+ * @param {number} round A published one.
+ * @param {AbortSignal} signal
+ */
 export const fetchRound = (round, signal) => fetchSnapshot(`rounds/${round}?`, signal);
 
 /** Returns the first published round from round `round` on. @param {number} round @param {AbortSignal} signal */
 export const fetchRoundFrom = (round, signal) => fetchSnapshot(`rounds?from=${round}&limit=1&`, signal);
 
-/** Returns round `round`, or the last one before it if it was skipped and one exists. @param {number} round @param {AbortSignal} signal */
+/**
+ * Returns round `round`, or the last one before it if it was skipped and one exists.
+ * @param {number} round
+ * @param {AbortSignal} signal
+ */
 export async function fetchRoundInForce(round, signal) {
   const next = await fetchRoundFrom(round, signal);
   return next.round > round && next.previousRound > 0 ? fetchRound(next.previousRound, signal) : next;
 }
 
-/** Returns the newest round at `timeMs`, or the first one if `timeMs` precedes it. @param {number} timeMs @param {AbortSignal} signal */
+/**
+ * Returns the newest round at `timeMs`, or the first one if `timeMs` precedes it.
+ * @param {number} timeMs
+ * @param {AbortSignal} signal
+ */
 export const fetchRoundAtTime = (timeMs, signal) => fetchSnapshot(`rounds?from_ms=${timeMs}&limit=1&`, signal);
 
 /** @param {number} round A published one. @param {AbortSignal} signal */
@@ -91,7 +125,10 @@ export async function fetchReveals(round, signal) {
 
 /**
  * Omits the rounds that do not list `pair`.
- * @param {string} pair @param {number} from @param {number} to Inclusive. @param {AbortSignal} signal
+ * @param {string} pair
+ * @param {number} from
+ * @param {number} to Inclusive.
+ * @param {AbortSignal} signal
  * @returns {Promise<Point[]>}
  */
 export async function fetchPoints(pair, from, to, signal) {

@@ -5,6 +5,7 @@ import { holdRound } from "./selection.js";
 /**
  * @import { Point } from "./api.js"
  * @typedef {{x: number, price: number, low: number, high: number}} Vertex
+ * @typedef {ReturnType<typeof computeLayout>} Layout
  */
 
 const TOP_MARGIN = 10;
@@ -24,11 +25,33 @@ function computeTicks(min, max) {
   const roughStep = (max - min + 2 * padding) / 5;
   const magnitude = 10 ** Math.floor(Math.log10(roughStep));
   const step = magnitude * ([1, 2, 5].find((factor) => factor * magnitude >= roughStep) ?? 10);
-  const [first, last] = [Math.floor((min - padding) / step), Math.ceil((max + padding) / step)];
+  const first = Math.floor((min - padding) / step);
+  const last = Math.ceil((max + padding) / step);
   return Array.from({ length: last - first + 1 }, (_, index) => (first + index) * step);
 }
 
-/** Splits the line at no_price and at skipped rounds, so that it never implies a price. @param {Point[]} points @param {(point: Point) => number} getX */
+/** @param {Point[]} points @param {Point} first @param {Point} last @param {Element} svg */
+function computeLayout(points, first, last, { clientWidth, clientHeight }) {
+  const values = points.flatMap(({ result }) => (result ? [Number(result.low), Number(result.high)] : []));
+  const ticks = values.length === 0 ? [] : computeTicks(Math.min(...values), Math.max(...values));
+  const minValue = ticks[0] ?? 0;
+  const maxValue = ticks.at(-1) ?? 1;
+
+  const width = clientWidth - 12 - LABEL_CHARACTER_WIDTH * Math.max(0, ...ticks.map((tick) => formatTick(tick).length));
+  const bottom = clientHeight - BOTTOM_MARGIN;
+  const durationMs = last.timestampMs - first.timestampMs;
+  /** @param {Point} point */
+  const getX = (point) => (durationMs === 0 ? width : 3 + ((width - 3) * (point.timestampMs - first.timestampMs)) / durationMs);
+  /** @param {number} value */
+  const getY = (value) => bottom - ((bottom - TOP_MARGIN) * (value - minValue)) / (maxValue - minValue);
+  return { first, last, ticks, width, bottom, getX, getY };
+}
+
+/**
+ * Splits the line at no_price and at skipped rounds, so that it never implies a price.
+ * @param {Point[]} points
+ * @param {(point: Point) => number} getX
+ */
 function splitSegments(points, getX) {
   /** @type {Vertex[][]} */
   const segments = [];
@@ -77,7 +100,8 @@ export class Chart {
   /** @param {Point[]} points @param {number} shownRound */
   render(points, shownRound) {
     if (points === this.#points && shownRound === this.#shownRound) return;
-    [this.#points, this.#shownRound] = [points, shownRound];
+    this.#points = points;
+    this.#shownRound = shownRound;
     this.#draw();
   }
 
@@ -119,52 +143,63 @@ export class Chart {
   }
 
   #draw = () => {
-    const points = this.#points;
-    const [first, last, cursor] = [points[0], points.at(-1), points[this.#cursorIndex]];
-    this.#svg.replaceChildren();
+    const first = this.#points[0];
+    const last = this.#points.at(-1);
+    const cursor = this.#points[this.#cursorIndex];
     const readout = cursor ? describePoint(cursor) : "";
     setText("chart-readout", readout);
+    this.#svg.replaceChildren();
     if (first === undefined || last === undefined || cursor === undefined) return;
-    const [ariaValueMin, ariaValueMax, ariaValueNow] = [first, last, cursor].map(({ round }) => String(round));
-    Object.assign(this.#svg, { ariaValueMin, ariaValueMax, ariaValueNow, ariaValueText: readout });
-    const values = points.flatMap(({ result }) => (result ? [Number(result.low), Number(result.high)] : []));
-    const ticks = values.length === 0 ? [] : computeTicks(Math.min(...values), Math.max(...values));
-    const [minValue = 0, maxValue = 1] = [ticks[0], ticks.at(-1)];
-    const width =
-      this.#svg.clientWidth - 12 - LABEL_CHARACTER_WIDTH * Math.max(0, ...ticks.map((tick) => formatTick(tick).length));
-    const bottom = this.#svg.clientHeight - BOTTOM_MARGIN;
-    const durationMs = last.timestampMs - first.timestampMs;
-    /** @param {Point} point */
-    const getX = (point) => (durationMs === 0 ? width : 3 + ((width - 3) * (point.timestampMs - first.timestampMs)) / durationMs);
-    this.#getX = getX;
-    /** @param {number} value */
-    const getY = (value) => bottom - ((bottom - TOP_MARGIN) * (value - minValue)) / (maxValue - minValue);
 
+    this.#svg.ariaValueMin = String(first.round);
+    this.#svg.ariaValueMax = String(last.round);
+    this.#svg.ariaValueNow = String(cursor.round);
+    this.#svg.ariaValueText = readout;
+
+    const layout = computeLayout(this.#points, first, last, this.#svg);
+    const { bottom, getX, getY } = layout;
+    this.#getX = getX;
+    this.#drawAxes(layout);
+    this.#drawPrices(layout);
+    this.#drawUnpricedRounds(layout);
+    this.#appendShape("line", { class: "cursor", x1: getX(cursor), x2: getX(cursor), y1: TOP_MARGIN, y2: bottom });
+    if (cursor.result) this.#appendShape("circle", { cx: getX(cursor), cy: getY(Number(cursor.result.price)), r: 4 });
+  };
+
+  /** @param {Layout} layout */
+  #drawAxes({ first, last, ticks, width, bottom, getY }) {
     for (const tick of ticks) {
       this.#appendShape("line", { class: "gridline", x1: 0, x2: width, y1: getY(tick), y2: getY(tick) });
       this.#appendShape("text", { x: width + 8, y: getY(tick) + 4 }, formatTick(tick));
     }
-    const [startLabel, endLabel] = [formatDateTime(first.timestampMs), formatDateTime(last.timestampMs)];
-    const isSameDate = startLabel.slice(0, 10) === endLabel.slice(0, 10);
+
+    const startLabel = formatDateTime(first.timestampMs);
+    const endLabel = formatDateTime(last.timestampMs);
+    const hasRoomForDate = width > 2 * LABEL_CHARACTER_WIDTH * endLabel.length;
+    const showsDate = hasRoomForDate && startLabel.slice(0, 10) !== endLabel.slice(0, 10);
     this.#appendShape("text", { x: 0, y: bottom + 18 }, startLabel.replace(" UTC", ""));
-    this.#appendShape("text", { x: width, y: bottom + 18, "text-anchor": "end" }, isSameDate ? endLabel.slice(11) : endLabel);
-    for (const segment of splitSegments(points, getX)) {
+    this.#appendShape("text", { x: "100%", y: bottom + 18, "text-anchor": "end" }, showsDate ? endLabel : endLabel.slice(11));
+  }
+
+  /** @param {Layout} layout */
+  #drawPrices({ getX, getY }) {
+    for (const segment of splitSegments(this.#points, getX)) {
       /** @param {"price" | "low" | "high"} field */
       const listCoordinates = (field) => segment.map((vertex) => `${vertex.x},${getY(vertex[field])}`);
-      this.#appendShape("path", {
-        class: "band",
-        d: `M${[...listCoordinates("high"), ...listCoordinates("low").reverse()].join(" ")}Z`,
-      });
+      const outline = [...listCoordinates("high"), ...listCoordinates("low").reverse()];
+      this.#appendShape("path", { class: "band", d: `M${outline.join(" ")}Z` });
       // The zero-length ending draws a segment of one round as a dot.
       this.#appendShape("path", { class: "median", d: `M${listCoordinates("price").join(" ")}h0` });
     }
-    // A full-height column, because a mark at any one height would read as a price.
+  }
+
+  /** Draws full-height columns, because a mark at any one height would read as a price. @param {Layout} layout */
+  #drawUnpricedRounds({ first, last, width, bottom, getX }) {
     const roundWidth = Math.max(1, width / Math.max(1, last.round - first.round));
-    for (const point of points.filter(({ result }) => result === undefined)) {
-      const [left, right] = [Math.max(0, getX(point) - roundWidth / 2), Math.min(width, getX(point) + roundWidth / 2)];
+    for (const point of this.#points.filter(({ result }) => result === undefined)) {
+      const left = Math.max(0, getX(point) - roundWidth / 2);
+      const right = Math.min(width, getX(point) + roundWidth / 2);
       this.#appendShape("rect", { class: "no-price", x: left, y: TOP_MARGIN, width: right - left, height: bottom - TOP_MARGIN });
     }
-    this.#appendShape("line", { class: "cursor", x1: getX(cursor), x2: getX(cursor), y1: TOP_MARGIN, y2: bottom });
-    if (cursor.result) this.#appendShape("circle", { cx: getX(cursor), cy: getY(Number(cursor.result.price)), r: 4 });
-  };
+  }
 }

@@ -75,18 +75,24 @@ export function hasMember(bitmap, index) {
 function readRound(reader) {
   reader.readFrameHeader(FRAME_ROUND);
   reader.skipBytes(HASH_SIZE + 8); // network_id, height
-  const [round, previousRound] = [reader.readU64(), reader.readU64()];
+  const round = reader.readU64();
+  const previousRound = reader.readU64();
   reader.skipBytes(HASH_SIZE); // previous_hash
-  const [timestampMs, committeeHash] = [reader.readU64(), reader.readHex(HASH_SIZE)];
+  const timestampMs = reader.readU64();
+  const committeeHash = reader.readHex(HASH_SIZE);
   reader.skipBytes(2 * HASH_SIZE); // next_committee_hash, pending_committee_hash
   const activationRound = reader.readU64();
   reader.skipBytes(HASH_SIZE); // seal_hash
-  const [sealed, counted] = [reader.readHex(reader.readU16()), reader.readHex(reader.readU16())];
+  const sealed = reader.readHex(reader.readU16());
+  const counted = reader.readHex(reader.readU16());
   reader.skipBytes(reader.readU16()); // suspected
   reader.skipBytes(HASH_SIZE + 1 + 4 + SIGNATURE_SIZE); // results_root, and the certificate up to its signers
   reader.skipBytes(reader.readU16());
+
   const results = Array.from({ length: reader.readU16() }, () => {
-    const [price, low, high] = [reader.readU32(), reader.readU32(), reader.readU32()];
+    const price = reader.readU32();
+    const low = reader.readU32();
+    const high = reader.readU32();
     const countedWeight = reader.readU64();
     if (price === 0) return undefined;
     return { price: formatPriceCode(price), low: formatPriceCode(low), high: formatPriceCode(high), countedWeight };

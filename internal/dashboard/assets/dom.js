@@ -5,6 +5,9 @@ export function getElement(id, type) {
   return element;
 }
 
+/** @param {Element} parent @param {string} tag */
+export const appendElement = (parent, tag) => parent.appendChild(document.createElement(tag));
+
 /** Leaves an unchanged text node alone, which preserves the user's selection. @param {Element} element @param {string} text */
 export function updateText(element, text) {
   if (element.textContent !== text) element.textContent = text;
@@ -25,7 +28,12 @@ export function setCell(row, index, text, className = "") {
   return cell;
 }
 
-/** Shows why a panel's request failed, or nothing if `problem` is empty. @param {string} id @param {string} subject @param {string} problem */
+/**
+ * Shows why a panel's request failed, or nothing if `problem` is empty.
+ * @param {string} id
+ * @param {string} subject
+ * @param {string} problem
+ */
 export function setFailureNote(id, subject, problem) {
   setText(id, problem && `${subject} did not load: ${problem}.`);
 }

@@ -31,8 +31,12 @@ export function formatChange(ratio) {
 export const formatDeviation = (ratio) =>
   Math.abs(ratio - 1) < 0.1 ? `${formatSigned(10_000 * (ratio - 1), 1)} bps` : formatChange(ratio);
 
-/** @param {number} timestampMs */
-export const formatDateTime = (timestampMs) => `${new Date(timestampMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+/** Keeps the milliseconds: without them, the time of a round would open the round before it. @param {number} timestampMs */
+export const formatDateTime = (timestampMs) =>
+  new Date(timestampMs)
+    .toISOString()
+    .replace("T", " ")
+    .replace(/(\.000)?Z/, " UTC");
 
 /** @param {number} durationMs */
 export function formatDuration(durationMs) {

@@ -1,8 +1,10 @@
-import { hasMember } from "./decode.js";
 import { formatDateTime, formatDuration, formatInteger, formatNames } from "./format.js";
+import { assessMargin } from "./margin.js";
+import { judgeOwnReport } from "./report.js";
 
 /**
  * @import { Snapshot, Status } from "./api.js"
+ * @import { NodeState } from "./node-state.js"
  * @typedef {{severity: "warning" | "bad", label: string, title: string, detail: string, isOutdated?: boolean}} Alert
  *   `isOutdated` is set if the latest prices on the page must not be taken as current.
  */
@@ -10,35 +12,12 @@ import { formatDateTime, formatDuration, formatInteger, formatNames } from "./fo
 const MIN_OVERDUE_MS = 1000;
 const MAX_OVERDUE_MS = 5000;
 
-/** Returns the smallest weight above two thirds. @param {number} totalWeight */
-const computeQuorum = (totalWeight) => Number((2n * BigInt(totalWeight)) / 3n) + 1;
-
-/** @param {{weight: number}[]} members */
-export const sumWeights = (members) => members.reduce((sum, member) => sum + member.weight, 0);
-
-/**
- * Finds the weight that can fail before a pair loses its price. The counted members' weight would overstate it,
- * because a member whose sources are broken is counted and abstains.
- * @param {Snapshot} snapshot
- */
-export function assessMargin({ results, committee: { members, pairs } }) {
-  const totalWeight = sumWeights(members);
-  const quorum = computeQuorum(totalWeight);
-  const weights = results.map((result) => result?.countedWeight ?? 0);
-  const leastWeight = Math.min(...weights);
-  const spareWeight = leastWeight - quorum;
-  const weakestPairs = pairs.filter((_, index) => weights[index] === leastWeight);
-  const isLow = spareWeight < Math.max(totalWeight / 10, ...members.map((member) => member.weight));
-  const unpricedPairs = leastWeight === 0 ? weakestPairs : [];
-  /** @type {"good" | Alert["severity"]} */
-  const severity = unpricedPairs.length > pairs.length / 10 ? "bad" : isLow ? "warning" : "good";
-  return { totalWeight, quorum, leastWeight, spareWeight, weakestPairs, unpricedPairs, severity };
-}
-
-/** @param {Snapshot} snapshot @returns {Alert | undefined} */
-function checkPairs(snapshot) {
-  const { totalWeight, quorum, leastWeight, spareWeight, weakestPairs, unpricedPairs, severity } = assessMargin(snapshot);
+/** @param {Snapshot} snapshot @param {Status} status @returns {Alert | undefined} */
+function checkPairs(snapshot, status) {
+  const margin = assessMargin(snapshot, status);
+  const { totalWeight, quorum, leastWeight, spareWeight, weakestPairs, unpricedPairs, missingNames, severity } = margin;
   if (severity === "good") return undefined;
+
   const pairCount = snapshot.results.length;
   const share = `${formatInteger(weakestPairs.length)} of ${formatInteger(pairCount)} pairs`;
   const names = weakestPairs.length < pairCount ? `: ${formatNames(weakestPairs)}` : "";
@@ -46,11 +25,16 @@ function checkPairs(snapshot) {
     const detail = `Their reports have less than the quorum weight of ${formatInteger(quorum)}${names}.`;
     return { severity, label: "Unpriced pairs", title: `No price for ${share}.`, detail };
   }
+  // checkConnectivity reports this.
+  if (status.needed_weight > 0) return undefined;
+
+  const weights = `The quorum is ${formatInteger(quorum)} of ${formatInteger(totalWeight)}, and weight ${formatInteger(leastWeight)}`;
+  const connections = missingNames.length > 0 ? ` Not connected now: ${formatNames(missingNames)}.` : "";
   return {
     severity,
     label: "At risk",
-    title: spareWeight === 0 ? "No weight is spare." : `Only weight ${formatInteger(spareWeight)} is spare.`,
-    detail: `The quorum is ${formatInteger(quorum)} of ${formatInteger(totalWeight)}, and weight ${formatInteger(leastWeight)} priced ${share}${names}.`,
+    title: spareWeight <= 0 ? "No weight is spare." : `Only weight ${formatInteger(spareWeight)} is spare.`,
+    detail: `${weights} priced ${share}${names}.${connections}`,
   };
 }
 
@@ -80,26 +64,6 @@ function checkConnectivity({ connected_weight, total_weight, needed_weight, miss
   };
 }
 
-/** @param {string | undefined} name Undefined outside the committee. @param {Snapshot} snapshot @param {Snapshot | undefined} revealSnapshot @returns {Alert | undefined} */
-function checkOwnReport(name, snapshot, revealSnapshot) {
-  /** @param {Snapshot} source */
-  const findIndex = (source) => source.committee.members.findIndex((member) => member.name === name);
-  const index = findIndex(snapshot);
-  const alert = { label: "Not counted", title: `${name ?? "This validator"} is not counted.` };
-  if (index < 0) return { ...alert, severity: "warning", detail: "It is not a member of the committee." };
-  if (!hasMember(snapshot.counted, index)) {
-    const missingPart = hasMember(snapshot.sealed, index) ? "reveal" : "commit";
-    return { ...alert, severity: "bad", detail: `Round ${formatInteger(snapshot.round)} lacks its ${missingPart}.` };
-  }
-  const codes = revealSnapshot?.reveals?.get(findIndex(revealSnapshot));
-  const abstainedPairs = revealSnapshot?.committee.pairs.filter((_, pairIndex) => codes?.[pairIndex] === 0) ?? [];
-  if (codes === undefined || abstainedPairs.length === 0) return undefined;
-  if (abstainedPairs.length === codes.length)
-    return { ...alert, severity: "bad", detail: "It abstained on every pair: check its sources." };
-  const title = `${name} abstained on ${formatInteger(abstainedPairs.length)} of ${formatInteger(codes.length)} pairs.`;
-  return { severity: "warning", label: "Abstaining", title, detail: `Check its sources for ${formatNames(abstainedPairs)}.` };
-}
-
 /** @param {Status} status @returns {Alert | undefined} */
 function checkFork({ fork_round }) {
   if (!fork_round) return undefined;
@@ -108,26 +72,49 @@ function checkFork({ fork_round }) {
 }
 
 /** @param {Status} status @returns {Alert | undefined} */
-function checkNodeState({ state, wait_reason: detail = "" }) {
+function checkNodeState({ role, state, wait_reason: reason }) {
+  const detail = reason ? `Cause: ${reason}.` : "";
   if (state === "syncing") return { severity: "warning", label: "Syncing", title: "This node is catching up.", detail };
-  return detail ? { severity: "warning", label: "Waiting", title: "This node is waiting:", detail } : undefined;
+  if (!reason) return undefined;
+  if (role !== "gateway") return { severity: "warning", label: "Waiting", title: "This node is waiting.", detail };
+  return { severity: "bad", label: "No upstream", title: "This gateway receives no rounds.", detail, isOutdated: true };
+}
+
+/** @param {NodeState} node @returns {Alert | undefined} */
+function checkRequests({ status, latest }) {
+  const snapshot = latest.value;
+  const detail = snapshot
+    ? `The last round loaded is ${formatInteger(snapshot.round)}, of ${formatDateTime(snapshot.timestampMs)}.`
+    : "";
+  const alert = /** @type {const} */ ({ severity: "bad", detail, isOutdated: true });
+  if (status.problem) return { ...alert, label: "Unreachable", title: `This node is unreachable: ${status.problem}.` };
+  if (latest.problem) return { ...alert, label: "Not live", title: `The latest round did not load: ${latest.problem}.` };
+  return undefined;
 }
 
 /**
- * Returns everything that is wrong now, the most severe first.
- * @param {Status} status
- * @param {Snapshot | undefined} snapshot The latest round.
- * @param {Snapshot | undefined} revealSnapshot A recent round with its reveals.
+ * Returns everything that is wrong now, the most severe first. While `isUpdating`, an alert may be missing.
+ * @param {NodeState} node
  */
-export function listAlerts(status, snapshot, revealSnapshot) {
-  return [
-    checkFork(status),
-    checkConnectivity(status),
-    checkProgress(status),
-    checkNodeState(status),
-    snapshot && checkPairs(snapshot),
-    snapshot && status.role === "validator" ? checkOwnReport(status.member_name, snapshot, revealSnapshot) : undefined,
+export function assessHealth(node) {
+  const status = node.status.currentValue;
+  const snapshot = node.currentSnapshot;
+  const isValidator = status?.role === "validator";
+  const ownReport =
+    isValidator && snapshot ? judgeOwnReport(status.member_name ?? "This validator", snapshot, node.reveals) : undefined;
+
+  const statusAlerts = [checkFork, checkConnectivity, checkNodeState, checkProgress].map((check) => status && check(status));
+  const alerts = [
+    checkRequests(node),
+    ...statusAlerts,
+    status && snapshot && checkPairs(snapshot, status),
+    ...(ownReport?.alerts ?? []),
   ]
     .filter((alert) => alert !== undefined)
     .sort((left, right) => Number(right.severity === "bad") - Number(left.severity === "bad"));
+
+  const isOutdated = snapshot === undefined || alerts.some((alert) => alert.isOutdated);
+  const confirmation = isOutdated ? undefined : ownReport?.confirmation;
+  const isUpdating = snapshot === undefined || (isValidator && confirmation === undefined);
+  return { alerts, confirmation, isUpdating, isOutdated };
 }

@@ -4,36 +4,45 @@ import { computeRatio } from "./format.js";
 /**
  * @import { Point, Snapshot } from "./api.js"
  * @typedef {{from: number, to: number}} Range Inclusive round numbers.
+ * @typedef {Range & {roundCount: number}} ChartRange With the length that the user selected.
  * @typedef {Range & {points: Point[]}} History Has every round of the range that lists the pair.
  * @typedef {{baseRound: number, baseTimestampMs: number, ratios: Map<string, number>}} Changes
  */
 
 /**
  * Ends the chart at the latest round, or centers it on a held one.
- * @param {number} roundCount @param {number} latestRound @param {number | undefined} heldRound
- * @param {Range | undefined} previous Is kept while it fits, so that a step or a tap does not move the chart.
- * @returns {Range}
+ * @param {number} roundCount
+ * @param {number} latestRound
+ * @param {number | undefined} heldRound
+ * @param {ChartRange | undefined} previous Is kept while it has that length and fits, so that a step or a tap does not move the chart.
+ * @returns {ChartRange}
  */
 export function selectRange(roundCount, latestRound, heldRound, previous) {
   let to = latestRound;
   if (heldRound !== undefined) {
-    const isInRange = previous !== undefined && heldRound <= previous.to && heldRound > previous.to - roundCount;
+    const isInRange = previous?.roundCount === roundCount && heldRound >= previous.from && heldRound <= previous.to;
     const centeredEnd = Math.min(latestRound, Math.max(roundCount, heldRound + Math.floor(roundCount / 2)));
     to = isInRange ? previous.to : centeredEnd;
   }
-  return { from: Math.max(1, to - roundCount + 1), to };
+  return { from: Math.max(1, to - roundCount + 1), to, roundCount };
 }
 
 /**
  * Requests only the rounds that neither `previous` nor `latest` has, so that a live chart costs one request.
- * @param {string} pair @param {Range} range @param {History | undefined} previous @param {Snapshot} latest @param {AbortSignal} signal
+ * @param {string} pair
+ * @param {Range} range
+ * @param {History | undefined} previous
+ * @param {Snapshot} latest
+ * @param {AbortSignal} signal
  * @returns {Promise<History>}
  */
 export async function fetchHistory(pair, { from, to }, previous, latest, signal) {
   const reusable = previous !== undefined && previous.from <= from ? previous : { to: 0, points: [] };
   const points = reusable.points.filter(({ round }) => round >= from && round <= to);
-  const [firstMissing, lastMissing] = [Math.max(from, reusable.to + 1), Math.min(to, latest.previousRound)];
+  const firstMissing = Math.max(from, reusable.to + 1);
+  const lastMissing = Math.min(to, latest.previousRound);
   if (firstMissing <= lastMissing) points.push(...(await fetchPoints(pair, firstMissing, lastMissing, signal)));
+
   const { round, timestampMs, committeeHash, counted, committee } = latest;
   if (round >= firstMissing && round <= to && committee.pairs.includes(pair))
     points.push({ round, timestampMs, committeeHash, counted, result: findResult(latest, pair) });
@@ -42,7 +51,9 @@ export async function fetchHistory(pair, { from, to }, previous, latest, signal)
 
 /**
  * Compares each price of `snapshot` with that of `roundCount` rounds before, or of the first round.
- * @param {Snapshot} snapshot @param {number} roundCount @param {AbortSignal} signal
+ * @param {Snapshot} snapshot
+ * @param {number} roundCount
+ * @param {AbortSignal} signal
  * @returns {Promise<Changes>}
  */
 export async function fetchChanges(snapshot, roundCount, signal) {
@@ -51,7 +62,8 @@ export async function fetchChanges(snapshot, roundCount, signal) {
   /** @type {Changes["ratios"]} */
   const ratios = new Map();
   for (const [index, pair] of snapshot.committee.pairs.entries()) {
-    const [price, basePrice] = [snapshot.results[index]?.price, basePrices.get(pair)];
+    const price = snapshot.results[index]?.price;
+    const basePrice = basePrices.get(pair);
     if (price !== undefined && basePrice !== undefined) ratios.set(pair, computeRatio(price, basePrice));
   }
   return { baseRound: base.round, baseTimestampMs: base.timestampMs, ratios };

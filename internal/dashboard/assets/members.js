@@ -1,12 +1,15 @@
 import { formatPriceCode, hasMember } from "./decode.js";
 import { getElement, setCell, setText } from "./dom.js";
 import { computeRatio, formatDeviation, formatInteger, formatPrice } from "./format.js";
+import { MAX_DEVIATION } from "./report.js";
 
-/** @import { Point, Snapshot } from "./api.js" */
+/**
+ * @import { Point, Snapshot } from "./api.js"
+ * @typedef {{ownName: string | undefined, missingNames: string[]}} Connections This node, and the members that are not connected now.
+ */
 
-/** The bars' full scale stays within these bounds, so that noise looks small and one outlier hides nothing. */
+/** The bars' full scale stays between this and MAX_DEVIATION, so that noise looks small and one outlier hides nothing. */
 const MIN_SCALE = 0.001;
-const MAX_SCALE = 0.01;
 
 /** @param {Snapshot} snapshot @param {number} memberIndex */
 function describeMissingPrice({ sealed, counted, reveals }, memberIndex) {
@@ -24,8 +27,13 @@ function renderBar(cell, fraction) {
   cell.replaceChildren(bar);
 }
 
-/** Lists anomalies first. The other members keep the committee's order, so that their rows do not move. @param {Snapshot} snapshot @param {number} pairIndex @param {string[]} missingNames */
-function listEntries(snapshot, pairIndex, missingNames) {
+/**
+ * Lists this node, and then anomalies. The others keep the committee's order, so that their rows do not move.
+ * @param {Snapshot} snapshot
+ * @param {number} pairIndex
+ * @param {Connections} connections
+ */
+function listEntries(snapshot, pairIndex, { ownName, missingNames }) {
   const median = snapshot.results[pairIndex]?.price;
   const entries = snapshot.committee.members.map((member, index) => {
     const code = snapshot.reveals?.get(index)?.[pairIndex];
@@ -33,51 +41,58 @@ function listEntries(snapshot, pairIndex, missingNames) {
     const ratio = price && median ? computeRatio(price, median) : undefined;
     const isMissing = missingNames.includes(member.name);
     const lacksPrice = code === 0 || !hasMember(snapshot.counted, index);
-    const isOutlier = Math.abs((ratio ?? 1) - 1) > MAX_SCALE;
-    return {
-      ...member,
-      index,
-      price,
-      ratio,
-      isMissing,
-      lacksPrice,
-      isOutlier,
-      rank: isMissing ? 0 : isOutlier ? 1 : lacksPrice ? 2 : 3,
-    };
+    const isOutlier = Math.abs((ratio ?? 1) - 1) > MAX_DEVIATION;
+    const isOwn = member.name === ownName;
+    const rank = [isOwn, isMissing, isOutlier, lacksPrice, true].indexOf(true);
+    return { ...member, index, price, ratio, isOwn, isMissing, lacksPrice, isOutlier, rank };
   });
   return entries.sort((left, right) => left.rank - right.rank);
+}
+
+/**
+ * @param {HTMLTableRowElement} row
+ * @param {ReturnType<typeof listEntries>[number]} entry
+ * @param {Snapshot} snapshot
+ * @param {Point[]} points
+ * @param {number} scale
+ */
+function updateRow(row, { name, weight, index, price, ratio, isOwn, isMissing, lacksPrice, isOutlier }, snapshot, points, scale) {
+  const countedRoundCount = points.filter((point) => hasMember(point.counted, index)).length;
+  row.ariaCurrent = String(isOwn);
+  setCell(row, 0, name);
+  setCell(row, 1, formatInteger(weight), "optional muted");
+  setCell(row, 2, points.length === 0 ? "" : `${Math.floor((100 * countedRoundCount) / points.length)}%`, "optional muted");
+
+  const reveal = price ? formatPrice(price) : describeMissingPrice(snapshot, index);
+  const revealCell = setCell(row, 3, reveal, lacksPrice ? "warning" : isMissing ? "muted" : "");
+  revealCell.title = price ?? "";
+
+  const barCell = setCell(row, 4, "", "optional deviation");
+  renderBar(barCell, ((ratio ?? 1) - 1) / scale);
+  const deviation = ratio === undefined ? "" : formatDeviation(ratio);
+  setCell(row, 5, isMissing ? "Not connected" : deviation, isMissing || isOutlier ? "bad" : "");
 }
 
 /**
  * @param {Snapshot} snapshot It may lack its reveals.
  * @param {string} pair
  * @param {Point[]} history
- * @param {string[]} missingNames The members that are not connected now.
+ * @param {Connections} connections
  */
-export function renderMembers(snapshot, pair, history, missingNames) {
+export function renderMembers(snapshot, pair, history, connections) {
   const pairIndex = snapshot.committee.pairs.indexOf(pair);
   const median = snapshot.results[pairIndex]?.price;
   const outcome = pairIndex < 0 ? "not listed" : median === undefined ? "no price" : `median ${formatPrice(median)}`;
-  const allEntries = pairIndex < 0 ? [] : listEntries(snapshot, pairIndex, missingNames);
+  const allEntries = pairIndex < 0 ? [] : listEntries(snapshot, pairIndex, connections);
   const query = getElement("member-search", HTMLInputElement).value.trim().toLowerCase();
   const entries = allEntries.filter(({ name }) => name.toLowerCase().includes(query));
   const matches = query === "" ? "" : ` · ${entries.length} of ${allEntries.length} members`;
   setText("reveal-detail", `Round ${formatInteger(snapshot.round)} · ${outcome}${matches}`);
-  const scale = Math.min(MAX_SCALE, Math.max(MIN_SCALE, ...allEntries.map(({ ratio = 1 }) => Math.abs(ratio - 1))));
-  const points = history.filter((point) => point.committeeHash === snapshot.committeeHash);
+  setText("member-message", allEntries.length > 0 && entries.length === 0 ? "No member matches." : "");
 
+  const scale = Math.min(MAX_DEVIATION, Math.max(MIN_SCALE, ...allEntries.map(({ ratio = 1 }) => Math.abs(ratio - 1))));
+  const points = history.filter((point) => point.committeeHash === snapshot.committeeHash);
   const body = getElement("member-rows", HTMLTableSectionElement);
   while (body.rows.length > entries.length) body.deleteRow(-1);
-  for (const [rowIndex, { name, weight, index, price, ratio, isMissing, lacksPrice, isOutlier }] of entries.entries()) {
-    const row = body.rows[rowIndex] ?? body.insertRow();
-    const countedRoundCount = points.filter((point) => hasMember(point.counted, index)).length;
-    setCell(row, 0, name);
-    setCell(row, 1, formatInteger(weight), "optional muted");
-    setCell(row, 2, points.length === 0 ? "" : `${Math.floor((100 * countedRoundCount) / points.length)}%`, "optional muted");
-    const reveal = price ? formatPrice(price) : describeMissingPrice(snapshot, index);
-    setCell(row, 3, reveal, lacksPrice ? "warning" : isMissing ? "muted" : "").title = price ?? "";
-    renderBar(setCell(row, 4, "", "optional deviation"), ((ratio ?? 1) - 1) / scale);
-    const deviation = ratio === undefined ? "" : formatDeviation(ratio);
-    setCell(row, 5, isMissing ? "Not connected" : deviation, isMissing || isOutlier ? "bad" : "");
-  }
+  for (const [index, entry] of entries.entries()) updateRow(body.rows[index] ?? body.insertRow(), entry, snapshot, points, scale);
 }

@@ -1,19 +1,29 @@
 import { getElement, setText } from "./dom.js";
 import { formatDateTime, formatInteger } from "./format.js";
-import { holdRound, parseTarget, updateSelection } from "./selection.js";
+import { holdRound, updateSelection } from "./selection.js";
+import { parseTarget } from "./target.js";
 
 /**
  * @import { Snapshot } from "./api.js"
- * @import { Target } from "./selection.js"
+ * @import { Target } from "./target.js"
+ * @typedef {object} NavigationState
+ * @property {Target | undefined} [target] Undefined while the page is live.
+ * @property {string} [invalidText] The fragment's target, if it is neither a round nor a time.
+ * @property {Snapshot | undefined} [snapshot] The round of `target`, or the latest one, once it has loaded.
+ * @property {string} [problem] Why `snapshot` has not loaded.
+ * @property {number} latestRound
+ * @property {number} nowMs
  */
 
-/** @param {Target} target @param {Snapshot | undefined} snapshot @param {string} problem @param {number} latestRound */
-function describeTarget(target, snapshot, problem, latestRound) {
-  if ("error" in target) return target.error;
+/** @param {NavigationState} state */
+function describeTarget({ target, snapshot, problem, latestRound }) {
+  if (target === undefined) return "";
   const name = "round" in target ? `Round ${formatInteger(target.round)}` : `The round at ${formatDateTime(target.timeMs)}`;
   if (snapshot === undefined) return problem ? `${name} did not load: ${problem}.` : `${name} is loading.`;
+
   const shown = `round ${formatInteger(snapshot.round)}`;
   if ("round" in target) return snapshot.round === target.round ? `Holding ${shown}.` : `${name} was skipped. Holding ${shown}.`;
+
   const time = formatDateTime(target.timeMs);
   if (snapshot.timestampMs > target.timeMs) return `No round precedes ${time}. Holding the first, ${shown}.`;
   return `Holding ${shown}, the newest at ${time}${snapshot.round >= latestRound ? " so far" : ""}.`;
@@ -24,42 +34,77 @@ export class RoundNavigation {
   #input = getElement("target", HTMLInputElement);
   #previousButton = getElement("previous-round", HTMLButtonElement);
   #nextButton = getElement("next-round", HTMLButtonElement);
-  #holdButton = getElement("hold", HTMLButtonElement);
-  /** @type {Snapshot | undefined} */
-  #snapshot;
-  #isHeld = false;
-  #latestRound = 0;
+  /** @type {NavigationState} */
+  #state = { latestRound: 0, nowMs: 0 };
+  /** A submitted text that is neither a round nor a time. It leaves the selection as it is. */
+  #rejectedText = "";
 
   constructor() {
     getElement("navigation", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
-      const text = this.#input.value.trim();
-      const target = parseTarget(text);
-      if (text === "") holdRound("");
-      else if ("timeMs" in target)
-        updateSelection({ round: "", time: new Date(target.timeMs).toISOString().replace(".000", "") });
-      else updateSelection({ round: "round" in target ? target.round : text, time: "" });
+      this.#openText(this.#input.value.trim());
     });
     this.#previousButton.addEventListener("click", () => {
-      if (this.#snapshot?.previousRound) holdRound(this.#snapshot.previousRound);
+      this.#stepTo(this.#previousRound);
     });
     this.#nextButton.addEventListener("click", () => {
-      if (this.#snapshot && this.#snapshot.round < this.#latestRound) holdRound(this.#snapshot.round + 1);
+      this.#stepTo(this.#nextRound);
     });
-    this.#holdButton.addEventListener("click", () => {
+    getElement("hold", HTMLButtonElement).addEventListener("click", () => {
       this.#input.value = "";
-      holdRound(this.#isHeld ? "" : (this.#snapshot?.round ?? ""));
+      holdRound(this.#state.target ? "" : (this.#state.snapshot?.round ?? ""));
+    });
+    window.addEventListener("hashchange", () => {
+      this.#rejectedText = "";
     });
   }
 
-  /** @param {Target | undefined} target @param {Snapshot | undefined} snapshot The shown round. @param {string} problem @param {number} latestRound */
-  render(target, snapshot, problem, latestRound) {
-    [this.#snapshot, this.#isHeld, this.#latestRound] = [snapshot, target !== undefined, latestRound];
+  /** @param {NavigationState} state */
+  render(state) {
+    this.#state = state;
     // A button with the disabled attribute would lose the keyboard focus while a round loads.
-    this.#previousButton.ariaDisabled = String(!snapshot?.previousRound);
-    this.#nextButton.ariaDisabled = String(snapshot === undefined || snapshot.round >= latestRound);
-    setText("hold", this.#isHeld ? "Back to live" : "Hold", this.#isHeld ? "primary" : "");
-    const hasFailed = target !== undefined && ("error" in target || problem !== "");
-    setText("navigation-note", target ? describeTarget(target, snapshot, problem, latestRound) : "", hasFailed ? "bad" : "");
+    this.#previousButton.ariaDisabled = String(this.#previousRound === undefined);
+    this.#nextButton.ariaDisabled = String(this.#nextRound === undefined);
+    setText("hold", state.target ? "Back to live" : "Hold", state.target ? "primary" : "");
+
+    const invalidText = this.#rejectedText || state.invalidText;
+    const rejection = invalidText && `“${invalidText}” is neither a round nor a time such as 14:05 or 2027-01-31 14:05:00.`;
+    setText("navigation-note", rejection || describeTarget(state), rejection || state.problem ? "bad" : "");
+  }
+
+  /** Steps count from the target while it loads, so that none is lost. */
+  get #currentRound() {
+    const { snapshot, target } = this.#state;
+    return snapshot?.round ?? (target && "round" in target ? target.round : NaN);
+  }
+
+  get #previousRound() {
+    const round = this.#state.snapshot?.previousRound ?? this.#currentRound - 1;
+    return round >= 1 ? round : undefined;
+  }
+
+  get #nextRound() {
+    return this.#currentRound < this.#state.latestRound ? this.#currentRound + 1 : undefined;
+  }
+
+  /** @param {number | undefined} round */
+  #stepTo(round) {
+    if (round === undefined) return;
+    holdRound(round);
+    // The next press can precede the hashchange event.
+    this.#state = { ...this.#state, target: { round }, snapshot: undefined };
+  }
+
+  /** @param {string} text */
+  #openText(text) {
+    const { nowMs, target: heldTarget, snapshot } = this.#state;
+    const target = parseTarget(text, nowMs, heldTarget && snapshot?.timestampMs);
+    this.#rejectedText = target ? "" : text;
+    this.render(this.#state);
+
+    if (text === "") holdRound("");
+    if (target === undefined) return;
+    if ("round" in target) holdRound(target.round);
+    else updateSelection({ round: "", time: new Date(target.timeMs).toISOString().replace(".000", "") });
   }
 }

@@ -1,10 +1,13 @@
-import { getElement, setCell, setText, updateText } from "./dom.js";
-import { computeRatio, formatChange, formatDateTime, formatDeviation, formatInteger, formatPrice } from "./format.js";
+import { getElement, setText } from "./dom.js";
+import { computeRatio, formatDateTime, formatInteger } from "./format.js";
+import { openPair, PriceRows } from "./price-rows.js";
 import { compactPair, updateSelection } from "./selection.js";
 
 /**
  * @import { Snapshot } from "./api.js"
  * @import { Changes } from "./history.js"
+ * @import { PriceEntry } from "./price-rows.js"
+ * @import { Selection } from "./selection.js"
  */
 
 /** Bounds the rendering work of a round, whatever the pair count. */
@@ -13,15 +16,27 @@ const PAGE_SIZE = 100;
 /** Ranks a halving with a doubling, and a missing value last. @param {number | undefined} ratio */
 const computeMagnitude = (ratio) => (ratio === undefined ? -1 : Math.abs(Math.log(ratio)));
 
-/** The searchable price list. It updates its rows in place, so that a round does not disturb focus or a click. */
+/** @param {Snapshot} snapshot @param {Changes | undefined} changes @returns {PriceEntry[]} */
+function listEntries({ committee, results }, changes) {
+  return committee.pairs.map((pair, index) => {
+    const result = results[index];
+    if (result === undefined) return { pair, isListed: true };
+    const spread = computeRatio(result.high, result.low);
+    return { pair, isListed: true, price: result.price, change: changes?.ratios.get(pair), spread };
+  });
+}
+
+/** The searchable, sortable and paged price list. */
 export class PriceTable {
-  #body = getElement("price-rows", HTMLTableSectionElement);
+  #rows = new PriceRows();
   #search = getElement("search", HTMLInputElement);
   #unpricedOnly = getElement("unpriced-only", HTMLInputElement);
   #previousButton = getElement("previous-page", HTMLButtonElement);
   #nextButton = getElement("next-page", HTMLButtonElement);
   #sortButtons = getElement("price-columns", HTMLTableSectionElement).querySelectorAll("button");
   #pageIndex = 0;
+  /** The order on the page. `settings` is what the user chose for it, and `isSorted` is false if it predates the changes. */
+  #order = { settings: "", isSorted: false, pairs: /** @type {string[]} */ ([]) };
 
   /** @param {() => void} requestRender */
   constructor(requestRender) {
@@ -32,6 +47,7 @@ export class PriceTable {
       requestRender();
     };
     for (const input of [this.#search, this.#unpricedOnly]) input.addEventListener("input", showPage.bind(null, 0));
+    this.#search.addEventListener("keydown", this.#handleSearchKey);
     this.#previousButton.addEventListener("click", () => {
       showPage(this.#pageIndex - 1);
     });
@@ -41,65 +57,83 @@ export class PriceTable {
     for (const button of this.#sortButtons) {
       button.addEventListener("click", () => {
         updateSelection({ sort: button.value });
+        this.#order.settings = ""; // A click on the current heading sorts again.
         showPage(0);
       });
     }
   }
 
-  #appendRow() {
-    const row = this.#body.insertRow();
-    const button = row.insertCell().appendChild(document.createElement("button"));
-    row.addEventListener("click", () => {
-      updateSelection({ pair: button.textContent });
-      getElement("history", HTMLElement).scrollIntoView({ block: "nearest", behavior: "smooth" });
-    });
-    return row;
+  /** @param {Snapshot} snapshot @param {Changes | undefined} changes @param {string} selectedPair @param {Selection} selection */
+  render(snapshot, changes, selectedPair, selection) {
+    const entries = listEntries(snapshot, changes);
+    const matches = this.#listMatches(entries, selection.sortKey);
+    const isOrderPaused = this.#updateOrder(matches, selection, selection.sortKey !== "change" || changes !== undefined);
+    const { pairs } = this.#order;
+
+    const lastPageIndex = Math.max(0, Math.ceil(pairs.length / PAGE_SIZE) - 1);
+    this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
+    const start = this.#pageIndex * PAGE_SIZE;
+    const entriesByPair = new Map(entries.map((entry) => [entry.pair, entry]));
+    const page = pairs.slice(start, start + PAGE_SIZE).map((pair) => entriesByPair.get(pair) ?? { pair, isListed: false });
+    this.#rows.render(page, selectedPair);
+
+    const range = `${formatInteger(start + 1)}–${formatInteger(start + page.length)} of ${formatInteger(pairs.length)}`;
+    setText("page-range", page.length === 0 ? "" : range + (isOrderPaused ? " · order paused" : ""));
+    setText("price-message", page.length === 0 ? "No pair matches." : "");
+    this.#previousButton.disabled = this.#pageIndex === 0;
+    this.#nextButton.disabled = this.#pageIndex === lastPageIndex;
+    this.#renderHeadings(selection.sortKey, changes);
   }
 
-  /** @param {Snapshot} snapshot @param {Changes | undefined} changes @param {string} selectedPair @param {string} sortKey */
-  render(snapshot, changes, selectedPair, sortKey) {
+  /** @param {KeyboardEvent} event */
+  #handleSearchKey = (event) => {
+    if (event.key === "ArrowDown") {
+      event.preventDefault();
+      this.#rows.focusRow(0);
+    } else if (event.key === "Enter") {
+      const { pairs } = this.#order;
+      const pair = pairs.find((match) => compactPair(match) === compactPair(this.#search.value)) ?? pairs[0];
+      if (pair !== undefined) openPair(pair);
+    }
+  };
+
+  /** @param {PriceEntry[]} entries @param {string} sortKey */
+  #listMatches(entries, sortKey) {
     const query = compactPair(this.#search.value);
     const isUnpricedOnly = this.#unpricedOnly.checked;
-    const matches = snapshot.committee.pairs
-      .map((pair, index) => {
-        const result = snapshot.results[index];
-        return {
-          pair,
-          result,
-          change: result && changes?.ratios.get(pair),
-          spread: result && computeRatio(result.high, result.low),
-        };
-      })
-      .filter(({ pair, result }) => compactPair(pair).includes(query) && !(isUnpricedOnly && result));
+    const matches = entries.filter(({ pair, price }) => compactPair(pair).includes(query) && !(isUnpricedOnly && price));
     if (sortKey === "change" || sortKey === "spread")
       matches.sort((left, right) => computeMagnitude(right[sortKey]) - computeMagnitude(left[sortKey]));
+    return matches.map(({ pair }) => pair);
+  }
+
+  /**
+   * A new round must not move the row that the user aims at, so it then only appends pairs. A touch screen does not
+   * report what the user aims at, so there only a change of the settings sorts a live table again.
+   * @param {string[]} matches
+   * @param {Selection} selection
+   * @param {boolean} isSorted
+   * @returns {boolean} Whether the order differs from `matches`.
+   */
+  #updateOrder(matches, { sortKey, target, parameters }, isSorted) {
+    const isLive = target === undefined;
+    const settings = [this.#search.value, this.#unpricedOnly.checked, sortKey, parameters.get("change"), isLive].join();
+    const isTouchScreen = matchMedia("(hover: none)").matches;
+    const isTargeted = this.#rows.isTargeted || (isTouchScreen && isLive && this.#order.isSorted);
+    if (settings !== this.#order.settings || !isTargeted) {
+      this.#order = { settings, isSorted, pairs: matches };
+      return false;
+    }
+
+    this.#order.pairs = [...new Set([...this.#order.pairs, ...matches])];
+    return this.#order.pairs.some((pair, index) => pair !== matches[index]);
+  }
+
+  /** @param {string} sortKey @param {Changes | undefined} changes */
+  #renderHeadings(sortKey, changes) {
     for (const { value, parentElement } of this.#sortButtons)
       if (parentElement) parentElement.ariaSort = value !== "" && value === sortKey ? "descending" : null;
     const base = changes && `Change since round ${formatInteger(changes.baseRound)}, ${formatDateTime(changes.baseTimestampMs)}`;
     setText("change-detail", base ?? "");
-
-    const lastPageIndex = Math.max(0, Math.ceil(matches.length / PAGE_SIZE) - 1);
-    this.#pageIndex = Math.min(this.#pageIndex, lastPageIndex);
-    const start = this.#pageIndex * PAGE_SIZE;
-    const page = matches.slice(start, start + PAGE_SIZE);
-
-    while (this.#body.rows.length > page.length) this.#body.deleteRow(-1);
-    for (const [index, { pair, result, change, spread }] of page.entries()) {
-      const row = this.#body.rows[index] ?? this.#appendRow();
-      row.ariaCurrent = String(pair === selectedPair);
-      updateText(/** @type {Element} */ (row.querySelector("button")), pair);
-      setCell(row, 1, result ? formatPrice(result.price) : "No price", result ? "" : "warning").title = result?.price ?? "";
-      setCell(
-        row,
-        2,
-        change ? formatChange(change) : "",
-        change === undefined || change === 1 ? "muted" : change > 1 ? "good" : "bad",
-      );
-      setCell(row, 3, spread ? formatDeviation(spread).replace("+", "") : "", "muted");
-    }
-    const range = `${formatInteger(start + 1)}–${formatInteger(start + page.length)} of ${formatInteger(matches.length)}`;
-    setText("page-range", page.length === 0 ? "No pair matches" : range);
-    this.#previousButton.disabled = this.#pageIndex === 0;
-    this.#nextButton.disabled = this.#pageIndex === lastPageIndex;
   }
 }

@@ -1,6 +1,7 @@
 import { formatDuration } from "./format.js";
 
 const SLOW_REQUEST_MS = 3000;
+const DEFAULT_RETRY_INTERVAL_MS = 2000;
 
 /**
  * The data of one panel, with at most one request in flight. Each panel has its own, so that a request that
@@ -21,7 +22,7 @@ export class Resource {
   #retryIntervalMs;
 
   /** @param {() => void} onChange @param {number} retryIntervalMs */
-  constructor(onChange, retryIntervalMs) {
+  constructor(onChange, retryIntervalMs = DEFAULT_RETRY_INTERVAL_MS) {
     this.#onChange = onChange;
     this.#retryIntervalMs = retryIntervalMs;
   }
@@ -29,7 +30,7 @@ export class Resource {
   /** Why `value` may be outdated, or an empty string. */
   get problem() {
     const waitMs = this.#request ? performance.now() - this.#request.startTimeMs : 0;
-    return this.#error || (waitMs > SLOW_REQUEST_MS ? `no answer for ${formatDuration(waitMs)}` : "");
+    return this.#error || (waitMs > SLOW_REQUEST_MS ? `the node has sent no answer for ${formatDuration(waitMs)}` : "");
   }
 
   /** `value`, unless its refresh has failed or hangs. */
@@ -39,7 +40,9 @@ export class Resource {
 
   reset() {
     this.#request?.controller.abort();
-    this.value = this.#loadedVersion = this.#request = undefined;
+    this.#request = undefined;
+    this.value = undefined;
+    this.#loadedVersion = undefined;
     this.#error = "";
     this.#nextRequestTimeMs = 0;
   }
@@ -67,9 +70,12 @@ export class Resource {
     this.#request = { controller, startTimeMs: performance.now() };
     const [outcome] = await Promise.allSettled([fetchValue(controller.signal)]);
     if (controller.signal.aborted) return;
+
     this.#request = undefined;
     if (outcome.status === "fulfilled") {
-      [this.value, this.#loadedVersion, this.#error] = [outcome.value, version, ""];
+      this.value = outcome.value;
+      this.#loadedVersion = version;
+      this.#error = "";
     } else {
       this.#loadedVersion = undefined;
       this.#error = outcome.reason instanceof Error ? outcome.reason.message : String(outcome.reason);

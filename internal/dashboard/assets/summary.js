@@ -1,25 +1,27 @@
-import { hasMember } from "./decode.js";
-import { getElement, setText, updateText } from "./dom.js";
+import { appendElement, getElement, setText, updateText } from "./dom.js";
 import { formatDateTime, formatDuration, formatInteger, formatSigned } from "./format.js";
-import { assessMargin, sumWeights } from "./health.js";
+import { assessMargin, listCountedMembers, sumWeights } from "./margin.js";
 
 /**
  * @import { Snapshot, Status } from "./api.js"
- * @import { Alert } from "./health.js"
+ * @import { assessHealth } from "./health.js"
  */
 
-/** @param {Alert[]} alerts The most severe first. @param {"Live" | "Held" | "Updating"} mode The badge if there is no alert. */
-export function renderHealth(alerts, mode) {
+/** @param {ReturnType<typeof assessHealth>} health @param {boolean} isHeld */
+export function renderHealth({ alerts, confirmation, isUpdating }, isHeld) {
+  const mode = isUpdating ? "Updating" : isHeld ? "Held" : "Live";
   const { label, severity } = alerts[0] ?? { label: mode, severity: mode === "Live" ? "good" : "" };
   setText("health", label, `badge ${severity}`);
   if (!document.hidden) document.title = label === "Live" ? "Price oracle" : `${label} · Price oracle`;
+  setText("own-report", confirmation ?? "");
+
   const banner = getElement("banner", HTMLElement);
   while (banner.children.length > alerts.length) banner.lastElementChild?.remove();
   for (const [index, alert] of alerts.entries()) {
-    const line = banner.children[index] ?? banner.appendChild(document.createElement("p"));
+    const line = banner.children[index] ?? appendElement(banner, "p");
     line.className = alert.severity;
-    updateText(line.children[0] ?? line.appendChild(document.createElement("strong")), alert.title);
-    updateText(line.children[1] ?? line.appendChild(document.createElement("span")), ` ${alert.detail}`);
+    updateText(line.children[0] ?? appendElement(line, "strong"), alert.title);
+    updateText(line.children[1] ?? appendElement(line, "span"), ` ${alert.detail}`);
   }
 }
 
@@ -29,29 +31,38 @@ export function renderIdentity({ member_name, role, state, network_name, period_
   setText("network", `${network_name} · ${period_ms / 1000} s rounds${role === "gateway" ? "" : ` · ${state}`}`);
 }
 
-/** @param {Snapshot} snapshot @param {number | undefined} nowMs The node's clock, if it is known. */
-export function renderSummary(snapshot, nowMs) {
-  const { round, timestampMs, results, counted, activationRound, committee } = snapshot;
-  const { totalWeight, quorum, leastWeight, spareWeight, unpricedPairs, severity } = assessMargin(snapshot);
+/** @param {ReturnType<typeof assessMargin>} margin */
+function renderMargin({ totalWeight, quorum, remainingWeight, spareWeight, missingNames, severity }) {
+  setText("margin", spareWeight < 0 ? "None" : `${formatSigned((100 * spareWeight) / totalWeight, 1)}%`, `figure ${severity}`);
+  const weight = remainingWeight < quorum ? "below" : `weight ${formatInteger(remainingWeight)},`;
+  const connections = missingNames.length > 0 ? ` · ${formatInteger(missingNames.length)} not connected` : "";
+  setText("margin-detail", `Weakest pair: ${weight} quorum ${formatInteger(quorum)}${connections}`);
+
+  const bar = getElement("margin-bar", HTMLElement);
+  bar.className = severity;
+  bar.style.width = `${(100 * (quorum + spareWeight)) / totalWeight}%`;
+}
+
+/** @param {Snapshot} snapshot @param {Status | undefined} status @param {boolean} isHeld */
+export function renderSummary(snapshot, status, isHeld) {
+  const { round, timestampMs, results, activationRound, committee } = snapshot;
+  const margin = assessMargin(snapshot, isHeld ? undefined : status);
+  const { totalWeight, unpricedPairs, severity } = margin;
+  setText("round-age", status ? `${formatDuration(status.time_ms - timestampMs)} ago` : "");
   setText("round", formatInteger(round));
-  setText("round-detail", formatDateTime(timestampMs) + (nowMs ? ` · ${formatDuration(nowMs - timestampMs)} ago` : ""));
+  setText("round-detail", formatDateTime(timestampMs));
 
   const unpricedCount = unpricedPairs.length;
   const pricedShare = `${formatInteger(results.length - unpricedCount)} / ${formatInteger(results.length)}`;
   setText("priced", pricedShare, unpricedCount > 0 ? `figure ${severity}` : "figure");
   setText("priced-detail", unpricedCount > 0 ? `${formatInteger(unpricedCount)} with no price` : "Every pair has a price");
 
-  const countedMembers = committee.members.filter((_, index) => hasMember(counted, index));
+  const countedMembers = listCountedMembers(snapshot);
   const countedShare = ((100 * sumWeights(countedMembers)) / totalWeight).toFixed(1);
   const change = activationRound > 0 ? ` · new committee at ${formatInteger(activationRound)}` : "";
   setText("participation", `${formatInteger(countedMembers.length)} / ${formatInteger(committee.members.length)}`);
   setText("participation-detail", `${countedShare}% of the weight${change}`);
 
-  const margin = unpricedCount > 0 ? "None" : `${formatSigned((100 * spareWeight) / totalWeight, 1)}%`;
-  const weight = unpricedCount > 0 ? "is below the" : `has weight ${formatInteger(leastWeight)},`;
-  setText("margin", margin, `figure ${severity}`);
-  setText("margin-detail", `Weakest pair ${weight} quorum ${formatInteger(quorum)}`);
-  const bar = getElement("margin-bar", HTMLElement);
-  bar.className = severity;
-  bar.style.width = `${(100 * leastWeight) / totalWeight}%`;
+  setText("margin-heading", isHeld ? `Spare weight in round ${formatInteger(round)}` : "Spare weight");
+  renderMargin(margin);
 }

@@ -60,12 +60,69 @@ test("a validator's page has its name, and says why it is not counted", async (c
   network.getReport = (_, __, memberIndex) => (memberIndex === 2 ? undefined : "1");
   network.latestRound++;
   await waitForText(page, "#banner .bad", "abstained on every pair");
+  await waitForText(page, "#health.bad", "Abstaining");
+  await waitForText(page, "#participation", "10 / 10");
+  assert.doesNotMatch(await page.innerText("#banner"), /counted/);
   await page.click("#previous-round");
   await waitForText(page, "#reveal-detail", "Round 1,325");
   await waitForText(page, "#banner .bad", "abstained on every pair");
 
   network.status = { role: "validator", state: "observer", wait_reason: "votes were lost" };
   await waitForText(page, "#banner", /votes were lost.*not a member/);
+});
+
+test("disconnected members leave the spare weight before the next round", async (context) => {
+  const network = new MockNetwork();
+  network.names = network.names.slice(0, 7);
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#margin.good", "+28.6%");
+
+  network.status = { connected_weight: 5, missing_members: ["validator-5", "validator-6"] };
+  await waitForText(page, "#banner .warning", /No weight is spare.*validator-5, validator-6/);
+  await waitForText(page, "#margin.warning", /^0\.0%/);
+
+  // Members that the round already lacks are not subtracted twice.
+  network.uncountedIndexes = [5, 6];
+  network.latestRound++;
+  await waitForText(page, "#participation", "5 / 7");
+  assert.equal(await page.innerText("#margin"), "0.0%");
+
+  // A connected member that abstains does not replace a disconnected one.
+  network.uncountedIndexes = [];
+  network.getReport = (_, __, memberIndex) => (memberIndex === 0 ? undefined : "1");
+  network.latestRound++;
+  await waitForText(page, "#margin.bad", "None");
+  await waitForText(page, "#health.bad", "At risk");
+});
+
+test("a gateway without an upstream says so before its next round is overdue", async (context) => {
+  const network = new MockNetwork();
+  network.status = { wait_reason: "no upstream is reachable" };
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "body.outdated #banner .bad", "This gateway receives no rounds. Cause: no upstream is reachable.");
+  await waitForText(page, "#health.bad", "No upstream");
+});
+
+test("a validator's page confirms a healthy report, warns of a deviating one, and admits an unknown one", async (context) => {
+  const network = new MockNetwork();
+  network.status = { role: "validator", state: "active", member_name: "validator-7" };
+  network.getReport = () => "100";
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#own-report", "validator-7 is counted, and priced every pair in round 1,325.");
+  await waitForText(page, "#member-rows tr:first-child[aria-current=true]", "validator-7");
+  await waitForText(page, "#health.good", "Live");
+
+  network.getReport = (_, pair, memberIndex) => (memberIndex === 7 && pair === "SOL-USD" ? "105" : "100");
+  network.latestRound++;
+  await waitForText(page, "#banner .warning", /far from the median on 1 of 4 pairs.*SOL-USD \(\+500\.0 bps\)/);
+  assert.equal(await page.innerText("#own-report"), "");
+
+  network.intercept = ({ searchParams }, response) => searchParams.has("transcripts") && sendError(response, 503, "overloaded");
+  network.latestRound++;
+  await waitForText(page, "#health.warning", "Report unknown");
+  await page.reload();
+  await waitForText(page, "#banner .warning", "It is unknown whether validator-7 reports prices");
+  assert.equal(await page.innerText("#own-report"), "");
 });
 
 test("a halt shows the overdue round, the missing members and the needed weight, and a fork its round", async (context) => {
@@ -80,6 +137,8 @@ test("a halt shows the overdue round, the missing members and the needed weight,
     /6 of 10 is connected, and 1 more is needed.*validator-6, validator-7, validator-8, validator-9/,
   );
   await waitForText(page, "#member-rows tr:first-child", /validator-6.*Not connected/);
+  assert.equal(await page.innerText("#margin"), "None");
+  assert.doesNotMatch(await page.innerText("#banner"), /spare/);
   network.status = { fork_round: 1300 };
   await waitForText(page, "body.outdated #banner .bad", "forked at round 1,300");
 });
@@ -148,6 +207,10 @@ test("a failing round or status request marks the prices as outdated", async (co
   await waitForText(page, "body.outdated #banner .bad", /latest round did not load.*1,325/);
   network.intercept = (_, response) => Boolean(response.writeHead(502).end("<html>"));
   await waitForText(page, "body.outdated #banner .bad", "unreachable: HTTP status 502");
+  network.intercept = (_, response) => Boolean(response.destroy());
+  await waitForText(page, "#banner .bad", "This node is unreachable: the connection failed.");
+  network.intercept = () => true;
+  await waitForText(page, "#banner .bad", "This node is unreachable: the node sent no answer for 5 s.");
   network.intercept = () => false;
   await waitForText(page, "body:not(.outdated) #health", "Live");
 });

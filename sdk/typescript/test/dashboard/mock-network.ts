@@ -2,6 +2,7 @@ import { readFile } from "node:fs/promises";
 import type { ServerResponse } from "node:http";
 import { extname } from "node:path";
 import type { TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { concatBytes } from "@noble/hashes/utils.js";
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import { encodeBytes, encodeList, encodeU16, encodeU32, encodeU64, encodeU8 } from "../../src/encoding.js";
@@ -37,9 +38,13 @@ export class MockNetwork {
   getReport: (round: number, pair: string, memberIndex: number) => string | undefined = (round) => String(round);
   /** Handles a request instead of the mock if it returns true. */
   intercept: (url: URL, response: ServerResponse) => boolean = () => false;
+  /** Delays each answer of the API. */
+  latencyMs = 0;
+  /** How long after its sample time each round is stamped. */
+  timestampOffsetMs = 0;
   requestCount = 0;
 
-  getTimeMs = (round: number) => GENESIS_TIME_MS + round * PERIOD_MS;
+  getTimeMs = (round: number) => GENESIS_TIME_MS + round * PERIOD_MS + this.timestampOffsetMs;
 
   #listCountedIndexes = () => [...this.names.keys()].filter((index) => !this.uncountedIndexes.includes(index));
 
@@ -96,6 +101,7 @@ export class MockNetwork {
       ...{ role: "gateway", state: "observer", stale: false, network_id: "00", network_name: "mock" },
       ...{ latest_round: this.latestRound, latest_timestamp_ms: timestampMs, time_ms: timestampMs + 1000, clock_offset_ms: 0 },
       ...{ connected_weight: 0, needed_weight: 0, total_weight: this.names.length, missing_members: [] },
+      quorum_weight: Math.floor((2 * this.names.length) / 3) + 1,
       ...{ genesis_time_ms: GENESIS_TIME_MS, period_ms: PERIOD_MS, max_clock_skew_ms: 15_000 },
       ...this.status,
     };
@@ -126,6 +132,7 @@ export class MockNetwork {
 
   async #createBody({ pathname, searchParams }: URL, response: ServerResponse): Promise<Uint8Array | string> {
     const [, , resource, name] = pathname.split("/");
+    if (pathname.startsWith("/v1/")) await setTimeout(this.latencyMs);
     if (resource === "status") return JSON.stringify(this.#createStatus());
     if (resource === "rounds") return this.#encodeRange(name, searchParams);
     if (resource === "committees")

@@ -1,12 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { launchBrowser, readRows, waitForText } from "../support/browser.js";
+import { launchBrowser, PHONE, readRows, waitForText } from "../support/browser.js";
 import { sendError } from "../support/mock-node.js";
 import { MockNetwork } from "./mock-network.js";
 
 const browser = await launchBrowser();
-const PHONE = { viewport: { width: 360, height: 740 }, hasTouch: true, isMobile: true };
 
 async function openTarget(page: Page, text: string, expectedNote: string | RegExp): Promise<void> {
   await page.fill("#target", text);
@@ -27,7 +26,8 @@ test("a past round can be entered, held and linked, with its reveals and date", 
   network.intercept = () => false;
   for (const view of [linkedPage, page]) {
     await waitForText(view, "#member-rows tr:first-child", /validator-4.*40\+100\.0%/);
-    await waitForText(view, "#round-detail", "2027-01-08 00:10:00 UTC · 10 h ago");
+    await waitForText(view, "#round-detail", "2027-01-08 00:10:00 UTC");
+    await waitForText(view, "#round-age", "10 h ago");
     await waitForText(view, "#chart-readout", "Round 20 ");
     await view.locator("#chart[aria-valuemax='60']").waitFor({ state: "attached" });
     await waitForText(view, "#health", "Held");
@@ -39,7 +39,7 @@ test("a past round can be entered, held and linked, with its reveals and date", 
   await waitForText(page, "#pair-price", /^20$/);
 });
 
-test("a time opens the newest round at that time, and a bad target shows no round", async (context) => {
+test("a time opens the newest round at that time, and a bad target leaves the shown round", async (context) => {
   const network = new MockNetwork();
   network.skippedRounds = [30, 31];
   const page = await network.openPage(context, browser, "", { timezoneId: "Asia/Tokyo" });
@@ -51,13 +51,78 @@ test("a time opens the newest round at that time, and a bad target shows no roun
   await openTarget(page, "30", "Round 30 was skipped. Holding round 32.");
   await page.click("#previous-round");
   await waitForText(page, "#navigation-note", "Holding round 29.");
-  for (const text of ["2027-02-30", "0", "1e3", "<b>"]) {
+  for (const text of ["2027-02-30", "0", "1e3", "<b>", "25:00", "11:39 +99", "UTC"]) {
     await openTarget(page, text, `“${text}” is neither a round`);
-    assert.equal(await page.locator("body.empty").count(), 1);
+    assert.equal(await page.locator("body:not(.empty) #round").innerText(), "29");
   }
   await openTarget(page, "1,326", "not published yet");
+  assert.equal(await page.locator("body.empty").count(), 1);
   network.latestRound++;
   await waitForText(page, "#navigation-note", "Holding round 1,326.");
+});
+
+test("the time that the page shows for a round opens that round", async (context) => {
+  const network = new MockNetwork();
+  network.timestampOffsetMs = 350;
+  const page = await network.openPage(context, browser, "#?round=20");
+  await waitForText(page, "#round", "20");
+  await openTarget(page, await page.innerText("#round-detail"), "Holding round 20, the newest at 2027-01-08 00:10:00.350 UTC.");
+});
+
+test("times are accepted as people type and link them", async (context) => {
+  const network = new MockNetwork();
+  const page = await network.openPage(context, browser, "", { timezoneId: "Asia/Tokyo" });
+  await waitForText(page, "#health", "Live");
+  for (const [text, expectedTime] of [
+    ["10:39", "2027-01-08 10:39:00"],
+    ["9:39:38 UTC", "2027-01-08 09:39:38"],
+    ["2027-01-08 11:39:38 +0100", "2027-01-08 10:39:38"],
+    ["03:00-05", "2027-01-08 08:00:00"],
+    [String(network.getTimeMs(20) + 1), "2027-01-08 00:10:00.001"],
+    [String(network.getTimeMs(40) / 1000), "2027-01-08 00:20:00"],
+    ["23:59", "2027-01-07 23:59:00"], // The node's clock is at 11:02.
+  ] as const) {
+    await openTarget(page, text, `${expectedTime} UTC`);
+  }
+
+  for (const time of ["2027-01-08T01:10:00+01:00", "2027-01-08T01:10:00%2B01:00", "2027-01-08+00:10"]) {
+    const linkedPage = await network.openPage(context, browser, `#?time=${time}`);
+    await waitForText(linkedPage, "#navigation-note", "Holding round 20,");
+  }
+  await page.evaluate('location.hash = "#?time=noon"');
+  await waitForText(page, "#navigation-note", "“noon” is neither a round");
+  await waitForText(page, "body:not(.empty) #round", "1,325");
+});
+
+test("ten quick steps on a slow link move ten rounds, and never blank the cards", async (context) => {
+  const network = new MockNetwork();
+  network.latencyMs = 200;
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#health", "Live");
+  await page.evaluate(`new MutationObserver(() => (window.wasEmpty ||= document.body.classList.contains("empty")))
+    .observe(document.body, { attributes: true })`);
+
+  await page.click("#previous-round", { clickCount: 10, delay: 40 });
+  await waitForText(page, "#navigation-note", "Holding round 1,315.");
+  await page.click("#next-round", { clickCount: 7 });
+  await waitForText(page, "#reveal-detail", "Round 1,322 ");
+  assert.equal(await page.evaluate("window.wasEmpty"), false);
+});
+
+test("a longer history of a held round equals that of a reload", async (context) => {
+  const page = await new MockNetwork().openPage(context, browser, "#?round=20");
+  await page.locator("#chart[aria-valuemax='60']").waitFor();
+  await page.selectOption("#history-length", "240");
+  await page.locator("#chart[aria-valuemin='1'][aria-valuemax='240']").waitFor();
+  await page.reload();
+  await page.locator("#chart[aria-valuemin='1'][aria-valuemax='240']").waitFor();
+});
+
+test("a link to a pair shows its price and chart on a phone's first screen", async (context) => {
+  const page = await new MockNetwork().openPage(context, browser, "#SOL-USD", PHONE);
+  await waitForText(page, "#chart-readout", "Round 1,325");
+  const bottom = await page.locator("#chart").evaluate((chart) => chart.getBoundingClientRect().bottom);
+  assert.ok(bottom <= PHONE.viewport.height, `the chart ends at ${bottom} px`);
 });
 
 test("the keyboard reaches every round of the chart, and sorts and selects pairs", async (context) => {
@@ -142,7 +207,7 @@ for (const [name, options] of Object.entries({ phone: PHONE, tablet: { viewport:
     network.status = { role: "validator", member_name: network.names[1] };
     network.getReport = (_, __, memberIndex) => (memberIndex === 59 ? "100000000000000000" : "0.00000000088418143");
     const page = await network.openPage(context, browser, "", options);
-    await waitForText(page, "#member-rows tr:first-child", /node-59.*1e\+17×1e\+26/);
+    await waitForText(page, "#member-rows tr:nth-child(2)", /node-59.*1e\+17×1e\+26/);
     await waitForText(page, "#price-rows tr", /SHIB-BTC8\.8418143e-10/);
     assert.equal(await page.locator("#price-rows td:visible").count(), 8);
     const overflowingCount = await page

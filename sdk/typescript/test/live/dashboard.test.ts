@@ -34,7 +34,7 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     await waitForText(page, "#pair-name", "ETH-USD");
     await page.locator("#chart .median").first().waitFor({ state: "attached" });
     await page.fill("#search", "<b>");
-    await waitForText(page, "#page-range", "No pair matches");
+    await waitForText(page, "#price-message", "No pair matches");
     await page.fill("#search", "");
   });
 

@@ -14,6 +14,8 @@ export async function launchBrowser(): Promise<Browser> {
   return browser;
 }
 
+export const PHONE = { viewport: { width: 360, height: 740 }, hasTouch: true, isMobile: true };
+
 export const waitForText = (page: Page, selector: string, hasText: string | RegExp) =>
   page.locator(selector, { hasText }).first().waitFor();
 

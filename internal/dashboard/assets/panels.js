@@ -1,0 +1,125 @@
+import { fetchReveals, findResult } from "./api.js";
+import { Chart } from "./chart.js";
+import { getElement, setFailureNote, setText } from "./dom.js";
+import { formatPrice } from "./format.js";
+import { fetchChanges, fetchHistory, selectRange } from "./history.js";
+import { renderMembers } from "./members.js";
+import { PriceTable } from "./prices.js";
+import { Resource } from "./resource.js";
+import { isValidPair, resolvePair, updateSelection } from "./selection.js";
+import { renderSummary } from "./summary.js";
+
+/**
+ * @import { Snapshot } from "./api.js"
+ * @import { Changes, ChartRange, History } from "./history.js"
+ * @import { NodeState } from "./node-state.js"
+ * @import { Selection } from "./selection.js"
+ */
+
+/**
+ * Shows the fragment's value in the list `name`, or the list's default.
+ * @param {"change" | "history"} name
+ * @param {Selection} selection
+ */
+function syncList(name, { parameters }) {
+  const list = getElement(`${name}-length`, HTMLSelectElement);
+  const options = [...list.options];
+  const option = options.find(({ value }) => value === parameters.get(name)) ?? options.find((item) => item.defaultSelected);
+  if (option && !option.selected) option.selected = true;
+  return Number(list.value);
+}
+
+/** The cards that show one round, and the requests that they need beside it. */
+export class Panels {
+  #node;
+  #chart = new Chart();
+  #priceTable;
+  /** @type {Resource<Snapshot>} */
+  #heldReveals;
+  /** @type {Resource<Changes>} */
+  #changes;
+  /** @type {Resource<History>} */
+  #history;
+  /** @type {ChartRange | undefined} */
+  #chartRange;
+
+  /** @param {NodeState} node @param {() => void} onChange */
+  constructor(node, onChange) {
+    this.#node = node;
+    this.#priceTable = new PriceTable(onChange);
+    this.#heldReveals = new Resource(onChange);
+    this.#changes = new Resource(onChange);
+    this.#history = new Resource(onChange);
+
+    getElement("member-search", HTMLInputElement).addEventListener("input", onChange);
+    for (const name of ["change", "history"]) {
+      const list = getElement(`${name}-length`, HTMLSelectElement);
+      list.addEventListener("change", () => {
+        updateSelection({ [name]: list.value });
+      });
+    }
+  }
+
+  resetChanges() {
+    this.#changes.reset();
+  }
+
+  /** @param {Snapshot} shown @param {Selection} selection */
+  refresh(shown, selection) {
+    const isHeld = selection.target !== undefined;
+    if (isHeld) this.#heldReveals.refresh("", shown.round, (signal) => fetchReveals(shown.round, signal));
+    else this.#heldReveals.reset();
+
+    const windowSeconds = syncList("change", selection);
+    const status = this.#node.status.value;
+    if (status !== undefined) {
+      const roundCount = Math.max(1, Math.round((1000 * windowSeconds) / status.period_ms));
+      const scope = `${isHeld ? shown.round : "latest"} ${roundCount}`;
+      this.#changes.refresh(scope, shown.round, (signal) => fetchChanges(shown, roundCount, signal));
+    }
+
+    this.#refreshHistory(shown, selection);
+  }
+
+  /** @param {Snapshot} shown @param {Selection} selection */
+  render(shown, selection) {
+    const isHeld = selection.target !== undefined;
+    const status = this.#node.status.currentValue;
+    const pair = resolvePair(selection.pairText, shown.committee.pairs);
+    renderSummary(shown, status, isHeld);
+    this.#priceTable.render(shown, this.#changes.currentValue, pair, selection);
+    setFailureNote("change-note", "Changes", this.#changes.problem);
+
+    const result = findResult(shown, pair);
+    const points = this.#history.value?.points ?? [];
+    setText("pair-name", pair);
+    if (result) setText("pair-price", formatPrice(result.price), "figure");
+    else setText("pair-price", shown.committee.pairs.includes(pair) ? "No price" : "Not listed", "figure warning");
+    this.#chart.render(points, shown.round);
+    setFailureNote("history-note", "History", this.#history.problem);
+
+    const reveals = isHeld ? this.#heldReveals : this.#node.reveals;
+    const missingNames = isHeld ? [] : (status?.missing_members ?? []);
+    renderMembers(reveals.currentValue ?? shown, pair, points, { ownName: status?.member_name, missingNames });
+    setFailureNote("reveal-note", "Reveals", reveals.problem);
+  }
+
+  /** @param {Snapshot} shown @param {Selection} selection */
+  #refreshHistory(shown, selection) {
+    const history = this.#history;
+    const heldRound = selection.target && shown.round;
+    const latest = this.#node.latest.value;
+    // A held round can arrive before the status that announces it.
+    const newest = latest && latest.round >= shown.round ? latest : shown;
+    const range = selectRange(syncList("history", selection), newest.round, heldRound, this.#chartRange);
+    // A range that was chosen without the latest round is not centered.
+    this.#chartRange = latest && range;
+
+    const pair = resolvePair(selection.pairText, shown.committee.pairs);
+    const previous = history.value;
+    const isOutsideChart = previous && (shown.round < previous.from || (heldRound ?? 0) > previous.to);
+    if (isOutsideChart || !isValidPair(pair)) history.reset();
+    if (isValidPair(pair))
+      history.refresh(pair, `${range.from} ${range.to}`, (signal) => fetchHistory(pair, range, history.value, newest, signal));
+  }
+}

@@ -1,0 +1,103 @@
+import { getElement, setCell } from "./dom.js";
+import { formatChange, formatDeviation, formatPrice } from "./format.js";
+import { updateSelection } from "./selection.js";
+
+/**
+ * @typedef {object} PriceEntry
+ * @property {string} pair
+ * @property {boolean} isListed
+ * @property {string | undefined} [price]
+ * @property {number | undefined} [change] The ratio to the price at the start of the window.
+ * @property {number | undefined} [spread] The ratio of high to low.
+ */
+
+/** How far each key moves the focus, in rows. */
+const KEY_STEPS = new Map(
+  Object.entries({ ArrowUp: -1, ArrowDown: 1, PageUp: -10, PageDown: 10, Home: -Infinity, End: Infinity }),
+);
+
+/** @param {string} pair */
+export function openPair(pair) {
+  updateSelection({ pair });
+  getElement("history", HTMLElement).scrollIntoView({ block: "nearest", behavior: "smooth" });
+}
+
+/** @param {string} pair */
+function createRow(pair) {
+  const row = document.createElement("tr");
+  const button = document.createElement("button");
+  button.textContent = pair;
+  row.insertCell().append(button);
+  row.addEventListener("click", openPair.bind(null, pair));
+  return row;
+}
+
+/** @param {HTMLTableRowElement} row @param {PriceEntry} entry */
+function updateRow(row, { isListed, price, change, spread }) {
+  const priceText = price ? formatPrice(price) : isListed ? "No price" : "Not listed";
+  const priceCell = setCell(row, 1, priceText, price ? "" : "warning");
+  priceCell.title = price ?? "";
+
+  const changeClass = change === undefined || change === 1 ? "muted" : change > 1 ? "good" : "bad";
+  setCell(row, 2, change ? formatChange(change) : "", changeClass);
+  setCell(row, 3, spread ? formatDeviation(spread).replace("+", "") : "", "muted");
+}
+
+/** The body of the price table. A row keeps its pair for life, and all rows are one stop of the Tab key. */
+export class PriceRows {
+  #body = getElement("price-rows", HTMLTableSectionElement);
+  /** @type {Map<string, HTMLTableRowElement>} */
+  #rows = new Map();
+
+  constructor() {
+    this.#body.addEventListener("keydown", (event) => {
+      const step = KEY_STEPS.get(event.key);
+      if (step === undefined || event.altKey || event.metaKey || event.ctrlKey) return;
+      event.preventDefault();
+      this.focusRow(this.#buttons.findIndex((button) => button === event.target) + step);
+    });
+    this.#body.addEventListener("focusin", () => {
+      this.#updateTabStop();
+    });
+  }
+
+  /** Whether the user may be about to select a row. */
+  get isTargeted() {
+    return this.#body.matches(":hover, :focus-within");
+  }
+
+  /** @param {number} index It is clamped to the rows. */
+  focusRow(index) {
+    const buttons = this.#buttons;
+    buttons[Math.min(Math.max(index, 0), buttons.length - 1)]?.focus();
+  }
+
+  /** @param {PriceEntry[]} entries @param {string} selectedPair */
+  render(entries, selectedPair) {
+    const pairs = new Set(entries.map(({ pair }) => pair));
+    for (const [pair, row] of this.#rows) {
+      if (pairs.has(pair)) continue;
+      row.remove();
+      this.#rows.delete(pair);
+    }
+
+    for (const [index, entry] of entries.entries()) {
+      const row = this.#rows.get(entry.pair) ?? createRow(entry.pair);
+      this.#rows.set(entry.pair, row);
+      if (this.#body.rows[index] !== row) this.#body.insertBefore(row, this.#body.rows[index] ?? null);
+      row.ariaCurrent = String(entry.pair === selectedPair);
+      updateRow(row, entry);
+    }
+    this.#updateTabStop();
+  }
+
+  get #buttons() {
+    return [...this.#body.querySelectorAll("button")];
+  }
+
+  #updateTabStop() {
+    const buttons = this.#buttons;
+    const tabStop = this.#body.querySelector(":focus") ?? this.#body.querySelector("[aria-current=true] button") ?? buttons[0];
+    for (const button of buttons) button.tabIndex = button === tabStop ? 0 : -1;
+  }
+}
