@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/checkpoint"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/ingest"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -54,12 +54,15 @@ func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 			ctxtime.Sleep(ctx, wait)
 			continue
 		}
-		if err := g.followSubscription(ctx, u); errors.Is(err, errStoreWrite) {
+
+		err := g.followSubscription(ctx, u)
+		if errors.Is(err, errStoreWrite) {
 			return err
-		} else if err != nil && ctx.Err() == nil {
+		}
+		if err != nil && ctx.Err() == nil {
 			g.reportUpstreamError(u, err)
 			ctxtime.Sleep(ctx, resubscribeDelay)
-			if err := u.resetClient(); err != nil {
+			if err := u.resetClients(); err != nil {
 				return err
 			}
 		}
@@ -70,7 +73,7 @@ func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 // followSubscription returns nil once the subscription is redundant or far behind the store.
 func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
 	position := g.getTrustedHeader()
-	subscription := u.getClient().SubscribeAfter(ctx, position)
+	subscription := u.streamClient.Load().SubscribeAfter(ctx, position)
 	defer subscription.Close()
 	for g.getLeaseWait(u) == 0 && position.Height+2*bulkRoundCount > g.store.LatestHeight() {
 		waitCtx, cancel := context.WithTimeout(ctx, idleCheckInterval)
@@ -95,13 +98,13 @@ func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
 	return nil
 }
 
-// prefetchCommittee puts a pending committee in the store and in the cache of u's client, which
+// prefetchCommittee puts a pending committee in the store and in the cache of u.streamClient, which
 // keeps the fetch off the path of the handover. The upstream may not have it yet.
 func (g *gateway) prefetchCommittee(ctx context.Context, u *upstream, hash chain.Hash) error {
 	if hash.IsZero() {
 		return nil
 	}
-	if committee, err := u.getClient().GetCommittee(ctx, hash); err == nil {
+	if committee, err := u.streamClient.Load().GetCommittee(ctx, hash); err == nil {
 		if err := g.store.PutCommittee(committee); err != nil {
 			return fmt.Errorf("%w: %w", errStoreWrite, err)
 		}
@@ -119,21 +122,21 @@ func (g *gateway) getTrustedHeader() *chain.Header {
 }
 
 func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*client.Snapshot) error {
-	rounds := extractRounds(snapshots)
+	rounds := ingest.ExtractRounds(snapshots)
 	if err := checkpoint.CheckRounds(g.checkpoint, rounds...); err != nil {
 		return err
 	}
-	committees, err := g.fetchMissingCommittees(ctx, u.getClient(), rounds)
+	committees, err := ingest.FetchMissingCommittees(ctx, u.streamClient.Load(), g.store, rounds)
 	if err != nil {
 		return err
 	}
 	err = g.appendRounds(u, rounds, committees)
 	if errors.Is(err, store.ErrConflict) {
-		for _, round := range rounds {
-			if errors.Is(g.store.RecordFork(round), store.ErrFork) {
-				break
-			}
+		headers := make([]chain.CertifiedHeader, len(rounds))
+		for index, round := range rounds {
+			headers[index] = chain.NewCertifiedHeader(round)
 		}
+		_ = ingest.RecordForks(g.store, headers...) // The store logs a fork.
 		return fmt.Errorf("%w: %w", client.ErrUnverifiable, err)
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errStoreWrite, err)
@@ -145,10 +148,8 @@ func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*clie
 func (g *gateway) appendRounds(u *upstream, rounds []*chain.Round, committees []*chain.Committee) error {
 	g.appendMutex.Lock()
 	defer g.appendMutex.Unlock()
-	for _, committee := range committees {
-		if err := g.store.PutCommittee(committee); err != nil {
-			return err
-		}
+	if err := ingest.StoreCommittees(g.store, committees); err != nil {
+		return err
 	}
 	if g.store.LatestHeight() == 0 && rounds[0].Header.Height > 2 {
 		if err := g.store.StartAt(rounds[0]); err != nil {
@@ -175,43 +176,15 @@ func (g *gateway) appendRounds(u *upstream, rounds []*chain.Round, committees []
 
 // recordDelivery requires appendMutex.
 func (g *gateway) recordDelivery(u *upstream, roundCount int) {
-	last, now := g.lastDelivery.Load(), time.Now()
+	last := g.lastDelivery.Load()
+	now := time.Now()
 	next := &delivery{upstream: u, storedAt: now}
 	if wait := last.leaseExpiry.Sub(now); wait > 0 && last.upstream != u {
-		next.upstream, next.leaseExpiry = last.upstream, last.leaseExpiry
+		next.upstream = last.upstream
+		next.leaseExpiry = last.leaseExpiry
 	} else if wait > 0 || roundCount >= bulkRoundCount {
 		next.leaseExpiry = now.Add(min(max(wait, 0)+time.Duration(roundCount)*leasePerRound, maxLeaseDuration))
 	}
 	g.lastDelivery.Store(next)
 	g.metrics.rounds.WithLabelValues(u.label).Add(float64(roundCount))
-}
-
-// fetchMissingCommittees returns the documents that verified rounds require and the store lacks.
-func (g *gateway) fetchMissingCommittees(ctx context.Context, source *client.Client, rounds []*chain.Round) (committees []*chain.Committee, err error) {
-	var checked []chain.Hash
-	for _, round := range rounds {
-		for _, hash := range store.ListCommitteeHashes(&round.Header) {
-			if slices.Contains(checked, hash) {
-				continue
-			}
-			checked = append(checked, hash)
-			if _, err := g.store.Committee(hash); err == nil {
-				continue
-			}
-			committee, err := source.GetCommittee(ctx, hash)
-			if err != nil {
-				return nil, fmt.Errorf("committee %s of round %d: %w", hash, round.Header.Round, err)
-			}
-			committees = append(committees, committee)
-		}
-	}
-	return committees, nil
-}
-
-func extractRounds(snapshots []*client.Snapshot) []*chain.Round {
-	rounds := make([]*chain.Round, len(snapshots))
-	for index, snapshot := range snapshots {
-		rounds[index] = snapshot.WireRound()
-	}
-	return rounds
 }

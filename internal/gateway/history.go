@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/ingest"
 )
 
 const (
@@ -25,10 +25,10 @@ const (
 
 // fetchFromUpstreams is the one path to history. It calls fetch for one upstream at a time until
 // that succeeds. The upstream that delivered the newest round comes first, because it is known to be running.
-func (g *gateway) fetchFromUpstreams(ctx context.Context, fetch func(*client.Client) error) (err error) {
+func (g *gateway) fetchFromUpstreams(ctx context.Context, fetch func(*upstream) error) (err error) {
 	firstIndex := max(0, slices.Index(g.upstreams, g.lastDelivery.Load().upstream))
 	for offset := range g.upstreams {
-		fetchErr := fetch(g.upstreams[(firstIndex+offset)%len(g.upstreams)].getClient())
+		fetchErr := fetch(g.upstreams[(firstIndex+offset)%len(g.upstreams)])
 		if fetchErr == nil || ctx.Err() != nil {
 			return fetchErr
 		}
@@ -137,8 +137,8 @@ func (g *gateway) findMissingTranscripts(lowHeight, highHeight uint64) (headers 
 // transcripts and reports its failures.
 func (g *gateway) fetchTranscripts(ctx context.Context, headers []*chain.Header) (remaining []*chain.Header) {
 	for batch := range slices.Chunk(headers, transcriptBatchSize) {
-		_ = g.fetchFromUpstreams(ctx, func(source *client.Client) error {
-			transcripts, err := source.GetTranscripts(ctx, batch)
+		_ = g.fetchFromUpstreams(ctx, func(u *upstream) error {
+			transcripts, err := u.getClient().GetTranscripts(ctx, batch)
 			var missing []*chain.Header
 			for index, transcript := range transcripts {
 				if transcript == nil || !g.storeTranscript(transcript) {
@@ -186,19 +186,19 @@ func (g *gateway) repairRounds(ctx context.Context) (isComplete bool) {
 
 // repairFrom takes a whole run from one upstream, so that another's forged rounds cannot prevent the link.
 func (g *gateway) repairFrom(ctx context.Context, height uint64) error {
-	return g.fetchFromUpstreams(ctx, func(source *client.Client) error {
+	return g.fetchFromUpstreams(ctx, func(u *upstream) error {
 		repair, err := g.store.StartRepair(height)
 		if err != nil {
 			return err
 		}
 		defer repair.Close()
 		for {
-			snapshots, err := source.GetRounds(ctx, repair.GetNextRound(), repairBatchSize)
+			rounds, err := u.source.FetchRounds(ctx, repair.GetNextRound(), repairBatchSize)
 			if err != nil {
 				return err
 			}
-			rounds := extractRounds(snapshots)
-			committees, err := g.fetchMissingCommittees(ctx, source, rounds)
+			rounds = ingest.TakeFirstTerm(rounds)
+			committees, err := ingest.FetchMissingCommittees(ctx, u.getClient(), g.store, rounds)
 			if err != nil {
 				return err
 			}

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -14,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/ingest"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/version"
 )
@@ -24,9 +23,6 @@ const (
 	minMonitorInterval = time.Second
 	// overdueDelay after its sample time, a round is overdue.
 	overdueDelay = 3 * time.Second
-	// maxForkClaims and maxForkListBytes bound the work that an upstream causes by claiming forks.
-	maxForkClaims    = 16
-	maxForkListBytes = 1 << 20
 )
 
 // statusReport is an upstream's unverified status.
@@ -59,16 +55,18 @@ func (g *gateway) searchFork(ctx context.Context, u *upstream, status *client.St
 	if status.ForkRound != 0 {
 		g.importForks(ctx, u)
 	}
-	low, high := g.store.FirstRound(), min(status.LatestRound, g.store.LatestHeader().Round)
+
+	low := g.store.FirstRound()
+	high := min(status.LatestRound, g.store.LatestHeader().Round)
 	for number := high; low <= high && len(g.store.Forks()) == 0; number = low + (high-low)/2 {
-		round, err := u.fetchUnverifiedRound(ctx, number)
+		rounds, err := u.source.FetchRounds(ctx, number, 1)
 		if err == nil {
-			err = g.store.RecordFork(round)
+			err = g.store.RecordFork(rounds[0])
 		}
 		switch {
 		case errors.Is(err, store.ErrConflict):
 			high = number - 1
-		case err == nil || round == nil && number < high:
+		case err == nil || rounds == nil && number < high:
 			// The chains agree up to here, or the upstream starts at a later checkpoint.
 			low = number + 1
 		default:
@@ -80,69 +78,83 @@ func (g *gateway) searchFork(ctx context.Context, u *upstream, status *client.St
 // importForks passes an upstream's alarm on, because that upstream no longer streams either branch.
 func (g *gateway) importForks(ctx context.Context, u *upstream) {
 	var list schema.ForkList
-	err := u.fetchUnverified(ctx, "/v1/forks", func(body io.Reader) error {
-		return json.NewDecoder(io.LimitReader(body, maxForkListBytes)).Decode(&list)
-	})
-	if err != nil {
+	if err := u.source.FetchJSON(ctx, "/v1/forks", &list, schema.MaxForkElements); err != nil {
 		return
 	}
-	for _, fork := range list.Forks[:min(len(list.Forks), maxForkClaims)] {
-		g.recordFork(fork.Stored, fork.Conflicting)
+	for _, fork := range list.Forks {
+		_ = ingest.RecordForks(g.store, fork.Stored, fork.Conflicting) // The store logs a fork.
 	}
 }
 
-// recordFork ignores the result: the store logs a fork, and anything else proves nothing.
-func (g *gateway) recordFork(headers ...chain.CertifiedHeader) {
-	for _, header := range headers {
-		_ = g.store.RecordFork(&chain.Round{Header: header.Header, Certificate: header.Certificate})
-	}
-}
-
-// fetchUnverifiedRound returns the upstream's first round from number on.
-func (u *upstream) fetchUnverifiedRound(ctx context.Context, number uint64) (round *chain.Round, err error) {
-	err = u.fetchUnverified(ctx, fmt.Sprint("/v1/rounds?format=binary&limit=1&from=", number), func(body io.Reader) error {
-		var payload bytes.Buffer
-		if err = schema.ReadFrame(body, &payload, schema.FrameRound, schema.MaxRoundBytes); err == nil {
-			round, err = chain.DecodeRound(payload.Bytes())
-		}
-		return err
-	})
-	return round, err
-}
-
+// collectEvidence verifies proofs under the stored committees, which clients need from this gateway too.
 func (g *gateway) collectEvidence(ctx context.Context, u *upstream) {
-	list, _ := u.getClient().GetEvidence(ctx, func(evidence *chain.Evidence) bool {
-		// Clients need the committee from this gateway to verify the evidence.
-		_, err := g.store.Committee(evidence.CommitteeHash)
-		return err == nil && g.store.NeedsEvidence(evidence)
-	})
-	for _, evidence := range list {
+	var list schema.EvidenceList
+	if err := u.source.FetchJSON(ctx, "/v1/evidence", &list, schema.MaxEvidenceElements); err != nil {
+		return
+	}
+
+	getActiveCommittees := sync.OnceValue(g.listActiveCommittees)
+	for _, evidence := range list.Evidence {
+		if ctx.Err() != nil || evidence == nil || !g.store.NeedsEvidence(evidence) || !getActiveCommittees()[evidence.CommitteeHash] {
+			continue
+		}
+		committee, err := g.store.Committee(evidence.CommitteeHash)
+		if err != nil {
+			continue
+		}
+
+		if err := evidence.Verify(chain.StandardVerifier{}, g.genesis.NetworkID(), committee); err != nil {
+			g.reportUpstreamError(u, fmt.Errorf("%w: %w", client.ErrUnverifiable, err))
+			return
+		}
 		if err := g.store.PutEvidence(evidence); err != nil {
 			g.storeWarning.Do(func() { g.logger.Error("cannot store evidence", "error", err) })
 		}
 	}
 }
 
+// listActiveCommittees returns the active committee and its stored predecessors. The store also holds
+// pending committees, and clients reject a list with evidence against one of those.
+func (g *gateway) listActiveCommittees() map[chain.Hash]bool {
+	hasBeenActive := map[chain.Hash]bool{}
+	for hash := g.store.LatestHeader().NextCommitteeHash; ; {
+		committee, err := g.store.Committee(hash)
+		if err != nil {
+			return hasBeenActive
+		}
+		hasBeenActive[hash] = true
+		hash = committee.PreviousHash
+	}
+}
+
 // describeNode relays, while a round is overdue, the connections of the upstream that has the most.
 func (g *gateway) describeNode() api.Description {
-	description, latest := api.Description{Release: version.GetRelease()}, g.store.LatestHeader()
+	description := api.Description{Release: version.GetRelease()}
+	latest := g.store.LatestHeader()
 	overdue := g.now().Sub(time.UnixMilli(g.genesis.SampleTimeMs(latest.Round + 1)))
-	var best *statusReport
-	for _, u := range g.upstreams {
-		report := u.report.Load()
-		isCurrent := report != nil && report.CommitteeHash == latest.NextCommitteeHash && time.Since(report.receivedAt) < min(overdue, 2*monitorInterval)
-		if isCurrent && report.ConnectedWeight > 0 && (best == nil || report.ConnectedWeight > best.ConnectedWeight) {
-			best = report
-		}
-	}
+	best := g.findBestReport(latest.NextCommitteeHash, min(overdue, 2*monitorInterval))
 	committee, err := g.store.Committee(latest.NextCommitteeHash)
 	if overdue < overdueDelay || best == nil || err != nil || len(best.Members) != len(committee.Members) {
 		return description
 	}
+
 	description.Peers = make(map[chain.MemberKey]api.Peer, len(best.Members))
 	for index, member := range best.Members {
 		isConnected := member.Connection == schema.ConnectionConnected || member.Connection == schema.ConnectionSelf
 		description.Peers[committee.Members[index].PublicKey] = api.Peer{IsConnected: isConnected, LastAnswerMs: member.LastAnswerMs}
 	}
 	return description
+}
+
+// findBestReport returns the report on the given committee with the most connected weight, or nil.
+func (g *gateway) findBestReport(committeeHash chain.Hash, maxAge time.Duration) *statusReport {
+	var best *statusReport
+	for _, u := range g.upstreams {
+		report := u.report.Load()
+		isCurrent := report != nil && report.CommitteeHash == committeeHash && time.Since(report.receivedAt) < maxAge
+		if isCurrent && report.ConnectedWeight > 0 && (best == nil || report.ConnectedWeight > best.ConnectedWeight) {
+			best = report
+		}
+	}
+	return best
 }

@@ -1,13 +1,10 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +12,7 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/httpclient"
+	"github.com/pico-markets/oracle/internal/ingest"
 	"github.com/pico-markets/oracle/internal/wakeup"
 )
 
@@ -25,48 +23,44 @@ const (
 	upstreamConnectionCount = 6
 )
 
-// upstream is one followed node. Each has its own client, so that none can mislead another's.
+// upstream is one followed node. Each has its own clients, so that none can mislead another's.
 type upstream struct {
 	// label is its index in gateway.upstreams. Metrics are public, so they hold no URL.
 	label   string
 	options client.Options
-	client  atomic.Pointer[client.Client]
-	report  atomic.Pointer[statusReport]
+	source  ingest.Source
+	// streamClient follows the rounds, and client reads all else. Only for the first is pruned data a failure.
+	streamClient, client atomic.Pointer[client.Client]
+	report               atomic.Pointer[statusReport]
 	// failed wakes monitorUpstream.
 	failed wakeup.Signal
-	// Unverifiable answers have their own warning rate limit, so that timeouts cannot hide them.
-	unavailableWarning, unverifiableWarning rate.Sometimes
+	// Each reason has its own rate limit, so that timeouts cannot hide the others.
+	unavailableWarning, unverifiableWarning, prunedWarning rate.Sometimes
 }
 
 func (u *upstream) getClient() *client.Client { return u.client.Load() }
 
-// resetClient replaces a client that has seen a fork, which refuses all further rounds. The store
-// decides what is a fork, and the upstream may return to the stored chain.
-func (u *upstream) resetClient() error {
-	replacement, err := client.New(u.options)
-	if err == nil {
-		u.client.Store(replacement)
+// resetClients replaces clients that may have seen a fork, and then refuse all further rounds. The
+// store decides what is a fork, and the upstream may return to the stored chain.
+func (u *upstream) resetClients() error {
+	streamClient, err := client.New(u.options)
+	if err != nil {
+		return err
 	}
-	return err
-}
+	historyOptions := u.options
+	historyOptions.OnEndpointError = func(endpoint string, err error) {
+		if !errors.Is(err, client.ErrPruned) {
+			u.options.OnEndpointError(endpoint, err)
+		}
+	}
+	historyClient, err := client.New(historyOptions)
+	if err != nil {
+		return err
+	}
 
-// fetchUnverified bypasses the client, which rejects the rounds of another branch.
-func (u *upstream) fetchUnverified(ctx context.Context, path string, read func(io.Reader) error) error {
-	ctx, cancel := context.WithTimeout(ctx, client.DefaultRequestTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(u.options.Endpoints[0], "/")+path, nil)
-	if err != nil {
-		return err
-	}
-	response, err := u.options.HTTPClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s has status %d", path, response.StatusCode)
-	}
-	return read(response.Body)
+	u.streamClient.Store(streamClient)
+	u.client.Store(historyClient)
+	return nil
 }
 
 func newHTTPClient(dial httpclient.DialFunc) *http.Client {
@@ -76,12 +70,17 @@ func newHTTPClient(dial httpclient.DialFunc) *http.Client {
 
 func (g *gateway) createUpstreams(urls []string, httpClient *http.Client) error {
 	for index, url := range urls {
-		u := &upstream{label: strconv.Itoa(index), failed: wakeup.New()}
-		u.unavailableWarning.Interval, u.unverifiableWarning.Interval = warningInterval, warningInterval
-		// The root of trust is the stored chain or the checkpoint, whose age Run has checked.
-		u.options = client.Options{Genesis: g.genesis, Now: g.now, Endpoints: []string{url}, HTTPClient: httpClient, TrustExpiredCheckpoint: true}
-		u.options.OnEndpointError = func(endpoint string, err error) { g.reportUpstreamError(u, fmt.Errorf("%s: %w", endpoint, err)) }
-		if err := u.resetClient(); err != nil {
+		u := &upstream{label: strconv.Itoa(index), source: ingest.Source{BaseURL: url, HTTPClient: httpClient}, failed: wakeup.New()}
+		for _, warning := range []*rate.Sometimes{&u.unavailableWarning, &u.unverifiableWarning, &u.prunedWarning} {
+			warning.Interval = warningInterval
+		}
+		u.options = client.Options{
+			Genesis: g.genesis, Now: g.now, Endpoints: []string{url}, HTTPClient: httpClient,
+			// The root of trust is the stored chain or the checkpoint, whose age Run has checked.
+			TrustExpiredCheckpoint: true,
+			OnEndpointError:        func(endpoint string, err error) { g.reportUpstreamError(u, fmt.Errorf("%s: %w", endpoint, err)) },
+		}
+		if err := u.resetClients(); err != nil {
 			return fmt.Errorf("gateway.upstreams[%d]: %w", index, err)
 		}
 		g.upstreams = append(g.upstreams, u)
@@ -90,16 +89,20 @@ func (g *gateway) createUpstreams(urls []string, httpClient *http.Client) error 
 }
 
 func (g *gateway) reportUpstreamError(u *upstream, err error) {
-	if fork, ok := errors.AsType[*client.ForkError](err); ok {
-		g.recordFork(fork.Trusted, fork.Conflicting)
-	}
-	reason, warning := "unavailable", &u.unavailableWarning
-	if errors.Is(err, client.ErrUnverifiable) {
-		reason, warning = "unverifiable", &u.unverifiableWarning
-	} else if errors.Is(err, client.ErrPruned) {
-		return
-	}
+	_ = ingest.RecordProvenFork(g.store, err) // The store logs a fork.
 	u.failed.Notify()
-	g.metrics.upstreamErrors.WithLabelValues(u.label, reason).Inc()
-	warning.Do(func() { g.logger.Warn("upstream is "+reason, "upstream", u.label, "error", err) })
+
+	report := func(reason string, warning *rate.Sometimes, message string) {
+		g.metrics.upstreamErrors.WithLabelValues(u.label, reason).Inc()
+		warning.Do(func() { g.logger.Warn(message, "upstream", u.label, "error", err) })
+	}
+	switch {
+	case errors.Is(err, client.ErrUnverifiable):
+		report("unverifiable", &u.unverifiableWarning, "upstream is unverifiable")
+	case errors.Is(err, client.ErrPruned):
+		report("pruned", &u.prunedWarning, "upstream has pruned the round that this gateway needs next; "+
+			"add an upstream that has it, or move the data directory away and start from a recent checkpoint")
+	default:
+		report("unavailable", &u.unavailableWarning, "upstream is unavailable")
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/ingest"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -23,7 +24,7 @@ func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrus
 	}
 	for _, url := range urls {
 		if fetchErr := fetchRoundsFrom(ctx, rounds, client.Options{Genesis: h.Genesis, Endpoints: []string{url}, TrustExpiredCheckpoint: isExpiredTrusted}); fetchErr != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", url, recordProvenFork(rounds, fetchErr)))
+			err = errors.Join(err, fmt.Errorf("%s: %w", url, cmp.Or(ingest.RecordProvenFork(rounds, fetchErr), fetchErr)))
 		}
 	}
 	return rounds.LatestHeader(), errors.Join(err, rounds.Close())
@@ -92,34 +93,14 @@ func compareChains(ctx context.Context, rounds *store.Store, options client.Opti
 	return nil
 }
 
-// recordProvenFork raises the store's alarm if err holds the proof of a fork, and returns that alarm or else err.
-func recordProvenFork(rounds *store.Store, err error) error {
-	if fork, ok := errors.AsType[*client.ForkError](err); ok {
-		for _, header := range []chain.CertifiedHeader{fork.Trusted, fork.Conflicting} {
-			if alarm := rounds.RecordFork(&chain.Round{Header: header.Header, Certificate: header.Certificate}); errors.Is(alarm, store.ErrFork) {
-				return alarm
-			}
-		}
-	}
-	return err
-}
-
 func storeBatch(ctx context.Context, source *client.Client, rounds *store.Store, snapshots []*client.Snapshot) error {
-	batch := make([]*chain.Round, len(snapshots))
-	for index, snapshot := range snapshots {
-		batch[index] = snapshot.WireRound()
-		for _, hash := range store.ListCommitteeHashes(&snapshot.Header) {
-			if _, err := rounds.Committee(hash); err == nil {
-				continue
-			}
-			committee, err := source.GetCommittee(ctx, hash)
-			if err == nil {
-				err = rounds.PutCommittee(committee)
-			}
-			if err != nil {
-				return fmt.Errorf("committee %s of round %d: %w", hash, snapshot.Header.Round, err)
-			}
-		}
+	batch := ingest.ExtractRounds(snapshots)
+	committees, err := ingest.FetchMissingCommittees(ctx, source, rounds, batch)
+	if err != nil {
+		return err
+	}
+	if err := ingest.StoreCommittees(rounds, committees); err != nil {
+		return err
 	}
 	return rounds.Append(batch...)
 }

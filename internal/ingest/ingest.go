@@ -1,0 +1,88 @@
+// Package ingest moves what other nodes send into a store, for a gateway and for `oracle restore`.
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+// ExtractRounds returns the rounds of snapshots as a store takes them.
+func ExtractRounds(snapshots []*client.Snapshot) []*chain.Round {
+	rounds := make([]*chain.Round, len(snapshots))
+	for index, snapshot := range snapshots {
+		rounds[index] = snapshot.WireRound()
+	}
+	return rounds
+}
+
+// TakeFirstTerm returns the leading rounds that one committee claims to have signed, up to its handover.
+func TakeFirstTerm(rounds []*chain.Round) []*chain.Round {
+	count := 1
+	for count < len(rounds) && !rounds[count-1].Header.IsHandover() && rounds[count].Header.CommitteeHash == rounds[0].Header.CommitteeHash {
+		count++
+	}
+	return rounds[:count]
+}
+
+// FetchMissingCommittees returns the documents that rounds name and destination lacks. Unverified
+// rounds can name any number of large documents, so pass those through TakeFirstTerm.
+func FetchMissingCommittees(
+	ctx context.Context, source *client.Client, destination *store.Store, rounds []*chain.Round,
+) ([]*chain.Committee, error) {
+	var committees []*chain.Committee
+	isChecked := map[chain.Hash]bool{}
+	for _, round := range rounds {
+		for _, hash := range store.ListCommitteeHashes(&round.Header) {
+			if isChecked[hash] {
+				continue
+			}
+			isChecked[hash] = true
+			if _, err := destination.Committee(hash); err == nil {
+				continue
+			}
+
+			committee, err := source.GetCommittee(ctx, hash)
+			if err != nil {
+				return nil, fmt.Errorf("committee %s of round %d: %w", hash, round.Header.Round, err)
+			}
+			committees = append(committees, committee)
+		}
+	}
+	return committees, nil
+}
+
+// StoreCommittees must precede the append of the rounds that name committees.
+func StoreCommittees(destination *store.Store, committees []*chain.Committee) error {
+	for _, committee := range committees {
+		if err := destination.PutCommittee(committee); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RecordForks checks unverified headers against the stored chain. It returns the store's
+// *ForkError for the first one that proves a fork, or nil.
+func RecordForks(destination *store.Store, headers ...chain.CertifiedHeader) error {
+	for _, header := range headers {
+		err := destination.RecordFork(&chain.Round{Header: header.Header, Certificate: header.Certificate})
+		if errors.Is(err, store.ErrFork) {
+			return err
+		}
+	}
+	return nil
+}
+
+// RecordProvenFork is RecordForks for the two headers in err, if that is a client's *ForkError.
+func RecordProvenFork(destination *store.Store, err error) error {
+	fork, ok := errors.AsType[*client.ForkError](err)
+	if !ok {
+		return nil
+	}
+	return RecordForks(destination, fork.Trusted, fork.Conflicting)
+}
