@@ -93,6 +93,7 @@ func New(config Config, handler Handler) (*Client, error) {
 		config: config, protocol: selected, handler: handler,
 		dialLimiter:    rate.NewLimiter(rate.Every(selected.dialInterval), dialBurst),
 		dropCounts:     map[Reason]*atomic.Uint64{},
+		pacer:          pacer{waiting: map[*pacedConn]bool{}},
 		symbolsChanged: wakeup.New(), activeConnections: map[*connection]bool{},
 	}
 	c.httpClient = newHTTPClient(config.Transport, &c.pacer)
@@ -111,8 +112,8 @@ func (c *Client) SetSymbols(symbols []string) {
 	c.symbolsChanged.Notify()
 }
 
-// ExpectSample announces when the quotes are next used. Until shortly before, they may be 50 ms behind the socket.
-func (c *Client) ExpectSample(at time.Time) { c.pacer.sampleAt.Store(&at) }
+// ExpectSample announces when the quotes are next used. Until shortly before, they may be 200 ms behind the socket.
+func (c *Client) ExpectSample(at time.Time) { c.pacer.setSampleTime(at) }
 
 // Run connects and reconnects until ctx ends. It may be called once.
 func (c *Client) Run(ctx context.Context) {

@@ -5,41 +5,63 @@ import (
 	"errors"
 	"net"
 	"os"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"time"
 )
 
-// Waking the process costs several times as much as handling a message, so sockets are read on a timer
-// instead of on each packet (journal/streams.md).
+// Waking the process, with cold caches, costs many times as much as handling a message. So sockets are read
+// in batches on a timer, instead of on each packet (journal/streams.md).
 const (
-	idleReadInterval = 50 * time.Millisecond
-	// sampleReadInterval applies from sampleLead before a sample until the next one is announced.
-	sampleReadInterval = 2 * time.Millisecond
-	sampleLead         = 10 * time.Millisecond
+	idleReadInterval = 200 * time.Millisecond
+	// promptReadInterval applies from sampleLead before a sample until the next one is announced.
+	promptReadInterval = 2 * time.Millisecond
+	// sampleLead covers the time to decode one batch, and the error of an announcement.
+	sampleLead = 20 * time.Millisecond
+	// promptReadInterval also applies for catchUpTime after a dial, and after a timer that was over catchUpTime
+	// late, which shows a pause of the process. Handshakes and the first pong then wait for no batch.
+	catchUpTime = 500 * time.Millisecond
 	// lowWaterBytes in a socket wake its reader before the timer.
-	lowWaterBytes = 32 << 10
+	lowWaterBytes = 512 << 10
 )
 
 // pacer decides when a client's sockets are read.
 type pacer struct {
-	// sampleAt is nil until a sample is announced.
-	sampleAt atomic.Pointer[time.Time]
+	mutex sync.Mutex
+	// sampleAt is zero until a sample is announced.
+	sampleAt time.Time
+	// waiting holds the sockets whose reader has a deadline.
+	waiting map[*pacedConn]bool
+}
+
+// setSampleTime also moves the deadlines of the waiting readers.
+func (p *pacer) setSampleTime(at time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sampleAt = at
+	for socket := range p.waiting {
+		_ = p.setDeadline(socket)
+	}
+}
+
+// setDeadline requires p.mutex.
+func (p *pacer) setDeadline(socket *pacedConn) error {
+	now := time.Now()
+	if now.Sub(socket.deadline) > catchUpTime {
+		socket.promptUntil = now.Add(catchUpTime)
+	}
+
+	socket.deadline = findNextRead(now, p.sampleAt, socket.promptUntil)
+	return socket.SetReadDeadline(socket.deadline)
 }
 
 // findNextRead aligns the reads of all clients, so that they share one wake-up.
-func (p *pacer) findNextRead(now time.Time) time.Time {
-	alignUp := func(interval time.Duration) time.Time {
-		return now.Add(interval - time.Duration(now.UnixNano())%interval)
+func findNextRead(now, sampleAt, promptUntil time.Time) time.Time {
+	untilLead := sampleAt.Sub(now.Add(sampleLead))
+	if untilLead <= 0 || now.Before(promptUntil) {
+		return now.Add(promptReadInterval - time.Duration(now.UnixNano())%promptReadInterval)
 	}
-	sampleAt := p.sampleAt.Load()
-	if sampleAt == nil || sampleAt.Sub(now) <= sampleLead {
-		return alignUp(sampleReadInterval)
-	}
-	if next := alignUp(idleReadInterval); sampleAt.Sub(next) > sampleLead {
-		return next
-	}
-	return sampleAt.Add(-sampleLead)
+	return now.Add(1 + (untilLead-1)%idleReadInterval)
 }
 
 func (p *pacer) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -53,23 +75,39 @@ func (p *pacer) dial(ctx context.Context, network, address string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	return &pacedConn{connection, p}, nil
+	return &pacedConn{Conn: connection, pacer: p}, nil
 }
 
 // pacedConn owns its read deadline.
 type pacedConn struct {
 	net.Conn
 	pacer *pacer
+	// pacer.mutex guards these two.
+	deadline, promptUntil time.Time
 }
 
 // Read returns at once if the socket has any data: the low-water mark delays only the end of a wait.
 func (c *pacedConn) Read(buffer []byte) (int, error) {
+	defer c.stopWaiting()
 	for {
-		if err := c.SetReadDeadline(c.pacer.findNextRead(time.Now())); err != nil {
+		if err := c.startWaiting(); err != nil {
 			return 0, err
 		}
 		if count, err := c.Conn.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
 	}
+}
+
+func (c *pacedConn) startWaiting() error {
+	c.pacer.mutex.Lock()
+	defer c.pacer.mutex.Unlock()
+	c.pacer.waiting[c] = true
+	return c.pacer.setDeadline(c)
+}
+
+func (c *pacedConn) stopWaiting() {
+	c.pacer.mutex.Lock()
+	defer c.pacer.mutex.Unlock()
+	delete(c.pacer.waiting, c)
 }
