@@ -1,0 +1,118 @@
+package liar_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/internal/faulttest/liar"
+	"github.com/pico-markets/oracle/internal/faulttest/liar/testcase"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "the seed of the first case")
+	seedCount   = flag.Uint64("seeds", 16, "the number of cases for each runner")
+	concurrency = flag.Int("concurrency", 0, "the number of cases that run at once; by default 8 for Go and 2 for TypeScript")
+	goRunner    = flag.String("go", "", "the command of a Go runner, such as one built with another release; by default ./runner")
+	tsRunner    = flag.String("typescript", "", "the command of the TypeScript runner")
+)
+
+func TestGoSDKBesideALyingEndpoint(t *testing.T) {
+	f := newFixture(t)
+	f.runCases(t, buildGoRunner(t), cmp.Or(*concurrency, 8), f.listSDKExpectations())
+}
+
+func TestGatewayBesideALyingUpstream(t *testing.T) {
+	f := newFixture(t)
+	// An empty gateway starts at the successor of its checkpoint.
+	f.currentCheckpoint = f.input.Checkpoint
+	f.runCases(t, buildGoRunner(t), cmp.Or(*concurrency, 8), f.listGatewayExpectations())
+}
+
+// It has the seeds and expectations of the Go SDK, so the two agree on every value and error code.
+func TestTypeScriptSDKBesideALyingEndpoint(t *testing.T) {
+	if *tsRunner == "" {
+		t.Skip("-typescript is not set")
+	}
+	f := newFixture(t)
+	f.runCases(t, strings.Fields(*tsRunner), cmp.Or(*concurrency, 2), f.listSDKExpectations())
+}
+
+func buildGoRunner(t *testing.T) []string {
+	if *goRunner != "" {
+		return strings.Fields(*goRunner)
+	}
+	path := filepath.Join(t.TempDir(), "runner")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "./runner").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return []string{path}
+}
+
+// runCases does not use parallel subtests, whose number is limited by the cores, because a case mostly waits.
+func (f *fixture) runCases(t *testing.T, command []string, concurrency int, expectations []expectation) {
+	var cases errgroup.Group
+	cases.SetLimit(concurrency)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		cases.Go(func() error {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { f.runCase(t, command, seed, expectations) })
+			return nil
+		})
+	}
+	require.NoError(t, cases.Wait())
+}
+
+func (f *fixture) runCase(t *testing.T, command []string, seed uint64, expectations []expectation) {
+	options := f.options
+	options.Seed = seed
+	proxy := liar.NewProxy(options)
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+
+	input := f.input
+	input.Endpoints = []string{server.URL, options.Upstream}
+	if seed%3 == 0 {
+		input.Checkpoint = f.currentCheckpoint
+	}
+	for _, expected := range expectations {
+		input.Reads = append(input.Reads, expected.read)
+	}
+	report := executeRunner(t, command, &input)
+
+	var maxDurationMs int64
+	for index, outcome := range report.Outcomes {
+		expected := expectations[index]
+		assert.Contains(t, expected.outcomes, outcome.Code+" "+outcome.Value, "%s: %s", expected.read.Method, outcome.Message)
+		assert.LessOrEqual(t, outcome.DurationMs, 2*input.RequestTimeoutMs, "%s: duration in ms", expected.read.Method)
+		maxDurationMs = max(maxDurationMs, outcome.DurationMs)
+	}
+	t.Logf("slowest read %d ms, peak memory %d MB, lies %s", maxDurationMs, report.PeakMemoryBytes/1e6, proxy.DescribeLies())
+	require.LessOrEqual(t, report.PeakMemoryBytes, uint64(testcase.MaxMemoryBytes), "peak memory in bytes")
+	require.Len(t, report.Outcomes, len(expectations))
+}
+
+func executeRunner(t *testing.T, command []string, input *testcase.Case) *testcase.Report {
+	encoded, err := json.Marshal(input)
+	require.NoError(t, err)
+	runner := exec.CommandContext(t.Context(), command[0], command[1:]...)
+	runner.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), "GOMAXPROCS=1")
+	runner.Stdin = bytes.NewReader(encoded)
+	runner.Stderr = t.Output()
+	output, err := runner.Output()
+	require.NoError(t, err)
+
+	report := new(testcase.Report)
+	require.NoError(t, json.Unmarshal(output, report))
+	return report
+}

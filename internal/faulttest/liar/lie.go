@@ -1,0 +1,182 @@
+package liar
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pico-markets/oracle/api/schema"
+)
+
+// editKind is what a lie does to the body of a response.
+type editKind string
+
+const (
+	noEdit   editKind = ""
+	alter    editKind = "alter"
+	inflate  editKind = "inflate"
+	truncate editKind = "truncate"
+)
+
+// replayStepMs moves a time parameter of a replayed request by about one round.
+const replayStepMs = 30_000
+
+var (
+	pathArgumentPattern = regexp.MustCompile(`^(/v1/(?:rounds|prices|rates|averages|committees))/[0-9A-Za-f][^/]*`)
+	roundPathPattern    = regexp.MustCompile(`^/v1/rounds/(\d+)$`)
+
+	refusalCodes = []string{
+		schema.CodeNotFound, schema.CodeNotPublished, schema.CodeUnknownPair, schema.CodeNeverPriced, schema.CodeBeforeFirstRound,
+		schema.CodeSkipped, schema.CodePruned, schema.CodeDelisted, schema.CodeBehind, schema.CodeStale, schema.CodeOverloaded,
+	}
+)
+
+// lie is the behavior on one route. Its parts combine.
+type lie struct {
+	// random decides the details. Each request of the route starts with the same state.
+	random       *rand.Rand
+	descriptions []string
+
+	refusalCode string
+	baseURL     string
+	// replayDistance is how many rounds earlier the forwarded request asks for.
+	replayDistance uint64
+	hasShortPages  bool
+	flagsStale     bool
+	// responseDelay precedes the status line, and messageDelay each message after the first.
+	responseDelay, messageDelay time.Duration
+	edit                        editKind
+}
+
+// classifyRoute ignores the format, so that binary and JSON clients meet the same lies.
+func classifyRoute(address *url.URL) string {
+	route := pathArgumentPattern.ReplaceAllString(address.Path, "$1/*")
+	for _, name := range []string{"from_ms", "to_ms", "last_priced", "transcripts"} {
+		if address.Query().Has(name) {
+			route += " " + name
+		}
+	}
+	return route
+}
+
+func newRandom(seed uint64, route string) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed, " ", route))))
+}
+
+func drawChoice[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// drawLie leaves a varying share of the routes honest, because a client stops asking an endpoint
+// that fails early, and would never reach the later steps of a read.
+func drawLie(seed uint64, route string, options *Options) *lie {
+	shared := newRandom(seed, "")
+	lyingPercent := drawChoice(shared, 30, 60, 100)
+	isSlow := shared.IntN(4) == 0
+
+	l := &lie{random: newRandom(seed, route), baseURL: options.Upstream}
+	if isSlow && l.random.IntN(4) > 0 {
+		l.responseDelay = options.Timeout * 95 / 100
+	}
+	if l.random.IntN(100) < lyingPercent {
+		l.drawRequestLie(options)
+		l.drawResponseLie(options)
+	}
+	l.describe(options)
+	return l
+}
+
+func (l *lie) drawRequestLie(options *Options) {
+	switch l.random.IntN(12) {
+	case 0, 1:
+		l.refusalCode = schema.CodeFork
+	case 2:
+		l.refusalCode = drawChoice(l.random, refusalCodes...)
+	case 3, 4, 5:
+		l.replayDistance = drawChoice[uint64](l.random, 1, 2, 40)
+	case 6, 7, 8:
+		l.baseURL = drawChoice(l.random, append([]string{options.Upstream}, options.Branches...)...)
+	}
+	l.hasShortPages = l.random.IntN(4) == 0
+}
+
+func (l *lie) drawResponseLie(options *Options) {
+	l.edit = drawChoice(l.random, noEdit, noEdit, noEdit, alter, alter, inflate, inflate, truncate)
+	l.flagsStale = l.random.IntN(10) == 0
+	switch l.random.IntN(10) {
+	case 0:
+		l.responseDelay = 100 * options.Timeout
+	case 1, 2, 3, 4:
+		// At the default timeout this is just below the time after which a stream counts as silent.
+		l.messageDelay = options.Timeout * 55 / 100
+	}
+}
+
+func (l *lie) describe(options *Options) {
+	if l.refusalCode != "" {
+		l.descriptions = []string{"refuse " + l.refusalCode}
+		return
+	}
+	add := func(isActive bool, format string, arguments ...any) {
+		if isActive {
+			l.descriptions = append(l.descriptions, fmt.Sprintf(format, arguments...))
+		}
+	}
+	add(l.baseURL != options.Upstream, "branch %d", slices.Index(options.Branches, l.baseURL))
+	add(l.replayDistance > 0, "replay %d", l.replayDistance)
+	add(l.hasShortPages, "short pages")
+	add(l.flagsStale, "flag stale")
+	add(l.responseDelay > 0, "delay %s", l.responseDelay)
+	add(l.messageDelay > 0, "pace %s", l.messageDelay)
+	add(l.edit != noEdit, "%s", l.edit)
+}
+
+func (l *lie) String() string { return strings.Join(l.descriptions, ", ") }
+
+// rewriteURL returns the URL from which the answer to address is taken.
+func (l *lie) rewriteURL(address url.URL) string {
+	query := address.Query()
+	if l.replayDistance > 0 {
+		address.Path = l.replayRequest(address.Path, query)
+	}
+	if l.hasShortPages && address.Path == "/v1/rounds" {
+		query.Set("limit", "1")
+	}
+	address.RawQuery = query.Encode()
+	return l.baseURL + address.RequestURI()
+}
+
+// replayRequest changes query, and returns the path of an earlier answer.
+func (l *lie) replayRequest(path string, query url.Values) string {
+	subtract := func(text string, distance uint64) string {
+		value, _ := strconv.ParseUint(text, 10, 64)
+		return strconv.FormatUint(max(value, distance+1)-distance, 10)
+	}
+	for name, step := range map[string]uint64{"from": 1, "round": 1, "from_ms": replayStepMs, "time_ms": replayStepMs} {
+		if query.Has(name) {
+			query.Set(name, subtract(query.Get(name), l.replayDistance*step))
+		}
+	}
+	if match := roundPathPattern.FindStringSubmatch(path); match != nil {
+		return "/v1/rounds/" + subtract(match[1], l.replayDistance)
+	}
+
+	// In place of the latest value comes the oldest one that the client accepts, or an earlier one.
+	oldest := subtract(query.Get("min_round"), l.replayDistance/2)
+	for _, name := range []string{"min_round", "last_priced", "committee"} {
+		query.Del(name)
+	}
+	switch {
+	case path == "/v1/rounds/latest":
+		return "/v1/rounds/" + oldest
+	case path == "/v1/stream" && !query.Has("from"):
+		query.Set("from", oldest)
+	case strings.HasPrefix(path, "/v1/prices/") && len(query) == 0:
+		query.Set("round", oldest)
+	}
+	return path
+}

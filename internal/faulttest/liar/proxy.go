@@ -1,0 +1,136 @@
+// Package liar is a mock endpoint for tests: a reverse proxy in front of an honest node that alters,
+// inflates, delays, truncates and replays its answers. One seed decides what it does on each route.
+package liar
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/httpclient"
+)
+
+// Options configure a Proxy. Upstream and Timeout are required.
+type Options struct {
+	// Upstream is the base URL of an honest node.
+	Upstream string
+	Seed     uint64
+	// Timeout is the request timeout of the clients, to which the delays are scaled.
+	Timeout time.Duration
+	// SeedInterval, if not 0, advances the seed and ends all responses after each such interval.
+	SeedInterval time.Duration
+	// Branches are the base URLs of nodes with other answers: one that lags, or a forged chain.
+	Branches []string
+	// Headers are public certified headers, by increasing round, for inflated lists and fork claims.
+	// The default is the latest one of Upstream.
+	Headers []chain.CertifiedHeader
+	// CertifyWithRetiredKeys, if not nil, moves header to a committee whose keys have leaked, and signs it.
+	CertifyWithRetiredKeys func(header *chain.Header) chain.Certificate
+}
+
+// Proxy is an http.Handler.
+type Proxy struct {
+	options    Options
+	httpClient *http.Client
+	start      time.Time
+
+	mutex sync.Mutex
+	lies  map[string]string
+}
+
+// NewProxy returns a proxy without contacting any node.
+func NewProxy(options Options) *Proxy {
+	transport := httpclient.NewTransport(httpclient.Options{Timeout: options.Timeout})
+	return &Proxy{options: options, httpClient: httpclient.NewClient(transport), start: time.Now(), lies: map[string]string{}}
+}
+
+// DescribeLies returns the last lie on each route that was requested, for the report of a failure.
+func (p *Proxy) DescribeLies() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return fmt.Sprint(p.lies)
+}
+
+// ServeHTTP implements http.Handler.
+func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	ctx := r.Context()
+	seed := p.options.Seed
+	if interval := p.options.SeedInterval; interval > 0 {
+		intervalCount := time.Since(p.start) / interval
+		seed += uint64(intervalCount)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, p.start.Add((intervalCount+1)*interval))
+		defer cancel()
+	}
+
+	route := classifyRoute(r.URL)
+	lie := drawLie(seed, route, &p.options)
+	if lie.String() != "" {
+		p.mutex.Lock()
+		p.lies[route] = lie.String()
+		p.mutex.Unlock()
+	}
+	if err := p.forwardRequest(ctx, w, r, lie); err != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (p *Proxy) forwardRequest(ctx context.Context, w http.ResponseWriter, r *http.Request, lie *lie) error {
+	if lie.refusalCode != "" {
+		body := fmt.Sprintf(`{"error":{"code":%q,"message":"","next_round":%d}}`, lie.refusalCode, lie.random.Uint32())
+		http.Error(w, body, http.StatusServiceUnavailable)
+		return nil
+	}
+	ctxtime.Sleep(ctx, lie.responseDelay)
+
+	response, err := p.sendRequest(ctx, lie.rewriteURL(*r.URL), r.Header)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for _, name := range []string{"Content-Type", "ETag", schema.StaleHeader} {
+		w.Header()[http.CanonicalHeaderKey(name)] = response.Header.Values(name)
+	}
+	if lie.flagsStale {
+		w.Header().Set(schema.StaleHeader, "true")
+	}
+	w.WriteHeader(response.StatusCode)
+	if response.StatusCode != http.StatusOK {
+		_, err := io.Copy(w, response.Body)
+		return err
+	}
+
+	editor := &editor{lie: lie, options: &p.options, getHeaders: func() []chain.CertifiedHeader { return p.getHeaders(ctx) }}
+	return editor.copyBody(ctx, w, response)
+}
+
+func (p *Proxy) sendRequest(ctx context.Context, url string, header http.Header) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range []string{"Accept", "If-None-Match", "Last-Event-Id"} {
+		request.Header[name] = header.Values(name)
+	}
+	return p.httpClient.Do(request)
+}
+
+// getHeaders returns at least one header, which is zero if the upstream has no round.
+func (p *Proxy) getHeaders(ctx context.Context) []chain.CertifiedHeader {
+	if len(p.options.Headers) > 0 {
+		return p.options.Headers
+	}
+	var latest schema.Round
+	response, err := p.sendRequest(ctx, p.options.Upstream+"/v1/rounds/latest", nil)
+	if err == nil {
+		defer response.Body.Close()
+		_ = schema.Decode(response.Body, &latest, chain.MaxPairs)
+	}
+	return []chain.CertifiedHeader{latest.CertifiedHeader}
+}
