@@ -54,20 +54,26 @@ type Candidate struct {
 // Resolve returns the candidate's block, or nil if entries are missing or they give another hash.
 func (p *Pool) Resolve(candidate *Candidate) *Block {
 	if !candidate.isDecoded {
-		candidate.isDecoded, candidate.isUnbuildable = true, p.decodeCandidate(candidate) != nil
+		err := p.decodeCandidate(candidate)
+		candidate.isDecoded = true
+		candidate.isUnbuildable = err != nil
 	}
 	hash := chain.Hash(candidate.Description.GetHash())
 	if candidate.isUnbuildable || p.invalidSeals[hash] || !p.Members.Contains(candidate.missing) {
 		return nil
 	}
+
 	block := p.build(candidate.Description.GetMembers(), candidate.commits)
-	if candidate.isUnbuildable = block == nil || block.Hash != hash; candidate.isUnbuildable {
+	if block == nil || block.Hash != hash {
+		candidate.isUnbuildable = true
 		return nil
 	}
+
 	// The hash covers the signatures, so they are checked once per seal. Checking those of every
-	// description would let faulty members stall this one until its reveal is too late.
+	// description would let faulty members stall this member until its reveal is too late.
 	for _, entry := range block.Entries {
-		if p.invalidSeals[hash] = p.insert(entry) != nil; p.invalidSeals[hash] {
+		if err := p.insert(entry); err != nil {
+			p.invalidSeals[hash] = true
 			return nil
 		}
 	}

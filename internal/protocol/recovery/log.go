@@ -31,7 +31,8 @@ type Log struct {
 func loadLog(records []*wire.Record) (l Log) {
 	for _, record := range records {
 		if start := record.GetStart(); start != nil {
-			l.startHeight, l.lostBelowHeight = record.GetHeight(), start.GetLostBelowHeight()
+			l.startHeight = record.GetHeight()
+			l.lostBelowHeight = start.GetLostBelowHeight()
 			continue
 		}
 		if record.GetVote() != nil {
@@ -44,7 +45,9 @@ func loadLog(records []*wire.Record) (l Log) {
 
 // Append has record, and all deferred ones, synced before this step's messages are sent.
 func (l *Log) Append(record *wire.Record) {
-	l.unwritten, l.deferred = append(append(l.unwritten, l.deferred...), record), nil
+	l.unwritten = append(l.unwritten, l.deferred...)
+	l.unwritten = append(l.unwritten, record)
+	l.deferred = nil
 }
 
 // Defer has record synced with the next one that is appended.
@@ -54,24 +57,33 @@ func (l *Log) Defer(record *wire.Record) { l.deferred = append(l.deferred, recor
 func (l *Log) Reset(height uint64) {
 	l.startHeight = max(l.startHeight, height)
 	l.unreplayed = slices.DeleteFunc(l.unreplayed, func(record *wire.Record) bool { return record.GetHeight() < l.startHeight })
-	l.unwritten, l.deferred, l.isReset = append([]*wire.Record{l.newStartRecord()}, l.unreplayed...), nil, true
+
+	l.unwritten = append([]*wire.Record{l.newStartRecord()}, l.unreplayed...)
+	l.deferred = nil
+	l.isReset = true
 }
 
 // TakeWrites returns the records to sync, and whether they replace the log.
 func (l *Log) TakeWrites() (records []*wire.Record, isReset bool) {
-	records, isReset = l.unwritten, l.isReset
-	l.unwritten, l.isReset = nil, false
+	records = l.unwritten
+	isReset = l.isReset
+
+	l.unwritten = nil
+	l.isReset = false
 	return records, isReset
 }
 
 // TakeRecords returns the records of height from before the restart, once.
 func (l *Log) TakeRecords(height uint64) (records []*wire.Record) {
-	l.unreplayed = slices.DeleteFunc(l.unreplayed, func(record *wire.Record) bool {
+	var remaining []*wire.Record
+	for _, record := range l.unreplayed {
 		if record.GetHeight() == height {
 			records = append(records, record)
+		} else {
+			remaining = append(remaining, record)
 		}
-		return record.GetHeight() == height
-	})
+	}
+	l.unreplayed = remaining
 	return records
 }
 

@@ -25,13 +25,15 @@ type Recovery struct {
 // disregard the votes that are found lost until the handshake ends.
 func New(records []*wire.Record, isLogLost, isOverridden bool, height, nonce uint64) *Recovery {
 	r := &Recovery{Log: loadLog(records), nonce: nonce, isOverridden: isOverridden, answers: map[chain.MemberKey]*wire.Message{}}
+
 	// Rounds that were stored without the log may hold a handover, which voids the bound; see ObserveRound.
 	isBoundVoid := r.startHeight < r.lostBelowHeight && r.startHeight < height
 	if isLogLost || isBoundVoid {
 		r.lostBelowHeight = unknownHeight
 	}
 	if isOverridden {
-		r.startHeight, r.lostBelowHeight = 0, 0
+		r.startHeight = 0
+		r.lostBelowHeight = 0
 	}
 	return r
 }
@@ -106,24 +108,33 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64) 
 	if r.isDone {
 		return
 	}
+
 	var weight uint64
 	for index, member := range committee.Members {
-		if index == self && !r.HasLostVotes(height) || r.hasCountedAnswer(member.PublicKey, height) {
+		isIntactSelf := index == self && !r.HasLostVotes(height)
+		if isIntactSelf || r.hasCountedAnswer(member.PublicKey, height) {
 			weight += member.Weight
 		}
 	}
-	if r.isDone = committee.IsQuorum(weight); r.isDone && r.lostBelowHeight == unknownHeight {
-		r.lostBelowHeight = height + 2
+	r.isDone = committee.IsQuorum(weight)
+
+	if r.isDone && r.lostBelowHeight == unknownHeight {
+		highestLostHeight := height + 1
+		r.lostBelowHeight = highestLostHeight + 1
 		r.Append(r.newStartRecord())
 	}
 }
 
 // MarkVotesLost records proof that the log lacks a vote, and repeats the count without this member.
 func (r *Recovery) MarkVotesLost() {
-	if isOverridden := r.isOverridden && !r.isDone; !isOverridden && r.lostBelowHeight != unknownHeight {
-		r.lostBelowHeight, r.isDone = unknownHeight, false
-		r.Append(r.newStartRecord())
+	isOverridden := r.isOverridden && !r.isDone
+	if isOverridden || r.lostBelowHeight == unknownHeight {
+		return
 	}
+
+	r.lostBelowHeight = unknownHeight
+	r.isDone = false
+	r.Append(r.newStartRecord())
 }
 
 // ObserveRound checks a round that extends the chain. self is this member's index in its committee, or -1.

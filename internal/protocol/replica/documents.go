@@ -32,20 +32,6 @@ func (r *Replica) loadDocument(hash chain.Hash) (*chain.Committee, error) {
 	return committee, err
 }
 
-// loadCommitteeHistory loads the pending document, and looks for this node in all earlier committees.
-func (r *Replica) loadCommitteeHistory() {
-	if pending := r.tip.Header.PendingCommitteeHash; !pending.IsZero() {
-		_, _ = r.loadDocument(pending) // A missing document is fetched from peers.
-	}
-	for hash := r.tip.Header.CommitteeHash; !hash.IsZero() && !r.documents.wasMember; {
-		committee, err := r.loadDocument(hash)
-		if err != nil {
-			return
-		}
-		r.documents.wasMember, hash = committee.FindMember(r.key) >= 0, committee.PreviousHash
-	}
-}
-
 // SetApprovals implements Machine.
 func (r *Replica) SetApprovals(documents []*chain.Committee) {
 	r.documents.approved = slices.Clone(documents)
@@ -64,6 +50,7 @@ func (r *Replica) findApprovals(round uint64) []chain.Hash {
 			hashes = append(hashes, document.Hash())
 		}
 	}
+
 	slices.SortFunc(hashes, chain.CompareHashes)
 	hashes = slices.Compact(hashes)
 	return hashes[:min(len(hashes), chain.MaxApprovals)]
@@ -73,7 +60,8 @@ func (r *Replica) findApprovals(round uint64) []chain.Hash {
 func (r *Replica) hasConnectedQuorum(document *chain.Committee) bool {
 	var weight uint64
 	for _, member := range document.Members {
-		if p := r.peers.Get(member.PublicKey); member.PublicKey == r.key || p != nil && p.IsConnected {
+		p := r.peers.Get(member.PublicKey)
+		if member.PublicKey == r.key || p != nil && p.IsConnected {
 			weight += member.Weight
 		}
 	}
@@ -88,25 +76,39 @@ func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 	}
 	if d.missing != hash {
 		// An approval that was withdrawn before a restart has left the document only in the store.
-		if committee, err := r.loadDocument(hash); err == nil {
+		committee, err := r.loadDocument(hash)
+		if err == nil {
 			r.updateMesh()
 			return committee
 		}
-		d.missing, d.retry = hash, peers.Retry{}
+		d.missing = hash
+		d.retry = peers.Retry{}
 	}
+
 	// Honest approvers of more than W/3 hold it, and the retries rotate through all members.
 	request := &wire.Message{Height: r.current.number, Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}}
-	r.members.SendToMembers(d.retry.ChooseHolders(r.members, r.members.Others, r.members.Timing.Unit), request)
+	holders := d.retry.ChooseHolders(r.members, r.members.Others, r.members.Timing.Unit)
+	r.members.SendToMembers(holders, request)
 	return nil
 }
 
 func (r *Replica) answerDocumentRequest(p *peers.Peer, hash []byte) {
 	if len(hash) != len(chain.Hash{}) {
 		r.reportDrop(wire.DropMalformed)
-	} else if !r.isBetweenRounds() {
-		// Documents would queue ahead of the own reveal. The round of a handover brings its document by sync.
+		return
+	}
+	// Documents would queue ahead of the own reveal. The round of a handover brings its document by sync.
+	if !r.isBetweenRounds() {
 		r.reportDrop(wire.DropRateLimited)
-	} else if committee := r.documents.byHash[chain.Hash(hash)]; committee != nil && r.peers.Admit(p, peers.ReplyDocument) {
+		return
+	}
+	committee := r.documents.byHash[chain.Hash(hash)]
+	if committee == nil {
+		return
+	}
+
+	isAdmitted := r.peers.Admit(p, peers.ReplyDocument)
+	if isAdmitted {
 		r.peers.Send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}})
 	}
 }
@@ -114,12 +116,16 @@ func (r *Replica) answerDocumentRequest(p *peers.Peer, hash []byte) {
 func (r *Replica) receiveDocument(encoded []byte) {
 	if r.documents.missing.IsZero() {
 		r.reportDrop(wire.DropUnsolicited)
-	} else if committee, err := chain.DecodeCommittee(encoded); err != nil || committee.Hash() != r.documents.missing {
-		r.reportDrop(wire.DropInvalid)
-	} else {
-		r.addDocument(committee)
-		r.updateMesh()
+		return
 	}
+	committee, err := chain.DecodeCommittee(encoded)
+	if err != nil || committee.Hash() != r.documents.missing {
+		r.reportDrop(wire.DropInvalid)
+		return
+	}
+
+	r.addDocument(committee)
+	r.updateMesh()
 }
 
 func (r *Replica) addDocument(committee *chain.Committee) {
@@ -134,25 +140,35 @@ func (r *Replica) addDocument(committee *chain.Committee) {
 
 // updateMesh connects the departing, current, pending and approved members, and forgets superseded documents.
 func (r *Replica) updateMesh() {
-	d, header := &r.documents, r.tip.Header
-	hashes := slices.DeleteFunc(slices.Compact([]chain.Hash{header.CommitteeHash, header.NextCommitteeHash, header.PendingCommitteeHash}),
-		func(hash chain.Hash) bool { return d.byHash[hash] == nil })
-	for _, document := range d.approved {
-		if document.PreviousHash == header.NextCommitteeHash && document.Hash() != header.PendingCommitteeHash {
-			hashes = append(hashes, document.Hash())
-		}
-	}
+	d := &r.documents
+	hashes := d.listMeshHashes(r.tip.Header)
 	if slices.Equal(hashes, d.meshHashes) {
 		return
 	}
+
 	committees := make([]*chain.Committee, len(hashes))
 	for index, hash := range hashes {
 		committees[index] = d.byHash[hash]
 	}
-	d.meshHashes, r.output.Mesh = hashes, r.peers.SetMesh(committees)
+	d.meshHashes = hashes
+	r.output.Mesh = r.peers.SetMesh(committees)
+
 	for hash, document := range d.byHash {
-		if !slices.Contains(hashes, hash) && document.PreviousHash != header.NextCommitteeHash && !slices.Contains(d.approved, document) {
+		isSuccessor := document.PreviousHash == r.tip.Header.NextCommitteeHash
+		if !slices.Contains(hashes, hash) && !isSuccessor && !slices.Contains(d.approved, document) {
 			delete(d.byHash, hash)
 		}
 	}
+}
+
+// listMeshHashes returns the held documents that tip names, and the approved successors of its next committee.
+func (d *documents) listMeshHashes(tip *chain.Header) []chain.Hash {
+	hashes := slices.Compact([]chain.Hash{tip.CommitteeHash, tip.NextCommitteeHash, tip.PendingCommitteeHash})
+	hashes = slices.DeleteFunc(hashes, func(hash chain.Hash) bool { return d.byHash[hash] == nil })
+	for _, document := range d.approved {
+		if document.PreviousHash == tip.NextCommitteeHash && document.Hash() != tip.PendingCommitteeHash {
+			hashes = append(hashes, document.Hash())
+		}
+	}
+	return hashes
 }

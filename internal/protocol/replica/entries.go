@@ -5,52 +5,110 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/round"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// commit samples and commits once per seal height, at the sample time of the round that has pulsed.
-func (r *Replica) commit() {
+// sampleEstimateTolerance is the least change of the estimated sample time that the driver is told of.
+const sampleEstimateTolerance = 10 * time.Millisecond
+
+// advancePacer ticks, and chooses the round to commit for.
+func (r *Replica) advancePacer() {
 	h := r.current
-	if !h.pool.IsSeal() || h.ownCommit != nil || r.pacer.Pulse() <= r.tip.Header.Round {
+	previousPulse := r.pacer.Pulse()
+	commitRound := h.collector.CountArrivals()
+	r.pacer.Advance(r.wall, round.Progress{ParentRound: r.tip.Header.Round, IsSealed: !h.pool.IsSeal(), CommitRound: commitRound})
+
+	pulse := r.pacer.Pulse()
+	if pulse > previousPulse {
+		r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: h.number, Round: pulse})
+	}
+	if h.pool.IsSeal() && !h.signing.HasCommitted() {
+		h.round = max(pulse, r.tip.Header.Round+1)
+	}
+}
+
+// hasPulsed reports whether a round after the tip has a quorum of ticks.
+func (r *Replica) hasPulsed() bool { return r.pacer.Pulse() > r.tip.Header.Round }
+
+// estimateSampleTime tells the driver when to have fresh quotes.
+func (r *Replica) estimateSampleTime() {
+	if r.pacer.Pulse() == 0 {
+		return
+	}
+
+	sampleAt := r.pacer.GetSampleTime(r.wall)
+	if sampleAt < r.clock.Now && r.pacer.Pulse() == r.pacer.OwnTick() {
+		sampleAt += r.config.Genesis.Period()
+	}
+	if sampleAt >= r.clock.Now && (sampleAt-r.estimatedSampleAt).Abs() > sampleEstimateTolerance {
+		r.estimatedSampleAt = sampleAt
+		r.output.SampleAt = sampleAt + r.clockOrigin
+	}
+}
+
+// sampleAndCommit commits once per seal height, at the sample time of the round that has pulsed.
+func (r *Replica) sampleAndCommit() {
+	h := r.current
+	if !h.pool.IsSeal() || h.signing.HasCommitted() || !r.hasPulsed() {
 		return
 	}
 	sampleAt := r.pacer.GetSampleTime(r.wall)
-	if r.clock.ScheduleAt(sampleAt); !r.clock.HasReached(sampleAt) {
+	r.clock.ScheduleAt(sampleAt)
+	if !r.clock.HasReached(sampleAt) {
 		return
 	}
-	// The timestamp is the median of these times. The cap keeps late samples from lending theirs to
-	// prices that other members took when the round was due.
-	sampledAtMs := min(r.wall.UnixMilli(), r.config.Genesis.SampleTimeMs(h.round))
-	reveal := &chain.Reveal{Member: r.members.Self, SampledAtMs: sampledAtMs, Approvals: r.findApprovals(h.round), Prices: r.config.Sample(r.members.Committee.Pairs)}
-	r.readRandom(reveal.Salt[:])
-	h.ownCommit = &wire.OwnCommit{Commit: r.tip.SignCommit(r.config.Signer, h.round, reveal).Encode(), Reveal: reveal.Encode()}
-	r.recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
+
+	report := chain.Reveal{
+		SampledAtMs: r.wall.UnixMilli(),
+		Approvals:   r.findApprovals(h.round),
+		Prices:      r.config.Sample(r.members.Committee.Pairs),
+	}
+	isCommitted := h.signing.Commit(h.round, report)
+	if !isCommitted {
+		return
+	}
+
+	h.dueAt = r.clock.Now
 	// If rounds follow back to back, a timely member may still be fetching the previous one.
-	h.dueAt, h.startAt = r.clock.Now, max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.members.Timing.CatchUp)
-	h.addOwnEntry(h.ownCommit.GetCommit())
-	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.ownEntry))
+	h.startAt = max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.members.Timing.CatchUp)
+	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.signing.GetOwnEntry()))
 	h.reportEvent(EventEntry, "")
 }
 
-// collect freezes the pool when the collector says so, and repairs it until then.
-func (r *Replica) collect() {
+// freezeOrRepairEntries freezes the pool when the collector says so, and requests its missing entries until then.
+func (r *Replica) freezeOrRepairEntries() {
 	h := r.current
-	var awaited chain.Bitmap
-	var extraGrace time.Duration
-	if h.pool.IsSeal() {
-		// Before the own commit the timers have no start. It is at most one lead after a quorum's.
-		if h.ownCommit == nil {
-			return
-		}
-		// A member's tick for this round can come after a quorum of commits, if its clock is slow.
-		awaited = r.members.FindResponsive(r.tip.Header.Round)
-		extraGrace = r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, awaited.Subtract(h.pool.Members))
-	} else {
-		awaited = r.members.Select(func(p *peers.Peer) bool { return p.IsConnected }).Intersect(h.pool.Possible)
+	// Before the own commit the timers have no start. That commit is at most one lead after a quorum's.
+	if h.pool.IsSeal() && !h.signing.HasCommitted() {
+		return
 	}
-	if reason := h.collector.Check(r.clock.Mark(&h.startAt), extraGrace, awaited); reason != "" {
-		h.freeze(reason)
-	} else {
-		h.exchange.RepairEntries(r.clock.Mark(&h.dueAt), awaited)
+
+	awaited, extraGrace := r.findAwaitedMembers()
+	r.clock.Mark(&h.startAt)
+	reason := h.collector.Check(h.startAt, extraGrace, awaited)
+	if reason == "" {
+		r.clock.Mark(&h.dueAt)
+		h.exchange.RepairEntries(h.dueAt, awaited)
+		return
 	}
+
+	isFrozen := h.signing.Freeze()
+	if isFrozen {
+		h.reportEvent(EventFreeze, reason)
+	}
+}
+
+// findAwaitedMembers returns the members whose entries get the grace interval, and how much longer than that they get.
+func (r *Replica) findAwaitedMembers() (awaited chain.Bitmap, extraGrace time.Duration) {
+	h := r.current
+	if !h.pool.IsSeal() {
+		connected := r.members.Select(func(p *peers.Peer) bool { return p.IsConnected })
+		return connected.Intersect(h.pool.Possible), 0
+	}
+
+	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
+	awaited = r.members.FindResponsive(r.tip.Header.Round)
+	missing := awaited.Subtract(h.pool.Members)
+	return awaited, r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, missing)
 }

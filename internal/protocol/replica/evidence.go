@@ -8,12 +8,13 @@ import (
 )
 
 // evidenceIntervalHeights keeps an equivocator from causing a write in every round.
-const evidenceIntervalHeights = 2 * 120
+const evidenceIntervalHeights = 120 * heightsPerRound
 
-// evidenceState holds the conflicts of members until they are reported.
-type evidenceState struct {
+// evidenceQueue holds the conflicting messages of members until they are output.
+type evidenceQueue struct {
 	// conflicts has at most one element per member, in order of arrival.
 	conflicts []conflict
+	verified  []*chain.Evidence
 	// reportedHeights has the height of the last evidence against each member, since the committee changed.
 	reportedHeights map[chain.MemberKey]uint64
 }
@@ -27,13 +28,29 @@ type conflict struct {
 
 func (c conflict) getKey() chain.MemberKey { return c.committee.Members[c.evidence.Member].PublicKey }
 
-// queueConflict defers the two pairings of evidence, for which no vote or reveal should wait.
-func (r *Replica) queueConflict(evidence *chain.Evidence) {
-	added := conflict{evidence: evidence, committee: r.members.Committee, receivedAt: r.clock.Now}
-	isQueued := slices.ContainsFunc(r.evidence.conflicts, func(queued conflict) bool { return queued.getKey() == added.getKey() })
+// addConflict defers the two pairings of added, for which no vote or reveal should wait.
+func (q *evidenceQueue) addConflict(added conflict) {
+	isQueued := slices.ContainsFunc(q.conflicts, func(queued conflict) bool { return queued.getKey() == added.getKey() })
 	if !isQueued {
-		r.evidence.conflicts = append(r.evidence.conflicts, added)
+		q.conflicts = append(q.conflicts, added)
 	}
+}
+
+// addVerified keeps evidence against a member of committee, once per evidenceIntervalHeights.
+func (q *evidenceQueue) addVerified(committee *chain.Committee, evidence *chain.Evidence) {
+	key := committee.Members[evidence.Member].PublicKey
+	lastHeight, isReported := q.reportedHeights[key]
+	if isReported && evidence.Height < lastHeight+evidenceIntervalHeights {
+		return
+	}
+	q.reportedHeights[key] = evidence.Height
+	q.verified = append(q.verified, evidence)
+}
+
+func (q *evidenceQueue) takeVerified() []*chain.Evidence {
+	verified := q.verified
+	q.verified = nil
+	return verified
 }
 
 // verifyNextConflict verifies one conflict per step between rounds. If rounds leave no gap, it does so one period late.
@@ -50,17 +67,6 @@ func (r *Replica) verifyNextConflict() {
 
 	r.evidence.conflicts = r.evidence.conflicts[1:]
 	if next.evidence.Verify(r.config.Verifier, r.tip.Header.NetworkID, next.committee) == nil {
-		r.reportEvidence(next.committee, next.evidence)
+		r.evidence.addVerified(next.committee, next.evidence)
 	}
-}
-
-// reportEvidence outputs verified evidence against a member of committee, once per evidenceIntervalHeights.
-func (r *Replica) reportEvidence(committee *chain.Committee, evidence *chain.Evidence) {
-	key := committee.Members[evidence.Member].PublicKey
-	lastHeight, isReported := r.evidence.reportedHeights[key]
-	if isReported && evidence.Height < lastHeight+evidenceIntervalHeights {
-		return
-	}
-	r.evidence.reportedHeights[key] = evidence.Height
-	r.output.Evidence = append(r.output.Evidence, evidence)
 }

@@ -12,7 +12,7 @@ import (
 
 // Limits of one peer's messages for later heights. A node further behind catches up by rounds.
 const (
-	maxBufferedHeights = 2
+	maxBufferedHeights = heightsPerRound
 	maxBufferedCount   = 32
 	minBufferedSize    = 64 << 10
 	maxBufferedSize    = 256 << 10
@@ -26,11 +26,12 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
-	// These replies are large, and the honest members are a quorum without the offenders. Those catch up by sync.
+	// Replies with entries are large, and the honest members are a quorum without the offenders, which can catch up by sync.
 	if isEntriesRequest(message) && r.offenders.Has(r.members.Committee.FindMember(key)) {
 		r.reportDrop(wire.DropOffender)
 		return
 	}
+
 	switch body := message.GetBody().(type) {
 	case nil:
 		r.reportDrop(wire.DropMalformed)
@@ -70,6 +71,7 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 		r.buffer(p, message)
 		return
 	}
+
 	h := r.findHeight(message.GetHeight())
 	// Replies with the reveals of a published round would queue ahead of the next round's entries.
 	isHistory := isEntriesRequest(message) && message.GetHeight() <= r.tip.Header.Height
@@ -77,11 +79,14 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 		r.reportDrop(wire.DropOld)
 		return
 	}
-	if member := h.members.Committee.FindMember(p.Key); member < 0 {
+
+	member := h.members.Committee.FindMember(p.Key)
+	switch {
+	case member < 0:
 		r.reportDrop(wire.DropNonMember)
-	} else if isHistory {
+	case isHistory:
 		r.peers.AnswerFromHistory(func() { h.receive(member, message) })
-	} else {
+	default:
 		h.receive(member, message)
 	}
 }
@@ -105,19 +110,24 @@ func (r *Replica) buffer(p *peers.Peer, message *wire.Message) {
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
+
 	size := estimateDecodedSize(message)
-	if message.GetHeight() > r.current.number+maxBufferedHeights || len(p.Buffered) == maxBufferedCount || p.BufferedSize+size > r.getBufferedSizeLimit() {
+	isTooEarly := message.GetHeight() > r.current.number+maxBufferedHeights
+	isFull := len(p.Buffered) == maxBufferedCount || p.BufferedSize+size > r.getBufferedSizeLimit()
+	if isTooEarly || isFull {
 		r.reportDrop(wire.DropFuture)
 		return
 	}
-	p.Buffered, p.BufferedSize = append(p.Buffered, message), p.BufferedSize+size
+	p.Buffered = append(p.Buffered, message)
+	p.BufferedSize += size
 }
 
 // getBufferedSizeLimit covers maxBufferedCount reveals and a proposal with every commit.
 func (r *Replica) getBufferedSizeLimit() int {
 	const bytesPerCommit, bytesPerPrice = 160, 4
 	committee := r.members.Committee
-	return min(max(maxBufferedCount*bytesPerPrice*len(committee.Pairs)+bytesPerCommit*len(committee.Members), minBufferedSize), maxBufferedSize)
+	size := maxBufferedCount*bytesPerPrice*len(committee.Pairs) + bytesPerCommit*len(committee.Members)
+	return min(max(size, minBufferedSize), maxBufferedSize)
 }
 
 // estimateDecodedSize counts the slice headers of entries, which take only two bytes on the wire if empty.
@@ -129,7 +139,9 @@ func estimateDecodedSize(message *wire.Message) int {
 
 func (r *Replica) replayBuffered(p *peers.Peer) {
 	messages := p.Buffered
-	p.Buffered, p.BufferedSize = nil, 0
+	p.Buffered = nil
+	p.BufferedSize = 0
+
 	for _, message := range messages {
 		if message.GetHeight() >= r.current.number {
 			r.route(p, message)

@@ -10,8 +10,14 @@ import (
 )
 
 func (r *Replica) newStatus() *wire.Message {
-	status := &wire.Status{Tick: r.pacer.OwnTick(), IsPassive: r.isPassive(), WallTimeMs: r.wall.UnixMilli(), TipRound: r.tip.Header.Round,
-		IsAggregator: r.roles.IsAggregator, Subscriptions: r.roles.Subscriptions}
+	status := &wire.Status{
+		Tick:          r.pacer.OwnTick(),
+		IsPassive:     r.isPassive(),
+		WallTimeMs:    r.wall.UnixMilli(),
+		TipRound:      r.tip.Header.Round,
+		IsAggregator:  r.roles.IsAggregator,
+		Subscriptions: r.roles.Subscriptions,
+	}
 	return &wire.Message{Height: r.current.number, Body: &wire.Message_Status{Status: status}}
 }
 
@@ -19,26 +25,37 @@ func (r *Replica) newStatus() *wire.Message {
 // that their first round pulses on time.
 func (r *Replica) announceStatus() {
 	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive()
-	if self := r.peers.Get(r.key); isChanged && self != nil && self.IsInMesh {
-		r.roles = broadcast.ElectRoles(r.members, r.members.FindResponsive(r.tip.Header.Round))
-		message := r.newStatus()
-		r.announced = message.GetStatus()
-		r.peers.SendToConnected(message, func(*peers.Peer) bool { return true })
+	self := r.peers.Get(r.key)
+	if !isChanged || self == nil || !self.IsInMesh {
+		return
 	}
+
+	r.roles = broadcast.ElectRoles(r.members, r.members.FindResponsive(r.tip.Header.Round))
+	message := r.newStatus()
+	r.announced = message.GetStatus()
+	r.peers.SendToConnected(message, func(*peers.Peer) bool { return true })
 }
 
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
-	p.WallOrigin = time.UnixMilli(p.Status.GetWallTimeMs()).Add(min(p.MinRoundTrip, p.RoundTrip)/2 - r.clock.Now - r.clockOrigin)
+	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
+	p.WallOrigin = time.UnixMilli(p.Status.GetWallTimeMs()).Add(oneWayDelay - r.clock.Now - r.clockOrigin)
 	r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)
 }
 
 // Status implements Machine.
 func (r *Replica) Status() Status {
 	return Status{
-		State: r.findState(), IsRecovered: r.recovery.IsDone(), IsFetching: r.syncClient.IsFetching(), WaitReason: r.recovery.ExplainWait(r.current.number),
-		Height: r.current.number, View: r.current.agreement.View(), Committee: r.members.Committee, MemberIndex: r.members.Self,
-		ClockOffset: r.measureClockOffset(), RoundTrip: r.members.Timing.Unit,
+		State:       r.findState(),
+		IsRecovered: r.recovery.IsDone(),
+		IsFetching:  r.syncClient.IsFetching(),
+		WaitReason:  r.recovery.ExplainWait(r.current.number),
+		Height:      r.current.number,
+		View:        r.current.agreement.View(),
+		Committee:   r.members.Committee,
+		MemberIndex: r.members.Self,
+		ClockOffset: r.measureClockOffset(),
+		RoundTrip:   r.members.Timing.Unit,
 	}
 }
 
@@ -47,6 +64,7 @@ func (r *Replica) findState() State {
 		committee := r.documents.byHash[hash]
 		return committee != nil && committee.FindMember(r.key) >= 0
 	}
+
 	switch header := r.tip.Header; {
 	case !r.recovery.IsDone() || r.recovery.IsHistoryMissing(r.current.number) || r.isBehind():
 		return StateSyncing

@@ -21,16 +21,30 @@ func (r *Replica) advanceSync() {
 	if r.isVoting() {
 		delay = r.members.Timing.Unit
 	}
+
 	// Outsiders matter only to a node whose committee is gone.
 	needsOutsiders := sync.OnceValue(func() bool {
-		return !r.recovery.IsDone() || !r.members.Committee.IsQuorum(r.members.Committee.SumWeights(r.members.FindResponsive(max(r.pacer.Pulse(), 1)-1)))
+		return !r.recovery.IsDone() || !r.hasResponsiveQuorum()
 	})
-	r.syncClient.Advance(r.members, r.tip.Header.Height+2, delay, needsOutsiders)
-	r.output.SyncJobs = r.syncServer.Release(r.members, r.storedHeight, r.members.Self >= 0 && r.pacer.Pulse() > r.tip.Header.Round)
+	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsOutsiders)
+
+	isRoundInProgress := r.members.Self >= 0 && r.hasPulsed()
+	r.output.SyncJobs = r.syncServer.Release(r.members, r.storedHeight, isRoundInProgress)
+}
+
+// hasResponsiveQuorum reports whether members of quorum weight have ticked the round before the pulse.
+func (r *Replica) hasResponsiveQuorum() bool {
+	previousRound := max(r.pacer.Pulse(), 1) - 1
+	committee := r.members.Committee
+	return committee.IsQuorum(committee.SumWeights(r.members.FindResponsive(previousRound)))
 }
 
 func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse) {
-	known := verification.Chain{Tip: r.tip, Verifier: r.config.Verifier, GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] }}
+	known := verification.Chain{
+		Tip:          r.tip,
+		Verifier:     r.config.Verifier,
+		GetCommittee: func(hash chain.Hash) *chain.Committee { return r.documents.byHash[hash] },
+	}
 	result := r.syncClient.Receive(r.members, p, response, known)
 	if result.Fork != nil {
 		r.output.Forks = append(r.output.Forks, Fork{Own: r.tipRound, Other: result.Fork})
@@ -38,18 +52,22 @@ func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse
 	if len(result.Rounds) == 0 {
 		return
 	}
+
 	// Only faulty members may hold the decision of the round in progress, and the others may be no quorum without this one.
 	if first := result.Rounds[0].Round; r.isVoting() && !r.members.IsHonestMemberAbove(first.Header.Height) {
-		r.members.SendToMembers(r.members.Others, wire.NewCertificateMessage(first.Header.Height, wire.NewCertificate(&first.Certificate, first.Header.Hash())))
+		decision := wire.NewCertificate(&first.Certificate, first.Header.Hash())
+		r.members.SendToMembers(r.members.Others, wire.NewCertificateMessage(first.Header.Height, decision))
 	}
+
 	for _, synced := range result.Rounds {
 		r.addDocument(synced.Next)
 		if synced.Pending != nil {
 			r.addDocument(synced.Pending)
 		}
-		r.publish(Published{synced.Round, synced.Transcript})
+		r.publish(Published{Round: synced.Round, Transcript: synced.Transcript})
 	}
-	r.decided = [2]*height{}
+
+	r.decided = [heightsPerRound]*height{}
 	r.enterSealHeight()
 	if r.pacer.OwnTick() > r.tip.Header.Round && !r.isBehind() {
 		r.requestState()

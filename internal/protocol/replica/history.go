@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/round"
+)
+
+// loadHistory sets the tip. If the newest round or its committee is unreadable, it starts from an
+// earlier one, and catch-up refetches what the tip depends on.
+func (r *Replica) loadHistory() error {
+	genesis := r.config.Genesis
+	r.tip = chain.Tip{Genesis: genesis, Header: genesis.Header(), Committee: genesis.Committee}
+	r.storedHeight = r.config.History.LatestHeight()
+
+	// r.exclusions depends on the rounds after skippedHeight.
+	skippedHeight := r.storedHeight - min(r.storedHeight, round.ExclusionHeights)
+	for height := skippedHeight + heightsPerRound; height <= r.storedHeight; height += heightsPerRound {
+		stored, err := r.config.History.RoundAtHeight(height)
+		if err != nil {
+			continue
+		}
+		if storedID := stored.Header.NetworkID; storedID != r.tip.Header.NetworkID {
+			return fmt.Errorf("the data directory holds rounds of network %s, the genesis file is of network %s", storedID, r.tip.Header.NetworkID)
+		}
+		r.loadRound(stored)
+	}
+
+	r.loadCommitteeHistory()
+	return nil
+}
+
+// loadRound makes stored the tip, unless one of its committees is unreadable.
+func (r *Replica) loadRound(stored *chain.Round) {
+	header := &stored.Header
+	committee, committeeErr := r.loadDocument(header.CommitteeHash)
+	next, nextErr := r.loadDocument(header.NextCommitteeHash)
+	if errors.Join(committeeErr, nextErr) != nil {
+		return
+	}
+
+	r.exclusions.ObserveRound(stored, committee, func() *chain.Transcript {
+		// A transcript may be pruned, or never have been synced.
+		transcript, _ := r.config.History.Transcript(header.Round)
+		return transcript
+	})
+	r.tipRound = stored
+	r.tip.Header = header
+	r.tip.Committee = next
+}
+
+// loadCommitteeHistory loads the pending document, and looks for this node in all earlier committees.
+func (r *Replica) loadCommitteeHistory() {
+	if pending := r.tip.Header.PendingCommitteeHash; !pending.IsZero() {
+		_, _ = r.loadDocument(pending) // A missing document is fetched from peers.
+	}
+
+	for hash := r.tip.Header.CommitteeHash; !hash.IsZero() && !r.documents.wasMember; {
+		committee, err := r.loadDocument(hash)
+		if err != nil {
+			return
+		}
+		r.documents.wasMember = committee.FindMember(r.key) >= 0
+		hash = committee.PreviousHash
+	}
+}

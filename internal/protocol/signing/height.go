@@ -1,0 +1,151 @@
+package signing
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/consensus"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/protocol/recovery"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Effects receives what a height signs and learns. The caller syncs recovery.Log.TakeWrites before it sends any message.
+type Effects interface {
+	// SendVote gets an own vote, whose record is among the writes.
+	SendVote(vote *wire.Vote)
+	// ForwardCertificate gets each new, verified certificate.
+	ForwardCertificate(certificate *wire.Certificate)
+	// ReportEvidence gets two conflicting commits, which are verified.
+	ReportEvidence(evidence *chain.Evidence)
+	// ReportConflict gets two conflicting votes, which are not verified.
+	ReportConflict(evidence *chain.Evidence)
+	ReportDrop(reason string)
+}
+
+// Height holds what this node has signed and verified at one height.
+type Height struct {
+	Pool      *pool.Pool
+	Agreement *consensus.Instance
+
+	config    Config
+	tip       chain.Tip
+	number    uint64
+	offenders chain.Bitmap
+	// self is this node's member index, or -1.
+	self int
+
+	// ownCommit is this member's only commit of the round, with its opening. It is nil at a price height.
+	ownCommit *wire.OwnCommit
+	// ownEntry is the own commit or reveal, if Pool has accepted it.
+	ownEntry     []byte
+	loggedBlocks map[chain.Hash]bool
+}
+
+func (s *State) newHeight(number uint64, entries *pool.Pool, offenders chain.Bitmap, effects Effects) *Height {
+	h := &Height{
+		Pool:         entries,
+		config:       s.config,
+		tip:          s.tip,
+		number:       number,
+		offenders:    offenders,
+		self:         s.findSelf(),
+		loggedBlocks: map[chain.Hash]bool{},
+	}
+	h.Agreement = consensus.New(consensus.Config{
+		NetworkID: s.tip.Header.NetworkID,
+		Height:    number,
+		Committee: s.tip.Committee,
+		Self:      h.self,
+		Signer:    s.config.Signer,
+		Verifier:  s.config.Verifier,
+		GetBlock:  entries.GetBlock,
+		CanVote:   h.canSign,
+		Effects:   recorder{Effects: effects, height: h},
+		Offenders: offenders,
+	})
+	return h
+}
+
+// canSign is false for an observer, and wherever this member may have signed something that it does not know.
+func (h *Height) canSign() bool { return h.self >= 0 && h.config.Recovery.CanVote(h.number) }
+
+// HasCommitted reports whether this member has signed a commit at this height, also before a restart.
+func (h *Height) HasCommitted() bool { return h.ownCommit != nil }
+
+// GetOwnEntry returns the encoding of the own commit or of the own sealed reveal, or nil.
+func (h *Height) GetOwnEntry() []byte { return h.ownEntry }
+
+// Commit signs and logs the commit to report for round, and reports whether the rules allowed it. It sets
+// the report's member and salt. GetOwnEntry then returns the commit.
+func (h *Height) Commit(round uint64, report chain.Reveal) bool {
+	if !h.Pool.IsSeal() || h.HasCommitted() || !h.canSign() {
+		return false
+	}
+
+	report.Member = h.self
+	h.config.ReadRandom(report.Salt[:])
+	// A round's timestamp is the median of these times. The cap keeps late samples from lending theirs to
+	// prices that other members took when the round was due.
+	report.SampledAtMs = min(report.SampledAtMs, h.tip.Genesis.SampleTimeMs(round))
+
+	commit := h.tip.SignCommit(h.config.Signer, round, &report)
+	h.ownCommit = &wire.OwnCommit{Commit: commit.Encode(), Reveal: report.Encode()}
+	h.config.Recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
+	h.addOwnEntry(h.ownCommit.GetCommit())
+	return true
+}
+
+// Freeze fixes and logs this member's set as the entries of Pool, and reports whether the rules allowed it.
+func (h *Height) Freeze() bool {
+	if h.Agreement.Frozen() != nil || !h.canSign() {
+		return false
+	}
+	block := h.Pool.BuildAll()
+	if block == nil {
+		return false
+	}
+
+	h.config.Recovery.Append(recovery.NewFrozenRecord(h.number, block))
+	h.loggedBlocks[block.Hash] = true
+	h.Agreement.Freeze(block)
+	return true
+}
+
+// GetDecidedBlock returns the final block, or nil if the height is undecided or the block is not held yet.
+func (h *Height) GetDecidedBlock() *pool.Block {
+	decision := h.Agreement.Decision()
+	if decision == nil {
+		return nil
+	}
+	return h.Pool.GetBlock(decision.BlockHash)
+}
+
+// GetReveal is the only way in which a report leaves this package, other than the log. It returns nil until the
+// seal is final, which fixes every commit that can count, and nil if the seal is known to omit the own commit.
+func (h *Height) GetReveal() []byte {
+	if h.Agreement.Decision() == nil {
+		return nil
+	}
+
+	// Waiting for a seal that is not held would let an equivocator make the reveal too late to count.
+	sealBlock := h.GetDecidedBlock()
+	if sealBlock != nil && !h.isOwnCommitSealed(sealBlock) {
+		return nil
+	}
+	return h.ownCommit.GetReveal()
+}
+
+func (h *Height) isOwnCommitSealed(sealBlock *pool.Block) bool {
+	return slices.ContainsFunc(sealBlock.Entries, func(entry *pool.Entry) bool {
+		return bytes.Equal(entry.Encoded, h.ownCommit.GetCommit()) && entry.Commit.Round == sealBlock.Seal.Round
+	})
+}
+
+func (h *Height) addOwnEntry(encoded []byte) {
+	entry, _, err := h.Pool.Add(encoded)
+	if err == nil && entry.Member == h.self {
+		h.ownEntry = encoded
+	}
+}
