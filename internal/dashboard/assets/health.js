@@ -55,10 +55,11 @@ function checkProgress(status) {
 /** @param {Status} status @returns {Alert | undefined} */
 function checkConnectivity({ connected_weight, total_weight, needed_weight, missing_members }) {
   if (needed_weight === 0) return undefined;
+  const share = `${formatInteger(connected_weight)} of ${formatInteger(total_weight)}`;
   return {
     severity: "bad",
     label: "No quorum",
-    title: `No quorum: weight ${formatInteger(connected_weight)} of ${formatInteger(total_weight)} is connected, and ${formatInteger(needed_weight)} more is needed.`,
+    title: `No quorum: weight ${share} is connected, and ${formatInteger(needed_weight)} more is needed.`,
     detail: `Not connected: ${missing_members.join(", ")}.`,
     isOutdated: true,
   };

@@ -22,6 +22,14 @@ export function openPair(pair) {
   getElement("history", HTMLElement).scrollIntoView({ block: "nearest", behavior: "smooth" });
 }
 
+/** While locked, a new alert overlaps the page instead of moving the rows under the pointer. @param {boolean} isLocked */
+function setLayoutLock(isLocked) {
+  for (const id of ["banner", "navigation", "tiles"]) {
+    const element = getElement(id, HTMLElement);
+    element.style.height = isLocked ? `${element.getBoundingClientRect().height}px` : "";
+  }
+}
+
 /** @param {string} pair */
 function createRow(pair) {
   const row = document.createElement("tr");
@@ -56,6 +64,8 @@ export class PriceRows {
       event.preventDefault();
       this.focusRow(this.#buttons.findIndex((button) => button === event.target) + step);
     });
+    this.#body.addEventListener("pointerenter", setLayoutLock.bind(null, true));
+    this.#body.addEventListener("pointerleave", setLayoutLock.bind(null, false));
     this.#body.addEventListener("focusin", () => {
       this.#updateTabStop();
     });

@@ -6,8 +6,10 @@ const MIN_UNIX_SECONDS = 1e9;
 const MIN_UNIX_MILLISECONDS = 1e11;
 const MAX_TIME_MS = 2 ** 47;
 const DAY_MS = 86_400_000;
-const TIME_PATTERN =
-  /^(?<date>\d{4}-\d\d-\d\d)?(?:(?:^|[T\s]+)(?<hour>\d\d?)(?<rest>:\d\d(?::\d\d(?:\.\d+)?)?))?\s*(?:UTC|GMT|Z)?\s*(?<offset>[+-]\d\d(?::?\d\d)?)?$/i;
+const DATE = /(?<date>\d{4}-\d\d-\d\d)/.source;
+const TIME_OF_DAY = /(?<hour>\d\d?)(?<rest>:\d\d(?::\d\d(?:\.\d+)?)?)/.source;
+const ZONE = /\s*(?:UTC|GMT|Z)?\s*(?<offset>[+-]\d\d(?::?\d\d)?)?/.source;
+const TIME_PATTERN = new RegExp(`^${DATE}?(?:(?:^|[T\\s]+)${TIME_OF_DAY})?${ZONE}$`, "i");
 
 /** @param {number} timeMs */
 const formatDate = (timeMs) => new Date(timeMs).toISOString().slice(0, 10);

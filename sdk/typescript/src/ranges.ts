@@ -12,7 +12,7 @@ const MAX_HEADER_LENGTH = 1300;
 const MAX_RESULT_LENGTH = 220;
 const MAX_PROVEN_RESULT_LENGTH = 1200;
 
-/** At most `limit` rounds from a number on, or those from the round in force at `fromMs` to the first with a timestamp of `toMs` or more. */
+/** At most `limit` rounds from a number on, or from the round in force at `fromMs` to the first at `toMs` or later. */
 type Range = { from: number; limit: number } | { fromMs: number; toMs: number };
 
 function checkRangeStart(first: Round, second: Header | undefined, range: Range): void {

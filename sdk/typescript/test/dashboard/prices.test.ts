@@ -57,6 +57,25 @@ for (const [name, aimAtFirstRow] of Object.entries(inputMethods)) {
   });
 }
 
+test("an alert that appears or ends does not move the row under the pointer", async (context) => {
+  const network = new MockNetwork();
+  const page = await network.openPage(context, browser);
+  await waitForText(page, "#health", "Live");
+  const atRisk = { connected_weight: 7, missing_members: network.names.slice(7) };
+  for (const [pair, status, label] of [
+    ["SOL-USD", atRisk, "At risk"],
+    ["ETH-USD", {}, "Live"],
+  ] as const) {
+    await page.mouse.move(0, 0);
+    const position = await findCenter(page, `#price-rows tr:has-text("${pair}")`);
+    await page.mouse.move(...position);
+    network.status = status;
+    await waitForText(page, "#health", label);
+    await page.mouse.click(...position);
+    await waitForText(page, "#pair-name", pair);
+  }
+});
+
 test("the order follows the rounds while the user aims at no row", async (context) => {
   const network = createShiftingNetwork();
   const page = await network.openPage(context, browser, "#?sort=spread");
