@@ -19,9 +19,6 @@ const FileName = "deployment.json"
 // DataArchiveName is the name, in a generated home, of the archive of its initial data directory.
 const DataArchiveName = "data.zip"
 
-// UpgradedConfigName is the name, in a home of the old release, of the configuration for the new one.
-const UpgradedConfigName = "upgraded.toml"
-
 // RegionCount is the number of regions. Host i is in region i mod RegionCount.
 const RegionCount = 5
 
@@ -88,8 +85,6 @@ type Deployment struct {
 	GenesisTimeMs int64 `json:"genesis_time_ms"`
 	// EndMs is the time, from the genesis time, at which the recorders must be stopped.
 	EndMs int64 `json:"end_ms"`
-	// WarmUpMs is that of verify.Timeline.
-	WarmUpMs int64 `json:"warm_up_ms,omitzero"`
 	// HasOldRelease means that the nodes run an old release until their upgrade.
 	HasOldRelease bool `json:"has_old_release,omitzero"`
 	// Networks holds each network's period, which is also the name of its directory.

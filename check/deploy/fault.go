@@ -30,9 +30,6 @@ const (
 	TrustProbe     Kind = "trust_probe"     // A node of another network dials, and a client is offered a round of retired keys.
 )
 
-// MixedReleases lasts while only some nodes are upgraded, and neither release may have a quorum.
-const MixedReleases Kind = "mixed_releases"
-
 type traits struct {
 	// keys are those of the kind in a schedule. Without any, a schedule cannot name it, unless it is the market's.
 	keys   scenario.KeySet
@@ -52,7 +49,6 @@ var kinds = map[Kind]traits{
 	Crash:          {keys: scenario.KeySet{Required: "select", Optional: "network disk"}, effect: verify.Down},
 	Restart:        {keys: regionKeys, effect: verify.Down},
 	Upgrade:        {keys: regionKeys, effect: verify.Down},
-	MixedReleases:  {effect: verify.Degraded},
 	Wipe:           {effect: verify.Wiped},
 	Damage:         {effect: verify.Wiped},
 	Byzantine:      {keys: scenario.KeySet{Required: "select behaviors", Optional: "network"}, effect: verify.Byzantine},

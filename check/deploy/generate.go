@@ -70,7 +70,7 @@ func buildDeployment(options Options) (*Deployment, *scenario.Plan, error) {
 		return nil, nil, err
 	}
 	deployment := &Deployment{GenesisTimeMs: options.GenesisTime.UnixMilli(), EndMs: plan.GetSampleTime(plan.Rounds).Milliseconds(),
-		WarmUpMs: int64(plan.Market.MaxQuietMs), HasOldRelease: options.HasOldRelease}
+		HasOldRelease: options.HasOldRelease}
 	for _, period := range options.Periods {
 		deployment.Networks = append(deployment.Networks, period.String())
 	}
@@ -166,21 +166,7 @@ func (g *networkGenerator) createHome(ctx context.Context, hostIndex int) error 
 	}
 	configFile := filepath.Join(home, "config.toml")
 	feed := g.market.FeedConfig("http://"+host.GetMarketAddress(), hostIndex)
-	setFeed := func(name string, table any) error {
-		return EditConfig(configFile, filepath.Join(home, name), func(config map[string]any) { config["feed"] = table })
-	}
-	if !g.HasOldRelease {
-		return errors.Join(setFeed("config.toml", feed), archiveData(home))
-	}
-	// An old release polls the vendors, and would reject the keys that were added since.
-	var sources []map[string]string
-	for _, vendor := range g.market.ValidatorVendors(hostIndex) {
-		sources = append(sources, map[string]string{
-			"name": fmt.Sprintf("vendor-%d", vendor), "url": fmt.Sprintf("http://%s/vendors/%d/quotes?node=%d", host.GetMarketAddress(), vendor, hostIndex),
-			"quotes_path": "quotes", "symbol_path": "symbol", "price_path": "price", "timestamp_path": "timestamp_ms",
-		})
-	}
-	return errors.Join(setFeed(UpgradedConfigName, feed), setFeed("config.toml", map[string]any{"pegged_pairs": feed.PeggedPairs, "sources": sources}), archiveData(home))
+	return errors.Join(EditConfig(configFile, configFile, func(config map[string]any) { config["feed"] = feed }), archiveData(home))
 }
 
 // EditConfig writes the TOML file source to destination, as changed by edit.

@@ -82,11 +82,8 @@ func (d *Deployment) addOccurrence(plan *scenario.Plan, o *scenario.Occurrence) 
 
 // addBatches spreads restarts of 1 s over the duration of whole.
 func (d *Deployment) addBatches(whole Fault) {
-	if whole.Kind == Upgrade {
-		if !d.HasOldRelease {
-			return
-		}
-		d.addScheduledFault(Fault{Kind: MixedReleases, BeginMs: whole.BeginMs, EndMs: whole.EndMs, Hosts: whole.Hosts, IsUnlogged: true})
+	if whole.Kind == Upgrade && !d.HasOldRelease {
+		return
 	}
 	for index := range batchCount {
 		beginMs := whole.BeginMs + (whole.EndMs-whole.BeginMs)*int64(index)/batchCount

@@ -10,11 +10,12 @@ import (
 
 const (
 	settleMs = 5000
+	warmUpMs = 60_000
 	// clockToleranceMs bounds the offset between the clocks of injectors and recorders.
 	clockToleranceMs = 100
 )
 
-// LogEntry is one line of an injector's log: the interval in which a fault began or ended, a probe's result or a node's output.
+// LogEntry is one line of an injector's log: the interval in which a fault began or ended, a probe's result, or a node's output or sample.
 type LogEntry struct {
 	Fault string          `json:"fault,omitzero"`
 	Begin verify.Interval `json:"begin_ms,omitzero"`
@@ -23,6 +24,7 @@ type LogEntry struct {
 	Network string         `json:"network,omitzero"`
 	Probe   *verify.Probe  `json:"probe,omitzero"`
 	Output  *verify.Output `json:"output,omitzero"`
+	Sample  *verify.Sample `json:"sample,omitzero"`
 }
 
 // BuildTimeline returns a network's timeline, and the names of the scheduled faults that nobody injected.
@@ -30,18 +32,13 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 	if !slices.Contains(d.Networks, network) {
 		return nil, nil, fmt.Errorf("network is %q, expected one of %v", network, d.Networks)
 	}
-	timeline = &verify.Timeline{FormatVersion: 1, SettleMs: settleMs, WarmUpMs: d.WarmUpMs}
+	timeline = &verify.Timeline{FormatVersion: 1, SettleMs: settleMs, WarmUpMs: warmUpMs}
 	begins, ends := map[string]verify.Interval{}, map[string]verify.Interval{}
 	for _, entry := range entries {
 		switch {
-		case entry.Probe != nil:
-			if entry.Network == network {
-				timeline.Probes = append(timeline.Probes, *entry.Probe)
-			}
-		case entry.Output != nil:
-			if entry.Network == network {
-				timeline.Outputs = append(timeline.Outputs, *entry.Output)
-			}
+		case entry.Network == network:
+			entry.addObservation(timeline)
+		case entry.Network != "":
 		case slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Name == entry.Fault }):
 			begins[entry.Fault], ends[entry.Fault] = mergeIntervals(begins[entry.Fault], entry.Begin), mergeIntervals(ends[entry.Fault], entry.End)
 		default:
@@ -65,6 +62,17 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 		}
 	}
 	return timeline, omitted, nil
+}
+
+func (e *LogEntry) addObservation(timeline *verify.Timeline) {
+	switch {
+	case e.Probe != nil:
+		timeline.Probes = append(timeline.Probes, *e.Probe)
+	case e.Output != nil:
+		timeline.Outputs = append(timeline.Outputs, *e.Output)
+	case e.Sample != nil:
+		timeline.Samples = append(timeline.Samples, *e.Sample)
+	}
 }
 
 // mergeIntervals returns the least interval that covers a and b. A zero interval is empty.
@@ -92,9 +100,6 @@ func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end
 		result.Nodes = append(result.Nodes, d.Hosts[index].Name)
 	}
 	timeline.Faults = append(timeline.Faults, result)
-	if fault.Kind == MixedReleases {
-		timeline.UpgradeEndMs = end[1]
-	}
 	if fault.Kind != Rotation {
 		return
 	}

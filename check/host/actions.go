@@ -84,12 +84,9 @@ func starveNode(ctx context.Context, current *node) (err error) {
 	return err
 }
 
-// upgradeNode switches a stopped node to the new release, and a validator to that release's sources.
+// upgradeNode switches a stopped node to the new release. Its home stays as the old one has left it.
 func upgradeNode(current *node) error {
 	current.runsOldRelease = false
-	if err := copyFile(filepath.Join(current.home, deploy.UpgradedConfigName), filepath.Join(current.home, "config.toml")); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
 	return nil
 }
 

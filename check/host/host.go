@@ -99,6 +99,9 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	r.addError(errors.Join(market.Start(), r.applyToNodes(nil, (*node).Start)))
 	for _, current := range r.nodes {
 		r.scheduler.Go(func(ctx context.Context) error { r.collectOutput(ctx, current); return nil })
+		if r.host.Role != deploy.Gateway {
+			r.scheduler.Go(func(ctx context.Context) error { r.collectSamples(ctx, current); return nil })
+		}
 	}
 	for _, fault := range deployment.Faults {
 		if r.isPending(fault) {
@@ -138,9 +141,8 @@ func (r *runner) installNodes() error {
 		for _, source := range append(sources, r.getGenesisFile(current)) {
 			err = errors.Join(err, copyFile(source, filepath.Join(current.home, filepath.Base(source))))
 		}
-		if current.runsOldRelease = slices.ContainsFunc(r.deployment.Faults, func(fault deploy.Fault) bool { return fault.Kind == deploy.Upgrade && r.isPending(fault) }); !current.runsOldRelease {
-			err = errors.Join(err, upgradeNode(current))
-		}
+		isPendingUpgrade := func(fault deploy.Fault) bool { return fault.Kind == deploy.Upgrade && r.isPending(fault) }
+		current.runsOldRelease = slices.ContainsFunc(r.deployment.Faults, isPendingUpgrade)
 		// A machine that starts later must not get an old log of votes.
 		if r.host.Role != deploy.Gateway && r.scheduler.GetElapsed() < 0 {
 			err = errors.Join(err, extractData(current.home))

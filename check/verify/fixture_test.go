@@ -105,7 +105,7 @@ func (f *fixture) remove(event *record.Event) {
 func buildFixture(defects defects) *fixture {
 	committee := buildCommittee(proof.Hash{}, "a", "b", "c", "d")
 	nextCommittee := buildCommittee(committee.ComputeHash(), "a", "b", "c", "e")
-	f := &fixture{bodies: map[int64]*roundBody{}, timeline: Timeline{FormatVersion: 1, Departing: []string{"d"}, Joining: []string{"e"}}}
+	f := &fixture{bodies: map[int64]*roundBody{}, timeline: Timeline{FormatVersion: 1, WarmUpMs: periodMs + 1, Departing: []string{"d"}, Joining: []string{"e"}}}
 	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
 	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}, {Name: "gateway", IsGateway: true}}
 	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(13, 0), getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
@@ -122,6 +122,7 @@ func buildFixture(defects defects) *fixture {
 	for _, source := range []string{LogSource, MetricsSource} {
 		f.timeline.Outputs = append(f.timeline.Outputs, Output{Node: "b", Source: source, Tokens: []string{"started", "0.012345678"}})
 	}
+	f.timeline.Samples = []Sample{{"a", 1, getTime(1, 2)}, {"b", 1, getTime(1, 30)}}
 	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
 	parent := f.Genesis.BuildHeader()
 	for round := int64(1); round <= roundCount; round++ {

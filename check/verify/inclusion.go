@@ -8,16 +8,20 @@ import (
 	"github.com/pico-markets/oracle/check/proof"
 )
 
-// maxUnpricedFraction allows for members that abstain on a busy pair whose quotes pause, which they cannot tell from a freeze.
-const maxUnpricedFraction = 0.02
-
-// Such a pause is rare and short, so one pair may lack a price in maxUnpricedRoundFraction of its rounds, or in minUnpricedRoundLimit.
-const maxUnpricedRoundFraction, minUnpricedRoundLimit = 0.1, 2
+// Members abstain on a busy pair whose quotes pause, which they cannot tell from a freeze. Such a pause is rare and short.
+const (
+	// These fractions of the results may lack a price: in all rounds together, and in one round.
+	maxUnpricedRunFraction, maxUnpricedFraction = 0.001, 0.02
+	// One pair may lack a price in maxUnpricedRoundFraction of its rounds, or in minUnpricedRoundLimit.
+	maxUnpricedRoundFraction, minUnpricedRoundLimit = 0.1, 2
+)
 
 // listPriceableRounds returns the due rounds in which a healthy quorum had live sources.
 func (v *verifier) listPriceableRounds() []*publishedRound {
 	return slices.DeleteFunc(slices.Clone(v.chain), func(round *publishedRound) bool {
-		return !v.isDue(round.Round) || !v.hasLiveSources(round.committee, v.getLifetime(round))
+		// After an outage, polled sources take up to a period to return.
+		lifetime := v.getLifetime(round)
+		return !v.isDue(round.Round) || v.isAffected("", Interval{lifetime[0] - v.genesis.PeriodMs, lifetime[1]}, NoSources)
 	})
 }
 
@@ -43,17 +47,35 @@ func (v *verifier) checkInclusion(promise *Promise) {
 	}
 }
 
-// checkCoverage bounds the pairs without a price, whatever the cause.
+// checkCoverage bounds the pairs without a price, whatever the cause, while a healthy quorum has been running for Timeline.WarmUpMs.
 func (v *verifier) checkCoverage(promise *Promise) {
+	rounds := slices.DeleteFunc(v.listPriceableRounds(), v.isWarmingUp)
+	v.addFigure("results without a price, in due rounds with live sources", checkUnpricedResults(promise, rounds))
+}
+
+// checkWarmUp applies the same bounds to the other rounds. A new process abstains on a pair until it has seen its quotes change.
+func (v *verifier) checkWarmUp(promise *Promise) {
+	rounds := slices.DeleteFunc(v.listPriceableRounds(), func(round *publishedRound) bool { return !v.isWarmingUp(round) })
+	v.addFigure("results without a price, in such rounds after a restart", checkUnpricedResults(promise, rounds))
+}
+
+// checkUnpricedResults applies the bounds of each round, each pair and the run, and describes the count.
+func checkUnpricedResults(promise *Promise, rounds []*publishedRound) string {
 	var unpricedTotal, resultTotal int
-	rounds := v.listPriceableRounds()
-	checkPairCoverage(promise, rounds)
 	for _, round := range rounds {
 		unpricedCount := len(slices.DeleteFunc(slices.Clone(round.Prices), func(result pairResult) bool { return result.Price != 0 }))
-		promise.expect(float64(unpricedCount) <= maxUnpricedFraction*float64(len(round.Prices)), "round %d has no price for %d of %d pairs", round.Round, unpricedCount, len(round.Prices))
-		unpricedTotal, resultTotal = unpricedTotal+unpricedCount, resultTotal+len(round.Prices)
+		promise.expect(float64(unpricedCount) <= maxUnpricedFraction*float64(len(round.Prices)),
+			"round %d has no price for %d of %d pairs", round.Round, unpricedCount, len(round.Prices))
+		unpricedTotal += unpricedCount
+		resultTotal += len(round.Prices)
 	}
-	v.addFigure("results without a price, in due rounds with live sources", fmt.Sprintf("%d of %d", unpricedTotal, resultTotal))
+	checkPairCoverage(promise, rounds)
+
+	description := fmt.Sprintf("%d of %d", unpricedTotal, resultTotal)
+	if resultTotal > 0 {
+		promise.expect(float64(unpricedTotal) <= maxUnpricedRunFraction*float64(resultTotal), "%s results have no price", description)
+	}
+	return description
 }
 
 // checkPairCoverage keeps the allowance of each round from hiding a pair that is rarely or never priced.
@@ -72,18 +94,18 @@ func checkPairCoverage(promise *Promise, rounds []*publishedRound) {
 	}
 }
 
-// hasLiveSources reports whether a healthy quorum has had the time to see every quote change before a round's lifetime.
-func (v *verifier) hasLiveSources(committee *proof.Committee, lifetime Interval) bool {
-	warmUp := Interval{lifetime[0] - v.timeline.WarmUpMs, lifetime[1]}
-	// After an outage, polled sources take up to a period more.
-	if warmUp[0] < max(v.genesis.GenesisTimeMs, v.timeline.UpgradeEndMs) || v.isAffected("", Interval{warmUp[0] - v.genesis.PeriodMs, warmUp[1]}, NoSources) {
-		return false
+// isWarmingUp reports whether the round's healthy quorum needs a process or a source that started less than WarmUpMs before.
+func (v *verifier) isWarmingUp(round *publishedRound) bool {
+	lifetime := v.getLifetime(round)
+	window := Interval{lifetime[0] - v.timeline.WarmUpMs, lifetime[1]}
+	if window[0] < v.genesis.GenesisTimeMs || v.isAffected("", window, NoSources) {
+		return true
 	}
-	restarts := slices.DeleteFunc(v.listFaults(warmUp), func(fault *Fault) bool {
-		return fault.KeepsProcess || !slices.Contains([]Effect{Down, Wiped, Byzantine, Degraded}, fault.Effect)
-	})
-	return committee.IsQuorum(committee.SumWeight(func(index int) bool {
-		name := committee.Members[index].Name
-		return v.isHealthy(name, Interval{lifetime[0], lifetime[0]}) && !slices.ContainsFunc(restarts, func(fault *Fault) bool { return slices.Contains(fault.Nodes, name) })
+
+	restarts := slices.DeleteFunc(v.listFaults(window), func(fault *Fault) bool { return !fault.restartsProcess() })
+	return !round.committee.IsQuorum(round.committee.SumWeight(func(index int) bool {
+		name := round.committee.Members[index].Name
+		hasRestarted := slices.ContainsFunc(restarts, func(fault *Fault) bool { return slices.Contains(fault.Nodes, name) })
+		return v.isHealthy(name, Interval{lifetime[0], lifetime[0]}) && !hasRestarted
 	}))
 }

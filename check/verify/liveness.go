@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"encoding/json"
 	"net/http"
 	"slices"
 
@@ -136,14 +137,34 @@ func (v *verifier) checkStaleness(promise *Promise) {
 	}
 }
 
-// checkFreshness forbids the stale flag on a fresh latest value at a healthy node. A node that has
-// restarted since the value's timestamp cannot know that it served no later one, and may set it.
+// checkFreshness forbids the stale flag on a fresh latest value at a healthy node. A node that has restarted since
+// the value's timestamp cannot know that it served no later one, and may set it until it reports that it has caught up.
 func (v *verifier) checkFreshness(promise *Promise) {
+	recoveries := v.listRecoveries()
 	for _, answer := range v.listLatestAnswers() {
 		ageMs := answer.ReceivedMs - answer.body.TimestampMs
-		hasRestarted := v.isAffected(answer.Node, Interval{answer.body.TimestampMs, answer.ReceivedMs}, Down, Wiped, Byzantine)
-		if ageMs < v.getStalenessLimitMs()-clockMarginMs && v.isHealthy(answer.Node, getInterval(answer.Event)) && !hasRestarted {
+		if ageMs >= v.getStalenessLimitMs()-clockMarginMs || !v.isHealthy(answer.Node, getInterval(answer.Event)) {
+			continue
+		}
+
+		mayBeSyncing := slices.ContainsFunc(v.listFaults(Interval{answer.body.TimestampMs, answer.ReceivedMs}), func(fault *Fault) bool {
+			return fault.restartsProcess() && slices.Contains(fault.Nodes, answer.Node) &&
+				!slices.ContainsFunc(recoveries[answer.Node], Interval{fault.Possible[1], answer.SentMs}.contains)
+		})
+		if !mayBeSyncing {
 			promise.expect(!answer.IsStale, "%s: a value of age %d ms is marked stale", describe{answer.Event}, ageMs)
 		}
 	}
+}
+
+// listRecoveries returns, by node, the requests for a status whose state was not syncing.
+func (v *verifier) listRecoveries() map[string][]Interval {
+	recoveries := map[string][]Interval{}
+	for _, event := range v.events[record.Status] {
+		var status struct{ State string }
+		if isSuccess(event) && json.Unmarshal([]byte(event.Body), &status) == nil && status.State != "syncing" {
+			recoveries[event.Node] = append(recoveries[event.Node], getInterval(event))
+		}
+	}
+	return recoveries
 }

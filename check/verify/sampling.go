@@ -8,34 +8,76 @@ import (
 // maxSamplingSpreadMs is the most by which honest members that "sample together" may differ.
 const maxSamplingSpreadMs = 1000
 
-// checkSampling compares the sampling times in the counted reveals of the healthy members of each due round.
+// Sample is the time, on its own clock, at which a member sampled and committed.
+type Sample struct {
+	Node   string `json:"node"`
+	Round  int64  `json:"round"`
+	TimeMs int64  `json:"time_ms"`
+}
+
+// sampleBounds are on a correct clock.
+type sampleBounds struct {
+	name   string
+	bounds Interval
+}
+
+// checkSampling compares the sampling times of the healthy members of each due round. A round is a case only with
+// two measured samples, because the capped times in reveals cannot show a late one on a correct clock.
 func (v *verifier) checkSampling(promise *Promise) {
-	type sample struct {
-		name   string
-		bounds Interval
+	measuredByRound := map[int64][]Sample{}
+	for _, sample := range v.timeline.Samples {
+		measuredByRound[sample.Round] = append(measuredByRound[sample.Round], sample)
 	}
+
 	var spreads []float64
 	for _, round := range v.chain {
-		if round.transcript == nil || !v.isDue(round.Round) {
+		if !v.isDue(round.Round) {
 			continue
 		}
-		var samples []sample
-		for _, reveal := range round.transcript.Reveals {
-			name, lifetime := round.committee.Members[reveal.MemberIndex].Name, v.getLifetime(round)
-			if offsetMs, isKnown := v.getClockOffset(name, lifetime); isKnown && v.isHealthy(name, lifetime) {
-				samples = append(samples, sample{name, v.boundSampleTime(round, reveal.SampledAtMs, offsetMs)})
-			}
-		}
+		measured := v.listMeasuredSamples(round, measuredByRound[round.Round])
+		samples := append(v.listReportedSamples(round), measured...)
 		if len(samples) < 2 {
 			continue
 		}
-		first := slices.MinFunc(samples, func(a, b sample) int { return cmp.Compare(a.bounds[1], b.bounds[1]) })
-		last := slices.MaxFunc(samples, func(a, b sample) int { return cmp.Compare(a.bounds[0], b.bounds[0]) })
+
+		first := slices.MinFunc(samples, func(a, b sampleBounds) int { return cmp.Compare(a.bounds[1], b.bounds[1]) })
+		last := slices.MaxFunc(samples, func(a, b sampleBounds) int { return cmp.Compare(a.bounds[0], b.bounds[0]) })
 		spreadMs := max(0, last.bounds[0]-first.bounds[1])
-		promise.expect(spreadMs <= maxSamplingSpreadMs, "round %d: %s sampled %d ms after %s", round.Round, last.name, spreadMs, first.name)
-		spreads = append(spreads, float64(spreadMs))
+		if len(measured) >= 2 || spreadMs > maxSamplingSpreadMs {
+			promise.expect(spreadMs <= maxSamplingSpreadMs, "round %d: %s sampled %d ms after %s", round.Round, last.name, spreadMs, first.name)
+			spreads = append(spreads, float64(spreadMs))
+		}
 	}
-	v.addFigure("ms from the first to the last sample of healthy members, at least", formatDistribution(spreads))
+	v.addFigure("ms from the first to the last sample of healthy members", formatDistribution(spreads))
+}
+
+// getHealthyClockOffset returns false for a member that a fault excuses in round, or whose clock error is unknown.
+func (v *verifier) getHealthyClockOffset(name string, round *publishedRound) (offsetMs int64, ok bool) {
+	lifetime := v.getLifetime(round)
+	offsetMs, isKnown := v.getClockOffset(name, lifetime)
+	return offsetMs, isKnown && v.isHealthy(name, lifetime)
+}
+
+func (v *verifier) listMeasuredSamples(round *publishedRound, measured []Sample) (samples []sampleBounds) {
+	for _, sample := range measured {
+		if offsetMs, ok := v.getHealthyClockOffset(sample.Node, round); ok {
+			samples = append(samples, sampleBounds{sample.Node, Interval{sample.TimeMs - offsetMs, sample.TimeMs - offsetMs}})
+		}
+	}
+	return samples
+}
+
+func (v *verifier) listReportedSamples(round *publishedRound) (samples []sampleBounds) {
+	if round.transcript == nil {
+		return nil
+	}
+	for _, reveal := range round.transcript.Reveals {
+		name := round.committee.Members[reveal.MemberIndex].Name
+		if offsetMs, ok := v.getHealthyClockOffset(name, round); ok {
+			samples = append(samples, sampleBounds{name, v.boundSampleTime(round, reveal.SampledAtMs, offsetMs)})
+		}
+	}
+	return samples
 }
 
 // boundSampleTime returns when a member whose clock is offsetMs ahead may have taken the sample that it dates sampledAtMs.

@@ -57,15 +57,14 @@ type Timeline struct {
 	// SettleMs is the time that a node gets to reconnect after a fault. A wiped node gets two periods more.
 	SettleMs int64   `json:"settle_ms"`
 	Faults   []Fault `json:"faults"`
-	// WarmUpMs is the longest time for which a quote stays unchanged. A new process abstains on a pair until it has seen a change.
+	// WarmUpMs is how long a process counts as new. It excuses nothing, and only selects the row warm-up instead of coverage.
 	WarmUpMs int64 `json:"warm_up_ms,omitzero"`
-	// UpgradeEndMs, if set, is the time until which nodes ran a release that does not price quiet markets.
-	UpgradeEndMs int64 `json:"upgrade_end_ms,omitzero"`
 	// Departing and Joining name the members of the one approved committee change, if any.
 	Departing []string `json:"departing"`
 	Joining   []string `json:"joining"`
 	Probes    []Probe  `json:"probes"`
 	Outputs   []Output `json:"outputs"`
+	Samples   []Sample `json:"samples"`
 }
 
 func (t *Timeline) validate(nodes []record.Node) error {
@@ -159,6 +158,11 @@ func (v *verifier) hasHealthyQuorum(committee *proof.Committee, interval Interva
 		atMs := max(interval[0], fault.Possible[0])
 		return !committee.IsQuorum(committee.SumWeight(func(index int) bool { return v.isHealthy(committee.Members[index].Name, Interval{atMs, atMs}) }))
 	})
+}
+
+// restartsProcess reports whether the fault's nodes may have run a new process at its end.
+func (f *Fault) restartsProcess() bool {
+	return !f.KeepsProcess && slices.Contains([]Effect{Down, Wiped, Byzantine, Degraded}, f.Effect)
 }
 
 func (f *Fault) sumWeight(committee *proof.Committee) int64 {

@@ -66,6 +66,7 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"availability", v.checkAvailability},
 		{"inclusion", v.checkInclusion},
 		{"coverage", v.checkCoverage},
+		{"warm-up", v.checkWarmUp},
 		{"halt", v.checkHalt},
 		{"last-value", v.checkLastValue},
 		{"staleness", v.checkStaleness},

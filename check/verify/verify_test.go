@@ -133,6 +133,13 @@ func refuse(event *record.Event, statusCode int, body string) {
 	event.StatusCode, event.Body, event.Certificate = statusCode, body, ""
 }
 
+// markStaleAfterRestart restarts node a after round 2. It then reports state, and serves that round as stale.
+func markStaleAfterRestart(f *fixture, state string) {
+	addFault(f, Down, Interval{getTime(2, 110), getTime(2, 120)}, "a")
+	f.add(record.Event{Kind: record.Status, Node: "a", SentMs: getTime(2, 150), ReceivedMs: getTime(2, 151), Body: `{"state": "` + state + `"}`})
+	f.find(record.Latest, 2).IsStale = true
+}
+
 var mutatedRecords = []struct {
 	promise, name string
 	defects       defects
@@ -206,7 +213,19 @@ var mutatedRecords = []struct {
 	{promise: "sdk", name: "error without a fault", mutate: func(f *fixture) { f.find(record.SDKRead, 2).Body = `{"error": "timeout"}` }},
 	{promise: "sdk", name: "regression", mutate: func(f *fixture) { f.find(record.SDKRead, 3).Body = f.find(record.SDKRead, 1).Body }},
 	{promise: "inclusion", name: "no price although members report one", defects: editResult(2, proof.Result{})},
-	{promise: "coverage", name: "abstentions with live sources", defects: editReports(2, 0)},
+	{promise: "coverage", name: "abstentions with live sources", defects: editReports(9, 0)},
+	{promise: "warm-up", name: "abstentions after the start", defects: editReports(1, 0)},
+	{promise: "warm-up", name: "abstentions after a restart", defects: editReports(9, 0), mutate: func(f *fixture) {
+		addFault(f, Down, Interval{getTime(8, 500), getTime(8, 600)}, "d")
+	}},
+	{promise: "sampling", name: "late sample that its report caps", mutate: func(f *fixture) { f.timeline.Samples[1].TimeMs += 1551 }},
+	{promise: "freshness", name: "restarted node stays stale after catching up", mutate: func(f *fixture) {
+		markStaleAfterRestart(f, "active")
+	}},
+	{promise: "freshness", name: "paused node marks a fresh value", mutate: func(f *fixture) {
+		markStaleAfterRestart(f, "syncing")
+		f.timeline.Faults[len(f.timeline.Faults)-1].KeepsProcess = true
+	}},
 	{promise: "halt", name: "round during a partition", mutate: func(f *fixture) { addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d") }},
 	{promise: "last-value", name: "refusal during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
 	{promise: "last-value", name: "silence during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), 0, "") }},
@@ -292,13 +311,40 @@ func TestLateNodeWithAFaultIsExcused(t *testing.T) {
 	require.Empty(t, verifyFixture(t, f).ListViolated())
 }
 
-func TestOnlyARestartExcusesNoPriceDuringTheWarmUp(t *testing.T) {
-	for _, keepsProcess := range []bool{false, true} {
-		f := buildFixture(editReports(2, 0))
-		f.timeline.WarmUpMs = periodMs
-		f.timeline.Faults = append(f.timeline.Faults, Fault{Effect: Down, Nodes: []string{"c", "d"}, Possible: Interval{getTime(1, 500), getTime(1, 600)}, KeepsProcess: keepsProcess})
-		require.Equal(t, keepsProcess, slices.Contains(verifyFixture(t, f).ListViolated(), "coverage"))
+func TestRestartedNodeMayBeStaleWhileItSyncs(t *testing.T) {
+	f := buildFixture(defects{})
+	markStaleAfterRestart(f, "syncing")
+	require.Empty(t, verifyFixture(t, f).ListViolated())
+}
+
+func TestSamplingIsNotShownWithoutMeasuredSamples(t *testing.T) {
+	f := buildFixture(defects{})
+	f.timeline.Samples = nil
+	require.Equal(t, []string{"sampling"}, verifyFixture(t, f).ListNotShown(nil))
+}
+
+// No round and no pair exceeds its own bound.
+func TestCoverageRequiresPricesForTheWholeRun(t *testing.T) {
+	const roundCount, pairCount = 40, 100
+	for unpricedCount, expectedViolationCount := range map[int]int{4: 0, 5: 1} {
+		var promise Promise
+		checkUnpricedResults(&promise, buildRounds(roundCount, pairCount, func(round, pair int) bool { return round != pair || round >= unpricedCount }))
+		require.Equal(t, expectedViolationCount, promise.ViolationCount, unpricedCount)
 	}
+}
+
+func buildRounds(roundCount, pairCount int, isPriced func(round, pair int) bool) (rounds []*publishedRound) {
+	for round := range roundCount {
+		body := new(roundBody)
+		for pair := range pairCount {
+			body.Prices = append(body.Prices, pairResult{Pair: fmt.Sprint("P", pair, "-USD")})
+			if isPriced(round, pair) {
+				body.Prices[pair].Price = truePrice
+			}
+		}
+		rounds = append(rounds, &publishedRound{roundBody: body})
+	}
+	return rounds
 }
 
 func TestRowWithoutCasesIsNotShown(t *testing.T) {
@@ -340,17 +386,7 @@ func TestInvalidTimelineNamesTheValue(t *testing.T) {
 func TestCoverageFailsOnOnePairThatIsOftenUnpriced(t *testing.T) {
 	const roundCount, pairCount = 40, 100
 	for unpricedRoundCount, expectedViolationCount := range map[int]int{4: 0, 5: 1, roundCount: 1} {
-		var rounds []*publishedRound
-		for index := range roundCount {
-			body := new(roundBody)
-			for pairIndex := range pairCount {
-				body.Prices = append(body.Prices, pairResult{Pair: fmt.Sprint("P", pairIndex, "-USD")})
-				if pairIndex > 0 || index >= unpricedRoundCount {
-					body.Prices[pairIndex].Price = truePrice
-				}
-			}
-			rounds = append(rounds, &publishedRound{roundBody: body})
-		}
+		rounds := buildRounds(roundCount, pairCount, func(round, pair int) bool { return pair > 0 || round >= unpricedRoundCount })
 		var promise Promise
 		checkPairCoverage(&promise, rounds)
 		require.Equal(t, expectedViolationCount, promise.ViolationCount, unpricedRoundCount)

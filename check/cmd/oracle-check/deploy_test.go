@@ -103,6 +103,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	for _, promise := range []string{verify.ExitProbe, verify.LockProbe, verify.BundleProbe, verify.LimitsProbe, verify.ForeignNetworkProbe, verify.RetiredKeysProbe} {
 		require.Contains(t, timeline.Probes, verify.Probe{Promise: promise, Node: "validator-0"})
 	}
+	require.NotEmpty(t, timeline.Samples)
 	for _, source := range []string{verify.LogSource, verify.MetricsSource} {
 		require.True(t, slices.ContainsFunc(timeline.Outputs, func(output verify.Output) bool { return output.Source == source }), "no output of source %s", source)
 	}

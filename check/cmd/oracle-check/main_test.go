@@ -147,7 +147,7 @@ func TestRehearsalOnADevnet(t *testing.T) {
 	verifyCommand := newRootCommand()
 	verifyCommand.SetOut(&report)
 	verifyCommand.SetArgs([]string{"verify", writeJSON(t, filepath.Join(directory, "timeline.json"), timeline), recordFile})
-	require.ErrorContains(t, verifyCommand.Execute(), "deadline inclusion coverage staleness rotation", "%s", &report)
+	require.ErrorContains(t, verifyCommand.Execute(), "deadline inclusion coverage warm-up staleness rotation", "%s", &report)
 	for _, promise := range []string{"certificate", "agreement", "order", "eligibility", "median", "validity", "durability", "recovery", "halt", "last-value", "accuracy", "consumers", "sdk", "timestamp", "injection"} {
 		require.Contains(t, report.String(), "| "+promise+" | held |")
 	}

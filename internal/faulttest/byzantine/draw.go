@@ -16,7 +16,7 @@ const noTimer = time.Duration(math.MaxInt64)
 var (
 	entryBehaviors  = []Behavior{Skew, Extreme, Abstain, CopyPrevious, CopyCommit, LateCommit, BadReveal, WithholdReveal}
 	voteBehaviors   = []Behavior{Equivocate, BadSignature}
-	leaderBehaviors = []Behavior{SilentLeader, SlowLeader, Censor, Equivocate}
+	leaderBehaviors = []Behavior{SilentLeader, SlowLeader, Censor, Equivocate, WithholdCertificates}
 )
 
 func (m *machine) hasBehavior(behavior Behavior) bool {

@@ -19,7 +19,7 @@ func (m *machine) shouldSplitFrozenSets(r *round, height uint64) bool {
 		return false
 	}
 	behavior := m.drawBehavior(r, leaderBehaviors)
-	return behavior != "" && behavior != Equivocate && m.drawShared(r.tip.SealHeight())%3 != height%2
+	return behavior != "" && behavior != Equivocate && behavior != WithholdCertificates && m.drawShared(r.tip.SealHeight())%3 != height%2
 }
 
 // splitFrozenSets sends the member's entry to half of the honest peers, or to one, as their grace

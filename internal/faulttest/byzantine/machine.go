@@ -86,6 +86,10 @@ func (m *machine) Receive(now replica.Instant, peer chain.MemberKey, message *wi
 	if r == nil || r.self < 0 {
 		return
 	}
+	if m.isWithholding(r) && wire.IsSealHeight(message.Height) {
+		m.observeAgreement(r, peer, message)
+		return
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Entry:
 		m.copyEntry(r, message)
@@ -122,10 +126,14 @@ func (m *machine) rewriteEnvelope(envelope replica.Envelope) {
 	r := m.findRound(message.Height)
 	isMember := r != nil && r.self >= 0
 	switch {
+	case message.GetStatus() != nil && m.isWithholding(m.current):
+		m.rewriteStatus(to, newPassiveStatus(message))
 	case message.GetStatus() != nil:
 		m.rewriteStatus(to, message)
 	case message.GetRecoveryResponse() != nil:
 		m.rewriteRecoveryResponse(to, message)
+	case m.isWithholding(r) && wire.IsSealHeight(message.Height):
+		m.withholdMessage(r, to, message)
 	case message.GetCertificate() != nil:
 		m.rewriteCertificate(to, message)
 	case isMember && message.GetEntry() != nil:

@@ -45,6 +45,8 @@ const (
 	// Censor proposes blocks that omit honest entries, and votes for those of its colluders.
 	// It serves no entries of other members.
 	Censor Behavior = "censor"
+	// WithholdCertificates completes notarizations of seals among the colluders, and shows the newest to some members only.
+	WithholdCertificates Behavior = "withhold_certificates"
 	// BadSignature sends commits, votes and certificates that do not verify.
 	BadSignature Behavior = "bad_signature"
 	// LieClock sends false ticks, wall times, commit rounds and sampling times.
@@ -59,7 +61,7 @@ const (
 
 // Behaviors lists every behavior.
 var Behaviors = []Behavior{Skew, Extreme, Abstain, CopyPrevious, CopyCommit, LateCommit, BadReveal, WithholdReveal,
-	SelectiveSend, Equivocate, SilentLeader, SlowLeader, Censor, BadSignature, LieClock, LieSync, Flood, NonMember}
+	SelectiveSend, Equivocate, SilentLeader, SlowLeader, Censor, BadSignature, LieClock, LieSync, Flood, NonMember, WithholdCertificates}
 
 // ParseBehavior returns the behavior with the given name.
 func ParseBehavior(name string) (Behavior, error) {

@@ -28,6 +28,7 @@ type round struct {
 	victim int
 	// hasRevealed is true once a forged or copied report has been revealed.
 	hasRevealed bool
+	withholding withholding
 }
 
 type heightState struct {
@@ -47,6 +48,7 @@ func (m *machine) startRound(parent *chain.Header) {
 		committee = m.Status().Committee
 	}
 	r := &round{tip: chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee}, self: committee.FindMember(m.key), victim: -1}
+	r.withholding = withholding{shares: map[chain.Vote]map[int]chain.Share{}, nominees: map[uint32]int{}}
 	for index := range r.heights {
 		r.heights[index] = heightState{entries: map[int][]byte{}, blocks: map[chain.Hash]*wire.Block{}, votes: map[chain.Vote]*wire.Message{}}
 	}
