@@ -54,7 +54,8 @@ func BenchmarkSignatures(b *testing.B) {
 	runOperation(b, "BLSSign", func() bool { return key.SignShare(message) != chain.Share{} })
 	committee := chaintest.NewBuilder(1000, 1, genesisTimeMs).Tip.Committee
 	for _, signerCount := range []int{1, 81, 667} {
-		claim, shares := chain.Claim{Committee: committee, Signers: chain.NewBitmap(1000), Message: message}, make([]chain.Share, signerCount)
+		claim, shares := chain.Claim{Committee: committee, Signers: chain.NewBitmap(1000), Message: message},
+			make([]chain.Share, signerCount)
 		for member := range shares {
 			shares[member] = chaintest.NewKey(member).SignShare(message)
 			claim.Signers.Set(member)

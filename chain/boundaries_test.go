@@ -38,7 +38,8 @@ func TestEvidenceNeedsExactlyOneConflictOfItsMember(t *testing.T) {
 		votes = append(votes, chain.SignedVote{Vote: vote, Signature: signAggregate(vote.Message(tip.Header.NetworkID, 1), 0)})
 	}
 	verify := func(commits []chain.Commit, votes []chain.SignedVote) error {
-		return (&chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1, Commits: commits, Votes: votes}).Verify(verifier, tip.Header.NetworkID, tip.Committee)
+		return (&chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1, Commits: commits, Votes: votes}).Verify(verifier,
+			tip.Header.NetworkID, tip.Committee)
 	}
 	commits := []chain.Commit{signCommit(0, 1), signCommit(0, 2), signCommit(0, 3)}
 	require.NoError(t, verify(commits[:2], nil))
@@ -62,7 +63,8 @@ func TestTranscriptNeedsASealOfAQuorumOfMembers(t *testing.T) {
 	for _, member := range []int{-1, 4} {
 		seal.Commits = slices.Clone(transcript.Seal.Commits)
 		seal.Commits[0].Member = member
-		require.ErrorContains(t, (&chain.Transcript{Seal: &seal}).Verify(&chain.Header{SealHash: seal.Hash()}, tip.Committee), "member_index")
+		require.ErrorContains(t, (&chain.Transcript{Seal: &seal}).Verify(&chain.Header{SealHash: seal.Hash()}, tip.Committee),
+			"member_index")
 	}
 }
 

@@ -95,7 +95,8 @@ func NewCommittee(document CommitteeDocument) (*Committee, error) {
 
 func (c *Committee) indexMembers() error {
 	if len(c.Members) < MinMembers || len(c.Members) > MaxMembers {
-		return fmt.Errorf("committee has %d members, expected %d to %d: with fewer than %d, one member holds a third of the weight and its failure halts the network",
+		return fmt.Errorf("committee has %d members, expected %d to %d: with fewer than %d, one member holds a third of the "+
+			"weight and its failure halts the network",
 			len(c.Members), MinMembers, MaxMembers, MinMembers)
 	}
 	c.memberIndex = make(map[MemberKey]int, len(c.Members))
@@ -106,7 +107,8 @@ func (c *Committee) indexMembers() error {
 		}
 		switch ownerIndex, isDuplicate := c.memberIndex[member.PublicKey]; {
 		case isDuplicate:
-			return fmt.Errorf("members %q and %q have the duplicate public_key %s", c.Members[ownerIndex].Name, member.Name, member.PublicKey)
+			return fmt.Errorf("members %q and %q have the duplicate public_key %s", c.Members[ownerIndex].Name, member.Name,
+				member.PublicKey)
 		case blsOwners[member.BLSPublicKey] != "":
 			return fmt.Errorf("members %q and %q have a duplicate bls_public_key", blsOwners[member.BLSPublicKey], member.Name)
 		case names[strings.ToLower(member.Name)]:
@@ -114,14 +116,16 @@ func (c *Committee) indexMembers() error {
 		case member.Weight == 0:
 			return fmt.Errorf("member %q has weight 0, expected at least 1", member.Name)
 		case member.Weight > MaxTotalWeight-c.totalWeight:
-			return fmt.Errorf("weight %d of member %q overflows the total weight limit of %d", member.Weight, member.Name, uint64(MaxTotalWeight))
+			return fmt.Errorf("weight %d of member %q overflows the total weight limit of %d", member.Weight, member.Name,
+				uint64(MaxTotalWeight))
 		}
 		c.memberIndex[member.PublicKey], names[strings.ToLower(member.Name)], blsOwners[member.BLSPublicKey] = index, true, member.Name
 		c.totalWeight += member.Weight
 	}
 	for _, member := range c.Members {
 		if c.ReachesThird(member.Weight) {
-			return fmt.Errorf("member %q has weight %d of %d, a third or more: its failure alone would halt the network", member.Name, member.Weight, c.totalWeight)
+			return fmt.Errorf("member %q has weight %d of %d, a third or more: its failure alone would halt the network", member.Name,
+				member.Weight, c.totalWeight)
 		}
 	}
 	return nil

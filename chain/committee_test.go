@@ -104,7 +104,8 @@ func TestVerifyKeyRejectsWeakEd25519Keys(t *testing.T) {
 func TestParseGenesisAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 	vectors := loadVectors(t)
 	text := string(must(json.MarshalIndent(vectors.Genesis, "", " "))) + "\n"
-	for _, variant := range []string{text, "\uFEFF" + text, strings.ReplaceAll(text, "\n", "\r\n"), strings.Replace(text, "BTC-USD", "btc/usd", 1)} {
+	for _, variant := range []string{text, "\uFEFF" + text, strings.ReplaceAll(text, "\n", "\r\n"),
+		strings.Replace(text, "BTC-USD", "btc/usd", 1)} {
 		require.Equal(t, vectors.NetworkID, must(chain.ParseGenesis([]byte(variant))).NetworkID())
 	}
 }

@@ -24,9 +24,11 @@ type Evidence struct {
 func (e *Evidence) Verify(verifier Verifier, networkID Hash, committee *Committee) error {
 	switch {
 	case e.CommitteeHash != committee.hash || e.Member < 0 || e.Member >= len(committee.Members):
-		return fmt.Errorf("evidence names member %d of committee %s, expected one of committee %s", e.Member, e.CommitteeHash, committee.hash)
+		return fmt.Errorf("evidence names member %d of committee %s, expected one of committee %s", e.Member, e.CommitteeHash,
+			committee.hash)
 	case len(e.Commits) == 2 && len(e.Votes) == 0 && e.Commits[0].Member == e.Member && e.Commits[0].ConflictsWith(&e.Commits[1]):
-		return errors.Join(e.Commits[0].Verify(verifier, networkID, committee, e.Height), e.Commits[1].Verify(verifier, networkID, committee, e.Height))
+		return errors.Join(e.Commits[0].Verify(verifier, networkID, committee, e.Height),
+			e.Commits[1].Verify(verifier, networkID, committee, e.Height))
 	case len(e.Votes) == 2 && len(e.Commits) == 0 && e.Votes[0].ConflictsWith(e.Votes[1].Vote):
 		for _, vote := range e.Votes {
 			if !verifier.VerifyClaims(NewMemberClaim(committee, e.Member, vote.Message(networkID, e.Height), vote.Signature)) {

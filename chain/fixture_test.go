@@ -91,7 +91,8 @@ func signAggregate(message []byte, members ...int) chain.BLSSignature {
 // signCertificate certifies header with members whose test IDs equal their indexes.
 func signCertificate(header *chain.Header, kind chain.VoteKind, view uint32, members ...int) chain.Certificate {
 	message := chain.Vote{Kind: kind, View: view, BlockHash: header.Hash()}.Message(header.NetworkID, header.Height)
-	return chain.Certificate{Kind: kind, View: view, Signature: signAggregate(message, members...), Signers: newBitmap(8*len(header.Sealed), members...)}
+	return chain.Certificate{Kind: kind, View: view, Signature: signAggregate(message, members...),
+		Signers: newBitmap(8*len(header.Sealed), members...)}
 }
 
 // computeResult returns the result of a single pair, for which member i reports prices[i].

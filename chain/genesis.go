@@ -118,7 +118,8 @@ func (g *Genesis) CheckApproval(document *Committee, current Hash, round uint64)
 		return fmt.Errorf("document is stale: previous_hash is %s, the current committee is %s", document.PreviousHash, current)
 	}
 	if activationRound := g.ActivationRound(round); activationRound > document.ExpiryRound {
-		return fmt.Errorf("document has expired: expiry_round is %d, the earliest activation is in round %d", document.ExpiryRound, activationRound)
+		return fmt.Errorf("document has expired: expiry_round is %d, the earliest activation is in round %d", document.ExpiryRound,
+			activationRound)
 	}
 	return nil
 }

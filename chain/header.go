@@ -60,7 +60,8 @@ func (h *Header) FinalityClaim(networkID Hash, committee *Committee, certificate
 	case h.CommitteeHash != committee.hash:
 		return Claim{}, fmt.Errorf("round %d has committee_hash %s, expected %s", h.Round, h.CommitteeHash, committee.hash)
 	case certificate.Kind != Finalize && !isFastFinal:
-		return Claim{}, fmt.Errorf("round %d has a %s certificate of view %d, which is not final", h.Round, certificate.Kind, certificate.View)
+		return Claim{},
+			fmt.Errorf("round %d has a %s certificate of view %d, which is not final", h.Round, certificate.Kind, certificate.View)
 	}
 	return certificate.Claim(committee, networkID, h.Height, h.Hash())
 }

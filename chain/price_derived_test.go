@@ -54,7 +54,8 @@ func TestDecimalsCompareAndConvertExactly(t *testing.T) {
 	}
 	price, err := chain.ParsePrice("49998.995")
 	require.NoError(t, err)
-	for threshold, expected := range map[string]int{"80000": -1, "0": 1, "4.9998995e4": 0, "49998.9950000000001": -1, "049998.9949999999999000": 1} {
+	for threshold, expected := range map[string]int{"80000": -1, "0": 1, "4.9998995e4": 0, "49998.9950000000001": -1,
+		"049998.9949999999999000": 1} {
 		require.Equal(t, expected, price.Value().Cmp(chain.MustParseDecimal(threshold)), threshold)
 	}
 	for _, text := range []string{"", ".", "-1", "1/3", "0x10", "1,000", "1e999", "NaN", "1.000000000000000001", strings.Repeat("1", 300)} {
@@ -100,19 +101,13 @@ func TestAverageMatchesReference(t *testing.T) {
 	seenReasons := map[chain.GapReason]bool{}
 	var vectors []any
 	for range 200 {
-		headers, prices, isListed := make([]chain.Header, 10), make([]chain.Price, 10), make([]bool, 10)
-		for index, previous := 0, (chain.Header{}); index < len(headers); index++ {
-			round := previous.Round + []uint64{1, 1, 1, 5}[random.IntN(4)]
-			headers[index] = chain.Header{Round: round, TimestampMs: max(previous.TimestampMs+1, genesis.SampleTimeMs(round)+[]int64{0, -3, 2, 40}[random.IntN(4)])}
-			if previous, isListed[index] = headers[index], random.IntN(8) > 0; isListed[index] && random.IntN(6) > 0 {
-				prices[index] = drawPrice(random)
-			}
-		}
+		headers, prices, isListed := drawRounds(random, genesis)
 		fromMs, toMs := 1000+random.Int64N(40), headers[9].TimestampMs-random.Int64N(40)
 		averager := chain.NewAverager(genesis, "BTC-USD", fromMs, toMs)
 		var rounds []any
 		for index := 0; !averager.IsComplete(); index++ {
-			rounds = append(rounds, map[string]any{"round": headers[index].Round, "timestamp_ms": headers[index].TimestampMs, "price": prices[index], "listed": isListed[index]})
+			rounds = append(rounds, map[string]any{"round": headers[index].Round, "timestamp_ms": headers[index].TimestampMs,
+				"price": prices[index], "listed": isListed[index]})
 			averager.AddRound(&headers[index], prices[index], isListed[index])
 		}
 		average, uncoveredTimes := averager.ComputeAverage(), map[int64]bool{}
@@ -138,5 +133,19 @@ func TestAverageMatchesReference(t *testing.T) {
 		}
 	}
 	require.Len(t, seenReasons, 5)
-	requireVectors(t, "averages.json", map[string]any{"genesis_time_ms": genesis.GenesisTimeMs, "period_ms": genesis.PeriodMs, "max_clock_skew_ms": genesis.MaxClockSkewMs, "cases": vectors[:12]})
+	requireVectors(t, "averages.json", map[string]any{"genesis_time_ms": genesis.GenesisTimeMs, "period_ms": genesis.PeriodMs,
+		"max_clock_skew_ms": genesis.MaxClockSkewMs, "cases": vectors[:12]})
+}
+
+func drawRounds(random *rand.Rand, genesis *chain.Genesis) ([]chain.Header, []chain.Price, []bool) {
+	headers, prices, isListed := make([]chain.Header, 10), make([]chain.Price, 10), make([]bool, 10)
+	for index, previous := 0, (chain.Header{}); index < len(headers); index++ {
+		round := previous.Round + []uint64{1, 1, 1, 5}[random.IntN(4)]
+		headers[index] = chain.Header{Round: round,
+			TimestampMs: max(previous.TimestampMs+1, genesis.SampleTimeMs(round)+[]int64{0, -3, 2, 40}[random.IntN(4)])}
+		if previous, isListed[index] = headers[index], random.IntN(8) > 0; isListed[index] && random.IntN(6) > 0 {
+			prices[index] = drawPrice(random)
+		}
+	}
+	return headers, prices, isListed
 }

@@ -55,7 +55,8 @@ func ComputeResults(committee *Committee, reveals []*Reveal) []Result {
 		if !committee.IsQuorum(countedWeight) {
 			continue
 		}
-		quantiles := [...]quantile{{weight: thirdWeight}, {weight: computeMedianWeight(countedWeight)}, {weight: countedWeight - thirdWeight + 1}}
+		quantiles := [...]quantile{{weight: thirdWeight}, {weight: computeMedianWeight(countedWeight)},
+			{weight: countedWeight - thirdWeight + 1}}
 		s.selectQuantiles(quantiles[:], column, 0)
 		results[pair] = Result{Low: quantiles[0].price, Price: quantiles[1].price, High: quantiles[2].price, CountedWeight: countedWeight}
 	}

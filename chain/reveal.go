@@ -43,7 +43,8 @@ func (r *Reveal) Validate(committee *Committee) error {
 	case len(r.Prices) != len(committee.Pairs):
 		return fmt.Errorf("reveal of member %d has %d prices, expected %d", r.Member, len(r.Prices), len(committee.Pairs))
 	case slices.Max(r.Prices) > MaxPrice:
-		return fmt.Errorf("reveal of member %d has price code %d, the limit is %d", r.Member, uint32(slices.Max(r.Prices)), uint32(MaxPrice))
+		return fmt.Errorf("reveal of member %d has price code %d, the limit is %d", r.Member, uint32(slices.Max(r.Prices)),
+			uint32(MaxPrice))
 	case len(r.Approvals) > MaxApprovals:
 		return fmt.Errorf("reveal of member %d has %d approvals, the limit is %d", r.Member, len(r.Approvals), MaxApprovals)
 	}

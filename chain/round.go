@@ -113,7 +113,8 @@ func DecodeRound(data []byte) (*Round, error) {
 		fields := d.take(resultSize * len(r.Results))
 		for index := range r.Results {
 			field, order := fields[resultSize*index:], binary.BigEndian
-			r.Results[index] = Result{Price(order.Uint32(field)), Price(order.Uint32(field[4:])), Price(order.Uint32(field[8:])), order.Uint64(field[12:])}
+			r.Results[index] = Result{Price(order.Uint32(field)), Price(order.Uint32(field[4:])), Price(order.Uint32(field[8:])),
+				order.Uint64(field[12:])}
 		}
 	})
 }

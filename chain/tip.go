@@ -27,7 +27,8 @@ func (t *Tip) SignCommit(signer Signer, round uint64, reveal *Reveal) *Commit {
 // VerifyCommit checks that commit can be part of the next seal.
 func (t *Tip) VerifyCommit(verifier Verifier, commit *Commit) error {
 	if commit.Round <= t.Header.Round || commit.Round > MaxRound {
-		return fmt.Errorf("commit of member %d has round %d, expected %d to %d", commit.Member, commit.Round, t.Header.Round+1, uint64(MaxRound))
+		return fmt.Errorf("commit of member %d has round %d, expected %d to %d", commit.Member, commit.Round, t.Header.Round+1,
+			uint64(MaxRound))
 	}
 	return commit.Verify(verifier, t.Header.NetworkID, t.Committee, t.SealHeight())
 }
@@ -87,7 +88,8 @@ func (t *Tip) Audit(round *Round, transcript *Transcript) error {
 	}
 	recomputed := t.BuildRound(seal, transcript.Reveals)
 	if recomputed.Header.Hash() != round.Header.Hash() || !slices.Equal(recomputed.Results, round.Results) {
-		return fmt.Errorf("round %d has hash %s, its commits and reveals give %s or other results", round.Header.Round, round.Header.Hash(), recomputed.Header.Hash())
+		return fmt.Errorf("round %d has hash %s, its commits and reveals give %s or other results", round.Header.Round,
+			round.Header.Hash(), recomputed.Header.Hash())
 	}
 	return nil
 }

@@ -13,7 +13,8 @@ func generateVectors() *vectorFile {
 	builder := newWeightedBuilder()
 	genesis := builder.Tip.Genesis
 	genesis.Addresses = []chain.AddressRecord{chain.SignAddress(chaintest.NewKey(0), 1, "validator.example:7000")}
-	vectors := &vectorFile{FormatVersion: chain.FormatVersion, Genesis: genesis, NetworkID: genesis.NetworkID(), GenesisHeaderHash: genesis.Header().Hash()}
+	vectors := &vectorFile{FormatVersion: chain.FormatVersion, Genesis: genesis, NetworkID: genesis.NetworkID(),
+		GenesisHeaderHash: genesis.Header().Hash()}
 	vectors.addPrices()
 	vectors.addKey()
 	vectors.addMedians()
@@ -57,11 +58,15 @@ func (v *vectorFile) addMedians() {
 	p, none := parsePrice, chain.NoPrice
 	const quarter = chain.MaxTotalWeight / 4
 	v.Medians = []medianVector{
-		{"even split takes the lower value", []uint64{1, 1, 1, 1}, []chain.Price{p("4"), p("1"), p("3"), p("2")}, resultVector{p("2"), p("2"), p("3"), 4}},
-		{"odd counted weight is not halved", []uint64{33, 17, 17, 33}, []chain.Price{p("1"), p("500"), p("500"), none}, resultVector{p("500"), p("500"), p("500"), 67}},
+		{"even split takes the lower value", []uint64{1, 1, 1, 1}, []chain.Price{p("4"), p("1"), p("3"), p("2")},
+			resultVector{p("2"), p("2"), p("3"), 4}},
+		{"odd counted weight is not halved", []uint64{33, 17, 17, 33}, []chain.Price{p("1"), p("500"), p("500"), none},
+			resultVector{p("500"), p("500"), p("500"), 67}},
 		{"exactly two thirds is no_price", []uint64{3, 3, 2, 2, 2}, []chain.Price{p("1"), p("2"), p("3"), none, none}, resultVector{}},
-		{"exactly one third reaches low and high", newEqualWeights(6), []chain.Price{p("1"), p("2"), p("3"), p("4"), p("5"), p("6")}, resultVector{p("3"), p("2"), p("5"), 6}},
-		{"limits of weight and price", []uint64{quarter, quarter, quarter + 3, quarter}, []chain.Price{p("1e-18"), p("101"), p("102"), p("1e18")},
+		{"exactly one third reaches low and high", newEqualWeights(6), []chain.Price{p("1"), p("2"), p("3"), p("4"), p("5"), p("6")},
+			resultVector{p("3"), p("2"), p("5"), 6}},
+		{"limits of weight and price", []uint64{quarter, quarter, quarter + 3, quarter},
+			[]chain.Price{p("1e-18"), p("101"), p("102"), p("1e18")},
 			resultVector{p("102"), p("101"), p("102"), chain.MaxTotalWeight}},
 	}
 }
@@ -101,8 +106,10 @@ func (v *vectorFile) addRounds(builder *chaintest.Builder) {
 		}
 		return parsePrice("0.00002417") + chain.Price(member*pair)
 	}
-	addRound("fast finality, with an abstainer suspected", chaintest.Options{Absent: newBitmap(5, 4), Price: abstain}, chain.Notarize, 0, 0, 1, 3, 4)
-	addRound("a withheld reveal, and an approval", chaintest.Options{Withheld: newBitmap(5, 1), Approve: successor}, chain.Finalize, 2, 0, 2, 3, 4)
+	addRound("fast finality, with an abstainer suspected", chaintest.Options{Absent: newBitmap(5, 4), Price: abstain}, chain.Notarize,
+		0, 0, 1, 3, 4)
+	addRound("a withheld reveal, and an approval", chaintest.Options{Withheld: newBitmap(5, 1), Approve: successor}, chain.Finalize,
+		2, 0, 2, 3, 4)
 	addRound("reveals below a quorum", chaintest.Options{Withheld: newBitmap(5, 3, 4)}, chain.Finalize, 0)
 	addRound("handover after skipped rounds", chaintest.Options{Round: 6}, chain.Finalize, 0)
 	addRound("first round of the new committee", chaintest.Options{}, chain.Finalize, 0)
@@ -141,7 +148,9 @@ func (v *vectorFile) addInvalidRounds() {
 	addRound("listed signer did not sign", 0, invalidSignature, func(r *chain.Round) { r.Certificate.Signers.Set(2) })
 	addRound("identity signature", 0, invalidSignature, func(r *chain.Round) { r.Certificate.Signature = chain.BLSSignature{0xc0} })
 	addRound("signers with a padding bit", 0, "do not fit", func(r *chain.Round) { r.Certificate.Signers.Set(7) })
-	addRound("signers with an extra byte", 0, "do not fit", func(r *chain.Round) { r.Certificate.Signers = append(r.Certificate.Signers, 0) })
+	addRound("signers with an extra byte", 0, "do not fit", func(r *chain.Round) {
+		r.Certificate.Signers = append(r.Certificate.Signers, 0)
+	})
 	addRound("changed timestamp", 0, invalidSignature, func(r *chain.Round) { r.Header.TimestampMs++ })
 	addRound("changed price", 0, "results_root", func(r *chain.Round) { r.Results[0].Price++ })
 	addRound("missing result", 0, "2 results", func(r *chain.Round) { r.Results = r.Results[:2] })
@@ -173,10 +182,12 @@ func (v *vectorFile) addInvalidTranscripts() {
 func (v *vectorFile) addEvidence() {
 	tip := v.getTip(0)
 	addEvidence := func(name string, isValid bool, commits []chain.Commit, votes ...chain.SignedVote) {
-		v.Evidence = append(v.Evidence, evidenceVector{name, isValid, chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1, Member: 2, Commits: commits, Votes: votes}})
+		v.Evidence = append(v.Evidence, evidenceVector{name, isValid,
+			chain.Evidence{CommitteeHash: tip.Committee.Hash(), Height: 1, Member: 2, Commits: commits, Votes: votes}})
 	}
 	signCommit := func(signer int, round uint64, salt byte) chain.Commit {
-		return *tip.SignCommit(chaintest.NewKey(signer), round, &chain.Reveal{Member: 2, Salt: chain.Salt{salt}, Prices: make([]chain.Price, 3)})
+		return *tip.SignCommit(chaintest.NewKey(signer), round,
+			&chain.Reveal{Member: 2, Salt: chain.Salt{salt}, Prices: make([]chain.Price, 3)})
 	}
 	signVote := func(height uint64, kind chain.VoteKind, view uint32, block byte) chain.SignedVote {
 		vote := chain.Vote{Kind: kind, View: view, BlockHash: chain.Hash{block}}

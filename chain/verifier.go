@@ -74,14 +74,17 @@ func (StandardVerifier) VerifyClaims(claims ...Claim) bool {
 	if len(claims) == 1 {
 		return verifyBLS(claims[0].aggregateKeys(), claims[0].Signature, claims[0].Message, signatureSuite)
 	}
-	keys, signatures, messages := make([]*blst.P2Affine, len(claims)), make([]*blst.P1Affine, len(claims)), make([]blst.Message, len(claims))
+	keys, signatures, messages := make([]*blst.P2Affine, len(claims)), make([]*blst.P1Affine, len(claims)),
+		make([]blst.Message, len(claims))
 	isDecoded := findFailure(len(claims), func(index int) bool {
 		claim := &claims[index]
-		keys[index], signatures[index], messages[index] = claim.aggregateKeys(), new(blst.P1Affine).Uncompress(claim.Signature[:]), claim.Message
+		keys[index], signatures[index], messages[index] = claim.aggregateKeys(), new(blst.P1Affine).Uncompress(claim.Signature[:]),
+			claim.Message
 		return keys[index] != nil && signatures[index] != nil
 	}) < 0
 	return len(claims) == 0 ||
-		isDecoded && new(blst.P1Affine).MultipleAggregateVerify(signatures, true, keys, true, messages, signatureSuite, drawScalar, batchScalarBits)
+		isDecoded && new(blst.P1Affine).MultipleAggregateVerify(signatures, true, keys, true, messages, signatureSuite, drawScalar,
+			batchScalarBits)
 }
 
 func drawScalar(scalar *blst.Scalar) {

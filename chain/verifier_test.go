@@ -141,7 +141,8 @@ func TestAggregateRejectsMalformedShares(t *testing.T) {
 
 func TestClaimWithoutValidSignerKeysFails(t *testing.T) {
 	message, identity := []byte("message"), chain.BLSSignature{0xc0}
-	require.False(t, verifier.VerifyClaims(chain.Claim{Committee: newWeightedBuilder().Tip.Committee, Signers: newBitmap(5), Message: message, Signature: identity}))
+	require.False(t, verifier.VerifyClaims(chain.Claim{Committee: newWeightedBuilder().Tip.Committee, Signers: newBitmap(5),
+		Message: message, Signature: identity}))
 	require.False(t, verifier.VerifyClaims(chain.NewMemberClaim(newKeylessCommittee(newEqualWeights(4), 1), 0, message, identity)))
 }
 

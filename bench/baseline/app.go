@@ -136,7 +136,8 @@ func (a *oracleApp) ExtendVote(context.Context, *abci.ExtendVoteRequest) (*abci.
 	return &abci.ExtendVoteResponse{VoteExtension: extension}, nil
 }
 
-func (a *oracleApp) VerifyVoteExtension(_ context.Context, request *abci.VerifyVoteExtensionRequest) (*abci.VerifyVoteExtensionResponse, error) {
+func (a *oracleApp) VerifyVoteExtension(_ context.Context,
+	request *abci.VerifyVoteExtensionRequest) (*abci.VerifyVoteExtensionResponse, error) {
 	if _, err := a.admitMessages(request.VoteExtension); err != nil {
 		return &abci.VerifyVoteExtensionResponse{Status: abci.VERIFY_VOTE_EXTENSION_STATUS_REJECT}, nil //nolint:nilerr // ABCI reports a rejection in the response.
 	}

@@ -18,8 +18,9 @@ func newByzantineCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "byzantine --home DIR --behaviors A,B",
 		Short: "Run the validator of a test network's home as a Byzantine member",
-		Long:  "Run the validator of a test network's home as a Byzantine member. When it stops, it prints how often each behavior fired, as JSON.",
-		Args:  cobra.NoArgs,
+		Long: "Run the validator of a test network's home as a Byzantine member. When it stops, it prints how often each " +
+			"behavior fired, as JSON.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if attack.From = time.Unix(fromSeconds, 0); untilSeconds != 0 {
 				if attack.Until = time.Unix(untilSeconds, 0); untilSeconds <= fromSeconds {

@@ -80,7 +80,8 @@ func newRunCommand() *cobra.Command {
 			return checkHistories(command.OutOrStdout(), filepath.Base(arguments[0]), options.OutputDirectory, options.OutputDirectory)
 		},
 	}
-	command.Flags().StringVar(&options.OutputDirectory, "out", "", "directory for the manifest, history, report, plot, and the nodes' homes and logs")
+	command.Flags().StringVar(&options.OutputDirectory, "out", "",
+		"directory for the manifest, history, report, plot, and the nodes' homes and logs")
 	addProfileFlag(command, &options)
 	return requireFlags(command, "out")
 }
@@ -137,7 +138,8 @@ func newHostCommand() *cobra.Command {
 	flags.IntVar(&options.FirstPort, "first-port", defaultFirstPort, "node i listens on three ports from this one + 3i on")
 	flags.StringSliceVar(&options.VendorAddresses, "vendors", nil,
 		"addresses of the vendors command on other machines; node i reads address i mod their count")
-	flags.BoolVar(&options.EmulatesTopology, "emulate-topology", false, "apply the scenario's topology and loss_percent, for hosts on one local network")
+	flags.BoolVar(&options.EmulatesTopology, "emulate-topology", false,
+		"apply the scenario's topology and loss_percent, for hosts on one local network")
 	flags.StringVar(&options.DataDirectory, "data", "", "directory for the nodes' homes and logs; those of an earlier run are replaced")
 	flags.StringVar(&options.OutputDirectory, "out", "", "directory for "+history.CompressedFileName)
 	addProfileFlag(command, &options)
@@ -171,8 +173,9 @@ func writeReport(title, outputDirectory string, directories ...string) (*check.R
 	if err != nil {
 		return nil, err
 	}
-	return report, errors.Join(os.MkdirAll(outputDirectory, 0o750), jsonfile.Write(filepath.Join(outputDirectory, reportFileName), report, 0o644),
-		os.WriteFile(filepath.Join(outputDirectory, plotFileName), plot.Draw(title, report), 0o644))
+	return report,
+		errors.Join(os.MkdirAll(outputDirectory, 0o750), jsonfile.Write(filepath.Join(outputDirectory, reportFileName), report, 0o644),
+			os.WriteFile(filepath.Join(outputDirectory, plotFileName), plot.Draw(title, report), 0o644))
 }
 
 func checkHistories(output io.Writer, title, outputDirectory string, directories ...string) error {
@@ -181,7 +184,8 @@ func checkHistories(output io.Writer, title, outputDirectory string, directories
 		return err
 	}
 	if report.WriteSummary(output); !report.Passed {
-		return fmt.Errorf("%d violations and %d other failures; see %s", len(report.Violations), len(report.Failures), filepath.Join(outputDirectory, reportFileName))
+		return fmt.Errorf("%d violations and %d other failures; see %s", len(report.Violations), len(report.Failures),
+			filepath.Join(outputDirectory, reportFileName))
 	}
 	return nil
 }

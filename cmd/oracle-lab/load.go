@@ -46,13 +46,15 @@ func newLoadCommand() *cobra.Command {
 			defer sdk.Close()
 			var mutex sync.Mutex
 			encoder := json.NewEncoder(command.OutOrStdout())
-			record.IssueReads(command.Context(), options.Genesis, load, time.Now().UnixNano(), []*client.Client{sdk}, func(read *history.Read) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				if err == nil {
-					err = encoder.Encode(loadLine{read.Latency.Milliseconds(), options.Genesis.Committee.Pairs[read.Pair], read.Round, read.Price, read.Error})
-				}
-			})
+			record.IssueReads(command.Context(), options.Genesis, load, time.Now().UnixNano(), []*client.Client{sdk},
+				func(read *history.Read) {
+					mutex.Lock()
+					defer mutex.Unlock()
+					if err == nil {
+						err = encoder.Encode(loadLine{read.Latency.Milliseconds(), options.Genesis.Committee.Pairs[read.Pair], read.Round,
+							read.Price, read.Error})
+					}
+				})
 			return err
 		},
 	}

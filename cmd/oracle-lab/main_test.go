@@ -85,7 +85,9 @@ func TestSuiteFailsOnAMajorityOfLiars(t *testing.T) {
 	output, err := command.Output()
 	require.Error(t, err)
 	require.Contains(t, string(output), "| majority | FAIL |")
-	require.True(t, slices.ContainsFunc(readReport(t, filepath.Join(directory, "majority")).Violations, func(v history.Violation) bool { return v.Invariant == "validity" }))
+	require.True(t, slices.ContainsFunc(readReport(t, filepath.Join(directory, "majority")).Violations, func(v history.Violation) bool {
+		return v.Invariant == "validity"
+	}))
 }
 
 func TestInterruptStopsTheChildren(t *testing.T) {
@@ -140,8 +142,10 @@ func TestHostsAndCheck(t *testing.T) {
 	var outputs []string
 	for index := range 2 {
 		outputs = append(outputs, filepath.Join(directory, fmt.Sprint("out", index)))
-		hosts = append(hosts, newCommand(t, "host", "testdata/hosts.toml", "--hosts", "127.0.0.1,127.0.0.1", "--host-index", strconv.Itoa(index), "--genesis-time", genesisTime,
-			"--first-port", strconv.Itoa(reservation.Ports[0]), "--data", filepath.Join(directory, fmt.Sprint("data", index)), "--out", outputs[index]))
+		hosts = append(hosts, newCommand(t, "host", "testdata/hosts.toml", "--hosts", "127.0.0.1,127.0.0.1", "--host-index",
+			strconv.Itoa(index), "--genesis-time", genesisTime,
+			"--first-port", strconv.Itoa(reservation.Ports[0]), "--data", filepath.Join(directory, fmt.Sprint("data", index)), "--out",
+			outputs[index]))
 		if index == 0 {
 			hosts[index].Args = append(hosts[index].Args, "--vendors", vendorAddress)
 		}

@@ -37,7 +37,8 @@ func newSuiteCommand() *cobra.Command {
 				if err := loadScenario(command, path, &runs[index]); err != nil {
 					return err
 				}
-				runs[index].OutputDirectory, runs[index].DataDirectory, runs[index].Progress = directory, filepath.Join(directory, nodeDirectoryName), io.Discard
+				runs[index].OutputDirectory, runs[index].DataDirectory, runs[index].Progress = directory,
+					filepath.Join(directory, nodeDirectoryName), io.Discard
 			}
 			if err := tomlfile.CheckRange("--parallel", parallelCount, 1, 1000); err != nil {
 				return err
@@ -45,7 +46,8 @@ func newSuiteCommand() *cobra.Command {
 			return runSuite(command, runs, parallelCount)
 		},
 	}
-	command.Flags().StringVar(&outputDirectory, "out", "", "directory with one subdirectory per scenario; only failed ones keep their nodes' homes and logs")
+	command.Flags().StringVar(&outputDirectory, "out", "",
+		"directory with one subdirectory per scenario; only failed ones keep their nodes' homes and logs")
 	command.Flags().IntVar(&parallelCount, "parallel", 1, "the number of scenarios that run at the same time")
 	return requireFlags(command, "out")
 }
@@ -79,8 +81,10 @@ func runSuiteScenario(command *cobra.Command, options harness.Options) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "| %s | %s | %d | %d | %d | %d | %.0f / %.0f | %.0f | %.0f |\n", name, map[bool]string{true: "PASS", false: "FAIL"}[r.Passed],
-		r.RoundsPublished, r.RoundsSkipped, r.DeadlineMisses, len(r.Violations), r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.RecoveryMs, r.CPUWaitMsPerRound.P50)
+	fmt.Fprintf(command.OutOrStdout(), "| %s | %s | %d | %d | %d | %d | %.0f / %.0f | %.0f | %.0f |\n", name,
+		map[bool]string{true: "PASS", false: "FAIL"}[r.Passed],
+		r.RoundsPublished, r.RoundsSkipped, r.DeadlineMisses, len(r.Violations), r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.RecoveryMs,
+		r.CPUWaitMsPerRound.P50)
 	if r.Passed {
 		return os.RemoveAll(options.DataDirectory)
 	}

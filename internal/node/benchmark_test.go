@@ -73,7 +73,8 @@ func BenchmarkCatchUp(b *testing.B) {
 		empty := newMemberFixture(b, builder, 0)
 		empty.home.Seeds = seeds
 		stop := empty.runInBackground(Options{Logger: slog.New(slog.NewTextHandler(b.Output(), nil))})
-		empty.waitForResponse(empty.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", len(rounds)), http.StatusOK, builder.Tip.Header.Hash().String())
+		empty.waitForResponse(empty.home.Config.API.Listen, fmt.Sprint("/v1/rounds/", len(rounds)), http.StatusOK,
+			builder.Tip.Header.Hash().String())
 		stop()
 	}
 	b.ReportMetric(float64(b.N*len(rounds))/b.Elapsed().Seconds(), "rounds/s")

@@ -21,31 +21,43 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 	status, stats, connectivity := c.status.get(), c.network.GetStats(), c.measureConnectivity()
 	totalWeight := status.Committee.TotalWeight()
 	for _, state := range []replica.State{replica.StateSyncing, replica.StateActive, replica.StateObserver, replica.StateRetired} {
-		emit(prometheus.GaugeValue, "oracle_state", "1 for the node's current state.", convertFlag(state == status.State), prometheus.Labels{"state": string(state)})
+		emit(prometheus.GaugeValue, "oracle_state", "1 for the node's current state.", convertFlag(state == status.State),
+			prometheus.Labels{"state": string(state)})
 	}
 	emitGauge("oracle_height", "The height in progress.", float64(status.Height))
 	emitGauge("oracle_view", "The view in progress.", float64(status.View))
-	emitGauge("oracle_connected_weight", "Weight of the members that have answered recently, this one included.", float64(connectivity.connectedWeight))
+	emitGauge("oracle_connected_weight", "Weight of the members that have answered recently, this one included.",
+		float64(connectivity.connectedWeight))
 	emitGauge("oracle_needed_weight", "Weight that must still connect for a quorum.", float64(connectivity.neededWeight))
 	for _, member := range connectivity.missingMembers {
-		emit(prometheus.GaugeValue, "oracle_missing_member_weight", "Weight of a member that has not answered recently.", float64(member.Weight), prometheus.Labels{"member": member.Name})
+		emit(prometheus.GaugeValue, "oracle_missing_member_weight", "Weight of a member that has not answered recently.",
+			float64(member.Weight), prometheus.Labels{"member": member.Name})
 	}
-	emitGauge("oracle_not_voting", "1 while this member does not vote; /v1/status has the wait_reason.", convertFlag(status.MemberIndex >= 0 && status.WaitReason != ""))
-	emitGauge("oracle_duplicate_key", "1 if the peers have recently seen a second process with this node's key.", convertFlag(connectivity.duplicateAddress != "" || c.status.isDuplicate()))
+	emitGauge("oracle_not_voting", "1 while this member does not vote; /v1/status has the wait_reason.",
+		convertFlag(status.MemberIndex >= 0 && status.WaitReason != ""))
+	emitGauge("oracle_duplicate_key", "1 if the peers have recently seen a second process with this node's key.",
+		convertFlag(connectivity.duplicateAddress != "" || c.status.isDuplicate()))
 	emitGauge("oracle_total_weight", "Weight of the committee.", float64(totalWeight))
-	emitGauge("oracle_quorum_margin_ratio", "Share of the total weight that can disconnect before the quorum is lost; negative without a quorum.",
+	emitGauge("oracle_quorum_margin_ratio",
+		"Share of the total weight that can disconnect before the quorum is lost; negative without a quorum.",
 		(float64(connectivity.connectedWeight)-float64(status.Committee.QuorumWeight()))/float64(totalWeight))
-	emitGauge("oracle_clock_offset_seconds", "The local wall clock minus the weighted median of the members' clocks.", status.ClockOffset.Seconds())
-	emitGauge("oracle_quorum_round_trip_seconds", "The unit of all timeouts: the round trip within which a quorum answers.", status.RoundTrip.Seconds())
+	emitGauge("oracle_clock_offset_seconds", "The local wall clock minus the weighted median of the members' clocks.",
+		status.ClockOffset.Seconds())
+	emitGauge("oracle_quorum_round_trip_seconds", "The unit of all timeouts: the round trip within which a quorum answers.",
+		status.RoundTrip.Seconds())
 	emitGauge("oracle_p2p_mesh_peers", "Peers that this node keeps dialing.", float64(stats.MeshSize))
 	emitGauge("oracle_p2p_connected_members", "Peers of the mesh that have answered recently.", float64(stats.ConnectedMembers))
 	emitGauge("oracle_p2p_connected_outsiders", "Connected peers outside the mesh.", float64(stats.ConnectedOutsiders))
 	emit(prometheus.CounterValue, "oracle_p2p_sent_messages_total", "Messages sent to peers.", float64(stats.SentMessages), nil)
-	emit(prometheus.CounterValue, "oracle_p2p_received_messages_total", "Messages received from peers.", float64(stats.ReceivedMessages), nil)
-	emit(prometheus.CounterValue, "oracle_p2p_sent_bytes_total", "Bytes sent to peers, without TLS and TCP overhead.", float64(stats.SentBytes), nil)
-	emit(prometheus.CounterValue, "oracle_p2p_received_bytes_total", "Bytes received from peers, without TLS and TCP overhead.", float64(stats.ReceivedBytes), nil)
+	emit(prometheus.CounterValue, "oracle_p2p_received_messages_total", "Messages received from peers.",
+		float64(stats.ReceivedMessages), nil)
+	emit(prometheus.CounterValue, "oracle_p2p_sent_bytes_total", "Bytes sent to peers, without TLS and TCP overhead.",
+		float64(stats.SentBytes), nil)
+	emit(prometheus.CounterValue, "oracle_p2p_received_bytes_total", "Bytes received from peers, without TLS and TCP overhead.",
+		float64(stats.ReceivedBytes), nil)
 	for reason, count := range stats.Failures {
-		emit(prometheus.CounterValue, "oracle_p2p_connection_failures_total", "Peer connections refused or closed, by reason.", float64(count), prometheus.Labels{"reason": reason})
+		emit(prometheus.CounterValue, "oracle_p2p_connection_failures_total", "Peer connections refused or closed, by reason.",
+			float64(count), prometheus.Labels{"reason": reason})
 	}
 }
 

@@ -78,10 +78,12 @@ func (m *peerMonitor) isConnected(key chain.MemberKey) bool {
 }
 
 func (m *peerMonitor) describeNode() api.Description {
-	description := api.Description{Release: version.GetRelease(), ProtocolVersion: p2p.ProtocolVersion, PublicKey: m.self, Peers: map[chain.MemberKey]api.Peer{}}
+	description := api.Description{Release: version.GetRelease(), ProtocolVersion: p2p.ProtocolVersion, PublicKey: m.self,
+		Peers: map[chain.MemberKey]api.Peer{}}
 	for key, status := range m.network.GetPeers() {
 		description.Peers[key] = api.Peer{
-			IsConnected: status.IsAnswering, LastAnswerMs: max(0, status.LastAnswerAt.UnixMilli()), Release: status.Release, RefusedVersion: status.RefusedVersion,
+			IsConnected: status.IsAnswering, LastAnswerMs: max(0, status.LastAnswerAt.UnixMilli()), Release: status.Release,
+			RefusedVersion: status.RefusedVersion,
 		}
 	}
 	return description
@@ -110,7 +112,8 @@ func (m *peerMonitor) run(ctx context.Context) {
 func (m *peerMonitor) updateSuspension(current *connectivity) {
 	reason := ""
 	if current.isDuplicate {
-		reason = fmt.Sprintf("another process runs with this key, at %s: this copy does not vote until it is restarted. Stop one of the two",
+		reason = fmt.Sprintf("another process runs with this key, at %s: this copy does not vote until it is restarted. Stop one "+
+			"of the two",
 			current.duplicateAddress)
 		m.status.logger.Error(reason)
 	} else {

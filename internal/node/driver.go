@@ -65,12 +65,14 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		config.Log = append(config.Log, record)
 	}
 	if config.IsLogLost = recovery.IsLost; recovery.IsLost {
-		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason", recovery.Reason)
+		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason",
+			recovery.Reason)
 	}
 	if config.IsVoteLossOverridden, err = restore.ConsumeOverride(h.DataDirectory); err != nil {
 		return err
 	} else if config.IsVoteLossOverridden {
-		d.logger.Warn("the operator has overridden lost votes for this start, which can fork the chain", "latest_round", d.store.LatestHeader().Round)
+		d.logger.Warn("the operator has overridden lost votes for this start, which can fork the chain", "latest_round",
+			d.store.LatestHeader().Round)
 	}
 	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
 		return err
@@ -158,7 +160,9 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.network.SetMesh(output.Mesh)
 	}
 	if d.status.isDuplicate() {
-		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool { return !isHistoryRequest(envelope.Message) })
+		output.Messages = slices.DeleteFunc(output.Messages, func(envelope replica.Envelope) bool {
+			return !isHistoryRequest(envelope.Message)
+		})
 	}
 	d.exemptReplies(output)
 	if err := sendEnvelopes(d.network, output.Messages...); err != nil {
@@ -219,7 +223,8 @@ func (d *driver) storeRounds(output *replica.Output) error {
 		rounds[index] = published.Round
 	}
 	if err := checkpoint.CheckRounds(d.checkpoint, rounds...); err != nil {
-		return fmt.Errorf("a certified round contradicts checkpoint file %s; remove the data directory to start at the checkpoint: %w", d.options.CheckpointFile, err)
+		return fmt.Errorf("a certified round contradicts checkpoint file %s; remove the data directory to start at the checkpoint: %w",
+			d.options.CheckpointFile, err)
 	}
 	if err := d.store.Append(rounds...); err != nil {
 		return err
@@ -259,7 +264,8 @@ func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 		if err != nil {
 			return fmt.Errorf("encode a peer message: %w", err)
 		}
-		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(), ExpectsLargeReply: isHistoryRequest(envelope.Message)}
+		messages[index] = p2p.Message{To: envelope.To, Payload: payload, IsBulk: envelope.Message.IsBulk(),
+			ExpectsLargeReply: isHistoryRequest(envelope.Message)}
 	}
 	network.Send(messages...)
 	return nil
@@ -279,7 +285,8 @@ func (d *driver) storeAuditData(output *replica.Output) {
 		if !d.store.NeedsEvidence(evidence) {
 			continue
 		}
-		d.logger.Warn("a member signed conflicting messages", "member_index", evidence.Member, "height", evidence.Height, "committee", evidence.CommitteeHash)
+		d.logger.Warn("a member signed conflicting messages", "member_index", evidence.Member, "height", evidence.Height, "committee",
+			evidence.CommitteeHash)
 		if err := d.store.PutEvidence(evidence); err != nil {
 			d.logger.Error("cannot store evidence", "height", evidence.Height, "error", err)
 		}

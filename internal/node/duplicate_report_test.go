@@ -36,7 +36,8 @@ func sendDuplicateRefusal(t *testing.T, key *chain.PrivateKey, record chain.Addr
 	payload := append(binary.BigEndian.AppendUint64(record.PublicKey[:], record.Sequence), record.Signature[:]...)
 	payload = append(binary.BigEndian.AppendUint16(payload, uint16(len(record.Address))), record.Address...)
 	header := append(binary.BigEndian.AppendUint32(nil, duplicateRefusalKind<<24|uint32(len(payload))), make([]byte, 8)...)
-	tlsConn := tls.Client(conn, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}}})
+	tlsConn := tls.Client(conn, &tls.Config{InsecureSkipVerify: true,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}}})
 	_, err = tlsConn.Write(append(header, payload...))
 	require.NoError(t, err)
 	_, _ = io.Copy(io.Discard, tlsConn)

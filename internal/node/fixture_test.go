@@ -144,7 +144,8 @@ func newMemberFixture(t testing.TB, builder *chaintest.Builder, id int) *fixture
 	t.Cleanup(vendor.Close)
 	config.Feed = market.DefaultConfig().FeedConfig(vendor.URL, 0)
 	directory := t.TempDir()
-	h := &home.Home{Directory: directory, DataDirectory: filepath.Join(directory, "data"), Config: config, Genesis: builder.Tip.Genesis, Key: chaintest.NewKey(id)}
+	h := &home.Home{Directory: directory, DataDirectory: filepath.Join(directory, "data"), Config: config, Genesis: builder.Tip.Genesis,
+		Key: chaintest.NewKey(id)}
 	require.NoError(t, os.Mkdir(h.DataDirectory, 0o700))
 	require.NoError(t, wal.Create(h.DataDirectory))
 	return &fixture{t: t, builder: builder, home: h}
@@ -175,7 +176,8 @@ func (f *fixture) start() {
 	f.peer.Network, err = p2p.Start(p2p.Config{
 		Key: chaintest.NewKey(1), NetworkID: f.home.Genesis.NetworkID(), Period: f.home.Genesis.Period(),
 		Listener: listener, AdvertisedAddress: listener.Addr().String(), AddressFile: filepath.Join(f.t.TempDir(), p2p.AddressFileName),
-		Addresses: []chain.AddressRecord{chain.SignAddress(f.home.Key, 1, f.home.Config.Peer.Listen)}, Handler: f.peer, Logger: slog.New(slog.DiscardHandler),
+		Addresses: []chain.AddressRecord{chain.SignAddress(f.home.Key, 1, f.home.Config.Peer.Listen)}, Handler: f.peer,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(f.peer.Close)
@@ -246,7 +248,8 @@ func (f *fixture) waitForMetric(line string) {
 }
 
 func newEnvelopes(height uint64) []replica.Envelope {
-	return []replica.Envelope{{To: []chain.MemberKey{peerKey}, Message: &wire.Message{Height: height, Body: &wire.Message_Entry{Entry: []byte("entry")}}}}
+	return []replica.Envelope{{To: []chain.MemberKey{peerKey},
+		Message: &wire.Message{Height: height, Body: &wire.Message_Entry{Entry: []byte("entry")}}}}
 }
 
 func mustMarshal(t testing.TB, message proto.Message) []byte {

@@ -59,7 +59,8 @@ func (b *inbox) put(in input, size int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	share := b.shares[in.peer]
-	for ; in.kind == inputMessage && !b.isClosed && (share.messageCount >= maxBatchMessages || share.bytes >= maxBatchBytes); share = b.shares[in.peer] {
+	for ; in.kind == inputMessage && !b.isClosed &&
+		(share.messageCount >= maxBatchMessages || share.bytes >= maxBatchBytes); share = b.shares[in.peer] {
 		b.drained.Wait()
 	}
 	if b.isClosed {

@@ -55,9 +55,11 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	registry := telemetry.NewRegistry()
 	d := &driver{
 		options: options, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
-		inbox: newInbox(), syncJobs: make(chan blocksync.Job, maxSyncJobs), metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
+		inbox: newInbox(), syncJobs: make(chan blocksync.Job, maxSyncJobs),
+		metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
 	}
-	if d.checkpoint, err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now(), options.TrustExpiredCheckpoint); err != nil {
+	if d.checkpoint,
+		err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now(), options.TrustExpiredCheckpoint); err != nil {
 		return err
 	}
 	if err := d.bootstrapStore(ctx, h); err != nil || ctx.Err() != nil {
@@ -68,7 +70,8 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if d.feed, err = feed.New(h.Config.Feed, feed.Options{Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry}); err != nil {
+	if d.feed,
+		err = feed.New(h.Config.Feed, feed.Options{Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry}); err != nil {
 		return err
 	}
 	if err := d.restoreMachine(h, recovery); err != nil {
@@ -124,7 +127,8 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		return err
 	}
 
-	d.logger.Info("validator started", "public_key", h.Key.PublicKey(), "network_id", h.Genesis.NetworkID(), "latest_round", d.store.LatestHeader().Round,
+	d.logger.Info("validator started", "public_key", h.Key.PublicKey(), "network_id", h.Genesis.NetworkID(), "latest_round",
+		d.store.LatestHeader().Round,
 		"peer", listeners.peer.Addr(), "api", listeners.api.Addr(), "metrics", listeners.metrics.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.feed.Run(ctx); return nil })

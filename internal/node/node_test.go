@@ -97,13 +97,16 @@ func TestOccupiedPortNamesItsKey(t *testing.T) {
 func TestMalformedMessagesAreDroppedAndCounted(t *testing.T) {
 	f := newFixture(t)
 	f.start()
-	manyEntries := &wire.Message{Body: &wire.Message_Proposal{Proposal: &wire.Proposal{Block: &wire.Block{Entries: make([][]byte, 2*maxFieldCount)}}}}
+	manyEntries := &wire.Message{Body: &wire.Message_Proposal{Proposal: &wire.Proposal{Block: &wire.Block{Entries: make([][]byte,
+		2*maxFieldCount)}}}}
 	for _, payload := range [][]byte{{0xff}, mustMarshal(t, manyEntries)} {
 		f.peer.Send(p2p.Message{To: []chain.MemberKey{nodeKey}, Payload: payload})
 	}
 	f.sendToNode(&wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: &wire.SyncResponse{IsRepair: true}}})
 	f.sendToNode(&wire.Message{Height: 7})
-	f.waitUntil("the valid message alone", f.machine.check(func() bool { return len(f.machine.received) == 1 && f.machine.received[0].GetHeight() == 7 }))
+	f.waitUntil("the valid message alone", f.machine.check(func() bool {
+		return len(f.machine.received) == 1 && f.machine.received[0].GetHeight() == 7
+	}))
 	f.waitForMetric(`oracle_dropped_messages_total{reason="malformed"} 2`)
 	f.waitForMetric(`oracle_dropped_messages_total{reason="unsolicited"} 1`)
 }
@@ -217,8 +220,10 @@ func TestMetricsDescribeTheRound(t *testing.T) {
 		{Kind: replica.EventFreeze, Height: 2, Round: 3, Detail: "grace"}, {Kind: replica.EventNullification, Height: 1, Round: 3},
 	}})
 	for _, line := range []string{
-		"oracle_latest_round 3", "oracle_rounds_skipped_total 2", "oracle_own_reveal_counted 0", `oracle_member_rounds_total{result="reveal_missed"} 1`,
-		`oracle_freezes_total{block="price",reason="grace"} 1`, `oracle_failed_views_total{block="seal"} 1`, "oracle_quorum_margin_ratio -0.25",
+		"oracle_latest_round 3", "oracle_rounds_skipped_total 2", "oracle_own_reveal_counted 0",
+		`oracle_member_rounds_total{result="reveal_missed"} 1`,
+		`oracle_freezes_total{block="price",reason="grace"} 1`, `oracle_failed_views_total{block="seal"} 1`,
+		"oracle_quorum_margin_ratio -0.25",
 		`oracle_round_phase_seconds_count{block="price",step="published"} 1`, "oracle_p2p_connected_members 1", "oracle_needed_weight 1",
 		"oracle_pair_spare_weight_min_ratio 0", "oracle_evidence_proofs 0",
 	} {
@@ -263,4 +268,23 @@ func FuzzDecodeMessage(f *testing.F) {
 			assert.True(t, proto.Equal(message, again))
 		}
 	})
+}
+
+func TestEntryMessagesDecodeAsProtobufDecodesThem(t *testing.T) {
+	valid := mustMarshal(t, newEnvelopes(300)[0].Message)
+	require.NotNil(t, decodeEntryMessage(valid))
+	payloads := [][]byte{slices.Concat(valid, valid)}
+	for index := range valid {
+		payloads = append(payloads, valid[:index])
+		for value := range 256 {
+			payloads = append(payloads, slices.Concat(valid[:index], []byte{byte(value)}, valid[index+1:]))
+		}
+	}
+	for _, payload := range payloads {
+		expected := new(wire.Message)
+		expectedErr := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(payload, expected)
+		actual, err := decodeMessage(payload)
+		require.Equal(t, expectedErr == nil, err == nil, "payload %x", payload)
+		require.True(t, err != nil || proto.Equal(expected, actual), "payload %x", payload)
+	}
 }

@@ -97,7 +97,8 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 	}
 	t.refreshedAt = time.Now()
 	next := snapshot{Status: machine.Status()}
-	next.canServeLatest = previous.canServeLatest || next.IsRecovered || !next.IsFetching && t.refreshedAt.Sub(t.startedAt) >= recoveryTimeout
+	next.canServeLatest = previous.canServeLatest || next.IsRecovered ||
+		!next.IsFetching && t.refreshedAt.Sub(t.startedAt) >= recoveryTimeout
 	t.mutex.Lock()
 	t.current = next
 	t.mutex.Unlock()
@@ -113,14 +114,16 @@ func (t *statusTracker) logChanges(previous, next *replica.Status) {
 		t.logger.Info("state changed", "state", next.State, "latest_round", header.Round)
 	}
 	if next.Committee.Hash() != previous.Committee.Hash() {
-		t.logger.Info("committee changed", "committee", next.Committee.Hash(), "latest_round", header.Round, "is_member", next.MemberIndex >= 0)
+		t.logger.Info("committee changed", "committee", next.Committee.Hash(), "latest_round", header.Round, "is_member",
+			next.MemberIndex >= 0)
 	}
 	t.logWait(t.get().WaitReason, next, header.Round)
 	if t.refreshedAt.Sub(t.progressLoggedAt) < progressInterval {
 		return
 	}
 	if next.State == replica.StateSyncing && header.Height > t.loggedHeight {
-		t.logger.Info("catching up", "latest_round", header.Round, "behind", time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Second),
+		t.logger.Info("catching up", "latest_round", header.Round, "behind",
+			time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Second),
 			"rounds_per_second", int(float64(header.Height-t.loggedHeight)/2/t.refreshedAt.Sub(t.progressLoggedAt).Seconds()))
 	}
 	t.progressLoggedAt, t.loggedHeight = t.refreshedAt, header.Height

@@ -87,7 +87,9 @@ func (p *slotPool) acquire(s *slot, limit int) {
 		p.bySource = map[netip.Addr][]*slot{}
 	}
 	held := p.bySource[s.source]
-	p.bySource[s.source] = slices.Insert(held, sort.Search(len(held), func(index int) bool { return held[index].requestedAt > s.requestedAt }), s)
+	p.bySource[s.source] = slices.Insert(held, sort.Search(len(held), func(index int) bool {
+		return held[index].requestedAt > s.requestedAt
+	}), s)
 	if p.count++; p.count <= limit {
 		return
 	}

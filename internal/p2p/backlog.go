@@ -61,7 +61,8 @@ func (n *Network) trimGroup(isMember bool, budgetBytes int) {
 	backlogs, totalBytes := n.listBacklogs(isMember)
 	slices.SortFunc(backlogs, func(a, b backlog) int { return cmp.Compare(a.since, b.since) })
 	for ; totalBytes > budgetBytes; backlogs = backlogs[1:] {
-		backlogs[0].connection.close(failureQueueOverflow.wrap("the send queues hold %d bytes, their shared limit is %d", totalBytes, budgetBytes))
+		backlogs[0].connection.close(failureQueueOverflow.wrap("the send queues hold %d bytes, their shared limit is %d", totalBytes,
+			budgetBytes))
 		totalBytes -= backlogs[0].bytes
 	}
 }

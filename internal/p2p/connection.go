@@ -83,7 +83,9 @@ type connection struct {
 func (n *Network) newConnection(conn net.Conn, peer chain.MemberKey, source netip.Addr) *connection {
 	c := &connection{network: n, peer: peer, closed: make(chan struct{}), finished: make(chan struct{})}
 	c.socket.initialize(conn)
-	c.slot = slot{source: source, evict: func() { c.close(failureAdmission.wrap("all %d slots for outsiders are taken", n.limits.outsiderCount)) }}
+	c.slot = slot{source: source, evict: func() {
+		c.close(failureAdmission.wrap("all %d slots for outsiders are taken", n.limits.outsiderCount))
+	}}
 	return c
 }
 

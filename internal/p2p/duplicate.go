@@ -48,7 +48,8 @@ func refuseDuplicate(c, existingConnection *connection) error {
 	c.send(frame{frameDuplicateRefusal, appendRecord(nil, &existingConnection.address)})
 	// Closing with unread data would reset the connection, which can discard the refusal.
 	_, _ = io.CopyN(io.Discard, c.socket.Conn, int64(c.getMessageLimit()))
-	return failureDuplicate.wrap("a process with the peer's key is already connected from %s, refusing the one at %s", existingConnection.address.Address, c.address.Address)
+	return failureDuplicate.wrap("a process with the peer's key is already connected from %s, refusing the one at %s",
+		existingConnection.address.Address, c.address.Address)
 }
 
 // receiveDuplicateReport ends the connection after a refusal.

@@ -53,11 +53,13 @@ func listenLoopback(t testing.TB) net.Listener {
 }
 
 func startNode(t testing.TB, id int, configure ...configureFunc) *testNode {
-	node := &testNode{t: t, connected: map[chain.MemberKey]bool{}, connectCounts: map[chain.MemberKey]int{}, roundTrips: map[chain.MemberKey]time.Duration{}}
+	node := &testNode{t: t, connected: map[chain.MemberKey]bool{}, connectCounts: map[chain.MemberKey]int{},
+		roundTrips: map[chain.MemberKey]time.Duration{}}
 	listener, limits := listenLoopback(t), defaultLimits
 	config := Config{
-		Key: chaintest.NewKey(id), NetworkID: chain.Hash{1}, Release: fmt.Sprint("v", id), Listener: listener, AdvertisedAddress: listener.Addr().String(),
-		AddressFile: filepath.Join(t.TempDir(), "addresses.json"), Handler: node, Logger: slog.New(slog.NewTextHandler(node, nil)),
+		Key: chaintest.NewKey(id), NetworkID: chain.Hash{1}, Release: fmt.Sprint("v", id), Listener: listener,
+		AdvertisedAddress: listener.Addr().String(),
+		AddressFile:       filepath.Join(t.TempDir(), "addresses.json"), Handler: node, Logger: slog.New(slog.NewTextHandler(node, nil)),
 	}
 	for _, apply := range configure {
 		apply(&config, &limits)

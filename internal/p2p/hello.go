@@ -76,7 +76,8 @@ func decodeHello(data []byte, protocolVersion uint16, networkID chain.Hash) (*he
 	h.session, h.generation = binary.BigEndian.Uint64(data), binary.BigEndian.Uint64(data[8:])
 	releaseEnd := helloCounterBytes + int(data[helloCounterBytes-1])
 	if h.release = string(data[helloCounterBytes:releaseEnd]); h.release != sanitizeRelease(h.release) {
-		return nil, failureMalformed.wrap("hello has the release %.80q, expected at most %d printable ASCII characters", h.release, maxReleaseBytes)
+		return nil, failureMalformed.wrap("hello has the release %.80q, expected at most %d printable ASCII characters", h.release,
+			maxReleaseBytes)
 	}
 	records, err := decodeRecords(data[releaseEnd:])
 	if err != nil || len(records) != 1 {

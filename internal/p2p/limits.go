@@ -64,8 +64,10 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	member:                 peerLimits{messageBytes: 128 << 10, messageBytesPerMember: 128, readRate: 512 << 10, readBurst: 4 << 20, frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
-	outsider:               peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256, queueBytes: 8 << 20, queueLength: 1024},
+	member: peerLimits{messageBytes: 128 << 10, messageBytesPerMember: 128, readRate: 512 << 10, readBurst: 4 << 20,
+		frameRate: 48, frameBurst: 128, queueBytes: 16 << 20, queueLength: 4 * chain.MaxMembers},
+	outsider: peerLimits{messageBytes: 128 << 10, readRate: 1 << 20, readBurst: 2 << 20, frameRate: 128, frameBurst: 256,
+		queueBytes: 8 << 20, queueLength: 1024},
 	outsiderCount:          256,
 	allMembersQueueBytes:   12 << 20,
 	allOutsidersQueueBytes: 12 << 20,
@@ -117,7 +119,8 @@ const (
 	failureCount
 )
 
-var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout", "flood", "duplicate_key"}
+var failureNames = [failureCount]string{"handshake", "mismatch", "admission", "malformed", "oversized", "queue_overflow", "write_timeout",
+	"flood", "duplicate_key"}
 
 var errSuperseded = errors.New("a newer connection to the peer exists")
 

@@ -235,7 +235,9 @@ func TestSlotPoolEvictsFromTheLargestSource(t *testing.T) {
 	var pool slotPool
 	var evicted []string
 	for index, source := range []string{"192.0.2.1", "192.0.2.1", "192.0.2.1", "192.0.2.1", "192.0.2.2"} {
-		pool.acquire(&slot{source: netip.MustParseAddr(source), evict: func() { evicted = append(evicted, fmt.Sprint(source, "#", index)) }}, 3)
+		pool.acquire(&slot{source: netip.MustParseAddr(source), evict: func() {
+			evicted = append(evicted, fmt.Sprint(source, "#", index))
+		}}, 3)
 	}
 	assert.Equal(t, []string{"192.0.2.1#3", "192.0.2.1#2"}, evicted)
 }

@@ -13,7 +13,9 @@ func TestPeerIsAnsweringOnlyWhileItReads(t *testing.T) {
 	observer, peer := startPair(t, withShortTimeouts)
 	getStatus := func() PeerStatus { return observer.GetPeers()[peer.self] }
 	firstAnswerAt := getStatus().LastAnswerAt
-	waitUntil(t, "an answer on the idle connection", func() bool { return getStatus().LastAnswerAt.Sub(firstAnswerAt) > 10*time.Millisecond })
+	waitUntil(t, "an answer on the idle connection", func() bool {
+		return getStatus().LastAnswerAt.Sub(firstAnswerAt) > 10*time.Millisecond
+	})
 
 	// Without a mesh the peer sends no pings of its own.
 	peer.SetMesh(nil)
@@ -132,7 +134,8 @@ func TestBacklogOfAPausedReaderIsNoFlood(t *testing.T) {
 	const frameRate, pause = 100, 12 * time.Second
 	const backlogCount = 12 * frameRate * 9 / 10
 	sender, receiver := startPair(t, func(_ *Config, limits *limits) {
-		limits.member.frameRate, limits.member.frameBurst, limits.floodTimeout, limits.monitorInterval = frameRate, 10, 100*time.Millisecond, 10*time.Second
+		limits.member.frameRate, limits.member.frameBurst, limits.floodTimeout, limits.monitorInterval = frameRate, 10,
+			100*time.Millisecond, 10*time.Second
 	})
 	receiver.pauses.mutex.Lock()
 	receiver.pauses.calledAt = getMonotonicTime() - pause

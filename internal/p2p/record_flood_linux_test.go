@@ -70,7 +70,8 @@ func connectWithEncoder(t testing.TB, outsider *Network, address string) (net.Co
 	_, err = conn.Write(append([]byte(preambleMagic), outsider.self[:]...))
 	require.NoError(t, err)
 	var keyLog bytes.Buffer
-	tlsConn := tls.Client(conn, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{outsider.certificate}, KeyLogWriter: &keyLog})
+	tlsConn := tls.Client(conn,
+		&tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{outsider.certificate}, KeyLogWriter: &keyLog})
 	require.NoError(t, tlsConn.Handshake())
 	if tlsConn.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
 		t.Skip("the cipher suite is not TLS_AES_128_GCM_SHA256")
@@ -110,7 +111,8 @@ func TestKeyUpdatesOfAnOutsiderAreRateLimited(t *testing.T) {
 	require.NoError(t, conn.SetWriteDeadline(start.Add(duration)))
 	byteCount, _ := conn.Write(encoder.records)
 	time.Sleep(time.Until(start.Add(duration)))
-	require.Less(t, getProcessCPUTime(t)-initialCPUTime, duration/4, "CPU time in %s for %d bytes of one outsider, whose limit is 1 MiB a second; failures: %v",
+	require.Less(t, getProcessCPUTime(t)-initialCPUTime, duration/4,
+		"CPU time in %s for %d bytes of one outsider, whose limit is 1 MiB a second; failures: %v",
 		duration, byteCount, node.GetStats().Failures)
 }
 

@@ -106,7 +106,8 @@ func (c *connection) enqueue(f queuedFrame) (isClaimed bool) {
 	defer c.mutex.Unlock()
 	q := &c.queue
 	if length := q.urgent.getLength() + q.bulk.getLength(); q.bytes+len(f.payload) > limits.queueBytes || length >= limits.queueLength {
-		c.closeLocked(failureQueueOverflow.wrap("send queue holds %d messages of %d bytes, and the next has %d", length, q.bytes, len(f.payload)))
+		c.closeLocked(failureQueueOverflow.wrap("send queue holds %d messages of %d bytes, and the next has %d", length, q.bytes,
+			len(f.payload)))
 	}
 	if c.closeCause != nil {
 		return false

@@ -29,7 +29,8 @@ func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 			t.Run(name+"/bulk="+strconv.FormatBool(isBulk), func(t *testing.T) {
 				sender, receiver := startPair(t, configure...)
 				var expected [][]byte
-				for _, size := range []int{1, 0, 200, batchBytes - 1, batchBytes, batchBytes + 1, 7, 2 * batchBytes, defaultLimits.member.messageBytes, 3} {
+				for _, size := range []int{1, 0, 200, batchBytes - 1, batchBytes, batchBytes + 1, 7, 2 * batchBytes,
+					defaultLimits.member.messageBytes, 3} {
 					expected = append(expected, newPayload(size))
 					sender.Send(Message{To: getKeys(1, 5), Payload: expected[len(expected)-1], IsBulk: isBulk})
 				}
@@ -45,7 +46,8 @@ func TestOneSendIsOneWrite(t *testing.T) {
 	sender, receiver := startPair(t, withWriteHook(func() { writeCount.Add(1) }), withoutPings)
 	before := writeCount.Load()
 	// The bulk message spans two TLS records.
-	sender.Send(Message{To: getKeys(1), Payload: newPayload(20_000), IsBulk: true}, Message{To: getKeys(1), Payload: []byte("a")}, Message{To: getKeys(1), Payload: []byte("b")})
+	sender.Send(Message{To: getKeys(1), Payload: newPayload(20_000), IsBulk: true}, Message{To: getKeys(1), Payload: []byte("a")},
+		Message{To: getKeys(1), Payload: []byte("b")})
 	receiver.waitForMessages(3)
 	assert.Equal(t, before+1, writeCount.Load())
 }
@@ -212,7 +214,9 @@ func TestFrameRateIsLimitedWithoutLoss(t *testing.T) {
 
 func TestReconnectEarnsNoNewBurst(t *testing.T) {
 	const frameBurst = 20
-	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.frameRate, limits.member.frameBurst = 0.001, frameBurst }, withoutPings)
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) {
+		limits.member.frameRate, limits.member.frameBurst = 0.001, frameBurst
+	}, withoutPings)
 	sendBurst := func() {
 		for range frameBurst {
 			sender.sendTo(receiver, nil)
@@ -256,7 +260,9 @@ func TestMemberRatesScaleWithThePeriod(t *testing.T) {
 }
 
 func TestExemptReplyBypassesTheReadRate(t *testing.T) {
-	sender, receiver := startPair(t, func(_ *Config, limits *limits) { limits.member.readRate, limits.member.readBurst = 1, 64<<10 }, allowLargeMessages)
+	sender, receiver := startPair(t, func(_ *Config, limits *limits) {
+		limits.member.readRate, limits.member.readBurst = 1, 64<<10
+	}, allowLargeMessages)
 	receiver.ExemptReply(sender.self)
 	sender.Send(Message{To: getKeys(1), Payload: make([]byte, 1<<20), IsBulk: true})
 	receiver.waitForMessages(1)
@@ -295,7 +301,9 @@ func TestRoundTripIncludesDelayAboveTCP(t *testing.T) {
 	second.waitForMessages(1)
 	for _, node := range []*testNode{first, second} {
 		waitUntil(t, "estimate", func() bool { return readLocked(node, func() bool { return len(node.roundTrips) == 1 }) })
-		assert.GreaterOrEqual(t, readLocked(node, func() time.Duration { return node.roundTrips[first.self] + node.roundTrips[second.self] }), 2*delay)
+		assert.GreaterOrEqual(t, readLocked(node, func() time.Duration {
+			return node.roundTrips[first.self] + node.roundTrips[second.self]
+		}), 2*delay)
 	}
 }
 

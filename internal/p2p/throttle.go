@@ -35,7 +35,8 @@ func GetReadLimits(period time.Duration, meshSize int, isMember bool) ReadLimits
 func (l *limits) getReadLimits(peer *peerLimits, meshSize int) ReadLimits {
 	meshSizeRoot := rate.Limit(math.Sqrt(float64(meshSize)))
 	return ReadLimits{
-		FrameRate: float64(max(peer.frameRate, meshSizeRoot*peer.forwardedFrameRate)), ByteRate: float64(max(peer.readRate, meshSizeRoot*peer.forwardedReadRate)),
+		FrameRate: float64(max(peer.frameRate, meshSizeRoot*peer.forwardedFrameRate)),
+		ByteRate:  float64(max(peer.readRate, meshSizeRoot*peer.forwardedReadRate)),
 		// The answer to a request for entries has one frame per member.
 		FrameBurst: peer.frameBurst + meshSize/2, ByteBurst: peer.readBurst,
 		MessageBytes: max(peer.messageBytes, peer.messageBytesPerMember*meshSize), FloodTimeout: l.floodTimeout,
@@ -72,7 +73,8 @@ func (c *connection) throttleRead(kind frameKind, size int) error {
 	if limits, meshSize := c.getLimits(), c.network.meshSize.Load(); limits != t.limits || meshSize != t.meshSize {
 		read := c.network.limits.getReadLimits(limits, int(meshSize))
 		t.limits, t.meshSize = limits, meshSize
-		t.bytes, t.frames = rate.NewLimiter(rate.Limit(read.ByteRate), read.ByteBurst), rate.NewLimiter(rate.Limit(read.FrameRate), read.FrameBurst)
+		t.bytes, t.frames = rate.NewLimiter(rate.Limit(read.ByteRate), read.ByteBurst),
+			rate.NewLimiter(rate.Limit(read.FrameRate), read.FrameBurst)
 	}
 	// Only full parts are exempt, so that an exemption admits no flood of small frames.
 	if kind == frameBulkPart && size == batchBytes && c.unthrottledBytes.Add(-batchBytes) >= 0 {

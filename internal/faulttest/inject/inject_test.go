@@ -34,7 +34,8 @@ func TestOverlappingFaultsEndTogether(t *testing.T) {
 		isRunning bool
 	}{
 		{service.Start, true}, {service.Pause, false}, {service.Pause, false}, {service.Resume, false}, {kill, false}, {kill, false},
-		{service.Start, false}, {service.Start, false}, {service.Resume, true}, {kill, false}, {service.Pause, false}, {service.Reset, true},
+		{service.Start, false}, {service.Start, false}, {service.Resume, true}, {kill, false}, {service.Pause, false},
+		{service.Reset, true},
 	} {
 		require.NoError(t, step.action())
 		require.Equal(t, step.isRunning, service.IsRunning(), "step %d", index)
@@ -58,7 +59,8 @@ func TestCancellationUndoesOnlyMarkedFaults(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		scheduler := NewScheduler(ctx, time.Now())
-		faults := []Fault{{Start: 1e9, End: 3e9}, {Start: 2e9, End: time.Hour}, {Start: 4e9, End: time.Hour, IsUndoneOnCancel: true}, {Start: time.Minute, End: time.Hour}}
+		faults := []Fault{{Start: 1e9, End: 3e9}, {Start: 2e9, End: time.Hour}, {Start: 4e9, End: time.Hour, IsUndoneOnCancel: true},
+			{Start: time.Minute, End: time.Hour}}
 		actual := make([][2]time.Duration, len(faults))
 		for index, fault := range faults {
 			fault.Apply = func(context.Context) error { actual[index][0] = scheduler.GetElapsed(); return nil }

@@ -64,7 +64,8 @@ func AuditRound(plan *scenario.Plan, input AuditInput) *history.Audit {
 func isQuorum(weight, total uint64) bool { return 3*weight > 2*total }
 
 func (a *auditor) addViolation(invariant, format string, arguments ...any) bool {
-	a.audit.Violations = append(a.audit.Violations, history.Violation{Invariant: invariant, Round: a.Round.Header.Round, Detail: fmt.Sprintf(format, arguments...)})
+	a.audit.Violations = append(a.audit.Violations,
+		history.Violation{Invariant: invariant, Round: a.Round.Header.Round, Detail: fmt.Sprintf(format, arguments...)})
 	return false
 }
 
@@ -92,13 +93,16 @@ func (a *auditor) checkEligibility() bool {
 		delete(commits, reveal.Member)
 		switch {
 		case !isSealed || commit.Round != header.Round || !header.Counted.Has(reveal.Member):
-			return a.addViolation(eligibility, "a reveal of member %d counts without a sealed commit of its own for the round", reveal.Member)
-		case len(reveal.Prices) != len(a.Round.Results) || reveal.Digest(header.NetworkID, a.Committee, seal.Height, header.Round) != commit.Digest:
+			return a.addViolation(eligibility, "a reveal of member %d counts without a sealed commit of its own for the round",
+				reveal.Member)
+		case len(reveal.Prices) != len(a.Round.Results) ||
+			reveal.Digest(header.NetworkID, a.Committee, seal.Height, header.Round) != commit.Digest:
 			return a.addViolation(eligibility, "the counted reveal of member %d does not open its commit", reveal.Member)
 		}
 	}
 	if len(a.Transcript.Reveals) != header.Counted.Count() {
-		return a.addViolation(eligibility, "the header counts %d members, and %d have a reveal", header.Counted.Count(), len(a.Transcript.Reveals))
+		return a.addViolation(eligibility, "the header counts %d members, and %d have a reveal", header.Counted.Count(),
+			len(a.Transcript.Reveals))
 	}
 	return true
 }
@@ -121,7 +125,8 @@ func (a *auditor) checkValidity(pair int, isHonest []bool) bool {
 	}
 	actual, expected := a.Round.Results[pair], computeResult(quotes, a.Committee.TotalWeight())
 	if actual.IsPriced() && (actual.Price < honestLow || actual.Price > honestHigh) {
-		return a.addViolation(validity, "pair %d has price %s, outside the honest reveals from %s to %s", pair, actual.Price, honestLow, honestHigh)
+		return a.addViolation(validity, "pair %d has price %s, outside the honest reveals from %s to %s", pair, actual.Price,
+			honestLow, honestHigh)
 	}
 	if actual != expected {
 		return a.addViolation(validity, "pair %d has result %v, the counted reveals give %v", pair, actual, expected)

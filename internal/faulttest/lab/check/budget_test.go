@@ -22,10 +22,12 @@ func TestMixedBenchmarksStayWithinBudget(t *testing.T) {
 		require.NoError(t, err)
 		var processes []*history.Process
 		for node := range plan.NodeCount() {
-			processes = append(processes, &history.Process{Stamp: history.Stamp{Node: node, At: -2 * reconnectAllowance}, State: history.Listening})
+			processes = append(processes,
+				&history.Process{Stamp: history.Stamp{Node: node, At: -2 * reconnectAllowance}, State: history.Listening})
 		}
 		for _, o := range plan.FilterOccurrences(scenario.Crash, scenario.Pause) {
-			states := map[string][]history.ProcessState{scenario.Crash: {history.Killed, history.Started, history.Listening}, scenario.Pause: {history.Paused, history.Resumed}}[o.Kind]
+			states := map[string][]history.ProcessState{scenario.Crash: {history.Killed, history.Started, history.Listening},
+				scenario.Pause: {history.Paused, history.Resumed}}[o.Kind]
 			for _, node := range o.Nodes {
 				processes = append(processes, &history.Process{Stamp: history.Stamp{Node: node, At: o.Start}, State: states[0]})
 				for _, state := range states[1:] {

@@ -87,6 +87,7 @@ func Check(h *history.History) (*Report, error) {
 	c.checkMemory()
 	c.checkEvidence()
 	c.measureRounds()
+	c.measureParticipation()
 	c.measureRecovery()
 	c.measurePhases()
 	c.explainSlowestRounds()
@@ -113,9 +114,11 @@ func newChecker(h *history.History) (*checker, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario of the history: %w", err)
 	}
-	c := &checker{History: h, plan: plan, period: plan.Network.Period.Duration, end: plan.GetEnd(), genesisTime: time.UnixMilli(run.GenesisTimeMs),
-		committees: map[chain.Hash]*scenario.Committee{}, isRecorded: make([]bool, plan.NodeCount()), isComplete: len(h.Runs) == run.HostCount,
-		report: newReport(plan), seenViolations: map[history.Violation]bool{}}
+	c := &checker{History: h, plan: plan, period: plan.Network.Period.Duration, end: plan.GetEnd(),
+		genesisTime: time.UnixMilli(run.GenesisTimeMs),
+		committees:  map[chain.Hash]*scenario.Committee{}, isRecorded: make([]bool, plan.NodeCount()),
+		isComplete: len(h.Runs) == run.HostCount,
+		report:     newReport(plan), seenViolations: map[history.Violation]bool{}}
 	if err := c.validateHistory(); err != nil {
 		return nil, err
 	}
@@ -126,7 +129,8 @@ func newChecker(h *history.History) (*checker, error) {
 		c.clockTolerance = hostClockTolerance
 	}
 	if !c.isComplete {
-		c.addFailure("the histories of %d of %d hosts are missing, so no invariant is shown for their nodes", run.HostCount-len(h.Runs), run.HostCount)
+		c.addFailure("the histories of %d of %d hosts are missing, so no invariant is shown for their nodes", run.HostCount-len(h.Runs),
+			run.HostCount)
 	}
 	c.correctClocks()
 	c.timeline = newTimeline(plan, h.Processes)

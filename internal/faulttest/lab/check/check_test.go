@@ -18,9 +18,10 @@ import (
 
 const (
 	// twoThirdsPartition leaves no quorum from 3.9 s to 6.9 s.
-	twoThirdsPartition = "[[fault]]\nround = 4\noffset = \"-100ms\"\nduration = \"3s\"\nkind = \"partition\"\nsides = [{ ids = [0, 1, 2, 3] }]\n"
-	byzantineMember    = "[[fault]]\nround = 1\nkind = \"byzantine\"\nbehaviors = [\"equivocate\"]\nselect = { ids = [5] }\n"
-	fastClock          = "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"1200ms\"\nmax = \"1200ms\"\nselect = { ids = [2] }"
+	twoThirdsPartition = "[[fault]]\nround = 4\noffset = \"-100ms\"\nduration = \"3s\"\nkind = \"partition\"\nsides = [{ ids = " +
+		"[0, 1, 2, 3] }]\n"
+	byzantineMember = "[[fault]]\nround = 1\nkind = \"byzantine\"\nbehaviors = [\"equivocate\"]\nselect = { ids = [5] }\n"
+	fastClock       = "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"1200ms\"\nmax = \"1200ms\"\nselect = { ids = [2] }"
 )
 
 // skipRounds jumps from round 3 to round next.
@@ -33,7 +34,8 @@ func (f *fixture) publishOneRound(options chaintest.Options) *fixture {
 }
 
 func (f *fixture) addEvidence(member int, failure string) {
-	f.Evidence = append(f.Evidence, &history.Evidence{CommitteeHash: f.Runs[0].CommitteeHashes[0], Height: 9, Member: member, Error: failure})
+	f.Evidence = append(f.Evidence,
+		&history.Evidence{CommitteeHash: f.Runs[0].CommitteeHashes[0], Height: 9, Member: member, Error: failure})
 }
 
 func omitEntry(height uint64, options chaintest.Options, witnessCount int) func(*fixture) {
@@ -102,7 +104,9 @@ func TestMutatedHistories(t *testing.T) {
 		"read of other price":   {agreement, "", func(f *fixture) { f.publishRest().addRead(getTime(3, 600), 3).Price++ }},
 		"honest node forges":    {agreement, "", forgeRound},
 		"Byzantine node forges": {"", byzantineMember, forgeRound},
-		"failed audit":          {validity, "", func(f *fixture) { f.publishRest().Audits[2].Violations = []history.Violation{{Invariant: validity}} }},
+		"failed audit": {validity, "", func(f *fixture) {
+			f.publishRest().Audits[2].Violations = []history.Violation{{Invariant: validity}}
+		}},
 
 		"commit that the member never made": {eligibility, "", func(f *fixture) { f.publishRest().Reports[7].Commit = "00" }},
 		"unplanned committee": {eligibility, "", func(f *fixture) {
@@ -152,11 +156,14 @@ func TestMutatedHistories(t *testing.T) {
 			f.builder.Tip.Header = &parent
 			f.publishRest()
 		}},
-		"failed start from genesis": {order, "", func(f *fixture) { f.publishRest().Reads = []*history.Read{{IsFromGenesis: true, Error: "bad"}} }},
+		"failed start from genesis": {order, "", func(f *fixture) {
+			f.publishRest().Reads = []*history.Read{{IsFromGenesis: true, Error: "bad"}}
+		}},
 
-		"late round":                 {deadline, "", delayRound},
-		"late round on a slow clock": {"", "[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"-500ms\"\nmax = \"-500ms\"\nselect = { ids = [2] }", delayRound},
-		"skipped round":              {deadline, "", func(f *fixture) { f.skipRounds(5) }},
+		"late round": {deadline, "", delayRound},
+		"late round on a slow clock": {"",
+			"[[fault]]\nround = 1\nkind = \"clock_skew\"\nmin = \"-500ms\"\nmax = \"-500ms\"\nselect = { ids = [2] }", delayRound},
+		"skipped round": {deadline, "", func(f *fixture) { f.skipRounds(5) }},
 		"node that stops serving": {deadline, "", func(f *fixture) {
 			f.publishRest()
 			f.Receipts = slices.DeleteFunc(f.Receipts, func(receipt *history.Receipt) bool { return receipt.Node == 1 })
@@ -255,8 +262,10 @@ func TestMutatedRounds(t *testing.T) {
 		},
 		"eligibility: does not open":           func(_ *fixture, input *AuditInput) { input.Transcript.Reveals[2].Prices[0]++ },
 		"eligibility: without a sealed commit": func(_ *fixture, input *AuditInput) { input.Transcript.Reveals[2].Member = memberCount },
-		"eligibility: 5 have a reveal":         func(_ *fixture, input *AuditInput) { input.Transcript.Reveals = input.Transcript.Reveals[1:] },
-		"eligibility: the served seal":         func(_ *fixture, input *AuditInput) { input.Transcript.Seal.Commits[0].Round++ },
+		"eligibility: 5 have a reveal": func(_ *fixture, input *AuditInput) {
+			input.Transcript.Reveals = input.Transcript.Reveals[1:]
+		},
+		"eligibility: the served seal": func(_ *fixture, input *AuditInput) { input.Transcript.Seal.Commits[0].Round++ },
 		"eligibility: sealed bit of member 5": func(f *fixture, input *AuditInput) {
 			*input = f.buildRound(chaintest.Options{Withheld: newBitmap(5)})
 			input.Round.Header.Sealed = slices.Clone(input.Round.Header.Counted)
@@ -284,7 +293,8 @@ func TestMeasurements(t *testing.T) {
 	f.findReceipts(2)[3].At += 200 * time.Millisecond
 	f.Reports[6].At += 40 * time.Millisecond
 	for round := range uint64(roundCount) {
-		f.Usages = append(f.Usages, &history.Usage{Stamp: history.Stamp{At: getTime(round, 700)}, CPUMicros: 900_000 + 30_000*int64(round), SentBytes: 500 * int64(round), PeakRSSBytes: 7e6})
+		f.Usages = append(f.Usages, &history.Usage{Stamp: history.Stamp{At: getTime(round, 700)},
+			CPUMicros: 900_000 + 30_000*int64(round), SentBytes: 500 * int64(round), PeakRSSBytes: 7e6})
 	}
 	report := f.check(t)
 	require.True(t, report.Passed)
@@ -296,7 +306,8 @@ func TestMeasurements(t *testing.T) {
 }
 
 func TestWrongPricesAreMeasured(t *testing.T) {
-	f := newFixture(t, "[load]\naccounts = 1000\n[[fault]]\nround = 2\nkind = \"vendor_freeze\"\nvendors = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]\n")
+	f := newFixture(t,
+		"[load]\naccounts = 1000\n[[fault]]\nround = 2\nkind = \"vendor_freeze\"\nvendors = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]\n")
 	f.publishRounds(1, chaintest.Options{Price: abstainOnPair}).publishRest()
 	report := f.check(t)
 	require.Greater(t, report.PriceErrorBps.Max, 9999.0)
@@ -312,14 +323,17 @@ func TestFailuresBesidesViolations(t *testing.T) {
 	report := f.check(t)
 	require.Empty(t, report.Violations)
 	require.False(t, report.Passed)
-	require.Equal(t, []string{"no node served the reveals of 1 rounds, so validity and eligibility are unchecked for them", "fault[0] (byzantine) never took effect",
-		"node 5 exited at 1s: exit status 2", "price_age_ms.p99 is 502, expected at most 501", "handovers is 0, expected at least 1"}, report.Failures)
+	require.Equal(t, []string{"no node served the reveals of 1 rounds, so validity and eligibility are unchecked for them",
+		"fault[0] (byzantine) never took effect",
+		"node 5 exited at 1s: exit status 2", "price_age_ms.p99 is 502, expected at most 501", "handovers is 0, expected at least 1"},
+		report.Failures)
 	require.ErrorContains(t, ValidateExpectations(newFixture(t, "[expect]\n\"price_age_ms.p98\" = 1").plan), `expect."price_age_ms.p98"`)
 }
 
 func FuzzCheck(f *testing.F) {
 	base := newFixture(f, twoThirdsPartition).publishRounds(2, chaintest.Options{})
-	for _, event := range []history.Event{{Audit: base.Audits[0]}, {Step: base.Steps[0]}, {Receipt: base.Receipts[0]}, {Report: base.Reports[0]}, {Read: base.addRead(0, 1)},
+	for _, event := range []history.Event{{Audit: base.Audits[0]}, {Step: base.Steps[0]}, {Receipt: base.Receipts[0]},
+		{Report: base.Reports[0]}, {Read: base.addRead(0, 1)},
 		{Evidence: &history.Evidence{}}, {Usage: &history.Usage{}}, {Process: &history.Process{State: history.Killed}}} {
 		line, err := json.Marshal(event)
 		require.NoError(f, err)

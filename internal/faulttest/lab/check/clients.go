@@ -24,7 +24,8 @@ func (c *checker) checkStreams() {
 		}
 		key := client{receipt.Node, receipt.Subscriber}
 		last := lastRounds[key]
-		c.expect(receipt.Round == last+receipt.SkippedCount+1, order, receipt.Round, "the stream of node %d, subscriber %d, delivered the round after round %d, and its header names round %d",
+		c.expect(receipt.Round == last+receipt.SkippedCount+1, order, receipt.Round,
+			"the stream of node %d, subscriber %d, delivered the round after round %d, and its header names round %d",
 			receipt.Node, receipt.Subscriber, last, receipt.Round-receipt.SkippedCount-1)
 		lastRounds[key] = receipt.Round
 	}
@@ -71,7 +72,8 @@ func (c *checker) checkReads() {
 	}
 	if len(unexpected) > 0 {
 		first := slices.MinFunc(unexpected, func(a, b *history.Read) int { return cmp.Compare(a.At, b.At) })
-		c.addFailure("%d reads failed although no fault explains it, the first at %s from node %d: %s", len(unexpected), first.At, first.Node, first.Error)
+		c.addFailure("%d reads failed although no fault explains it, the first at %s from node %d: %s", len(unexpected), first.At,
+			first.Node, first.Error)
 	}
 }
 
@@ -83,7 +85,8 @@ func (c *checker) isReadExcused(read *history.Read) bool {
 	}
 	span := interval{read.At, read.At + read.Latency + 1}
 	return !slices.ContainsFunc(nodes, func(node int) bool {
-		return !c.timeline.hasCondition(node, down|lostDisk|byzantine, span) && !c.timeline.hasRestarted(node, interval{span.start - restartAllowance, span.end})
+		return !c.timeline.hasCondition(node, down|lostDisk|byzantine, span) &&
+			!c.timeline.hasRestarted(node, interval{span.start - restartAllowance, span.end})
 	})
 }
 
@@ -103,14 +106,17 @@ func (c *checker) checkNodeReads(node int, reads []*history.Read, answers []answ
 		switch {
 		case newest.round == 0 || own.hasCondition(node, lostDisk|byzantine, span):
 		case read.Error == "" && read.Round < newest.round && own.hasCondition(node, down, span):
-			c.addViolation(durability, newest.round, "node %d served the round, and after a restart returned round %d as its newest", node, read.Round)
+			c.addViolation(durability, newest.round, "node %d served the round, and after a restart returned round %d as its newest",
+				node, read.Round)
 		case read.Error == "" && read.Round < newest.round:
-			c.addViolation(order, newest.round, "node %d served the round, and at %s returned round %d as its newest", node, read.At, read.Round)
+			c.addViolation(order, newest.round, "node %d served the round, and at %s returned round %d as its newest", node,
+				read.At, read.Round)
 		case read.Error != "" && c.isReadExcused(read):
 		case read.Error == "" && node == history.UnknownNode:
 		case c.timeline.restrict(interval{read.At, read.At + 1}).findQuorum(c.getCommitteeAt(read.At), down, read.At) == nil:
 			// The SDK may refuse a node's last round, if another node has served it a newer one.
-			c.expect(read.Error == "" || node == history.UnknownNode, partition, newest.round, "without a quorum, node %d did not serve its last round at %s: %s", node, read.At, read.Error)
+			c.expect(read.Error == "" || node == history.UnknownNode, partition, newest.round,
+				"without a quorum, node %d did not serve its last round at %s: %s", node, read.At, read.Error)
 		case read.Error != "":
 			unexpected = append(unexpected, read)
 		}

@@ -18,7 +18,8 @@ import (
 const (
 	memberCount, pairCount, roundCount = 6, 3, 12
 	genesisTimeMs                      = 1_800_000_000_000
-	scenarioPrefix                     = "rounds = 12\n[network]\nvalidators = 6\ngateways = 0\npairs = 3\nperiod = \"1s\"\nepoch_rounds = 4\n"
+	scenarioPrefix                     = "rounds = 12\n[network]\nvalidators = 6\ngateways = 0\npairs = 3\nperiod = " +
+		"\"1s\"\nepoch_rounds = 4\n"
 )
 
 // fixture builds the history of a run in which every node serves each round 500 ms after its sample time.
@@ -74,12 +75,15 @@ func (f *fixture) publishRounds(last uint64, options chaintest.Options) *fixture
 				return history.Stamp{Node: node, At: getTime(header.Round, milliseconds)}
 			}
 			f.Steps = append(f.Steps,
-				&history.Step{Stamp: stamp(100), Height: header.Height - 1, Kind: string(replica.EventFreeze), Received: slices.Clone(header.Sealed)},
+				&history.Step{Stamp: stamp(100), Height: header.Height - 1, Kind: string(replica.EventFreeze),
+					Received: slices.Clone(header.Sealed)},
 				&history.Step{Stamp: stamp(200), Height: header.Height - 1, Kind: history.StepFinalize},
 				&history.Step{Stamp: stamp(300), Height: header.Height - 1, Kind: history.StepRelease},
-				&history.Step{Stamp: stamp(400), Height: header.Height, Kind: string(replica.EventFreeze), Received: slices.Clone(header.Counted)})
-			f.Receipts = append(f.Receipts, &history.Receipt{Stamp: stamp(500), Round: header.Round, SkippedCount: header.Round - header.PreviousRound - 1,
-				Hash: history.NewDigest(header.Hash()), Verification: 2 * time.Millisecond})
+				&history.Step{Stamp: stamp(400), Height: header.Height, Kind: string(replica.EventFreeze),
+					Received: slices.Clone(header.Counted)})
+			f.Receipts = append(f.Receipts,
+				&history.Receipt{Stamp: stamp(500), Round: header.Round, SkippedCount: header.Round - header.PreviousRound - 1,
+					Hash: history.NewDigest(header.Hash()), Verification: 2 * time.Millisecond})
 		}
 	}
 	return f
@@ -98,14 +102,16 @@ func (f *fixture) findSteps(height uint64, kind string) []*history.Step {
 // addRead records a probe of node 0 that returns round.
 func (f *fixture) addRead(at time.Duration, round uint64) *history.Read {
 	audit := f.Audits[round-1]
-	read := &history.Read{Stamp: history.Stamp{At: at}, Latency: time.Millisecond, Round: round, Hash: history.NewDigest(audit.Header.Hash()), Price: audit.Prices[0]}
+	read := &history.Read{Stamp: history.Stamp{At: at}, Latency: time.Millisecond, Round: round,
+		Hash: history.NewDigest(audit.Header.Hash()), Price: audit.Prices[0]}
 	f.Reads = append(f.Reads, read)
 	return read
 }
 
 func (f *fixture) addRestart(node int, at time.Duration, losesDisk bool) {
 	for index, state := range []history.ProcessState{history.Killed, history.Started, history.Listening} {
-		f.Processes = append(f.Processes, &history.Process{Stamp: history.Stamp{Node: node, At: at + time.Duration(index)*10*time.Millisecond}, State: state, LosesDisk: losesDisk})
+		f.Processes = append(f.Processes, &history.Process{Stamp: history.Stamp{Node: node,
+			At: at + time.Duration(index)*10*time.Millisecond}, State: state, LosesDisk: losesDisk})
 	}
 }
 

@@ -40,7 +40,8 @@ func (c *checker) describeMiss(r *round) string {
 	var lateNodes []int
 	isHealthy, _ := c.findHealthyNodes(r, r.deadline)
 	for node := range isHealthy {
-		if receipt := r.receipts[node]; isHealthy[node] && c.isRecorded[node] && (receipt == nil || receipt.At > r.deadline+c.clockTolerance) {
+		if receipt := r.receipts[node]; isHealthy[node] && c.isRecorded[node] &&
+			(receipt == nil || receipt.At > r.deadline+c.clockTolerance) {
 			lateNodes = append(lateNodes, node)
 		}
 	}
@@ -63,7 +64,8 @@ func (c *checker) checkPartitions() {
 			window = interval{min(r.sampled, r.firstServed) - c.clockTolerance, r.firstServed + c.clockTolerance}
 		}
 		if c.timeline.restrict(window).isQuorumImpossible(r.committee, window) {
-			c.expect(!isServed, partition, r.number, "the round was sampled at %s and served at %s, while no side held a quorum", r.sampled, r.firstServed)
+			c.expect(!isServed, partition, r.number, "the round was sampled at %s and served at %s, while no side held a quorum",
+				r.sampled, r.firstServed)
 		}
 	}
 }
@@ -83,7 +85,8 @@ func (c *checker) checkRecovery() {
 			case uncountedCount >= 0 && r.audit != nil:
 				uncountedCount++
 				if isCounted := r.audit.Header.Counted.Has(index); isCounted || uncountedCount == recoveryRoundCount {
-					c.expect(isCounted, recovery, r.number, "node %d has been healthy again for %d due rounds, and counted in none", node, uncountedCount)
+					c.expect(isCounted, recovery, r.number, "node %d has been healthy again for %d due rounds, and counted in none", node,
+						uncountedCount)
 					uncountedCount = -1
 				}
 			}

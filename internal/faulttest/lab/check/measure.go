@@ -15,10 +15,10 @@ import (
 const warmUpRounds = 2
 
 func (c *checker) measureRounds() {
-	var ages, fractions, spreads []float64
-	regions := c.plan.ListRegions()
-	countedByRegion, healthyByRegion := make([]uint64, len(regions)), make([]uint64, len(regions))
-	lastPublished := slices.IndexFunc(c.rounds, func(r *round) bool { return !slices.ContainsFunc(c.rounds[r.number:], (*round).isPublished) })
+	var ages []float64
+	lastPublished := slices.IndexFunc(c.rounds, func(r *round) bool {
+		return !slices.ContainsFunc(c.rounds[r.number:], (*round).isPublished)
+	})
 	for _, r := range c.listPlannedRounds() {
 		row := RoundRow{Round: r.number, Published: r.isPublished(), Due: r.isDue}
 		if r.isPublished() {
@@ -30,36 +30,52 @@ func (c *checker) measureRounds() {
 			roundAges := c.measureAges(r)
 			ages, row.PriceAgeMs = append(ages, roundAges...), summarize(roundAges)
 		}
-		if r.isConnected && r.audit != nil {
-			var counted, healthy uint64
-			var instants []time.Duration
-			for index, node := range r.committee.Members {
-				if !r.isHealthy[node] {
-					continue
-				}
-				weight, region := r.committee.Weights[node], c.plan.GetRegion(node)
-				healthy, healthyByRegion[region] = healthy+weight, healthyByRegion[region]+weight
-				if r.audit.Header.Counted.Has(index) {
-					counted, countedByRegion[region] = counted+weight, countedByRegion[region]+weight
-				}
-				if report := r.reports[node]; report != nil {
-					instants = append(instants, report.At)
-				}
-			}
-			if healthy > 0 {
-				row.CountedHonestWeightFraction = float64(counted) / float64(healthy)
-				fractions = append(fractions, row.CountedHonestWeightFraction)
-			}
-			if len(instants) > 0 {
-				spreads = append(spreads, toMs(slices.Max(instants)-slices.Min(instants)))
-			}
-		}
 		if r.audit != nil && slices.Contains(r.audit.Prices, chain.NoPrice) {
 			c.report.NoPriceRounds++
 		}
 		c.report.Rounds = append(c.report.Rounds, row)
 	}
-	c.report.PriceAgeMs, c.report.CountedHonestWeightFraction, c.report.SamplingSpreadMs = summarize(ages), summarize(fractions), summarize(spreads)
+	c.report.PriceAgeMs = summarize(ages)
+}
+
+// measureParticipation reports how much of the healthy weight counted, and how closely it sampled.
+func (c *checker) measureParticipation() {
+	var fractions, spreads []float64
+	regions := c.plan.ListRegions()
+	countedByRegion, healthyByRegion := make([]uint64, len(regions)), make([]uint64, len(regions))
+	for _, r := range c.listPlannedRounds() {
+		if !r.isConnected || r.audit == nil {
+			continue
+		}
+		var counted, healthy uint64
+		var instants []time.Duration
+		for index, node := range r.committee.Members {
+			if !r.isHealthy[node] {
+				continue
+			}
+			weight, region := r.committee.Weights[node], c.plan.GetRegion(node)
+			healthy += weight
+			healthyByRegion[region] += weight
+			if r.audit.Header.Counted.Has(index) {
+				counted += weight
+				countedByRegion[region] += weight
+			}
+			if report := r.reports[node]; report != nil {
+				instants = append(instants, report.At)
+			}
+		}
+		if healthy > 0 {
+			fraction := float64(counted) / float64(healthy)
+			c.report.Rounds[r.number-1].CountedHonestWeightFraction = fraction
+			fractions = append(fractions, fraction)
+		}
+		if len(instants) > 0 {
+			spreads = append(spreads, toMs(slices.Max(instants)-slices.Min(instants)))
+		}
+	}
+
+	c.report.CountedHonestWeightFraction = summarize(fractions)
+	c.report.SamplingSpreadMs = summarize(spreads)
 	for region, healthy := range healthyByRegion {
 		if healthy > 0 {
 			c.report.CountedWeightByRegion[regions[region]] = float64(countedByRegion[region]) / float64(healthy)
@@ -142,7 +158,7 @@ func (c *checker) measureUsage() {
 		usages[usage.Node] = append(usages[usage.Node], usage)
 	}
 	steadyState := interval{c.plan.GetSampleTime(min(warmUpRounds, c.plan.Rounds-1)), c.end}
-	var cpuMs, waitMs, sentBytes, peakMB []float64
+	var cpuMs, sentBytes, peakMB []float64
 	roundTrips := map[string][]float64{}
 	for node, samples := range usages {
 		if len(samples) == 0 || c.isEverByzantine(node, c.end) {
@@ -156,7 +172,8 @@ func (c *checker) measureUsage() {
 				lastRoundTrips = sample.RoundTripsMs
 			}
 			previous := samples[max(0, index-1)]
-			if span := (interval{previous.At, sample.At}); previous.PID == sample.PID && steadyState.covers(span) && c.getCommitteeAt(span.start).Weights[node] > 0 {
+			if span := (interval{previous.At, sample.At}); previous.PID == sample.PID && steadyState.covers(span) &&
+				c.getCommitteeAt(span.start).Weights[node] > 0 {
 				total.At += sample.At - previous.At
 				total.CPUMicros += sample.CPUMicros - previous.CPUMicros
 				total.SentBytes += sample.SentBytes - previous.SentBytes
@@ -164,7 +181,8 @@ func (c *checker) measureUsage() {
 		}
 		peakMB = append(peakMB, float64(total.PeakRSSBytes)/1e6)
 		if roundCount := float64(total.At) / float64(c.period); roundCount > 0 {
-			cpuMs, sentBytes = append(cpuMs, float64(total.CPUMicros)/1000/roundCount), append(sentBytes, float64(total.SentBytes)/roundCount)
+			cpuMs, sentBytes = append(cpuMs, float64(total.CPUMicros)/1000/roundCount),
+				append(sentBytes, float64(total.SentBytes)/roundCount)
 		}
 		for region, roundTrip := range lastRoundTrips {
 			if own := c.plan.GetRegion(node); roundTrip > 0 {
@@ -174,15 +192,21 @@ func (c *checker) measureUsage() {
 		}
 	}
 	c.report.CPUMsPerRound, c.report.SentBytesPerRound, c.report.PeakRSSMB = summarize(cpuMs), summarize(sentBytes), summarize(peakMB)
+	c.measureCPUWait(steadyState)
+	for name, values := range roundTrips {
+		c.report.RoundTripMs[name] = summarize(values).P50
+	}
+}
+
+func (c *checker) measureCPUWait(steadyState interval) {
+	var waitMs []float64
 	for _, wait := range c.CPUWaits {
 		if steadyState.contains(wait.At - c.period) {
 			waitMs = append(waitMs, float64(wait.Ms))
 		}
 	}
-	if c.report.CPUWaitMsPerRound = summarize(waitMs); c.report.CPUWaitMsPerRound.P99 > toMs(c.period)/2 {
+	c.report.CPUWaitMsPerRound = summarize(waitMs)
+	if c.report.CPUWaitMsPerRound.P99 > toMs(c.period)/2 {
 		c.addWarning("the machine was overloaded: in some periods validators waited %.0f ms for a core", c.report.CPUWaitMsPerRound.P99)
-	}
-	for name, values := range roundTrips {
-		c.report.RoundTripMs[name] = summarize(values).P50
 	}
 }

@@ -33,12 +33,12 @@ func (c *checker) measurePrices() error {
 	var book *engine.Book
 	if load := c.plan.Load; load.Accounts > 0 {
 		var err error
-		if book, err = engine.GenerateBook(engine.BookConfig{Seed: uint64(c.plan.Seed), AccountCount: load.Accounts, PairZipf: load.PairZipf,
+		if book,
+			err = engine.GenerateBook(engine.BookConfig{Seed: uint64(c.plan.Seed), AccountCount: load.Accounts, PairZipf: load.PairZipf,
 			Pairs: pairs, OpeningPrices: convertPrices(c.market.TruePrices(c.genesisTime))}); err != nil {
 			return err
 		}
 	}
-	staleness := chain.Genesis{PeriodMs: c.period.Milliseconds(), MaxClockSkewMs: chain.DefaultMaxClockSkewMs}
 	var errorsBps []float64
 	var resultCount, avoidableCount int
 	for _, r := range c.listPlannedRounds() {
@@ -63,20 +63,7 @@ func (c *checker) measurePrices() error {
 		resultCount += len(pairs)
 		avoidableCount += c.countAvoidable(r)
 		c.report.FrozenPricesPublished += c.countFrozen(r)
-		if book == nil {
-			continue
-		}
-		input := engine.Round{Number: r.number, Pairs: pairs, Prices: convertPrices(r.audit.Prices),
-			IsStale: staleness.IsStale(r.audit.Header.TimestampMs, c.genesisTime.Add(min(r.firstServed, c.end)).UnixMilli())}
-		if result, err := book.Remargin(input); err == nil {
-			var trueValues [][]chain.Decimal
-			for _, truth := range truths {
-				trueValues = append(trueValues, convertPrices(truth))
-			}
-			wrongfulCount, missedCount := book.Audit(input, result, liquidationToleranceBps, trueValues...)
-			c.report.WrongfulLiquidations += wrongfulCount
-			c.report.MissedLiquidations += missedCount
-		} else if !errors.Is(err, engine.ErrStaleRound) {
+		if err := c.auditLiquidations(book, r, truths); err != nil {
 			return err
 		}
 	}
@@ -89,6 +76,31 @@ func (c *checker) measurePrices() error {
 	if planned := len(c.plan.Committees) - 1; c.report.Handovers < planned {
 		c.addWarning("%d of %d rotations reached their handover", c.report.Handovers, planned)
 	}
+	return nil
+}
+
+// auditLiquidations does nothing without a book, or for a round that was stale when it was served.
+func (c *checker) auditLiquidations(book *engine.Book, r *round, truths [][]chain.Price) error {
+	if book == nil {
+		return nil
+	}
+	staleness := chain.Genesis{PeriodMs: c.period.Milliseconds(), MaxClockSkewMs: chain.DefaultMaxClockSkewMs}
+	input := engine.Round{Number: r.number, Pairs: c.market.Pairs(), Prices: convertPrices(r.audit.Prices),
+		IsStale: staleness.IsStale(r.audit.Header.TimestampMs, c.genesisTime.Add(min(r.firstServed, c.end)).UnixMilli())}
+	result, err := book.Remargin(input)
+	if errors.Is(err, engine.ErrStaleRound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+
+	var trueValues [][]chain.Decimal
+	for _, truth := range truths {
+		trueValues = append(trueValues, convertPrices(truth))
+	}
+	wrongfulCount, missedCount := book.Audit(input, result, liquidationToleranceBps, trueValues...)
+	c.report.WrongfulLiquidations += wrongfulCount
+	c.report.MissedLiquidations += missedCount
 	return nil
 }
 

@@ -107,7 +107,8 @@ type RoundRow struct {
 func newReport(plan *scenario.Plan) *Report {
 	report := &Report{FormatVersion: reportFormatVersion, Violations: []history.Violation{}, Failures: []string{}, Warnings: []string{},
 		SlowestRounds: []RoundBreakdown{},
-		Cases:         map[string]int{}, NotShown: []string{}, CountedWeightByRegion: map[string]float64{}, PhaseMs: map[string]Distribution{}, FreezeCounts: map[string]int{},
+		Cases:         map[string]int{}, NotShown: []string{}, CountedWeightByRegion: map[string]float64{},
+		PhaseMs: map[string]Distribution{}, FreezeCounts: map[string]int{},
 		RoundTripMs: map[string]float64{}, BehaviorFirings: map[string]uint64{}, Faults: make([]FaultRow, len(plan.Faults))}
 	for _, invariant := range slices.Concat(generalInvariants, faultInvariants) {
 		report.Cases[invariant] = 0
@@ -160,7 +161,8 @@ func (r *Report) checkExpectations(s *scenario.Scenario) error {
 				field = field.Get("#")
 			}
 			parent, _, _ := strings.Cut(path, ".")
-			if field.Type != gjson.Number && (field.Exists() || !slices.Contains([]string{"counted_weight_by_region", "phase_ms", "freeze_counts", "round_trip_ms"}, parent)) {
+			if field.Type != gjson.Number && (field.Exists() ||
+				!slices.Contains([]string{"counted_weight_by_region", "phase_ms", "freeze_counts", "round_trip_ms"}, parent)) {
 				return fmt.Errorf("%s.%q is not a numeric field of report.json", section.name, path)
 			}
 			if count := gjson.GetBytes(data, parent+".count"); count.Exists() && count.Int() == 0 {
@@ -175,7 +177,9 @@ func (r *Report) checkExpectations(s *scenario.Scenario) error {
 }
 
 func (r *Report) listRoundsBySlowness() []RoundRow {
-	return slices.SortedStableFunc(slices.Values(r.Rounds), func(a, b RoundRow) int { return cmp.Compare(b.PriceAgeMs.Max, a.PriceAgeMs.Max) })
+	return slices.SortedStableFunc(slices.Values(r.Rounds), func(a, b RoundRow) int {
+		return cmp.Compare(b.PriceAgeMs.Max, a.PriceAgeMs.Max)
+	})
 }
 
 // WriteSummary prints the main figures and the reasons for a failure.
@@ -183,8 +187,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printRow := func(name, format string, arguments ...any) {
 		fmt.Fprintf(output, "%-15s"+format+"\n", append([]any{name}, arguments...)...)
 	}
-	printRow("rounds", "%d published, %d skipped, %d due, %d deadline misses, %d handovers", r.RoundsPublished, r.RoundsSkipped, r.RoundsDue, r.DeadlineMisses, r.Handovers)
-	printRow("price age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms; recovery %.0f ms", r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.PriceAgeMs.Max, r.RecoveryMs)
+	printRow("rounds", "%d published, %d skipped, %d due, %d deadline misses, %d handovers", r.RoundsPublished, r.RoundsSkipped,
+		r.RoundsDue, r.DeadlineMisses, r.Handovers)
+	printRow("price age", "p50 %.0f ms, p99 %.0f ms, max %.0f ms; recovery %.0f ms", r.PriceAgeMs.P50, r.PriceAgeMs.P99, r.PriceAgeMs.Max,
+		r.RecoveryMs)
 	for _, slow := range r.SlowestRounds[:min(len(r.SlowestRounds), slowestRoundCount)] {
 		printRow("slow round", "%d: first node %.0f ms, last %.0f ms", slow.Round, slow.PriceAgeMs.Min, slow.PriceAgeMs.Max)
 		printRow("  seal", "%s", slow.Seal)
@@ -195,11 +201,14 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	printRow("market move", "p50 %.0f ms before the sample, p99 %.0f ms; p50 %.0f ms until a verified round, p99 %.0f ms",
 		r.QuoteLeadMs.P50, r.QuoteLeadMs.P99, r.MoveToRoundMs.P50, r.MoveToRoundMs.P99)
-	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max, 100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
-	printRow("honest members", "counted weight p50 %.1f%%, min %.1f%%; sampling spread max %.0f ms", 100*r.CountedHonestWeightFraction.P50, 100*r.CountedHonestWeightFraction.Min, r.SamplingSpreadMs.Max)
+	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max,
+		100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
+	printRow("honest members", "counted weight p50 %.1f%%, min %.1f%%; sampling spread max %.0f ms",
+		100*r.CountedHonestWeightFraction.P50, 100*r.CountedHonestWeightFraction.Min, r.SamplingSpreadMs.Max)
 	printRow("per validator", "per round p50 %.1f ms CPU, %.0f ms waiting for a core, %.0f kB sent; peak RSS max %.0f MB",
 		r.CPUMsPerRound.P50, r.CPUWaitMsPerRound.P50, r.SentBytesPerRound.P50/1000, r.PeakRSSMB.Max)
-	printRow("clients", "%d reads, %d errors, p99 %.1f ms; %d wrongful and %d missed liquidations", r.Reads, r.ReadErrors, r.ReadLatencyMs.P99, r.WrongfulLiquidations, r.MissedLiquidations)
+	printRow("clients", "%d reads, %d errors, p99 %.1f ms; %d wrongful and %d missed liquidations", r.Reads, r.ReadErrors,
+		r.ReadLatencyMs.P99, r.WrongfulLiquidations, r.MissedLiquidations)
 	var firings, violations []string
 	for _, behavior := range slices.Sorted(maps.Keys(r.BehaviorFirings)) {
 		firings = append(firings, fmt.Sprintf("%s %d", behavior, r.BehaviorFirings[behavior]))

@@ -120,7 +120,9 @@ func (c *checker) classifyRound(r *round, skews []*scenario.Occurrence, reports 
 	// The members whose clocks are more than a period from the others' count as faulty.
 	areClocksClose := fastest-slowest <= c.period || slices.ContainsFunc(r.committee.Members, func(pivot int) bool {
 		window := interval{clocks[pivot].start, clocks[pivot].start + c.period}
-		return isQuorum(sumWeights(r.committee, func(node int) bool { return r.isHealthy[node] && window.covers(clocks[node]) }), r.committee.TotalWeight)
+		return isQuorum(sumWeights(r.committee, func(node int) bool {
+			return r.isHealthy[node] && window.covers(clocks[node])
+		}), r.committee.TotalWeight)
 	})
 	r.isDue = r.isConnected && areClocksClose && r.deadline <= c.end
 }
@@ -138,7 +140,8 @@ func (c *checker) findHealthyNodes(r *round, end time.Duration) (isHealthy []boo
 		group := faults.findQuorum(r.committee, unavailable, at)
 		// Until its handover is served, the previous committee holds the round back.
 		activeCommittee := c.getCommitteeAt(min(at, r.firstServed-1))
-		isConnected = isConnected && group != nil && (activeCommittee == r.committee || faults.findQuorum(activeCommittee, unavailable, at) != nil)
+		isConnected = isConnected && group != nil &&
+			(activeCommittee == r.committee || faults.findQuorum(activeCommittee, unavailable, at) != nil)
 		for node := range isHealthy {
 			isHealthy[node] = isHealthy[node] && group != nil && group[node]
 		}

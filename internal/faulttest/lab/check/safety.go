@@ -53,7 +53,8 @@ func (c *checker) checkAgreement() {
 			compareHash(read.Node, read.Round, read.Hash)
 		}
 		if audit := c.rounds[read.Round].audit; audit != nil && audit.Prices[read.Pair] != read.Price {
-			c.addViolation(agreement, read.Round, "a read of pair %d returned %s, the round has %s", read.Pair, read.Price, audit.Prices[read.Pair])
+			c.addViolation(agreement, read.Round, "a read of pair %d returned %s, the round has %s", read.Pair, read.Price,
+				audit.Prices[read.Pair])
 		}
 	}
 }
@@ -90,12 +91,15 @@ func (c *checker) checkLink(previous, r *round) {
 	}
 	epochRounds := uint64(c.plan.Network.EpochRounds)
 	switch isHandover := header.IsHandover(); {
-	case header.PreviousRound != parent.Round || header.Height != parent.Height+2 || previous != nil && header.PreviousHash != parent.Hash():
-		c.addViolation(order, r.number, "the header at height %d names previous round %d, and does not extend round %d at height %d", header.Height, header.PreviousRound, parent.Round, parent.Height)
+	case header.PreviousRound != parent.Round || header.Height != parent.Height+2 ||
+		previous != nil && header.PreviousHash != parent.Hash():
+		c.addViolation(order, r.number, "the header at height %d names previous round %d, and does not extend round %d at height %d",
+			header.Height, header.PreviousRound, parent.Round, parent.Height)
 	case header.TimestampMs <= parent.TimestampMs:
 		c.addViolation(order, r.number, "timestamp_ms %d does not exceed the previous one, %d", header.TimestampMs, parent.TimestampMs)
 	case header.CommitteeHash != parent.NextCommitteeHash || c.committees[header.NextCommitteeHash] == nil:
-		c.addViolation(eligibility, r.number, "committee %s or its successor %s was not approved for the round", header.CommitteeHash, header.NextCommitteeHash)
+		c.addViolation(eligibility, r.number, "committee %s or its successor %s was not approved for the round", header.CommitteeHash,
+			header.NextCommitteeHash)
 	case isHandover && header.Round/epochRounds == parent.Round/epochRounds:
 		c.addViolation(eligibility, r.number, "the committee changes inside an epoch")
 	}
@@ -117,7 +121,8 @@ func (c *checker) checkReports() {
 		for index, commit := range r.audit.Commits {
 			node := r.committee.Members[index]
 			if commit != "" && c.isRecorded[node] && r.conditions[node]&byzantine == 0 {
-				c.expect(isLogged[key{node, r.audit.Header.Height - 1, commit}], eligibility, r.number, "the seal holds commit %s, which honest node %d never made", commit, node)
+				c.expect(isLogged[key{node, r.audit.Header.Height - 1, commit}], eligibility, r.number,
+					"the seal holds commit %s, which honest node %d never made", commit, node)
 			}
 		}
 	}
@@ -164,7 +169,8 @@ func (c *checker) checkSecrecy() {
 				return hasVoted[node] || !c.isRecorded[node] || r.conditions[node]&byzantine != 0
 			}))
 		}
-		c.expect(isQuorum(weight, r.committee.TotalWeight), secrecy, r.number, "the report of node %d for height %d left it at %s, when at most weight %d of %d had voted to finalize the seal",
+		c.expect(isQuorum(weight, r.committee.TotalWeight), secrecy, r.number,
+			"the report of node %d for height %d left it at %s, when at most weight %d of %d had voted to finalize the seal",
 			first.Node, height, first.At, weight, r.committee.TotalWeight)
 	}
 }
@@ -178,14 +184,16 @@ func (c *checker) checkFreshness() {
 		for index, node := range r.committee.Members {
 			if report := r.reports[node]; report != nil && header.Counted.Has(index) {
 				at := report.At + c.clockOffsets[node]
-				newest = max(newest, at+max(0, scenario.SumClockOffsets(skews, node, at), scenario.SumClockOffsets(skews, node, at-freshnessTolerance)))
+				newest = max(newest,
+					at+max(0, scenario.SumClockOffsets(skews, node, at), scenario.SumClockOffsets(skews, node, at-freshnessTolerance)))
 			}
 		}
 		// Timestamps must increase, also after the clocks have stepped back.
 		isRaised := len(skews) > 0 && header.TimestampMs == parentMs+1
 		if isPriced := slices.Max(r.audit.Prices) != chain.NoPrice; isPriced && !isRaised && newest > -scenario.Forever && c.isComplete {
 			lead := time.UnixMilli(header.TimestampMs).Sub(c.genesisTime) - newest
-			c.expect(lead <= freshnessTolerance, freshness, r.number, "timestamp_ms is %s later than the newest counted honest sample", lead)
+			c.expect(lead <= freshnessTolerance, freshness, r.number,
+				"timestamp_ms is %s later than the newest counted honest sample", lead)
 		}
 		parentMs = header.TimestampMs
 	}
@@ -217,27 +225,37 @@ func (c *checker) checkInclusion() {
 		}
 	}
 	for height, r := range c.indexByHeight() {
-		isReliable := func(node int) bool { return r.conditions[node]&(byzantine|lostDisk) == 0 }
-		for index, node := range r.committee.Members {
-			isIncluded := r.audit.Header.Counted.Has(index)
-			if wire.IsSealHeight(height) {
-				isIncluded = r.audit.Commits == nil || r.audit.Commits[index] != ""
-			}
-			// A member may reveal although its commit came too late for the seal. That reveal cannot count.
-			if !isReliable(node) || !wire.IsSealHeight(height) && !r.audit.Header.Sealed.Has(index) {
-				continue
-			}
-			var weight uint64
-			for witness, received := range freezes[height] {
-				if received.Has(index) && isReliable(witness) {
-					weight += r.committee.Weights[witness]
-				}
-			}
-			if 3*weight >= r.committee.TotalWeight {
-				c.expect(isIncluded, inclusion, r.number, "height %d omits the entry of node %d, which reached honest weight %d of %d before the freeze", height, node, weight, r.committee.TotalWeight)
+		c.checkEntriesIncluded(r, height, freezes[height])
+	}
+	c.checkPairsPriced()
+}
+
+// checkEntriesIncluded takes, by node, the entries that had arrived at its freeze.
+func (c *checker) checkEntriesIncluded(r *round, height uint64, freezes map[int]chain.Bitmap) {
+	isReliable := func(node int) bool { return r.conditions[node]&(byzantine|lostDisk) == 0 }
+	for index, node := range r.committee.Members {
+		isIncluded := r.audit.Header.Counted.Has(index)
+		if wire.IsSealHeight(height) {
+			isIncluded = r.audit.Commits == nil || r.audit.Commits[index] != ""
+		}
+		// A member may reveal although its commit came too late for the seal. That reveal cannot count.
+		if !isReliable(node) || !wire.IsSealHeight(height) && !r.audit.Header.Sealed.Has(index) {
+			continue
+		}
+		var weight uint64
+		for witness, received := range freezes {
+			if received.Has(index) && isReliable(witness) {
+				weight += r.committee.Weights[witness]
 			}
 		}
+		if 3*weight >= r.committee.TotalWeight {
+			c.expect(isIncluded, inclusion, r.number, "height %d omits the entry of node %d, which reached honest weight %d of "+
+				"%d before the freeze", height, node, weight, r.committee.TotalWeight)
+		}
 	}
+}
+
+func (c *checker) checkPairsPriced() {
 	for _, r := range c.published {
 		for pair, price := range r.audit.Prices {
 			if price == chain.NoPrice && r.isDue && isQuorum(sumWeights(r.committee, func(node int) bool {
@@ -260,14 +278,16 @@ func (c *checker) checkEvidence() {
 		committee := c.committees[e.CommitteeHash]
 		if e.Error != "" || committee == nil || e.Member < 0 || e.Member >= len(committee.Members) {
 			if !c.isEverByzantine(e.Node, scenario.Forever) {
-				c.addViolation(evidenceProof, number, "node %d serves evidence against member %d that does not verify: %s", e.Node, e.Member, e.Error)
+				c.addViolation(evidenceProof, number, "node %d serves evidence against member %d that does not verify: %s", e.Node,
+					e.Member, e.Error)
 			}
 			continue
 		}
 		node := committee.Members[e.Member]
 		accused[node] = true
 		isFaulty := !c.isRecorded[node] || c.timeline.hasCondition(node, byzantine|lostDisk, interval{-scenario.Forever, until})
-		c.expect(isFaulty, evidenceProof, number, "node %d serves evidence against node %d, which is honest and has an intact disk", e.Node, node)
+		c.expect(isFaulty, evidenceProof, number, "node %d serves evidence against node %d, which is honest and has an intact disk",
+			e.Node, node)
 	}
 	c.report.AccusedMembers = len(accused)
 }

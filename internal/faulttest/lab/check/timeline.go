@@ -62,70 +62,98 @@ type timeline struct {
 
 func newTimeline(plan *scenario.Plan, processes []*history.Process) *timeline {
 	t := &timeline{nodeCount: plan.NodeCount(), partitions: plan.FilterOccurrences(scenario.Partition), healDelay: reconnectAllowance}
-	period := plan.Network.Period.Duration
 	for _, o := range plan.FilterOccurrences(scenario.Byzantine, scenario.Link) {
-		state := byzantine
-		if o.Kind == scenario.Link {
-			state = degraded
-			roundTime := messageDelayCount * (o.Delay.Duration + o.Jitter.Duration)
-			if o.BandwidthMbit > 0 {
-				roundTime += time.Duration(float64(plan.Network.Validators*(4*plan.Network.Pairs+1000)*8) * 1000 / o.BandwidthMbit)
-			}
-			if roundTime > period/2 {
-				state |= unusable
-			}
-		}
+		state := classifyOccurrence(plan, o)
 		for _, node := range o.Nodes {
 			t.faults = append(t.faults, nodeFault{interval{o.Start, o.End}, node, state})
 		}
 	}
-	// open lists each node's faults whose end is not yet known.
-	open := map[int][]int{}
-	// stoppedAt is the time up to which a node has the rounds.
-	stoppedAt, isListening := map[int]time.Duration{}, map[int]bool{}
-	for _, p := range slices.SortedStableFunc(slices.Values(processes), func(a, b *history.Process) int { return cmp.Compare(a.At, b.At) }) {
-		if _, isKnown := open[p.Node]; !isKnown && p.State == history.Started {
-			open[p.Node] = []int{len(t.faults)}
-			t.faults = append(t.faults, nodeFault{interval{-scenario.Forever, scenario.Forever}, p.Node, reconnecting})
-		}
-		ends := map[condition]time.Duration{}
-		switch p.State {
-		case history.Started:
-			ends[down] = p.At
-		case history.Resumed:
-			// A short pause leaves the connections open, and the node has only its backlog to process.
-			ends[down], ends[reconnecting] = p.At, p.At+min(reconnectAllowance, (p.At-stoppedAt[p.Node])/3)
-			if !isListening[p.Node] {
-				delete(ends, reconnecting)
-			}
-		case history.Listening:
-			if _, hasStopped := stoppedAt[p.Node]; hasStopped {
-				t.restarts = append(t.restarts, p)
-			}
-			isListening[p.Node] = true
-			connected := p.At + reconnectAllowance + max(0, p.At-stoppedAt[p.Node])/period*catchUpAllowance
-			ends[reconnecting], ends[lostDisk] = connected, connected+2*period
-		default:
-			isListening[p.Node] = isListening[p.Node] && p.State == history.Paused
-			if stoppedAt[p.Node] = p.At; p.LosesDisk {
-				stoppedAt[p.Node] = 0
-			}
-			for _, state := range []condition{down, reconnecting, lostDisk} {
-				if state != lostDisk || p.LosesDisk {
-					open[p.Node] = append(open[p.Node], len(t.faults))
-					t.faults = append(t.faults, nodeFault{interval{p.At, scenario.Forever}, p.Node, state})
-				}
+
+	trackers := map[int]*processTracker{}
+	for _, p := range slices.SortedStableFunc(slices.Values(processes), func(a, b *history.Process) int {
+		return cmp.Compare(a.At, b.At)
+	}) {
+		if trackers[p.Node] == nil {
+			trackers[p.Node] = &processTracker{timeline: t, period: plan.Network.Period.Duration, node: p.Node}
+			if p.State == history.Started {
+				trackers[p.Node].openFault(reconnecting, -scenario.Forever)
 			}
 		}
-		open[p.Node] = slices.DeleteFunc(open[p.Node], func(index int) bool {
-			end, isEnded := ends[t.faults[index].condition]
-			if isEnded {
-				t.faults[index].end = end
-			}
-			return isEnded
-		})
+		trackers[p.Node].observe(p)
 	}
 	return t
+}
+
+func classifyOccurrence(plan *scenario.Plan, o *scenario.Occurrence) condition {
+	if o.Kind == scenario.Byzantine {
+		return byzantine
+	}
+	roundTime := messageDelayCount * (o.Delay.Duration + o.Jitter.Duration)
+	if o.BandwidthMbit > 0 {
+		roundTime += time.Duration(float64(plan.Network.Validators*(4*plan.Network.Pairs+1000)*8) * 1000 / o.BandwidthMbit)
+	}
+	if roundTime > plan.Network.Period.Duration/2 {
+		return degraded | unusable
+	}
+	return degraded
+}
+
+// processTracker turns the state changes of one node's process into faults of the timeline.
+type processTracker struct {
+	timeline *timeline
+	period   time.Duration
+	node     int
+	// openFaults are the indexes of the faults whose end is not yet known.
+	openFaults []int
+	// stoppedAt is the time up to which the node has the rounds.
+	stoppedAt               time.Duration
+	hasStopped, isListening bool
+}
+
+func (k *processTracker) observe(p *history.Process) {
+	switch p.State {
+	case history.Started:
+		k.closeFaults(down, p.At)
+	case history.Resumed:
+		k.closeFaults(down, p.At)
+		// A short pause leaves the connections open, and the node has only its backlog to process.
+		if k.isListening {
+			k.closeFaults(reconnecting, p.At+min(reconnectAllowance, (p.At-k.stoppedAt)/3))
+		}
+	case history.Listening:
+		if k.hasStopped {
+			k.timeline.restarts = append(k.timeline.restarts, p)
+		}
+		k.isListening = true
+		connected := p.At + reconnectAllowance + max(0, p.At-k.stoppedAt)/k.period*catchUpAllowance
+		k.closeFaults(reconnecting, connected)
+		k.closeFaults(lostDisk, connected+2*k.period)
+	default:
+		k.isListening = k.isListening && p.State == history.Paused
+		k.hasStopped = true
+		k.stoppedAt = p.At
+		k.openFault(down, p.At)
+		k.openFault(reconnecting, p.At)
+		if p.LosesDisk {
+			k.stoppedAt = 0
+			k.openFault(lostDisk, p.At)
+		}
+	}
+}
+
+func (k *processTracker) openFault(state condition, start time.Duration) {
+	k.openFaults = append(k.openFaults, len(k.timeline.faults))
+	k.timeline.faults = append(k.timeline.faults, nodeFault{interval{start, scenario.Forever}, k.node, state})
+}
+
+func (k *processTracker) closeFaults(state condition, end time.Duration) {
+	k.openFaults = slices.DeleteFunc(k.openFaults, func(index int) bool {
+		fault := &k.timeline.faults[index]
+		if fault.condition == state {
+			fault.end = end
+		}
+		return fault.condition == state
+	})
 }
 
 // restrict returns the faults that overlap window.
@@ -167,9 +195,10 @@ func (t *timeline) hasCondition(node int, mask condition, window interval) bool 
 
 // hasRestarted reports whether node was starting again, or reconnecting after that, at some time in window.
 func (t *timeline) hasRestarted(node int, window interval) bool {
-	return t.hasCondition(node, reconnecting, interval{window.end - 1, window.end}) || slices.ContainsFunc(t.restarts, func(p *history.Process) bool {
-		return p.Node == node && window.overlaps(interval{p.At, p.At + reconnectAllowance})
-	})
+	return t.hasCondition(node, reconnecting, interval{window.end - 1, window.end}) ||
+		slices.ContainsFunc(t.restarts, func(p *history.Process) bool {
+			return p.Node == node && window.overlaps(interval{p.At, p.At + reconnectAllowance})
+		})
 }
 
 // listChanges returns the start of window, and each time within it at which a fault starts or ends.
@@ -198,7 +227,9 @@ func (t *timeline) findQuorum(committee *scenario.Committee, mask condition, at 
 		group := make([]bool, t.nodeCount)
 		var weight uint64
 		for node := range group {
-			if slices.ContainsFunc(partitions, func(o *scenario.Occurrence) bool { return o.Blocks(pivot, node) || o.Blocks(node, pivot) }) {
+			if slices.ContainsFunc(partitions, func(o *scenario.Occurrence) bool {
+				return o.Blocks(pivot, node) || o.Blocks(node, pivot)
+			}) {
 				continue
 			}
 			isTried[node], group[node] = true, conditions[node]&mask == 0
@@ -220,7 +251,9 @@ func (t *timeline) isQuorumImpossible(committee *scenario.Committee, window inte
 	for _, fault := range t.faults {
 		isDown[fault.node] = isDown[fault.node] || fault.condition == down && fault.covers(window)
 	}
-	partitions := slices.DeleteFunc(slices.Clone(t.partitions), func(o *scenario.Occurrence) bool { return !(interval{o.Start, o.End}).covers(window) })
+	partitions := slices.DeleteFunc(slices.Clone(t.partitions), func(o *scenario.Occurrence) bool {
+		return !(interval{o.Start, o.End}).covers(window)
+	})
 	// What a node that was already heard can hear is a subset, so it needs no search of its own.
 	isCovered := slices.Clone(isDown)
 	for listener := range t.nodeCount {
@@ -233,7 +266,9 @@ func (t *timeline) isQuorumImpossible(committee *scenario.Committee, window inte
 		for queue := []int{listener}; len(queue) > 0; queue = queue[1:] {
 			weight, isCovered[queue[0]] = weight+committee.Weights[queue[0]], true
 			for node := range isHeard {
-				if !isHeard[node] && !slices.ContainsFunc(partitions, func(o *scenario.Occurrence) bool { return o.Blocks(node, queue[0]) }) {
+				if !isHeard[node] && !slices.ContainsFunc(partitions, func(o *scenario.Occurrence) bool {
+					return o.Blocks(node, queue[0])
+				}) {
 					isHeard[node], queue = true, append(queue, node)
 				}
 			}

@@ -27,7 +27,8 @@ func (c *child) newAttacker(config replica.Config, now replica.Instant) (_ repli
 	if a.market, err = market.New(c.plan.NewMarketConfig(c.genesisTime)); err != nil {
 		return nil, err
 	}
-	return byzantine.New(byzantine.Config{Seed: uint64(c.plan.Seed), GetPlan: a.getPlan, GetTruePrices: a.getTruePrices, CountFiring: a.countFiring}, config, now)
+	return byzantine.New(byzantine.Config{Seed: uint64(c.plan.Seed), GetPlan: a.getPlan, GetTruePrices: a.getTruePrices,
+		CountFiring: a.countFiring}, config, now)
 }
 
 func (a *attacker) getPlan(replica.Instant) byzantine.Plan {

@@ -63,7 +63,8 @@ func forgeFrame(data []byte, pairs []string) []byte {
 		return data
 	}
 	for index := range round.Results {
-		round.Results[index] = chain.Result{Price: chain.MinPrice, Low: chain.MinPrice, High: chain.MinPrice, CountedWeight: max(1, round.Results[index].CountedWeight)}
+		round.Results[index] = chain.Result{Price: chain.MinPrice, Low: chain.MinPrice, High: chain.MinPrice,
+			CountedWeight: max(1, round.Results[index].CountedWeight)}
 	}
 	if round.Header.Round%2 == 1 && len(pairs) == len(round.Results) {
 		round.Header.ResultsRoot = chain.NewResultTree(pairs, round.Results).Root()

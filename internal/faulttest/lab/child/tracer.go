@@ -164,7 +164,8 @@ func (t *tracer) traceRecords(records []*wire.Record) {
 
 func (t *tracer) traceMessage(message *wire.Message) {
 	isFinalize := chain.VoteKind(message.GetVote().GetKind()) == chain.Finalize
-	if position := [2]uint64{message.Height, uint64(message.GetVote().GetView())}; isFinalize && wire.IsSealHeight(message.Height) && position != t.lastFinalize {
+	if position := [2]uint64{message.Height, uint64(message.GetVote().GetView())}; isFinalize && wire.IsSealHeight(message.Height) &&
+		position != t.lastFinalize {
 		t.lastFinalize = position
 		t.addStep(message.Height, history.StepFinalize).Detail = strconv.FormatUint(position[1], 10)
 	}

@@ -42,9 +42,10 @@ func (c *child) addTriggers(machine *tracer) (replica.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &trigger{tracer: machine, armed: slices.DeleteFunc(c.listOwnOccurrences(scenario.Crash, scenario.Pause), func(o *scenario.Occurrence) bool {
-		return o.After == "" || strings.Contains(string(lines), fmt.Sprintf(TriggerFormat, o.Index, c.id))
-	})}
+	t := &trigger{tracer: machine,
+		armed: slices.DeleteFunc(c.listOwnOccurrences(scenario.Crash, scenario.Pause), func(o *scenario.Occurrence) bool {
+			return o.After == "" || strings.Contains(string(lines), fmt.Sprintf(TriggerFormat, o.Index, c.id))
+		})}
 	if len(t.armed) == 0 {
 		return machine, nil
 	}
@@ -107,7 +108,8 @@ func getStep(message *wire.Message, memberIndex int) string {
 func (t *trigger) takeReached(step string, height uint64) bool {
 	isVote := step == scenario.AfterNotarize || step == scenario.AfterFinalize
 	t.armed = slices.DeleteFunc(t.armed, func(o *scenario.Occurrence) bool {
-		isReached := o.After == step && uint64(o.StartRound) == t.rounds[height%2] && (!isVote || (o.Block == scenario.BlockSeal) == wire.IsSealHeight(height))
+		isReached := o.After == step && uint64(o.StartRound) == t.rounds[height%2] &&
+			(!isVote || (o.Block == scenario.BlockSeal) == wire.IsSealHeight(height))
 		if isReached {
 			t.reached = append(t.reached, o)
 		}

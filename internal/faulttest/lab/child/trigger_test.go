@@ -44,7 +44,8 @@ func newVote(height uint64, kind chain.VoteKind) replica.Envelope {
 func TestTriggerEndsTheOutputAtItsMessage(t *testing.T) {
 	output := replica.Output{
 		Events: []replica.Event{{Kind: replica.EventEntry, Height: 3, Round: 5}, {Kind: replica.EventDecision, Height: 4, Round: 5}},
-		Messages: []replica.Envelope{newEntry(3, []byte{0, 2}), newEntry(3, []byte{0, 1}), newVote(3, chain.Notarize), newVote(3, chain.Finalize),
+		Messages: []replica.Envelope{newEntry(3, []byte{0, 2}), newEntry(3, []byte{0, 1}), newVote(3, chain.Notarize),
+			newVote(3, chain.Finalize),
 			newEntry(4, []byte{0, 1}), newVote(4, chain.Notarize), newVote(4, chain.Nullify)},
 	}
 	for _, test := range []struct {
@@ -55,7 +56,8 @@ func TestTriggerEndsTheOutputAtItsMessage(t *testing.T) {
 		{"notarize", "price", 5, 6}, {"finalize", "price", 5, 7}, {"commit", "seal", 6, 7},
 	} {
 		machine, _ := newTracer(t, output)
-		wrapped := &trigger{tracer: machine, armed: []*scenario.Occurrence{{Fault: &scenario.Fault{After: test.after, Block: test.block}, StartRound: test.round}}}
+		wrapped := &trigger{tracer: machine,
+			armed: []*scenario.Occurrence{{Fault: &scenario.Fault{After: test.after, Block: test.block}, StartRound: test.round}}}
 		require.Len(t, wrapped.Advance(replica.Instant{}).Messages, test.expectedCount, test)
 		require.Len(t, wrapped.withheld, len(output.Messages)-test.expectedCount, test)
 		require.Equal(t, test.round == 5, len(wrapped.reached) == 1, test)
@@ -63,9 +65,12 @@ func TestTriggerEndsTheOutputAtItsMessage(t *testing.T) {
 }
 
 func TestTracerFindsTheSaltInAnyMessage(t *testing.T) {
-	_, transcript := chaintest.NewBuilder(4, 2, 1).Extend(chaintest.Options{Price: func(_, pair int) chain.Price { return chain.Price(pair) }})
+	_, transcript := chaintest.NewBuilder(4, 2, 1).Extend(chaintest.Options{Price: func(_, pair int) chain.Price {
+		return chain.Price(pair)
+	}})
 	commit, reveal := transcript.Seal.Commits[1].Encode(), transcript.Reveals[1].Encode()
-	leak := replica.Envelope{Message: &wire.Message{Height: 1, Body: &wire.Message_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Commit: reveal}}}}
+	leak := replica.Envelope{Message: &wire.Message{Height: 1,
+		Body: &wire.Message_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Commit: reveal}}}}
 	for expectedCount, messages := range [][]replica.Envelope{{newEntry(1, commit)}, {newEntry(1, commit), leak}} {
 		machine, directory := newTracer(t, replica.Output{Messages: messages,
 			Records: []*wire.Record{{Height: 1, Body: &wire.Record_OwnCommit{OwnCommit: &wire.OwnCommit{Commit: commit, Reveal: reveal}}}}})

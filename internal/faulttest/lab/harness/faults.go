@@ -95,7 +95,9 @@ func (h *harness) addProcessFault(o *scenario.Occurrence, n *node, start time.Du
 	apply, undo := n.Pause, n.Resume
 	if o.Kind != scenario.Pause {
 		undo, apply = n.Start, func() error {
-			return n.stop(syscall.SIGKILL, history.Process{State: history.Killed, LosesDisk: o.LosesDisk()}, func() error { return h.damageDisk(o, n) })
+			return n.stop(syscall.SIGKILL, history.Process{State: history.Killed, LosesDisk: o.LosesDisk()}, func() error {
+				return h.damageDisk(o, n)
+			})
 		}
 	}
 	h.scheduler.AddFault(inject.Fault{Start: start, End: start + o.End - o.Start, Undo: undo, Apply: func(context.Context) error {

@@ -40,7 +40,8 @@ func (h *harness) prepareDirectories() error {
 			return err
 		}
 	}
-	if err := errors.Join(os.MkdirAll(filepath.Join(h.DataDirectory, child.TraceDirectoryName), 0o750), os.MkdirAll(h.OutputDirectory, 0o750)); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Join(h.DataDirectory, child.TraceDirectoryName), 0o750),
+		os.MkdirAll(h.OutputDirectory, 0o750)); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(h.DataDirectory, child.TriggerFileName), nil, 0o644)
@@ -89,7 +90,8 @@ func (h *harness) newSpec(ports []int, marketURL string) *devnet.Spec {
 	spec := &devnet.Spec{KeySeed: sha256.Sum256(fmt.Appendf(nil, "oracle-lab %d", h.Plan.Seed)), GenesisTimeMs: h.GenesisTime.UnixMilli(),
 		Period: network.Period.Duration, EpochRounds: uint64(network.EpochRounds), Pairs: h.market.Pairs(), MarketURL: marketURL}
 	for id := range h.nodes {
-		nodeSpec := devnet.NodeSpec{Role: home.RoleValidator, Weight: h.Plan.Committees[0].Weights[id], Host: devnet.LoopbackHost, IsRemote: h.nodes[id] == nil}
+		nodeSpec := devnet.NodeSpec{Role: home.RoleValidator, Weight: h.Plan.Committees[0].Weights[id], Host: devnet.LoopbackHost,
+			IsRemote: h.nodes[id] == nil}
 		if h.Plan.IsGateway(id) {
 			nodeSpec.Role = home.RoleGateway
 		}
@@ -147,7 +149,8 @@ func formatSeedFileName(id int) string { return fmt.Sprintf("member-%d.json", id
 
 func (h *harness) writeSeeds(spec *devnet.Spec) error {
 	for _, id := range h.listSeeds() {
-		record, err := membership.SignRecord(chain.NewPrivateKey(spec.DeriveSeed(id)), h.network.Members[id].Name, devnet.JoinAddress(spec.Nodes[id].Host, spec.Nodes[id].PeerPort))
+		record, err := membership.SignRecord(chain.NewPrivateKey(spec.DeriveSeed(id)), h.network.Members[id].Name,
+			devnet.JoinAddress(spec.Nodes[id].Host, spec.Nodes[id].PeerPort))
 		if err != nil {
 			return err
 		}
@@ -162,7 +165,8 @@ func (h *harness) buildCommittees() error {
 	h.committees = []*chain.Committee{h.network.Genesis.Committee}
 	for index, planned := range h.Plan.Committees[1:] {
 		previous := h.committees[index]
-		document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, PreviousHash: previous.Hash(), ExpiryRound: chain.MaxRound, Pairs: previous.Pairs}
+		document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, PreviousHash: previous.Hash(),
+			ExpiryRound: chain.MaxRound, Pairs: previous.Pairs}
 		for _, id := range planned.Members {
 			member := h.network.Members[id]
 			member.Weight = planned.Weights[id]

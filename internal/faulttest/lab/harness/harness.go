@@ -123,7 +123,8 @@ func (h *harness) execute(ctx context.Context, marketListener net.Listener) erro
 		run.CommitteeHashes = append(run.CommitteeHashes, committee.Hash())
 	}
 	h.writer.Write(history.Event{Run: run})
-	h.recorder = record.NewRecorder(record.Config{Plan: h.Plan, Genesis: h.network.Genesis, Committees: h.committees, APIURLs: h.listAPIURLs(), Writer: h.writer})
+	h.recorder = record.NewRecorder(record.Config{Plan: h.Plan, Genesis: h.network.Genesis, Committees: h.committees,
+		APIURLs: h.listAPIURLs(), Writer: h.writer})
 	marketCtx, stopMarket := context.WithCancel(ctx)
 	defer stopMarket()
 	// A market that fails shows as abstentions of every local validator.
@@ -155,7 +156,8 @@ func (h *harness) runSchedule(parent context.Context) error {
 		return err
 	}
 	fmt.Fprintf(h.Progress, "started %d nodes; round 1 is in %s, and the run ends in %s\n", len(h.localIDs),
-		time.Until(h.GenesisTime.Add(h.Plan.GetSampleTime(1))).Round(time.Second), time.Until(h.GenesisTime.Add(h.Plan.GetEnd())).Round(time.Second))
+		time.Until(h.GenesisTime.Add(h.Plan.GetSampleTime(1))).Round(time.Second),
+		time.Until(h.GenesisTime.Add(h.Plan.GetEnd())).Round(time.Second))
 	for _, id := range h.localIDs {
 		for _, runClient := range []func(context.Context, int){h.recorder.Observe, h.recorder.Probe, h.recordCPUWait} {
 			h.scheduler.Go(func(ctx context.Context) error {
@@ -226,7 +228,8 @@ func (h *harness) selectOwnRounds(rounds []uint64) []uint64 {
 	var hosts []int
 	for _, id := range h.Plan.Committees[0].Members {
 		isUnfit := slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool {
-			isLasting := o.End > h.Plan.GetSampleTime(h.Plan.Rounds)-restartTimeout || o.LosesDisk() || o.Kind == scenario.Byzantine || o.Kind == scenario.Rotate
+			isLasting := o.End > h.Plan.GetSampleTime(h.Plan.Rounds)-restartTimeout || o.LosesDisk() || o.Kind == scenario.Byzantine ||
+				o.Kind == scenario.Rotate
 			return isLasting && (o.Kind == scenario.Partition || o.Selects(id))
 		})
 		if !isUnfit && !slices.Contains(hosts, h.getHost(id)) {

@@ -72,7 +72,8 @@ func (n *node) recordListening(process *devnet.Process) {
 func (n *node) recordExit(err error) {
 	logFile := n.getManifestEntry().LogFile
 	output, _ := os.ReadFile(logFile) // The exit status is reported without it.
-	n.recordState(history.Process{State: history.Exited, Detail: fmt.Sprintf("%v; %s ends with: %s", err, logFile, output[max(0, len(output)-logTailBytes):])})
+	n.recordState(history.Process{State: history.Exited,
+		Detail: fmt.Sprintf("%v; %s ends with: %s", err, logFile, output[max(0, len(output)-logTailBytes):])})
 }
 
 func (n *node) stop(signal syscall.Signal, event history.Process, afterExit func() error) error {

@@ -23,7 +23,8 @@ func (h *harness) recordCPUWait(ctx context.Context, id int) {
 		h.manifestMutex.Unlock()
 		wait := readCPUWait(pid)
 		if pid == lastPID && wait > lastWait {
-			h.writer.Write(history.Event{CPUWait: &history.CPUWait{Stamp: history.Stamp{Node: id, At: at}, Ms: (wait - lastWait).Milliseconds()}})
+			h.writer.Write(history.Event{CPUWait: &history.CPUWait{Stamp: history.Stamp{Node: id, At: at},
+				Ms: (wait - lastWait).Milliseconds()}})
 		}
 		lastPID, lastWait = pid, wait
 	}

@@ -42,7 +42,8 @@ type Emulator struct {
 
 // NewEmulator returns the emulator of config.Node.
 func NewEmulator(config Config) *Emulator {
-	return &Emulator{Config: config, partitions: config.Plan.FilterOccurrences(scenario.Partition), degradations: config.Plan.FilterOccurrences(scenario.Link)}
+	return &Emulator{Config: config, partitions: config.Plan.FilterOccurrences(scenario.Partition),
+		degradations: config.Plan.FilterOccurrences(scenario.Link)}
 }
 
 // IsNeeded reports whether the plan affects any link. It is equal on all nodes.

@@ -20,7 +20,8 @@ func newEmulators(t *testing.T, text string) (emulators []*Emulator) {
 	require.NoError(t, err)
 	genesisTime := time.Now().Add(-time.Minute)
 	for node := range 4 {
-		emulators = append(emulators, NewEmulator(Config{Plan: plan, Node: node, GenesisTime: genesisTime, CountEffect: func(*scenario.Occurrence) {}}))
+		emulators = append(emulators,
+			NewEmulator(Config{Plan: plan, Node: node, GenesisTime: genesisTime, CountEffect: func(*scenario.Occurrence) {}}))
 	}
 	return emulators
 }

@@ -30,10 +30,12 @@ type canvas struct {
 func Draw(title string, report *check.Report) []byte {
 	ageStep := chooseStep(max(1, report.PriceAgeMs.Max), maxTickCount/2)
 	c := &canvas{roundCount: len(report.Rounds), maxAgeMs: ageStep * (math.Floor(report.PriceAgeMs.Max/ageStep) + 1)}
-	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%.0f" font-family="DejaVu Sans, sans-serif" font-size="12">`+"\n", laneTop+laneHeight*float64(len(report.Faults))+10)
+	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%.0f" font-family="DejaVu Sans, sans-serif" font-size="12">`+"\n",
+		laneTop+laneHeight*float64(len(report.Faults))+10)
 	c.drawRectangle(0, 0, 1000, laneTop+laneHeight*float64(len(report.Faults))+10, "white")
 	c.drawText(left, 20, "start", "black", title+": price age by round")
-	for index, entry := range [][2]string{{medianColor, "median node"}, {maxColor, "slowest node"}, {skipColor, "not published"}, {lateColor, "no steady quorum"}, {missColor, "violation"}} {
+	for index, entry := range [][2]string{{medianColor, "median node"}, {maxColor, "slowest node"}, {skipColor, "not published"},
+		{lateColor, "no steady quorum"}, {missColor, "violation"}} {
 		c.drawRectangle(left+140*float64(index), 30, 10, 10, entry[0])
 		c.drawText(left+140*float64(index)+14, 39, "start", "black", entry[1])
 	}

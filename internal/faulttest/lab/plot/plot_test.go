@@ -11,7 +11,8 @@ import (
 
 func TestDrawPlacesRoundsAndEscapesTheTitle(t *testing.T) {
 	age := check.Distribution{P50: 400, Max: 900, Count: 2}
-	report := &check.Report{PriceAgeMs: age, Rounds: []check.RoundRow{{Round: 1, Published: true, PriceAgeMs: age}, {Round: 2}, {Round: 3, Published: true}},
+	report := &check.Report{PriceAgeMs: age,
+		Rounds: []check.RoundRow{{Round: 1, Published: true, PriceAgeMs: age}, {Round: 2}, {Round: 3, Published: true}},
 		Faults: []check.FaultRow{{Kind: "pause", Spans: [][2]float64{{1.5, 2.5}}}}}
 	var document struct {
 		Texts   []string `xml:"text"`

@@ -101,7 +101,8 @@ func (r *Recorder) verifyFrame(f frame, last uint64) *history.Receipt {
 func (r *Recorder) newReceipt(stamp history.Stamp, header *chain.Header) *history.Receipt {
 	hash := header.Hash()
 	r.markServed(header.Round, hash)
-	return &history.Receipt{Stamp: stamp, Round: header.Round, SkippedCount: header.Round - header.PreviousRound - 1, Hash: history.NewDigest(hash)}
+	return &history.Receipt{Stamp: stamp, Round: header.Round, SkippedCount: header.Round - header.PreviousRound - 1,
+		Hash: history.NewDigest(hash)}
 }
 
 // Probe reads node's newest price once per period during and after the faults that can remove a
@@ -116,7 +117,9 @@ func (r *Recorder) Probe(ctx context.Context, node int) {
 		if !ctxtime.Sleep(ctx, at-time.Since(r.genesisTime)) {
 			return
 		}
-		if slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool { return o.Start <= at && at < o.End+r.Genesis.Period()+probeMargin }) {
+		if slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool {
+			return o.Start <= at && at < o.End+r.Genesis.Period()+probeMargin
+		}) {
 			r.probeNode(ctx, node, round%r.Plan.Network.Pairs)
 		}
 	}

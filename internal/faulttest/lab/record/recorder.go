@@ -54,7 +54,8 @@ type Recorder struct {
 func NewRecorder(config Config) *Recorder {
 	return &Recorder{Config: config, genesisTime: time.UnixMilli(config.Genesis.GenesisTimeMs), networkID: config.Genesis.NetworkID(),
 		httpClient:    &http.Client{Transport: &http.Transport{DisableCompression: true}},
-		verifierSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8)), firstRound: make(chan struct{}), served: map[uint64]chain.Hash{}}
+		verifierSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8)), firstRound: make(chan struct{}),
+		served: map[uint64]chain.Hash{}}
 }
 
 // ListServedRounds returns, in order, the rounds that any client has verified.

@@ -234,10 +234,12 @@ func (f *Fault) checkKindValues() error {
 	switch f.Kind {
 	case Link:
 		if min(f.Delay.Duration, f.Jitter.Duration) < 0 || f.MaxDelay.Duration+f.Jitter.Duration == 0 && f.BandwidthMbit == 0 {
-			return fmt.Errorf("delay is %s, jitter %s and bandwidth_mbit %v, expected none negative and one positive", f.Delay, f.Jitter, f.BandwidthMbit)
+			return fmt.Errorf("delay is %s, jitter %s and bandwidth_mbit %v, expected none negative and one positive", f.Delay, f.Jitter,
+				f.BandwidthMbit)
 		}
 	case ClockSkew:
-		if f.Min.Duration > f.Max.Duration || f.Min.Duration == 0 && f.Max.Duration == 0 || max(-f.Min.Duration, f.Max.Duration) > 10_000*time.Hour {
+		if f.Min.Duration > f.Max.Duration || f.Min.Duration == 0 && f.Max.Duration == 0 ||
+			max(-f.Min.Duration, f.Max.Duration) > 10_000*time.Hour {
 			return fmt.Errorf("min is %s and max is %s, expected min <= max within 10000h, and not both 0", f.Min, f.Max)
 		}
 	}

@@ -30,7 +30,8 @@ type Market struct {
 
 func newDefaultMarket() Market {
 	defaults := market.DefaultConfig()
-	return Market{Model: defaults.Model, Vendors: defaults.Vendors, SourcesPerValidator: defaults.SourcesPerValidator, NoiseBps: defaults.NoiseBps,
+	return Market{Model: defaults.Model, Vendors: defaults.Vendors, SourcesPerValidator: defaults.SourcesPerValidator,
+		NoiseBps:      defaults.NoiseBps,
 		VolatilityBps: defaults.VolatilityBps, PeggedFraction: defaults.PeggedFraction, LagMs: defaults.LagMs, Activity: defaults.Activity,
 		Spreads: defaults.Spreads}
 }
@@ -57,7 +58,8 @@ var marketKeysByKind = map[string]KeySet{
 func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 	config, table := market.DefaultConfig(), &p.Market
 	config.Seed, config.Pairs, config.Probe, config.ReplayStart = p.Seed, p.Network.Pairs, true, genesisTime
-	config.Model, config.Streams, config.Vendors, config.SourcesPerValidator = table.Model, table.Streams, table.Vendors, table.SourcesPerValidator
+	config.Model, config.Streams, config.Vendors, config.SourcesPerValidator = table.Model, table.Streams, table.Vendors,
+		table.SourcesPerValidator
 	config.NoiseBps, config.VolatilityBps, config.PeggedFraction = table.NoiseBps, table.VolatilityBps, table.PeggedFraction
 	config.LagMs, config.Activity, config.MaxQuietMs, config.Recordings = table.LagMs, table.Activity, table.MaxQuietMs, table.Recordings
 	config.USDTVendors = table.USDTVendors

@@ -141,7 +141,8 @@ func (p *Plan) addCommittee(committee *Committee) error {
 		}
 	}
 	if heaviest := slices.Max(committee.Weights); 3*heaviest >= committee.TotalWeight {
-		return fmt.Errorf("validator %d has weight %d of %d, expected less than a third", slices.Index(committee.Weights, heaviest), heaviest, committee.TotalWeight)
+		return fmt.Errorf("validator %d has weight %d of %d, expected less than a third", slices.Index(committee.Weights, heaviest),
+			heaviest, committee.TotalWeight)
 	}
 	p.Committees = append(p.Committees, committee)
 	return nil
@@ -178,7 +179,8 @@ func (p *Plan) expandRepeats() error {
 }
 
 func (p *Plan) resolveSelectors(o *Occurrence) (err error) {
-	c := selection{plan: p, faulty: map[int]bool{}, random: rand.New(rand.NewPCG(uint64(p.Seed), uint64(o.FaultIndex)<<32|uint64(o.StartRound)))}
+	c := selection{plan: p, faulty: map[int]bool{},
+		random: rand.New(rand.NewPCG(uint64(p.Seed), uint64(o.FaultIndex)<<32|uint64(o.StartRound)))}
 	for _, committee := range p.Committees {
 		if committee.FirstRound <= o.StartRound || o.Kind == Rotate {
 			c.committee = committee
@@ -260,11 +262,13 @@ func (p *Plan) planRotation(o *Occurrence, current *Committee) error {
 		o.Nodes = slices.DeleteFunc(o.Nodes, func(node int) bool { return current.Weights[node] == 0 })
 	}
 	if len(o.Nodes) == 0 || len(o.Nodes) > p.ValidatorCount()-p.nextStandby {
-		return fmt.Errorf("select: replaces %d members, and %d of network.standby_validators are unused", len(o.Nodes), p.ValidatorCount()-p.nextStandby)
+		return fmt.Errorf("select: replaces %d members, and %d of network.standby_validators are unused", len(o.Nodes),
+			p.ValidatorCount()-p.nextStandby)
 	}
 	schedule := chain.Genesis{EpochRounds: uint64(p.Network.EpochRounds)}
 	approvalRound := max(current.FirstRound, int(o.Start/p.Network.Period.Duration)+1)
-	next := &Committee{Members: slices.Clone(current.Members), Weights: slices.Clone(current.Weights), FirstRound: int(schedule.ActivationRound(uint64(approvalRound)))}
+	next := &Committee{Members: slices.Clone(current.Members), Weights: slices.Clone(current.Weights),
+		FirstRound: int(schedule.ActivationRound(uint64(approvalRound)))}
 	for _, node := range o.Nodes {
 		index := slices.Index(current.Members, node)
 		if index < 0 {

@@ -174,7 +174,8 @@ func (n *Network) resolveWeights() ([]uint64, error) {
 	weights := make([]uint64, n.Validators+n.StandbyValidators)
 	if list, ok := n.Weights.([]any); ok {
 		if len(list) != len(weights) {
-			return nil, fmt.Errorf("network.weights has %d entries, expected %d: one per validator, standbys included", len(list), len(weights))
+			return nil,
+				fmt.Errorf("network.weights has %d entries, expected %d: one per validator, standbys included", len(list), len(weights))
 		}
 		for id, entry := range list {
 			weight, _ := entry.(int64)

@@ -27,7 +27,8 @@ func TestDefaults(t *testing.T) {
 	plan := mustParse(t, formatFault(Crash, "select = { all = true }"))
 	require.Equal(t, 121, plan.NodeCount())
 	require.Equal(t, 400, plan.Network.Pairs)
-	require.Equal(t, Market{Model: "noise", Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05, Spreads: "real", LagMs: 10, Activity: 1}, plan.Market)
+	require.Equal(t, Market{Model: "noise", Vendors: 10, SourcesPerValidator: 3, NoiseBps: 5, VolatilityBps: 10, PeggedFraction: 0.05,
+		Spreads: "real", LagMs: 10, Activity: 1}, plan.Market)
 	require.Equal(t, Load{Subscribers: 1, PairZipf: 1.1}, plan.Load)
 	require.Equal(t, 21*30*time.Second, plan.GetEnd())
 	o := plan.Occurrences[0]
@@ -64,7 +65,8 @@ func TestWeightSelectorIncludesTheExactFraction(t *testing.T) {
 }
 
 func TestExcludeFaultySkipsOnlyActiveFaults(t *testing.T) {
-	plan := mustParse(t, formatFault(Pause, "duration = \"1s\"\nrepeat_rounds = 1\nlast_round = 3\nselect = { count = 2, order = \"heaviest\", exclude_faulty = true }")+
+	plan := mustParse(t, formatFault(Pause,
+		"duration = \"1s\"\nrepeat_rounds = 1\nlast_round = 3\nselect = { count = 2, order = \"heaviest\", exclude_faulty = true }")+
 		formatFault(Crash, "duration = \"1s\"\nselect = { ids = [0] }"))
 	pauses := plan.FilterOccurrences(Pause)
 	require.Len(t, pauses, 2)
@@ -84,9 +86,11 @@ func TestRepeatsAreSeededAndDrawnAnew(t *testing.T) {
 
 func TestPartitionSides(t *testing.T) {
 	o := mustParse(t, "[network]\nvalidators = 6\n"+formatFault(Partition,
-		"one_way = true\nbridge = { ids = [5] }\nsides = [{ count = 2, order = \"heaviest\" }, { count = 2, order = \"heaviest\" }]")).Occurrences[0]
+		"one_way = true\nbridge = { ids = [5] }\nsides = [{ count = 2, order = \"heaviest\" }, { count = 2, order = \"heaviest\" "+
+			"}]")).Occurrences[0]
 	require.Equal(t, []int{0, 0, 1, 1, 2, -1, 2}, o.SideOf)
-	require.Equal(t, []bool{true, false, true, false, false}, []bool{o.Blocks(0, 2), o.Blocks(2, 0), o.Blocks(3, 6), o.Blocks(0, 1), o.Blocks(0, 5)})
+	require.Equal(t, []bool{true, false, true, false, false},
+		[]bool{o.Blocks(0, 2), o.Blocks(2, 0), o.Blocks(3, 6), o.Blocks(0, 1), o.Blocks(0, 5)})
 }
 
 func TestRotationsTakeTheLowestUnusedStandbys(t *testing.T) {
