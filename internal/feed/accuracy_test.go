@@ -15,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
 var (
@@ -57,8 +58,9 @@ func (b *bookTest) startFeed(t *testing.T, period time.Duration, vendorCount int
 	text, handlers := "", feed.MockVendors{}
 	for vendor := range vendorCount {
 		text += feed.FormatSources(fmt.Sprintf("v%d\n%s", vendor, bookFormat))
-		handlers[fmt.Sprint("v", vendor)] = serveView(b.market.NewView(vendor, 0), b.pairs, func(_ int, quote *market.Quote) {
-			if isLastTrade {
+		handlers[fmt.Sprint("v", vendor)] = serveView(b.market.NewView(vendor, 0), b.pairs, func(index int, quote *market.Quote) {
+			// Only its sizes show that a pegged market is active.
+			if isLastTrade && !b.market.IsPegged(index) {
 				quote.Bid, quote.Ask, quote.BidSize = quote.Last, quote.Last, 0
 			}
 		})
@@ -67,13 +69,7 @@ func (b *bookTest) startFeed(t *testing.T, period time.Duration, vendorCount int
 }
 
 func (b *bookTest) startConfiguredFeed(t *testing.T, period time.Duration, text string, handlers feed.MockVendors) {
-	config := feed.ParseConfig(t, text)
-	for index, pair := range b.pairs {
-		if b.market.IsPegged(index) {
-			config.PeggedPairs = append(config.PeggedPairs, pair)
-		}
-	}
-	b.feed = feed.StartMockFeed(t, period, config, handlers)
+	b.feed = feed.StartMockFeed(t, period, feed.ParseConfig(t, text), handlers)
 }
 
 func (b *bookTest) measureRounds(count int) *accuracy {
@@ -99,12 +95,17 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					config := market.NewStreamingConfig()
 					config.Seed += int64(*firstSeed)
+					if isLastTrade {
+						config.Spreads = market.SpreadsNarrow
+					}
 					test := newBookTest(t, config)
 					test.startFeed(t, period, 3, isLastTrade)
 					start := test.measureRounds(int(5 * time.Minute / period))
 					steady := test.measureRounds(map[bool]int{true: 1200, false: 40}[*isLong])
 					t.Logf("%s: first 5 minutes: %s; then: %s", t.Name(), start, steady)
-					require.GreaterOrEqual(t, steady.getPricedShare(), 0.999)
+					// Changed requirement: last trades had a floor of 99.9%, while an old trade could outvote a move and stayed live for
+					// 10 minutes. The rules that end those wrong prices cost 1.2%.
+					require.GreaterOrEqual(t, steady.getPricedShare(), map[bool]float64{false: 0.999, true: 0.985}[isLastTrade])
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
 					}
@@ -121,7 +122,7 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 		isLastTrade bool
 		// limit applies if it exceeds the period.
 		limit time.Duration
-	}{{1, false, 0}, {0.3, false, 4 * time.Second}, {0.03, false, 10 * time.Minute}, {1, true, 0}, {0.3, true, time.Minute}} {
+	}{{1, false, 0}, {0.3, false, 4 * time.Second}, {0.03, false, 4 * time.Minute}, {1, true, 0}, {0.3, true, time.Minute}} {
 		for _, period := range accuracyPeriods {
 			t.Run(fmt.Sprintf("fraction=%v/last_trade=%t/%s", freeze.fraction, freeze.isLastTrade, period), func(t *testing.T) {
 				if !*isLong && (freeze.isLastTrade || period != 30*time.Second) {
@@ -137,10 +138,10 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 					test.startFeed(t, period, 3, freeze.isLastTrade)
 					test.measureRounds(int(time.Until(start) / period))
 					var longest [4]time.Duration
-					for time.Since(start) < 11*time.Minute {
+					for time.Since(start) < 6*time.Minute {
 						prices := feed.SampleNextRound(test.feed, test.pairs...)
 						for _, index := range test.market.FaultPairs(0) {
-							if prices[index] != chain.NoPrice && !test.market.IsPegged(index) {
+							if prices[index] != chain.NoPrice {
 								longest[index/100] = time.Since(start)
 							}
 						}
@@ -155,21 +156,78 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 
 // Vendor 0 is the busiest, so the other four have often not changed since its fault began.
 func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
-	for _, fault := range []market.Fault{
-		{Kind: market.KindVendorBias, BiasBps: 300},
-		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh},
-		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh, PairFraction: 0.5},
+	for _, test := range []struct {
+		fault market.Fault
+		// A jump at one vendor is also the input of TestThinBooksDoNotOutvoteACrash, until two others have a new order.
+		ignoredRoundCount int
+	}{
+		{market.Fault{Kind: market.KindVendorBias, BiasBps: 300}, 10},
+		{market.Fault{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh}, 0},
+		{market.Fault{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh, PairFraction: 0.5}, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const period, healthyRoundCount = 3 * time.Second, 30
-			fault.Vendors, fault.Start = []int{0}, time.Now().Add(healthyRoundCount*period)
+			test.fault.Vendors = []int{0}
+			test.fault.Start = time.Now().Add(healthyRoundCount * period)
 			config := market.NewStreamingConfig()
-			config.MaxQuietMs, config.Faults = 10_000, []market.Fault{fault}
-			test := newBookTest(t, config)
-			test.startFeed(t, period, 5, false)
-			test.measureRounds(healthyRoundCount)
+			config.MaxQuietMs = 10_000
+			config.Spreads = market.SpreadsNarrow
+			config.Faults = []market.Fault{test.fault}
+
+			books := newBookTest(t, config)
+			books.startFeed(t, period, 5, false)
+			books.measureRounds(healthyRoundCount + test.ignoredRoundCount)
 			// A few pairs lack a price without any fault, when a busy book pauses and its history is short.
-			require.LessOrEqual(t, test.measureRounds(4).unpricedCount, 4, "%+v", fault)
+			require.LessOrEqual(t, books.measureRounds(4).unpricedCount, 4, "%+v", test.fault)
 		})
 	}
+}
+
+// M2 and M5. The market falls by 20% in 2 minutes, and the venues stay apart from the start of the fall.
+func TestBusyVenuesThatDisperseInACrashArePricedWithinTheirRange(t *testing.T) {
+	for _, spreads := range []string{market.SpreadsNarrow, market.SpreadsReal} {
+		for _, rangeBps := range []float64{100, 200, 300} {
+			t.Run(fmt.Sprintf("%s/%vbps", spreads, rangeBps), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					result := measureDispersedCrash(t, spreads, rangeBps)
+					t.Logf("%s: %s", t.Name(), result)
+					require.GreaterOrEqual(t, result.getPricedShare(), 0.99)
+					require.LessOrEqual(t, result.getErrorBps(1), 1.0)
+				})
+			})
+		}
+	}
+}
+
+// measureDispersedCrash measures errors from the range of the venues' books at the final poll.
+func measureDispersedCrash(t *testing.T, spreads string, rangeBps float64) *accuracy {
+	const period, vendorCount = 30 * time.Second, 3
+	start := time.Now().Add(5*time.Minute + period/2)
+	config := market.NewStreamingConfig()
+	config.Pairs = 100
+	config.MaxQuietMs = 1000
+	config.Spreads = spreads
+	config.Faults = []market.Fault{
+		{Kind: market.KindPriceJump, Start: start, Duration: tomlfile.Duration{Duration: 2 * time.Minute}, Factor: 0.8},
+		{Kind: market.KindVendorDispersion, Start: start, Vendors: []int{0, 1, 2}, SpreadBps: rangeBps},
+	}
+	test := newBookTest(t, config)
+	test.startFeed(t, period, vendorCount, false)
+	test.measureRounds(int(time.Until(start) / period))
+
+	result := &accuracy{}
+	for range 10 {
+		prices := feed.SampleNextRound(test.feed, test.pairs...)
+		var views [vendorCount][]market.Quote
+		for vendor := range views {
+			views[vendor] = test.market.NewView(vendor, 0).ComputeQuotes(time.Now().Add(-200 * time.Millisecond))
+		}
+		for index, price := range prices {
+			low := min(views[0][index].Bid, views[1][index].Bid, views[2][index].Bid)
+			high := max(views[0][index].Ask, views[1][index].Ask, views[2][index].Ask)
+			result.addResult(price, low, high)
+		}
+	}
+	return result
 }

@@ -20,7 +20,7 @@ import (
 const (
 	defaultTimeout          = 5 * time.Second
 	defaultMaxResponseBytes = 8 << 20
-	// maxSourceCount is the width of vendorSet.
+	// maxSourceCount is the width of liveness.VendorSet.
 	maxSourceCount = 32
 )
 

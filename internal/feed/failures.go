@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"strings"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 // maxFailureSetCount bounds the work per pair. It covers every set of up to eight vendors; with more, the result is a lower bound.
@@ -14,58 +16,91 @@ const maxFailureSetCount = 256
 type failureAnalysis struct {
 	*snapshot
 	// failureSets has all sets of 1 vendor, of 2 vendors, and so on.
-	failureSets [][]vendorSet
-	evaluators  map[vendorSet]*evaluator
+	failureSets [][]liveness.VendorSet
+	evaluators  map[liveness.VendorSet]*evaluator
 }
 
-func newFailureAnalysis(taken *snapshot) *failureAnalysis {
-	a := &failureAnalysis{snapshot: taken, evaluators: map[vendorSet]*evaluator{0: taken.newEvaluator(0)}}
-	var vendors vendorSet
+// newFailureAnalysis covers the outages of up to maxFailureCount vendors.
+func newFailureAnalysis(taken *snapshot, maxFailureCount int) *failureAnalysis {
+	a := &failureAnalysis{snapshot: taken, evaluators: map[liveness.VendorSet]*evaluator{0: taken.newEvaluator(0)}}
+	var vendors liveness.VendorSet
 	for _, inputs := range taken.plan.sourceInputs {
 		if len(inputs) > 0 {
 			vendors |= inputs[0].vendor
 		}
 	}
-	for smaller := []vendorSet{0}; ; {
-		var larger []vendorSet
-		for _, set := range smaller {
-			for index := bits.Len32(uint32(set)); index < maxSourceCount; index++ {
-				if vendors&(1<<index) != 0 {
-					larger = append(larger, set|1<<index)
-				}
-			}
+
+	sets := []liveness.VendorSet{0}
+	for range maxFailureCount {
+		sets = extendSets(sets, vendors)
+		if len(sets) == 0 || len(a.evaluators)+len(sets) > maxFailureSetCount {
+			break
 		}
-		if len(larger) == 0 || len(a.evaluators)+len(larger) > maxFailureSetCount {
-			return a
-		}
-		for _, set := range larger {
+		for _, set := range sets {
 			a.evaluators[set] = taken.newEvaluator(set)
 		}
-		a.failureSets, smaller = append(a.failureSets, larger), larger
+		a.failureSets = append(a.failureSets, sets)
 	}
+	return a
+}
+
+// extendSets returns each subset of vendors that has one member more than sets, once.
+func extendSets(sets []liveness.VendorSet, vendors liveness.VendorSet) (larger []liveness.VendorSet) {
+	for _, set := range sets {
+		for index := bits.Len32(uint32(set)); index < maxSourceCount; index++ {
+			if vendors&(1<<index) != 0 {
+				larger = append(larger, set|1<<index)
+			}
+		}
+	}
+	return larger
+}
+
+// findFatalVendors returns the union of the sets whose outage leaves planned without a price.
+func (a *failureAnalysis) findFatalVendors(planned *pairPlan, sets []liveness.VendorSet) (fatalVendors liveness.VendorSet) {
+	for _, set := range sets {
+		if a.evaluators[set].evaluatePair(planned).Outcome != OutcomePriced {
+			fatalVendors |= set
+		}
+	}
+	return fatalVendors
+}
+
+// countFragilePairs runs when the metrics are read, because it costs one evaluation of the sample per vendor.
+func (f *Feed) countFragilePairs() (count float64) {
+	f.mutex.Lock()
+	taken := f.lastSample.clone()
+	f.mutex.Unlock()
+	if taken.plan == nil {
+		return 0
+	}
+
+	a := newFailureAnalysis(taken, 1)
+	for _, planned := range taken.plan.pairs {
+		if a.evaluators[0].evaluatePair(planned).Outcome == OutcomePriced && a.findFatalVendors(planned, a.failureSets[0]) != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func (a *failureAnalysis) describePair(planned *pairPlan) PairStatus {
 	healthy := a.evaluators[0]
-	result := healthy.evaluatePair(planned, planned.minSources)
-	status := PairStatus{Pair: planned.pair, Price: toPrice(result.value), Outcome: result.outcome}
-	for index, v := range healthy.votes {
+	decision := healthy.evaluatePair(planned)
+	status := PairStatus{Pair: planned.pair, Price: toPrice(decision.Value), Outcome: decision.Outcome}
+	for index, v := range healthy.ballot.Votes {
+		described := &planned.inputs[index]
 		status.Quotes = append(status.Quotes, QuoteStatus{
-			Source: a.sources[planned.inputs[index].sourceIndex].Name, Symbol: planned.inputs[index].symbol, Price: toPrice(v.value), State: v.state,
-			AgeMs: getAgeMs(a.takenAt, v.observedAt), LastChangeMs: getAgeMs(a.takenAt, v.changedAfter),
+			Source: a.sources[described.sourceIndex].Name, Symbol: described.symbol, Price: toPrice(v.Value), State: v.State,
+			AgeMs: getAgeMs(a.takenAt, v.ObservedAt), LastChangeMs: getAgeMs(a.takenAt, v.ChangedAfter),
 		})
 	}
-	if result.outcome != OutcomePriced {
+	if decision.Outcome != OutcomePriced {
 		return status
 	}
+
 	for _, sets := range a.failureSets {
-		var fatalVendors vendorSet
-		for _, set := range sets {
-			if a.evaluators[set].evaluatePair(planned, planned.minSources).outcome != OutcomePriced {
-				fatalVendors |= set
-			}
-		}
-		if fatalVendors != 0 {
+		if fatalVendors := a.findFatalVendors(planned, sets); fatalVendors != 0 {
 			if status.SurvivedFailures == 0 {
 				status.DependsOn = a.listVendorNames(fatalVendors)
 			}
@@ -76,7 +111,7 @@ func (a *failureAnalysis) describePair(planned *pairPlan) PairStatus {
 	return status
 }
 
-func (s *snapshot) listVendorNames(vendors vendorSet) (names []string) {
+func (s *snapshot) listVendorNames(vendors liveness.VendorSet) (names []string) {
 	for index, status := range s.sources {
 		if vendors&(1<<index) != 0 {
 			names = append(names, status.Name)
@@ -89,24 +124,32 @@ func (s *snapshot) listVendorNames(vendors vendorSet) (names []string) {
 func (s *snapshot) listConversionWarnings() (warnings []string) {
 	current := s.newEvaluator(0)
 	for index, conversion := range s.plan.conversions {
-		switch rate := current.evaluatePair(conversion, 1); {
-		case rate.outcome == OutcomeClosed:
-		case current.rates[index].outcome != OutcomePriced:
-			warnings = append(warnings, fmt.Sprintf("convert_via %s has no price (%s), so no quote is converted by it", conversion.pair, current.rates[index].outcome))
-		case current.rates[index].vendors != 0:
-			warnings = append(warnings, fmt.Sprintf("convert_via %s depends on %s, so all quotes converted by it count as one vote of that vendor; add a source of %[1]s",
-				conversion.pair, strings.Join(s.listVendorNames(rate.vendors), ", ")))
-		case rate.supportCount == 1:
-			warnings = append(warnings, fmt.Sprintf("convert_via %s depends on %s, which can alone move or remove all quotes converted by it",
-				conversion.pair, strings.Join(s.listVendorNames(rate.vendors), ", ")))
+		rate := &current.rates[index]
+		vendorNames := strings.Join(s.listVendorNames(rate.Vendors), ", ")
+		var problem string
+		switch {
+		case rate.Outcome == OutcomeClosed:
+			continue
+		case rate.Outcome != OutcomePriced:
+			problem = fmt.Sprintf("has no price (%s), so no quote is converted by it", rate.Outcome)
+		case rate.IsContinued:
+			problem = fmt.Sprintf("depends on %s, which may continue it only near its last agreed value, and not after a restart", vendorNames)
+		case rate.SharedVendors != 0:
+			problem = fmt.Sprintf("depends on %s, so all quotes converted by it count as one vote of that vendor; add a source of %s",
+				vendorNames, conversion.pair)
+		case rate.SupportCount == 1:
+			problem = fmt.Sprintf("depends on %s, which can alone move or remove all quotes converted by it", vendorNames)
+		default:
+			continue
 		}
+		warnings = append(warnings, fmt.Sprintf("convert_via %s %s", conversion.pair, problem))
 	}
 	return warnings
 }
 
-func getAgeMs(now time.Time, past instant) *int64 {
+func getAgeMs(now time.Time, past liveness.Instant) *int64 {
 	if past == 0 {
 		return nil
 	}
-	return new(toInstant(now).sub(past).Milliseconds())
+	return new(toInstant(now).Sub(past).Milliseconds())
 }

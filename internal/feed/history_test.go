@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 // In these tests, an earlier event once changed the judgment of a later one.
@@ -149,29 +150,23 @@ func TestRepeatedFreezesOfOneBusyPairAreNotLearnedAsUsualSilence(t *testing.T) {
 func TestThinConvertedQuotesAreNotMultipliedByALaterRate(t *testing.T) {
 	const period, depegAt = 30 * time.Second, 12*time.Minute + 15*time.Second
 	const converted, rateOnly = "\nconvert_via = 'USDT-USD'\nexclude_pairs = ['USDT-USD']", "\npairs = ['USDT-USD']"
-	for name, test := range map[string]struct {
-		tradeOffset       time.Duration
-		ignoredRoundCount time.Duration
-	}{
-		"trade in an earlier round": {time.Minute, 0},
-		// A sample does not show whether the rate moved before or after a change in the same round.
-		"trade in the same round": {2*time.Minute + 10*time.Second, 1},
+	for name, tradeOffset := range map[string]time.Duration{
+		"trade in an earlier round": time.Minute,
+		"trade in the same round":   2*time.Minute + 10*time.Second,
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				tether := serveThinPair("X-USDT", test.tradeOffset)
+				tether := serveThinPair("X-USDT", tradeOffset)
 				rate := switchAfter(depegAt, serveMoving(map[string]float64{"USDT-USD": 1}), serveMoving(map[string]float64{"USDT-USD": 0.9}))
-				f := StartMockFeed(t, period, ParseConfig(t, FormatSources("a"+converted, "b"+converted, "x"+rateOnly, "y"+rateOnly)),
+				config := ParseConfig(t, "feed.max_unchanged = '10m'\n"+FormatSources("a"+converted, "b"+converted, "x"+rateOnly, "y"+rateOnly))
+				f := StartMockFeed(t, period, config,
 					MockVendors{"a": tether, "b": tether, "x": rate, "y": rate})
 				for range depegAt/period - 1 {
 					SampleNextRound(f, "X-USD")
 				}
 				requireRounds(t, f, "X-USD", 100)
-				for range test.ignoredRoundCount {
-					SampleNextRound(f, "X-USD")
-				}
 				requireRounds(t, f, "X-USD", 0, 0, 0, 0, 0, 0)
-				require.Contains(t, listStates(f), StateRateMoved)
+				require.Contains(t, listStates(f), liveness.StateRateMoved)
 				time.Sleep(2 * time.Minute)
 				SampleNextRound(f, "X-USD")
 				requireRounds(t, f, "X-USD", 90, 90)

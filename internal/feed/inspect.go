@@ -9,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 const maxProbeInterval = 500 * time.Millisecond
@@ -61,9 +62,10 @@ type QuoteStatus struct {
 // view between two would show expired quotes. Without a recent sample, it shows the present.
 func (f *Feed) Inspect() Inspection {
 	f.mutex.Lock()
-	now, shown := time.Now(), f.lastSample
-	if shown == nil || now.Sub(shown.takenAt) > 2*f.schedule.period {
-		shown = f.takeSnapshot(now, false)
+	now := time.Now()
+	shown := f.lastSample.clone()
+	if shown.plan == nil || now.Sub(shown.takenAt) > 2*f.schedule.period {
+		f.takeSnapshot(shown, now, false)
 	}
 	inspection := Inspection{AgeMs: now.Sub(shown.takenAt).Milliseconds(), Sources: shown.sources, Warnings: slices.Clone(f.plan.warnings)}
 	if f.reloadError != nil {
@@ -71,7 +73,7 @@ func (f *Feed) Inspect() Inspection {
 	}
 	f.mutex.Unlock()
 	inspection.Warnings = append(inspection.Warnings, shown.listConversionWarnings()...)
-	failures := newFailureAnalysis(shown)
+	failures := newFailureAnalysis(shown, maxSourceCount)
 	for _, planned := range shown.plan.pairs {
 		inspection.Pairs = append(inspection.Pairs, failures.describePair(planned))
 	}
@@ -119,11 +121,11 @@ func (i Inspection) SelectPairs(pairs []string) (Inspection, bool) {
 func (i Inspection) isSettled() bool {
 	for _, pair := range i.Pairs {
 		for _, status := range pair.Quotes {
-			if status.State == StateExpired || status.State == StateUnchanged || status.State == StateNoMessage {
+			if status.State == liveness.StateExpired || status.State == liveness.StateUnchanged || status.State == liveness.StateNoMessage {
 				return false
 			}
 		}
-		if pair.Outcome == OutcomeNoLiveQuote && slices.ContainsFunc(pair.Quotes, func(status QuoteStatus) bool { return status.State == StateQuiet }) {
+		if pair.Outcome == liveness.OutcomeNoLiveQuote && slices.ContainsFunc(pair.Quotes, func(status QuoteStatus) bool { return status.State == liveness.StateQuiet }) {
 			return false
 		}
 	}
@@ -142,7 +144,9 @@ func (i Inspection) ListUnpricedPairs() (pairs []string) {
 
 // ListFailedSources returns the sources that are neither live nor closed.
 func (i Inspection) ListFailedSources() []SourceStatus {
-	return slices.DeleteFunc(slices.Clone(i.Sources), func(status SourceStatus) bool { return status.State == StateLive || status.State == StateClosed })
+	return slices.DeleteFunc(slices.Clone(i.Sources), func(status SourceStatus) bool {
+		return status.State == StateLive || status.State == liveness.StateClosed
+	})
 }
 
 // Check returns an error if a source has failed or an open pair has no price.

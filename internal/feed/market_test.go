@@ -42,7 +42,7 @@ func (m *marketTest) requireRound(t *testing.T, abstainedIndexes ...int) {
 		if slices.Contains(abstainedIndexes, index) {
 			require.Equal(t, chain.NoPrice, prices[index], m.pairs[index])
 		} else if !(math.Abs(prices[index].Float64()/truth.Float64()-1) < 20e-4) {
-			require.Failf(t, "wrong price", "%s is %s, expected %s", m.pairs[index], prices[index], truth)
+			require.Failf(t, "wrong price", "expected %s, got %+v", truth, m.feed.Inspect().Pairs[index])
 		}
 	}
 }
@@ -57,7 +57,7 @@ func TestPairsFrozenAtEveryVendorAreAbstainedWithinAPeriod(t *testing.T) {
 				Start: start, Duration: tomlfile.Duration{Duration: 20 * period},
 			})
 			require.Len(t, test.market.FaultPairs(0), 120)
-			frozenIndexes := slices.DeleteFunc(test.market.FaultPairs(0), test.market.IsPegged)
+			frozenIndexes := test.market.FaultPairs(0)
 			test.requireRound(t)
 			for range 20 {
 				test.requireRound(t, frozenIndexes...)

@@ -1,30 +1,34 @@
 package feed
 
 import (
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
+
+var dropReasons = []State{
+	liveness.StateUnparsable, liveness.StateNotPositive, liveness.StateOutOfRange, liveness.StateInvalidTimestamp, liveness.StateDuplicate,
+}
 
 var pollResults = []string{"success", "timeout", "network", "http_status", "rate_limited", "vendor_error", "malformed", "too_large"}
 
 // metrics are totals per source: a label per pair would disclose a part of the sealed report.
 type metrics struct {
-	polls                                     *prometheus.CounterVec
-	pollDuration                              *prometheus.HistogramVec
-	droppedQuotes                             *prometheus.CounterVec
-	abstainedPairs, closedPairs, fragilePairs prometheus.Gauge
-	reloadFailed                              prometheus.Gauge
-	// quoteGauges is indexed by source, and then like allStates.
-	quoteGauges [][]prometheus.Gauge
+	polls                       *prometheus.CounterVec
+	pollDuration                *prometheus.HistogramVec
+	droppedQuotes               *prometheus.CounterVec
+	abstainedPairs, closedPairs prometheus.Gauge
+	reloadFailed                prometheus.Gauge
+	// quoteGauges is indexed by source, and then by state.
+	quoteGauges [][liveness.StateCount]prometheus.Gauge
 }
 
 // newMetrics accepts a nil registry. Every counter starts at zero, so that increase() sees its first event.
-func newMetrics(registry prometheus.Registerer, sources []*source) *metrics {
+func newMetrics(registry prometheus.Registerer, sources []*source, countFragilePairs func() float64) *metrics {
 	factory := promauto.With(registry)
 	newGauge := func(name, help string) prometheus.Gauge {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
@@ -42,17 +46,19 @@ func newMetrics(registry prometheus.Registerer, sources []*source) *metrics {
 		}, []string{"source", "reason"}),
 		abstainedPairs: newGauge("oracle_feed_abstained_pairs", "Pairs without a price in the last sample, except those outside their trading hours."),
 		closedPairs:    newGauge("oracle_feed_closed_pairs", "Pairs outside their trading hours in the last sample."),
-		fragilePairs:   newGauge("oracle_feed_fragile_pairs", "Pairs that exactly min_sources vendors priced in the last sample."),
 		reloadFailed:   newGauge("oracle_feed_policy_reload_failed", "1 if the last reload of the policy file failed, and otherwise 0."),
-		quoteGauges:    make([][]prometheus.Gauge, len(sources)),
+		quoteGauges:    make([][liveness.StateCount]prometheus.Gauge, len(sources)),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "oracle_feed_fragile_pairs", Help: "Priced pairs of the last sample that the outage of one vendor would leave without a price.",
+	}, countFragilePairs)
 	quotes := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "oracle_feed_quotes", Help: "Quotes of a source in the last sample, by state.",
 	}, []string{"source", "state"})
 	for index, current := range sources {
 		name := current.config.Name
-		for _, state := range allStates {
-			m.quoteGauges[index] = append(m.quoteGauges[index], quotes.WithLabelValues(name, string(state)))
+		for state := StateLive; state < liveness.StateCount; state++ {
+			m.quoteGauges[index][state] = quotes.WithLabelValues(name, state.String())
 		}
 		if current.client != nil {
 			registerStreamMetrics(factory, name, current.client)
@@ -62,7 +68,7 @@ func newMetrics(registry prometheus.Registerer, sources []*source) *metrics {
 			m.polls.WithLabelValues(name, result)
 		}
 		for _, reason := range dropReasons {
-			m.droppedQuotes.WithLabelValues(name, string(reason))
+			m.droppedQuotes.WithLabelValues(name, reason.String())
 		}
 	}
 	return m
@@ -100,40 +106,34 @@ func (m *metrics) recordPoll(sourceName string, duration time.Duration, failure 
 
 // sampleTotals accumulates the gauges of one sample.
 type sampleTotals struct {
-	abstainedCount, closedCount, fragileCount int
+	abstainedCount, closedCount int
 	// quoteCounts is indexed like metrics.quoteGauges.
-	quoteCounts [][]int
+	quoteCounts [][liveness.StateCount]int
 }
 
 func newSampleTotals(sourceCount int) *sampleTotals {
-	totals := &sampleTotals{quoteCounts: make([][]int, sourceCount)}
-	for index := range totals.quoteCounts {
-		totals.quoteCounts[index] = make([]int, len(allStates))
-	}
-	return totals
+	return &sampleTotals{quoteCounts: make([][liveness.StateCount]int, sourceCount)}
 }
 
-func (t *sampleTotals) addPair(planned *pairPlan, result decision, votes []vote) {
-	switch {
-	case result.outcome == OutcomeClosed:
+func (t *sampleTotals) addPair(planned *pairPlan, outcome Outcome, votes []liveness.Vote) {
+	switch outcome {
+	case OutcomePriced:
+	case OutcomeClosed:
 		t.closedCount++
-	case result.outcome != OutcomePriced:
+	default:
 		t.abstainedCount++
-	case result.supportCount == planned.minSources:
-		t.fragileCount++
 	}
 	for index := range votes {
-		t.quoteCounts[planned.inputs[index].sourceIndex][slices.Index(allStates, votes[index].state)]++
+		t.quoteCounts[planned.inputs[index].sourceIndex][votes[index].State]++
 	}
 }
 
 func (m *metrics) recordSample(totals *sampleTotals) {
 	m.abstainedPairs.Set(float64(totals.abstainedCount))
 	m.closedPairs.Set(float64(totals.closedCount))
-	m.fragilePairs.Set(float64(totals.fragileCount))
-	for sourceIndex, counts := range totals.quoteCounts {
-		for stateIndex, count := range counts {
-			m.quoteGauges[sourceIndex][stateIndex].Set(float64(count))
+	for sourceIndex := range totals.quoteCounts {
+		for state := StateLive; state < liveness.StateCount; state++ {
+			m.quoteGauges[sourceIndex][state].Set(float64(totals.quoteCounts[sourceIndex][state]))
 		}
 	}
 }

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 // The inputs in this file once left a healthy pair without a price, or without a warning.
 
 func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 	for keys, maxAge := range map[string]time.Duration{
-		"": defaultMaxLiveSilence + time.Minute, "min_interval = '60s'": 5 * time.Minute, "min_interval = '60s'\nmax_age = '150s'": 150 * time.Second,
+		"": 5 * time.Minute, "min_interval = '60s'": 5 * time.Minute, "min_interval = '60s'\nmax_age = '150s'": 150 * time.Second,
 	} {
 		for _, period := range []time.Duration{4 * time.Second, 30 * time.Second} {
 			synctest.Test(t, func(t *testing.T) {
@@ -44,12 +46,15 @@ func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 
 func TestMaxAgeBoundsTheTimestampOfAQuietQuote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := ParseConfig(t, "[feed]\npegged_pairs = ['X-USD']\n"+FormatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'"))
-		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveQuotes(func() map[string]any {
-			return map[string]any{"X-USD": map[string]any{"p": 1, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()}}
-		})})
+		config := ParseConfig(t, FormatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'", "b"))
+		quiet := serveQuotes(func() map[string]any {
+			return map[string]any{
+				"X-USD": map[string]any{"p": 1, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()},
+			}
+		})
+		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": quiet, "b": serveMoving(map[string]float64{"X-USD": 1})})
 		requireRounds(t, f, "X-USD", 1, 1, 1, 0)
-		require.Equal(t, []State{StateStaleTimestamp}, listStates(f))
+		require.Equal(t, []State{StateStaleTimestamp, StateLive}, listStates(f))
 	})
 }
 
@@ -122,7 +127,7 @@ func TestQuietQuoteVotesUntilMaxUnchanged(t *testing.T) {
 		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b"))
 		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2)})
 		requireRounds(t, f, "BTC-USD", 100.1, 100.1, 100.1)
-		require.Equal(t, []State{StateLive, StateQuiet}, listStates(f))
+		require.Equal(t, []State{StateLive, liveness.StateQuiet}, listStates(f))
 		requireRounds(t, f, "BTC-USD", 0)
 	})
 }

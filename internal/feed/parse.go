@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 const (
@@ -36,13 +38,10 @@ var (
 type entry struct {
 	// symbol may alias the response body.
 	symbol string
-	// bid equals ask if the source has a single price. FX brokers also quote a bid slightly above the ask.
-	bid, ask float64
-	// activity is a hash of the sizes or volumes.
-	activity uint64
+	liveness.Book
 	// timestamp is zero if the source has none.
 	timestamp time.Time
-	// dropReason is empty for a valid quote.
+	// dropReason is liveness.StateNone for a valid quote.
 	dropReason State
 }
 
@@ -95,7 +94,7 @@ func (f *ResponseFormat) isErrorBody(root gjson.Result, entries []entry) bool {
 	if len(root.Raw) > maxErrorBytes {
 		return false
 	}
-	hasQuotes := slices.ContainsFunc(entries, func(parsed entry) bool { return parsed.dropReason == "" })
+	hasQuotes := slices.ContainsFunc(entries, func(parsed entry) bool { return parsed.dropReason == liveness.StateNone })
 	return root.Get("status").Str == "error" || !hasQuotes && (hasContent(root.Get("error")) || hasContent(root.Get("code")))
 }
 
@@ -111,36 +110,45 @@ func (f *ResponseFormat) parseEntry(symbol string, value gjson.Result, timestamp
 	}
 	if bidValue.Exists() {
 		var askReason State
-		parsed.bid, parsed.dropReason = parseValue(getText(bidValue))
-		parsed.ask, askReason = parseValue(getText(value.Get(f.AskPath)))
+		parsed.Bid, parsed.dropReason = parseValue(getText(bidValue))
+		parsed.Ask, askReason = parseValue(getText(value.Get(f.AskPath)))
 		parsed.dropReason = cmp.Or(parsed.dropReason, askReason)
 	} else {
-		parsed.bid, parsed.dropReason = parseValue(getText(selectPath(value, f.PricePath)))
-		parsed.ask = parsed.bid
+		parsed.Bid, parsed.dropReason = parseValue(getText(selectPath(value, f.PricePath)))
+		parsed.Ask = parsed.Bid
 	}
-	for _, path := range f.ActivityPaths {
-		parsed.activity = parsed.activity*31 + maphash.String(fingerprintSeed, value.Get(path).Raw)
+	for index, path := range f.ActivityPaths {
+		parsed.Sizes[index%len(parsed.Sizes)] += parseSize(value.Get(path))
 	}
 	if f.TimestampPath != "" || f.ResponseTimestampPath != "" {
 		if parsed.timestamp = parseTimestamp(timestampText); parsed.timestamp.IsZero() {
-			parsed.dropReason = cmp.Or(parsed.dropReason, StateInvalidTimestamp)
+			parsed.dropReason = cmp.Or(parsed.dropReason, liveness.StateInvalidTimestamp)
 		}
 	}
 	return parsed
 }
 
+// parseSize returns a hash of a value that is not a finite number, so that its changes still count.
+func parseSize(value gjson.Result) float64 {
+	size, err := strconv.ParseFloat(getText(value), 64)
+	if err != nil || !(math.Abs(size) < maxValue*maxValue) {
+		return float64(uint32(maphash.String(fingerprintSeed, value.Raw)))
+	}
+	return size
+}
+
 // parseValue returns a price, or the reason for dropping it.
 func parseValue(text string) (float64, State) {
 	if price, err := chain.ParsePrice(text); err == nil {
-		return price.Float64(), ""
+		return price.Float64(), liveness.StateNone
 	}
 	switch value, err := strconv.ParseFloat(text, 64); {
 	case err == nil && value <= 0:
-		return 0, StateNotPositive
+		return 0, liveness.StateNotPositive
 	case value > 0 && (value < minValue || value > maxValue):
-		return 0, StateOutOfRange
+		return 0, liveness.StateOutOfRange
 	default:
-		return 0, StateUnparsable
+		return 0, liveness.StateUnparsable
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 // Each response has every field that the vendor documents.
@@ -26,8 +28,8 @@ func TestPresetsReadTheVendorsResponses(t *testing.T) {
 		require.Nil(t, failure, name)
 		found, _ := f.settings.sources[0].mapping.findRoute("BTC-USDT")
 		last := entries[len(entries)-1]
-		require.Equal(t, []any{found.symbol, 104320.0, 104322.1}, []any{last.symbol, last.bid, last.ask}, name)
-		require.NotZero(t, last.activity, name)
+		require.Equal(t, []any{found.symbol, 104320.0, 104322.1}, []any{last.symbol, last.Bid, last.Ask}, name)
+		require.NotZero(t, last.Sizes, name)
 	}
 }
 
@@ -62,10 +64,10 @@ func TestErrorPathFailsThePollUnlessItIsEmpty(t *testing.T) {
 
 func TestInvalidPricesAreClassified(t *testing.T) {
 	for value, expected := range map[string]State{
-		`1.5`: "", `"1.5e-9"`: "", `0`: StateNotPositive, `"0.00000000"`: StateNotPositive, `-3`: StateNotPositive,
-		`1e19`: StateOutOfRange, `"1e-19"`: StateOutOfRange, `1e999`: StateOutOfRange,
-		`"NaN"`: StateUnparsable, `""`: StateUnparsable, `null`: StateUnparsable, `true`: StateUnparsable, `[1]`: StateUnparsable,
-		`"1,000"`: StateUnparsable, `"0x10"`: StateUnparsable,
+		`1.5`: liveness.StateNone, `"1.5e-9"`: liveness.StateNone, `0`: liveness.StateNotPositive, `"0.00000000"`: liveness.StateNotPositive, `-3`: liveness.StateNotPositive,
+		`1e19`: liveness.StateOutOfRange, `"1e-19"`: liveness.StateOutOfRange, `1e999`: liveness.StateOutOfRange,
+		`"NaN"`: liveness.StateUnparsable, `""`: liveness.StateUnparsable, `null`: liveness.StateUnparsable, `true`: liveness.StateUnparsable, `[1]`: liveness.StateUnparsable,
+		`"1,000"`: liveness.StateUnparsable, `"0x10"`: liveness.StateUnparsable,
 	} {
 		entries, failure := (&ResponseFormat{}).parseEntries(nil, []byte(`{"A":`+value+`}`))
 		require.Nil(t, failure, value)
@@ -85,9 +87,10 @@ func FuzzParseEntries(f *testing.F) {
 			table.applyResponse(entries, now)
 			table.applyResponse(entries, now.Add(time.Second))
 			for _, parsed := range entries {
-				require.True(t, parsed.dropReason != "" || min(parsed.bid, parsed.ask) >= minValue && max(parsed.bid, parsed.ask) <= maxValue)
+				require.True(t, parsed.dropReason != liveness.StateNone || min(parsed.Bid, parsed.Ask) >= minValue && max(parsed.Bid, parsed.Ask) <= maxValue)
 			}
-			require.Zero(t, table.changes.changeCount, "a repeated response counted as a change")
+			reader := table.NewReader(liveness.Timing{Now: toInstant(now)})
+			require.Equal(t, liveness.StateUnchanged, reader.SourceState(), "a repeated response counted as a change")
 		}
 	})
 }

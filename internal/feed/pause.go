@@ -43,7 +43,7 @@ func (f *Feed) isRefreshing() bool {
 		isRefreshed := !polled.history.succeededAt.Before(f.resumedAt) && !polled.history.needsFollowUp
 		if polled.client != nil {
 			polled.table.mutex.Lock()
-			isRefreshed = toInstant(now).sub(polled.table.observedAt) < maxHeartbeatAge/2
+			isRefreshed = toInstant(now).Sub(polled.table.ObservedAt) < maxHeartbeatAge/2
 			polled.table.mutex.Unlock()
 		}
 		hasFailed := polled.failure != nil && !polled.history.retryAt.Before(f.resumedAt)

@@ -4,9 +4,11 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
-// plan resolves the settings for a set of pairs. It is immutable, except for input.history.
+// plan resolves the settings for a set of pairs. It is immutable.
 type plan struct {
 	pairs   []*pairPlan
 	indexes map[string]int
@@ -20,30 +22,24 @@ type plan struct {
 
 // pairPlan lists the quotes that vote on a pair's price.
 type pairPlan struct {
-	pair       string
-	inputs     []*input
-	minSources int
-	// maxRatio bounds the ratio of two quotes that agree.
-	maxRatio float64
-	hours    *tradingHours
+	pair   string
+	inputs []input
+	limits liveness.PairLimits
+	hours  *tradingHours
 }
 
 // input is one source's way to price one pair.
 type input struct {
-	route
+	// The mutex of the source's table guards quote.
+	quote                  *quote
+	pairHours, sourceHours *tradingHours
+	limits                 liveness.QuoteLimits
 	// readingIndex is an index of snapshot.readings, and conversionIndex of plan.conversions, or -1.
 	readingIndex, conversionIndex int
 	sourceIndex                   int
+	vendor                        liveness.VendorSet
 	isStream                      bool
-	vendor                        vendorSet
-	// The mutex of the source's table guards quote.
-	quote *quote
-	// hasPeggedMarket describes the symbol's market, which for a converted pair is not the pair itself.
-	hasPeggedMarket        bool
-	limits                 QuoteLimits
-	pairHours, sourceHours *tradingHours
-	// Feed.mutex guards history.
-	history voteHistory
+	route
 }
 
 func (i *input) isClosed(now time.Time) bool {
@@ -58,6 +54,17 @@ func (f *Feed) SetPairs(pairs []string) {
 	if !slices.Equal(pairs, f.plan.listPairs()) {
 		f.planPairs(pairs)
 	}
+}
+
+// findPair returns nil for a pair that is not planned. likelyIndex saves the map lookup if the caller has the plan's order.
+func (p *plan) findPair(pair string, likelyIndex int) *pairPlan {
+	if likelyIndex < len(p.pairs) && p.pairs[likelyIndex].pair == pair {
+		return p.pairs[likelyIndex]
+	}
+	if index, isPlanned := p.indexes[pair]; isPlanned {
+		return p.pairs[index]
+	}
+	return nil
 }
 
 func (p *plan) listPairs() []string {
@@ -95,33 +102,49 @@ func (f *Feed) planPairs(pairs []string) {
 
 // planPair adds the names that configuration entries may refer to to isUsed.
 func (f *Feed) planPair(p *plan, pair string, canConvert bool, isUsed map[string]bool) *pairPlan {
-	s, policy := f.settings, f.settings.pairs[pair]
-	limits := policy.inherit(s.limits)
-	planned := &pairPlan{pair: pair, minSources: limits.MinSources, maxRatio: 1 + limits.MaxDisagreementBps/1e4, hours: s.schedules[policy.Schedule]}
+	policy := f.settings.pairs[pair]
+	limits := policy.inherit(f.settings.limits)
+	planned := &pairPlan{
+		pair: pair, inputs: make([]input, 0, len(f.sources)), hours: f.settings.schedules[policy.Schedule],
+		limits: liveness.PairLimits{MinSources: limits.MinSources, Tolerance: limits.MaxDisagreementBps / 2e4, MaxWidth: defaultMaxWidth},
+	}
 	isUsed[pair] = true
-	for index, settings := range s.sources {
+
+	for index, settings := range f.settings.sources {
 		found, ok := settings.mapping.findRoute(pair)
 		if !ok || found.convertVia != "" && !canConvert {
 			continue
 		}
-		added := &input{
-			route: found, conversionIndex: -1, sourceIndex: index, isStream: f.sources[index].client != nil, vendor: settings.vendor, hasPeggedMarket: s.isPegged[pair],
-			limits: policy.QuoteLimits.inherit(settings.limits).inherit(s.limits.QuoteLimits), pairHours: planned.hours, sourceHours: settings.hours,
+		quoteLimits := policy.QuoteLimits.inherit(settings.limits).inherit(f.settings.limits.QuoteLimits)
+		if quoteLimits.MaxSpreadBps > defaultLimits.MaxSpreadBps {
+			planned.limits.MaxWidth = max(planned.limits.MaxWidth, quoteLimits.MaxSpreadBps/1e4)
 		}
-		if found.convertVia != "" {
-			added.conversionIndex = slices.IndexFunc(p.conversions, func(conversion *pairPlan) bool { return conversion.pair == found.convertVia })
-			if added.conversionIndex < 0 {
-				added.conversionIndex = len(p.conversions)
-				p.conversions = append(p.conversions, f.planPair(p, found.convertVia, false, isUsed))
-			}
-			market, _ := findMarket(pair, found.convertVia)
-			added.hasPeggedMarket = s.isPegged[market] || s.isPegged[pair] && s.isPegged[found.convertVia]
-		}
+		planned.inputs = append(planned.inputs, input{
+			route: found, conversionIndex: f.planConversion(p, found.convertVia, isUsed), sourceIndex: index,
+			isStream: f.sources[index].client != nil, vendor: settings.vendor, pairHours: planned.hours, sourceHours: settings.hours,
+			limits: liveness.QuoteLimits{
+				MaxUnchanged: quoteLimits.MaxUnchanged.Duration, MaxAge: quoteLimits.MaxAge.Duration, MaxHalfSpread: quoteLimits.MaxSpreadBps / 2e4,
+			},
+		})
+	}
+
+	for index := range planned.inputs {
+		added := &planned.inputs[index]
 		added.readingIndex = p.inputCount
 		p.inputCount++
-		planned.inputs, p.sourceInputs[index] = append(planned.inputs, added), append(p.sourceInputs[index], added)
+		p.sourceInputs[added.sourceIndex] = append(p.sourceInputs[added.sourceIndex], added)
 	}
 	return planned
+}
+
+// planConversion returns the index of pair in p.conversions, or -1 if pair is empty.
+func (f *Feed) planConversion(p *plan, pair string, isUsed map[string]bool) int {
+	index := slices.IndexFunc(p.conversions, func(conversion *pairPlan) bool { return conversion.pair == pair })
+	if index < 0 && pair != "" {
+		index = len(p.conversions)
+		p.conversions = append(p.conversions, f.planPair(p, pair, false, isUsed))
+	}
+	return index
 }
 
 // attachInputs binds inputs to the source's quotes, whose history outlives a change of plan.
@@ -134,7 +157,7 @@ func (s *source) attachInputs(inputs []*input) {
 	for index, planned := range inputs {
 		planned.quote, symbols[index] = s.table.getQuote(planned.symbol), planned.symbol
 		if s.client != nil && planned.quote.planNumber == 0 {
-			planned.quote.dropReason = StateNoMessage
+			planned.quote.dropReason = liveness.StateNoMessage
 		}
 		if planned.quote.planNumber != s.table.planNumber {
 			planned.quote.planNumber, s.plannedQuotes = s.table.planNumber, append(s.plannedQuotes, planned.quote)
@@ -142,7 +165,7 @@ func (s *source) attachInputs(inputs []*input) {
 	}
 	if s.client != nil {
 		maps.DeleteFunc(s.table.quotes, func(_ string, q *quote) bool { return q.planNumber != s.table.planNumber })
-		s.table.listedCount = len(s.table.quotes)
+		s.table.SymbolCount = len(s.table.quotes)
 		slices.Sort(symbols)
 		s.client.SetSymbols(slices.Compact(symbols))
 	}

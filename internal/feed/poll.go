@@ -3,6 +3,8 @@ package feed
 import (
 	"context"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 func (f *Feed) runPoller(ctx context.Context, polled *source) {
@@ -59,8 +61,8 @@ func (f *Feed) applyResponse(polled *source, startedAt time.Time) {
 	defer table.mutex.Unlock()
 	table.applyResponse(polled.entries, startedAt)
 	for _, q := range polled.plannedQuotes {
-		if q.dropReason != "" && q.dropReason != StateUnlisted {
-			f.metrics.droppedQuotes.WithLabelValues(polled.config.Name, string(q.dropReason)).Inc()
+		if q.dropReason != liveness.StateNone && q.dropReason != liveness.StateUnlisted {
+			f.metrics.droppedQuotes.WithLabelValues(polled.config.Name, q.dropReason.String()).Inc()
 		}
 	}
 }

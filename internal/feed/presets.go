@@ -35,8 +35,9 @@ var presets = map[string]preset{
 		},
 	},
 	"kraken": {
+		url: "https://api.kraken.com/0/public/Ticker",
 		// assetVersion=1 selects keys such as BTC/USD instead of the irregular XXBTZUSD.
-		url:         "https://api.kraken.com/0/public/Ticker?assetVersion=1",
+		query:       map[string]string{"assetVersion": "1"},
 		minInterval: time.Second,
 		format: ResponseFormat{
 			QuotesPath: "result", PricePath: "c.0", BidPath: "b.0", AskPath: "a.0", ActivityPaths: []string{"b.2", "a.2"}, SymbolFormat: "{BASE}/{QUOTE}",

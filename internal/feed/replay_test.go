@@ -177,65 +177,113 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 				t.Logf("%s: open: %s; last price %s after the last tick of Friday", t.Name(), &open, pricedAfterClose.Round(time.Second))
 				require.GreaterOrEqual(t, open.getPricedShare(), 0.999)
 				require.LessOrEqual(t, open.getErrorBps(1), 2.0)
-				require.LessOrEqual(t, pricedAfterClose, map[bool]time.Duration{true: time.Minute, false: 10 * time.Minute}[test.policy != ""])
+				require.LessOrEqual(t, pricedAfterClose, map[bool]time.Duration{true: time.Minute, false: 4 * time.Minute}[test.policy != ""])
 			})
 		})
 	}
 }
 
-// The recording has one venue. Three are derived from it, 0, 1 and 2 s late and 1 bps apart, and each reads another market of BTC.
-func TestReplayOfTheDepegRecording(t *testing.T) {
+// depegReplay derives three venues from the recording's one, 0, 1 and 2 s late and 1 bps apart.
+type depegReplay struct {
+	venue recordedVendor
+	// rates has the convert_via pair of each venue's BTC-USD.
+	rates [3]string
+}
+
+var depegPairs = []string{"BTC-USD", "USDC-USD", "USDT-USD"}
+
+func (r depegReplay) startFeed(t *testing.T, period time.Duration) *feed.Feed {
+	var config string
+	handlers := feed.MockVendors{}
+	for index, rate := range r.rates {
+		config += feed.FormatSources(fmt.Sprintf("v%d\n%ssymbols.BTC-USD.convert_via = %q", index, bookFormat, rate))
+		handlers[fmt.Sprint("v", index)] = r.venue.serveDelayed(time.Duration(index)*time.Second, 1+float64(index-1)*1e-4)
+	}
+	return feed.StartMockFeed(t, period, feed.ParseConfig(t, config), handlers)
+}
+
+func (r depegReplay) findBar(pair string) *recording.Tick {
+	return r.venue[pair].findTick(time.Now().Add(-3 * time.Second))
+}
+
+func (r depegReplay) listTruths(t *testing.T) (truths []chain.Decimal) {
+	for _, pair := range depegPairs {
+		value := r.findBar(pair).Bid
+		if pair == "BTC-USD" && r.rates[0] != "" {
+			value = r.findBar("BTC-USDC").Bid * r.findBar("USDC-USD").Bid
+		}
+		price, err := chain.PriceFromFloat(value)
+		require.NoError(t, err)
+		truths = append(truths, price.Value())
+	}
+	return truths
+}
+
+// depegResult has the accuracy of each of depegPairs, and that of USDC-USD while it is over 50 bps from its peg.
+type depegResult struct {
+	pairs         [3]accuracy
+	depegged      accuracy
+	lowestUSDC    chain.Price
+	wrongfulCount int
+}
+
+func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 	const period = 30 * time.Second
+	time.Sleep(time.Until(start.Add(period / 2)))
+	f := r.startFeed(t, period)
+	book, err := engine.GenerateBook(engine.BookConfig{
+		Seed: 1, AccountCount: 20_000, PairZipf: 1.1, Pairs: depegPairs, OpeningPrices: r.listTruths(t),
+	})
+	require.NoError(t, err)
+
+	result := &depegResult{lowestUSDC: chain.MaxPrice}
+	for number := uint64(1); time.Until(end) > period; number++ {
+		prices := feed.SampleNextRound(f, depegPairs...)
+		truths := r.listTruths(t)
+		round := engine.Round{Number: number, Pairs: depegPairs}
+		for index, truth := range truths {
+			result.pairs[index].addResult(prices[index], truth.Float64(), truth.Float64())
+			round.Prices = append(round.Prices, prices[index].Value())
+		}
+		if usdc := truths[1].Float64(); usdc < 0.995 {
+			result.depegged.addResult(prices[1], usdc, usdc)
+		}
+		if prices[1] != chain.NoPrice {
+			result.lowestUSDC = min(result.lowestUSDC, prices[1])
+		}
+
+		liquidations, err := book.Remargin(round)
+		require.NoError(t, err)
+		count, _ := book.Audit(round, liquidations, 50, truths)
+		result.wrongfulCount += count
+	}
+	return result
+}
+
+// Changed requirement: the floors were 99.9% for USDC, and 99.9% and 95% for BTC, while a pegged pair needed no evidence. Before the
+// depeg, USDC-USD often has no trade for over 4 minutes, and in bars that equals a freeze at every vendor.
+func TestReplayOfTheDepegRecording(t *testing.T) {
 	vendors, start, end := readRecording(t, "depeg-2023-03.csv.gz")
 	require.Len(t, vendors, 1)
 	venue := slices.Collect(maps.Values(vendors))[0]
-	getClose := func(pair string) float64 { return venue[pair].findTick(time.Now().Add(-3 * time.Second)).Bid }
-	for name, rates := range map[string][3]string{"three markets": {"", "USDT-USD", "USDC-USD"}, "only USDC": {"USDC-USD", "USDC-USD", "USDC-USD"}} {
+	for name, test := range map[string]struct {
+		rates          [3]string
+		minPricedShare float64
+	}{
+		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.989},
+		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.75},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				time.Sleep(time.Until(start.Add(period / 2)))
-				config, handlers := "[feed]\npegged_pairs = ['USDT-USD', 'USDC-USD']\n", feed.MockVendors{}
-				for index, rate := range rates {
-					config += feed.FormatSources(fmt.Sprintf("v%d\n%ssymbols.BTC-USD.convert_via = %q", index, bookFormat, rate))
-					handlers[fmt.Sprint("v", index)] = venue.serveDelayed(time.Duration(index)*time.Second, 1+float64(index-1)*1e-4)
-				}
-				f, pairs := feed.StartMockFeed(t, period, feed.ParseConfig(t, config), handlers), []string{"BTC-USD", "USDC-USD", "USDT-USD"}
-				listTruths := func() (truths []chain.Decimal) {
-					for _, pair := range pairs {
-						value := getClose(pair)
-						if pair == "BTC-USD" && rates[0] != "" {
-							value = getClose("BTC-USDC") * getClose("USDC-USD")
-						}
-						price, err := chain.PriceFromFloat(value)
-						require.NoError(t, err)
-						truths = append(truths, price.Value())
-					}
-					return truths
-				}
-				book, err := engine.GenerateBook(engine.BookConfig{Seed: 1, AccountCount: 20_000, PairZipf: 1.1, Pairs: pairs, OpeningPrices: listTruths()})
-				require.NoError(t, err)
-				results, lowestUSDC, wrongfulCount := make([]accuracy, len(pairs)), chain.MaxPrice, 0
-				for number := uint64(1); time.Until(end) > period; number++ {
-					round, prices, truths := engine.Round{Number: number, Pairs: pairs}, feed.SampleNextRound(f, pairs...), listTruths()
-					for index, truth := range truths {
-						results[index].addResult(prices[index], truth.Float64(), truth.Float64())
-						round.Prices = append(round.Prices, prices[index].Value())
-					}
-					if prices[1] != chain.NoPrice {
-						lowestUSDC = min(lowestUSDC, prices[1])
-					}
-					liquidations, err := book.Remargin(round)
-					require.NoError(t, err)
-					count, _ := book.Audit(round, liquidations, 50, truths)
-					wrongfulCount += count
-				}
-				t.Logf("BTC: %s; USDC: %s, lowest %s; USDT: %s; %d wrongful liquidations", &results[0], &results[1], lowestUSDC, &results[2], wrongfulCount)
-				require.Zero(t, wrongfulCount)
-				require.InDelta(t, 0.8633, lowestUSDC.Float64(), 1e-4)
-				require.Greater(t, results[1].getPricedShare(), 0.999)
-				// Before the depeg, BTC-USDC often had no trade for longer than a quote stays live.
-				require.Greater(t, results[0].getPricedShare(), map[bool]float64{true: 0.999, false: 0.95}[rates[0] == ""])
+				result := depegReplay{venue, test.rates}.measure(t, start, end)
+				t.Logf("BTC: %s; USDC: %s; while depegged: %s; USDT: %s", &result.pairs[0], &result.pairs[1], &result.depegged, &result.pairs[2])
+				require.Zero(t, result.wrongfulCount)
+				require.InDelta(t, 0.8633, result.lowestUSDC.Float64(), 1e-4)
+				require.Less(t, result.pairs[0].getErrorBps(1), 50.0)
+				require.Greater(t, result.pairs[0].getPricedShare(), test.minPricedShare)
+				require.Greater(t, result.pairs[1].getPricedShare(), 0.85)
+				require.Greater(t, result.depegged.getPricedShare(), 0.999)
 			})
 		})
 	}

@@ -19,8 +19,9 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 		"two agree across a decade":   {Limits{}, []float64{99.98, 100.01}, 99.995},
 		"two disagree":                {Limits{}, []float64{100, 101.2}, 0},
 		"two within a wider bound":    {Limits{MaxDisagreementBps: 200}, []float64{100, 101.2}, 100.6},
-		"outlier among three":         {Limits{}, []float64{1e9, 100, 100.5}, 100.5},
-		"three disagree":              {Limits{}, []float64{100, 101, 102}, 0},
+		"outlier among three":         {Limits{}, []float64{1e9, 100, 100.5}, 100.25},
+		"three dispersed":             {Limits{}, []float64{100, 101, 104}, 101},
+		"three disagree":              {Limits{}, []float64{100, 103, 106}, 0},
 		"last one left":               {Limits{}, []float64{0, 0, 100}, 0},
 		"last one left, permitted":    {Limits{MinSources: 1}, []float64{0, 0, 100}, 100},
 		"two of five agree":           {Limits{}, []float64{50, 100, 100, 150, 200}, 0},
@@ -72,7 +73,7 @@ func TestSampleMapsInvertsAndConverts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pairs := []string{"BTC-USD", "TRY-USD", "USD-JPY", "XAU-EUR", "ETH-BTC", "LUNA-USD", "SOL-USD"}
 		serveDollar := func(rate float64) func() map[string]any {
-			return func() map[string]any { return map[string]any{"usdt_usd": rate, "sol_usd": addJitter(200)} }
+			return func() map[string]any { return map[string]any{"usdt_usd": addJitter(rate), "sol_usd": addJitter(200)} }
 		}
 		f := StartMockFeed(t, 10*time.Second, ParseConfig(t, conversionConfig), MockVendors{
 			"tether": serveMoving(map[string]float64{"BTCUSDT": 1e5, "USDTTRY": 40, "JPYUSD": 0.00625, "gold": 2500, "ETHBTC": 0.04, "LUNAUSDT": 1}),

@@ -20,7 +20,7 @@ const (
 //   - the backup poll, whose quotes are used if the final poll is late, if the period has room for it;
 //   - the final poll, timed to complete just before the sample.
 //
-// While a sample is overdue, or none has been announced, polls repeat at the idle interval.
+// While a sample is overdue, none has been announced or the source fails, polls repeat at the idle interval.
 type schedule struct {
 	period time.Duration
 	// window is the time for which a change is recent. It is under one period.
@@ -43,6 +43,9 @@ type pollHistory struct {
 	// needsFollowUp is true if the last response had no recent predecessor to be compared with.
 	needsFollowUp bool
 }
+
+// hasFailed is valid between polls. The first response after a failure shows no recent change, so it must come before the final poll.
+func (h *pollHistory) hasFailed() bool { return h.startedAt.After(h.succeededAt) }
 
 func (s *schedule) getBaseLead() time.Duration { return min(maxBaseLead, s.period/5) }
 
@@ -109,7 +112,7 @@ func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
 	if backup := final.Add(-max(backupLead, spacing, 2*history.latency)); backup.Sub(candidates[0]) > backupLead {
 		candidates = append(candidates, backup)
 	}
-	if s.isOverdue {
+	if s.isOverdue || history.hasFailed() {
 		candidates = append(candidates, getLater(idle, history.startedAt.Add(2*tolerance)))
 		slices.SortFunc(candidates, time.Time.Compare)
 	}

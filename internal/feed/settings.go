@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 // defaultLimits keeps the influence of one of two vendors, half of MaxDisagreementBps, under 50 bps.
@@ -14,14 +16,13 @@ var defaultLimits = Limits{
 	QuoteLimits: QuoteLimits{MaxSpreadBps: 200},
 }
 
-// vendorSet has one bit per vendor, at the index of the vendor's first source.
-type vendorSet uint32
+// defaultMaxWidth keeps a price within 50 bps of every point of the books' intersection. A max_spread_bps above its default replaces it.
+const defaultMaxWidth = 100e-4
 
 // settings merges the configuration and the policy file. It is immutable.
 type settings struct {
 	limits    Limits
 	pairs     map[string]PairPolicy
-	isPegged  map[string]bool
 	schedules map[string]*tradingHours
 	sources   []sourceSettings
 	// warnings are the findings that do not depend on the network's pairs.
@@ -29,8 +30,9 @@ type settings struct {
 }
 
 type sourceSettings struct {
-	name    string
-	vendor  vendorSet
+	name string
+	// vendor has one bit, at the index of the vendor's first source.
+	vendor  liveness.VendorSet
 	limits  QuoteLimits
 	hours   *tradingHours
 	mapping *symbolMapping
@@ -40,11 +42,7 @@ func compileSettings(local Rules, sources []SourceConfig, shared *Policy) (*sett
 	if local.MinSources > max(1, len(sources)) {
 		return nil, fmt.Errorf("feed.min_sources is %d, but %d sources are configured", local.MinSources, len(sources))
 	}
-	s := &settings{limits: defaultLimits, pairs: map[string]PairPolicy{}, isPegged: map[string]bool{}, schedules: map[string]*tradingHours{}}
-	// Several sources of one domain may be independent vendors behind a proxy, so they are not trusted alone.
-	if len(sources) <= 1 {
-		s.limits.MinSources = 1
-	}
+	s := &settings{limits: defaultLimits, pairs: map[string]PairPolicy{}, schedules: map[string]*tradingHours{}}
 	if err := s.applyRules(&shared.Rules); err != nil {
 		return nil, err
 	}
@@ -88,11 +86,9 @@ func (s *settings) applyRules(rules *Rules) error {
 		return err
 	}
 	s.limits = rules.inherit(s.limits)
-	isPegged, err := parsePairSet("pegged_pairs", rules.PeggedPairs)
-	if err != nil {
+	if _, err := parsePairSet("pegged_pairs", rules.PeggedPairs); err != nil {
 		return err
 	}
-	maps.Copy(s.isPegged, isPegged)
 	pairs, err := normalizeKeys("pairs", rules.Pairs)
 	if err != nil {
 		return err
@@ -158,7 +154,6 @@ func (s *settings) checkConversions() error {
 }
 
 // listUnusedEntries names the configured pairs that are not in use, which are often misspelled.
-// It skips pegged_pairs, which also lists vendors' markets, and where a mistake shows as an unpriced pair.
 func (s *settings) listUnusedEntries(isUsed map[string]bool) (warnings []string) {
 	checkPairs := func(field string, pairs []string) {
 		if pairs = slices.DeleteFunc(pairs, func(pair string) bool { return isUsed[pair] }); len(pairs) > 0 {

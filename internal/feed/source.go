@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 	"github.com/pico-markets/oracle/internal/wakeup"
 )
@@ -18,9 +19,10 @@ type source struct {
 	entries    []entry
 	reschedule wakeup.Signal
 
-	// table.mutex, which may be locked while Feed.mutex is held, also guards plannedQuotes.
+	// table.mutex, which may be locked while Feed.mutex is held, also guards plannedQuotes and openQuotes.
 	table         quoteTable
 	plannedQuotes []*quote
+	openQuotes    []*liveness.Quote
 
 	// Feed.mutex guards the remaining fields.
 	history pollHistory
@@ -44,21 +46,31 @@ func (f *Feed) newSource(config SourceConfig, pollTransport, streamTransport htt
 	return created, err
 }
 
-// describeSource requires f.mutex. The status lacks what only the source's table knows.
-func (f *Feed) describeSource(current *source, now time.Time) (*sourceReader, SourceStatus) {
-	reader := &sourceReader{
-		table: &current.table, now: toInstant(now), wallTime: now, window: max(f.schedule.window, 2*current.history.minInterval),
-		maxObservationAge: f.schedule.getMaxAge(&current.history), expiredState: StateExpired, isStream: current.client != nil,
+// describe requires Feed.mutex and table.mutex.
+func (s *source) describe(reader *sourceReader) SourceStatus {
+	status := SourceStatus{
+		Name: s.config.Name, State: reader.SourceState(), SymbolCount: s.table.SymbolCount, LatencyMs: s.history.latency.Milliseconds(),
 	}
-	if reader.isStream {
-		reader.maxObservationAge = maxHeartbeatAge
+	if s.failure != nil {
+		status.Error = s.failure.message
+		status.RetryInMs = max(0, s.history.retryAt.Sub(reader.wallTime).Milliseconds())
 	}
-	status := SourceStatus{Name: current.config.Name, LatencyMs: current.history.latency.Milliseconds()}
-	if current.failure != nil {
-		reader.expiredState = StateFailed
-		status.Error, status.RetryInMs = current.failure.message, max(0, current.history.retryAt.Sub(now).Milliseconds())
+	if s.failure != nil || reader.isExpired() {
+		status.State = reader.expiredState
 	}
-	return reader, status
+	return status
+}
+
+// listOpenQuotes returns the valid quotes of inputs that are within their trading hours. It requires table.mutex,
+// and the next call overwrites the result.
+func (s *source) listOpenQuotes(inputs []*input, now time.Time) []*liveness.Quote {
+	s.openQuotes = s.openQuotes[:0]
+	for _, planned := range inputs {
+		if planned.quote.dropReason == liveness.StateNone && !planned.isClosed(now) {
+			s.openQuotes = append(s.openQuotes, &planned.quote.Quote)
+		}
+	}
+	return s.openQuotes
 }
 
 func (f *Feed) logTransition(current *source, previousFailure, failure *pollError) {

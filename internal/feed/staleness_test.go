@@ -78,18 +78,22 @@ func TestFrozenQuoteIsNotRevivedByAnInterruption(t *testing.T) {
 	}
 }
 
-func TestPeggedPairFollowsTheVendorsOtherQuotes(t *testing.T) {
-	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		moving := serveQuotes(func() map[string]any { return map[string]any{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": addJitter(5)} })
-		f := StartMockFeed(t, period, Config{Rules: Rules{PeggedPairs: []string{"USDT-USD"}}}, MockVendors{
-			"a": switchAfter(5*period, moving, serveText(`{"USDT-USD": 1, "QUIET-USD": 1, "OTHER-USD": 5}`)),
+// W10: a restart makes every quote constant since its first observation.
+func TestPeggedPairNeedsEvidenceLikeAnyOther(t *testing.T) {
+	frozen := serveConstant("USDC-USD", 0.99998)
+	for name, third := range map[string]http.HandlerFunc{
+		"frozen at three vendors": frozen,
+		"depeg at the third":      serveMoving(map[string]float64{"USDC-USD": 0.88}),
+		"small move at the third": serveMoving(map[string]float64{"USDC-USD": 0.9925}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
+				config := Config{Rules: Rules{PeggedPairs: []string{"USDC-USD"}}}
+				f := StartMockFeed(t, period, config, MockVendors{"a": frozen, "b": frozen, "c": third})
+				requireRounds(t, f, "USDC-USD", make([]float64, 20)...)
+			})
 		})
-		for _, expected := range []float64{1, 1, 1, 1, 1, 0, 0} {
-			prices := SampleNextRound(f, "USDT-USD", "QUIET-USD")
-			requirePrice(t, expected, prices[0])
-			requirePrice(t, 0, prices[1])
-		}
-	})
+	}
 }
 
 func TestTimestampsMustBeCurrent(t *testing.T) {

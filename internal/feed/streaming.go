@@ -2,9 +2,9 @@ package feed
 
 import (
 	"context"
-	"math"
 	"time"
 
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
 
@@ -44,23 +44,17 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 	if q == nil {
 		return
 	}
-	// The first message after a gap is a snapshot, whose content may be as old as the gap.
+
 	receivedAt := toInstant(received.ReceivedAt)
-	after := receivedAt
-	if q.dropReason != "" {
-		after = q.observedAt
+	observation := liveness.Observation{
+		Book:  liveness.Book{Bid: received.Bid, Ask: received.Ask, Sizes: [2]float64{received.BidSize, received.AskSize}},
+		After: receivedAt, At: receivedAt, Timestamp: received.Timestamp, WallTime: received.ReceivedAt,
 	}
-	// The client has ordered the messages, so an older timestamp is not a cached one.
-	if received.Timestamp.Before(q.timestamp) {
-		q.timestamp = received.Timestamp
+	// The first message after a gap is a snapshot, whose content may be as old as the gap.
+	if q.dropReason != liveness.StateNone {
+		observation.After = q.ObservedAt
 	}
-	parsed := entry{
-		bid: received.Bid, ask: received.Ask, timestamp: received.Timestamp,
-		activity: math.Float64bits(received.BidSize)*31 + math.Float64bits(received.AskSize),
-	}
-	if t.applyEntry(q, &parsed, after, received.ReceivedAt) && after > t.changes.after {
-		t.changes.recordChange(after, receivedAt, t.stalledTime)
-	}
+	t.applyObservation(q, &observation)
 }
 
 // HandleWithdrawal implements stream.Handler.
@@ -71,14 +65,16 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 	if q == nil {
 		return
 	}
-	if q.dropReason == "" {
-		q.observedAt = max(q.observedAt, t.observedAt)
+	if q.dropReason == liveness.StateNone {
+		q.ObservedAt = max(q.ObservedAt, t.ObservedAt)
 	}
 	switch reason {
 	case stream.ReasonRejected:
-		q.dropReason = StateUnlisted
+		q.dropReason = liveness.StateUnlisted
+	case stream.ReasonHalted:
+		q.dropReason = liveness.StateHalted
 	case stream.ReasonInvalidQuote:
-		q.dropReason = StateInvalidBook
+		q.dropReason = liveness.StateInvalidBook
 	default:
 		q.dropReason = StateFailed
 	}
@@ -88,5 +84,5 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 func (t *quoteTable) HandleHeartbeat(at time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.observedAt = max(t.observedAt, toInstant(at))
+	t.ObservedAt = max(t.ObservedAt, toInstant(at))
 }

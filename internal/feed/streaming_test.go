@@ -74,7 +74,8 @@ func TestFailedStreamIsShownAndOutvoted(t *testing.T) {
 			require.Equal(t, []string{"vendor-2"}, []string{inspection.ListFailedSources()[0].Name}, mode)
 			require.Zero(t, inspection.Pairs[0].SurvivedFailures)
 			require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(fmt.Sprintf(
-				"# HELP %s Pairs that exactly min_sources vendors priced in the last sample.\n# TYPE %[1]s gauge\n%[1]s 8\n", "oracle_feed_fragile_pairs")),
+				"# HELP %s %s\n# TYPE %[1]s gauge\n%[1]s 8\n", "oracle_feed_fragile_pairs",
+				"Priced pairs of the last sample that the outage of one vendor would leave without a price.")),
 				"oracle_feed_fragile_pairs"))
 		})
 	}

@@ -81,7 +81,7 @@ func TestSingleSourceOfARateHasOneVote(t *testing.T) {
 				f := StartMockFeed(t, 4*time.Second, ParseConfig(t, config), MockVendors{
 					"a": tether, "b": tether, "x": serveBitcoin(60000), "y": serveBitcoin(60000),
 					"rate": serveQuotes(func() map[string]any {
-						return map[string]any{"USDT-USD": test.reportedRate, "BTC-USD": addJitter(60000)}
+						return map[string]any{"USDT-USD": addJitter(test.reportedRate), "BTC-USD": addJitter(60000)}
 					}),
 				})
 				requireRounds(t, f, "BTC-USD", test.expected, test.expected)
@@ -219,7 +219,7 @@ func TestHaltedPeggedMarketDoesNotVetoADepeg(t *testing.T) {
 	const period = 4 * time.Second
 	for name, halted := range map[string]http.HandlerFunc{
 		"last trade, filtered by status": func(writer http.ResponseWriter, request *http.Request) {
-			market := `,{"symbol":"USDCUSD","price":"1"}`
+			market := fmt.Sprintf(`,{"symbol":"USDCUSD","price":"%f"}`, addJitter(1))
 			if request.FormValue("symbolStatus") == "TRADING" && time.Since(virtualStart) > 2*period {
 				market = ""
 			}
@@ -260,7 +260,7 @@ func TestUnitMultiplierDividesTheQuote(t *testing.T) {
 }
 
 func TestMisspelledPairIsNamed(t *testing.T) {
-	f, err := New(ParseConfig(t, FormatSources("a\nexclude_pairs = ['BTC-UDS', 'ETH-USD']")), Options{Period: time.Second})
+	f, err := New(ParseConfig(t, FormatSources("a\nexclude_pairs = ['BTC-UDS', 'ETH-USD']", "b")), Options{Period: time.Second})
 	require.NoError(t, err)
 	f.SetPairs([]string{"BTC-USD", "ETH-USD"})
 	require.Equal(t, []string{`source "a": exclude_pairs has entries that match no current or pending pair: BTC-UDS`}, f.Inspect().Warnings)

@@ -1,0 +1,243 @@
+package liveness
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// Among minDispersedCount or more live votes, the median lies between two that are right even if one is wrong.
+	// They may therefore be dispersionFactor times as far apart as two.
+	minDispersedCount = 3
+	dispersionFactor  = 6
+)
+
+// PairLimits are the configured limits of one pair.
+type PairLimits struct {
+	MinSources int
+	// Tolerance is the relative distance from a single price that a vote accepts: half of max_disagreement_bps.
+	Tolerance float64
+	// MaxWidth bounds the relative width of the intersection of the books that set a price.
+	MaxWidth float64
+}
+
+// Decision is the result of a pair's votes. The other fields are zero unless Outcome is OutcomePriced.
+type Decision struct {
+	Outcome Outcome
+	Value   float64
+	// Vendors are those of the supporting votes, of which there are SupportCount.
+	Vendors      VendorSet
+	SupportCount int
+	// margin is the relative distance by which one vendor may have moved Value beyond the others' quotes.
+	margin float64
+}
+
+// Ballot decides one pair at a time, and reuses its memory.
+type Ballot struct {
+	// Votes has one element for each source of the pair, at most 32. Decide updates their states.
+	Votes []Vote
+
+	// merged has one vote per vendor, of which voters is the prefix that can vote. supporters is a subset of merged.
+	merged, voters []Vote
+	supporters     voteSet
+	sides          [2 * maxVoteCount]side
+}
+
+// Decide applies the steps of "How a price is decided" in docs/sources.md to b.Votes.
+func (b *Ballot) Decide(limits PairLimits) Decision {
+	for index := range b.Votes {
+		b.Votes[index].setAcceptedRange(b.Votes[index].getRadius(limits.Tolerance))
+	}
+	hasSuperseded := b.markSupersededVotes(limits.Tolerance)
+	if hasSuperseded {
+		// Even with min_sources = 1, a vendor must not become the only voter by moving.
+		limits.MinSources = max(limits.MinSources, 2)
+	}
+
+	b.mergeVotes(limits.Tolerance)
+	decision := b.decideMergedVotes(limits)
+	if hasSuperseded && decision.Outcome != OutcomePriced {
+		decision.Outcome = OutcomeDisagreement
+	}
+	return decision
+}
+
+func (b *Ballot) markSupersededVotes(tolerance float64) (hasSuperseded bool) {
+	var superseded, outdated voteSet
+	for index := range b.Votes {
+		v := &b.Votes[index]
+		switch {
+		case !v.canVote():
+		case v.Rate != nil && v.validAt < v.Rate.lastMover.moves.movedAt:
+			outdated |= 1 << index
+		case b.isSuperseded(v, tolerance):
+			superseded |= 1 << index
+		}
+	}
+	if superseded|outdated == 0 {
+		return false
+	}
+
+	// States change last, so that the result does not depend on the order of the votes.
+	for index := range b.Votes {
+		if superseded.contains(index) {
+			b.Votes[index].State = StateSuperseded
+		} else if outdated.contains(index) {
+			b.Votes[index].State = StateRateMoved
+		}
+	}
+	return superseded != 0
+}
+
+func (b *Ballot) isSuperseded(v *Vote, tolerance float64) bool {
+	for index := range b.Votes {
+		other := &b.Votes[index]
+		if other.Value != 0 && !other.acceptsPrice(v.Value) && v.isSupersededBy(other, tolerance) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Ballot) decideMergedVotes(limits PairLimits) Decision {
+	if len(b.voters) == 0 {
+		return Decision{Outcome: OutcomeNoLiveQuote}
+	}
+	price, outcome := b.findPrice(limits)
+	if outcome != OutcomePriced {
+		return Decision{Outcome: outcome}
+	}
+
+	b.removeDisputedSupporters()
+	b.removeUndecidedSupporters(price)
+	if b.supporters.countVotes() < min(limits.MinSources, len(b.voters)) {
+		return Decision{Outcome: OutcomeDisagreement}
+	}
+	if !b.hasLiveSupporter() {
+		return Decision{Outcome: OutcomeNoLiveQuote}
+	}
+
+	b.addConfirmations(price, limits.Tolerance)
+	if b.supporters.countVotes() < limits.MinSources {
+		return Decision{Outcome: OutcomeTooFewVendors}
+	}
+	return b.summarizeSupport(price)
+}
+
+// findPrice sets b.supporters.
+func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
+	var count int
+	b.supporters, count = findAgreement(b.voters)
+	if 2*count <= len(b.voters) {
+		return b.findDispersedPrice(limits.Tolerance)
+	}
+
+	central := findCentralRange(b.voters, b.supporters, &b.sides)
+	price, isAccepted := central.findPrice(b.voters, b.supporters)
+	switch {
+	case isAccepted && central.getRelativeWidth(b.voters) <= limits.MaxWidth:
+		return price, OutcomePriced
+	case b.isInCrash():
+		// The majority rests on wide books. One wrong vendor causes that as well as a crash does, but moves no other vendor.
+		return b.findDispersedPrice(limits.Tolerance)
+	case isAccepted:
+		return 0, OutcomeWideSpread
+	}
+	return 0, OutcomeDisagreement
+}
+
+func (b *Ballot) isInCrash() bool {
+	crashCount := 0
+	for index := range b.voters {
+		if v := &b.voters[index]; v.ObservedAt.Sub(v.moves.lastCrash.at) < crashDuration {
+			crashCount++
+		}
+	}
+	return crashCount >= minDispersedCount
+}
+
+// findDispersedPrice sets b.supporters, and widens the ranges that b.voters accept.
+func (b *Ballot) findDispersedPrice(tolerance float64) (float64, Outcome) {
+	for index := range b.voters {
+		b.voters[index].setAcceptedRange(b.voters[index].halfSpread + dispersionFactor*tolerance)
+	}
+	var count int
+	b.supporters, count = findAgreement(b.voters)
+
+	liveCount := 0
+	for index := range b.voters {
+		if b.supporters.contains(index) && b.voters[index].State == StateLive {
+			liveCount++
+		}
+	}
+	if 2*count <= len(b.voters) || min(count, liveCount) < minDispersedCount {
+		return 0, OutcomeDisagreement
+	}
+	return findCentralRange(b.voters, b.supporters, &b.sides).getCenter(), OutcomePriced
+}
+
+func (b *Ballot) removeDisputedSupporters() {
+	for index := range b.voters {
+		v := &b.voters[index]
+		if v.moves.logJumpSum != 0 && slices.ContainsFunc(b.Votes, func(other Vote) bool { return v.isDisputedBy(&other) }) {
+			b.supporters &^= 1 << index
+		}
+	}
+}
+
+// removeUndecidedSupporters applies if price has left a stopped quote behind. A book that is wide enough to
+// overlap that quote does not show the move, so it cannot be the second vendor for it.
+func (b *Ballot) removeUndecidedSupporters(price float64) {
+	for index := range b.Votes {
+		stopped := &b.Votes[index]
+		if stopped.State != StateSuperseded && stopped.State != StateOverdue || stopped.acceptsPrice(price) {
+			continue
+		}
+		for voterIndex := range b.voters {
+			v := &b.voters[voterIndex]
+			if v.getGap(stopped, v.Value, stopped.Value, 0) <= 0 {
+				b.supporters &^= 1 << voterIndex
+			}
+		}
+	}
+}
+
+// hasLiveSupporter ignores a live quote that may share the freeze of another vendor's.
+func (b *Ballot) hasLiveSupporter() bool {
+	var suspectBefore Instant
+	for index := len(b.voters); index < len(b.merged); index++ {
+		suspectBefore = max(suspectBefore, b.merged[index].suspectBefore)
+	}
+	for index := range b.voters {
+		v := &b.voters[index]
+		if b.supporters.contains(index) && v.State == StateLive && v.UpdatedAfter >= suspectBefore {
+			return true
+		}
+	}
+	return false
+}
+
+// addConfirmations lets overdue quotes support a price that is within tolerance of both their sides.
+func (b *Ballot) addConfirmations(price, tolerance float64) {
+	for index := len(b.voters); index < len(b.merged); index++ {
+		v := &b.merged[index]
+		if v.State == StateOverdue && 2*v.halfSpread <= tolerance && v.acceptsPrice(price) {
+			b.supporters |= 1 << index
+		}
+	}
+}
+
+func (b *Ballot) summarizeSupport(price float64) Decision {
+	decision := Decision{Outcome: OutcomePriced, Value: price, SupportCount: b.supporters.countVotes()}
+	for index := range b.merged {
+		if !b.supporters.contains(index) {
+			continue
+		}
+		v := &b.merged[index]
+		decision.Vendors |= v.Vendors
+		if min(len(b.voters), decision.SupportCount) <= 2 {
+			decision.margin = max(decision.margin, math.Abs(price/v.Value-1))
+		}
+	}
+	return decision
+}

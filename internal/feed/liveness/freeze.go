@@ -1,0 +1,126 @@
+package liveness
+
+import "time"
+
+const (
+	// minGroupSize is the number of quotes whose common silence is no coincidence.
+	minGroupSize = 8
+	// minGroupWindow lets a quote that changes every second be regular at the shortest periods.
+	minGroupWindow = 3 * time.Second
+	// A quote is regular if it was silent in at most maxRegularSilentShare of about the last regularityWindowCount windows.
+	maxRegularSilentShare = 0.2
+	regularityWindowCount = 32
+	// minFrozenShare of the regular quotes, beyond the expected number, must be silent in a partial freeze.
+	minFrozenShare = 0.2
+	// minFrozenTotalShare of all quotes excludes a small group that has only seemed regular by chance.
+	minFrozenTotalShare = 0.05
+	// minRefutedShare and minRefutedCount exceed the part of a frozen group that was only silent by chance.
+	minRefutedShare = 1.0 / 3
+	minRefutedCount = 3
+)
+
+// groupWindowFactors lengthen the window for sources of which few quotes change within the shortest.
+var groupWindowFactors = [...]time.Duration{1, 4, 16}
+
+// regularity is a moving average of whether a quote changed within a window. It starts with one silent window.
+type regularity struct {
+	activeShare float32
+	windowCount int32
+}
+
+func (r *regularity) isRegular() bool { return r.activeShare >= 1-maxRegularSilentShare }
+
+func (r *regularity) recordWindow(activity float32) {
+	r.windowCount = min(r.windowCount+1, regularityWindowCount)
+	r.activeShare += (activity - r.activeShare) / float32(r.windowCount+1)
+}
+
+// DetectPartialFreeze marks every silent quote as frozen if many regular ones are silent at once while others change.
+// quotes are those that are valid and within their trading hours. Call it once per sample, before ReadQuote.
+func (r *Reader) DetectPartialFreeze(quotes []*Quote) {
+	if r.sourceState != StateLive {
+		return
+	}
+
+	// The silence of a whole source is left to its own timeout, which allows for a cache.
+	sourceSilence := r.source.change.getSilence(&r.Timing, r.source.ObservedAt)
+	for scale, factor := range groupWindowFactors {
+		window := max(r.Window, minGroupWindow) * factor
+		switch {
+		case sourceSilence > window:
+		case r.isGroupSilent(quotes, scale, window):
+			r.markSilentQuotes(quotes, scale, window)
+			return
+		case r.Now.Sub(r.source.measuredAt[scale]) >= window*9/10:
+			// Overlapping windows would count one change several times, and make a thin quote seem regular.
+			r.recordWindow(quotes, scale, window)
+		}
+	}
+}
+
+// getActivity is 1 if q was updated within window, and otherwise 0.
+func (r *Reader) getActivity(q *Quote, window time.Duration) float32 {
+	if q.update.getSilence(&r.Timing, r.getObservedAt(q)) > window {
+		return 0
+	}
+	return 1
+}
+
+// isGroupSilent reports whether many more regular quotes are silent than expected.
+func (r *Reader) isGroupSilent(quotes []*Quote, scale int, window time.Duration) bool {
+	var totalCount, regularCount, excessCount float32
+	for _, q := range quotes {
+		if q.frozenBy != 0 {
+			continue
+		}
+		totalCount++
+		if q.regularity[scale].isRegular() {
+			regularCount++
+			excessCount += q.regularity[scale].activeShare - r.getActivity(q, window)
+		}
+	}
+	return excessCount >= max(minGroupSize, minFrozenShare*regularCount, minFrozenTotalShare*totalCount)
+}
+
+func (r *Reader) markSilentQuotes(quotes []*Quote, scale int, window time.Duration) {
+	for _, q := range quotes {
+		if q.frozenBy == 0 && r.getActivity(q, window) == 0 {
+			q.frozenBy = r.Now.Add(-window)
+			q.showsFreeze = q.regularity[scale].isRegular()
+		}
+	}
+}
+
+func (r *Reader) recordWindow(quotes []*Quote, scale int, window time.Duration) {
+	r.source.measuredAt[scale] = r.Now
+	for _, q := range quotes {
+		if q.frozenBy == 0 {
+			q.regularity[scale].recordWindow(r.getActivity(q, window))
+		}
+	}
+}
+
+// FreezeCheck tests whether other vendors share the freeze of one source. If they do not, its frozen quotes must not
+// unprice the pairs that are quiet at those vendors.
+type FreezeCheck struct{ frozenCount, refutedCount float32 }
+
+// AddPair takes a reading of the source with ShowsFreeze, and the latest UpdatedAfter among the readings of its pair.
+func (c *FreezeCheck) AddPair(frozen *Reading, updatedAfter Instant) {
+	c.frozenCount++
+	if updatedAfter > frozen.suspectBefore {
+		c.refutedCount++
+	}
+}
+
+// IsRefuted reports whether other vendors have updated many of the regular pairs that the source froze.
+func (c *FreezeCheck) IsRefuted() bool {
+	return c.refutedCount >= max(minRefutedCount, minRefutedShare*c.frozenCount)
+}
+
+// RecordRefutation lasts for the quotes that are frozen at now, because the quiet ones stay so after the regular ones have resumed.
+func (s *Source) RecordRefutation(now Instant, window time.Duration) {
+	s.refutedAt = now.Add(-max(window, minGroupWindow))
+}
+
+// ClearSuspicion applies a refutation to a reading that was taken before it.
+func (r *Reading) ClearSuspicion() { r.suspectBefore = 0 }

@@ -1,0 +1,66 @@
+package liveness
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// moveRatio is the distance from the midpoint of the last move at which the next one is recorded.
+	moveRatio = 1.002
+	// A move is dated up to maxPollSkew before its observation. It then follows another source's change between the same two polls,
+	// and precedes one in the next interval, although the polls of two sources do not start together.
+	maxPollSkew = 250 * time.Millisecond
+	// maxMoveCount bounds a moveHistory.
+	maxMoveCount = 16
+	// A vendor is in a crash for crashDuration after its midpoint has moved by crashRatio, in either direction.
+	crashRatio    = 1.02
+	crashDuration = 10 * time.Minute
+	// jumpRatio is the change between two observations that may be a change of unit rather than of price.
+	jumpRatio = 1.25
+)
+
+type move struct {
+	at       Instant
+	midpoint float64
+}
+
+// moveHistory is the recent path of a quote's midpoint. It is immutable, so a Reading can share it with its Quote.
+type moveHistory struct {
+	// moves starts with the first observation, until that is evicted.
+	moves []move
+	// movedAt dates the last move after the first observation, or is zero.
+	movedAt Instant
+	// lastCrash is the last move by crashRatio. Until the first, it has the first midpoint and no time.
+	lastCrash move
+	// logJumpSum adds up the logarithms of the ratios of all jumps.
+	logJumpSum float64
+}
+
+func newMoveHistory(first move) *moveHistory {
+	return &moveHistory{moves: []move{first}, lastCrash: move{midpoint: first.midpoint}}
+}
+
+// addMove returns a history that shares the array of h.moves, in which it overwrites nothing.
+func (h *moveHistory) addMove(added move, previousMidpoint float64) *moveHistory {
+	next := *h
+	next.moves = append(next.moves[max(0, len(next.moves)+1-maxMoveCount):], added)
+	next.movedAt = added.at
+	if !isWithin(added.midpoint, next.lastCrash.midpoint, crashRatio) {
+		next.lastCrash = added
+	}
+	if !isWithin(added.midpoint, previousMidpoint, jumpRatio) {
+		next.logJumpSum += math.Log(added.midpoint / previousMidpoint)
+	}
+	return &next
+}
+
+// findMidpoint returns the midpoint of the last move until at. It returns false if the history starts later.
+func (h *moveHistory) findMidpoint(at Instant) (float64, bool) {
+	for index := len(h.moves) - 1; index >= 0; index-- {
+		if h.moves[index].at <= at {
+			return h.moves[index].midpoint, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,155 @@
+package liveness
+
+import (
+	"math"
+	"slices"
+)
+
+// VendorSet has one bit per vendor.
+type VendorSet uint32
+
+// Vote is a Reading in the currencies of its pair.
+type Vote struct {
+	*Reading
+	// Rate converted the vote, or is nil.
+	Rate *Rate
+	// Value is 0 if the midpoint is unknown or cannot be converted. Value and State replace those of Reading.
+	Value float64
+	// low and high bound the prices that the vote accepts.
+	low, high float64
+	// Vendors are those that could each move the vote alone.
+	Vendors              VendorSet
+	State                State
+	IsStream, IsInverted bool
+}
+
+func (v *Vote) canVote() bool { return v.State == StateLive || v.State == StateQuiet }
+
+// getRadius returns the relative distance from Value of the prices that v accepts: those within tolerance of both its bid and its
+// ask, and those between the two. The true price can be anywhere between them.
+// It subtracts the margin of v.Rate, or a vendor could add its influence on the rate to its influence on the pair.
+func (v *Vote) getRadius(tolerance float64) float64 {
+	radius := tolerance - v.halfSpread
+	if radius < v.halfSpread {
+		radius = v.halfSpread
+	}
+	if v.Rate != nil {
+		return max(0, radius-v.Rate.margin)
+	}
+	return radius
+}
+
+func (v *Vote) setAcceptedRange(radius float64) {
+	v.low = v.Value * (1 - radius)
+	v.high = v.Value * (1 + radius)
+}
+
+func (v *Vote) acceptsPrice(price float64) bool { return v.low <= price && price <= v.high }
+
+// getGap returns the relative distance from the prices that v accepts to the book of other, if their values were value and otherValue.
+// It is positive if v rejects that whole book.
+func (v *Vote) getGap(other *Vote, value, otherValue, tolerance float64) float64 {
+	return (math.Abs(value-otherValue)-otherValue*other.halfSpread)/value - v.getRadius(tolerance)
+}
+
+// getRank orders the votes of one vendor by preference. It is 0 for those without an effect.
+func (v *Vote) getRank() int {
+	switch v.State {
+	case StateLive:
+		if v.IsStream {
+			return 5
+		}
+		return 4
+	case StateQuiet:
+		return 3
+	case StateOverdue:
+		return 2
+	case StateFrozen:
+		return 1
+	}
+	return 0
+}
+
+// findValue returns Value as of at. It returns false if the history of the quote, or of its rate, starts later.
+func (v *Vote) findValue(at Instant) (float64, bool) {
+	factor := 1.0
+	if v.Rate != nil {
+		rate, isKnown := v.Rate.lastMover.findValue(at)
+		if !isKnown {
+			return 0, false
+		}
+		factor = rate / v.Rate.lastMover.Value
+	}
+
+	midpoint, isKnown := v.moves.findMidpoint(at)
+	switch {
+	case !isKnown:
+		return 0, false
+	case v.moves.movedAt <= at:
+		return v.Value * factor, true
+	case v.IsInverted:
+		return v.Value * factor * v.Midpoint / midpoint, true
+	}
+	return v.Value * factor * midpoint / v.Midpoint, true
+}
+
+// getValidAt returns the time up to which v is known to reflect the market in which other is quoted.
+func (v *Vote) getValidAt(other *Vote) Instant {
+	validAt := v.validAt
+	if v.isCurrent {
+		validAt = endOfTime
+	}
+	// A frozen rate makes every quote that it converts wrong, however busy. Only a quote without that rate can show it.
+	if v.Rate != nil && v.Rate != other.Rate && other.State == StateLive {
+		validAt = min(validAt, v.Rate.validAt)
+	}
+	return validAt
+}
+
+// isSupersededBy reports whether other rejects the whole book of v, and whether at least half of the gap between them has opened
+// since v was last valid. other need not vote: a vendor that shows a crash and then fails has still shown it.
+func (v *Vote) isSupersededBy(other *Vote, tolerance float64) bool {
+	gap := other.getGap(v, other.Value, v.Value, tolerance)
+	validAt := v.getValidAt(other)
+	if gap <= 0 || validAt == endOfTime {
+		return false
+	}
+
+	wasNearer := func(at Instant) bool {
+		otherValue, isOtherKnown := other.findValue(at)
+		value, isKnown := v.Value, true
+		if v.Rate != nil && validAt == v.Rate.validAt {
+			value, isKnown = v.findValue(at)
+		}
+		return !isOtherKnown || !isKnown || other.getGap(v, otherValue, value, tolerance) <= gap/2
+	}
+	// validAt is a lower bound, so other may have been nearest at a later move.
+	return wasNearer(validAt) || slices.ContainsFunc(other.moves.moves, func(m move) bool { return m.at > validAt && wasNearer(m.at) })
+}
+
+func (v *Vote) getLogJumpSum() float64 {
+	if v.IsInverted {
+		return -v.moves.logJumpSum
+	}
+	return v.moves.logJumpSum
+}
+
+// isDisputedBy reports whether other has recently been active at the price from which v has jumped. That is a change of unit,
+// or a crash that cannot be told from one.
+func (v *Vote) isDisputedBy(other *Vote) bool {
+	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue
+	if !isActive || other.Value == 0 || isWithin(v.Value, other.Value, jumpRatio) {
+		return false
+	}
+	ownJumps, otherJumps := v.getLogJumpSum(), other.getLogJumpSum()
+	distance := math.Log(v.Value / other.Value)
+	return math.Abs(ownJumps) > math.Abs(otherJumps) && math.Abs(distance-ownJumps+otherJumps) < math.Abs(distance)/2
+}
+
+// Discard removes the value of v. reason becomes its State, unless it had no effect anyway.
+func (v *Vote) Discard(reason State) {
+	v.Value = 0
+	if v.getRank() > 0 {
+		v.State = reason
+	}
+}

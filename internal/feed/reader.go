@@ -1,0 +1,70 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
+)
+
+// sourceReader excludes the quotes of one source that are closed or not recent, and leaves the others to liveness.Reader.
+// It requires the mutex of the source's table.
+type sourceReader struct {
+	liveness.Reader
+	// wallTime is Now, for comparisons with timestamps and trading hours.
+	wallTime time.Time
+	// maxObservationAge bounds the time from an observation to its use.
+	maxObservationAge time.Duration
+	// sourceAge is the time since the source's last response or heartbeat.
+	sourceAge time.Duration
+	// expiredState is StateFailed or liveness.StateExpired.
+	expiredState State
+}
+
+// getWindow returns the time for which a change at current is recent. It requires f.mutex.
+func (f *Feed) getWindow(current *source) time.Duration {
+	return max(f.schedule.window, 2*current.history.minInterval)
+}
+
+// newSourceReader requires f.mutex and the mutex of the source's table.
+func (f *Feed) newSourceReader(current *source, now time.Time) sourceReader {
+	timing := liveness.Timing{Now: toInstant(now), Window: f.getWindow(current), IsStream: current.client != nil}
+	// A slow vendor is polled early and once per round, so its change is dated a period and up to three latencies ago.
+	timing.Grace = timing.Window + 3*current.history.latency
+
+	reader := sourceReader{
+		Reader: current.table.NewReader(timing), wallTime: now, maxObservationAge: f.schedule.getMaxAge(&current.history),
+		sourceAge: timing.Now.Sub(current.table.ObservedAt), expiredState: liveness.StateExpired,
+	}
+	if timing.IsStream {
+		reader.maxObservationAge = maxHeartbeatAge
+	}
+	if current.failure != nil {
+		reader.expiredState = liveness.StateFailed
+	}
+	return reader
+}
+
+func (r *sourceReader) isExpired() bool { return r.sourceAge > r.maxObservationAge }
+
+// findExclusion returns the state of a quote that cannot count whatever its history, or liveness.StateNone.
+func (r *sourceReader) findExclusion(planned *input) State {
+	q := planned.quote
+	age := r.Now.Sub(q.ObservedAt)
+	if r.IsStream {
+		age = min(age, r.sourceAge)
+	}
+
+	switch maxAge := planned.limits.MaxAge; {
+	case planned.isClosed(r.wallTime):
+		return liveness.StateClosed
+	case r.isExpired():
+		return r.expiredState
+	case q.dropReason != liveness.StateNone:
+		return q.dropReason
+	case age > r.maxObservationAge || maxAge > 0 && age > maxAge:
+		return r.expiredState
+	case maxAge > 0 && !q.Timestamp().IsZero() && r.wallTime.Sub(q.Timestamp()) > maxAge:
+		return liveness.StateStaleTimestamp
+	}
+	return liveness.StateNone
+}
