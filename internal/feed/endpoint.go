@@ -3,7 +3,6 @@ package feed
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +11,10 @@ import (
 	"net/url"
 	"os"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/httpclient"
 )
 
 const (
@@ -22,7 +22,6 @@ const (
 	maxRetryAfter          = time.Minute
 	maxRateLimitRetryAfter = 10 * time.Minute
 	defaultRetryAfter      = time.Second
-	maxHeaderBytes         = 64 << 10
 )
 
 var (
@@ -138,13 +137,13 @@ func newEndpoint(config *SourceConfig, transport http.RoundTripper) (*endpoint, 
 	return &endpoint{request: request, transport: transport, timeout: config.Timeout.Duration, maxResponseBytes: config.MaxResponseBytes}, nil
 }
 
-func newTransport() *http.Transport {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = maxSourceCount
-	transport.MaxResponseHeaderBytes = maxHeaderBytes
-	// Without pings, every later request would time out on a dead HTTP/2 connection.
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: defaultTimeout}
-	return transport
+// newTransport returns the transport that all polled sources share.
+func newTransport(sources []SourceConfig) *http.Transport {
+	timeout := defaultTimeout
+	for index := range sources {
+		timeout = max(timeout, sources[index].Timeout.Duration)
+	}
+	return httpclient.NewTransport(httpclient.Options{Timeout: timeout, MaxIdleConnections: maxSourceCount})
 }
 
 // fetchBody returns a buffer that the next call overwrites. It follows no redirect, which could
@@ -178,11 +177,8 @@ func (e *endpoint) classifyError(ctx context.Context, err error) *pollError {
 	if ctx.Err() != nil {
 		return &pollError{reason: "timeout", message: fmt.Sprintf("no complete response within timeout (%s)", e.timeout)}
 	}
-	if networkError, ok := errors.AsType[*net.OpError](err); ok {
-		return &pollError{reason: "network", message: networkError.Error()}
-	}
-	if certificateError, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return &pollError{reason: "network", message: certificateError.Error()}
+	if message, ok := httpclient.DescribeNetworkError(err); ok {
+		return &pollError{reason: "network", message: message}
 	}
 	return &pollError{reason: "network", message: "connection closed without a valid HTTP response"}
 }
@@ -191,28 +187,12 @@ func newStatusError(response *http.Response) *pollError {
 	failure := &pollError{
 		reason:     "http_status",
 		message:    fmt.Sprintf("HTTP status %d", response.StatusCode),
-		retryAfter: min(parseRetryAfter(response.Header), maxRetryAfter),
+		retryAfter: httpclient.ParseRetryAfter(response.Header, maxRetryAfter),
 	}
 	// Binance reports a ban with status 418.
 	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusTeapot {
-		failure.reason, failure.retryAfter = "rate_limited", max(parseRetryAfter(response.Header), defaultRetryAfter)
+		failure.reason = "rate_limited"
+		failure.retryAfter = max(httpclient.ParseRetryAfter(response.Header, maxRateLimitRetryAfter), defaultRetryAfter)
 	}
 	return failure
-}
-
-// parseRetryAfter measures a date from the server's Date header, so that clock skew has no effect.
-func parseRetryAfter(header http.Header) time.Duration {
-	value := header.Get("Retry-After")
-	if seconds, err := strconv.ParseUint(value, 10, 64); err == nil {
-		return time.Duration(min(seconds, uint64(maxRateLimitRetryAfter/time.Second))) * time.Second
-	}
-	retryAt, err := http.ParseTime(value)
-	if err != nil {
-		return 0
-	}
-	serverTime, err := http.ParseTime(header.Get("Date"))
-	if err != nil {
-		serverTime = time.Now()
-	}
-	return min(max(retryAt.Sub(serverTime), 0), maxRateLimitRetryAfter)
 }

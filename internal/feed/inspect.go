@@ -80,7 +80,7 @@ func (f *Feed) Inspect() Inspection {
 	return inspection
 }
 
-// Probe runs a feed of its own until every source has answered and every pair of shownPairs has been
+// Probe runs a feed of its own until every source has answered and every quote of shownPairs has been
 // seen to change, or until ctx ends. otherPairs are the network's remaining pairs.
 func Probe(ctx context.Context, config Config, options Options, shownPairs, otherPairs []string) (Inspection, error) {
 	f, err := New(config, options)
@@ -118,14 +118,11 @@ func (i Inspection) SelectPairs(pairs []string) (Inspection, bool) {
 	return i, len(i.Pairs) == len(pairs)
 }
 
+// isSettled reports whether no quote still waits for its first observation or its first change.
 func (i Inspection) isSettled() bool {
+	pendingStates := []State{liveness.StateExpired, liveness.StateNoMessage, liveness.StateUnchanged, liveness.StateQuiet}
 	for _, pair := range i.Pairs {
-		for _, status := range pair.Quotes {
-			if status.State == liveness.StateExpired || status.State == liveness.StateUnchanged || status.State == liveness.StateNoMessage {
-				return false
-			}
-		}
-		if pair.Outcome == liveness.OutcomeNoLiveQuote && slices.ContainsFunc(pair.Quotes, func(status QuoteStatus) bool { return status.State == liveness.StateQuiet }) {
+		if slices.ContainsFunc(pair.Quotes, func(status QuoteStatus) bool { return slices.Contains(pendingStates, status.State) }) {
 			return false
 		}
 	}
