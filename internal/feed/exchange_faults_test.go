@@ -33,7 +33,8 @@ func measureGap(f *feed.Feed, pairs []string, expectedCount int, duration time.D
 	for range duration / interval {
 		time.Sleep(interval)
 		if count := countPriced(f.Sample(pairs)); count < expectedCount {
-			lowestCount, gap = min(lowestCount, count), gap+interval
+			lowestCount = min(lowestCount, count)
+			gap += interval
 		}
 	}
 	return lowestCount, gap
@@ -82,7 +83,12 @@ func TestSlowReplacementConnectionDoesNotExpireTheHealthyOne(t *testing.T) {
 func TestInvalidLevelInOneCoinbaseSnapshotWithdrawsOnlyThatProduct(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pairs, _ := generatePairs(200, 0)
-		exchange := &mockExchange{protocol: "coinbase", markets: pairs, getBook: getBusyBook, extraBids: map[string]string{pairs[50]: `,["90","0.-25"]`}}
+		exchange := &mockExchange{
+			protocol:  "coinbase",
+			markets:   pairs,
+			getBook:   getBusyBook,
+			extraBids: map[string]string{pairs[50]: `,["90","0.-25"]`},
+		}
 		f := startExchangeFeed(t, pairs, exchange)
 		time.Sleep(10 * time.Minute)
 		pricedCount := countPriced(feed.SampleNextRound(f, pairs...))
@@ -95,7 +101,11 @@ func TestUnansweredSubscriptionRequestIsRepeated(t *testing.T) {
 		t.Run(protocol, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				pairs, _ := generatePairs(120, 0)
-				exchange := &mockExchange{protocol: protocol, markets: pairs, getBook: func(_ string, elapsed time.Duration) mockBook { return newBook(100, elapsed, 5*time.Second) }}
+				exchange := &mockExchange{
+					protocol: protocol,
+					markets:  pairs,
+					getBook:  func(_ string, elapsed time.Duration) mockBook { return newBook(100, elapsed, 5*time.Second) },
+				}
 				exchange.isRequestDropped = func(connectionNumber int32, requestNumber int) bool {
 					return connectionNumber == 1 && requestNumber == 1
 				}
@@ -127,11 +137,15 @@ func TestUpdatesThatAreTwoMinutesOldAreStale(t *testing.T) {
 	for _, protocol := range []string{"bybit", "coinbase", "kraken", "okx"} {
 		t.Run(protocol, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := startExchangeFeed(t, []string{"X-USD", "BUSY-USD"}, newExchange(protocol, "X-USD", func(elapsed time.Duration) mockBook {
-					book := newBook(100, elapsed, time.Second)
-					book.engineLag = min(elapsed/2, 2*time.Minute).Truncate(time.Second)
-					return book
-				}))
+				f := startExchangeFeed(
+					t,
+					[]string{"X-USD", "BUSY-USD"},
+					newExchange(protocol, "X-USD", func(elapsed time.Duration) mockBook {
+						book := newBook(100, elapsed, time.Second)
+						book.engineLag = min(elapsed/2, 2*time.Minute).Truncate(time.Second)
+						return book
+					}),
+				)
 				collectPrices(f, 10, "X-USD")
 				require.Equal(t, feed.StateStaleTimestamp, f.Inspect().Pairs[0].Quotes[0].State)
 			})
@@ -145,16 +159,22 @@ func TestCancelOnlyMarketsDoNotVote(t *testing.T) {
 		const haltAt = 5 * time.Minute
 		getHaltedBook := func(elapsed time.Duration) mockBook {
 			book := newBook(100, elapsed, 10*time.Second)
-			book.size, book.isCancelOnly = 1000-book.size, elapsed > haltAt
+			book.size = 1000 - book.size
+			book.isCancelOnly = elapsed > haltAt
 			return book
 		}
-		f := startExchangeFeed(t, []string{"X-USD", "BUSY-USD"}, newExchange("kraken", "X-USD", getHaltedBook), newExchange("coinbase", "X-USD", getHaltedBook),
+		f := startExchangeFeed(
+			t,
+			[]string{"X-USD", "BUSY-USD"},
+			newExchange("kraken", "X-USD", getHaltedBook),
+			newExchange("coinbase", "X-USD", getHaltedBook),
 			newExchange("binance", "X-USD", func(elapsed time.Duration) mockBook {
 				if elapsed > haltAt+5*time.Second {
 					return newBook(80, elapsed, time.Second)
 				}
 				return newBook(100, elapsed, time.Second)
-			}))
+			}),
+		)
 		collectPrices(f, 10, "X-USD")
 		requireCorrectOrUnpriced(t, 80, collectPrices(f, 40, "X-USD"))
 	})

@@ -27,6 +27,10 @@ const (
 
 var mockSymbolSeparators = map[string]string{"binance": "", "bybit": "", "coinbase": "-", "kraken": "/", "okx": "-"}
 
+var mockTopicPaths = map[string]string{
+	"binance": "params", "bybit": "args", "coinbase": "product_ids", "kraken": "params.symbol", "okx": "args.#.instId",
+}
+
 // mockBook is the top of one order book. The zero value is an unlisted market.
 type mockBook struct {
 	bid, ask, size float64
@@ -79,7 +83,8 @@ func (e *mockExchange) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	defer func() { _ = socket.CloseNow() }()
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	connectionNumber, requests := e.connectionCount.Add(1), make(chan string, 1000)
+	connectionNumber := e.connectionCount.Add(1)
+	requests := make(chan string, 1000)
 	go func() {
 		defer cancel()
 		for {
@@ -90,7 +95,12 @@ func (e *mockExchange) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 			requests <- string(message)
 		}
 	}()
-	session := &mockSession{mockExchange: e, marketsBySymbol: map[string]string{}, sentBooks: map[string]mockBook{}, sentAt: map[string]time.Time{}}
+	session := &mockSession{
+		mockExchange:    e,
+		marketsBySymbol: map[string]string{},
+		sentBooks:       map[string]mockBook{},
+		sentAt:          map[string]time.Time{},
+	}
 	session.send = func(format string, arguments ...any) {
 		_ = socket.Write(ctx, websocket.MessageText, fmt.Appendf(nil, format, arguments...))
 	}
@@ -103,12 +113,16 @@ func (e *mockExchange) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		case <-time.After(e.getResponseDelay(connectionNumber)):
 		}
 	}
+	session.serve(ctx, connectionNumber, requests)
+}
+
+func (s *mockSession) serve(ctx context.Context, connectionNumber int32, requests <-chan string) {
 	ticker := time.NewTicker(mockPushInterval)
 	defer ticker.Stop()
 	for requestNumber, tickCount := 0, 0; ; {
-		if e.isOffline != nil && e.isOffline(time.Since(e.startedAt)) {
-			if e.protocol == "kraken" {
-				session.send(`{"channel":"status","type":"update","data":[{"system":"maintenance"}]}`)
+		if s.isOffline != nil && s.isOffline(time.Since(s.startedAt)) {
+			if s.protocol == "kraken" {
+				s.send(`{"channel":"status","type":"update","data":[{"system":"maintenance"}]}`)
 			}
 			return
 		}
@@ -117,13 +131,14 @@ func (e *mockExchange) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 			return
 		case <-ticker.C:
 			tickCount++
-			session.pushUpdates(tickCount%int(time.Second/mockPushInterval) == 0)
+			s.pushUpdates(tickCount%int(time.Second/mockPushInterval) == 0)
 		case message := <-requests:
-			if session.answerPing(message) {
+			if s.answerPing(message) {
 				continue
 			}
-			if requestNumber++; e.isRequestDropped == nil || !e.isRequestDropped(connectionNumber, requestNumber) {
-				session.handleSubscription(gjson.Parse(message))
+			requestNumber++
+			if s.isRequestDropped == nil || !s.isRequestDropped(connectionNumber, requestNumber) {
+				s.handleSubscription(gjson.Parse(message))
 			}
 		}
 	}
@@ -151,9 +166,8 @@ func (s *mockSession) handleSubscription(request gjson.Result) {
 	channels := request.Get("channels").Raw + request.Get("params.channel").Raw
 	s.hasHeartbeat = s.hasHeartbeat || strings.Contains(channels, "heartbeat")
 	s.hasMarketStatus = s.hasMarketStatus || strings.Contains(channels, "status") || strings.Contains(channels, "instrument")
-	path := map[string]string{"binance": "params", "bybit": "args", "coinbase": "product_ids", "kraken": "params.symbol", "okx": "args.#.instId"}[s.protocol]
 	var symbols []string
-	for _, topic := range request.Get(path).Array() {
+	for _, topic := range request.Get(mockTopicPaths[s.protocol]).Array() {
 		symbol := strings.ToUpper(strings.TrimSuffix(strings.TrimPrefix(topic.Str, "orderbook.1."), "@bookTicker"))
 		switch {
 		case s.readBook(symbol) != mockBook{}:
@@ -199,35 +213,70 @@ func (s *mockSession) pushUpdates(isFullSecond bool) {
 }
 
 func (s *mockSession) sendBook(symbol string, book mockBook, isSnapshot bool) {
-	previous, engineTime := s.sentBooks[symbol], time.Now().Add(-book.engineLag).UTC()
+	previous := s.sentBooks[symbol]
+	engineTime := time.Now().Add(-book.engineLag).UTC()
 	s.sequence++
-	s.sentBooks[symbol], s.sentAt[symbol] = book, time.Now()
+	s.sentBooks[symbol] = book
+	s.sentAt[symbol] = time.Now()
 	switch timeText := engineTime.Format(time.RFC3339Nano); {
 	case s.protocol == "binance":
 		s.send(`{"stream":"%s@bookTicker","data":{"u":%d,"s":%q,"b":"%v","B":"%v","a":"%v","A":"%[5]v"}}`,
 			strings.ToLower(symbol), s.sequence, symbol, book.bid, book.size, book.ask)
 	case s.protocol == "bybit":
-		s.send(`{"topic":"orderbook.1.%s","ts":%d,"type":"snapshot","data":{"s":%[1]q,"b":[["%[3]v","%[4]v"]],"a":[["%[5]v","%[4]v"]],"u":%[6]d},"cts":%[7]d}`,
-			symbol, time.Now().UnixMilli(), book.bid, book.size, book.ask, s.sequence, engineTime.UnixMilli())
+		s.send(
+			`{"topic":"orderbook.1.%s","ts":%d,"type":"snapshot","data":{"s":%[1]q,"b":[["%[3]v","%[4]v"]],"a":[["%[5]v",`+
+				`"%[4]v"]],"u":%[6]d},"cts":%[7]d}`,
+			symbol,
+			time.Now().UnixMilli(),
+			book.bid,
+			book.size,
+			book.ask,
+			s.sequence,
+			engineTime.UnixMilli(),
+		)
 	case s.protocol == "okx":
-		s.send(`{"arg":{"channel":"bbo-tbt","instId":%q},"data":[{"bids":[["%v","%v","0","1"]],"asks":[["%v","%[3]v","0","1"]],"ts":"%[5]d","seqId":%[6]d}]}`,
-			symbol, book.bid, book.size, book.ask, engineTime.UnixMilli(), s.sequence)
+		s.send(
+			`{"arg":{"channel":"bbo-tbt","instId":%q},"data":[{"bids":[["%v","%v","0","1"]],"asks":[["%v","%[3]v","0","1"]],`+
+				`"ts":"%[5]d","seqId":%[6]d}]}`,
+			symbol,
+			book.bid,
+			book.size,
+			book.ask,
+			engineTime.UnixMilli(),
+			s.sequence,
+		)
 	case s.protocol == "kraken":
-		s.send(`{"channel":"ticker","type":"update","data":[{"symbol":%q,"bid":%v,"bid_qty":%v,"ask":%v,"ask_qty":%[3]v,"timestamp":%[5]q}]}`,
-			symbol, book.bid, book.size, book.ask, timeText)
+		s.send(
+			`{"channel":"ticker","type":"update","data":[{"symbol":%q,"bid":%v,"bid_qty":%v,"ask":%v,"ask_qty":%[3]v,"timestamp":%[5]q}]}`,
+			symbol,
+			book.bid,
+			book.size,
+			book.ask,
+			timeText,
+		)
 	case isSnapshot:
 		s.send(`{"type":"snapshot","product_id":%q,"bids":[["%v","%v"]%s],"asks":[["%v","%[3]v"]],"time":%[6]q}`,
 			symbol, book.bid, book.size, s.extraBids[symbol], book.ask, timeText)
 	default:
-		s.send(`{"type":"l2update","product_id":%q,"time":%q,"changes":[["buy","%v","0"],["sell","%v","0"],["buy","%v","%v"],["sell","%v","%[6]v"]]}`,
-			symbol, timeText, previous.bid, previous.ask, book.bid, book.size, book.ask)
+		s.send(
+			`{"type":"l2update","product_id":%q,"time":%q,"changes":[["buy","%v","0"],["sell","%v","0"],["buy","%v",`+
+				`"%v"],["sell","%v","%[6]v"]]}`,
+			symbol,
+			timeText,
+			previous.bid,
+			previous.ask,
+			book.bid,
+			book.size,
+			book.ask,
+		)
 	}
 }
 
 // startExchangeFeed streams from exchanges with the settings of the first example of docs/sources.md.
 // It converts through USDT-USD at an exchange that lists a market in USDT.
 func startExchangeFeed(t *testing.T, pairs []string, exchanges ...*mockExchange) *feed.Feed {
-	config, routes := "[feed]\npegged_pairs = ['USDT-USD', 'USDC-USD']\n", http.NewServeMux()
+	config := "[feed]\npegged_pairs = ['USDT-USD', 'USDC-USD']\n"
+	routes := http.NewServeMux()
 	if len(exchanges) == 1 {
 		config += "min_sources = 1\n"
 	}
@@ -239,7 +288,11 @@ func startExchangeFeed(t *testing.T, pairs []string, exchanges ...*mockExchange)
 			config += "convert_via = 'USDT-USD'\n"
 		}
 	}
-	started := feed.StartFeed(t, feed.ParseConfig(t, config), feed.Options{Period: mockPeriod, Transport: markettest.NewTransport(t, routes)})
+	started := feed.StartFeed(
+		t,
+		feed.ParseConfig(t, config),
+		feed.Options{Period: mockPeriod, Transport: markettest.NewTransport(t, routes)},
+	)
 	started.SetPairs(pairs)
 	// The offset keeps samples from coinciding with the pushes.
 	time.Sleep(mockPushInterval / 2)
@@ -249,12 +302,16 @@ func startExchangeFeed(t *testing.T, pairs []string, exchanges ...*mockExchange)
 // newExchange lists market, and a busy market that shows the exchange to be live.
 func newExchange(protocol, market string, getBook func(elapsed time.Duration) mockBook) *mockExchange {
 	_, quoteCurrency, _ := strings.Cut(market, "-")
-	return &mockExchange{protocol: protocol, markets: []string{market, "BUSY-" + quoteCurrency}, getBook: func(requested string, elapsed time.Duration) mockBook {
-		if requested == market {
-			return getBook(elapsed)
-		}
-		return newBook(5, elapsed, time.Second)
-	}}
+	return &mockExchange{
+		protocol: protocol,
+		markets:  []string{market, "BUSY-" + quoteCurrency},
+		getBook: func(requested string, elapsed time.Duration) mockBook {
+			if requested == market {
+				return getBook(elapsed)
+			}
+			return newBook(5, elapsed, time.Second)
+		},
+	}
 }
 
 // collectPrices samples roundCount rounds, and returns the prices of the first pair. 0 is an abstention.
@@ -272,9 +329,18 @@ func collectPrices(f *feed.Feed, roundCount int, pairs ...string) (prices []floa
 // requireCorrectOrUnpriced fails if a price is more than 50 bps from expected.
 func requireCorrectOrUnpriced(t *testing.T, expected float64, prices []float64) {
 	t.Helper()
-	wrongPrices := slices.DeleteFunc(slices.Clone(prices), func(price float64) bool { return price == 0 || math.Abs(price/expected-1) <= 50e-4 })
+	wrongPrices := slices.DeleteFunc(
+		slices.Clone(prices),
+		func(price float64) bool { return price == 0 || math.Abs(price/expected-1) <= 50e-4 },
+	)
 	if len(wrongPrices) > 0 {
-		t.Fatalf("%d of %d rounds have a price over 50 bps from the expected %v; the first is %v", len(wrongPrices), len(prices), expected, wrongPrices[0])
+		t.Fatalf(
+			"%d of %d rounds have a price over 50 bps from the expected %v; the first is %v",
+			len(wrongPrices),
+			len(prices),
+			expected,
+			wrongPrices[0],
+		)
 	}
 }
 

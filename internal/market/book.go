@@ -126,7 +126,8 @@ func (b *bookModel) computeQuotes(view *View, at time.Time) {
 	}
 	atMs := at.UnixMilli()
 	for index := range view.books {
-		state, factor := &view.books[index], view.factors[index]
+		state := &view.books[index]
+		factor := view.factors[index]
 		if atMs < state.fromMs || atMs >= state.untilMs || factor != state.factor {
 			*state = b.computeState(view.vendor, index, factor, atMs)
 		}

@@ -21,7 +21,8 @@ func newBookMarket(t testing.TB, faults ...Fault) *Market {
 }
 
 func TestEventClockHasItsMeanRate(t *testing.T) {
-	clock, eventCount := newEventClock(key(1), 2), 0
+	clock := newEventClock(key(1), 2)
+	eventCount := 0
 	for atMs := testTime.UnixMilli(); atMs > testTime.Add(-10*time.Hour).UnixMilli(); eventCount++ {
 		eventMs, untilMs := clock.findLastEvent(atMs)
 		lastMs, _ := clock.findLastEvent(untilMs - 1)
@@ -39,7 +40,8 @@ func TestBooksAreOftenUnchangedAndEncloseTheTruth(t *testing.T) {
 		previous := slices.Clone(view.ComputeQuotes(testTime))
 		for step := range 100 {
 			at := testTime.Add(time.Duration(step+1) * time.Second)
-			quotes, truths := view.ComputeQuotes(at), m.computeTruePrices(at.Add(-m.vendors[vendor].lag))
+			quotes := view.ComputeQuotes(at)
+			truths := m.computeTruePrices(at.Add(-m.vendors[vendor].lag))
 			for index, quote := range quotes {
 				require.True(t, quote.Bid < quote.Ask && quote.Ask < 1.02*quote.Bid, "%+v", quote)
 				require.True(t, quote.Bid <= truths[index] && truths[index] <= quote.Ask, "%+v, %v", quote, truths[index])
@@ -132,7 +134,8 @@ func TestMaxQuietBoundsTheTimeBetweenUpdates(t *testing.T) {
 }
 
 func TestEachFaultAltersTheQuoteAsDocumented(t *testing.T) {
-	minute, at := tomlfile.Duration{Duration: time.Minute}, testTime.Add(90*time.Second)
+	minute := tomlfile.Duration{Duration: time.Minute}
+	at := testTime.Add(90 * time.Second)
 	getQuote := func(m *Market, at time.Time) Quote {
 		quote := m.NewView(0, 0).ComputeQuotes(at)[0]
 		quote.sequence = 0
@@ -158,20 +161,27 @@ func TestEachFaultAltersTheQuoteAsDocumented(t *testing.T) {
 			q.revision += 19
 			q.TimestampMs = current.TimestampMs
 		})},
-		{Fault{Kind: KindVendorFreeze, Timestamps: TimestampsFresh}, alter(testTime, func(q *Quote) { q.TimestampMs, q.revision = current.TimestampMs, current.revision })},
+		{Fault{Kind: KindVendorFreeze, Timestamps: TimestampsFresh}, alter(testTime, func(q *Quote) {
+			q.TimestampMs = current.TimestampMs
+			q.revision = current.revision
+		})},
 		{Fault{Kind: KindVendorLag, Delay: minute}, getQuote(healthy, at.Add(-time.Minute))},
-		{Fault{Kind: KindVendorLag, Delay: minute, Timestamps: TimestampsFresh}, alter(at.Add(-time.Minute), func(q *Quote) { q.TimestampMs = current.TimestampMs })},
+		{Fault{Kind: KindVendorLag, Delay: minute, Timestamps: TimestampsFresh}, alter(at.Add(-time.Minute), func(q *Quote) {
+			q.TimestampMs = current.TimestampMs
+		})},
 		{Fault{Kind: KindVendorCache, Delay: minute}, getQuote(healthy, testTime.Add(time.Minute))},
 		{Fault{Kind: KindVendorClock, Delay: minute}, alter(at, func(q *Quote) { q.TimestampMs -= 60_000 })},
 	} {
-		test.fault.Start, test.fault.Vendors = testTime, []int{0}
+		test.fault.Start = testTime
+		test.fault.Vendors = []int{0}
 		assert.Equal(t, test.expected, getQuote(newBookMarket(t, test.fault), at), "%+v", test.fault)
 	}
 
 	wide := getQuote(newBookMarket(t, Fault{Kind: KindVendorSpread, Start: testTime, Vendors: []int{0}, SpreadBps: 1160}), at)
 	assert.InEpsilonSlice(t, []float64{1.116, current.Bid + current.Ask}, []float64{wide.Ask / wide.Bid, wide.Bid + wide.Ask}, 1e-12)
 
-	flapping, seen := newBookMarket(t, Fault{Kind: KindVendorFlap, Start: testTime, Vendors: []int{0}, Delay: minute}), map[Quote]bool{}
+	flapping := newBookMarket(t, Fault{Kind: KindVendorFlap, Start: testTime, Vendors: []int{0}, Delay: minute})
+	seen := map[Quote]bool{}
 	for step := range 20 {
 		seen[getQuote(flapping, at.Add(time.Duration(step)*time.Second))] = true
 	}
@@ -194,12 +204,14 @@ func TestProbeDatesAPriceOnBothSlopes(t *testing.T) {
 
 // BenchmarkBookStep is the cost of one step of one vendor's stream.
 func BenchmarkBookStep(b *testing.B) {
-	view, updateCount := newBookMarket(b).NewView(0, 0), 0
+	view := newBookMarket(b).NewView(0, 0)
+	updateCount := 0
 	previous := slices.Clone(view.ComputeQuotes(testTime))
 	for at := testTime; b.Loop(); at = at.Add(10 * time.Millisecond) {
 		for index, quote := range view.ComputeQuotes(at) {
 			if quote.revision != previous[index].revision {
-				updateCount, previous[index] = updateCount+1, quote
+				updateCount++
+				previous[index] = quote
 			}
 		}
 	}

@@ -32,7 +32,9 @@ func drawIntensity(random key) float64 {
 // findLastEvent returns the last event at or before atMs, and an instant before which there is no other.
 func (c eventClock) findLastEvent(atMs int64) (eventMs, untilMs int64) {
 	untilMs = (atMs/c.slotMs + 1) * c.slotMs
-	slots, bursts, regimes := c.random.derive(0), c.random.derive(1), c.random.derive(2)
+	slots := c.random.derive(0)
+	bursts := c.random.derive(1)
+	regimes := c.random.derive(2)
 	for slot := atMs / c.slotMs; ; slot-- {
 		draw := slots.derive(uint64(slot))
 		burstIntensity := drawIntensity(bursts.derive(uint64(slot / burstSlots)))

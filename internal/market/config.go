@@ -98,7 +98,8 @@ func DefaultConfig() Config {
 // NewStreamingConfig returns a healthy market of 400 order books that validators read as streams.
 func NewStreamingConfig() Config {
 	config := DefaultConfig()
-	config.Model, config.Streams = ModelBook, true
+	config.Model = ModelBook
+	config.Streams = true
 	return config
 }
 
@@ -194,7 +195,12 @@ func (c Config) checkRateKey(keyName string, vendors []int) error {
 	case len(c.Recordings) > 0:
 		return fmt.Errorf("%s is set, which excludes recordings", keyName)
 	case c.Pairs <= ratePairIndex || c.countPeggedPairs() == 0:
-		return fmt.Errorf("%s is set, which needs %s: pairs above %d, and a pegged_fraction that includes one", keyName, ratePair, ratePairIndex)
+		return fmt.Errorf(
+			"%s is set, which needs %s: pairs above %d, and a pegged_fraction that includes one",
+			keyName,
+			ratePair,
+			ratePairIndex,
+		)
 	}
 	return checkVendorIndexes(keyName, vendors, c.Vendors)
 }

@@ -34,19 +34,29 @@ type dialect struct {
 }
 
 const (
-	okxQuote    = `{"arg":{"channel":"bbo-tbt","instId":"$symbol"},"data":[{"asks":[["$ask","$askSize","0","1"]],"bids":[["$bid","$bidSize","0","1"]],"ts":"$ms","seqId":$sequence}]}`
-	krakenQuote = `"data":[{"symbol":"$symbol","bid":$bid,"bid_qty":$bidSize,"ask":$ask,"ask_qty":$askSize,"last":$last,"timestamp":"$time"}]}`
-	bybitQuote  = `{"topic":"orderbook.1.$symbol","type":"snapshot","ts":$ms,"data":{"s":"$symbol","b":[["$bid","$bidSize"]],"a":[["$ask","$askSize"]],"u":$sequence,"seq":$sequence},"cts":$ms}`
+	okxQuote = `{"arg":{"channel":"bbo-tbt","instId":"$symbol"},"data":[{"asks":[["$ask","$askSize","0","1"]],` +
+		`"bids":[["$bid","$bidSize","0","1"]],"ts":"$ms","seqId":$sequence}]}`
+	krakenQuote = `"data":[{"symbol":"$symbol","bid":$bid,"bid_qty":$bidSize,"ask":$ask,"ask_qty":$askSize,` +
+		`"last":$last,"timestamp":"$time"}]}`
+	bybitQuote = `{"topic":"orderbook.1.$symbol","type":"snapshot","ts":$ms,"data":{"s":"$symbol","b":[["$bid","$bidSize"]],` +
+		`"a":[["$ask","$askSize"]],"u":$sequence,"seq":$sequence},"cts":$ms}`
 )
 
 var dialects = []dialect{
 	{
-		protocol: "binance", step: 10 * time.Millisecond,
-		update:        newTemplate(`{"stream":"$lowerSymbol@bookTicker","data":{"u":$sequence,"s":"$symbol","b":"$bid","B":"$bidSize","a":"$ask","A":"$askSize"}}`),
-		operationPath: "method", subscribe: "SUBSCRIBE", topicsPath: "params", topicSuffix: "@bookTicker",
-		acknowledgment:      `{"result":null,"id":1}`,
-		restartNotice:       `{"stream":"!serverShutdown","data":{"e":"serverShutdown"}}`,
-		maxTopicsPerRequest: 1024, maxRequestsPerSecond: 5,
+		protocol: "binance",
+		step:     10 * time.Millisecond,
+		update: newTemplate(
+			`{"stream":"$lowerSymbol@bookTicker","data":{"u":$sequence,"s":"$symbol","b":"$bid","B":"$bidSize","a":"$ask","A":"$askSize"}}`,
+		),
+		operationPath:        "method",
+		subscribe:            "SUBSCRIBE",
+		topicsPath:           "params",
+		topicSuffix:          "@bookTicker",
+		acknowledgment:       `{"result":null,"id":1}`,
+		restartNotice:        `{"stream":"!serverShutdown","data":{"e":"serverShutdown"}}`,
+		maxTopicsPerRequest:  1024,
+		maxRequestsPerSecond: 5,
 	},
 	{
 		protocol: "okx", separator: "-", step: 10 * time.Millisecond,
@@ -66,21 +76,39 @@ var dialects = []dialect{
 		rejection: `{"method":"subscribe","error":"Currency pair not supported %[1]s","symbol":"%[1]s","success":false}`,
 	},
 	{
-		protocol: "coinbase", separator: "-", status: &coinbaseStatus, step: 50 * time.Millisecond,
-		snapshot: newTemplate(`{"type":"snapshot","product_id":"$symbol","asks":[["$ask","$askSize"]],"bids":[["$bid","$bidSize"]],"time":"$time"}`),
+		protocol:  "coinbase",
+		separator: "-",
+		status:    &coinbaseStatus,
+		step:      50 * time.Millisecond,
+		snapshot: newTemplate(
+			`{"type":"snapshot","product_id":"$symbol","asks":[["$ask","$askSize"]],"bids":[["$bid","$bidSize"]],"time":"$time"}`,
+		),
 		update: newTemplate(`{"type":"l2update","product_id":"$symbol","changes":[["buy","$previousBid","0"],["sell","$previousAsk","0"],` +
 			`["buy","$bid","$bidSize"],["sell","$ask","$askSize"]],"time":"$time"}`),
-		repeat: newTemplate(`{"type":"heartbeat","product_id":"$symbol","sequence":$sequence,"time":"$time"}`), repeatAfter: time.Second,
-		operationPath: "type", subscribe: "subscribe", topicsPath: "product_ids",
+		repeat:         newTemplate(`{"type":"heartbeat","product_id":"$symbol","sequence":$sequence,"time":"$time"}`),
+		repeatAfter:    time.Second,
+		operationPath:  "type",
+		subscribe:      "subscribe",
+		topicsPath:     "product_ids",
 		acknowledgment: `{"type":"subscriptions","channels":[{"name":"level2_batch"},{"name":"heartbeat"}]}`,
 		rejection:      `{"type":"error","message":"Failed to subscribe","reason":"%s is not a valid product"}`,
 	},
 	{
-		protocol: "bybit", step: 10 * time.Millisecond,
-		snapshot: newTemplate(bybitQuote), update: newTemplate(bybitQuote), repeat: newTemplate(bybitQuote), repeatAfter: 3 * time.Second,
-		operationPath: "op", subscribe: "subscribe", topicsPath: "args", topicPrefix: "orderbook.1.",
-		ping: "ping", pong: `{"success":true,"ret_msg":"pong","op":"ping"}`, acknowledgment: `{"success":true,"ret_msg":"subscribe","op":"subscribe"}`,
-		rejection: `{"success":false,"ret_msg":"Invalid symbol :[orderbook.1.%s]","op":"subscribe"}`, rejectsRequest: true,
+		protocol:            "bybit",
+		step:                10 * time.Millisecond,
+		snapshot:            newTemplate(bybitQuote),
+		update:              newTemplate(bybitQuote),
+		repeat:              newTemplate(bybitQuote),
+		repeatAfter:         3 * time.Second,
+		operationPath:       "op",
+		subscribe:           "subscribe",
+		topicsPath:          "args",
+		topicPrefix:         "orderbook.1.",
+		ping:                "ping",
+		pong:                `{"success":true,"ret_msg":"pong","op":"ping"}`,
+		acknowledgment:      `{"success":true,"ret_msg":"subscribe","op":"subscribe"}`,
+		rejection:           `{"success":false,"ret_msg":"Invalid symbol :[orderbook.1.%s]","op":"subscribe"}`,
+		rejectsRequest:      true,
 		maxTopicsPerRequest: 10,
 	},
 }

@@ -73,7 +73,9 @@ func (c Config) ValidateFault(fault Fault) error {
 	if err := fault.checkKeys(); err != nil {
 		return err
 	}
+
 	peggedCount := c.countPeggedPairs()
+	selectsNoPair := fault.Pegged && peggedCount == 0 || !fault.Pegged && len(fault.Pairs) == 0 && peggedCount == c.Pairs
 	switch {
 	case fault.Start.IsZero():
 		return fmt.Errorf("%s needs start", fault.Kind)
@@ -89,7 +91,7 @@ func (c Config) ValidateFault(fault Fault) error {
 		return fmt.Errorf("factor is %v, expected a positive number", fault.Factor)
 	case len(fault.Pairs) > 0 && (fault.PairFraction != 0 || fault.Pegged):
 		return fmt.Errorf("%s takes pairs, or pair_fraction and pegged, but not both", fault.Kind)
-	case fault.Kind == KindPriceJump && (fault.Pegged && peggedCount == 0 || !fault.Pegged && len(fault.Pairs) == 0 && peggedCount == c.Pairs):
+	case fault.Kind == KindPriceJump && selectsNoPair:
 		return fmt.Errorf("pegged is %t, but %d of %d pairs are pegged", fault.Pegged, peggedCount, c.Pairs)
 	}
 	for _, err := range []error{

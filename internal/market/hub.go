@@ -1,14 +1,9 @@
 package market
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
-
-	"github.com/tidwall/gjson"
 )
 
 const (
@@ -81,8 +76,10 @@ func (h *hub) addSubscriber(added *subscriber) {
 	defer h.mutex.Unlock()
 	if h.stop == nil {
 		now := time.Now()
-		h.stop, h.view = make(chan struct{}), h.market.NewView(h.vendor, 0)
-		h.sent, h.sentAt = slices.Clone(h.view.ComputeQuotes(now)), slices.Repeat([]time.Time{now}, len(h.symbols))
+		h.stop = make(chan struct{})
+		h.view = h.market.NewView(h.vendor, 0)
+		h.sent = slices.Clone(h.view.ComputeQuotes(now))
+		h.sentAt = slices.Repeat([]time.Time{now}, len(h.symbols))
 		h.sentStatuses = make([]string, len(h.symbols))
 		h.formatStatusChange()
 		if h.log != nil {
@@ -97,7 +94,8 @@ func (h *hub) addSubscriber(added *subscriber) {
 func (h *hub) removeSubscriber(removed *subscriber) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if delete(h.subscribers, removed); len(h.subscribers) == 0 {
+	delete(h.subscribers, removed)
+	if len(h.subscribers) == 0 {
 		close(h.stop)
 		h.stop = nil
 	}
@@ -142,9 +140,33 @@ func (h *hub) publishStep() {
 
 func (h *hub) readLog(now time.Time) (updates []update) {
 	for dueCount := h.log.countDue(now); h.logPosition < dueCount; h.logPosition++ {
-		updates = append(updates, update{h.pairIndexes[h.log.messages[h.logPosition].Symbol], h.log.formatMessage(h.logPosition)})
+		pairIndex := h.pairIndexes[h.log.messages[h.logPosition].Symbol]
+		updates = append(updates, update{pairIndex, h.log.formatMessage(h.logPosition)})
+		h.sentAt[pairIndex] = now
+	}
+
+	// A recording may lack the repeats, without which a client withdraws a quiet market.
+	for pairIndex := range h.symbols {
+		if h.isRepeatDue(pairIndex, now) && h.isListed(pairIndex) {
+			for _, message := range h.formatRecordedRepeat(h.symbols[pairIndex], now) {
+				updates = append(updates, update{pairIndex, message})
+			}
+			h.sentAt[pairIndex] = now
+		}
 	}
 	return updates
+}
+
+func (h *hub) isRepeatDue(pairIndex int, now time.Time) bool {
+	return h.dialect.repeatAfter > 0 && now.Sub(h.sentAt[pairIndex]) >= h.dialect.repeatAfter
+}
+
+// formatRecordedRepeat returns a heartbeat for Coinbase, and otherwise the symbol's last message, if it has one.
+func (h *hub) formatRecordedRepeat(symbol string, now time.Time) [][]byte {
+	if h.dialect.protocol == "coinbase" {
+		return [][]byte{h.dialect.repeat.appendEntry(nil, entry{symbol: symbol, quote: &Quote{TimestampMs: now.UnixMilli()}})}
+	}
+	return h.formatRecordedSnapshot(symbol)
 }
 
 func (h *hub) selectPriceAppender(now time.Time) priceAppender {
@@ -158,22 +180,25 @@ func (h *hub) formatUpdates(now time.Time) (updates []update) {
 	var buffer []byte
 	appendPrice := h.selectPriceAppender(now)
 	for index, quote := range h.view.ComputeQuotes(now) {
-		sent, format := &h.sent[index], &h.dialect.update
+		sent := &h.sent[index]
+		format := &h.dialect.update
 		switch isChanged := quote.revision != sent.revision || quote.Bid != sent.Bid || quote.Ask != sent.Ask; {
 		case !quote.IsListed() || quote.IsHalted:
 			continue
 		case !sent.IsListed() && len(h.dialect.snapshot.fields) > 0:
 			format = &h.dialect.snapshot
 		case isChanged:
-		case h.dialect.repeatAfter > 0 && now.Sub(h.sentAt[index]) >= h.dialect.repeatAfter:
-			format, quote.sequence = &h.dialect.repeat, sent.sequence
+		case h.isRepeatDue(index, now):
+			format = &h.dialect.repeat
+			quote.sequence = sent.sequence
 		default:
 			continue
 		}
 		start := len(buffer)
 		buffer = format.appendEntry(buffer, entry{symbol: h.symbols[index], quote: &quote, previous: sent, appendPrice: appendPrice})
 		updates = append(updates, update{index, buffer[start:]})
-		*sent, h.sentAt[index] = quote, now
+		*sent = quote
+		h.sentAt[index] = now
 	}
 	return updates
 }
@@ -209,69 +234,4 @@ func (h *hub) applyOutage(receiver *subscriber, outage *scheduledFault, variant 
 		receiver.close()
 	}
 	return false
-}
-
-// answerRequest returns false if the client must be disconnected.
-func (h *hub) answerRequest(sender *subscriber, request []byte) bool {
-	spoken := h.dialect
-	operation := gjson.GetBytes(request, spoken.operationPath).Str
-	if spoken.ping != "" && (operation == spoken.ping || string(request) == spoken.ping) {
-		sender.sendText(spoken.pong)
-		return true
-	}
-	if operation == spoken.subscribe && spoken.status != nil && gjson.GetBytes(request, spoken.status.channelPath).Str == spoken.status.channel {
-		h.subscribeToStatus(sender)
-		return true
-	}
-
-	topics := gjson.GetBytes(request, spoken.topicsPath).Array()
-	if operation != spoken.subscribe || len(topics) == 0 || spoken.maxTopicsPerRequest > 0 && len(topics) > spoken.maxTopicsPerRequest {
-		return false
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	var accepted []int
-	for _, topic := range topics {
-		symbol := strings.ToUpper(strings.TrimSuffix(strings.TrimPrefix(topic.Str, spoken.topicPrefix), spoken.topicSuffix))
-		if index, isKnown := h.pairIndexes[symbol]; isKnown && h.isListed(index) {
-			accepted = append(accepted, index)
-		} else if spoken.rejection != "" {
-			if sender.sendText(fmt.Sprintf(spoken.rejection, symbol)); spoken.rejectsRequest {
-				return true
-			}
-		}
-	}
-	sender.sendText(spoken.acknowledgment)
-	for _, index := range accepted {
-		sender.isSubscribed[index] = true
-		sender.send(h.formatSnapshot(index)...)
-	}
-	return true
-}
-
-// isListed also accepts a pair whose recording has yet to reach its first quote.
-func (h *hub) isListed(pairIndex int) bool {
-	return h.view.quotes[pairIndex].IsListed() || slices.Contains(h.market.vendors[h.vendor].pairs, h.market.pairs[pairIndex])
-}
-
-// formatSnapshot returns the messages that bring a new subscriber to the state of the others.
-func (h *hub) formatSnapshot(pairIndex int) (messages [][]byte) {
-	switch sent := &h.sent[pairIndex]; {
-	case len(h.dialect.snapshot.fields) == 0:
-	case h.log != nil:
-		for position := h.logPosition - 1; position >= 0; position-- {
-			if recorded := h.log.messages[position]; recorded.Symbol == h.symbols[pairIndex] {
-				// Only Coinbase's messages depend on earlier ones.
-				if messages = append(messages, h.log.formatMessage(position)); h.dialect.protocol != "coinbase" || bytes.Contains(recorded.Raw, []byte(`"snapshot"`)) {
-					break
-				}
-			}
-		}
-		slices.Reverse(messages)
-	case sent.IsListed():
-		current := *sent
-		current.TimestampMs = max(current.TimestampMs, h.view.quotes[pairIndex].TimestampMs)
-		return [][]byte{h.dialect.snapshot.appendEntry(nil, entry{symbol: h.symbols[pairIndex], quote: &current, appendPrice: h.selectPriceAppender(time.Now())})}
-	}
-	return messages
 }

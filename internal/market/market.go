@@ -59,7 +59,7 @@ func New(config Config) (*Market, error) {
 	}
 	for index, fault := range config.Faults {
 		pairIndexes, err := m.selectPairs(&fault)
-		if err = cmp.Or(err, checkVendorIndexes("vendors", fault.Vendors, len(m.vendors))); err != nil {
+		if err := cmp.Or(err, checkVendorIndexes("vendors", fault.Vendors, len(m.vendors))); err != nil {
 			return nil, fmt.Errorf("fault[%d]: %w", index, err)
 		}
 		m.faults = append(m.faults, newScheduledFault(fault, m.seed.derive(streamFault).derive(uint64(index)), pairIndexes))
@@ -68,7 +68,9 @@ func New(config Config) (*Market, error) {
 }
 
 func (m *Market) generate() {
-	m.pairs, m.isPegged, m.vendors = Pairs(m.config.Pairs), selectPeggedPairs(m.config.Pairs, m.config.countPeggedPairs()), m.config.listVendors()
+	m.pairs = Pairs(m.config.Pairs)
+	m.isPegged = selectPeggedPairs(m.config.Pairs, m.config.countPeggedPairs())
+	m.vendors = m.config.listVendors()
 	prices := newWalk(m.seed, m.config.VolatilityBps, m.isPegged)
 	if m.config.Model == ModelBook {
 		m.model = newBookModel(m.seed, prices, &m.config)
@@ -118,7 +120,8 @@ var minPrice, maxPrice = chain.MinPrice.Float64(), chain.MaxPrice.Float64()
 func limitPrice(price float64) float64 { return min(max(price, minPrice), maxPrice) }
 
 func (m *Market) computeTruePrices(at time.Time) []float64 {
-	prices, factors := make([]float64, len(m.pairs)), make([]float64, len(m.pairs))
+	prices := make([]float64, len(m.pairs))
+	factors := make([]float64, len(m.pairs))
 	m.computeJumpFactors(factors, at)
 	m.model.computeTruePrices(prices, factors, at)
 	if m.probeIndex >= 0 {
@@ -150,9 +153,11 @@ func (m *Market) computeJumpFactors(factors []float64, at time.Time) {
 func (m *Market) selectPairs(fault *Fault) (selected []int, err error) {
 	for _, pair := range fault.Pairs {
 		normalized, _ := chain.NormalizePair(pair)
-		if selected = append(selected, slices.Index(m.pairs, normalized)); slices.Contains(selected, -1) {
+		index := slices.Index(m.pairs, normalized)
+		if index < 0 {
 			return nil, fmt.Errorf("pairs has %.50q, which the market does not list", pair)
 		}
+		selected = append(selected, index)
 	}
 	if selected == nil {
 		candidates := m.seed.derive(streamFrozenPairs).toPermutation(len(m.pairs))

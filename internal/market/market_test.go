@@ -35,7 +35,8 @@ type quoteSet struct {
 
 func getQuotes(m *Market, vendor int, node uint64, at time.Time) (quotes quoteSet) {
 	for _, quote := range m.NewView(vendor, node).ComputeQuotes(at) {
-		quotes.prices, quotes.timestampsMs = append(quotes.prices, quote.Last), append(quotes.timestampsMs, quote.TimestampMs)
+		quotes.prices = append(quotes.prices, quote.Last)
+		quotes.timestampsMs = append(quotes.timestampsMs, quote.TimestampMs)
 	}
 	return quotes
 }
@@ -68,7 +69,8 @@ func TestPairsAreValidAndDistinctInEveryShape(t *testing.T) {
 }
 
 func TestTruePricesDependOnlyOnSeedAndTime(t *testing.T) {
-	first, second := newTestMarket(t), newTestMarket(t)
+	first := newTestMarket(t)
+	second := newTestMarket(t)
 	second.TruePrices(testTime.Add(time.Hour))
 	assert.Equal(t, first.TruePrices(testTime), second.TruePrices(testTime))
 	config := DefaultConfig()
@@ -108,7 +110,17 @@ func TestNoiseIsIndependentBetweenNodesAndVendors(t *testing.T) {
 func TestPriceJumpMovesTheSelectedPairsAndStays(t *testing.T) {
 	healthy := newTestMarket(t)
 	for isPegged, expectedCount := range map[bool]int{false: 95, true: 5} {
-		m := newTestMarket(t, Fault{Kind: KindPriceJump, Start: testTime, Duration: tomlfile.Duration{Duration: 10 * time.Second}, Factor: 0.01, PairFraction: 0.25, Pegged: isPegged})
+		m := newTestMarket(
+			t,
+			Fault{
+				Kind:         KindPriceJump,
+				Start:        testTime,
+				Duration:     tomlfile.Duration{Duration: 10 * time.Second},
+				Factor:       0.01,
+				PairFraction: 0.25,
+				Pegged:       isPegged,
+			},
+		)
 		require.Len(t, m.FaultPairs(0), expectedCount)
 		for elapsed, factor := range map[time.Duration]float64{-time.Second: 1, 5 * time.Second: 0.1, time.Hour: 0.01} {
 			expected := healthy.computeTruePrices(testTime.Add(elapsed))
@@ -123,10 +135,19 @@ func TestPriceJumpMovesTheSelectedPairsAndStays(t *testing.T) {
 
 func TestFreezeIsIdenticalOnEveryHostAndEnds(t *testing.T) {
 	for _, timestamps := range []string{TimestampsFrozen, TimestampsFresh} {
-		freeze := Fault{Kind: KindVendorFreeze, Start: testTime, Duration: tomlfile.Duration{Duration: time.Hour}, Vendors: []int{1, 2}, Timestamps: timestamps, PairFraction: 0.3}
+		freeze := Fault{
+			Kind:         KindVendorFreeze,
+			Start:        testTime,
+			Duration:     tomlfile.Duration{Duration: time.Hour},
+			Vendors:      []int{1, 2},
+			Timestamps:   timestamps,
+			PairFraction: 0.3,
+		}
 		outliers := Fault{Kind: KindVendorOutlier, Start: testTime, Vendors: []int{2}, Probability: 1, Factor: 10}
-		m, later := newTestMarket(t, freeze), testTime.Add(59*time.Minute)
-		first, second := getQuotes(m, 1, 0, testTime.Add(time.Second)), getQuotes(newTestMarket(t, freeze, outliers), 2, 7, later)
+		m := newTestMarket(t, freeze)
+		later := testTime.Add(59 * time.Minute)
+		first := getQuotes(m, 1, 0, testTime.Add(time.Second))
+		second := getQuotes(newTestMarket(t, freeze, outliers), 2, 7, later)
 		for index := range first.prices {
 			isFrozen := slices.Contains(m.FaultPairs(0), index)
 			require.Equal(t, isFrozen, first.prices[index] == second.prices[index])
@@ -178,9 +199,18 @@ func TestAppendDecimalKeepsEightDigits(t *testing.T) {
 }
 
 func TestConfigFileRoundTrips(t *testing.T) {
-	config, path := DefaultConfig(), filepath.Join(t.TempDir(), "market.toml")
+	config := DefaultConfig()
+	path := filepath.Join(t.TempDir(), "market.toml")
 	config.NoiseBps = 0
-	config.Faults = []Fault{{Kind: KindVendorOutage, Start: testTime.Add(time.Millisecond), Duration: tomlfile.Duration{Duration: time.Minute}, Vendors: []int{0}, Mode: ModeHang}}
+	config.Faults = []Fault{
+		{
+			Kind:     KindVendorOutage,
+			Start:    testTime.Add(time.Millisecond),
+			Duration: tomlfile.Duration{Duration: time.Minute},
+			Vendors:  []int{0},
+			Mode:     ModeHang,
+		},
+	}
 	require.NoError(t, config.WriteFile(path))
 	loaded, err := ReadConfig(path)
 	require.NoError(t, err)

@@ -43,7 +43,8 @@ type replayModel struct {
 }
 
 func (m *Market) loadRecordings() error {
-	start, replay := cmp.Or(m.config.ReplayStart, time.Now()), &replayModel{seed: m.seed.derive(streamNoise)}
+	start := cmp.Or(m.config.ReplayStart, time.Now())
+	replay := &replayModel{seed: m.seed.derive(streamNoise)}
 	m.model = replay
 	for index, file := range m.config.Recordings {
 		if err := m.addRecording(replay, file, start); err != nil {
@@ -65,25 +66,37 @@ func (m *Market) addRecording(replay *replayModel, file Recording, start time.Ti
 	first, last := recorded.Ticks[0].At, recorded.Ticks[len(recorded.Ticks)-1].At
 	from := cmp.Or(file.From, first)
 	if from.Before(first) || from.After(last) {
-		return fmt.Errorf("from is %s, expected %s to %s", from.Format(time.RFC3339), first.Format(time.RFC3339Nano), last.Format(time.RFC3339))
+		return fmt.Errorf(
+			"from is %s, expected %s to %s",
+			from.Format(time.RFC3339),
+			first.Format(time.RFC3339Nano),
+			last.Format(time.RFC3339),
+		)
 	}
-	shift, pairs, names := start.Sub(from), recorded.ListPairs(), recorded.ListVendors()
-	firstPair, firstVendor := len(m.pairs), len(m.vendors)
+	shift := start.Sub(from)
+	pairs := recorded.ListPairs()
+	names := recorded.ListVendors()
+	firstPair := len(m.pairs)
+	firstVendor := len(m.vendors)
 	for _, pair := range pairs {
 		if slices.Contains(m.pairs, pair) {
 			return fmt.Errorf("%s is also in an earlier recording", pair)
 		}
-		m.pairs, replay.byPair = append(m.pairs, pair), append(replay.byPair, nil)
+		m.pairs = append(m.pairs, pair)
+		replay.byPair = append(replay.byPair, nil)
 	}
 	addVendor := func(added vendor, byPair map[int]*series) {
-		added.name, added.pairs = fmt.Sprintf("%.30s-%d", invalidNamePattern.ReplaceAllString(cmp.Or(added.name, "vendor"), "x"), len(m.vendors)), pairs
-		m.vendors, replay.byVendor = append(m.vendors, added), append(replay.byVendor, byPair)
+		added.name = fmt.Sprintf("%.30s-%d", invalidNamePattern.ReplaceAllString(cmp.Or(added.name, "vendor"), "x"), len(m.vendors))
+		added.pairs = pairs
+		m.vendors = append(m.vendors, added)
+		replay.byVendor = append(replay.byVendor, byPair)
 	}
 	for _, name := range names {
 		addVendor(vendor{name: name, protocol: recorded.Protocol}, map[int]*series{})
 	}
 	for _, tick := range recorded.Ticks {
-		byPair, pairIndex := replay.byVendor[firstVendor+slices.Index(names, tick.Vendor)], firstPair+slices.Index(pairs, tick.Pair)
+		byPair := replay.byVendor[firstVendor+slices.Index(names, tick.Vendor)]
+		pairIndex := firstPair + slices.Index(pairs, tick.Pair)
 		if byPair[pairIndex] == nil {
 			byPair[pairIndex] = &series{shift: shift}
 			replay.byPair[pairIndex] = append(replay.byPair[pairIndex], byPair[pairIndex])
@@ -112,11 +125,13 @@ func (r *replayModel) computeTruePrices(prices, factors []float64, at time.Time)
 		var sum, count float64
 		for _, original := range recorded {
 			if index := original.findTick(at); index >= 0 {
-				sum, count = sum+original.ticks[index].Bid+original.ticks[index].Ask, count+2
+				sum += original.ticks[index].Bid + original.ticks[index].Ask
+				count += 2
 			}
 		}
 		if count == 0 {
-			sum, count = recorded[0].ticks[0].Bid+recorded[0].ticks[0].Ask, 2
+			sum = recorded[0].ticks[0].Bid + recorded[0].ticks[0].Ask
+			count = 2
 		}
 		prices[pairIndex] = sum / count * factors[pairIndex]
 	}
@@ -130,8 +145,15 @@ func (r *replayModel) computeQuotes(view *View, at time.Time) {
 			continue
 		}
 		tick := &replayed.ticks[index]
-		quote := Quote{Bid: tick.Bid, Ask: tick.Ask, Last: (tick.Bid + tick.Ask) / 2, BidSize: cmp.Or(tick.BidSize, 1), AskSize: cmp.Or(tick.AskSize, 1),
-			TimestampMs: tick.At.Add(replayed.shift).UnixMilli(), revision: uint64(index)}
+		quote := Quote{
+			Bid:         tick.Bid,
+			Ask:         tick.Ask,
+			Last:        (tick.Bid + tick.Ask) / 2,
+			BidSize:     cmp.Or(tick.BidSize, 1),
+			AskSize:     cmp.Or(tick.AskSize, 1),
+			TimestampMs: tick.At.Add(replayed.shift).UnixMilli(),
+			revision:    uint64(index),
+		}
 		// The noise depends on the price, so that an unchanged quote stays unchanged.
 		noise := replayed.noise * r.seed.derive(uint64(view.vendor)).derive(uint64(quote.Last*1e12)).toNormal()
 		quote.scale(view.factors[pairIndex] * (1 + noise))

@@ -33,15 +33,42 @@ func writeRecording(t *testing.T, name, header string, formatLine func(at time.T
 func writeRecordings(t *testing.T) []Recording {
 	return []Recording{
 		writeRecording(t, "binance.log", "", func(at time.Time, bid, ask int) string {
-			return fmt.Sprintf(`%d {"stream":"btcusdt@bookTicker","data":{"u":%d,"s":"BTCUSDT","b":"%[2]d","B":"1","a":"%d","A":"1"}}`, at.UnixNano(), bid, ask)
+			return fmt.Sprintf(
+				`%d {"stream":"btcusdt@bookTicker","data":{"u":%d,"s":"BTCUSDT","b":"%[2]d","B":"1","a":"%d","A":"1"}}`,
+				at.UnixNano(),
+				bid,
+				ask,
+			)
 		}),
 		writeRecording(t, "bybit.log", "", func(at time.Time, bid, ask int) string {
-			return fmt.Sprintf(`%d {"topic":"orderbook.1.ETHUSDT","type":"snapshot","ts":%d,"data":{"s":"ETHUSDT","b":[["%d","1"]],"a":[["%d","1"]],"u":%[3]d}}`, at.UnixNano(), at.UnixMilli(), bid, ask)
+			return fmt.Sprintf(
+				`%d {"topic":"orderbook.1.ETHUSDT","type":"snapshot","ts":%d,"data":{"s":"ETHUSDT","b":[["%d","1"]],`+
+					`"a":[["%d","1"]],"u":%[3]d}}`,
+				at.UnixNano(),
+				at.UnixMilli(),
+				bid,
+				ask,
+			)
 		}),
-		writeRecording(t, "coinbase.log", fmt.Sprintf(`%d.0: {"type":"snapshot","product_id":"SKL-USD","bids":[["9999","1"]],"asks":[["10001","1"]]}`, recordedTime.Unix()),
+		writeRecording(
+			t,
+			"coinbase.log",
+			fmt.Sprintf(
+				`%d.0: {"type":"snapshot","product_id":"SKL-USD","bids":[["9999","1"]],"asks":[["10001","1"]]}`,
+				recordedTime.Unix(),
+			),
 			func(at time.Time, bid, ask int) string {
-				return fmt.Sprintf(`%d.0: {"type":"l2update","product_id":"SKL-USD","changes":[["sell","%d","0"],["sell","%d","1"],["buy","%d","1"]],"time":%q}`, at.Unix(), ask-1, ask, bid, at.Format(time.RFC3339))
-			}),
+				return fmt.Sprintf(
+					`%d.0: {"type":"l2update","product_id":"SKL-USD","changes":[["sell","%d","0"],["sell","%d","1"],`+
+						`["buy","%d","1"]],"time":%q}`,
+					at.Unix(),
+					ask-1,
+					ask,
+					bid,
+					at.Format(time.RFC3339),
+				)
+			},
+		),
 		writeRecording(t, "fx.csv", "time_ms,vendor,pair,bid,ask", func(at time.Time, bid, ask int) string {
 			return fmt.Sprintf("%d,first,EUR-USD,%d,%d\n%[1]d,second,EUR-USD,%[2]d,%[3]d", at.UnixMilli(), bid, ask)
 		}),
@@ -52,11 +79,15 @@ func writeRecordings(t *testing.T) []Recording {
 func TestFeedReadsRecordingsThroughTheAdapters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := NewStreamingConfig()
-		config.Recordings, config.ReplayStart = writeRecordings(t), time.Now().Add(-5*time.Second)
+		config.Recordings = writeRecordings(t)
+		config.ReplayStart = time.Now().Add(-5 * time.Second)
 		m, err := New(config)
 		require.NoError(t, err)
 		require.Equal(t, []string{"BTC-USDT", "ETH-USDT", "SKL-USD", "EUR-USD"}, m.Pairs())
-		sampled, err := feed.New(m.FeedConfig("http://127.0.0.1", 0), feed.Options{Period: 4 * time.Second, Transport: markettest.NewTransport(t, m.NewHandler())})
+		sampled, err := feed.New(
+			m.FeedConfig("http://127.0.0.1", 0),
+			feed.Options{Period: 4 * time.Second, Transport: markettest.NewTransport(t, m.NewHandler())},
+		)
 		require.NoError(t, err)
 		sampled.SetPairs(m.Pairs())
 		var running sync.WaitGroup
@@ -86,7 +117,9 @@ func TestInvalidReplayNamesTheCause(t *testing.T) {
 		"recording[1]: BTC-USDT is also in an earlier recording": func(c *Config) { c.Recordings = append(c.Recordings, recorded) },
 		"recording[0]: from is 2027":                             func(c *Config) { c.Recordings[0].From = testTime },
 		"recording[0] needs path":                                func(c *Config) { c.Recordings[0].Path = "" },
-		"vendors is 3, expected 0 to 2":                          func(c *Config) { c.Faults = []Fault{{Kind: KindVendorHalt, Start: testTime, Vendors: []int{3}}} },
+		"vendors is 3, expected 0 to 2": func(c *Config) {
+			c.Faults = []Fault{{Kind: KindVendorHalt, Start: testTime, Vendors: []int{3}}}
+		},
 		`pairs has "BTC-USD"`: func(c *Config) {
 			c.Faults = []Fault{{Kind: KindPriceJump, Start: testTime, Factor: 2, Pairs: []string{"BTC-USD"}}}
 		},

@@ -47,7 +47,12 @@ func (m *Market) NewHandler() http.Handler {
 		mux.HandleFunc("GET /vendors/{vendor}"+path, func(writer http.ResponseWriter, request *http.Request) {
 			vendor, err := strconv.Atoi(request.PathValue("vendor"))
 			if err != nil || vendor < 0 || vendor >= len(m.vendors) {
-				writeError(writer, http.StatusNotFound, "not_found", fmt.Sprintf("vendor is %.50q, expected 0 to %d", request.PathValue("vendor"), len(m.vendors)-1))
+				writeError(
+					writer,
+					http.StatusNotFound,
+					"not_found",
+					fmt.Sprintf("vendor is %.50q, expected 0 to %d", request.PathValue("vendor"), len(m.vendors)-1),
+				)
 				return
 			}
 			serve(writer, request, vendor)
@@ -80,7 +85,11 @@ func (m *Market) NewHandler() http.Handler {
 
 // Serve answers requests on listener until ctx ends.
 func (m *Market) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: m.NewHandler(), ReadHeaderTimeout: 10 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
+	server := &http.Server{
+		Handler:           m.NewHandler(),
+		ReadHeaderTimeout: 10 * time.Second,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -102,7 +111,12 @@ func (m *Market) serveTruth(writer http.ResponseWriter, request *http.Request) {
 	if query := request.URL.Query(); query.Has("time_ms") {
 		timeMs, err := strconv.ParseUint(query.Get("time_ms"), 10, 53)
 		if err != nil {
-			writeError(writer, http.StatusBadRequest, "invalid_argument", fmt.Sprintf("time_ms is %.50q, expected Unix milliseconds", query.Get("time_ms")))
+			writeError(
+				writer,
+				http.StatusBadRequest,
+				"invalid_argument",
+				fmt.Sprintf("time_ms is %.50q, expected Unix milliseconds", query.Get("time_ms")),
+			)
 			return
 		}
 		at = time.UnixMilli(int64(timeMs))
@@ -119,12 +133,18 @@ func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, 
 	nodeText := cmp.Or(query.Get("node"), "0")
 	node, err := strconv.ParseUint(nodeText, 10, 64)
 	if err != nil {
-		writeError(writer, http.StatusBadRequest, "invalid_argument", fmt.Sprintf("node is %.50q, expected a non-negative integer", nodeText))
+		writeError(
+			writer,
+			http.StatusBadRequest,
+			"invalid_argument",
+			fmt.Sprintf("node is %.50q, expected a non-negative integer", nodeText),
+		)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	now := time.Now()
-	appendPrice, isTruncated := appendDecimal, false
+	appendPrice := appendDecimal
+	isTruncated := false
 	if outage := m.findOutage(buffers.view.vendor, now); outage != nil && outage.Mode != ModeRestart {
 		// Successive responses rotate through the variants of the mode.
 		switch variant := outage.responseCount.Add(1); {

@@ -76,7 +76,8 @@ func TestOutageModesAreServedAndCounted(t *testing.T) {
 			faults = append(faults, Fault{Kind: KindVendorOutage, Start: time.Now(), Vendors: []int{vendor}, Mode: mode})
 		}
 		handler := newTestMarket(t, faults...).NewHandler()
-		retryAfterByStatus, invalidJSONCount := map[int]string{}, 0
+		retryAfterByStatus := map[int]string{}
+		invalidJSONCount := 0
 		for range 3 {
 			response := serveRequest(t.Context(), handler, "/vendors/0/quotes")
 			retryAfterByStatus[response.Code] = response.Header().Get("Retry-After")

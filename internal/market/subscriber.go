@@ -39,7 +39,8 @@ func (s *subscriber) send(messages ...[]byte) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue = append(s.queue, messages...); len(s.queue) > maxQueueLength {
+	s.queue = append(s.queue, messages...)
+	if len(s.queue) > maxQueueLength {
 		s.close()
 	}
 	s.hasQueue.Notify()

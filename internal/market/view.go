@@ -89,7 +89,15 @@ func (v *View) computeHealthyQuotes(at time.Time) {
 	atMs := at.UnixMilli()
 	if m.probeIndex >= 0 {
 		price := limitPrice(getProbePrice(at) * v.factors[m.probeIndex])
-		v.quotes[m.probeIndex] = Quote{Bid: price, Ask: price, Last: price, BidSize: 1, AskSize: 1, TimestampMs: atMs, revision: uint64(atMs)}
+		v.quotes[m.probeIndex] = Quote{
+			Bid:         price,
+			Ask:         price,
+			Last:        price,
+			BidSize:     1,
+			AskSize:     1,
+			TimestampMs: atMs,
+			revision:    uint64(atMs),
+		}
 	}
 	for index := range v.quotes {
 		v.quotes[index].sequence = atMs

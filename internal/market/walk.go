@@ -23,7 +23,11 @@ type walk struct {
 }
 
 func newWalk(seed key, volatilityBps float64, isPegged []bool) *walk {
-	w := &walk{random: seed.derive(streamWalk), tickDeviation: volatilityBps / 1e4 * math.Sqrt(float64(tickMs)/volatilityMs), isPegged: isPegged}
+	w := &walk{
+		random:        seed.derive(streamWalk),
+		tickDeviation: volatilityBps / 1e4 * math.Sqrt(float64(tickMs)/volatilityMs),
+		isPegged:      isPegged,
+	}
 	for index := range isPegged {
 		w.basePrices = append(w.basePrices, getListing(index).basePrice)
 	}
@@ -52,7 +56,8 @@ func (w *walk) computePrices(prices []float64, firstIndex int, tick uint64) {
 		}
 	}
 	for offset, logReturn := range prices {
-		if prices[offset] = w.basePrices[firstIndex+offset]; !w.isPegged[firstIndex+offset] {
+		prices[offset] = w.basePrices[firstIndex+offset]
+		if !w.isPegged[firstIndex+offset] {
 			prices[offset] *= math.Exp(logReturn)
 		}
 	}

@@ -33,10 +33,11 @@ const (
 	// certificateVariable makes the test binary serve the benchmark's vendors, so that their CPU time is not measured.
 	certificateVariable = "STREAM_BENCHMARK_CERTIFICATE"
 	// The first pair's price rises by clockStep each millisecond, and is sent every clockInterval.
-	clockBase, clockStep = 9000, 1e-4
-	clockInterval        = 10 * time.Millisecond
-	sampleInterval       = 251 * time.Millisecond
-	clockPeriodMs        = 100_000
+	clockBase      = 9000
+	clockStep      = 1e-4
+	clockInterval  = 10 * time.Millisecond
+	sampleInterval = 251 * time.Millisecond
+	clockPeriodMs  = 100_000
 )
 
 var benchmarkPairs = market.Pairs(400)
@@ -47,7 +48,11 @@ func TestMain(m *testing.M) {
 		routes.HandleFunc("/", serveBookTickers)
 		routes.Handle("/vendors/", newRoundMarket().NewHandler())
 		server := httptest.NewTLSServer(routes)
-		if err := os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		if err := os.WriteFile(
+			path,
+			pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}),
+			0o600,
+		); err != nil {
 			panic(err)
 		}
 		fmt.Println(server.Listener.Addr())
@@ -73,13 +78,22 @@ func serveBookTickers(writer http.ResponseWriter, request *http.Request) {
 			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(wait.Nanoseconds())), nil)
 		}
 		now := time.Now()
-		pair, price := benchmarkPairs[1+sequence%(len(benchmarkPairs)-1)], 100+float64(sequence%1000)/1e4
+		pair := benchmarkPairs[1+sequence%(len(benchmarkPairs)-1)]
+		price := 100 + float64(sequence%1000)/1e4
 		if now.Sub(clockSentAt) >= clockInterval {
-			pair, price, clockSentAt = benchmarkPairs[0], clockBase+clockStep*float64(now.UnixMilli()%clockPeriodMs), now
+			pair = benchmarkPairs[0]
+			price = clockBase + clockStep*float64(now.UnixMilli()%clockPeriodMs)
+			clockSentAt = now
 		}
 		symbol := strings.Replace(pair, "-", "", 1)
-		err = socket.Write(context.Background(), websocket.MessageText, fmt.Appendf(nil,
-			`{"stream":"%s@bookTicker","data":{"u":%d,"s":"%s","b":"%.8f","B":"3.78826000","a":"%.8[4]f","A":"1.54698000"}}`, strings.ToLower(symbol), sequence, symbol, price))
+		err = socket.Write(context.Background(), websocket.MessageText, fmt.Appendf(
+			nil,
+			`{"stream":"%s@bookTicker","data":{"u":%d,"s":"%s","b":"%.8f","B":"3.78826000","a":"%.8[4]f","A":"1.54698000"}}`,
+			strings.ToLower(symbol),
+			sequence,
+			symbol,
+			price,
+		))
 	}
 }
 
@@ -122,7 +136,12 @@ func BenchmarkStreamLoad(b *testing.B) {
 			var config feed.Config
 			for index, messageRate := range load.rates {
 				config.Sources = append(config.Sources, feed.SourceConfig{
-					Name: fmt.Sprint("vendor-", index), Stream: "binance", URL: fmt.Sprintf("wss://%s/%d?rate=%d", address, index, messageRate),
+					Name: fmt.Sprint(
+						"vendor-",
+						index,
+					),
+					Stream: "binance",
+					URL:    fmt.Sprintf("wss://%s/%d?rate=%d", address, index, messageRate),
 				})
 			}
 			measureLoad(b, config)
@@ -136,10 +155,16 @@ func measureLoad(b *testing.B, config feed.Config) {
 	var running sync.WaitGroup
 	running.Go(func() { sampled.Run(b.Context()) })
 	b.Cleanup(running.Wait)
-	require.Eventually(b, func() bool { return !slices.Contains(sampled.Sample(benchmarkPairs), chain.NoPrice) }, 20*time.Second, sampleInterval)
+	require.Eventually(
+		b,
+		func() bool { return !slices.Contains(sampled.Sample(benchmarkPairs), chain.NoPrice) },
+		20*time.Second,
+		sampleInterval,
+	)
 	var agesMs, durationsMs []float64
 	var memory runtime.MemStats
-	startedAt, startCPUTime := time.Now(), getCPUTime()
+	startedAt := time.Now()
+	startCPUTime := getCPUTime()
 	for b.Loop() {
 		sampled.ExpectSample(time.Now().Add(sampleInterval))
 		time.Sleep(sampleInterval)
@@ -147,7 +172,10 @@ func measureLoad(b *testing.B, config feed.Config) {
 		prices := sampled.Sample(benchmarkPairs)
 		durationsMs = append(durationsMs, time.Since(now).Seconds()*1e3)
 		require.NotContains(b, prices, chain.NoPrice)
-		agesMs = append(agesMs, math.Remainder(float64(now.UnixMicro()%(1000*clockPeriodMs))/1e3-(prices[0].Float64()-clockBase)/clockStep, clockPeriodMs))
+		agesMs = append(
+			agesMs,
+			math.Remainder(float64(now.UnixMicro()%(1000*clockPeriodMs))/1e3-(prices[0].Float64()-clockBase)/clockStep, clockPeriodMs),
+		)
 	}
 	b.ReportMetric(float64(getCPUTime()-startCPUTime)/float64(time.Since(startedAt)), "cores")
 	runtime.ReadMemStats(&memory)

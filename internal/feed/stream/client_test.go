@@ -1,7 +1,6 @@
 package stream_test
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -85,14 +84,21 @@ func runForProtocol(t *testing.T, protocol string, run func(t *testing.T, protoc
 }
 
 func newOutage(mode string, after, duration time.Duration) market.Fault {
-	return market.Fault{Kind: market.KindVendorOutage, Mode: mode, Vendors: []int{0}, Start: time.Now().Add(after), Duration: tomlfile.Duration{Duration: duration}}
+	return market.Fault{
+		Kind:     market.KindVendorOutage,
+		Mode:     mode,
+		Vendors:  []int{0},
+		Start:    time.Now().Add(after),
+		Duration: tomlfile.Duration{Duration: duration},
+	}
 }
 
 // The simulator disconnects a client that exceeds a limit of requests or topics.
 func TestMoreSymbolsThanOneConnectionHoldsFollowAMove(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, protocol string) {
 		test := startVendorTest(t, protocol, 1001, func(config *market.Config) {
-			config.Model, config.Activity = market.ModelBook, 0.01
+			config.Model = market.ModelBook
+			config.Activity = 0.01
 			config.Faults = []market.Fault{{Kind: market.KindPriceJump, Start: time.Now().Add(6 * time.Second), Factor: 0.5}}
 		})
 		time.Sleep(6*time.Second + 70*time.Millisecond)
@@ -105,12 +111,23 @@ func TestMoreSymbolsThanOneConnectionHoldsFollowAMove(t *testing.T) {
 func TestUnlistedSymbolsDoNotBlockTheOthers(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, protocol string) {
 		test := startVendorTest(t, protocol, 4, func(config *market.Config) {
-			config.Faults = []market.Fault{{Kind: market.KindVendorDelist, Start: time.Now().Add(-time.Hour), Vendors: []int{0}, Pairs: []string{"BTC-USD", "ETH-USD"}}}
+			config.Faults = []market.Fault{
+				{
+					Kind:    market.KindVendorDelist,
+					Start:   time.Now().Add(-time.Hour),
+					Vendors: []int{0},
+					Pairs:   []string{"BTC-USD", "ETH-USD"},
+				},
+			}
 		})
 		time.Sleep(3 * time.Second)
 		test.requireQuotes(t, test.symbols[2:]...)
 		if protocol != "binance" {
-			assert.Equal(t, map[string]stream.Reason{test.symbols[0]: stream.ReasonRejected, test.symbols[1]: stream.ReasonRejected}, test.getState().withdrawals)
+			assert.Equal(
+				t,
+				map[string]stream.Reason{test.symbols[0]: stream.ReasonRejected, test.symbols[1]: stream.ReasonRejected},
+				test.getState().withdrawals,
+			)
 		}
 	})
 }
@@ -122,13 +139,16 @@ func TestFaultyStreamIsDroppedCountedAndResumed(t *testing.T) {
 	} {
 		t.Run(mode, func(t *testing.T) {
 			runForEachProtocol(t, func(t *testing.T, protocol string) {
-				duration := map[string]time.Duration{market.ModeOversized: 100 * time.Millisecond, market.ModeFlood: 100 * time.Millisecond}[mode]
+				duration := 12 * time.Second
+				if mode == market.ModeOversized || mode == market.ModeFlood {
+					duration = 100 * time.Millisecond
+				}
 				test := startVendorTest(t, protocol, 1, func(config *market.Config) {
-					config.Faults = []market.Fault{newOutage(mode, time.Second, cmp.Or(duration, 12*time.Second))}
+					config.Faults = []market.Fault{newOutage(mode, time.Second, duration)}
 				})
 				time.Sleep(time.Second - time.Millisecond)
 				test.requireQuotes(t, test.symbols...)
-				time.Sleep(cmp.Or(duration, 12*time.Second))
+				time.Sleep(duration)
 				assert.Empty(t, test.getState().quotes)
 				assert.NotZero(t, test.client.Status().DropCounts[reason])
 				time.Sleep(17 * time.Second)
@@ -152,8 +172,16 @@ func TestAnnouncedRestartWithdrawsNothing(t *testing.T) {
 	for _, protocol := range []string{"binance", "okx"} {
 		synctest.Test(t, func(t *testing.T) {
 			test := startVendorTest(t, protocol, 2, func(config *market.Config) {
-				config.Faults = []market.Fault{newOutage(market.ModeRestart, 2*time.Second, time.Hour),
-					{Kind: market.KindVendorFreeze, Start: time.Now().Add(time.Second), Vendors: []int{0}, Timestamps: market.TimestampsFrozen, Pairs: []string{"ETH-USD"}}}
+				config.Faults = []market.Fault{
+					newOutage(market.ModeRestart, 2*time.Second, time.Hour),
+					{
+						Kind:       market.KindVendorFreeze,
+						Start:      time.Now().Add(time.Second),
+						Vendors:    []int{0},
+						Timestamps: market.TimestampsFrozen,
+						Pairs:      []string{"ETH-USD"},
+					},
+				}
 			})
 			time.Sleep(13 * time.Second)
 			test.requireQuotes(t, test.symbols...)
@@ -193,21 +221,26 @@ func TestChangingSymbolsKeepsTheOthersQuoted(t *testing.T) {
 func TestSilentConnectionIsReplacedAndPingsAreAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var pongCount atomic.Int64
-		client, _ := startClient(t, stream.Config{Protocol: "binance", URL: "ws://vendor"}, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			socket, err := websocket.Accept(writer, request, nil)
-			if !assert.NoError(t, err) {
-				return
-			}
-			defer func() { _ = socket.CloseNow() }()
-			_, subscription, _ := socket.Read(request.Context())
-			assert.JSONEq(t, `{"method":"SUBSCRIBE","params":["btcusdt@bookTicker"],"id":1}`, string(subscription))
-			// The client repeats its request, because no quote answers it.
-			ctx := discardMessages(request.Context(), socket)
-			if ctxtime.Sleep(ctx, 20500*time.Millisecond) && socket.Ping(ctx) == nil {
-				pongCount.Add(1)
-			}
-			<-ctx.Done()
-		}), []string{"BTCUSDT"})
+		client, _ := startClient(
+			t,
+			stream.Config{Protocol: "binance", URL: "ws://vendor"},
+			http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				socket, err := websocket.Accept(writer, request, nil)
+				if !assert.NoError(t, err) {
+					return
+				}
+				defer func() { _ = socket.CloseNow() }()
+				_, subscription, _ := socket.Read(request.Context())
+				assert.JSONEq(t, `{"method":"SUBSCRIBE","params":["btcusdt@bookTicker"],"id":1}`, string(subscription))
+				// The client repeats its request, because no quote answers it.
+				ctx := discardMessages(request.Context(), socket)
+				if ctxtime.Sleep(ctx, 20500*time.Millisecond) && socket.Ping(ctx) == nil {
+					pongCount.Add(1)
+				}
+				<-ctx.Done()
+			}),
+			[]string{"BTCUSDT"},
+		)
 		time.Sleep(100 * time.Second)
 		assert.EqualValues(t, 2, client.Status().ConnectCount)
 		assert.EqualValues(t, 1, pongCount.Load())
@@ -218,11 +251,16 @@ func TestRefusedHandshakesBackOffAndHideTheURL(t *testing.T) {
 	for retryAfter, maxCount := range map[string]int64{"": 80, "86400": 2} {
 		synctest.Test(t, func(t *testing.T) {
 			var attemptCount atomic.Int64
-			client, _ := startClient(t, stream.Config{Protocol: "kraken", URL: "ws://vendor/?key=secret"}, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				attemptCount.Add(1)
-				writer.Header().Set("Retry-After", retryAfter)
-				http.Error(writer, "secret", http.StatusTooManyRequests)
-			}), []string{"BTC/USD"})
+			client, _ := startClient(
+				t,
+				stream.Config{Protocol: "kraken", URL: "ws://vendor/?key=secret"},
+				http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					attemptCount.Add(1)
+					writer.Header().Set("Retry-After", retryAfter)
+					http.Error(writer, "secret", http.StatusTooManyRequests)
+				}),
+				[]string{"BTC/USD"},
+			)
 			time.Sleep(9 * time.Minute)
 			assert.True(t, attemptCount.Load() >= 2 && attemptCount.Load() <= maxCount, "%d attempts", attemptCount.Load())
 			status := client.Status()

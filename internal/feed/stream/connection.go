@@ -129,7 +129,10 @@ func (c *connection) readMessages() error {
 			return err
 		}
 		if limited.N == 0 {
-			return &failure{reason: ReasonTooLarge, message: fmt.Sprintf("received a message above %d bytes", c.client.config.MaxMessageBytes)}
+			return &failure{
+				reason:  ReasonTooLarge,
+				message: fmt.Sprintf("received a message above %d bytes", c.client.config.MaxMessageBytes),
+			}
 		}
 
 		if err := c.handleMessage(buffer.Bytes()); err != nil {

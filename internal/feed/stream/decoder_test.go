@@ -27,7 +27,8 @@ var quoteFormats = map[string]string{
 	"coinbase": `{"type":"snapshot","product_id":"BTC-USDT","bids":[["%s","2"]],"asks":[["%s","3"]],"time":"2027-01-15T08:00:00.123Z"}`,
 	"kraken": `{"channel":"ticker","type":"update","data":[{"symbol":"BTC/USDT","bid":%s,"bid_qty":2.0,"ask":%s,"ask_qty":3.0,"last":90,` +
 		`"volume":1.5,"vwap":91,"low":80,"high":110,"change":-1.2,"change_pct":-0.1,"timestamp":"2027-01-15T08:00:00.123000Z"}]}`,
-	"okx": `{"arg":{"channel":"bbo-tbt","instId":"BTC-USDT"},"data":[{"bids":[["%s","2","0","4"]],"asks":[["%s","3","0","5"]],"ts":"1800000000123","seqId":7}]}`,
+	"okx": `{"arg":{"channel":"bbo-tbt","instId":"BTC-USDT"},"data":[{"bids":[["%s","2","0","4"]],"asks":[["%s","3","0",` +
+		`"5"]],"ts":"1800000000123","seqId":7}]}`,
 }
 
 func decodeMessages(t *testing.T, protocol string, messages ...string) (recordedState, error) {
@@ -67,7 +68,8 @@ func TestInvalidPriceNeverLeavesTheOldQuoteStanding(t *testing.T) {
 func TestMalformedMessageIsAnErrorThatQuotesNothing(t *testing.T) {
 	for protocol, format := range quoteFormats {
 		valid := fmt.Sprintf(format, "98765", "98766")
-		for _, message := range []string{"", "<html>98765", valid[:len(valid)-1], valid + "}", "[98765]", `{"a":` + strings.Repeat("[", 1<<20)} {
+		nested := `{"a":` + strings.Repeat("[", 1<<20)
+		for _, message := range []string{"", "<html>98765", valid[:len(valid)-1], valid + "}", "[98765]", nested} {
 			state, err := decodeMessages(t, protocol, message)
 			require.Error(t, err, "%s: %.40s", protocol, message)
 			assert.NotContains(t, err.Error(), "98765")
@@ -78,7 +80,12 @@ func TestMalformedMessageIsAnErrorThatQuotesNothing(t *testing.T) {
 
 func TestUnknownMessagesAndSymbolsAreIgnored(t *testing.T) {
 	for protocol, format := range quoteFormats {
-		state, err := decodeMessages(t, protocol, `{"announcement":{"text":"new"}}`, strings.ReplaceAll(fmt.Sprintf(format, "1", "2"), "BTC", "ETH"))
+		state, err := decodeMessages(
+			t,
+			protocol,
+			`{"announcement":{"text":"new"}}`,
+			strings.ReplaceAll(fmt.Sprintf(format, "1", "2"), "BTC", "ETH"),
+		)
 		require.NoError(t, err, protocol)
 		assert.Empty(t, state.quotes, protocol)
 	}
@@ -113,7 +120,8 @@ func TestVendorErrorEndsTheConnection(t *testing.T) {
 func TestMalformedUpdateWithdrawsOnlyItsSymbol(t *testing.T) {
 	for _, test := range []struct{ protocol, symbol, message string }{
 		{"binance", "BTCUSDT", `{"stream":"btcusdt@bookTicker","data":{"u":"8","s":"BTCUSDT"}}`},
-		{"bybit", "BTCUSDT", `{"topic":"orderbook.1.BTCUSDT","type":"delta","ts":1,"data":{"s":"BTCUSDT","b":[["1","2"]],"a":[["3","4"]],"u":8}}`},
+		{"bybit", "BTCUSDT", `{"topic":"orderbook.1.BTCUSDT","type":"delta","ts":1,"data":{"s":"BTCUSDT","b":[["1",` +
+			`"2"]],"a":[["3","4"]],"u":8}}`},
 		{"coinbase", "BTC-USDT", formatChanges(`["hold","1","1"]`)},
 		{"coinbase", "BTC-USDT", `{"type":"snapshot","product_id":"BTC-USDT","bids":[["1","1"],["0.-25","1"]],"asks":[["2","1"]]}`},
 		{"kraken", "BTC/USDT", `{"channel":"ticker","data":[{"symbol":"BTC/USDT","timestamp":"yesterday"}]}`},
@@ -156,9 +164,15 @@ func TestMarketThatMatchesNoOrdersHasNoQuoteUntilItResumes(t *testing.T) {
 
 func TestOlderUpdateIsDroppedAndARestartIsAccepted(t *testing.T) {
 	formatUpdate := func(sequence, timestampMs, bid int) string {
-		return fmt.Sprintf(`{"topic":"orderbook.1.BTCUSDT","type":"snapshot","ts":%d,"data":{"s":"BTCUSDT","b":[["%d","1"]],"a":[["99","1"]],"u":%d}}`, timestampMs, bid, sequence)
+		return fmt.Sprintf(
+			`{"topic":"orderbook.1.BTCUSDT","type":"snapshot","ts":%d,"data":{"s":"BTCUSDT","b":[["%d","1"]],"a":[["99","1"]],"u":%d}}`,
+			timestampMs,
+			bid,
+			sequence,
+		)
 	}
-	current, older := formatUpdate(50, 2000, 10), formatUpdate(49, 1000, 11)
+	current := formatUpdate(50, 2000, 10)
+	older := formatUpdate(49, 1000, 11)
 	for expectedBid, messages := range map[float64][]string{
 		10: {current, older, older},
 		0:  {current, older, older, older},

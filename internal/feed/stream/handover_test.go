@@ -78,7 +78,9 @@ func TestEachDroppedRequestIsRepeated(t *testing.T) {
 		runForEachProtocol(t, func(t *testing.T, protocol string) {
 			test := newVendorTest(t, protocol, 3, func(config *market.Config) {
 				configureQuietBooks(config)
-				config.Faults = []market.Fault{{Kind: market.KindVendorCancelOnly, Start: time.Now(), Vendors: []int{0}, Pairs: []string{"BTC-USD"}}}
+				config.Faults = []market.Fault{
+					{Kind: market.KindVendorCancelOnly, Start: time.Now(), Vendors: []int{0}, Pairs: []string{"BTC-USD"}},
+				}
 			})
 			var requestCount atomic.Int32
 			test.start(t, newProxy(t, test.market.NewHandler(), func(_ context.Context, _ int32, message []byte) []byte {
@@ -146,7 +148,10 @@ func TestReconnectionIsNotDelayedByUnlistedSymbols(t *testing.T) {
 		outage := newOutage(market.ModeError, 20*time.Second, 50*time.Millisecond)
 		test := startVendorTest(t, protocol, 100, func(config *market.Config) {
 			configureQuietBooks(config)
-			config.Faults = []market.Fault{{Kind: market.KindVendorDelist, Start: time.Unix(1, 0), Vendors: []int{0}, PairFraction: 0.7}, outage}
+			config.Faults = []market.Fault{
+				{Kind: market.KindVendorDelist, Start: time.Unix(1, 0), Vendors: []int{0}, PairFraction: 0.7},
+				outage,
+			}
 		})
 		time.Sleep(time.Until(outage.Start) + 900*time.Millisecond)
 		assert.Len(t, test.getState().quotes, 30)

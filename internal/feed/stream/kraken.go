@@ -29,7 +29,11 @@ var krakenProtocol = protocol{
 	decode: decodeKraken,
 }
 
-var errKrakenOffline = &failure{reason: ReasonDisconnected, message: "the vendor's trading engine is not online", retryAfter: 5 * time.Second}
+var errKrakenOffline = &failure{
+	reason:     ReasonDisconnected,
+	message:    "the vendor's trading engine is not online",
+	retryAfter: 5 * time.Second,
+}
 
 // krakenTradingStatuses are those in which a market matches orders.
 var krakenTradingStatuses = []string{"online", "limit_only", "reduce_only"}

@@ -38,8 +38,8 @@ func (c *connection) sendSubscriptions() error {
 			ctxtime.Sleep(c.ctx, resubscribeDelay)
 			continue
 		}
-		if c.ctx.Err() != nil {
-			return nil
+		if err := c.ctx.Err(); err != nil {
+			return err
 		}
 		if c.isRefused() {
 			return errRequestRefused

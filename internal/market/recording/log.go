@@ -26,7 +26,8 @@ var quoteCurrencies = []string{"FDUSD", "USDT", "USDC", "USD", "EUR", "TRY", "BR
 
 // parseLog reads lines of a receipt time and a message, and keeps the messages that concern a market.
 func parseLog(content []byte) (*Recording, error) {
-	recorded, collector := &Recording{}, &tickCollector{pairs: map[string]string{}}
+	recorded := &Recording{}
+	collector := &tickCollector{pairs: map[string]string{}}
 	lineNumber := 0
 	for line := range bytes.Lines(content) {
 		lineNumber++
@@ -44,7 +45,8 @@ func parseLog(content []byte) (*Recording, error) {
 			continue
 		}
 		if collector.pairs[symbol] == "" {
-			if collector.pairs[symbol] = toPair(symbol); collector.pairs[symbol] == "" {
+			collector.pairs[symbol] = toPair(symbol)
+			if collector.pairs[symbol] == "" {
 				return nil, fmt.Errorf("line %d: symbol %.50q ends in none of %v", lineNumber, symbol, quoteCurrencies)
 			}
 		}
@@ -112,8 +114,15 @@ type tickCollector struct {
 
 func (c *tickCollector) HandleQuote(quote stream.Quote) {
 	c.recorded.Ticks = append(c.recorded.Ticks, Tick{
-		At: quote.ReceivedAt, Vendor: c.recorded.Protocol, Pair: c.pairs[quote.Symbol], Sequence: quote.Sequence, Timestamp: quote.Timestamp,
-		Bid: quote.Bid, Ask: quote.Ask, BidSize: quote.BidSize, AskSize: quote.AskSize,
+		At:        quote.ReceivedAt,
+		Vendor:    c.recorded.Protocol,
+		Pair:      c.pairs[quote.Symbol],
+		Sequence:  quote.Sequence,
+		Timestamp: quote.Timestamp,
+		Bid:       quote.Bid,
+		Ask:       quote.Ask,
+		BidSize:   quote.BidSize,
+		AskSize:   quote.AskSize,
 	})
 }
 

@@ -37,9 +37,11 @@ func TestEachFormatGivesItsTicks(t *testing.T) {
 			Tick{At: at, Timestamp: at, Vendor: "a", Pair: "EUR-USD", Bid: 1.5, Ask: 2}},
 		"bars.csv.gz": {"time,btc_usd_high,btc_usd_close,btc_usd_volume\n1970-01-01 00:00,9,8,7\n",
 			Tick{At: at, Vendor: BarVendor, Pair: "BTC-USD", Bid: 8, Ask: 8, BidSize: 7, AskSize: 7}},
-		"binance.log.gz": {`59000000000 {"lastUpdateId":1}` + "\r\n" + `60000000000 {"stream":"ethfdusd@bookTicker","data":{"u":5,"s":"ETHFDUSD","b":"1","B":"2","a":"3","A":"4"}}`,
+		"binance.log.gz": {`59000000000 {"lastUpdateId":1}` + "\r\n" + `60000000000 {"stream":"ethfdusd@bookTicker",` +
+			`"data":{"u":5,"s":"ETHFDUSD","b":"1","B":"2","a":"3","A":"4"}}`,
 			Tick{At: at, Vendor: "binance", Pair: "ETH-FDUSD", Bid: 1, BidSize: 2, Ask: 3, AskSize: 4, Sequence: 5}},
-		"kraken.log": {"wss://vendor <- 59.5: {}\n" + `60.0: {"channel":"ticker","data":[{"symbol":"BTC/USD","bid":1,"bid_qty":2,"ask":3,"ask_qty":4}]}`,
+		"kraken.log": {"wss://vendor <- 59.5: {}\n" + `60.0: {"channel":"ticker","data":[{"symbol":"BTC/USD","bid":1,` +
+			`"bid_qty":2,"ask":3,"ask_qty":4}]}`,
 			Tick{At: at, Vendor: "kraken", Pair: "BTC-USD", Bid: 1, BidSize: 2, Ask: 3, AskSize: 4}},
 	} {
 		recorded, err := readText(t, name, test.text)

@@ -32,7 +32,11 @@ func parseTable(content []byte) (*Recording, error) {
 	if header[0] == "time" {
 		parseRow = func(row []string) ([]Tick, error) { return parseBarRow(header, row) }
 	} else if !slices.Equal(header, quoteColumns) {
-		return nil, fmt.Errorf("header is %.80q, expected %s, or time and BASE_QUOTE_close columns", strings.Join(header, ","), strings.Join(quoteColumns, ","))
+		return nil, fmt.Errorf(
+			"header is %.80q, expected %s, or time and BASE_QUOTE_close columns",
+			strings.Join(header, ","),
+			strings.Join(quoteColumns, ","),
+		)
 	}
 	recorded := &Recording{}
 	for {
