@@ -86,3 +86,22 @@ func FuzzAuditBundle(f *testing.F) {
 		}
 	})
 }
+
+func TestBundleWithoutEarlyHandoversNeedsACheckpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.AddRounds(3)
+	round := network.Tip.Header.Round
+	options := newOptionsWithCheckpoint(t, network)
+	recent := network.StartNode(t, apitest.NodeOptions{FirstRound: round - 1})
+	bundle, err := newClient(t, network, options, recent.URL).ExportBundle(newContext(t), round)
+	require.NoError(t, err)
+
+	auditOptions := client.Options{Genesis: network.Genesis, Now: network.Now}
+	_, err = client.AuditBundle(auditOptions, bundle)
+	require.ErrorContains(t, err, "audit it with a checkpoint")
+	auditOptions.CheckpointFile = options.CheckpointFile
+	_, err = client.AuditBundle(auditOptions, bundle)
+	require.NoError(t, err)
+}

@@ -79,7 +79,8 @@ func TestEveryRootOfTrustExpires(t *testing.T) {
 	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 3})
 	node.Sync(t)
 
-	for root, oracle := range map[string]*client.Client{"round 2": idle, "the genesis file": newClient(t, network, client.Options{}, node.URL)} {
+	unused := newClient(t, network, client.Options{}, node.URL)
+	for root, oracle := range map[string]*client.Client{"round 2": idle, "the genesis file": unused} {
 		_, latestErr := oracle.GetPrice(ctx, "BTC-USD")
 		_, historyErr := oracle.GetRounds(ctx, 1, 5)
 		_, streamErr := oracle.Subscribe(ctx, 0).Next(ctx)
@@ -133,7 +134,11 @@ func TestCheckpointOfFormat1IsMigrated(t *testing.T) {
 	require.NoError(t, errors.Join(err, oracle.Close()))
 	stored, err := client.LoadCheckpoint(path, network.Genesis, time.Hour, network.Now())
 	require.NoError(t, err)
-	require.Equal(t, &client.Checkpoint{FormatVersion: 2, Header: network.Rounds[5].Header, Certificate: network.Rounds[5].Certificate, Terms: terms}, stored)
+	require.Equal(
+		t,
+		&client.Checkpoint{FormatVersion: 2, Header: network.Rounds[5].Header, Certificate: network.Rounds[5].Certificate, Terms: terms},
+		stored,
+	)
 }
 
 func TestCheckpointResumesWithoutOldHandovers(t *testing.T) {
@@ -192,6 +197,12 @@ func TestCheckpointFileIsValidated(t *testing.T) {
 	network.AdvanceClock(client.DefaultMaxCheckpointAge + time.Second)
 	require.ErrorIs(t, loadCheckpoint(valid), client.ErrCheckpointExpired)
 
-	_, err = client.New(client.Options{Genesis: network.Genesis, Endpoints: []string{url}, CheckpointFile: filepath.Join(path+".missing", "checkpoint.json")})
+	_, err = client.New(
+		client.Options{
+			Genesis:        network.Genesis,
+			Endpoints:      []string{url},
+			CheckpointFile: filepath.Join(path+".missing", "checkpoint.json"),
+		},
+	)
 	require.ErrorContains(t, err, "is not writable")
 }

@@ -29,7 +29,16 @@ func TestReadsReturnTheCertifiedValues(t *testing.T) {
 	require.Equal(t, network.Rounds[3], latest.WireRound())
 
 	result := network.Rounds[3].Results[1]
-	expected := &client.Price{Pair: "T1-USD", Round: 3, TimestampMs: network.Genesis.SampleTimeMs(3), Value: result.Price.Value(), Low: result.Low.Value(), High: result.High.Value(), CountedWeight: 4, TotalWeight: 4}
+	expected := &client.Price{
+		Pair:          "T1-USD",
+		Round:         3,
+		TimestampMs:   network.Genesis.SampleTimeMs(3),
+		Value:         result.Price.Value(),
+		Low:           result.Low.Value(),
+		High:          result.High.Value(),
+		CountedWeight: 4,
+		TotalWeight:   4,
+	}
 	for _, getPrice := range []func() (*client.Price, error){
 		func() (*client.Price, error) { return latest.GetPrice("t1/usd") },
 		func() (*client.Price, error) { return oracle.GetPrice(ctx, "t1/usd") },
@@ -161,7 +170,11 @@ func TestFailoverFindsTheFreshEndpoint(t *testing.T) {
 	network.AddRounds(1)
 
 	var failed []string
-	options := client.Options{RequestTimeout: 2 * time.Second, HedgeDelay: time.Hour, OnEndpointError: func(endpoint string, _ error) { failed = append(failed, endpoint) }}
+	options := client.Options{
+		RequestTimeout:  2 * time.Second,
+		HedgeDelay:      time.Hour,
+		OnEndpointError: func(endpoint string, _ error) { failed = append(failed, endpoint) },
+	}
 	oracle := newClient(t, network, options, stopped.URL, hung, partitioned.URL, restarted.URL, startNode(t, network).URL)
 	for range 2 {
 		price, err := oracle.GetPrice(ctx, "BTC-USD")
@@ -177,10 +190,14 @@ func TestLatestReadsHedgePastHungEndpoints(t *testing.T) {
 	hang := func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }
 	first, second := startDishonestNode(t, network, "/", hang), startDishonestNode(t, network, "/", hang)
 	var failed []string
-	options := client.Options{RequestTimeout: time.Hour, HedgeDelay: 10 * time.Millisecond, OnEndpointError: func(endpoint string, err error) {
-		require.ErrorIs(t, err, client.ErrUnavailable)
-		failed = append(failed, endpoint)
-	}}
+	options := client.Options{
+		RequestTimeout: time.Hour,
+		HedgeDelay:     10 * time.Millisecond,
+		OnEndpointError: func(endpoint string, err error) {
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			failed = append(failed, endpoint)
+		},
+	}
 	oracle := newClient(t, network, options, first, second, startNode(t, network).URL)
 	for range 2 {
 		price, err := oracle.GetPrice(ctx, "BTC-USD")
@@ -194,7 +211,12 @@ func TestCallerDeadlineMovesPastAHungEndpoint(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(1)
 	ctx, cancel := context.WithCancel(t.Context())
-	hung := startDishonestNode(t, network, "/", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { cancel(); <-r.Context().Done() })
+	hung := startDishonestNode(
+		t,
+		network,
+		"/",
+		func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { cancel(); <-r.Context().Done() },
+	)
 	oracle := newClient(t, network, client.Options{RequestTimeout: time.Hour}, hung, startNode(t, network).URL)
 	_, err := oracle.GetLatestRound(ctx)
 	require.ErrorIs(t, err, context.Canceled)
@@ -244,7 +266,13 @@ func TestConcurrentReadersFollowHandovers(t *testing.T) {
 func TestTranscriptsAreCollectedFromSeveralEndpoints(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(20), newContext(t)
-	first, second := network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}), network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})
+	first, second := network.StartNode(
+		t,
+		apitest.NodeOptions{WithoutTranscripts: true},
+	), network.StartNode(
+		t,
+		apitest.NodeOptions{WithoutTranscripts: true},
+	)
 	var headers []*chain.Header
 	for number := uint64(1); number <= 19; number++ {
 		require.NoError(t, []*apitest.Node{first, second}[number%2].Store.PutTranscript(network.Transcripts[number]))

@@ -45,7 +45,12 @@ func newContext(t testing.TB) context.Context {
 }
 
 // startDishonestNode answers the paths that start with prefix by calling forge, and the others honestly.
-func startDishonestNode(t *testing.T, network *apitest.Network, prefix string, forge func(w http.ResponseWriter, r *http.Request, honest http.Handler)) string {
+func startDishonestNode(
+	t *testing.T,
+	network *apitest.Network,
+	prefix string,
+	forge func(w http.ResponseWriter, r *http.Request, honest http.Handler),
+) string {
 	return network.StartNode(t, apitest.NodeOptions{Wrap: func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.HasPrefix(r.URL.Path, prefix) {
@@ -74,7 +79,12 @@ func startEditingNode[T any](t *testing.T, network *apitest.Network, prefix stri
 
 // startRoundsNode answers the paths that start with prefix with the given rounds.
 func startRoundsNode(t *testing.T, network *apitest.Network, prefix string, rounds ...*chain.Round) string {
-	return startDishonestNode(t, network, prefix, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { writeRounds(w, rounds...) })
+	return startDishonestNode(
+		t,
+		network,
+		prefix,
+		func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { writeRounds(w, rounds...) },
+	)
 }
 
 func writeRounds(w http.ResponseWriter, rounds ...*chain.Round) {

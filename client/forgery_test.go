@@ -89,7 +89,8 @@ func TestVerifiedRoundCannotBeReplacedOrReplayed(t *testing.T) {
 	otherResult, otherHeader := cloneRound(t, network.Rounds[2]), cloneRound(t, network.Rounds[2])
 	otherResult.Results[0].Price++
 	otherHeader.Header.TimestampMs++
-	for reason, forged := range map[string]*chain.Round{"results_root": otherResult, "invalid signature": otherHeader, "replay": network.Rounds[1]} {
+	forgeries := map[string]*chain.Round{"results_root": otherResult, "invalid signature": otherHeader, "replay": network.Rounds[1]}
+	for reason, forged := range forgeries {
 		requireRejected(t, network, startRoundsNode(t, network, "/v1/rounds/latest", forged), reason, func(oracle *client.Client) error {
 			_, err := oracle.GetRound(ctx, 2)
 			require.NoError(t, err)
@@ -132,10 +133,16 @@ func TestRangesWithGapsOrForksAreRejected(t *testing.T) {
 		{"invalid signature", []*chain.Round{rounds[2], badCertificate}},
 		{"more than 2 rounds", []*chain.Round{rounds[2], rounds[3], rounds[4]}},
 	} {
-		requireRejected(t, network, startRoundsNode(t, network, "/v1/rounds", test.rounds...), test.reason, func(oracle *client.Client) error {
-			_, err := oracle.GetRounds(ctx, 2, 2)
-			return err
-		})
+		requireRejected(
+			t,
+			network,
+			startRoundsNode(t, network, "/v1/rounds", test.rounds...),
+			test.reason,
+			func(oracle *client.Client) error {
+				_, err := oracle.GetRounds(ctx, 2, 2)
+				return err
+			},
+		)
 	}
 }
 
@@ -191,7 +198,13 @@ func TestForgedTranscriptIsRejected(t *testing.T) {
 	require.NoError(t, err)
 	forged.Reveals[0].Prices[0]++
 	url := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		_, _ = w.Write(schema.AppendFrame(schema.AppendFrame(nil, schema.FrameRound, network.Rounds[1].Encode()), schema.FrameTranscript, forged.Encode()))
+		_, _ = w.Write(
+			schema.AppendFrame(
+				schema.AppendFrame(nil, schema.FrameRound, network.Rounds[1].Encode()),
+				schema.FrameTranscript,
+				forged.Encode(),
+			),
+		)
 	})
 	requireRejected(t, network, url, "does not open its commit", func(oracle *client.Client) error {
 		_, err := oracle.GetTranscript(ctx, &network.Rounds[1].Header)

@@ -85,13 +85,18 @@ func TestCheckpointDetectsEveryOtherBranch(t *testing.T) {
 func TestForkStopsEveryReadOfTheClient(t *testing.T) {
 	t.Parallel()
 	network, branch, ctx := newNetwork(6), newBranch(4), newContext(t)
-	oracle := newClient(t, network, client.Options{}, startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		if r.URL.Query().Get("from") == "4" {
-			writeRounds(w, branch.Rounds[4])
-		} else {
-			honest.ServeHTTP(w, r)
-		}
-	}))
+	oracle := newClient(
+		t,
+		network,
+		client.Options{},
+		startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if r.URL.Query().Get("from") == "4" {
+				writeRounds(w, branch.Rounds[4])
+			} else {
+				honest.ServeHTTP(w, r)
+			}
+		}),
+	)
 	_, err := oracle.GetRounds(ctx, 1, 10)
 	require.NoError(t, err)
 	view := oracle.OpenView(ctx)
@@ -145,7 +150,17 @@ func TestForkThatANodeHoldsIsVerified(t *testing.T) {
 func TestProcessesThatShareACheckpointDetectAFork(t *testing.T) {
 	t.Parallel()
 	network, ctx, options := newNetwork(4), newContext(t), client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
-	first, second := newClient(t, network, options, startNode(t, network).URL), newClient(t, network, options, startNode(t, newBranch(4)).URL)
+	first, second := newClient(
+		t,
+		network,
+		options,
+		startNode(t, network).URL,
+	), newClient(
+		t,
+		network,
+		options,
+		startNode(t, newBranch(4)).URL,
+	)
 	_, err := first.GetLatestRound(ctx)
 	require.NoError(t, err)
 	_, err = second.GetLatestRound(ctx)
@@ -159,7 +174,11 @@ func TestLongRetiredKeysCannotStopAClient(t *testing.T) {
 	network.AddRound(chaintest.Options{Round: 100})
 	forging := startRoundsNode(t, network, "/v1/rounds/latest", newBranch(4).Rounds[4])
 	var failure error
-	options := client.Options{MaxCheckpointAge: time.Minute, TrustExpiredCheckpoint: true, OnEndpointError: func(_ string, err error) { failure = err }}
+	options := client.Options{
+		MaxCheckpointAge:       time.Minute,
+		TrustExpiredCheckpoint: true,
+		OnEndpointError:        func(_ string, err error) { failure = err },
+	}
 	oracle := newClient(t, network, options, forging, startNode(t, network).URL)
 	_, err := oracle.Subscribe(ctx, 100).Next(ctx)
 	require.NoError(t, err)
@@ -193,7 +212,10 @@ func TestForkAgainstACheckpointOfFormat1SurvivesARestart(t *testing.T) {
 	t.Parallel()
 	network, options := newNetwork(4), client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
 	terms := []client.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
-	require.NoError(t, jsonfile.Write(options.CheckpointFile, client.Checkpoint{FormatVersion: 1, Header: *network.Tip.Header, Terms: terms}, 0o600))
+	require.NoError(
+		t,
+		jsonfile.Write(options.CheckpointFile, client.Checkpoint{FormatVersion: 1, Header: *network.Tip.Header, Terms: terms}, 0o600),
+	)
 	for _, url := range []string{startNode(t, newBranch(4)).URL, startNode(t, network).URL} {
 		_, err := newClient(t, network, options, url).GetPrice(newContext(t), "BTC-USD")
 		require.ErrorIs(t, err, client.ErrFork)

@@ -59,7 +59,8 @@ func TestEndpointCannotChooseTheRoundAtATime(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(5), newContext(t)
 	honest, rounds := startNode(t, network).URL, network.Rounds
-	for _, answer := range [][]*chain.Round{{rounds[2]}, {rounds[2], rounds[3]}, {rounds[2], rounds[4]}, {rounds[3]}, {rounds[4], rounds[5]}} {
+	answers := [][]*chain.Round{{rounds[2]}, {rounds[2], rounds[3]}, {rounds[2], rounds[4]}, {rounds[3]}, {rounds[4], rounds[5]}}
+	for _, answer := range answers {
 		dishonest := startRoundsNode(t, network, "/v1/rounds", answer...)
 		_, err := newClient(t, network, client.Options{}, dishonest).GetRoundAtTime(ctx, getTime(3500))
 		require.Error(t, err)
@@ -74,7 +75,12 @@ func TestAverageStatesItsGaps(t *testing.T) {
 	t.Parallel()
 	network, ctx := newHistory(), newContext(t)
 	// Pages of two rounds exercise the links between pages.
-	paging := startEditingNode(t, network, "/v1/rounds", func(list *schema.RoundList) { list.Rounds = list.Rounds[:min(2, len(list.Rounds))] })
+	paging := startEditingNode(
+		t,
+		network,
+		"/v1/rounds",
+		func(list *schema.RoundList) { list.Rounds = list.Rounds[:min(2, len(list.Rounds))] },
+	)
 	for _, url := range []string{startNode(t, network).URL, paging} {
 		oracle := newClient(t, network, client.Options{}, url)
 		average, err := oracle.GetAverage(ctx, "BTC-USD", getTime(1500), getTime(3000))
@@ -86,12 +92,16 @@ func TestAverageStatesItsGaps(t *testing.T) {
 		require.Nil(t, average)
 		require.ErrorAs(t, err, &incomplete)
 		startMs := genesisTime.UnixMilli()
-		require.Equal(t, &chain.Average{Pair: "BTC-USD", FromMs: startMs, ToMs: startMs + 51_000, Value: chain.MustParseDecimal("30"), CoveredMs: 4000,
-			RoundCount: 4, FirstRound: 1, LastRound: 50, Gaps: []chain.Gap{
-				{FromMs: startMs, ToMs: startMs + 1000, Reason: chain.GapBeforeFirstRound},
-				{FromMs: startMs + 3000, ToMs: startMs + 4000, Reason: chain.GapNoPrice},
-				{FromMs: startMs + 5000, ToMs: startMs + 50_000, Reason: chain.GapSkipped},
-			}}, incomplete.Average)
+		require.Equal(
+			t,
+			&chain.Average{Pair: "BTC-USD", FromMs: startMs, ToMs: startMs + 51_000, Value: chain.MustParseDecimal("30"), CoveredMs: 4000,
+				RoundCount: 4, FirstRound: 1, LastRound: 50, Gaps: []chain.Gap{
+					{FromMs: startMs, ToMs: startMs + 1000, Reason: chain.GapBeforeFirstRound},
+					{FromMs: startMs + 3000, ToMs: startMs + 4000, Reason: chain.GapNoPrice},
+					{FromMs: startMs + 5000, ToMs: startMs + 50_000, Reason: chain.GapSkipped},
+				}},
+			incomplete.Average,
+		)
 
 		_, err = oracle.GetAverage(ctx, "BTC-USD", getTime(50_000), getTime(51_001))
 		require.ErrorIs(t, err, client.ErrNotPublished)
@@ -112,7 +122,8 @@ func TestAverageStatesItsGaps(t *testing.T) {
 func TestEndpointCannotShiftTheWindowOfAnAverage(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(5)
-	for target, expected := range map[string]error{"from=3": client.ErrPruned, "from=1": client.ErrUnverifiable, "from=2&limit=1": client.ErrUnverifiable} {
+	expectedErrors := map[string]error{"from=3": client.ErrPruned, "from=1": client.ErrUnverifiable, "from=2&limit=1": client.ErrUnverifiable}
+	for target, expected := range expectedErrors {
 		oracle := newClient(t, network, client.Options{}, startRewritingNode(t, network, "/v1/rounds", "/v1/rounds?pairs=BTC-USD&"+target))
 		_, err := oracle.GetAverage(newContext(t), "BTC-USD", getTime(2000), getTime(5000))
 		require.ErrorIs(t, err, expected, target)
@@ -187,4 +198,50 @@ func TestPairsShowPendingAndPastChanges(t *testing.T) {
 		_, err := oracle.GetPairs(ctx)
 		return err
 	})
+}
+
+func TestStaleRoundWithoutAPriceIsStale(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(0), newContext(t)
+	unpriced := newConstantPrices(chain.NoPrice)
+	network.AddRound(unpriced)
+	unpriced.Round = 100
+	network.AddRound(unpriced)
+	network.AdvanceClock(time.Minute)
+	oracle := newClient(t, network, client.Options{}, startNode(t, network).URL)
+
+	_, atTimeErr := oracle.GetPriceAtTime(ctx, "BTC-USD", getTime(50_000))
+	_, priceErr := oracle.GetPrice(ctx, "BTC-USD")
+	_, unlistedErr := oracle.GetPrice(ctx, "NOPE-USD")
+	_, rateErr := oracle.GetRate(ctx, "BTC-T1")
+	for _, err := range []error{atTimeErr, priceErr, unlistedErr, rateErr} {
+		var stale *client.StaleError
+		require.ErrorAs(t, err, &stale)
+		require.Nil(t, stale.Price)
+		require.NotErrorIs(t, err, client.ErrNoPrice)
+	}
+}
+
+func TestPairBetweenTwoListingsIsDelisted(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(0), newContext(t)
+	withPair := []string{"BTC-USD", "OLD-USD"}
+	network.HandOver(0, withPair)
+	network.HandOver(0, []string{"BTC-USD"})
+	unlistedRound := network.HandOver(0, withPair).Header.Round
+	network.AddRounds(1)
+	options := newOptionsWithCheckpoint(t, network)
+	url := startNode(t, network).URL
+
+	_, err := newClient(t, network, options, url).GetPriceAt(ctx, "OLD-USD", unlistedRound)
+	require.ErrorIs(t, err, client.ErrDelisted)
+	_, err = newClient(t, network, options, url).GetPriceAt(ctx, "OLD-USD", 1)
+	require.ErrorIs(t, err, client.ErrNotListed)
+	require.NotErrorIs(t, err, client.ErrDelisted)
+
+	endMs := int64(unlistedRound) * network.Genesis.PeriodMs
+	_, err = newClient(t, network, options, url).GetAverage(ctx, "OLD-USD", getTime(endMs-2000), getTime(endMs))
+	var incomplete *client.GapError
+	require.ErrorAs(t, err, &incomplete)
+	require.Equal(t, chain.GapNotListed, incomplete.Average.Gaps[0].Reason)
 }

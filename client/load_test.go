@@ -47,8 +47,20 @@ const (
 )
 
 func startFakeHosts(t *testing.T, network *apitest.Network) (*fakeHosts, *client.Client) {
-	hosts := &fakeHosts{network: network, faults: map[string]fault{}, requestCounts: map[string]int{}, latestRound: network.Tip.Header.Round}
-	return hosts, newClient(t, network, client.Options{HTTPClient: &http.Client{Transport: hosts}}, "http://first", "http://second", "http://validator")
+	hosts := &fakeHosts{
+		network:       network,
+		faults:        map[string]fault{},
+		requestCounts: map[string]int{},
+		latestRound:   network.Tip.Header.Round,
+	}
+	return hosts, newClient(
+		t,
+		network,
+		client.Options{HTTPClient: &http.Client{Transport: hosts}},
+		"http://first",
+		"http://second",
+		"http://validator",
+	)
 }
 
 func (h *fakeHosts) update(change func()) {
@@ -74,7 +86,10 @@ func (h *fakeHosts) RoundTrip(request *http.Request) (*http.Response, error) {
 	if state == refusing {
 		return nil, syscall.ECONNREFUSED
 	}
-	if !ctxtime.Sleep(request.Context(), map[fault]time.Duration{0: roundTrip, hanging: time.Hour, congested: 2500 * time.Millisecond}[state]) {
+	if !ctxtime.Sleep(
+		request.Context(),
+		map[fault]time.Duration{0: roundTrip, hanging: time.Hour, congested: 2500 * time.Millisecond}[state],
+	) {
 		return nil, request.Context().Err()
 	}
 	if from, err := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64); err == nil {
@@ -212,13 +227,18 @@ func TestUnchangedLatestRoundIsNotSentAgain(t *testing.T) {
 	t.Parallel()
 	network, ctx := newNetwork(1), newContext(t)
 	var fullAnswerCount atomic.Int64
-	oracle := newClient(t, network, client.Options{}, startDishonestNode(t, network, "/", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		recorder := httptest.NewRecorder()
-		if honest.ServeHTTP(recorder, r); recorder.Code == http.StatusOK {
-			fullAnswerCount.Add(1)
-		}
-		honest.ServeHTTP(w, r)
-	}))
+	oracle := newClient(
+		t,
+		network,
+		client.Options{},
+		startDishonestNode(t, network, "/", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			recorder := httptest.NewRecorder()
+			if honest.ServeHTTP(recorder, r); recorder.Code == http.StatusOK {
+				fullAnswerCount.Add(1)
+			}
+			honest.ServeHTTP(w, r)
+		}),
+	)
 	for range 3 {
 		_, err := oracle.GetPrice(ctx, "BTC-USD")
 		require.NoError(t, err)

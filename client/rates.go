@@ -64,5 +64,10 @@ func (s *Snapshot) computeRate(spelling string) (*Rate, error) {
 	case unpricedPair != "":
 		return nil, &NoPriceError{unpricedPair, s.Header.Round, s.TimestampMs()}
 	}
-	return nil, fmt.Errorf("pair %s is %w in round %d, and no one or two listed pairs connect its assets", pair, ErrNotListed, s.Header.Round)
+	return nil, fmt.Errorf(
+		"pair %s is %w in round %d, and no one or two listed pairs connect its assets",
+		pair,
+		ErrNotListed,
+		s.Header.Round,
+	)
 }

@@ -135,7 +135,13 @@ func (s *Snapshot) HistoricalPrices() iter.Seq[*Price] {
 	}
 }
 
-func (v *verifier) fillPrice(price *Price, header *chain.Header, committee *chain.Committee, index int, result chain.Result) (*Price, error) {
+func (v *verifier) fillPrice(
+	price *Price,
+	header *chain.Header,
+	committee *chain.Committee,
+	index int,
+	result chain.Result,
+) (*Price, error) {
 	pair := committee.Pairs[index]
 	timestampMs := v.genesis.QuoteTimeMs(header)
 	if !result.IsPriced() {

@@ -106,7 +106,11 @@ func (s *stream) follow(path string) error {
 func (s *stream) deliverRounds(rounds []*chain.Round) error {
 	c, e := s.client, s.endpoint
 	start := time.Now()
-	snapshots, err := runWithTimeout(s.ctx, e.timeout, func(ctx context.Context) ([]*Snapshot, error) { return s.verifyRounds(ctx, rounds) })
+	snapshots, err := runWithTimeout(
+		s.ctx,
+		e.timeout,
+		func(ctx context.Context) ([]*Snapshot, error) { return s.verifyRounds(ctx, rounds) },
+	)
 	if err != nil {
 		return err
 	}

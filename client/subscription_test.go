@@ -63,7 +63,15 @@ func TestSilenceBeforeGenesisIsNotReported(t *testing.T) {
 		connectionCount.Add(1)
 		honest.ServeHTTP(w, r)
 	})
-	subscription := newClient(t, network, client.Options{OnEndpointError: func(string, error) { errorCount.Add(1) }}, url).Subscribe(t.Context(), 0)
+	subscription := newClient(
+		t,
+		network,
+		client.Options{OnEndpointError: func(string, error) { errorCount.Add(1) }},
+		url,
+	).Subscribe(
+		t.Context(),
+		0,
+	)
 	defer subscription.Close()
 	require.Eventually(t, func() bool { return connectionCount.Load() > 1 }, time.Minute, 10*time.Millisecond)
 	require.Zero(t, errorCount.Load())
@@ -139,7 +147,10 @@ func TestSubscriptionLeavesAnEndpointThatKeepsItStale(t *testing.T) {
 		}
 	})
 	var failed []string
-	options := client.Options{RequestTimeout: time.Second, OnEndpointError: func(endpoint string, _ error) { failed = append(failed, endpoint) }}
+	options := client.Options{
+		RequestTimeout:  time.Second,
+		OnEndpointError: func(endpoint string, _ error) { failed = append(failed, endpoint) },
+	}
 	subscription := newClient(t, network, options, slow, startNode(t, network).URL).Subscribe(t.Context(), 1)
 	requireRoundsFrom(t, network, subscription, 1)
 	subscription.Close()

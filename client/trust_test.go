@@ -16,8 +16,15 @@ func TestKeptHeadersAreBoundedAndRetainHandovers(t *testing.T) {
 	require.NoError(t, err)
 	parent := genesis.Header()
 	for round := uint64(1); round <= 2*keptHeaderCount; round++ {
-		header := chain.Header{NetworkID: parent.NetworkID, Height: 2 * round, Round: round, PreviousRound: parent.Round, PreviousHash: parent.Hash(),
-			CommitteeHash: parent.NextCommitteeHash, NextCommitteeHash: chain.Hash{1}}
+		header := chain.Header{
+			NetworkID:         parent.NetworkID,
+			Height:            2 * round,
+			Round:             round,
+			PreviousRound:     parent.Round,
+			PreviousHash:      parent.Hash(),
+			CommitteeHash:     parent.NextCommitteeHash,
+			NextCommitteeHash: chain.Hash{1},
+		}
 		require.NoError(t, trust.acceptHeader(&chain.CertifiedHeader{Header: header}))
 		parent = &header
 	}

@@ -23,10 +23,12 @@ func (v *verifier) verifyRound(ctx context.Context, source proofSource, round *c
 
 // verifyRoundUnder may return an earlier snapshot of round, with another valid certificate.
 func (v *verifier) verifyRoundUnder(committee *chain.Committee, round *chain.Round) (*Snapshot, error) {
-	header, mutex := chain.NewCertifiedHeader(round), &v.roundMutexes[round.Header.Round%cachedRoundCount]
+	header := chain.NewCertifiedHeader(round)
+	mutex := &v.roundMutexes[round.Header.Round%cachedRoundCount]
 	mutex.Lock()
 	defer mutex.Unlock()
-	if cached, ok := v.snapshots.Get(header.Round); ok && cached.hash == header.HeaderHash && slices.Equal(cached.round.Results, round.Results) {
+	cached, isCached := v.snapshots.Get(header.Round)
+	if isCached && cached.hash == header.HeaderHash && slices.Equal(cached.round.Results, round.Results) {
 		return cached, nil
 	}
 	if err := round.CheckResults(committee); err != nil {
@@ -55,7 +57,12 @@ func (v *verifier) verifyDecodedRound(ctx context.Context, source proofSource, d
 // checkFirstRound checks that header is the first published round from round from on, unless from is 0.
 func checkFirstRound(header *chain.Header, from uint64) error {
 	if from != 0 && (header.Round < from || header.PreviousRound >= from) {
-		return newUnverifiableError("round %d, which follows round %d, is not the first from round %d on", header.Round, header.PreviousRound, from)
+		return newUnverifiableError(
+			"round %d, which follows round %d, is not the first from round %d on",
+			header.Round,
+			header.PreviousRound,
+			from,
+		)
 	}
 	return nil
 }
@@ -78,7 +85,12 @@ func (v *verifier) verifyRange(ctx context.Context, source proofSource, from uin
 }
 
 // verifySuccessors checks that rounds extend the trusted header parent.
-func (v *verifier) verifySuccessors(ctx context.Context, source proofSource, parent *chain.Header, rounds []*chain.Round) ([]*Snapshot, error) {
+func (v *verifier) verifySuccessors(
+	ctx context.Context,
+	source proofSource,
+	parent *chain.Header,
+	rounds []*chain.Round,
+) ([]*Snapshot, error) {
 	if err := v.trust.checkRoot(parent); err != nil {
 		return nil, err
 	}
@@ -92,22 +104,38 @@ func (v *verifier) verifySuccessors(ctx context.Context, source proofSource, par
 			return nil, cmp.Or(v.findForkAfter(ctx, source, parent, committee, rounds[0]), markUnverifiable(err))
 		}
 		// One term at a time: the next committee is fetched only after its handover is verified.
-		count := 1
-		for count < len(rounds) && !rounds[count-1].Header.IsHandover() && rounds[count].Header.CheckParent(&rounds[count-1].Header) == nil {
-			count++
-		}
+		count := countLinkedRounds(rounds)
 		verified, err := v.verifyLinkedRounds(parent, committee, rounds[:count])
 		if err != nil {
 			return nil, err
 		}
-		snapshots, parent, rounds = append(snapshots, verified...), &rounds[count-1].Header, rounds[count:]
+		snapshots = append(snapshots, verified...)
+		parent = &rounds[count-1].Header
+		rounds = rounds[count:]
 	}
 	return snapshots, nil
 }
 
+// countLinkedRounds returns how many leading rounds extend each other under one committee.
+func countLinkedRounds(rounds []*chain.Round) int {
+	for index, round := range rounds[1:] {
+		parent := &rounds[index].Header
+		if parent.IsHandover() || round.Header.CheckParent(parent) != nil {
+			return index + 1
+		}
+	}
+	return len(rounds)
+}
+
 // findForkAfter returns the *ForkError that round proves by not extending parent, or nil.
 // committee is the one that parent names.
-func (v *verifier) findForkAfter(ctx context.Context, source proofSource, parent *chain.Header, committee *chain.Committee, round *chain.Round) error {
+func (v *verifier) findForkAfter(
+	ctx context.Context,
+	source proofSource,
+	parent *chain.Header,
+	committee *chain.Committee,
+	round *chain.Round,
+) error {
 	header := new(chain.NewCertifiedHeader(round))
 	switch {
 	case !v.trust.isContradicted(&round.Header):
@@ -120,11 +148,16 @@ func (v *verifier) findForkAfter(ctx context.Context, source proofSource, parent
 }
 
 // verifyLinkedRounds verifies rounds of one committee whose links from parent on are checked.
-func (v *verifier) verifyLinkedRounds(parent *chain.Header, committee *chain.Committee, rounds []*chain.Round) (snapshots []*Snapshot, err error) {
+func (v *verifier) verifyLinkedRounds(
+	parent *chain.Header,
+	committee *chain.Committee,
+	rounds []*chain.Round,
+) (snapshots []*Snapshot, err error) {
 	snapshots = make([]*Snapshot, len(rounds))
 	if len(rounds) <= maxSharedBatchRounds {
 		for index, round := range rounds {
-			if snapshots[index], err = v.verifyRoundUnder(committee, round); err != nil {
+			snapshots[index], err = v.verifyRoundUnder(committee, round)
+			if err != nil {
 				return nil, err
 			}
 		}

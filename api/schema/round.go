@@ -77,7 +77,8 @@ func (r *Round) ToRound(pairs []string) (*chain.Round, error) {
 			return nil, fmt.Errorf("prices[%d].pair of round %d is %.50q, expected %s", index, r.Round, r.Prices[index].Pair, pair)
 		}
 		var err error
-		if round.Results[index], err = r.Prices[index].ToResult(); err != nil {
+		round.Results[index], err = r.Prices[index].ToResult()
+		if err != nil {
 			return nil, err
 		}
 	}

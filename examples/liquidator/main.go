@@ -23,9 +23,19 @@ func main() {
 	urls := flag.String("url", "", "comma-separated URLs of gateways or validators (required)")
 	genesisPath := flag.String("genesis", "", "the network's genesis file (required)")
 	options := client.Options{OnEndpointError: func(endpoint string, err error) { fmt.Fprintf(os.Stderr, "%s: %v\n", endpoint, err) }}
-	flag.StringVar(&options.CheckpointFile, "checkpoint", "", "file that keeps what was verified between runs (default: one per network in $XDG_STATE_HOME/oracle)")
+	flag.StringVar(
+		&options.CheckpointFile,
+		"checkpoint",
+		"",
+		"file that keeps what was verified between runs (default: one per network in $XDG_STATE_HOME/oracle)",
+	)
 	hasNoCheckpoint := flag.Bool("no-checkpoint", false, "start from the genesis file, and keep nothing")
-	flag.BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false, "accept a checkpoint or genesis file of any age; safe only if you trust every URL")
+	flag.BoolVar(
+		&options.TrustExpiredCheckpoint,
+		"trust-expired-checkpoint",
+		false,
+		"accept a checkpoint or genesis file of any age; safe only if you trust every URL",
+	)
 	var config engine.BookConfig
 	flag.IntVar(&config.AccountCount, "accounts", 2_000_000, "number of accounts to generate")
 	flag.Float64Var(&config.PairZipf, "zipf", 1.1, "exponent of the pairs' popularity")
@@ -37,7 +47,8 @@ func main() {
 	}
 	options.Endpoints = strings.Split(*urls, ",")
 	var err error
-	if options.Genesis, err = client.LoadGenesis(*genesisPath); err == nil && options.CheckpointFile == "" && !*hasNoCheckpoint {
+	options.Genesis, err = client.LoadGenesis(*genesisPath)
+	if err == nil && options.CheckpointFile == "" && !*hasNoCheckpoint {
 		options.CheckpointFile, err = client.PrepareDefaultCheckpointFile(options.Genesis)
 	}
 	if err == nil {
@@ -74,7 +85,8 @@ func (l *liquidator) run(ctx context.Context, options client.Options) (err error
 		case ctx.Err() != nil:
 			return nil
 		case waitErr == nil:
-			lastRound, err = snapshot.Header.Round, l.processRound(convertSnapshot(snapshot))
+			lastRound = snapshot.Header.Round
+			err = l.processRound(convertSnapshot(snapshot))
 		case errors.Is(waitErr, client.ErrStale), errors.Is(waitErr, client.ErrUnavailable):
 			fmt.Fprintf(l.log, "halted, no liquidations: %v\n", waitErr)
 		default:
@@ -88,7 +100,8 @@ func (l *liquidator) run(ctx context.Context, options client.Options) (err error
 func convertSnapshot(snapshot *client.Snapshot) engine.Round {
 	round := engine.Round{Number: snapshot.Header.Round}
 	for price := range snapshot.HistoricalPrices() {
-		round.Pairs, round.Prices = append(round.Pairs, price.Pair), append(round.Prices, price.Value)
+		round.Pairs = append(round.Pairs, price.Pair)
+		round.Prices = append(round.Prices, price.Value)
 	}
 	round.IsStale = snapshot.CheckAge() != nil
 	return round
@@ -109,8 +122,10 @@ func (l *liquidator) processRound(round engine.Round) (err error) {
 	case len(round.Prices) == 0:
 		fmt.Fprintf(l.output, "round %d: no prices to open accounts at\n", round.Number)
 	default:
-		l.config.Pairs, l.config.OpeningPrices = round.Pairs, round.Prices
-		if l.book, err = engine.GenerateBook(l.config); err != nil {
+		l.config.Pairs = round.Pairs
+		l.config.OpeningPrices = round.Prices
+		l.book, err = engine.GenerateBook(l.config)
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(l.output, "round %d: opened %d accounts\n", round.Number, l.config.AccountCount)

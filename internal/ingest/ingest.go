@@ -22,11 +22,13 @@ func ExtractRounds(snapshots []*client.Snapshot) []*chain.Round {
 
 // TakeFirstTerm returns the leading rounds that one committee claims to have signed, up to its handover.
 func TakeFirstTerm(rounds []*chain.Round) []*chain.Round {
-	count := 1
-	for count < len(rounds) && !rounds[count-1].Header.IsHandover() && rounds[count].Header.CommitteeHash == rounds[0].Header.CommitteeHash {
-		count++
+	for index, round := range rounds[1:] {
+		previous := &rounds[index].Header
+		if previous.IsHandover() || round.Header.CommitteeHash != previous.CommitteeHash {
+			return rounds[:index+1]
+		}
 	}
-	return rounds[:count]
+	return rounds
 }
 
 // FetchMissingCommittees returns the documents that rounds name and destination lacks. Unverified

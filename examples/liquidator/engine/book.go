@@ -54,7 +54,12 @@ func GenerateBook(config BookConfig) (*Book, error) {
 	case !(config.PairZipf >= 0 && config.PairZipf <= 10):
 		return nil, fmt.Errorf("pair Zipf exponent is %v, expected 0 to 10", config.PairZipf)
 	case len(config.Pairs) != len(config.OpeningPrices) || len(config.Pairs) > chain.MaxPairs:
-		return nil, fmt.Errorf("%d pairs have %d opening prices, expected equal counts up to %d", len(config.Pairs), len(config.OpeningPrices), chain.MaxPairs)
+		return nil, fmt.Errorf(
+			"%d pairs have %d opening prices, expected equal counts up to %d",
+			len(config.Pairs),
+			len(config.OpeningPrices),
+			chain.MaxPairs,
+		)
 	}
 	var pricedPairs []uint16
 	var cumulativeWeights []float64

@@ -106,7 +106,9 @@ func TestAuditCountsErrorsBeyondTheTolerance(t *testing.T) {
 }
 
 func generateTestBook(t testing.TB, accountCount int, opening Round) *Book {
-	book, err := GenerateBook(BookConfig{Seed: 1, AccountCount: accountCount, PairZipf: 1.1, Pairs: opening.Pairs, OpeningPrices: opening.Prices})
+	book, err := GenerateBook(
+		BookConfig{Seed: 1, AccountCount: accountCount, PairZipf: 1.1, Pairs: opening.Pairs, OpeningPrices: opening.Prices},
+	)
 	require.NoError(t, err)
 	return book
 }

@@ -170,7 +170,10 @@ func (f *fixture) listSDKExpectations() []expectation {
 		expect(testcase.Read{Method: "getRounds", Pair: pair, Round: past, Limit: 2}, f.formatPrice(past+1)),
 		expect(testcase.Read{Method: "getAverage", Pair: pair, FromMs: pastMs + 1, ToMs: pastMs + windowMs},
 			f.formatAverage("ok", pastMs+1, pastMs+windowMs)),
-		expect(testcase.Read{Method: "getRecentAverage", Pair: pair, WindowMs: windowMs}, f.formatAverage("incomplete", nowMs-windowMs, nowMs)),
+		expect(
+			testcase.Read{Method: "getRecentAverage", Pair: pair, WindowMs: windowMs},
+			f.formatAverage("incomplete", nowMs-windowMs, nowMs),
+		),
 		expect(testcase.Read{Method: "getPairs"}, "ok BTC-USD=listed,T1-USD=listed,T2-USD=listed"),
 		expect(testcase.Read{Method: "view", Pair: pair}, f.formatPrice(latest)),
 		expect(testcase.Read{Method: "subscribe", Pair: pair, Round: latest}, f.formatPrice(latest)),

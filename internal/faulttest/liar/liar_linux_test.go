@@ -19,6 +19,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/faulttest/liar"
 	"github.com/pico-markets/oracle/internal/faulttest/liar/testcase"
+	"github.com/pico-markets/oracle/internal/testbuild"
 )
 
 var (
@@ -54,10 +55,9 @@ func buildGoRunner(t *testing.T) []string {
 	if *goRunner != "" {
 		return strings.Fields(*goRunner)
 	}
-	path := filepath.Join(t.TempDir(), "runner")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, "./runner").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return []string{path}
+	directory := t.TempDir()
+	require.NoError(t, testbuild.BuildPrograms(directory, "internal/faulttest/liar/runner"))
+	return []string{filepath.Join(directory, "runner")}
 }
 
 // runCases does not use parallel subtests, whose number is limited by the cores, because a case mostly waits.

@@ -47,12 +47,12 @@ func main() {
 }
 
 func runRead(input *testcase.Case, read testcase.Read) testcase.Outcome {
-	ctx, cancel := context.WithTimeout(context.Background(), 3*input.GetRequestTimeout())
-	defer cancel()
 	r, err := newReader(input, read)
 	if err != nil {
 		log.Fatal("prepare a read: ", err)
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), 3*input.GetRequestTimeout())
+	defer cancel()
 
 	value, err := r.execute(ctx)
 	r.stopTimer()
