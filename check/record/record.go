@@ -52,6 +52,7 @@ const (
 	Watch      Kind = "watch"      // An output line of `oracle watch --json`.
 	Liquidator Kind = "liquidator" // An output line of the liquidator.
 	SDKRead    Kind = "sdk_read"   // An output line of `oracle-lab load`.
+	Lie        Kind = "lie"        // A request that reached the lying endpoint.
 	End        Kind = "end"        // The end of the load.
 )
 

@@ -132,3 +132,15 @@ func (r *recorder) runConsumer(ctx context.Context, kind record.Kind, command st
 		r.writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(), Error: fmt.Sprintf("exited early: %v", scanner.Err())})
 	}
 }
+
+// serveLies runs the lying endpoint until ctx is canceled, and records that it was asked.
+func (r *recorder) serveLies(ctx context.Context) {
+	server := http.Server{ReadHeaderTimeout: readTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if ctx.Err() == nil {
+			r.writer.Append(&record.Event{Kind: record.Lie, Path: request.URL.Path, ReceivedMs: time.Now().UnixMilli()})
+		}
+		r.Liar.ServeHTTP(w, request)
+	})}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	_ = server.Serve(r.LiarListener) // Without a request, the row isolation is not shown.
+}

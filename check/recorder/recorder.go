@@ -5,6 +5,7 @@ package recorder
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -28,6 +29,9 @@ type Options struct {
 	SubscriberCount int
 	// Consumers holds the shell command of each consumer whose output is recorded.
 	Consumers map[record.Kind]string
+	// Liar, if not nil, answers the requests that consumers send to LiarListener.
+	Liar         http.Handler
+	LiarListener net.Listener
 }
 
 type recorder struct {
@@ -80,6 +84,9 @@ func (r *recorder) startLoad(ctx context.Context) {
 	}
 	for index := range r.SubscriberCount {
 		r.tasks.Go(func() { r.subscribe(ctx, r.gateways, index) })
+	}
+	if r.Liar != nil {
+		r.tasks.Go(func() { r.serveLies(ctx) })
 	}
 	for kind, command := range r.Consumers {
 		r.tasks.Go(func() { r.runConsumer(ctx, kind, command) })

@@ -109,3 +109,37 @@ func (v *verifier) checkSDKReads(promise *Promise) {
 	}
 	v.addFigure("ms per read through the SDK", formatDistribution(latencies))
 }
+
+// maxIsolatedReadMs allows for the SDK's hedge delay of 500 ms and a round trip, and is far below its timeout of 5 s.
+const maxIsolatedReadMs = 2000
+
+// checkIsolation requires that a lying endpoint neither stalls a read nor holds it at a stale round, while every gateway must answer.
+// checkSDKReads covers wrong prices and errors.
+func (v *verifier) checkIsolation(promise *Promise) {
+	for _, current := range v.records {
+		if !slices.ContainsFunc(current.Events, func(event *record.Event) bool { return event.Kind == record.Lie }) {
+			continue
+		}
+		for _, event := range current.Events {
+			var read sdkRead
+			if event.Kind == record.SDKRead && json.Unmarshal([]byte(event.Body), &read) == nil {
+				v.checkIsolatedRead(promise, event, &read)
+			}
+		}
+	}
+	v.addFigure("requests to the lying endpoint", len(v.events[record.Lie]))
+}
+
+func (v *verifier) checkIsolatedRead(promise *Promise, event *record.Event, read *sdkRead) {
+	interval := Interval{event.ReceivedMs - read.LatencyMs, event.ReceivedMs}
+	if slices.ContainsFunc(v.nodes, func(node record.Node) bool { return node.IsGateway && !v.isReadDue(node, interval) }) {
+		return
+	}
+	promise.expect(read.LatencyMs <= maxIsolatedReadMs, "%s: the read took %d ms", describe{event}, read.LatencyMs)
+
+	round, next := v.rounds[read.Round], v.findNextRound(read.Round+1)
+	if round != nil && next != nil && next.firstReceivedMs+v.genesis.PeriodMs < interval[0] {
+		promise.expect(interval[0]-round.TimestampMs <= v.getStalenessLimitMs()+clockMarginMs,
+			"%s: the stale round %d, although round %d was published", describe{event}, read.Round, next.Round)
+	}
+}

@@ -123,6 +123,7 @@ func buildFixture(defects defects) *fixture {
 		f.timeline.Outputs = append(f.timeline.Outputs, Output{Node: "b", Source: source, Tokens: []string{"started", "0.012345678"}})
 	}
 	f.timeline.Samples = []Sample{{"a", 1, getTime(1, 2)}, {"b", 1, getTime(1, 30)}}
+	f.add(record.Event{Kind: record.Lie})
 	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
 	parent := f.Genesis.BuildHeader()
 	for round := int64(1); round <= roundCount; round++ {

@@ -77,6 +77,7 @@ func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 		{"evidence", v.checkEvidence},
 		{"consumers", v.checkConsumers},
 		{"sdk", v.checkSDKReads},
+		{"isolation", v.checkIsolation},
 		{"sampling", v.checkSampling},
 		{"clock-step", v.checkClockStep},
 		{"secrecy", v.checkSecrecy},

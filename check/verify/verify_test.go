@@ -211,6 +211,12 @@ var mutatedRecords = []struct {
 	{promise: "median", name: "timestamp that is not the median", defects: defects{editHeader: shiftTimestamp(2, -1)}},
 	{promise: "sdk", name: "another price", mutate: func(f *fixture) { replaceText(f.find(record.SDKRead, 2), `"100.00001"`, `"101"`) }},
 	{promise: "sdk", name: "error without a fault", mutate: func(f *fixture) { f.find(record.SDKRead, 2).Body = `{"error": "timeout"}` }},
+	{promise: "isolation", name: "stalled read", mutate: func(f *fixture) {
+		replaceText(f.find(record.SDKRead, 12), `"latency_ms":0`, `"latency_ms":2001`)
+	}},
+	{promise: "isolation", name: "read of a stale round", mutate: func(f *fixture) {
+		f.find(record.SDKRead, 12).Body = f.find(record.SDKRead, 9).Body
+	}},
 	{promise: "sdk", name: "regression", mutate: func(f *fixture) { f.find(record.SDKRead, 3).Body = f.find(record.SDKRead, 1).Body }},
 	{promise: "inclusion", name: "no price although members report one", defects: editResult(2, proof.Result{})},
 	{promise: "coverage", name: "abstentions with live sources", defects: editReports(9, 0)},

@@ -8,17 +8,24 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/check/recorder"
 	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/faulttest/liar"
 )
+
+// lieInterval is how long the lying endpoint keeps one set of lies.
+const lieInterval = 20 * time.Second
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -37,7 +44,7 @@ func newRootCommand() *cobra.Command {
 
 func newRecordCommand() *cobra.Command {
 	options := recorder.Options{Consumers: map[record.Kind]string{}}
-	var watchCommand, liquidatorCommand, sdkCommand string
+	var watchCommand, liquidatorCommand, sdkCommand, liarAddress string
 	command := &cobra.Command{
 		Use:   "record GENESIS_FILE NODES_FILE RECORD_FILE",
 		Short: "Put the network under load until SIGINT or SIGTERM, then read each node's history",
@@ -58,6 +65,9 @@ func newRecordCommand() *cobra.Command {
 					options.Consumers[kind] = consumer
 				}
 			}
+			if err := listenAsLiar(&options, liarAddress); err != nil {
+				return err
+			}
 			output, err := os.OpenFile(paths[2], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 			if err != nil {
 				return err
@@ -74,7 +84,25 @@ func newRecordCommand() *cobra.Command {
 	flags.StringVar(&watchCommand, "watch", "", "shell command that runs oracle watch --json")
 	flags.StringVar(&liquidatorCommand, "liquidator", "", "shell command that runs the liquidator")
 	flags.StringVar(&sdkCommand, "sdk-load", "", "shell command that runs oracle-lab load")
+	flags.StringVar(&liarAddress, "lying-endpoint", "", "HOST:PORT at which to serve altered answers of a gateway; list it first in the consumers' URLs")
 	return command
+}
+
+// listenAsLiar puts a lying proxy in front of the first gateway, unless address is empty.
+func listenAsLiar(options *recorder.Options, address string) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("--lying-endpoint: %w", err)
+	}
+
+	gateway := options.Nodes[slices.IndexFunc(options.Nodes, func(node record.Node) bool { return node.IsGateway })]
+	options.LiarListener = listener
+	options.Liar = liar.NewProxy(liar.Options{Upstream: gateway.URL, Seed: uint64(options.Genesis.GenesisTimeMs) + uint64(options.Index)<<32,
+		Timeout: client.DefaultRequestTimeout, SeedInterval: lieInterval})
+	return nil
 }
 
 func validateOptions(options *recorder.Options) error {

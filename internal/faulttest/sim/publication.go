@@ -116,52 +116,67 @@ func (s *simulation) checkEligibility(state *heightState, header *chain.Header, 
 	}
 }
 
-// checkResults recomputes each result straight from its definition, without sorting.
+// quote is one counted price of a pair.
+type quote struct {
+	price  chain.Price
+	weight uint64
+}
+
 func (s *simulation) checkResults(state *heightState, round *chain.Round, reveals []*chain.Reveal) {
-	weights := make([]uint64, len(reveals))
-	for index, reveal := range reveals {
-		weights[index] = state.weights[state.getMemberNode(reveal.Member)]
-	}
+	quotes := make([]quote, 0, len(reveals))
 	for pair, result := range round.Results {
-		sumWeights := func(low, high chain.Price) (weight uint64) {
-			for index, reveal := range reveals {
-				if price := reveal.Prices[pair]; low <= price && price <= high {
-					weight += weights[index]
-				}
-			}
-			return weight
-		}
-		expected := chain.Result{Price: chain.MaxPrice, Low: chain.MaxPrice, CountedWeight: sumWeights(chain.MinPrice, chain.MaxPrice)}
+		quotes = quotes[:0]
 		honestLow, honestHigh := chain.MaxPrice, chain.MinPrice
 		for _, reveal := range reveals {
-			price := reveal.Prices[pair]
+			id, price := state.getMemberNode(reveal.Member), reveal.Prices[pair]
 			if price == chain.NoPrice {
 				continue
 			}
-			weightBelow := sumWeights(chain.MinPrice, price)
-			if 2*weightBelow >= expected.CountedWeight {
-				expected.Price = min(expected.Price, price)
-			}
-			if 3*weightBelow >= state.totalWeight {
-				expected.Low = min(expected.Low, price)
-			}
-			if 3*sumWeights(price, chain.MaxPrice) >= state.totalWeight {
-				expected.High = max(expected.High, price)
-			}
-			if !s.nodes[state.getMemberNode(reveal.Member)].isByzantine {
-				honestLow, honestHigh = min(honestLow, price), max(honestHigh, price)
+			quotes = append(quotes, quote{price, state.weights[id]})
+			if !s.nodes[id].isByzantine {
+				honestLow = min(honestLow, price)
+				honestHigh = max(honestHigh, price)
 			}
 		}
-		if !state.isQuorum(expected.CountedWeight) {
-			expected = chain.Result{}
-		}
+
 		if result.IsPriced() && (min(result.Low, result.Price) < honestLow || max(result.High, result.Price) > honestHigh) {
-			s.failf(InvariantValidity, "round %d, pair %d: %+v is outside the honest range %s to %s", round.Header.Round, pair, result, honestLow, honestHigh)
+			s.failf(InvariantValidity, "round %d, pair %d: %+v is outside the honest range %s to %s",
+				round.Header.Round, pair, result, honestLow, honestHigh)
 		}
-		if result != expected {
+		if expected := state.computeResult(quotes); result != expected {
 			s.failf(InvariantValidity, "round %d, pair %d: result is %+v, expected %+v", round.Header.Round, pair, result, expected)
 		}
 	}
+}
+
+// computeResult follows the definitions, without sorting.
+func (h *heightState) computeResult(quotes []quote) chain.Result {
+	sumWeights := func(low, high chain.Price) (weight uint64) {
+		for _, q := range quotes {
+			if low <= q.price && q.price <= high {
+				weight += q.weight
+			}
+		}
+		return weight
+	}
+	result := chain.Result{Price: chain.MaxPrice, Low: chain.MaxPrice, CountedWeight: sumWeights(chain.MinPrice, chain.MaxPrice)}
+	if !h.isQuorum(result.CountedWeight) {
+		return chain.Result{}
+	}
+
+	for _, q := range quotes {
+		weightBelow := sumWeights(chain.MinPrice, q.price)
+		if 2*weightBelow >= result.CountedWeight {
+			result.Price = min(result.Price, q.price)
+		}
+		if 3*weightBelow >= h.totalWeight {
+			result.Low = min(result.Low, q.price)
+		}
+		if 3*sumWeights(q.price, chain.MaxPrice) >= h.totalWeight {
+			result.High = max(result.High, q.price)
+		}
+	}
+	return result
 }
 
 // checkHandover checks the header's committee fields against the approvals and the epoch boundaries.

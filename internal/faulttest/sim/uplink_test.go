@@ -46,9 +46,8 @@ func TestRepliesOfAllKindsCannotExcludeAReveal(t *testing.T) {
 func TestEmptyAnnouncementsCannotFailHonestLeaders(t *testing.T) {
 	const memberCount, faultyCount, attackedHeight, target = 120, 39, 4, 1
 	for name, test := range map[string]struct {
-		lateCount   int
-		isAnnounced bool
-	}{"38 late reveals": {38, false}, "both": {38, true}} {
+		lateCount, announcerCount int
+	}{"38 late reveals": {38, 0}, "both": {38, faultyCount}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			config, s := newAttack(memberCount, faultyCount)
@@ -65,10 +64,8 @@ func TestEmptyAnnouncementsCannotFailHonestLeaders(t *testing.T) {
 						s.Send(relay, target, reveals[node])
 					}
 					empty := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: chain.NewBitmap(memberCount)}
-					for _, node := range s.faulty {
-						if test.isAnnounced {
-							s.sendToHonest(node, &wire.Message{Height: attackedHeight, Body: &wire.Message_Frozen{Frozen: empty}})
-						}
+					for _, node := range s.faulty[:test.announcerCount] {
+						s.sendToHonest(node, &wire.Message{Height: attackedHeight, Body: &wire.Message_Frozen{Frozen: empty}})
 					}
 				})
 			}
