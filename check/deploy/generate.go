@@ -47,11 +47,13 @@ func Generate(ctx context.Context, options Options, directory string) (*Deployme
 		return nil, err
 	}
 	simulator, err := plan.NewMarket(options.GenesisTime)
-	if err := errors.Join(err, plan.NewMarketConfig(options.GenesisTime.UTC()).WriteFile(filepath.Join(directory, "market.toml"))); err != nil {
+	if err := errors.Join(err,
+		plan.NewMarketConfig(options.GenesisTime.UTC()).WriteFile(filepath.Join(directory, "market.toml"))); err != nil {
 		return nil, err
 	}
 	for index, name := range deployment.Networks {
-		generator := networkGenerator{Deployment: deployment, options: options, market: simulator, networkIndex: index, directory: filepath.Join(directory, name)}
+		generator := networkGenerator{Deployment: deployment, options: options, market: simulator,
+			networkIndex: index, directory: filepath.Join(directory, name)}
 		if err := generator.generate(ctx); err != nil {
 			return nil, err
 		}
@@ -63,7 +65,8 @@ func (o Options) countValidators() int { return len(o.Addresses) - o.StandbyCoun
 
 func buildDeployment(options Options) (*Deployment, *scenario.Plan, error) {
 	if min(options.StandbyCount, options.GatewayCount, options.RecorderCount) < 1 {
-		return nil, nil, fmt.Errorf("got %d standbys, %d gateways and %d recorders, expected at least 1 of each", options.StandbyCount, options.GatewayCount, options.RecorderCount)
+		return nil, nil, fmt.Errorf("got %d standbys, %d gateways and %d recorders, expected at least 1 of each",
+			options.StandbyCount, options.GatewayCount, options.RecorderCount)
 	}
 	plan, err := planSchedule(options)
 	if err != nil {
@@ -87,8 +90,10 @@ func buildDeployment(options Options) (*Deployment, *scenario.Plan, error) {
 		deployment.Hosts = append(deployment.Hosts, host)
 	}
 	for _, o := range plan.Occurrences {
-		if deployment.addOccurrence(plan, o); o.Min != o.Max || o.Disk == scenario.DiskRollback || o.Disk == scenario.DiskTorn {
-			return nil, nil, fmt.Errorf("schedule %s: fault[%d]: expected min equal to max, and disk keep, wipe or corrupt", options.Schedule, o.FaultIndex)
+		deployment.addOccurrence(plan, o)
+		if o.Min != o.Max || o.Disk == scenario.DiskRollback || o.Disk == scenario.DiskTorn {
+			return nil, nil, fmt.Errorf("schedule %s: fault[%d]: expected min equal to max, and disk keep, wipe or corrupt",
+				options.Schedule, o.FaultIndex)
 		}
 	}
 	return deployment, plan, nil
@@ -120,7 +125,8 @@ func (g *networkGenerator) generate(ctx context.Context) error {
 		}
 		// A recorder follows adjacent regions, so that it is on their side of the partition without a quorum.
 		recorderIndex := (2*(index%RegionCount) + 1) * g.options.RecorderCount / (2 * RegionCount)
-		nodes = append(nodes, record.Node{Name: host.Name, URL: host.GetURL(g.networkIndex), IsGateway: host.Role == Gateway, Recorder: recorderIndex})
+		nodes = append(nodes, record.Node{Name: host.Name, URL: host.GetURL(g.networkIndex),
+			IsGateway: host.Role == Gateway, Recorder: recorderIndex})
 		for _, upstream := range g.listUpstreams(index) {
 			nodes[index].Upstreams = append(nodes[index].Upstreams, upstream.Name)
 		}
@@ -131,7 +137,8 @@ func (g *networkGenerator) generate(ctx context.Context) error {
 		// The shortest epochs leave new members the least time to connect.
 		"epoch_rounds": 2,
 	}
-	if err := errors.Join(group.Wait(), writeTOML(networkFile, network), jsonfile.Write(filepath.Join(g.directory, "nodes.json"), nodes, 0o644)); err != nil {
+	if err := errors.Join(group.Wait(), writeTOML(networkFile, network),
+		jsonfile.Write(filepath.Join(g.directory, "nodes.json"), nodes, 0o644)); err != nil {
 		return err
 	}
 	return RunCommand(ctx, g.options.OracleProgram, assembleArguments...)

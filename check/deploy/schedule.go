@@ -34,8 +34,11 @@ func planSchedule(options Options) (*scenario.Plan, error) {
 		return nil, err
 	}
 	dialect := scenario.Dialect{Keys: map[string]scenario.KeySet{}, Adjust: func(s *scenario.Scenario) {
-		s.Seed, s.Network.Pairs = int64(options.Seed), options.PairCount
-		s.Network.Validators, s.Network.StandbyValidators, s.Network.Gateways = options.countValidators(), options.StandbyCount, options.GatewayCount
+		s.Seed = int64(options.Seed)
+		s.Network.Pairs = options.PairCount
+		s.Network.Validators = options.countValidators()
+		s.Network.StandbyValidators = options.StandbyCount
+		s.Network.Gateways = options.GatewayCount
 		for _, fault := range s.Faults {
 			if fault.Kind == scenario.Rotate && fault.Select != nil && fault.Select.Count != nil {
 				*fault.Select.Count = options.StandbyCount
@@ -58,7 +61,8 @@ func planSchedule(options Options) (*scenario.Plan, error) {
 func (d *Deployment) addOccurrence(plan *scenario.Plan, o *scenario.Occurrence) {
 	// A fault without a duration outlasts the load.
 	fault := Fault{Kind: Kind(o.Kind), BeginMs: o.Start.Milliseconds(), EndMs: min(o.End, plan.GetEnd()+time.Hour).Milliseconds(),
-		Hosts: o.Nodes, Network: o.Network, Behaviors: o.Behaviors, ClockOffsetMs: o.Min.Milliseconds(), IsUnlogged: slices.Contains(plan.ListMarketOccurrences(), o)}
+		Hosts: o.Nodes, Network: o.Network, Behaviors: o.Behaviors, ClockOffsetMs: o.Min.Milliseconds(),
+		IsUnlogged: slices.Contains(plan.ListMarketOccurrences(), o)}
 	for index := range d.Hosts {
 		if slices.Contains(o.Regions, index%RegionCount) {
 			fault.Hosts = append(fault.Hosts, index)

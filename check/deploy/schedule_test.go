@@ -11,7 +11,8 @@ import (
 
 func newOptions(schedule string, seed uint64) Options {
 	return Options{
-		Addresses: make([]string, 165), StandbyCount: 40, GatewayCount: 5, RecorderCount: 3, PairCount: 400, Schedule: schedule, HasOldRelease: true,
+		Addresses: make([]string, 165), StandbyCount: 40, GatewayCount: 5, RecorderCount: 3, PairCount: 400,
+		Schedule: schedule, HasOldRelease: true,
 		Periods: []time.Duration{30 * time.Second, 3 * time.Second}, GenesisTime: time.UnixMilli(1_000_000), Seed: seed,
 	}
 }
@@ -32,7 +33,8 @@ func sumShare(deployment *Deployment, isAfterHandover bool, network string, time
 		}
 		totalWeight += host.Weight
 		if slices.ContainsFunc(deployment.Faults, func(fault Fault) bool {
-			return fault.BeginMs <= timeMs && timeMs <= fault.EndMs && slices.Contains(kinds, fault.Kind) && fault.AppliesTo(network) && slices.Contains(fault.Hosts, index)
+			return fault.BeginMs <= timeMs && timeMs <= fault.EndMs && slices.Contains(kinds, fault.Kind) &&
+				fault.AppliesTo(network) && slices.Contains(fault.Hosts, index)
 		}) {
 			weight += host.Weight
 		}
@@ -49,7 +51,8 @@ func TestScheduledWeights(t *testing.T) {
 			case fault.Network != "":
 				for _, isAfterHandover := range []bool{false, true} {
 					require.Greater(t, sumShare(deployment, isAfterHandover, fault.Network, fault.BeginMs, Byzantine), 0.19, fault.Name)
-					require.Less(t, sumShare(deployment, isAfterHandover, fault.Network, fault.BeginMs, Byzantine, Pause, Starvation), 1.0/3, fault.Name)
+					require.Less(t, sumShare(deployment, isAfterHandover, fault.Network, fault.BeginMs, Byzantine, Pause, Starvation),
+						1.0/3, fault.Name)
 				}
 			case fault.Kind == Wipe:
 				require.Greater(t, sumShare(deployment, true, "3s", fault.BeginMs, Byzantine, Wipe), 1.0/3, fault.Name)

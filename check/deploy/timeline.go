@@ -40,7 +40,8 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 			entry.addObservation(timeline)
 		case entry.Network != "":
 		case slices.ContainsFunc(d.Faults, func(fault Fault) bool { return fault.Name == entry.Fault }):
-			begins[entry.Fault], ends[entry.Fault] = mergeIntervals(begins[entry.Fault], entry.Begin), mergeIntervals(ends[entry.Fault], entry.End)
+			begins[entry.Fault] = mergeIntervals(begins[entry.Fault], entry.Begin)
+			ends[entry.Fault] = mergeIntervals(ends[entry.Fault], entry.End)
 		default:
 			return nil, nil, fmt.Errorf("a log names the unscheduled fault %q", entry.Fault)
 		}
@@ -49,7 +50,8 @@ func (d *Deployment) BuildTimeline(network string, entries []LogEntry) (timeline
 		begin, end := begins[fault.Name], ends[fault.Name]
 		if fault.IsUnlogged {
 			beginMs, endMs := d.GenesisTimeMs+fault.BeginMs, d.GenesisTimeMs+fault.EndMs
-			begin, end = verify.Interval{beginMs, beginMs}, verify.Interval{endMs, endMs}
+			begin = verify.Interval{beginMs, beginMs}
+			end = verify.Interval{endMs, endMs}
 		}
 		switch {
 		case !fault.AppliesTo(network):
@@ -85,15 +87,18 @@ func mergeIntervals(a, b verify.Interval) verify.Interval {
 
 func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end verify.Interval) {
 	result := verify.Fault{
-		Name: fault.Name, Effect: cmp.Or(kinds[fault.Kind].effect, verify.Tolerated), ClockOffsetMs: fault.ClockOffsetMs, AffectsClients: kinds[fault.Kind].affectsClients,
+		Name: fault.Name, Effect: cmp.Or(kinds[fault.Kind].effect,
+			verify.Tolerated), ClockOffsetMs: fault.ClockOffsetMs, AffectsClients: kinds[fault.Kind].affectsClients,
 		Possible: verify.Interval{begin[0] - clockToleranceMs, end[1] + clockToleranceMs},
 	}
 	// A short pause leaves the connections open, and the node has only its backlog to process.
-	if result.KeepsProcess = fault.Kind == Pause || fault.Kind == Starvation; result.KeepsProcess {
+	result.KeepsProcess = fault.Kind == Pause || fault.Kind == Starvation
+	if result.KeepsProcess {
 		result.SettleMs = min(settleMs, (fault.EndMs-fault.BeginMs)/3)
 	}
 	// No round need show that an outsider or a duplicate ran.
-	if certain := (verify.Interval{begin[1] + clockToleranceMs, end[0] - clockToleranceMs}); certain[0] < certain[1] && fault.Kind != Outsider && fault.Kind != DuplicateKey {
+	if certain := (verify.Interval{begin[1] + clockToleranceMs, end[0] - clockToleranceMs}); certain[0] < certain[1] &&
+		fault.Kind != Outsider && fault.Kind != DuplicateKey {
 		result.Certain = certain
 	}
 	for _, index := range fault.Hosts {

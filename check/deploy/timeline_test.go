@@ -28,7 +28,8 @@ func TestTimelineSpansTheRecordedTimesOfAllHosts(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, []verify.Fault{
-		{Name: "pause", Effect: verify.Down, Nodes: []string{"a", "b"}, Possible: verify.Interval{1900, 9100}, Certain: verify.Interval{3100, 7900}, KeepsProcess: true},
+		{Name: "pause", Effect: verify.Down, Nodes: []string{"a", "b"}, Possible: verify.Interval{1900, 9100},
+			Certain: verify.Interval{3100, 7900}, KeepsProcess: true},
 		{Name: "outage", Effect: verify.NoSources, Possible: verify.Interval{20_900, 31_100}, Certain: verify.Interval{21_100, 30_900}},
 	}, timeline.Faults)
 	require.Equal(t, []verify.Probe{probe}, timeline.Probes)

@@ -61,7 +61,9 @@ func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) err
 	if !isInjected {
 		return nil, nil
 	}
-	return func(context.Context) error { return r.applyToNodes(&fault, actions[0]) }, func() error { return r.applyToNodes(&fault, actions[1]) }
+	return func(context.Context) error { return r.applyToNodes(&fault, actions[0]) }, func() error {
+		return r.applyToNodes(&fault, actions[1])
+	}
 }
 
 // applyToNodes applies action to the nodes that fault hits, or to all if it is nil.
@@ -137,7 +139,8 @@ func (r *runner) getCommand(current *node) []string {
 }
 
 func (r *runner) setByzantineCommand(current *node, fault deploy.Fault) error {
-	command := []string{r.getProgram("oracle-lab"), "byzantine", "--home", current.home, "--behaviors", strings.Join(fault.Behaviors, ","), "--market-config", r.getMarketFile()}
+	command := []string{r.getProgram("oracle-lab"), "byzantine", "--home", current.home, "--behaviors",
+		strings.Join(fault.Behaviors, ","), "--market-config", r.getMarketFile()}
 	for _, index := range fault.Hosts {
 		var member proof.Member
 		if err := readJSON(r.getMemberFile(current, r.deployment.Hosts[index]), &member); err != nil {

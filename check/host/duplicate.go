@@ -19,14 +19,16 @@ func (r *runner) runDuplicate(ctx context.Context, current *node) error {
 	for _, name := range []string{"key.json", "member.json", "genesis.json"} {
 		err = errors.Join(err, copyFile(filepath.Join(current.home, name), filepath.Join(home, name)))
 	}
-	listeners := map[string]deploy.Listener{"peer": deploy.ForeignPeerListener, "api": deploy.ForeignAPIListener, "metrics": deploy.ForeignMetricsListener}
-	err = errors.Join(err, deploy.EditConfig(filepath.Join(current.home, "config.toml"), filepath.Join(home, "config.toml"), func(config map[string]any) {
-		for name, listener := range listeners {
-			if table, isTable := config[name].(map[string]any); isTable {
-				table["listen"] = r.host.GetLoopbackAddress(current.networkIndex, listener)
+	listeners := map[string]deploy.Listener{"peer": deploy.ForeignPeerListener, "api": deploy.ForeignAPIListener,
+		"metrics": deploy.ForeignMetricsListener}
+	err = errors.Join(err, deploy.EditConfig(filepath.Join(current.home, "config.toml"),
+		filepath.Join(home, "config.toml"), func(config map[string]any) {
+			for name, listener := range listeners {
+				if table, isTable := config[name].(map[string]any); isTable {
+					table["listen"] = r.host.GetLoopbackAddress(current.networkIndex, listener)
+				}
 			}
-		}
-	}))
+		}))
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,8 @@ func (r *runner) probeForeignNode(ctx context.Context, current *node) error {
 		"--api-listen", getAddress(deploy.ForeignAPIListener), "--metrics-listen", getAddress(deploy.ForeignMetricsListener)); err != nil {
 		return err
 	}
-	if err := writeForeignGenesis(r.getGenesisFile(current), filepath.Join(home, "genesis.json"), r.host.GetAddress(current.networkIndex, deploy.PeerListener)); err != nil {
+	if err := writeForeignGenesis(r.getGenesisFile(current), filepath.Join(home, "genesis.json"),
+		r.host.GetAddress(current.networkIndex, deploy.PeerListener)); err != nil {
 		return err
 	}
 	logPath := r.getOutputPath(current.network + "-foreign.log")
@@ -70,11 +71,14 @@ func writeForeignGenesis(source, destination, peerAddress string) error {
 	if err := json.Unmarshal(genesis["addresses"], &addresses); err != nil {
 		return err
 	}
-	index := slices.IndexFunc(addresses, func(address json.RawMessage) bool { return strings.Contains(string(address), `"`+peerAddress+`"`) })
+	index := slices.IndexFunc(addresses, func(address json.RawMessage) bool {
+		return strings.Contains(string(address), `"`+peerAddress+`"`)
+	})
 	if index < 0 {
 		return fmt.Errorf("%s lacks the address %s", source, peerAddress)
 	}
-	genesis["network_name"], genesis["addresses"] = []byte(`"foreign"`), fmt.Appendf(nil, "[%s]", addresses[index])
+	genesis["network_name"] = []byte(`"foreign"`)
+	genesis["addresses"] = fmt.Appendf(nil, "[%s]", addresses[index])
 	content, err := json.Marshal(genesis)
 	return errors.Join(err, os.WriteFile(destination, content, 0o600))
 }

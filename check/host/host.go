@@ -121,14 +121,17 @@ func (r *runner) isPending(fault deploy.Fault) bool {
 }
 
 func (r *runner) newService(logPath string, onExit func(error), getCommand func() []string) *inject.Service {
-	return &inject.Service{RestartDelay: restartDelay, OnExit: onExit, Launch: func() (*devnet.Process, error) { return r.supervisor.Start(getCommand(), logPath) }}
+	return &inject.Service{RestartDelay: restartDelay, OnExit: onExit, Launch: func() (*devnet.Process, error) {
+		return r.supervisor.Start(getCommand(), logPath)
+	}}
 }
 
 // installNodes copies the files that an operator backs up into each home.
 func (r *runner) installNodes() error {
 	for index, network := range r.deployment.Networks {
 		current := &node{network: network, networkIndex: index, home: filepath.Join(r.DataDirectory, r.host.Name+"-"+network)}
-		current.url, current.metricsURL = r.host.GetURL(index), "http://"+r.host.GetLoopbackAddress(index, deploy.MetricsListener)+"/metrics"
+		current.url = r.host.GetURL(index)
+		current.metricsURL = "http://" + r.host.GetLoopbackAddress(index, deploy.MetricsListener) + "/metrics"
 		current.logPath = r.getOutputPath(network + ".log")
 		current.Service = r.newService(current.logPath, func(err error) {
 			if !r.isDiskFull.Load() {

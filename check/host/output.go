@@ -26,7 +26,8 @@ func (r *runner) collectOutput(ctx context.Context, current *node) {
 		output := &verify.Output{Node: r.host.Name, Source: source}
 		for _, token := range tokenPattern.FindAllString(string(content), -1) {
 			if !isLogged[token] {
-				isLogged[token], output.Tokens = true, append(output.Tokens, token)
+				isLogged[token] = true
+				output.Tokens = append(output.Tokens, token)
 			}
 		}
 		if output.Tokens != nil {

@@ -32,7 +32,8 @@ func (r *runner) runProbes(ctx context.Context, current *node) error {
 func (r *runner) runSubscriberProbe(ctx context.Context, current *node) error {
 	header, err := fetchLatestHeader(ctx, current)
 	if err == nil {
-		r.logProbe(current, verify.SlowSubscriberProbe, probeSlowSubscriber(ctx, current.url, current.genesis.Committee.Pairs, header.Round, stallDuration))
+		r.logProbe(current, verify.SlowSubscriberProbe,
+			probeSlowSubscriber(ctx, current.url, current.genesis.Committee.Pairs, header.Round, stallDuration))
 	}
 	return err
 }
@@ -79,13 +80,16 @@ func (r *runner) probeLock(ctx context.Context, current *node) error {
 }
 
 func (r *runner) probeBundle(ctx context.Context, current *node, round int64) error {
-	genesisFile, bundleFile := r.getGenesisFile(current), filepath.Join(current.home, fmt.Sprintf("round-%d.json", round))
-	if err := r.runOracle(ctx, "export", strconv.FormatInt(round, 10), "--url", current.url, "--genesis", genesisFile, "--out", bundleFile); err != nil {
+	genesisFile := r.getGenesisFile(current)
+	bundleFile := filepath.Join(current.home, fmt.Sprintf("round-%d.json", round))
+	if err := r.runOracle(ctx, "export", strconv.FormatInt(round, 10), "--url", current.url, "--genesis",
+		genesisFile, "--out", bundleFile); err != nil {
 		return err
 	}
 	auditBundle := func() error { return r.runOracle(ctx, "audit", "--bundle", bundleFile, "--genesis", genesisFile) }
 	bundle, err := os.ReadFile(bundleFile)
-	if err := errors.Join(err, auditBundle(), os.WriteFile(bundleFile, sampleTimePattern.ReplaceAll(bundle, []byte("${1}1")), 0o600)); err != nil {
+	if err := errors.Join(err, auditBundle(),
+		os.WriteFile(bundleFile, sampleTimePattern.ReplaceAll(bundle, []byte("${1}1")), 0o600)); err != nil {
 		return err
 	}
 	if auditBundle() == nil {

@@ -33,7 +33,9 @@ func TestProbesFailIfNothingIsRefused(t *testing.T) {
 }
 
 func TestLimitProbesFailIfEverythingIsRefused(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) }))
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
 	defer server.Close()
 	require.ErrorIs(t, probeConnectionLimit(t.Context(), server.Listener.Addr().String(), 4), errOverloaded)
 	require.ErrorIs(t, probeRateLimit(t.Context(), server.Listener.Addr().String(), 1), errOverloaded)

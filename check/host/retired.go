@@ -21,7 +21,8 @@ import (
 func (r *runner) probeRetiredKeys(ctx context.Context, current *node) error {
 	pair := current.genesis.Committee.Pairs[0]
 	readPrice := func(url string, flags ...string) error {
-		return r.runOracle(ctx, append([]string{"price", pair, "--json", "--genesis", r.getGenesisFile(current), "--url", url}, flags...)...)
+		return r.runOracle(ctx, append([]string{"price", pair, "--json", "--genesis", r.getGenesisFile(current), "--url", url},
+			flags...)...)
 	}
 	checkpointFlag := "--checkpoint=" + filepath.Join(current.home, "checkpoint.json")
 	if err := readPrice(current.url, checkpointFlag); err != nil {
@@ -71,7 +72,9 @@ func (r *runner) forgeNextRound(ctx context.Context, current *node) (*chain.Roun
 	}
 	header := &round.Header
 	header.PreviousRound, header.PreviousHash = header.Round, header.Hash()
-	header.Round, header.Height, header.TimestampMs = header.Round+1, header.Height+2, header.TimestampMs+1
+	header.Round++
+	header.Height += 2
+	header.TimestampMs++
 	header.CommitteeHash = chain.Hash(committee.ComputeHash())
 	header.NextCommitteeHash = header.CommitteeHash
 	var signed proof.Header

@@ -70,7 +70,8 @@ func (p Price) String() string {
 		return digits + strings.Repeat("0", integerDigitCount-significantDigits)
 	}
 	if integerDigitCount < 1 {
-		digits, integerDigitCount = strings.Repeat("0", 1-integerDigitCount)+digits, 1
+		digits = strings.Repeat("0", 1-integerDigitCount) + digits
+		integerDigitCount = 1
 	}
 	return strings.TrimSuffix(strings.TrimRight(digits[:integerDigitCount]+"."+digits[integerDigitCount:], "0"), ".")
 }

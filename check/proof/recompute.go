@@ -23,7 +23,8 @@ func (s samples) findQuantile(direction int, total, divisor int64) int64 {
 	slices.SortFunc(s, func(a, b sample) int { return direction * cmp.Compare(a.value, b.value) })
 	var cumulative int64
 	for _, item := range s {
-		if cumulative += item.weight; divisor*cumulative >= total {
+		cumulative += item.weight
+		if divisor*cumulative >= total {
 			return item.value
 		}
 	}
@@ -104,7 +105,8 @@ func (t *Transcript) scheduleCommittee(epochRounds int64, committee *Committee, 
 		if header.Round+1 >= parent.ActivationRound {
 			header.NextCommitteeHash = parent.PendingCommitteeHash
 		} else {
-			header.PendingCommitteeHash, header.ActivationRound = parent.PendingCommitteeHash, parent.ActivationRound
+			header.PendingCommitteeHash = parent.PendingCommitteeHash
+			header.ActivationRound = parent.ActivationRound
 		}
 		return
 	}

@@ -11,7 +11,8 @@ func Certify(committee *Committee, header *Header, seeds []Hash) Certificate {
 	signers := NewBitmap(len(committee.Members))
 	var aggregate blst.P1Aggregate
 	for index, seed := range seeds {
-		aggregate.Add(new(blst.P1Affine).Sign(DeriveBLSKey(seed), vote.BuildMessage(header.NetworkID, header.Height), []byte(signatureTag)), false)
+		aggregate.Add(new(blst.P1Affine).Sign(DeriveBLSKey(seed), vote.BuildMessage(header.NetworkID, header.Height), []byte(signatureTag)),
+			false)
 		signers.SetBit(index)
 	}
 	return Certificate{Vote: Vote{Kind: vote.Kind, Signature: aggregate.ToAffine().Compress()}, Signers: signers}

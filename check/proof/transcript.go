@@ -82,7 +82,8 @@ func (t *Transcript) Verify(committee *Committee, parent, header *Header) error 
 		if !isSealed || index <= previousIndex || !header.Counted.HasBit(index) {
 			return fmt.Errorf("the reveal of member %d is repeated, unsealed or uncounted", index)
 		}
-		if len(reveal.Prices) != len(committee.Pairs) || reveal.ComputeDigest(parent, seal.Round, committee.Members[index].PublicKey) != digest {
+		if len(reveal.Prices) != len(committee.Pairs) ||
+			reveal.ComputeDigest(parent, seal.Round, committee.Members[index].PublicKey) != digest {
 			return fmt.Errorf("the reveal of member %d does not open its commit", index)
 		}
 		previousIndex = index
@@ -111,13 +112,15 @@ func (s *Seal) verifyCommits(committee *Committee, parent *Header) (map[int]Hash
 			return nil, fmt.Errorf("the commit of member %d for round %d is repeated, old or from a non-member", index, commit.Round)
 		}
 		member := committee.Members[index]
-		if !ed25519.Verify(member.PublicKey[:], commit.BuildMessage(parent.NetworkID, parent.NextCommitteeHash, s.Height), commit.Signature) {
+		if !ed25519.Verify(member.PublicKey[:], commit.BuildMessage(parent.NetworkID, parent.NextCommitteeHash, s.Height),
+			commit.Signature) {
 			return nil, fmt.Errorf("the commit of member %d has an invalid signature", index)
 		}
 		if commit.Round == s.Round {
 			digests[index] = commit.Digest
 		}
-		rounds, previousIndex = append(rounds, sample{commit.Round, member.Weight}), index
+		rounds = append(rounds, sample{commit.Round, member.Weight})
+		previousIndex = index
 	}
 	if !committee.IsQuorum(rounds.sumWeight()) || rounds.findMedian() != s.Round {
 		return nil, fmt.Errorf("the seal lacks a quorum, or its round %d is not the median", s.Round)

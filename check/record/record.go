@@ -80,7 +80,8 @@ type Event struct {
 func (e *Event) SetBody(body []byte) {
 	var fields map[string]json.RawMessage
 	if json.Unmarshal(body, &fields) == nil && fields["certificate"] != nil {
-		e.Certificate, e.IsStale = string(fields["certificate"]), string(fields["stale"]) == "true"
+		e.Certificate = string(fields["certificate"])
+		e.IsStale = string(fields["stale"]) == "true"
 		delete(fields, "certificate")
 		delete(fields, "stale")
 		body, _ = json.Marshal(fields) // The fields are valid JSON.
@@ -173,7 +174,8 @@ func Read(input io.Reader) (*Record, error) {
 		if max(uint(entry.BodyNumber), uint(entry.CertificateNumber)) >= uint(len(texts)) {
 			return nil, fmt.Errorf("event %d refers to an undefined text", len(record.Events))
 		}
-		entry.Body, entry.Certificate = texts[entry.BodyNumber], texts[entry.CertificateNumber]
+		entry.Body = texts[entry.BodyNumber]
+		entry.Certificate = texts[entry.CertificateNumber]
 		record.Events = append(record.Events, entry.Event)
 	}
 }

@@ -59,7 +59,8 @@ func (r *recorder) auditRound(ctx context.Context, round int64) {
 func (r *recorder) getFromGateways(ctx context.Context, event record.Event) *record.Event {
 	for attempt := 0; ; attempt++ {
 		answer := r.get(ctx, 2*readTimeout, r.gateways[(attempt+int(event.Round))%len(r.gateways)], event)
-		if answer.StatusCode == http.StatusOK || answer.StatusCode == http.StatusGone || !sleep(ctx, time.Duration(min(attempt+1, 8))*retryDelay) {
+		if answer.StatusCode == http.StatusOK || answer.StatusCode == http.StatusGone ||
+			!sleep(ctx, time.Duration(min(attempt+1, 8))*retryDelay) {
 			return answer
 		}
 	}
@@ -70,7 +71,8 @@ func (r *recorder) readFinalState(ctx context.Context, node record.Node) {
 	r.get(ctx, readTimeout, node, record.Event{Kind: record.Status, Path: "/v1/status"})
 	r.get(ctx, bulkTimeout, node, record.Event{Kind: record.Evidence, Path: "/v1/evidence"})
 	for lastRound, failureCount := int64(0), 0; failureCount < historyAttempts; {
-		event := record.Event{Kind: record.History, Round: lastRound, Path: fmt.Sprintf("/v1/rounds?from=%d&limit=%d", lastRound+1, historyPageRounds)}
+		event := record.Event{Kind: record.History, Round: lastRound,
+			Path: fmt.Sprintf("/v1/rounds?from=%d&limit=%d", lastRound+1, historyPageRounds)}
 		body := r.fetch(ctx, bulkTimeout, node, &event)
 		var page struct{ Rounds []json.RawMessage }
 		if event.StatusCode != http.StatusOK || json.Unmarshal(body, &page) != nil {

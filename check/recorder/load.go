@@ -38,7 +38,8 @@ func (r *recorder) generateReads(ctx context.Context) {
 		event := record.Event{Kind: record.Latest, Pair: pairs[pairIndexes.Uint64()]}
 		event.Path = "/v1/prices/" + event.Pair
 		if currentRound := (next.UnixMilli() - r.Genesis.GenesisTimeMs) / r.Genesis.PeriodMs; currentRound > 0 && random.IntN(10) == 0 {
-			event.Kind, event.Round = record.Numbered, 1+random.Int64N(currentRound)
+			event.Kind = record.Numbered
+			event.Round = 1 + random.Int64N(currentRound)
 			event.Path += fmt.Sprintf("?round=%d", event.Round)
 		}
 		r.tasks.Go(func() { r.get(ctx, readTimeout, node, event) })
@@ -70,7 +71,8 @@ func (r *recorder) subscribe(ctx context.Context, nodes []record.Node, nodeIndex
 		err := r.readStream(ctx, nodes[nodeIndex%len(nodes)], &event)
 		if ctx.Err() == nil {
 			failure := event
-			failure.ReceivedMs, failure.Error = time.Now().UnixMilli(), err.Error()
+			failure.ReceivedMs = time.Now().UnixMilli()
+			failure.Error = err.Error()
 			r.writer.Append(&failure)
 		}
 	}
@@ -120,7 +122,8 @@ func (r *recorder) readStream(ctx context.Context, node record.Node, position *r
 func (r *recorder) runConsumer(ctx context.Context, kind record.Kind, command string) {
 	reader, writer := io.Pipe()
 	process := exec.CommandContext(ctx, "sh", "-c", "exec "+command)
-	process.Stdout, process.Stderr = writer, os.Stderr
+	process.Stdout = writer
+	process.Stderr = os.Stderr
 	go func() { writer.CloseWithError(process.Run()) }()
 	defer reader.Close()
 	scanner := bufio.NewScanner(reader)
@@ -129,7 +132,8 @@ func (r *recorder) runConsumer(ctx context.Context, kind record.Kind, command st
 		r.writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(), Body: scanner.Text()})
 	}
 	if ctx.Err() == nil {
-		r.writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(), Error: fmt.Sprintf("exited early: %v", scanner.Err())})
+		r.writer.Append(&record.Event{Kind: kind, ReceivedMs: time.Now().UnixMilli(),
+			Error: fmt.Sprintf("exited early: %v", scanner.Err())})
 	}
 }
 

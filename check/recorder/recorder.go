@@ -106,14 +106,16 @@ func (r *recorder) fetch(ctx context.Context, timeout time.Duration, node record
 	}
 	event.ReceivedMs = time.Now().UnixMilli()
 	if err != nil {
-		event.StatusCode, event.Error = 0, err.Error()
+		event.StatusCode = 0
+		event.Error = err.Error()
 		return nil
 	}
 	return body
 }
 
 func (r *recorder) send(ctx context.Context, node record.Node, event *record.Event, header http.Header) (*http.Response, error) {
-	event.Node, event.SentMs = node.Name, time.Now().UnixMilli()
+	event.Node = node.Name
+	event.SentMs = time.Now().UnixMilli()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+event.Path, nil)
 	if err != nil {
 		return nil, err

@@ -94,7 +94,8 @@ func (v *verifier) checkCertificates(promise *Promise) {
 				return nil, certificate.VerifyFinal(v.genesisHeader.NetworkID, v.committees[body.CommitteeHash], &body.Header)
 			})
 		}
-		candidate.body, errs[index] = body, err
+		candidate.body = body
+		errs[index] = err
 	})
 	for index, candidate := range candidates {
 		if errs[index] != nil && v.isFromByzantine(candidate.Event) {
@@ -128,7 +129,8 @@ func (v *verifier) decodeRound(text string) (*roundBody, error) {
 		if entry.Status != getStatus(entry.Result) {
 			return nil, fmt.Errorf("%s has status %q and price %s", entry.Pair, entry.Status, entry.Price)
 		}
-		pairs, results = append(pairs, entry.Pair), append(results, entry.Result)
+		pairs = append(pairs, entry.Pair)
+		results = append(results, entry.Result)
 	}
 	if body.Prices == nil {
 		index := slices.Index(committee.Pairs, body.Pair)

@@ -18,11 +18,13 @@ func (v *verifier) checkAgreement(promise *Promise) {
 		round := v.rounds[body.Round]
 		if round == nil {
 			round = &publishedRound{roundBody: body, committee: v.committees[body.CommitteeHash], firstReceivedMs: answer.ReceivedMs}
-			v.rounds[body.Round], v.chain = round, append(v.chain, round)
+			v.rounds[body.Round] = round
+			v.chain = append(v.chain, round)
 		}
 		heights[body.Height] = cmp.Or(heights[body.Height], body)
 		isSame := round.Hash == body.Hash && heights[body.Height].Hash == body.Hash
-		if promise.expect(isSame, "%s: a second certified value %s for round %d or height %d", describe{answer.Event}, body.Hash, body.Round, body.Height) {
+		if promise.expect(isSame, "%s: a second certified value %s for round %d or height %d",
+			describe{answer.Event}, body.Hash, body.Round, body.Height) {
 			round.firstReceivedMs = min(round.firstReceivedMs, answer.ReceivedMs)
 			if body.Prices != nil {
 				round.roundBody = body
@@ -39,7 +41,8 @@ func (v *verifier) checkAgreement(promise *Promise) {
 				}
 			}
 			next := v.findNextRound(event.Round)
-			isGap := json.Unmarshal([]byte(event.Body), &body) == nil && next != nil && next.Round > event.Round && next.Round == body.Error.NextRound
+			isGap := json.Unmarshal([]byte(event.Body), &body) == nil && next != nil && next.Round > event.Round &&
+				next.Round == body.Error.NextRound
 			promise.expect(isGap, "%s: %s contradicts the chain", describe{event}, event.Body)
 		}
 	}
@@ -49,8 +52,10 @@ func (v *verifier) checkAgreement(promise *Promise) {
 func (v *verifier) checkOrder(promise *Promise) {
 	parent := v.genesisHeader
 	for _, round := range v.chain {
-		promise.expect(round.Extends(parent) && round.TimestampMs > parent.TimestampMs, "round %d does not extend round %d", round.Round, parent.Round)
-		round.parent, parent = parent, &round.Header
+		promise.expect(round.Extends(parent) && round.TimestampMs > parent.TimestampMs,
+			"round %d does not extend round %d", round.Round, parent.Round)
+		round.parent = parent
+		parent = &round.Header
 	}
 	for _, answer := range v.answers {
 		if v.isFromByzantine(answer.Event) {
@@ -64,7 +69,8 @@ func (v *verifier) checkOrder(promise *Promise) {
 		case record.Stream, record.History:
 			isRequested = isRequested && body.PreviousRound <= answer.Round && answer.Round < body.Round
 		}
-		promise.expect(isRequested, "%s: got round %d and pair %q for round %d", describe{answer.Event}, body.Round, body.Pair, answer.Round)
+		promise.expect(isRequested, "%s: got round %d and pair %q for round %d", describe{answer.Event},
+			body.Round, body.Pair, answer.Round)
 	}
 }
 
@@ -84,7 +90,8 @@ func (v *verifier) checkDurability(promise *Promise) {
 	for _, node := range v.nodes {
 		hasDeparted := slices.Contains(v.timeline.Departing, node.Name)
 		missingIndex := slices.IndexFunc(v.chain, func(round *publishedRound) bool {
-			isExempt := round.firstReceivedMs > v.endMs-v.timeline.SettleMs || hasDeparted && round.CommitteeHash != v.genesisHeader.NextCommitteeHash
+			isExempt := round.firstReceivedMs > v.endMs-v.timeline.SettleMs ||
+				hasDeparted && round.CommitteeHash != v.genesisHeader.NextCommitteeHash
 			return !isExempt && !isHeld[key{node.Name, round.Round}]
 		})
 		promise.expect(missingIndex < 0, "the final history of %s lacks height %d", node.Name, 2*(missingIndex+1))
@@ -112,19 +119,23 @@ func (v *verifier) checkNoRegression(promise *Promise) {
 			newest[index+1] = max(newest[index], answer.body.Round)
 		}
 		findNewestBefore := func(timeMs int64) int64 {
-			index, _ := slices.BinarySearchFunc(answers, timeMs, func(item answer, timeMs int64) int { return cmp.Compare(item.ReceivedMs, timeMs) })
+			index, _ := slices.BinarySearchFunc(answers, timeMs, func(item answer, timeMs int64) int {
+				return cmp.Compare(item.ReceivedMs, timeMs)
+			})
 			return newest[index]
 		}
 		for _, answer := range answers {
 			if answer.Kind == record.Latest && (!answer.IsStale || !v.isAffected(key.node, getInterval(answer.Event), Wiped)) {
 				earlier := findNewestBefore(answer.SentMs)
-				promise.expect(answer.body.Round >= earlier, "%s: round %d after round %d", describe{answer.Event}, answer.body.Round, earlier)
+				promise.expect(answer.body.Round >= earlier,
+					"%s: round %d after round %d", describe{answer.Event}, answer.body.Round, earlier)
 			}
 		}
 		for _, event := range v.records[key.recorderIndex].Events {
 			isDenial := event.Kind == record.Numbered && event.StatusCode == http.StatusNotFound && event.Node == key.node
 			if isDenial && !v.isAffected(key.node, getInterval(event), Wiped, Byzantine) {
-				promise.expect(event.Round > findNewestBefore(event.SentMs), "%s: 404 for a round that the node had passed", describe{event})
+				promise.expect(event.Round > findNewestBefore(event.SentMs),
+					"%s: 404 for a round that the node had passed", describe{event})
 			}
 		}
 	}

@@ -42,7 +42,8 @@ func (v *verifier) verifyWatchLine(event *record.Event, lastRound int64) (int64,
 	}
 	round := v.rounds[line.Round]
 	// The SDK caps the timestamp at the sample time. Its first release did not.
-	hasTimestamp := round != nil && (line.TimestampMs == round.TimestampMs || line.TimestampMs == min(round.TimestampMs, v.genesis.SampleTimeMs(line.Round)))
+	hasTimestamp := round != nil &&
+		(line.TimestampMs == round.TimestampMs || line.TimestampMs == min(round.TimestampMs, v.genesis.SampleTimeMs(line.Round)))
 	if !hasTimestamp || round.Hash != line.Hash || !slices.Equal(round.Prices, line.Prices) {
 		return line.Round, fmt.Errorf("round %d differs from the certified one", line.Round)
 	}
@@ -85,7 +86,8 @@ func (v *verifier) checkSDKReads(promise *Promise) {
 		servedMs := map[int64]int64{}
 		for _, event := range current.Events {
 			var read sdkRead
-			if event.Kind != record.SDKRead || !promise.expect(json.Unmarshal([]byte(event.Body), &read) == nil, "%s: %s%s", describe{event}, event.Error, event.Body) {
+			if event.Kind != record.SDKRead ||
+				!promise.expect(json.Unmarshal([]byte(event.Body), &read) == nil, "%s: %s%s", describe{event}, event.Error, event.Body) {
 				continue
 			}
 			interval := Interval{event.ReceivedMs - read.LatencyMs, event.ReceivedMs}
@@ -95,10 +97,12 @@ func (v *verifier) checkSDKReads(promise *Promise) {
 				continue
 			}
 			round := v.rounds[read.Round]
-			promise.expect(round != nil && slices.ContainsFunc(round.Prices, func(result pairResult) bool { return result.Pair == read.Pair && result.Price == read.Price }),
+			isRead := func(result pairResult) bool { return result.Pair == read.Pair && result.Price == read.Price }
+			promise.expect(round != nil && slices.ContainsFunc(round.Prices, isRead),
 				"%s: %s is not a certified result", describe{event}, event.Body)
 			if next := v.findNextRound(read.Round + 1); next != nil && servedMs[next.Round] != 0 {
-				promise.expect(servedMs[next.Round]+clockMarginMs > interval[0], "%s: round %d after round %d", describe{event}, read.Round, next.Round)
+				promise.expect(servedMs[next.Round]+clockMarginMs > interval[0],
+					"%s: round %d after round %d", describe{event}, read.Round, next.Round)
 			}
 			// A round that the client never returned counts from the first later one.
 			for number := read.Round; number > 0 && servedMs[number] == 0; number-- {

@@ -52,7 +52,8 @@ func buildCommittee(previousHash proof.Hash, names ...string) *proof.Committee {
 	for _, name := range names {
 		key, blsKey := deriveKeys(name)
 		committee.Members = append(committee.Members, proof.Member{
-			Name: name, Weight: 1, PublicKey: proof.Hash(key.Public().(ed25519.PublicKey)), BLSPublicKey: new(blst.P2Affine).From(blsKey).Compress(),
+			Name: name, Weight: 1, PublicKey: proof.Hash(key.Public().(ed25519.PublicKey)),
+			BLSPublicKey: new(blst.P2Affine).From(blsKey).Compress(),
 		})
 	}
 	return committee
@@ -95,7 +96,9 @@ func (f *fixture) add(event record.Event) {
 
 // find returns the first event of kind that names or carries round.
 func (f *fixture) find(kind record.Kind, round int64) *record.Event {
-	return f.Events[slices.IndexFunc(f.Events, func(event *record.Event) bool { return event.Kind == kind && event.Path == fmt.Sprint(round) })]
+	return f.Events[slices.IndexFunc(f.Events, func(event *record.Event) bool {
+		return event.Kind == kind && event.Path == fmt.Sprint(round)
+	})]
 }
 
 func (f *fixture) remove(event *record.Event) {
@@ -105,10 +108,12 @@ func (f *fixture) remove(event *record.Event) {
 func buildFixture(defects defects) *fixture {
 	committee := buildCommittee(proof.Hash{}, "a", "b", "c", "d")
 	nextCommittee := buildCommittee(committee.ComputeHash(), "a", "b", "c", "e")
-	f := &fixture{bodies: map[int64]*roundBody{}, timeline: Timeline{FormatVersion: 1, WarmUpMs: periodMs + 1, Departing: []string{"d"}, Joining: []string{"e"}}}
+	f := &fixture{bodies: map[int64]*roundBody{},
+		timeline: Timeline{FormatVersion: 1, WarmUpMs: periodMs + 1, Departing: []string{"d"}, Joining: []string{"e"}}}
 	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
 	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}, {Name: "gateway", IsGateway: true}}
-	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(13, 0), getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
+	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(13, 0),
+		getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
 	step := Interval{getTime(roundCount-1, 300), getTime(roundCount+2, 0)}
 	f.timeline.Faults = []Fault{
 		{Name: "partition", Effect: Partition, Nodes: []string{"a", "b"}, Possible: partition, Certain: partition},
@@ -135,7 +140,8 @@ func buildFixture(defects defects) *fixture {
 		}
 		transcript := &proof.Transcript{Seal: proof.Seal{Height: parent.Height + 1, ParentHash: parent.ComputeHash(), Round: round}}
 		for index, member := range committee.Members {
-			reveal := proof.Reveal{MemberIndex: index, Salt: deriveSalt(member.Name, round), SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
+			reveal := proof.Reveal{MemberIndex: index, Salt: deriveSalt(member.Name, round),
+				SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
 			switch round {
 			case approvalRound:
 				reveal.Approvals = []proof.Hash{nextCommittee.ComputeHash()}
@@ -167,7 +173,8 @@ func buildFixture(defects defects) *fixture {
 	f.add(stale)
 	endMs := getTime(roundCount, 900)
 	f.add(record.Event{Kind: record.End, ReceivedMs: endMs})
-	f.add(record.Event{Kind: record.Status, Path: "0", Node: "d", SentMs: endMs, ReceivedMs: endMs, Body: fmt.Sprintf(`{"state": "retired", "time_ms": %d}`, endMs+clockStepMs)})
+	f.add(record.Event{Kind: record.Status, Path: "0", Node: "d", SentMs: endMs, ReceivedMs: endMs,
+		Body: fmt.Sprintf(`{"state": "retired", "time_ms": %d}`, endMs+clockStepMs)})
 	f.add(record.Event{Kind: record.Evidence, Path: "0", Node: "a", SentMs: endMs, ReceivedMs: endMs, Body: `{"evidence": []}`})
 	return f
 }

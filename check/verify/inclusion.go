@@ -40,7 +40,8 @@ func (v *verifier) checkInclusion(promise *Promise) {
 				hasAbstained := isCounted && reveal.Prices[pairIndex] == 0
 				return !hasAbstained && v.isHealthy(round.committee.Members[index].Name, Interval{sampleMs, round.firstReceivedMs})
 			}))
-			if !promise.expect(isExplained, "round %d has no price for %s; counted %x, sealed %x", round.Round, result.Pair, round.Counted, round.Sealed) {
+			if !promise.expect(isExplained, "round %d has no price for %s; counted %x, sealed %x", round.Round,
+				result.Pair, round.Counted, round.Sealed) {
 				break
 			}
 		}
@@ -83,7 +84,8 @@ func checkPairCoverage(promise *Promise, rounds []*publishedRound) {
 	roundCounts, unpricedCounts := map[string]int{}, map[string]int{}
 	for _, round := range rounds {
 		for _, result := range round.Prices {
-			if roundCounts[result.Pair]++; result.Price == 0 {
+			roundCounts[result.Pair]++
+			if result.Price == 0 {
 				unpricedCounts[result.Pair]++
 			}
 		}

@@ -19,9 +19,11 @@ func (v *verifier) checkInjection(promise *Promise) {
 		switch fault.Effect {
 		case Down, Wiped:
 			responses := v.listResponses(record.Latest, &fault)
-			promise.expect(len(responses) == 0, "%d reads succeeded during %s, such as %s", len(responses), fault.Name, responses[:min(1, len(responses))])
+			promise.expect(len(responses) == 0,
+				"%d reads succeeded during %s, such as %s", len(responses), fault.Name, responses[:min(1, len(responses))])
 		case Clock:
-			promise.expect(slices.ContainsFunc(v.listResponses(record.Status, &fault), hasWrongClock), "no status shows a wrong clock during %s", fault.Name)
+			promise.expect(slices.ContainsFunc(v.listResponses(record.Status, &fault), hasWrongClock),
+				"no status shows a wrong clock during %s", fault.Name)
 		case Byzantine:
 			hasDeviation := slices.ContainsFunc(v.chain, func(round *publishedRound) bool {
 				return fault.Certain.contains(v.getLifetime(round)) && hasDeviatingMember(round, fault.Nodes)
@@ -30,7 +32,8 @@ func (v *verifier) checkInjection(promise *Promise) {
 			hasForgery := slices.ContainsFunc(v.forgeries, func(event *record.Event) bool {
 				return fault.Certain.contains(getInterval(event)) && slices.Contains(fault.Nodes, event.Node)
 			})
-			promise.expect(hasDeviation || hasForgery, "no member was uncounted, was far from the median or forged an answer during %s", fault.Name)
+			promise.expect(hasDeviation || hasForgery,
+				"no member was uncounted, was far from the median or forged an answer during %s", fault.Name)
 		}
 	}
 }

@@ -44,16 +44,20 @@ func (v *verifier) checkDeadlines(promise *Promise) {
 			continue
 		}
 		window := Interval{sampleMs, sampleMs + v.genesis.PeriodMs}
-		isOnTime := promise.expect(round.firstReceivedMs <= window[1], "round %d was first received %d ms after its sample time", number, round.firstReceivedMs-sampleMs)
+		isOnTime := promise.expect(round.firstReceivedMs <= window[1],
+			"round %d was first received %d ms after its sample time", number, round.firstReceivedMs-sampleMs)
 		if !isOnTime || window[1] > v.endMs || !v.hasHealthyQuorum(round.committee, window) {
 			continue
 		}
 		// If a fault may have delayed the recorder, only an older round in a later answer shows that the node was late.
 		areClientsAffected := v.areClientsAffected(window)
 		for _, node := range v.nodes {
-			hasServed := slices.ContainsFunc(answers[node.Name], func(item answer) bool { return item.ReceivedMs <= window[1] && item.body.Round >= number })
+			hasServed := slices.ContainsFunc(answers[node.Name], func(item answer) bool {
+				return item.ReceivedMs <= window[1] && item.body.Round >= number
+			})
 			isExcused := !hasServed && areClientsAffected && !slices.ContainsFunc(answers[node.Name], func(item answer) bool {
-				return item.Kind == record.Latest && item.SentMs > window[1] && item.body.Round < number && !v.isAffected(node.Name, getInterval(item.Event), Wiped, Byzantine)
+				return item.Kind == record.Latest && item.SentMs > window[1] && item.body.Round < number &&
+					!v.isAffected(node.Name, getInterval(item.Event), Wiped, Byzantine)
 			})
 			if !isExcused && v.mustServe(node, round.committee, window) {
 				promise.expect(hasServed, "%s did not serve round %d by its deadline", node.Name, number)

@@ -29,7 +29,8 @@ func (v *verifier) checkRotation(promise *Promise) {
 		}
 		handoverCount++
 		names := listNames(round.committee)
-		isApproved := slices.Equal(slices.Sorted(slices.Values(names)), expectedNames) && round.committee.PreviousHash == round.parent.CommitteeHash
+		isApproved := slices.Equal(slices.Sorted(slices.Values(names)), expectedNames) &&
+			round.committee.PreviousHash == round.parent.CommitteeHash
 		promise.expect(isApproved && handoverCount == 1, "round %d has the unapproved committee %s", round.Round, round.CommitteeHash)
 		v.checkNewcomers(promise, round)
 	}
@@ -90,10 +91,12 @@ func (v *verifier) checkEvidence(promise *Promise) {
 			var evidence proof.Evidence
 			err := json.Unmarshal(text, &evidence)
 			committee := v.committees[evidence.CommitteeHash]
-			if promise.expect(err == nil && committee != nil && evidence.Verify(v.genesisHeader.NetworkID, committee) == nil, "%s: invalid proof %s", describe{event}, text) {
+			if promise.expect(err == nil && committee != nil && evidence.Verify(v.genesisHeader.NetworkID, committee) == nil,
+				"%s: invalid proof %s", describe{event}, text) {
 				name := committee.Members[evidence.MemberIndex].Name
 				isAccused[name] = true
-				promise.expect(v.isAffected(name, Interval{0, event.ReceivedMs}, Byzantine, Wiped), "the honest member %s equivocated: %s", name, text)
+				promise.expect(v.isAffected(name, Interval{0, event.ReceivedMs}, Byzantine, Wiped),
+					"the honest member %s equivocated: %s", name, text)
 			}
 		}
 	}

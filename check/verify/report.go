@@ -24,7 +24,8 @@ type Promise struct {
 func (p *Promise) expect(holds bool, format string, arguments ...any) bool {
 	p.CaseCount++
 	if !holds {
-		if p.ViolationCount++; p.ViolationCount <= maxListedViolations {
+		p.ViolationCount++
+		if p.ViolationCount <= maxListedViolations {
 			p.Violations = append(p.Violations, fmt.Sprintf(format, arguments...))
 		}
 	}
@@ -137,8 +138,9 @@ func (v *verifier) listSlowestRounds(lastEvents []answer) {
 		for _, fault := range v.listFaults(Interval{sampleMs, last.ReceivedMs}) {
 			names = append(names, fault.Name)
 		}
-		v.addFigure(fmt.Sprintf("slow round %d", round.Round), fmt.Sprintf("%d ms to the first client, %d ms to one of %s, under the faults %v",
-			round.firstReceivedMs-sampleMs, getAgeMs(last), last.Node, names))
+		v.addFigure(fmt.Sprintf("slow round %d", round.Round),
+			fmt.Sprintf("%d ms to the first client, %d ms to one of %s, under the faults %v",
+				round.firstReceivedMs-sampleMs, getAgeMs(last), last.Node, names))
 	}
 }
 
@@ -154,7 +156,8 @@ func (v *verifier) summarizeFault(fault *Fault) string {
 			leastShare = min(leastShare, float64(round.committee.SumWeight(round.Counted.HasBit))/float64(round.committee.TotalWeight()))
 		}
 	}
-	summary := fmt.Sprintf("%d rounds, %d due, %d published, least counted weight %.2f", scheduledCount, dueCount, publishedCount, leastShare)
+	summary := fmt.Sprintf("%d rounds, %d due, %d published, least counted weight %.2f", scheduledCount,
+		dueCount, publishedCount, leastShare)
 	current := v.getRoundAt(fault.Possible[1])
 	if next := v.findNextRound(current); next != nil && fault.preventsQuorum(v.getCommittee(current)) {
 		summary += fmt.Sprintf(", a current round %d ms after its end", max(0, next.firstReceivedMs-fault.Possible[1]))

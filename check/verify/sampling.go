@@ -44,7 +44,8 @@ func (v *verifier) checkSampling(promise *Promise) {
 		last := slices.MaxFunc(samples, func(a, b sampleBounds) int { return cmp.Compare(a.bounds[0], b.bounds[0]) })
 		spreadMs := max(0, last.bounds[0]-first.bounds[1])
 		if len(measured) >= 2 || spreadMs > maxSamplingSpreadMs {
-			promise.expect(spreadMs <= maxSamplingSpreadMs, "round %d: %s sampled %d ms after %s", round.Round, last.name, spreadMs, first.name)
+			promise.expect(spreadMs <= maxSamplingSpreadMs,
+				"round %d: %s sampled %d ms after %s", round.Round, last.name, spreadMs, first.name)
 			spreads = append(spreads, float64(spreadMs))
 		}
 	}

@@ -49,13 +49,16 @@ func (v *verifier) checkSecrecy(promise *Promise) {
 		}
 		for _, reveal := range round.transcript.Reveals {
 			name := round.committee.Members[reveal.MemberIndex].Name
-			if !slices.Contains(sources[name], LogSource) || !slices.Contains(sources[name], MetricsSource) || v.isAffected(name, v.getLifetime(round), Byzantine) {
+			if !slices.Contains(sources[name], LogSource) || !slices.Contains(sources[name], MetricsSource) ||
+				v.isAffected(name, v.getLifetime(round), Byzantine) {
 				continue
 			}
-			writer := prefixWriters[reveal.Salt.String()[:saltPrefixLength]] + prefixWriters[base64.StdEncoding.EncodeToString(reveal.Salt[:])[:saltPrefixLength]]
+			writer := prefixWriters[reveal.Salt.String()[:saltPrefixLength]] +
+				prefixWriters[base64.StdEncoding.EncodeToString(reveal.Salt[:])[:saltPrefixLength]]
 			promise.expect(writer == "", "round %d: the salt of %s is in %s", round.Round, name, writer)
 			prices := findPrices(reveal.Prices, numbers[name])
-			promise.expect(len(prices) <= len(reveal.Prices)/pairsPerChanceMatch, "round %d: the output of %s holds its prices %v", round.Round, name, prices)
+			promise.expect(len(prices) <= len(reveal.Prices)/pairsPerChanceMatch,
+				"round %d: the output of %s holds its prices %v", round.Round, name, prices)
 		}
 	}
 }

@@ -81,7 +81,8 @@ func (t *Timeline) validate(nodes []record.Node) error {
 			return fmt.Errorf("fault %q has effect %q, expected one of %v", fault.Name, fault.Effect, effects)
 		}
 		if fault.Possible[0] > fault.Possible[1] || fault.Certain != (Interval{}) && !fault.Possible.contains(fault.Certain) {
-			return fmt.Errorf("fault %q has possible_ms %v, which is reversed or lacks certain_ms %v", fault.Name, fault.Possible, fault.Certain)
+			return fmt.Errorf("fault %q has possible_ms %v, which is reversed or lacks certain_ms %v",
+				fault.Name, fault.Possible, fault.Certain)
 		}
 		for _, name := range fault.Nodes {
 			if !slices.ContainsFunc(nodes, func(node record.Node) bool { return node.Name == name }) {
@@ -120,7 +121,8 @@ func (v *verifier) areClientsAffected(interval Interval) bool {
 func (v *verifier) findFault(name string, interval Interval, effects ...Effect) *Fault {
 	for index := range v.timeline.Faults {
 		fault := &v.timeline.Faults[index]
-		if v.getSpan(fault).overlaps(interval) && slices.Contains(effects, fault.Effect) && (name == "" || slices.Contains(fault.Nodes, name)) {
+		if v.getSpan(fault).overlaps(interval) && slices.Contains(effects, fault.Effect) &&
+			(name == "" || slices.Contains(fault.Nodes, name)) {
 			return fault
 		}
 	}
@@ -143,7 +145,8 @@ func (v *verifier) isHealthy(name string, interval Interval) bool {
 // mustServe reports whether node is a healthy member of committee, or a healthy gateway with a healthy upstream.
 func (v *verifier) mustServe(node record.Node, committee *proof.Committee, interval Interval) bool {
 	isHealthyMember := func(name string) bool {
-		return slices.ContainsFunc(committee.Members, func(member proof.Member) bool { return member.Name == name }) && v.isHealthy(name, interval)
+		return slices.ContainsFunc(committee.Members, func(member proof.Member) bool { return member.Name == name }) &&
+			v.isHealthy(name, interval)
 	}
 	if node.IsGateway {
 		return v.isHealthy(node.Name, interval) && (node.Upstreams == nil || slices.ContainsFunc(node.Upstreams, isHealthyMember))
@@ -156,7 +159,9 @@ func (v *verifier) hasHealthyQuorum(committee *proof.Committee, interval Interva
 	// The healthy weight falls only when a fault begins.
 	return !slices.ContainsFunc(v.listFaults(interval), func(fault *Fault) bool {
 		atMs := max(interval[0], fault.Possible[0])
-		return !committee.IsQuorum(committee.SumWeight(func(index int) bool { return v.isHealthy(committee.Members[index].Name, Interval{atMs, atMs}) }))
+		return !committee.IsQuorum(committee.SumWeight(func(index int) bool {
+			return v.isHealthy(committee.Members[index].Name, Interval{atMs, atMs})
+		}))
 	})
 }
 

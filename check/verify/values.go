@@ -28,13 +28,15 @@ func (v *verifier) checkEligibility(promise *Promise) {
 	isQueued := map[key]bool{}
 	for _, event := range v.events[record.Reveals] {
 		if isSuccess(event) && !v.isFromByzantine(event) && !isQueued[key{event.Round, event.Body}] && v.rounds[event.Round] != nil {
-			events, isQueued[key{event.Round, event.Body}] = append(events, event), true
+			events = append(events, event)
+			isQueued[key{event.Round, event.Body}] = true
 		}
 	}
 	transcripts, errs := make([]proof.Transcript, len(events)), make([]error, len(events))
 	runParallel(len(events), func(index int) {
 		round := v.rounds[events[index].Round]
-		if errs[index] = json.Unmarshal([]byte(events[index].Body), &transcripts[index]); errs[index] == nil {
+		errs[index] = json.Unmarshal([]byte(events[index].Body), &transcripts[index])
+		if errs[index] == nil {
 			errs[index] = transcripts[index].Verify(round.committee, round.parent, &round.Header)
 		}
 	})
@@ -60,7 +62,8 @@ func (v *verifier) checkMedians(promise *Promise) {
 	for _, round := range v.chain {
 		if round.transcript != nil {
 			header, _ := round.transcript.Recompute(v.genesis, round.committee, round.parent)
-			promise.expect(header.ComputeHash() == round.Hash, "round %d is %+v, and its reveals yield %+v", round.Round, round.Header, header)
+			promise.expect(header.ComputeHash() == round.Hash,
+				"round %d is %+v, and its reveals yield %+v", round.Round, round.Header, header)
 		}
 	}
 }
@@ -80,7 +83,8 @@ func (v *verifier) checkHonestRange(promise *Promise) {
 			lowest, highest := proof.Price(math.MaxUint32), proof.Price(0)
 			for _, reveal := range honestReveals {
 				if price := reveal.Prices[pairIndex]; price != 0 {
-					lowest, highest = min(lowest, price), max(highest, price)
+					lowest = min(lowest, price)
+					highest = max(highest, price)
 				}
 			}
 			promise.expect(slices.IsSorted([]proof.Price{lowest, result.Low, result.Price, result.High, highest}),
@@ -106,7 +110,8 @@ func (v *verifier) checkTimestamps(promise *Promise) {
 				limitMs = max(limitMs, sampledMs)
 			}
 		}
-		promise.expect(round.TimestampMs <= limitMs, "round %d has a timestamp %d ms after its newest honest sample", round.Round, round.TimestampMs-limitMs)
+		promise.expect(round.TimestampMs <= limitMs,
+			"round %d has a timestamp %d ms after its newest honest sample", round.Round, round.TimestampMs-limitMs)
 	}
 }
 
@@ -154,7 +159,8 @@ func (v *verifier) checkAccuracy(promise *Promise) {
 					errorBps = min(errorBps, 1e4*math.Abs(result.Price.Float64()/truePrice-1))
 				}
 			}
-			promise.expect(errorBps <= toleranceBps, "round %d %s: %s is %.0f bps from the true price", round.Round, result.Pair, result.Price, errorBps)
+			promise.expect(errorBps <= toleranceBps,
+				"round %d %s: %s is %.0f bps from the true price", round.Round, result.Pair, result.Price, errorBps)
 			errorsBps = append(errorsBps, errorBps)
 		}
 	}

@@ -44,7 +44,8 @@ type verifier struct {
 func Run(records []*record.Record, timeline *Timeline) (*Report, error) {
 	v := &verifier{
 		records: records, timeline: timeline, genesis: &records[0].Genesis, genesisHeader: records[0].Genesis.BuildHeader(),
-		nodes: records[0].Nodes, events: map[record.Kind][]*record.Event{}, rounds: map[int64]*publishedRound{}, dueRounds: map[int64]bool{},
+		nodes: records[0].Nodes, events: map[record.Kind][]*record.Event{}, rounds: map[int64]*publishedRound{},
+		dueRounds: map[int64]bool{},
 	}
 	if err := errors.Join(timeline.validate(v.nodes), v.indexEvents()); err != nil {
 		return nil, err

@@ -136,7 +136,8 @@ func refuse(event *record.Event, statusCode int, body string) {
 // markStaleAfterRestart restarts node a after round 2. It then reports state, and serves that round as stale.
 func markStaleAfterRestart(f *fixture, state string) {
 	addFault(f, Down, Interval{getTime(2, 110), getTime(2, 120)}, "a")
-	f.add(record.Event{Kind: record.Status, Node: "a", SentMs: getTime(2, 150), ReceivedMs: getTime(2, 151), Body: `{"state": "` + state + `"}`})
+	f.add(record.Event{Kind: record.Status, Node: "a", SentMs: getTime(2, 150), ReceivedMs: getTime(2, 151),
+		Body: `{"state": "` + state + `"}`})
 	f.find(record.Latest, 2).IsStale = true
 }
 
@@ -151,12 +152,17 @@ var mutatedRecords = []struct {
 	{promise: "certificate", name: "certificate of another round", mutate: func(f *fixture) {
 		f.find(record.Latest, 2).Certificate = f.find(record.Latest, 1).Certificate
 	}},
-	{promise: "certificate", name: "changed price", mutate: func(f *fixture) { replaceText(f.find(record.Latest, 2), `"100.00001"`, `"101"`) }},
+	{promise: "certificate", name: "changed price", mutate: func(f *fixture) {
+		replaceText(f.find(record.Latest, 2), `"100.00001"`, `"101"`)
+	}},
 	{promise: "certificate", name: "changed price of one pair", mutate: func(f *fixture) {
-		body := roundBody{Header: f.bodies[2].Header, Hash: f.bodies[2].Hash, pairResult: pairResult{"BTC-USD", "priced", buildResult(truePrice)}}
+		body := roundBody{Header: f.bodies[2].Header, Hash: f.bodies[2].Hash,
+			pairResult: pairResult{"BTC-USD", "priced", buildResult(truePrice)}}
 		f.find(record.Latest, 2).Body = encode(body)
 	}},
-	{promise: "agreement", name: "fork", mutate: func(f *fixture) { f.add(*buildFixture(editReports(2, truePrice)).find(record.Numbered, 2)) }},
+	{promise: "agreement", name: "fork", mutate: func(f *fixture) {
+		f.add(*buildFixture(editReports(2, truePrice)).find(record.Numbered, 2))
+	}},
 	{promise: "agreement", name: "published round called skipped", mutate: func(f *fixture) {
 		refuse(f.find(record.Numbered, 2), http.StatusGone, `{"error": {"code": "skipped", "next_round": 3}}`)
 	}},
@@ -164,16 +170,19 @@ var mutatedRecords = []struct {
 	{promise: "order", name: "stream repeats a round", mutate: func(f *fixture) { f.find(record.Stream, 3).Round = 3 }},
 	{promise: "order", name: "another round than requested", mutate: func(f *fixture) { f.find(record.Numbered, 3).Round = 2 }},
 	{promise: "order", name: "break in the chain", mutate: func(f *fixture) { removeRound(f, 2) }},
-	{promise: "eligibility", name: "reveal that opens no commit", mutate: func(f *fixture) { replaceText(f.find(record.Reveals, 2), `"100.00003"`, `"100.00004"`) }},
+	{promise: "eligibility", name: "reveal that opens no commit", mutate: func(f *fixture) {
+		replaceText(f.find(record.Reveals, 2), `"100.00003"`, `"100.00004"`)
+	}},
 	{promise: "eligibility", name: "reveal of a non-member", mutate: func(f *fixture) {
 		replaceText(f.find(record.Reveals, 2), `"member_index":3,"salt"`, `"member_index":4,"salt"`)
 	}},
 	{promise: "eligibility", name: "missing transcript", mutate: func(f *fixture) { f.remove(f.find(record.Reveals, 9)) }},
 	{promise: "median", name: "upper median", defects: editResult(2, buildResult(truePrice+2))},
 	{promise: "validity", name: "price above all reveals", defects: editResult(2, buildResult(truePrice+4))},
-	{promise: "validity", name: "price that only Byzantine members support", defects: editResult(2, buildResult(truePrice+3)), mutate: func(f *fixture) {
-		addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d")
-	}},
+	{promise: "validity", name: "price that only Byzantine members support", defects: editResult(2, buildResult(truePrice+3)),
+		mutate: func(f *fixture) {
+			addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d")
+		}},
 	{promise: "no-guess", name: "price without reports", defects: editResult(roundCount, buildResult(truePrice))},
 	{promise: "no-guess", name: "reports without sources", defects: editReports(roundCount, truePrice)},
 	{promise: "durability", name: "round missing from a history", mutate: func(f *fixture) { f.remove(f.find(record.History, 2)) }},
@@ -206,7 +215,9 @@ var mutatedRecords = []struct {
 		late.Node, late.SentMs, late.ReceivedMs = "c", getTime(3, 1), getTime(3, 2)
 		f.add(late)
 	}},
-	{promise: "availability", name: "refusal without a fault", mutate: func(f *fixture) { refuse(f.find(record.Latest, 2), http.StatusInternalServerError, "{}") }},
+	{promise: "availability", name: "refusal without a fault", mutate: func(f *fixture) {
+		refuse(f.find(record.Latest, 2), http.StatusInternalServerError, "{}")
+	}},
 	{promise: "timestamp", name: "timestamp after every sample", defects: defects{editHeader: shiftTimestamp(2, 1)}},
 	{promise: "median", name: "timestamp that is not the median", defects: defects{editHeader: shiftTimestamp(2, -1)}},
 	{promise: "sdk", name: "another price", mutate: func(f *fixture) { replaceText(f.find(record.SDKRead, 2), `"100.00001"`, `"101"`) }},
@@ -232,30 +243,41 @@ var mutatedRecords = []struct {
 		markStaleAfterRestart(f, "syncing")
 		f.timeline.Faults[len(f.timeline.Faults)-1].KeepsProcess = true
 	}},
-	{promise: "halt", name: "round during a partition", mutate: func(f *fixture) { addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d") }},
-	{promise: "last-value", name: "refusal during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}") }},
+	{promise: "halt", name: "round during a partition", mutate: func(f *fixture) {
+		addFault(f, Partition, Interval{getTime(1, 0), getTime(3, 0)}, "c", "d")
+	}},
+	{promise: "last-value", name: "refusal during a partition", mutate: func(f *fixture) {
+		refuse(f.find(record.Latest, -3), http.StatusServiceUnavailable, "{}")
+	}},
 	{promise: "last-value", name: "silence during a partition", mutate: func(f *fixture) { refuse(f.find(record.Latest, -3), 0, "") }},
 	{promise: "staleness", name: "old value not marked", mutate: func(f *fixture) { f.find(record.Latest, -3).IsStale = false }},
 	{promise: "freshness", name: "fresh value marked", mutate: func(f *fixture) { f.find(record.Latest, 2).IsStale = true }},
 	{promise: "accuracy", name: "price 60 bps off", mutate: func(f *fixture) { replaceText(f.find(record.Truth, 2), "100", "100.6") }},
 	{promise: "rotation", name: "unapproved change", mutate: func(f *fixture) { f.timeline.Departing = []string{"c"} }},
-	{promise: "rotation", name: "member never retires", mutate: func(f *fixture) { replaceText(f.find(record.Status, 0), "retired", "active") }},
+	{promise: "rotation", name: "member never retires", mutate: func(f *fixture) {
+		replaceText(f.find(record.Status, 0), "retired", "active")
+	}},
 	{promise: "evidence", name: "honest member equivocates", mutate: func(f *fixture) { addEvidence(f, "a") }},
 	{promise: "evidence", name: "proof signed by another member", mutate: func(f *fixture) {
 		addEvidence(f, "b")
 		addFault(f, Byzantine, Interval{getTime(1, 0), getTime(1, 1)}, "a")
 	}},
 	{promise: "consumers", name: "watch omits a round", mutate: func(f *fixture) { f.remove(f.find(record.Watch, 2)) }},
-	{promise: "consumers", name: "watch prints another price", mutate: func(f *fixture) { replaceText(f.find(record.Watch, 2), `"100.00001"`, `"101"`) }},
+	{promise: "consumers", name: "watch prints another price", mutate: func(f *fixture) {
+		replaceText(f.find(record.Watch, 2), `"100.00001"`, `"101"`)
+	}},
 	{promise: "consumers", name: "liquidator stalls", mutate: func(f *fixture) { f.remove(f.find(record.Liquidator, roundCount)) }},
-	{promise: "consumers", name: "liquidation without a price", mutate: func(f *fixture) { replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ") }},
+	{promise: "consumers", name: "liquidation without a price", mutate: func(f *fixture) {
+		replaceText(f.find(record.Liquidator, roundCount), " 0 ", " 5 ")
+	}},
 	{promise: "sampling", name: "late sample", defects: delaySample(maxSamplingSpreadMs + 102)},
 	{promise: "sampling", name: "member follows its stepped clock", mutate: stepClock(-15_000)},
-	{promise: "clock-step", name: "step is noticed only at the next round", defects: defects{editReveal: func(round int64, reveal *proof.Reveal) {
-		if round == roundCount {
-			reveal.SampledAtMs += clockStepMs
-		}
-	}}},
+	{promise: "clock-step", name: "step is noticed only at the next round",
+		defects: defects{editReveal: func(round int64, reveal *proof.Reveal) {
+			if round == roundCount {
+				reveal.SampledAtMs += clockStepMs
+			}
+		}}},
 	{promise: "clock-step", name: "no round after the step", mutate: func(f *fixture) { removeRound(f, roundCount) }},
 	{promise: "deadline", name: "late by the quorum's stepped clocks", mutate: func(f *fixture) {
 		step := &f.timeline.Faults[len(f.timeline.Faults)-1]
@@ -274,9 +296,15 @@ var mutatedRecords = []struct {
 	{promise: BundleProbe, name: "failed probe", mutate: failProbe(BundleProbe)},
 	{promise: LimitsProbe, name: "failed probe", mutate: failProbe(LimitsProbe)},
 	{promise: "injection", name: "host fails to inject", mutate: failProbe(InjectionProbe)},
-	{promise: "injection", name: "crashed node answers", mutate: func(f *fixture) { addFault(f, Down, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
-	{promise: "injection", name: "clock is not stepped", mutate: func(f *fixture) { addFault(f, Clock, Interval{getTime(2, 0), getTime(2, 500)}, "a") }},
-	{promise: "injection", name: "Byzantine member behaves", mutate: func(f *fixture) { addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d") }},
+	{promise: "injection", name: "crashed node answers", mutate: func(f *fixture) {
+		addFault(f, Down, Interval{getTime(2, 0), getTime(2, 500)}, "a")
+	}},
+	{promise: "injection", name: "clock is not stepped", mutate: func(f *fixture) {
+		addFault(f, Clock, Interval{getTime(2, 0), getTime(2, 500)}, "a")
+	}},
+	{promise: "injection", name: "Byzantine member behaves", mutate: func(f *fixture) {
+		addFault(f, Byzantine, Interval{getTime(2, 0), getTime(2, 500)}, "d")
+	}},
 }
 
 func TestCorrectRecordShowsEveryPromise(t *testing.T) {
@@ -334,7 +362,9 @@ func TestCoverageRequiresPricesForTheWholeRun(t *testing.T) {
 	const roundCount, pairCount = 40, 100
 	for unpricedCount, expectedViolationCount := range map[int]int{4: 0, 5: 1} {
 		var promise Promise
-		checkUnpricedResults(&promise, buildRounds(roundCount, pairCount, func(round, pair int) bool { return round != pair || round >= unpricedCount }))
+		checkUnpricedResults(&promise, buildRounds(roundCount, pairCount, func(round, pair int) bool {
+			return round != pair || round >= unpricedCount
+		}))
 		require.Equal(t, expectedViolationCount, promise.ViolationCount, unpricedCount)
 	}
 }

@@ -29,7 +29,9 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "oracle-sim", Short: "Run the protocol in a deterministic simulation", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newRunCommand(), newTraceCommand(), newSearchCommand(), newSlowestCommand(), newReplayCommand(), newBenchCommand(), newMutateCommand())
+	root := &cobra.Command{Use: "oracle-sim", Short: "Run the protocol in a deterministic simulation",
+		SilenceUsage: true, SilenceErrors: true}
+	root.AddCommand(newRunCommand(), newTraceCommand(), newSearchCommand(), newSlowestCommand(),
+		newReplayCommand(), newBenchCommand(), newMutateCommand())
 	return root
 }

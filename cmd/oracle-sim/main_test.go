@@ -56,19 +56,22 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 
 func TestSlowestAttackIsStoredAndReplays(t *testing.T) {
 	directory := t.TempDir()
-	output, err := runCommand(t, "slowest --members 4 --pairs 1 --rounds 2 --byzantine 1 --runs 20 --workers 1 --seed 1 --output "+directory)
+	output, err := runCommand(t,
+		"slowest --members 4 --pairs 1 --rounds 2 --byzantine 1 --runs 20 --workers 1 --seed 1 --output "+directory)
 	require.NoError(t, err)
 	require.Contains(t, output, "20 runs")
 	output, err = runCommand(t, "replay "+filepath.Join(directory, "1-slowest.json"))
 	require.NoError(t, err)
 	require.Contains(t, output, "round 2: sampled at")
-	output, err = runCommand(t, "bench --members 8 --pairs 1 --rounds 2 --runs 1 --byzantine 2 --attack "+filepath.Join(directory, "1-slowest.json"))
+	output, err = runCommand(t, "bench --members 8 --pairs 1 --rounds 2 --runs 1 --byzantine 2 --attack "+filepath.Join(directory,
+		"1-slowest.json"))
 	require.NoError(t, err)
 	require.Contains(t, output, "event slow_path")
 }
 
 func TestSurvivorsMustMatchTheirList(t *testing.T) {
-	outcomes := []mutation.Outcome{{Mutant: mutation.Mutant{Name: "caught"}, CaughtBy: "chain"}, {Mutant: mutation.Mutant{Name: "survivor"}}}
+	outcomes := []mutation.Outcome{{Mutant: mutation.Mutant{Name: "caught"}, CaughtBy: "chain"},
+		{Mutant: mutation.Mutant{Name: "survivor"}}}
 	compare := func(list string) error { return compareSurvivors(io.Discard, outcomes, list, regexp.MustCompile("")) }
 	require.NoError(t, compare("# A reason.\nsurvivor\n"))
 	require.ErrorContains(t, compare("caught\n"), "1 need a test")

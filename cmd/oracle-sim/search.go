@@ -41,7 +41,8 @@ func (o *searchOptions) addFlags(command *cobra.Command) {
 // runSearch calls search with a context that ends after the duration.
 func (o *searchOptions) runSearch(ctx context.Context, search func(ctx context.Context) error) error {
 	if o.workerCount < 1 || o.duration <= 0 || o.runCount < 0 {
-		return fmt.Errorf("--workers is %d, --duration is %v and --runs is %d, expected positive values", o.workerCount, o.duration, o.runCount)
+		return fmt.Errorf("--workers is %d, --duration is %v and --runs is %d, expected positive values",
+			o.workerCount, o.duration, o.runCount)
 	}
 	if err := os.MkdirAll(o.outputDirectory, 0o750); err != nil {
 		return fmt.Errorf("--output: %w", err)
@@ -63,7 +64,8 @@ func (o *searchOptions) writeAttack(out io.Writer, name string, attack *adversar
 
 func newSearchCommand() *cobra.Command {
 	var o searchOptions
-	command := &cobra.Command{Use: "search", Short: "Search for attacks that violate an invariant, shrink them and store them", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "search", Short: "Search for attacks that violate an invariant, shrink them and store them",
+		Args: cobra.NoArgs}
 	o.addFlags(command)
 	var size adversary.NetworkSize
 	command.Flags().IntVar(&size.MemberCount, "members", 0, "size of the genesis committee; 0 draws 4 to 13")
@@ -87,8 +89,11 @@ func newSearchCommand() *cobra.Command {
 			for _, name := range slices.Sorted(maps.Keys(summary.Peaks)) {
 				fmt.Fprintf(out, "%10d peak %s\n", summary.Peaks[name], name)
 			}
-			fmt.Fprintf(out, "%d runs in %v on %d workers: %.0f simulated hours, %d deadline checks, %d features, %d violations, %d findings\n", summary.RunCount,
-				o.getElapsed(), o.workerCount, summary.SimulatedTime.Hours(), summary.CheckedRoundCount, summary.FeatureCount, summary.ViolationCount, summary.FindingCount)
+			fmt.Fprintf(out,
+				"%d runs in %v on %d workers: %.0f simulated hours, %d deadline checks, %d features, %d violations, %d findings\n",
+				summary.RunCount,
+				o.getElapsed(), o.workerCount, summary.SimulatedTime.Hours(), summary.CheckedRoundCount,
+				summary.FeatureCount, summary.ViolationCount, summary.FindingCount)
 			if err == nil && summary.FindingCount > 0 {
 				err = fmt.Errorf("attacks succeeded; `oracle-sim replay FILE --trace` replays one of %s", o.outputDirectory)
 			}
@@ -101,7 +106,8 @@ func newSearchCommand() *cobra.Command {
 func newSlowestCommand() *cobra.Command {
 	var o searchOptions
 	var load workloadOptions
-	command := &cobra.Command{Use: "slowest [FILE...]", Short: "Search for the attack that delays a workload's rounds most, starting from the rules in the files"}
+	command := &cobra.Command{Use: "slowest [FILE...]",
+		Short: "Search for the attack that delays a workload's rounds most, starting from the rules in the files"}
 	o.addFlags(command)
 	load.addFlags(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
@@ -112,7 +118,8 @@ func newSlowestCommand() *cobra.Command {
 			return errors.New("--byzantine is 0, expected at least 1")
 		}
 		out, violationCount := command.OutOrStdout(), 0
-		search := adversary.SlowestSearch{Workload: &load.Workload, Topology: load.topology, Seed: o.seed, WorkerCount: o.workerCount, RunCount: o.runCount}
+		search := adversary.SlowestSearch{Workload: &load.Workload, Topology: load.topology, Seed: o.seed,
+			WorkerCount: o.workerCount, RunCount: o.runCount}
 		search.Report = func(attack *adversary.Attack, measurement *workload.Measurement) error {
 			if measurement == nil {
 				violationCount++
@@ -150,7 +157,8 @@ func newSlowestCommand() *cobra.Command {
 }
 
 func newReplayCommand() *cobra.Command {
-	command := &cobra.Command{Use: "replay FILE", Short: "Run a stored attack, and print its rounds and its violation", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "replay FILE", Short: "Run a stored attack, and print its rounds and its violation",
+		Args: cobra.ExactArgs(1)}
 	isTraced := command.Flags().Bool("trace", false, "print every step")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		attack, err := adversary.ReadAttack(paths[0])
@@ -170,9 +178,12 @@ func newReplayCommand() *cobra.Command {
 			return err
 		}
 		for _, published := range result.Rounds {
-			header, storeTimes := &published.Round.Header, append(slices.Collect(maps.Values(published.StoredAt)), published.SampledAt)
-			fmt.Fprintf(out, "round %d: sampled at %v, stored by all %v later, views %d and %d, sealed %x, counted %x, no_price %t\n", header.Round, published.SampledAt.Round(time.Millisecond),
-				(slices.Max(storeTimes) - published.SampledAt).Round(time.Millisecond), published.SealView, published.Round.Certificate.View, []byte(header.Sealed), []byte(header.Counted), published.HasNoPrice())
+			header := &published.Round.Header
+			storeTimes := append(slices.Collect(maps.Values(published.StoredAt)), published.SampledAt)
+			fmt.Fprintf(out, "round %d: sampled at %v, stored by all %v later, views %d and %d, sealed %x, counted %x, no_price %t\n",
+				header.Round, published.SampledAt.Round(time.Millisecond),
+				(slices.Max(storeTimes) - published.SampledAt).Round(time.Millisecond), published.SealView,
+				published.Round.Certificate.View, []byte(header.Sealed), []byte(header.Counted), published.HasNoPrice())
 		}
 		if result.Violation != nil {
 			err = result.Violation

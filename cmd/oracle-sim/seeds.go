@@ -55,9 +55,11 @@ func newRunCommand() *cobra.Command {
 		for _, failure := range result.Failures {
 			fmt.Fprintf(out, "seed %d: %v\n", failure.Seed, failure.Violation)
 		}
-		fmt.Fprintf(out, "%d seeds in %v, %d failed\n", result.Totals["seeds"], time.Since(startedAt).Round(time.Second), len(result.Failures))
+		fmt.Fprintf(out, "%d seeds in %v, %d failed\n", result.Totals["seeds"], time.Since(startedAt).Round(time.Second),
+			len(result.Failures))
 		if len(result.Failures) > 0 {
-			return fmt.Errorf("seeds failed; `oracle-sim trace %d --members %d` replays the first", result.Failures[0].Seed, sweep.MemberCount)
+			return fmt.Errorf("seeds failed; `oracle-sim trace %d --members %d` replays the first",
+				result.Failures[0].Seed, sweep.MemberCount)
 		}
 		return command.Context().Err()
 	}

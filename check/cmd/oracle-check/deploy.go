@@ -29,7 +29,8 @@ func newGenerateCommand() *cobra.Command {
 		Short: "Create homes, genesis files and a fault schedule; the hosts are validators, then standbys, then gateways",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Addresses, options.OracleProgram = arguments[1:], cmp.Or(oldProgram, filepath.Join(programDirectory, "oracle"))
+			options.Addresses = arguments[1:]
+			options.OracleProgram = cmp.Or(oldProgram, filepath.Join(programDirectory, "oracle"))
 			options.HasOldRelease = oldProgram != ""
 			options.GenesisTime = time.Now().Add(genesisDelay).Truncate(time.Second)
 			_, err := deploy.Generate(command.Context(), options, arguments[0])
@@ -62,7 +63,9 @@ func newHostCommand() *cobra.Command {
 			if err := readStrictJSON(filepath.Join(paths[0], deploy.FileName), &deployment); err != nil {
 				return err
 			}
-			options.DeploymentDirectory, options.DataDirectory, options.OutputDirectory = paths[0], paths[1], paths[2]
+			options.DeploymentDirectory = paths[0]
+			options.DataDirectory = paths[1]
+			options.OutputDirectory = paths[2]
 			return host.Run(command.Context(), &deployment, options)
 		},
 	}

@@ -74,7 +74,8 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	defer func() { stopHosts(); _ = hosts.Wait() }()
 	for index := range hostCount {
 		hosts.Go(func() error {
-			_, err := runCommand(ctx, "host", deploymentDirectory, directory, directory, "--programs", directory, "--old-oracle", oldProgram, fmt.Sprintf("--index=%d", index))
+			_, err := runCommand(ctx, "host", deploymentDirectory, directory, directory, "--programs",
+				directory, "--old-oracle", oldProgram, fmt.Sprintf("--index=%d", index))
 			return err
 		})
 	}
@@ -100,11 +101,13 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(text), &timeline))
 	require.Len(t, timeline.Faults, len(deployment.Faults))
 	require.Equal(t, [][]string{{"validator-2"}, {"standby-9"}}, [][]string{timeline.Departing, timeline.Joining})
-	for _, promise := range []string{verify.ExitProbe, verify.LockProbe, verify.BundleProbe, verify.LimitsProbe, verify.ForeignNetworkProbe, verify.RetiredKeysProbe} {
+	for _, promise := range []string{verify.ExitProbe, verify.LockProbe, verify.BundleProbe, verify.LimitsProbe,
+		verify.ForeignNetworkProbe, verify.RetiredKeysProbe} {
 		require.Contains(t, timeline.Probes, verify.Probe{Promise: promise, Node: "validator-0"})
 	}
 	require.NotEmpty(t, timeline.Samples)
 	for _, source := range []string{verify.LogSource, verify.MetricsSource} {
-		require.True(t, slices.ContainsFunc(timeline.Outputs, func(output verify.Output) bool { return output.Source == source }), "no output of source %s", source)
+		require.True(t, slices.ContainsFunc(timeline.Outputs, func(output verify.Output) bool { return output.Source == source }),
+			"no output of source %s", source)
 	}
 }

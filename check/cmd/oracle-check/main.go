@@ -60,7 +60,8 @@ func newRecordCommand() *cobra.Command {
 			if err := errors.Join(readStrictJSON(paths[1], &options.Nodes), validateOptions(&options)); err != nil {
 				return err
 			}
-			for kind, consumer := range map[record.Kind]string{record.Watch: watchCommand, record.Liquidator: liquidatorCommand, record.SDKRead: sdkCommand} {
+			for kind, consumer := range map[record.Kind]string{record.Watch: watchCommand,
+				record.Liquidator: liquidatorCommand, record.SDKRead: sdkCommand} {
 				if consumer != "" {
 					options.Consumers[kind] = consumer
 				}
@@ -84,7 +85,8 @@ func newRecordCommand() *cobra.Command {
 	flags.StringVar(&watchCommand, "watch", "", "shell command that runs oracle watch --json")
 	flags.StringVar(&liquidatorCommand, "liquidator", "", "shell command that runs the liquidator")
 	flags.StringVar(&sdkCommand, "sdk-load", "", "shell command that runs oracle-lab load")
-	flags.StringVar(&liarAddress, "lying-endpoint", "", "HOST:PORT at which to serve altered answers of a gateway; list it first in the consumers' URLs")
+	flags.StringVar(&liarAddress, "lying-endpoint", "",
+		"HOST:PORT at which to serve altered answers of a gateway; list it first in the consumers' URLs")
 	return command
 }
 
@@ -100,7 +102,8 @@ func listenAsLiar(options *recorder.Options, address string) error {
 
 	gateway := options.Nodes[slices.IndexFunc(options.Nodes, func(node record.Node) bool { return node.IsGateway })]
 	options.LiarListener = listener
-	options.Liar = liar.NewProxy(liar.Options{Upstream: gateway.URL, Seed: uint64(options.Genesis.GenesisTimeMs) + uint64(options.Index)<<32,
+	options.Liar = liar.NewProxy(liar.Options{Upstream: gateway.URL,
+		Seed:    uint64(options.Genesis.GenesisTimeMs) + uint64(options.Index)<<32,
 		Timeout: client.DefaultRequestTimeout, SeedInterval: lieInterval})
 	return nil
 }

@@ -118,7 +118,8 @@ func TestRehearsalOnADevnet(t *testing.T) {
 		"record", devnet.GenesisFile, writeJSON(t, filepath.Join(directory, "nodes.json"), nodes), recordFile,
 		"--market", devnet.MarketURL, "--reads-per-second=50", "--subscribers=2", "--lying-endpoint", liarAddress,
 		"--watch", fmt.Sprintf("%s watch --json --genesis %s --url %s", oracle, devnet.GenesisFile, gatewayURL),
-		"--sdk-load", fmt.Sprintf("%s/oracle-lab load --reads-per-second 20 --genesis %s --url http://%s,%s", directory, devnet.GenesisFile, liarAddress, gatewayURL),
+		"--sdk-load", fmt.Sprintf("%s/oracle-lab load --reads-per-second 20 --genesis %s --url http://%s,%s",
+			directory, devnet.GenesisFile, liarAddress, gatewayURL),
 		"--liquidator", fmt.Sprintf("%s/liquidator -accounts 1000 -genesis %s -url %s", directory, devnet.GenesisFile, gatewayURL),
 	})
 	ctx, stopRecorder := context.WithCancel(t.Context())
@@ -150,7 +151,8 @@ func TestRehearsalOnADevnet(t *testing.T) {
 	verifyCommand.SetArgs([]string{"verify", writeJSON(t, filepath.Join(directory, "timeline.json"), timeline), recordFile})
 	require.ErrorContains(t, verifyCommand.Execute(), "deadline inclusion coverage warm-up staleness rotation", "%s", &report)
 	require.Regexp(t, `requests to the lying endpoint: [1-9]`, report.String())
-	for _, promise := range []string{"certificate", "agreement", "order", "eligibility", "median", "validity", "durability", "recovery", "halt", "last-value", "accuracy", "consumers", "sdk", "timestamp", "injection"} {
+	for _, promise := range []string{"certificate", "agreement", "order", "eligibility", "median", "validity",
+		"durability", "recovery", "halt", "last-value", "accuracy", "consumers", "sdk", "timestamp", "injection"} {
 		require.Contains(t, report.String(), "| "+promise+" | held |")
 	}
 }

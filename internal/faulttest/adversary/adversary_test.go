@@ -24,7 +24,8 @@ func drawAttack(seed uint64, memberCount int) *Attack {
 }
 
 func newHealthyAttack(faulty ...int) *Attack {
-	return &Attack{Committees: sim.NewConfig(4).Committees, EpochRounds: 4, Rounds: 2, Period: 30 * time.Second, Topology: "wan5", Faulty: faulty}
+	return &Attack{Committees: sim.NewConfig(4).Committees, EpochRounds: 4, Rounds: 2, Period: 30 * time.Second,
+		Topology: "wan5", Faulty: faulty}
 }
 
 func runAttack(t *testing.T, attack *Attack) *sim.Result {
@@ -57,7 +58,8 @@ func TestEveryChoiceOfEveryFieldIsSent(t *testing.T) {
 			config, err := attack.BuildConfig()
 			require.NoError(t, err)
 			config.Intercept = func(packet sim.Packet) time.Duration {
-				if packet.From == 3 && packet.To == 0 && packet.SentAt > 2*attack.Period && slices.Contains([]string{messageType, ""}, sim.GetType(packet.Message)) {
+				if packet.From == 3 && packet.To == 0 && packet.SentAt > 2*attack.Period &&
+					slices.Contains([]string{messageType, ""}, sim.GetType(packet.Message)) {
 					choiceCount++
 					values[describeValue(f, packet.Message)] = true
 				}
@@ -104,7 +106,8 @@ func TestForgedMessagesCanReplaceAReplica(t *testing.T) {
 	attack := newHealthyAttack(3)
 	attack.Faults = []Fault{{At: time.Second, Nodes: []int{2}, Crash: &sim.Crash{}}}
 	attack.Rules = []Rule{
-		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal", Fields: map[string]string{"entry": "lowest_price"}},
+		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal",
+			Fields: map[string]string{"entry": "lowest_price"}},
 		{On: SourceOwn, Action: ActionDrop, Types: []string{"vote", "certificate", "frozen", "proposal"}},
 		{On: SourceHonest, Action: ActionSend, Types: []string{"vote"}, Message: "vote"},
 	}
@@ -170,7 +173,8 @@ func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
 	attack.RoundTrip, attack.Faults = "zero", []Fault{{At: time.Second, Duration: time.Second, Nodes: []int{0}, Pause: &sim.Pause{}}}
 	attack.Rules = []Rule{
 		{On: SourceTimer, From: time.Second, Action: ActionSend, Message: "status"},
-		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal", Delay: time.Millisecond, Fields: map[string]string{"entry": "published_round", "height": "matching"}},
+		{On: SourceOwn, Action: ActionReplace, Types: []string{"entry"}, Heights: "seal", Delay: time.Millisecond,
+			Fields: map[string]string{"entry": "published_round", "height": "matching"}},
 	}
 	shrunk := shrinkAttack(attack, listSimplifications, func(simpler *Attack) bool {
 		return runAttack(t, simpler).Events["drop "+wire.DropInvalid] > 0

@@ -151,14 +151,17 @@ func (a *Attack) BuildConfig() (sim.Config, error) {
 		config.Liveness = sim.LivenessProgress
 	}
 	for _, fault := range a.Faults {
-		config.Faults = append(config.Faults, sim.Fault{At: fault.At, Duration: fault.Duration, Nodes: fault.Nodes, Effect: fault.getEffect()})
+		config.Faults = append(config.Faults,
+			sim.Fault{At: fault.At, Duration: fault.Duration, Nodes: fault.Nodes, Effect: fault.getEffect()})
 	}
 	return config, nil
 }
 
 func (a *Attack) installEngine(config *sim.Config) {
 	engine := newEngine(a)
-	config.Adversary, config.Observe, config.ForgeRoundTrip = engine, engine.observeOutput, roundTripLies[a.RoundTrip]
+	config.Adversary = engine
+	config.Observe = engine.observeOutput
+	config.ForgeRoundTrip = roundTripLies[a.RoundTrip]
 	if editPrices := priceLies[a.Prices]; editPrices != nil {
 		config.EditSample = func(node int, prices []chain.Price) {
 			if engine.isFaulty[node] {
@@ -174,16 +177,21 @@ func (a *Attack) Apply(config *sim.Config) { a.adapt(config).installEngine(confi
 // adapt returns the lies of a on the network of config, without its faults. On a larger network each rule's
 // senders and recipients repeat.
 func (a *Attack) adapt(config *sim.Config) *Attack {
-	adapted := &Attack{Seed: config.Seed, Committees: config.Committees, EpochRounds: config.EpochRounds, Rounds: config.Rounds, Period: config.Period, Jitter: config.Jitter,
-		LossProbability: config.LossProbability, BandwidthMbit: config.BandwidthMbit, Faulty: config.Byzantine, RoundTrip: a.RoundTrip, Prices: a.Prices}
+	adapted := &Attack{Seed: config.Seed, Committees: config.Committees, EpochRounds: config.EpochRounds,
+		Rounds: config.Rounds, Period: config.Period, Jitter: config.Jitter,
+		LossProbability: config.LossProbability, BandwidthMbit: config.BandwidthMbit, Faulty: config.Byzantine,
+		RoundTrip: a.RoundTrip, Prices: a.Prices}
 	repeat := func(indexes []int, oldCount, newCount int) []int {
 		if indexes == nil {
 			return nil
 		}
-		return slices.DeleteFunc(sim.ListNodes(0, newCount), func(index int) bool { return !slices.Contains(indexes, index%max(1, oldCount)) })
+		return slices.DeleteFunc(sim.ListNodes(0, newCount), func(index int) bool {
+			return !slices.Contains(indexes, index%max(1, oldCount))
+		})
 	}
 	for _, rule := range a.Rules {
-		rule.Senders, rule.Recipients = repeat(rule.Senders, len(a.Faulty), len(adapted.Faulty)), repeat(rule.Recipients, a.getNodeCount(), adapted.getNodeCount())
+		rule.Senders = repeat(rule.Senders, len(a.Faulty), len(adapted.Faulty))
+		rule.Recipients = repeat(rule.Recipients, a.getNodeCount(), adapted.getNodeCount())
 		if rule.SendersPerView > 0 {
 			rule.SendersPerView = max(1, rule.SendersPerView*len(adapted.Faulty)/max(1, len(a.Faulty)))
 		}
@@ -204,19 +212,23 @@ func (a *Attack) getNodeCount() int { return len(a.Committees[0].Weights) }
 // validate rejects what a stored attack can get wrong, above all a field or choice that no longer exists.
 func (a *Attack) validate() error {
 	if len(a.Committees) == 0 || a.Period <= 0 || a.EpochRounds == 0 {
-		return fmt.Errorf("the attack has %d Committees, Period %v and EpochRounds %d, expected positive values", len(a.Committees), a.Period, a.EpochRounds)
+		return fmt.Errorf("the attack has %d Committees, Period %v and EpochRounds %d, expected positive values",
+			len(a.Committees), a.Period, a.EpochRounds)
 	}
 	if a.RoundTrip != "" && roundTripLies[a.RoundTrip] == nil || a.Prices != "" && priceLies[a.Prices] == nil {
 		return fmt.Errorf("the attack has RoundTrip %q and Prices %q, one of which is unknown", a.RoundTrip, a.Prices)
 	}
 	nodes := slices.Clone(a.Faulty)
 	for index, fault := range a.Faults {
-		if nodes = append(nodes, fault.Nodes...); fault.getEffect() == nil {
+		nodes = append(nodes, fault.Nodes...)
+		if fault.getEffect() == nil {
 			return fmt.Errorf("fault %d has no effect", index)
 		}
 	}
-	if count := a.getNodeCount(); slices.ContainsFunc(nodes, func(node int) bool { return node < 0 || node >= count }) || a.ClockOffsets != nil && len(a.ClockOffsets) != count {
-		return fmt.Errorf("the attack names the nodes %v and has %d ClockOffsets, the network has %d nodes", nodes, len(a.ClockOffsets), count)
+	if count := a.getNodeCount(); slices.ContainsFunc(nodes, func(node int) bool { return node < 0 || node >= count }) ||
+		a.ClockOffsets != nil && len(a.ClockOffsets) != count {
+		return fmt.Errorf("the attack names the nodes %v and has %d ClockOffsets, the network has %d nodes",
+			nodes, len(a.ClockOffsets), count)
 	}
 	for index := range a.Rules {
 		if err := a.Rules[index].validate(); err != nil {

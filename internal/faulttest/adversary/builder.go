@@ -32,11 +32,13 @@ type builder struct {
 
 func (b *builder) buildMessage() *wire.Message {
 	message, isCopy := new(wire.Message), b.rule.Message == "" && b.trigger.message != nil
-	if b.messageType = b.rule.Message; isCopy {
+	b.messageType = b.rule.Message
+	if isCopy {
 		if len(b.rule.Fields) == 0 {
 			return b.trigger.message
 		}
-		message, b.messageType = proto.CloneOf(b.trigger.message), b.trigger.messageType
+		message = proto.CloneOf(b.trigger.message)
+		b.messageType = b.trigger.messageType
 	}
 	b.setHeight(b.nodes[b.recipient].height)
 	for _, f := range envelopeFields {
@@ -63,9 +65,11 @@ func (b *builder) fillField(parent protoreflect.Message, f *field, isCopy bool) 
 		b.fillChildren(parent, f, true)
 		return
 	}
-	b.parent, b.field = parent, f
+	b.parent = parent
+	b.field = f
 	value := cmp.Or(selected, &f.choices[0]).compute(b)
-	if parent.Clear(f.FieldDescriptor); f.Message() == nil {
+	parent.Clear(f.FieldDescriptor)
+	if f.Message() == nil {
 		setValue(parent, f, value)
 		return
 	}
@@ -146,7 +150,8 @@ func (b *builder) getStatement() (vote chain.Vote) {
 		GetView() uint32
 		GetBlockHash() []byte
 	}); ok {
-		vote.Kind, vote.View = chain.VoteKind(statement.GetKind()), statement.GetView()
+		vote.Kind = chain.VoteKind(statement.GetKind())
+		vote.View = statement.GetView()
 		copy(vote.BlockHash[:], statement.GetBlockHash())
 	}
 	return vote

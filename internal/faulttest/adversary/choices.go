@@ -32,12 +32,14 @@ func getCommonChoices(descriptor protoreflect.FieldDescriptor) []choice {
 		return protoreflect.Value{}
 	}}
 	if descriptor.Kind() != protoreflect.BytesKind {
-		return []choice{observed, newConstant("zero", uint64(0)), newConstant("one", uint64(1)), newConstant("maximum", uint64(math.MaxUint64)),
+		return []choice{observed, newConstant("zero", uint64(0)), newConstant("one", uint64(1)),
+			newConstant("maximum", uint64(math.MaxUint64)),
 			{"random", func(b *builder) any { return b.rule.random.Uint64() >> b.rule.random.IntN(64) }}}
 	}
 	return []choice{observed, newConstant("empty", []byte{}), newConstant("large", largeValue), {"corrupted", func(b *builder) any {
 		value, _ := b.field.choices[0].compute(b).([]byte)
-		if value = slices.Clone(value); len(value) == 0 || b.rule.random.IntN(4) == 0 {
+		value = slices.Clone(value)
+		if len(value) == 0 || b.rule.random.IntN(4) == 0 {
 			return append(value, 1)
 		}
 		value[b.rule.random.IntN(len(value))] ^= 1 << b.rule.random.IntN(8)
@@ -55,31 +57,38 @@ func newOffsets(getBase func(b *builder) uint64, names []string, offsets ...int6
 
 var (
 	messageRole = role{choices: []choice{newConstant("present", uint64(1)), newConstant("absent", uint64(0))}}
-	listRole    = role{choices: []choice{newConstant("one", uint64(1)), newConstant("none", uint64(0)), newConstant("several", uint64(16)), newConstant("many", uint64(300))}}
-	nonceRole   = role{choices: []choice{{"recipient", func(b *builder) any { return b.nodes[b.recipient].nonce }}}}
+	listRole    = role{choices: []choice{newConstant("one", uint64(1)), newConstant("none", uint64(0)),
+		newConstant("several", uint64(16)), newConstant("many", uint64(300))}}
+	nonceRole = role{choices: []choice{{"recipient", func(b *builder) any { return b.nodes[b.recipient].nonce }}}}
 
-	heightRole = role{choices: append(newOffsets((*builder).getMatchingHeight, []string{"matching", "next", "previous", "two_ahead", "two_behind", "far"}, 0, 1, -1, 2, -2, 1000),
+	heightRole = role{choices: append(newOffsets((*builder).getMatchingHeight,
+		[]string{"matching", "next", "previous", "two_ahead", "two_behind", "far"}, 0, 1, -1, 2, -2, 1000),
 		choice{"recipient", func(b *builder) any { return b.nodes[b.recipient].height }},
 		choice{"rising", func(b *builder) any { return b.getMatchingHeight() + uint64(b.repetition) }})}
 
-	viewRole = role{choices: append(newOffsets((*builder).getMatchingView, []string{"matching", "next", "previous", "two_ahead", "two_behind", "five_ahead", "far"}, 0, 1, -1, 2, -2, 5, 1<<30),
+	viewRole = role{choices: append(newOffsets((*builder).getMatchingView,
+		[]string{"matching", "next", "previous", "two_ahead", "two_behind", "five_ahead", "far"}, 0, 1, -1, 2, -2, 5, 1<<30),
 		choice{"rising", func(b *builder) any { return b.getMatchingView() + uint64(b.repetition) }})}
 
 	kindRole = role{choices: []choice{
 		{"matching", func(b *builder) any { return uint64(cmp.Or(b.trigger.kind, uint32(chain.Notarize))) }},
-		newConstant("notarize", uint64(chain.Notarize)), newConstant("nullify", uint64(chain.Nullify)), newConstant("finalize", uint64(chain.Finalize))}}
+		newConstant("notarize", uint64(chain.Notarize)), newConstant("nullify", uint64(chain.Nullify)),
+		newConstant("finalize", uint64(chain.Finalize))}}
 
 	roundRole = role{choices: slices.Concat([]choice{ownChoice},
 		newOffsets((*builder).getPresentRound, []string{"present", "next", "previous", "two_ahead", "far"}, 0, 1, -1, 2, 1_000_000))}
 
-	timeRole = role{choices: newOffsets(func(b *builder) uint64 { return uint64(b.getWallTimeMs()) }, []string{"present", "ahead", "behind", "year_ahead", "year_behind"},
+	timeRole = role{choices: newOffsets(func(b *builder) uint64 { return uint64(b.getWallTimeMs()) },
+		[]string{"present", "ahead", "behind", "year_ahead", "year_behind"},
 		0, 15_000, -15_000, year.Milliseconds(), -year.Milliseconds())}
 
 	// An integer of another meaning is a flag, a count, or a member's index, which may count from 1.
-	integerRole = role{choices: slices.Concat([]choice{ownChoice, {"colluder", func(b *builder) any { return uint64(b.findMember(b.getColluder())) }}},
+	integerRole = role{choices: slices.Concat([]choice{ownChoice,
+		{"colluder", func(b *builder) any { return uint64(b.findMember(b.getColluder())) }}},
 		newOffsets(func(b *builder) uint64 { return uint64(b.findMember(b.sender)) }, []string{"sender", "after_sender"}, 0, 1),
 		newOffsets(func(b *builder) uint64 { return uint64(b.findMember(b.recipient)) }, []string{"recipient", "after_recipient"}, 0, 1),
-		newOffsets(func(b *builder) uint64 { return uint64(len(b.tip.Committee.Members)) }, []string{"member_count", "after_member_count"}, 0, 1))}
+		newOffsets(func(b *builder) uint64 { return uint64(len(b.tip.Committee.Members)) },
+			[]string{"member_count", "after_member_count"}, 0, 1))}
 )
 
 func (b *builder) getMatchingHeight() uint64 {

@@ -40,7 +40,8 @@ func (b *builder) selectBareQuorum() any {
 	committee := b.tip.Committee
 	members := selectMembers(committee, func(member, _ int) bool { return b.known.entries[member] != nil })
 	for _, node := range b.honestNodes {
-		if member := b.findMember(node); members.Has(member) && committee.IsQuorum(committee.SumWeights(members)-committee.Members[member].Weight) {
+		if member := b.findMember(node); members.Has(member) &&
+			committee.IsQuorum(committee.SumWeights(members)-committee.Members[member].Weight) {
 			members.Clear(member)
 		}
 	}
@@ -181,7 +182,8 @@ func (b *builder) findMatchingHash() any {
 	case b.getStatement().Kind == chain.Nullify:
 		return []byte{}
 	default:
-		hash := slices.Concat(message.GetVote().GetBlockHash(), message.GetCertificate().GetBlockHash(), message.GetProposal().GetBlock().GetHash(), encodeHash(b.known.hashes[b.recipient]))
+		hash := slices.Concat(message.GetVote().GetBlockHash(), message.GetCertificate().GetBlockHash(),
+			message.GetProposal().GetBlock().GetHash(), encodeHash(b.known.hashes[b.recipient]))
 		return hash[:len(chain.Hash{})]
 	}
 }
@@ -195,7 +197,8 @@ func (b *builder) buildBlockHash(entries [][]byte) []byte {
 	} else if seal := b.findSeal(b.height - 1); seal != nil {
 		var reveals []*chain.Reveal
 		for _, entry := range entries {
-			if reveal, err := chain.DecodeReveal(entry); err == nil && reveal.Validate(b.tip.Committee) == nil && (reveals == nil || reveal.Member > reveals[len(reveals)-1].Member) {
+			if reveal, err := chain.DecodeReveal(entry); err == nil && reveal.Validate(b.tip.Committee) == nil &&
+				(reveals == nil || reveal.Member > reveals[len(reveals)-1].Member) {
 				reveals = append(reveals, reveal)
 			}
 		}
@@ -215,9 +218,10 @@ var shareRole = role{phase: phaseSignature, choices: []choice{
 }}
 
 // signersRole starts with the members whose shares the adversary has. They may be no quorum.
-var signersRole = role{phase: phaseSigners, choices: slices.Concat([]choice{newMemberChoice("available", func(b *builder, _, node int) bool {
-	return b.hasShare(b.known, b.getStatement(), node)
-})}, bitmapRole.choices)}
+var signersRole = role{phase: phaseSigners,
+	choices: slices.Concat([]choice{newMemberChoice("available", func(b *builder, _, node int) bool {
+		return b.hasShare(b.known, b.getStatement(), node)
+	})}, bitmapRole.choices)}
 
 var signatureRole = role{phase: phaseSignature, choices: []choice{{"aggregate", func(b *builder) any {
 	vote, signers := b.getStatement(), chain.Bitmap(b.parent.Interface().(*wire.Certificate).Signers)

@@ -18,7 +18,8 @@ var committeeRole = role{choices: []choice{
 	{"existing", func(b *builder) any { return b.drawCommittee().Encode() }},
 	{"forged", func(b *builder) any {
 		document := b.tip.Committee.CommitteeDocument
-		document.PreviousHash, document.ExpiryRound = b.tip.Committee.Hash(), 1000+uint64(b.repetition)
+		document.PreviousHash = b.tip.Committee.Hash()
+		document.ExpiryRound = 1000 + uint64(b.repetition)
 		forged, _ := chain.NewCommittee(document) // Only valid fields have changed.
 		return forged.Encode()
 	}},
@@ -50,7 +51,8 @@ var publishedRoundRole = role{choices: []choice{
 	newPublishedChoice("forged_results", func(_ *builder, published sim.RoundResult) []byte {
 		forged := *published.Round
 		forged.Results = slices.Clone(forged.Results)
-		forged.Results[0] = chain.Result{Price: chain.MinPrice, Low: chain.MinPrice, High: chain.MinPrice, CountedWeight: max(1, forged.Results[0].CountedWeight)}
+		forged.Results[0] = chain.Result{Price: chain.MinPrice, Low: chain.MinPrice, High: chain.MinPrice,
+			CountedWeight: max(1, forged.Results[0].CountedWeight)}
 		return forged.Encode()
 	}),
 	newPublishedChoice("signed_by_faulty", func(b *builder, published sim.RoundResult) []byte {

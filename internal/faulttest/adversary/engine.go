@@ -55,19 +55,23 @@ func newEngine(attack *Attack) *engine {
 	nodeCount := attack.getNodeCount()
 	e := &engine{attack: attack, isFaulty: make([]bool, nodeCount), knowledge: newKnowledge(nodeCount), coverage: newCoverage(nodeCount)}
 	for node := range nodeCount {
-		if e.isFaulty[node] = slices.Contains(attack.Faulty, node); !e.isFaulty[node] {
+		e.isFaulty[node] = slices.Contains(attack.Faulty, node)
+		if !e.isFaulty[node] {
 			e.honestNodes = append(e.honestNodes, node)
 		}
 	}
 	for index := range attack.Rules {
+		actionLimit := baseActionCount + actionsPerLinkAndRound*len(attack.Faulty)*nodeCount*int(attack.Rounds)
 		rule := &ruleState{Rule: &attack.Rules[index], random: rand.New(rand.NewPCG(attack.Seed, 2)),
-			triggered: map[triggerKey]bool{}, remainingCount: baseActionCount + actionsPerLinkAndRound*len(attack.Faulty)*nodeCount*int(attack.Rounds)}
+			triggered: map[triggerKey]bool{}, remainingCount: actionLimit}
 		for position, node := range attack.Faulty {
 			if rule.Senders == nil || slices.Contains(rule.Senders, position) {
 				rule.senders = append(rule.senders, node)
 			}
 		}
-		rule.recipients = slices.DeleteFunc(slices.Clone(e.honestNodes), func(node int) bool { return rule.Recipients != nil && !slices.Contains(rule.Recipients, node) })
+		rule.recipients = slices.DeleteFunc(slices.Clone(e.honestNodes), func(node int) bool {
+			return rule.Recipients != nil && !slices.Contains(rule.Recipients, node)
+		})
 		if rule.Action == ActionSendAsOutsider && len(rule.senders) == 0 {
 			// Non-members need no faulty member. The builder signs nothing for an honest sender.
 			rule.senders = e.honestNodes[:1]
@@ -133,7 +137,8 @@ func (e *engine) newTrigger(message *wire.Message) *trigger {
 
 func (e *engine) filterOwnMessage(from int, to []int, t *trigger) []int {
 	for _, rule := range e.rules {
-		if rule.On != SourceOwn || !rule.matches(t, e.Now()) || !slices.Contains(rule.senders, from) || !e.matchesAuthor(rule.Rule, t.message) {
+		if rule.On != SourceOwn || !rule.matches(t, e.Now()) || !slices.Contains(rule.senders, from) ||
+			!e.matchesAuthor(rule.Rule, t.message) {
 			continue
 		}
 		isRecipient := func(node int) bool { return slices.Contains(rule.recipients, node) }
@@ -160,7 +165,8 @@ func (e *engine) matchesAuthor(rule *Rule, message *wire.Message) bool {
 func (r *Rule) matches(t *trigger, now time.Duration) bool {
 	return now >= r.From && (r.Until == 0 || now < r.Until) && (r.Cycle == "" || r.Cycle[t.height%uint64(len(r.Cycle))] == '1') &&
 		(r.Types == nil || slices.Contains(r.Types, t.messageType)) && (r.Kind == 0 || r.Kind == t.kind) &&
-		(r.Heights == "" || (r.Heights == "seal") == wire.IsSealHeight(t.height)) && (r.Views == "" || (r.Views == "first") == (t.view == 0))
+		(r.Heights == "" || (r.Heights == "seal") == wire.IsSealHeight(t.height)) &&
+		(r.Views == "" || (r.Views == "first") == (t.view == 0))
 }
 
 func (e *engine) fireRule(rule *ruleState, t *trigger, senders, recipients []int) {
@@ -183,7 +189,8 @@ func (e *engine) fireRule(rule *ruleState, t *trigger, senders, recipients []int
 				e.performAction(&builder{engine: e, rule: rule, trigger: t, sender: from, recipient: to, repetition: repetition})
 			}
 		}
-		if repetition++; repetition <= rule.RepeatCount && rule.remainingCount > 0 {
+		repetition++
+		if repetition <= rule.RepeatCount && rule.remainingCount > 0 {
 			e.Schedule(e.Now()+rule.Interval, act)
 		}
 	}

@@ -31,7 +31,8 @@ type Fault struct {
 }
 
 func newFault(original sim.Fault) Fault {
-	fault, effect := Fault{At: original.At, Duration: original.Duration, Nodes: original.Nodes}, reflect.ValueOf(original.Effect)
+	fault := Fault{At: original.At, Duration: original.Duration, Nodes: original.Nodes}
+	effect := reflect.ValueOf(original.Effect)
 	pointer := reflect.New(effect.Type())
 	pointer.Elem().Set(effect)
 	reflect.ValueOf(&fault).Elem().FieldByName(effect.Type().Name()).Set(pointer)
@@ -60,7 +61,8 @@ var jsonOptions = json.JoinOptions(json.OmitZeroStructFields(true), json.Determi
 // Encode returns JSON with one fault or rule per line.
 func (a *Attack) Encode() []byte {
 	header := *a
-	header.Faults, header.Rules = nil, nil
+	header.Faults = nil
+	header.Rules = nil
 	data := encodeValue(header)
 	return append(appendList(appendList(data[:len(data)-1], "Faults", a.Faults), "Rules", a.Rules), "}\n"...)
 }

@@ -52,10 +52,13 @@ func (b *builder) forgeEntry(node int, name string) []byte {
 	}
 	index := slices.IndexFunc(h.forgeries, func(known *forgery) bool { return known.node == node && known.name == key })
 	if index < 0 {
-		reveal := &chain.Reveal{Member: member, Salt: chain.Salt{1, byte(len(h.forgeries))}, SampledAtMs: b.getWallTimeMs(), Prices: b.GetTruePrices(b.tip.Committee.Pairs)}
+		reveal := &chain.Reveal{Member: member, Salt: chain.Salt{1, byte(len(h.forgeries))},
+			SampledAtMs: b.getWallTimeMs(), Prices: b.GetTruePrices(b.tip.Committee.Pairs)}
 		round := max(h.firstRound, b.tip.Header.Round+1)
 		reportLies[name](b, reveal, &round)
-		index, h.forgeries = len(h.forgeries), append(h.forgeries, &forgery{node: node, name: key, commit: b.tip.SignCommit(b.GetSigner(node), round, reveal), reveal: reveal})
+		index = len(h.forgeries)
+		h.forgeries = append(h.forgeries, &forgery{node: node, name: key, commit: b.tip.SignCommit(b.GetSigner(node), round, reveal),
+			reveal: reveal})
 		h.addEntry(h.forgeries[index].commit.Encode())
 	}
 	if wire.IsSealHeight(b.height) {
@@ -77,7 +80,8 @@ func (e *engine) openForgedCommits(message *wire.Message) {
 		}
 		forged.isOpened = true
 		if seal := e.findSeal(message.Height - 1); seal != nil && seal.Hash() == h.finalHash {
-			if forged.isSealed = slices.Contains(seal.Commits, *forged.commit); !forged.isSealed {
+			forged.isSealed = slices.Contains(seal.Commits, *forged.commit)
+			if !forged.isSealed {
 				continue
 			}
 		}
@@ -93,7 +97,8 @@ func (e *engine) openForgedCommits(message *wire.Message) {
 
 // isReplacedReveal reports whether message is the reveal of node's replica, and a forged commit of node was sealed instead.
 func (e *engine) isReplacedReveal(node int, message *wire.Message) bool {
-	return message.GetEntry() != nil && !wire.IsSealHeight(message.Height) && slices.ContainsFunc(e.getHeight(message.Height-1).forgeries, func(forged *forgery) bool {
-		return forged.node == node && forged.isSealed && getEntryMember(message.GetEntry()) == forged.reveal.Member
-	})
+	return message.GetEntry() != nil && !wire.IsSealHeight(message.Height) &&
+		slices.ContainsFunc(e.getHeight(message.Height-1).forgeries, func(forged *forgery) bool {
+			return forged.node == node && forged.isSealed && getEntryMember(message.GetEntry()) == forged.reveal.Member
+		})
 }

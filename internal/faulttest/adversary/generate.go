@@ -51,8 +51,10 @@ func (g *generator) drawNetwork(size NetworkSize) {
 		memberCount = drawOne(g, 4, 4, 4, 5, 6, 7, 7, 7, 7, 8, 10, 10, 13)
 	}
 	base := sim.Generate(g.Uint64(), memberCount)
-	g.Attack = Attack{Seed: uint64(g.Uint32()), Committees: base.Committees, EpochRounds: base.EpochRounds, Rounds: uint64(2 + 2*len(base.Committees)),
-		Period: drawOne(g, append(slices.Repeat([]time.Duration{30 * time.Second}, 15), minDeadlinePeriod, minDeadlinePeriod, time.Second)...),
+	g.Attack = Attack{Seed: uint64(g.Uint32()), Committees: base.Committees, EpochRounds: base.EpochRounds,
+		Rounds: uint64(2 + 2*len(base.Committees)),
+		Period: drawOne(g, append(slices.Repeat([]time.Duration{30 * time.Second}, 15), minDeadlinePeriod,
+			minDeadlinePeriod, time.Second)...),
 		Jitter: drawOne(g, 0, time.Millisecond, 10*time.Millisecond), Topology: drawOne(g, "lan", "wan5", "wan5", "cities30")}
 	if len(g.Committees) == 1 && g.drawChance(0.6) {
 		g.Committees = []sim.Committee{sim.NewCommittee(g.getNodeCount(), sim.ListNodes(0, memberCount))}
@@ -88,7 +90,8 @@ func (g *generator) drawNetwork(size NetworkSize) {
 func (g *generator) drawRegions() {
 	regions := g.Perm(30)[:2+g.IntN(2)]
 	for node := range g.getNodeCount() {
-		if g.Regions = append(g.Regions, drawOne(g, regions...)); slices.Contains(g.Faulty, node) {
+		g.Regions = append(g.Regions, drawOne(g, regions...))
+		if slices.Contains(g.Faulty, node) {
 			g.Regions[node] = regions[0]
 		}
 	}
@@ -111,10 +114,12 @@ func (g *generator) drawFaultyMembers() {
 	var chosen []int
 	absentShare, skippedShare := drawOne(g, 0, 0, 0.4), drawOne(g, 0, 0, 0, 0, 0.5, 1)
 	for _, node := range g.Perm(g.getNodeCount()) {
-		if g.drawChance(skippedShare) || !sim.IsWithinBudget(g.Committees, func(id int) bool { return id == node || slices.Contains(chosen, id) }) {
+		isChosen := func(id int) bool { return id == node || slices.Contains(chosen, id) }
+		if g.drawChance(skippedShare) || !sim.IsWithinBudget(g.Committees, isChosen) {
 			continue
 		}
-		if chosen = append(chosen, node); len(g.Faulty) > 0 && g.drawChance(absentShare) {
+		chosen = append(chosen, node)
+		if len(g.Faulty) > 0 && g.drawChance(absentShare) {
 			g.Faults = append(g.Faults, Fault{At: time.Second, Nodes: []int{node}, Crash: &sim.Crash{}})
 		} else {
 			g.Faulty = append(g.Faulty, node)
@@ -125,10 +130,12 @@ func (g *generator) drawFaultyMembers() {
 // addFault adds a fault of the simulator's generator. It may last for hours, hit one node after another, or separate only honest nodes.
 func (g *generator) addFault() {
 	fault := newFault(sim.DrawFault(g.Rand, g.Period, g.getNodeCount(), faultRoundCount))
-	fault.At, fault.Duration = fault.At.Round(time.Millisecond), fault.Duration.Round(time.Millisecond)+time.Millisecond
+	fault.At = fault.At.Round(time.Millisecond)
+	fault.Duration = fault.Duration.Round(time.Millisecond) + time.Millisecond
 	honest := slices.DeleteFunc(g.Perm(g.getNodeCount()), func(node int) bool { return slices.Contains(g.Faulty, node) })
 	if split := 1 + g.IntN(len(honest)-1); fault.Partition != nil && g.drawChance(0.5) {
-		fault.Nodes, fault.Partition = honest[:split], &sim.Partition{Others: honest[split:]}
+		fault.Nodes = honest[:split]
+		fault.Partition = &sim.Partition{Others: honest[split:]}
 	} else if g.drawChance(0.3) {
 		fault.Nodes = honest[:1]
 	}
@@ -141,12 +148,14 @@ func (g *generator) addFault() {
 	}
 	for _, node := range fault.Nodes[:min(len(fault.Nodes), 8)] {
 		single := fault
-		single.Nodes, single.Duration = []int{node}, min(fault.Duration, g.Period)
+		single.Nodes = []int{node}
+		single.Duration = min(fault.Duration, g.Period)
 		if fault.ClockStep != nil {
 			step := drawOne(g, year, year, -year, fault.ClockStep.Min, fault.ClockStep.Max)
 			single.ClockStep = &sim.ClockStep{Min: step, Max: step}
 		}
-		g.Faults, fault.At = append(slices.Clip(g.Faults), single), fault.At+4*g.Period
+		g.Faults = append(slices.Clip(g.Faults), single)
+		fault.At += 4 * g.Period
 	}
 }
 
@@ -162,7 +171,8 @@ func (g *generator) drawLies() {
 
 func (g *generator) drawRules() {
 	g.drawLies()
-	if g.Rules = nil; g.drawChance(0.4) {
+	g.Rules = nil
+	if g.drawChance(0.4) {
 		g.Rules = append(g.Rules, g.drawSplitRule())
 	}
 	for range 1 + g.IntN(8) {
@@ -184,7 +194,8 @@ func (g *generator) mutateRules(donor *Attack) {
 	case draw < 62:
 		g.drawLies()
 	default:
-		drawOne(g, g.drawFilter, g.drawWindow, g.drawNodes, g.drawTiming, g.drawTiming, g.drawField, g.drawField)(&g.Rules[g.IntN(len(g.Rules))])
+		redraw := drawOne(g, g.drawFilter, g.drawWindow, g.drawNodes, g.drawTiming, g.drawTiming, g.drawField, g.drawField)
+		redraw(&g.Rules[g.IntN(len(g.Rules))])
 	}
 }
 
@@ -207,6 +218,8 @@ func (g *generator) mutateNetwork(size NetworkSize) {
 	default:
 		previous := g.Attack
 		g.drawNetwork(size)
-		g.Rules, g.RoundTrip, g.Prices = previous.Rules, previous.RoundTrip, previous.Prices
+		g.Rules = previous.Rules
+		g.RoundTrip = previous.RoundTrip
+		g.Prices = previous.Prices
 	}
 }

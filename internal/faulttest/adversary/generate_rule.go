@@ -23,7 +23,8 @@ func (g *generator) drawSplitRule() Rule {
 	count := g.getNodeCount()
 	rule.Recipients = g.drawSubset(count, drawOne(g, count/2, count/2, count-1, 1+g.IntN(count)))
 	if g.drawChance(0.5) {
-		rule.Heights, rule.Fields = "seal", map[string]string{"entry": drawOne(g, "second", "second", "per_recipient", "second_signature", "next_round")}
+		rule.Heights = "seal"
+		rule.Fields = map[string]string{"entry": drawOne(g, "second", "second", "per_recipient", "second_signature", "next_round")}
 	} else {
 		rule.Delay = g.drawDuration(50*time.Millisecond, time.Second)
 	}
@@ -32,7 +33,8 @@ func (g *generator) drawSplitRule() Rule {
 
 // drawLieRule replaces every message of one type by a well-formed one in which several fields are false at once.
 func (g *generator) drawLieRule() Rule {
-	rule := Rule{On: SourceOwn, Types: []string{drawOne(g, "frozen", "frozen", "proposal", "vote", "nomination", g.drawType())}, Action: ActionReplace, Fields: map[string]string{},
+	rule := Rule{On: SourceOwn, Types: []string{drawOne(g, "frozen", "frozen", "proposal", "vote", "nomination", g.drawType())},
+		Action: ActionReplace, Fields: map[string]string{},
 		Delay: drawOne(g, 0, g.drawDuration(20*time.Millisecond, 400*time.Millisecond))}
 	for _, f := range append(fieldsByPath[rule.Types[0]].listSubtree(), envelopeFields...) {
 		// With a false height, view or signature the receiver seldom reads the other fields.
@@ -64,12 +66,17 @@ func (g *generator) drawRule() Rule {
 	case draw < 62:
 		rule.Message = drawOne(g, "", g.drawType())
 	case draw < 85:
-		rule.On, rule.IsReply, rule.Message = SourceHonest, g.drawChance(0.5), drawOne(g, "", rule.Types[0], g.drawType(), g.drawType())
+		rule.On = SourceHonest
+		rule.IsReply = g.drawChance(0.5)
+		rule.Message = drawOne(g, "", rule.Types[0], g.drawType(), g.drawType())
 	default:
-		rule.On, rule.Types, rule.Message = SourceTimer, nil, g.drawType()
+		rule.On = SourceTimer
+		rule.Types = nil
+		rule.Message = g.drawType()
 	}
 	if rule.On != SourceOwn && g.drawChance(0.2) {
-		rule.Action, rule.Message = drawOne(g, ActionSendAsOutsider, ActionSendAsOutsider, ActionSendAsOutsider, ActionReconnect), drawOne(g, messageTypes...)
+		rule.Action = drawOne(g, ActionSendAsOutsider, ActionSendAsOutsider, ActionSendAsOutsider, ActionReconnect)
+		rule.Message = drawOne(g, messageTypes...)
 	}
 	for range drawOne(g, 0, 1, 1, 1, 2, 2, 3) {
 		g.drawField(&rule)
@@ -92,11 +99,13 @@ func (g *generator) drawFilter(rule *Rule) {
 		return
 	}
 	rule.Heights = drawOne(g, "", "", "seal", "price")
-	if rule.Cycle = ""; g.drawChance(0.1) {
+	rule.Cycle = ""
+	if g.drawChance(0.1) {
 		rule.Cycle = fmt.Sprintf("%0*b", drawOne(g, 4, 6), 1+g.IntN(15))
 	}
 	if slices.Equal(rule.Types, []string{"vote"}) || slices.Equal(rule.Types, []string{"certificate"}) {
-		rule.Kind, rule.Views = drawOne[uint32](g, 0, 0, 1, 1, 2, 3), drawOne(g, "", "", "first", "later")
+		rule.Kind = drawOne[uint32](g, 0, 0, 1, 1, 2, 3)
+		rule.Views = drawOne(g, "", "", "first", "later")
 	}
 }
 
@@ -115,17 +124,21 @@ func (g *generator) drawMoment() time.Duration {
 }
 
 func (g *generator) drawWindow(rule *Rule) {
-	rule.From, rule.Until, rule.IsHeld = 0, 0, false
+	rule.From = 0
+	rule.Until = 0
+	rule.IsHeld = false
 	if rule.On == SourceTimer || g.drawChance(0.3) {
 		rule.From = g.drawMoment()
 	}
 	if until := g.drawMoment(); rule.On != SourceTimer && until > rule.From && g.drawChance(0.3) {
-		rule.Until, rule.IsHeld = until, rule.Action != ActionDrop && g.drawChance(0.5)
+		rule.Until = until
+		rule.IsHeld = rule.Action != ActionDrop && g.drawChance(0.5)
 	}
 }
 
 func (g *generator) drawNodes(rule *Rule) {
-	rule.Senders, rule.Recipients = nil, nil
+	rule.Senders = nil
+	rule.Recipients = nil
 	rule.Target = drawOne(g, append(make([]Target, 18), TargetLeader, TargetFollowers)...)
 	if count := len(g.Faulty); count > 1 && g.drawChance(0.35) {
 		rule.Senders = g.drawSubset(count, drawOne(g, 1, 1+g.IntN(count)))
@@ -135,7 +148,9 @@ func (g *generator) drawNodes(rule *Rule) {
 		rule.Recipients = g.drawSubset(count, drawOne(g, 1, count/2, count/2, 1+g.IntN(count)))
 	case draw < 7 && g.Regions != nil:
 		region, isInside := drawOne(g, g.Regions...), g.drawChance(0.5)
-		rule.Recipients = slices.DeleteFunc(g.drawSubset(count, count), func(node int) bool { return (g.Regions[node] == region) != isInside })
+		rule.Recipients = slices.DeleteFunc(g.drawSubset(count, count), func(node int) bool {
+			return (g.Regions[node] == region) != isInside
+		})
 	case draw < 5 && len(g.Rules) > 0:
 		rule.Recipients = drawOne(g, g.Rules...).Recipients
 	}
@@ -150,9 +165,11 @@ func (g *generator) drawTiming(rule *Rule) {
 		return
 	}
 	rule.Delay = drawOne(g, 0, 0, g.drawDuration(20*time.Millisecond, time.Second), g.drawDuration(10*time.Millisecond, g.Period))
-	rule.RepeatCount, rule.Interval = 0, 0
+	rule.RepeatCount = 0
+	rule.Interval = 0
 	if g.drawChance(0.1) || rule.On == SourceTimer && g.drawChance(0.5) {
-		rule.RepeatCount, rule.Interval = drawOne(g, 1, 10, 100, 3000), drawOne(g, 10*time.Millisecond, 25*time.Millisecond, g.drawDuration(10*time.Millisecond, g.Period))
+		rule.RepeatCount = drawOne(g, 1, 10, 100, 3000)
+		rule.Interval = drawOne(g, 10*time.Millisecond, 25*time.Millisecond, g.drawDuration(10*time.Millisecond, g.Period))
 	}
 }
 
@@ -165,7 +182,9 @@ func (g *generator) drawField(rule *Rule) {
 	if messageType == "" || rule.Action == ActionDrop || rule.Action == ActionReconnect {
 		return
 	}
-	fields := slices.DeleteFunc(fieldsByPath[messageType].listSubtree(), func(f *field) bool { return f.Message() != nil && !f.IsList() && g.drawChance(0.9) })
+	fields := slices.DeleteFunc(fieldsByPath[messageType].listSubtree(), func(f *field) bool {
+		return f.Message() != nil && !f.IsList() && g.drawChance(0.9)
+	})
 	if len(fields) == 0 || g.drawChance(0.2) {
 		fields = envelopeFields
 	}

@@ -144,7 +144,8 @@ func (g *generator) drawWithheldCertificates() []Rule {
 	rules := []Rule{g.drawSingleEntryRule(heights, targets), proposal, newSilenceRule(heights)}
 	if g.drawChance(0.7) {
 		// Nobody awaits the commit of a passive member, so the targets do not pass it on.
-		rules = append(rules, Rule{On: SourceOwn, Types: []string{"status"}, Action: ActionReplace, Fields: map[string]string{"status.is_passive": "one"}})
+		rules = append(rules, Rule{On: SourceOwn, Types: []string{"status"}, Action: ActionReplace,
+			Fields: map[string]string{"status.is_passive": "one"}})
 	}
 
 	// The leader and the targets then hold different notarizations.

@@ -75,8 +75,10 @@ func getEntryMember(entry []byte) int { return int(binary.BigEndian.Uint16(entry
 func (k *knowledge) learnMessage(from int, t *trigger) {
 	message, node := t.message, &k.nodes[from]
 	recent := k.recent[t.messageType]
-	k.recent[t.messageType], node.latest[t.messageType] = append(recent[len(recent)/recentCount:], message), message
-	if node.height = max(node.height, message.Height); message.GetStatus() != nil {
+	k.recent[t.messageType] = append(recent[len(recent)/recentCount:], message)
+	node.latest[t.messageType] = message
+	node.height = max(node.height, message.Height)
+	if message.GetStatus() != nil {
 		node.height = message.Height
 	}
 	if nonce := message.GetRecoveryRequest(); nonce != 0 {
@@ -98,7 +100,8 @@ func (k *knowledge) learnMessage(from int, t *trigger) {
 		if h.shares[vote] == nil {
 			h.shares[vote] = map[int]chain.Share{}
 		}
-		h.shares[vote][from], h.views[from] = chain.Share(message.GetVote().Share), max(h.views[from], vote.View)
+		h.shares[vote][from] = chain.Share(message.GetVote().Share)
+		h.views[from] = max(h.views[from], vote.View)
 		if vote.Kind != chain.Nullify {
 			h.hashes[from] = vote.BlockHash
 		}
@@ -168,7 +171,9 @@ func (h *heightKnowledge) addEntry(entry []byte) {
 func (k *knowledge) learnDelivery(node int, message *wire.Message) {
 	if entry, h := message.GetEntry(), k.heights[message.Height]; len(entry) >= 2 && h != nil {
 		key := delivery{node, getEntryMember(entry)}
-		if h.delivered[key] == nil && slices.ContainsFunc(h.entries[key.member], func(known []byte) bool { return bytes.Equal(known, entry) }) {
+		if h.delivered[key] == nil && slices.ContainsFunc(h.entries[key.member], func(known []byte) bool {
+			return bytes.Equal(known, entry)
+		}) {
 			h.delivered[key] = entry
 		}
 	}

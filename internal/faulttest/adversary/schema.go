@@ -61,13 +61,15 @@ func init() {
 func listFields(message protoreflect.MessageDescriptor, prefix string, ancestry []protoreflect.FieldDescriptor) (fields []*field) {
 	for index := range message.Fields().Len() {
 		descriptor := message.Fields().Get(index)
-		f := &field{FieldDescriptor: descriptor, role: findRole(descriptor), path: prefix + string(descriptor.Name()), ancestry: append(slices.Clip(ancestry), descriptor)}
+		f := &field{FieldDescriptor: descriptor, role: findRole(descriptor), path: prefix + string(descriptor.Name()),
+			ancestry: append(slices.Clip(ancestry), descriptor)}
 		if descriptor.Message() != nil {
 			f.children = listFields(descriptor.Message(), f.path+".", f.ancestry)
 		} else {
 			f.choices = slices.Concat(f.choices, getCommonChoices(descriptor))
 		}
-		fields, fieldsByPath[f.path] = append(fields, f), f
+		fields = append(fields, f)
+		fieldsByPath[f.path] = f
 	}
 	slices.SortStableFunc(fields, func(a, b *field) int { return a.phase - b.phase })
 	return fields
@@ -133,7 +135,8 @@ func (f *field) listSubtree() []*field {
 func (f *field) readValue(message *wire.Message) protoreflect.Value {
 	value := protoreflect.ValueOfMessage(message.ProtoReflect())
 	for _, descriptor := range f.ancestry {
-		if value = value.Message().Get(descriptor); descriptor.IsList() && descriptor.Message() != nil {
+		value = value.Message().Get(descriptor)
+		if descriptor.IsList() && descriptor.Message() != nil {
 			if value.List().Len() == 0 {
 				return protoreflect.Value{}
 			}

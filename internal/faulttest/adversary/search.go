@@ -96,7 +96,9 @@ func runWorkers(ctx context.Context, seed uint64, workerCount int, step func(ctx
 
 // Run searches until ctx ends.
 func (s *Search) Run(ctx context.Context) (Summary, error) {
-	s.features, s.elites, s.seen = map[feature]candidate{}, map[string][]candidate{}, map[string]bool{}
+	s.features = map[feature]candidate{}
+	s.elites = map[string][]candidate{}
+	s.seen = map[string]bool{}
 	s.summary = Summary{Peaks: map[string]int{}}
 	err := runWorkers(ctx, s.Seed, s.WorkerCount, func(ctx context.Context, g *generator) (bool, error) {
 		attack := s.drawAttack(g)
@@ -172,7 +174,8 @@ func (s *Search) recordResult(attack *Attack, covered *coverage, result *sim.Res
 		s.summary.ViolationCount++
 		// Violations of one kind can have different causes, but a frequent one must not stop the search.
 		kind := getViolationKind(result.Violation)
-		shouldShrink, s.seen[kind] = !s.seen[kind] || s.shrinkRunCount < s.summary.RunCount/2, true
+		shouldShrink = !s.seen[kind] || s.shrinkRunCount < s.summary.RunCount/2
+		s.seen[kind] = true
 		return s.summary.RunCount, shouldShrink
 	}
 	cheapest := candidate{attack, -float64(result.EventCount)}
@@ -192,7 +195,8 @@ func (s *Search) recordResult(attack *Attack, covered *coverage, result *sim.Res
 	for name, value := range result.Peaks {
 		s.summary.Peaks[name] = max(s.summary.Peaks[name], value)
 		// The divisor keeps peaks that grow slowly with the length or size of a run from making all runs long and large.
-		s.elites[name] = insertElite(s.elites[name], candidate{attack, float64(value) / math.Sqrt(float64(result.EventCount+costAllowance))})
+		s.elites[name] = insertElite(s.elites[name],
+			candidate{attack, float64(value) / math.Sqrt(float64(result.EventCount+costAllowance))})
 	}
 	return s.summary.RunCount, false
 }
@@ -230,14 +234,16 @@ func (s *Search) reportFinding(ctx context.Context, finding Finding) error {
 		result, err := simpler.Run()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.shrinkRunCount++; err != nil || result.Violation == nil || getViolationKind(result.Violation) != kind {
+		s.shrinkRunCount++
+		if err != nil || result.Violation == nil || getViolationKind(result.Violation) != kind {
 			return false
 		}
 		finding.Violation = result.Violation
 		return true
 	}
 	for stage, listEdits := range []func(*Attack) []func(*Attack){listRemovals, listSimplifications} {
-		if finding.Attack = shrinkAttack(finding.Attack, listEdits, isReproduced); !s.markSeen(fmt.Sprint(stage, kind, finding.Attack.Summarize())) {
+		finding.Attack = shrinkAttack(finding.Attack, listEdits, isReproduced)
+		if !s.markSeen(fmt.Sprint(stage, kind, finding.Attack.Summarize())) {
 			return nil
 		}
 	}

@@ -36,34 +36,55 @@ func listRemovals(a *Attack) (edits []func(*Attack)) {
 
 // listSimplifications returns the removals, and then the edits that reset one setting.
 func listSimplifications(a *Attack) []func(*Attack) {
-	edits := append(listRemovals(a), func(c *Attack) { c.RoundTrip = "" }, func(c *Attack) { c.Prices = "" }, func(c *Attack) { c.ClockOffsets = nil },
-		func(c *Attack) { c.Regions = nil }, func(c *Attack) { c.Jitter = 0 }, func(c *Attack) { c.LossProbability, c.BandwidthMbit = 0, 0 }, func(c *Attack) { c.Faulty = c.Faulty[:max(0, len(c.Faulty)-1)] })
+	edits := append(listRemovals(a),
+		func(c *Attack) { c.RoundTrip = "" },
+		func(c *Attack) { c.Prices = "" },
+		func(c *Attack) { c.ClockOffsets = nil },
+		func(c *Attack) { c.Regions = nil },
+		func(c *Attack) { c.Jitter = 0 },
+		func(c *Attack) { c.LossProbability, c.BandwidthMbit = 0, 0 },
+		func(c *Attack) { c.Faulty = c.Faulty[:max(0, len(c.Faulty)-1)] })
+
 	for index, fault := range a.Faults {
 		if fault.Duration > 2*a.Period {
 			edits = append(edits, func(c *Attack) { c.Faults[index].Duration /= 2 })
 		}
 	}
-	for index, rule := range a.Rules {
-		ruleEdits := []func(*Rule){func(r *Rule) { r.RepeatCount, r.Interval = 0, 0 }, func(r *Rule) { r.Delay = 0 }, func(r *Rule) { r.Until, r.IsHeld = 0, false },
-			func(r *Rule) { r.From = 0 }, func(r *Rule) { r.Senders = nil }, func(r *Rule) { r.Recipients = nil }, func(r *Rule) { r.Kind, r.Heights, r.Views = 0, "", "" },
-			func(r *Rule) { r.Cycle = "" }, func(r *Rule) { r.Target = "" }, func(r *Rule) { r.SendersPerView = 0 }}
-		if rule.Action == ActionReplace {
-			ruleEdits = slices.Insert(ruleEdits, 0, func(r *Rule) { r.Action, r.Fields = ActionDrop, nil })
-		}
-		for _, path := range slices.Sorted(maps.Keys(rule.Fields)) {
-			ruleEdits = append(ruleEdits, func(r *Rule) {
-				r.Fields = maps.Clone(r.Fields)
-				if delete(r.Fields, path); len(r.Fields) == 0 {
-					r.Fields = nil
-				}
-			})
-		}
-		for position := 0; position < len(rule.Types) && len(rule.Types) > 1; position++ {
-			ruleEdits = append(ruleEdits, func(r *Rule) { r.Types = slices.Delete(slices.Clone(r.Types), position, position+1) })
-		}
-		for _, edit := range ruleEdits {
+	for index := range a.Rules {
+		for _, edit := range listRuleSimplifications(&a.Rules[index]) {
 			edits = append(edits, func(c *Attack) { edit(&c.Rules[index]) })
 		}
+	}
+	return edits
+}
+
+func listRuleSimplifications(rule *Rule) (edits []func(*Rule)) {
+	if rule.Action == ActionReplace {
+		edits = append(edits, func(r *Rule) { r.Action, r.Fields = ActionDrop, nil })
+	}
+	edits = append(edits,
+		func(r *Rule) { r.RepeatCount, r.Interval = 0, 0 },
+		func(r *Rule) { r.Delay = 0 },
+		func(r *Rule) { r.Until, r.IsHeld = 0, false },
+		func(r *Rule) { r.From = 0 },
+		func(r *Rule) { r.Senders = nil },
+		func(r *Rule) { r.Recipients = nil },
+		func(r *Rule) { r.Kind, r.Heights, r.Views = 0, "", "" },
+		func(r *Rule) { r.Cycle = "" },
+		func(r *Rule) { r.Target = "" },
+		func(r *Rule) { r.SendersPerView = 0 })
+
+	for _, path := range slices.Sorted(maps.Keys(rule.Fields)) {
+		edits = append(edits, func(r *Rule) {
+			r.Fields = maps.Clone(r.Fields)
+			delete(r.Fields, path)
+			if len(r.Fields) == 0 {
+				r.Fields = nil
+			}
+		})
+	}
+	for position := 0; position < len(rule.Types) && len(rule.Types) > 1; position++ {
+		edits = append(edits, func(r *Rule) { r.Types = slices.Delete(slices.Clone(r.Types), position, position+1) })
 	}
 	return edits
 }

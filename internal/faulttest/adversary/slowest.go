@@ -45,7 +45,8 @@ func (a *Attack) computeScore(m *workload.Measurement) (score float64) {
 	for _, age := range ages {
 		score += age / float64(len(ages))
 	}
-	return score + m.GetPercentile(workload.PriceAge, 90) + float64(m.Counts[workload.SkippedRounds]+m.Counts[workload.UnpricedRounds])*float64(a.Period.Milliseconds())
+	return score + m.GetPercentile(workload.PriceAge, 90) +
+		float64(m.Counts[workload.SkippedRounds]+m.Counts[workload.UnpricedRounds])*float64(a.Period.Milliseconds())
 }
 
 // Run searches until ctx ends, and returns the slowest attack, shrunk to the rules that give 97% of its score, or nil.
@@ -63,7 +64,8 @@ func (s *SlowestSearch) Run(ctx context.Context) (slowest *Attack, runCount int,
 		}
 		added := candidate{attack, attack.computeScore(measurement)}
 		isSlowest := len(s.elites) == 0 || added.score > s.elites[0].score
-		if s.elites = insertElite(s.elites, added); isSlowest {
+		s.elites = insertElite(s.elites, added)
+		if isSlowest {
 			err = s.Report(attack, measurement)
 		}
 		return isRunning, err
@@ -86,7 +88,8 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 	defer s.mutex.Unlock()
 	switch {
 	case len(s.Start) > 0:
-		g.Attack, s.Start = *s.Start[0], s.Start[1:]
+		g.Attack = *s.Start[0]
+		s.Start = s.Start[1:]
 		s.drawScenario(g)
 	case len(s.elites) < eliteCount || g.drawChance(0.2):
 		g.Attack = Attack{}
@@ -109,7 +112,10 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 	attack := g.Attack
 	attack.Rules = nil
 	for _, rule := range g.Rules {
-		if rule.From, rule.Until, rule.IsHeld = 0, 0, false; rule.On != SourceTimer {
+		rule.From = 0
+		rule.Until = 0
+		rule.IsHeld = false
+		if rule.On != SourceTimer {
 			attack.Rules = append(attack.Rules, rule)
 		}
 	}

@@ -45,7 +45,9 @@ func (m *machine) listTargets(r *round) (targets []chain.MemberKey) {
 	drawRank := func(member chain.Member) uint64 {
 		return m.drawShared(r.tip.SealHeight(), getKeyPrefix(member.PublicKey))
 	}
-	members := slices.SortedFunc(slices.Values(committee.Members), func(a, b chain.Member) int { return cmp.Compare(drawRank(a), drawRank(b)) })
+	members := slices.SortedFunc(slices.Values(committee.Members), func(a, b chain.Member) int {
+		return cmp.Compare(drawRank(a), drawRank(b))
+	})
 
 	remainingWeight := uint64(float64(committee.TotalWeight()) * targetPercent / 100)
 	for _, member := range members {
@@ -62,7 +64,9 @@ func (m *machine) withholdMessage(r *round, to []chain.MemberKey, message *wire.
 	switch body := message.Body.(type) {
 	case *wire.Message_Entry:
 		m.sendMessage(m.selectColluders(to), message)
-		isFirstColluder := !slices.ContainsFunc(m.plan.Colluders, func(key chain.MemberKey) bool { return getKeyPrefix(key) < getKeyPrefix(m.key) })
+		isFirstColluder := !slices.ContainsFunc(m.plan.Colluders, func(key chain.MemberKey) bool {
+			return getKeyPrefix(key) < getKeyPrefix(m.key)
+		})
 		if isFirstColluder && decodeEntryMember(message.Height, body.Entry) == r.self {
 			m.sendFaulty(WithholdCertificates, m.listTargets(r), message)
 		}
@@ -155,7 +159,8 @@ func (m *machine) sendNotarization(r *round, view uint32, to []chain.MemberKey) 
 
 		if signature, ok := m.node.Verifier.Aggregate(slices.Collect(maps.Values(shares))...); ok {
 			certificate := &chain.Certificate{Kind: chain.Notarize, View: view, Signers: signers, Signature: signature}
-			m.sendFaulty(WithholdCertificates, to, wire.NewCertificateMessage(r.tip.SealHeight(), wire.NewCertificate(certificate, vote.BlockHash)))
+			m.sendFaulty(WithholdCertificates, to,
+				wire.NewCertificateMessage(r.tip.SealHeight(), wire.NewCertificate(certificate, vote.BlockHash)))
 		}
 	}
 }

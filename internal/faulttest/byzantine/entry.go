@@ -54,7 +54,8 @@ func (m *machine) rewriteEntry(r *round, to []chain.MemberKey, message *wire.Mes
 	if behavior == CopyCommit || behavior == LateCommit {
 		return
 	}
-	if m.shouldSplitFrozenSets(r, message.Height) && (wire.IsSealHeight(message.Height) || behavior != WithholdReveal && behavior != BadReveal) {
+	if m.shouldSplitFrozenSets(r, message.Height) &&
+		(wire.IsSealHeight(message.Height) || behavior != WithholdReveal && behavior != BadReveal) {
 		m.config.CountFiring(m.drawBehavior(r, leaderBehaviors))
 		m.splitFrozenSets(to, message)
 		return
@@ -102,10 +103,12 @@ func (m *machine) forgeCommit(r *round, roundNumber uint64, sampleTimeErrorMs in
 		report := *r.report
 		report.SampledAtMs += sampleTimeErrorMs
 		report.Salt[0]++
-		if report.Prices = slices.Clone(report.Prices); sampleTimeErrorMs == 0 {
+		report.Prices = slices.Clone(report.Prices)
+		if sampleTimeErrorMs == 0 {
 			report.Prices[0] = chain.MaxPrice
 		}
-		r.forgedReport, r.forgedCommit = &report, r.tip.SignCommit(m.node.Signer, roundNumber, &report)
+		r.forgedReport = &report
+		r.forgedCommit = r.tip.SignCommit(m.node.Signer, roundNumber, &report)
 	}
 	return newEntryMessage(r.tip.SealHeight(), r.forgedCommit.Encode())
 }

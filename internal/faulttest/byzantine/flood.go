@@ -106,10 +106,12 @@ func (m *machine) impersonateMembers() time.Duration {
 	interval := m.node.Genesis.Period() / impersonationsPerPeriod
 	m.impersonateAt = m.now.Monotonic + interval - m.now.Wall.Sub(time.UnixMilli(m.node.Genesis.GenesisTimeMs))%interval
 	committee, height := r.tip.Committee, r.tip.SealHeight()
-	reveal := &chain.Reveal{Member: m.random.IntN(len(committee.Members)), Prices: slices.Repeat([]chain.Price{chain.MaxPrice}, len(committee.Pairs))}
+	reveal := &chain.Reveal{Member: m.random.IntN(len(committee.Members)),
+		Prices: slices.Repeat([]chain.Price{chain.MaxPrice}, len(committee.Pairs))}
 	commit := r.tip.SignCommit(m.node.Signer, m.estimateRound(r), reveal)
 	if m.random.IntN(2) == 0 {
-		commit.Member, reveal.Member = len(committee.Members), len(committee.Members)
+		commit.Member = len(committee.Members)
+		reveal.Member = len(committee.Members)
 	}
 	m.sendFaulty(NonMember, m.peers, newEntryMessage(height, commit.Encode()))
 	m.sendFaulty(NonMember, m.peers, newEntryMessage(height+1, reveal.Encode()))

@@ -120,10 +120,12 @@ func (m *machine) buildCensoredBlock(r *round, height uint64, proposal *wire.Pro
 	mustKeepQuorum := wire.IsSealHeight(height) || proposal.View%2 == 0
 	for member := range frozen.All() {
 		weight := committee.SumWeights(members)
-		if m.isColluder(committee.Members[member].PublicKey) || mustKeepQuorum && !committee.IsQuorum(weight-committee.Members[member].Weight) {
+		if m.isColluder(committee.Members[member].PublicKey) ||
+			mustKeepQuorum && !committee.IsQuorum(weight-committee.Members[member].Weight) {
 			continue
 		}
-		if members.Clear(member); !isThorough || !committee.IsQuorum(committee.SumWeights(members)) {
+		members.Clear(member)
+		if !isThorough || !committee.IsQuorum(committee.SumWeights(members)) {
 			break
 		}
 	}
@@ -137,7 +139,8 @@ func (m *machine) buildCensoredBlock(r *round, height uint64, proposal *wire.Pro
 func (m *machine) supportProposal(r *round, height uint64, proposal *wire.Proposal) {
 	if m.hasBehavior(Censor) && proposal.GetBlock() != nil {
 		for _, kind := range []chain.VoteKind{chain.Notarize, chain.Finalize} {
-			m.sendMessage(m.peers, m.signVote(r, height, chain.Vote{Kind: kind, View: proposal.View, BlockHash: toHash(proposal.Block.Hash)}))
+			m.sendMessage(m.peers, m.signVote(r, height,
+				chain.Vote{Kind: kind, View: proposal.View, BlockHash: toHash(proposal.Block.Hash)}))
 		}
 	}
 }

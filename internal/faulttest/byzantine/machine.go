@@ -103,7 +103,8 @@ func (m *machine) Receive(now replica.Instant, peer chain.MemberKey, message *wi
 }
 
 func (m *machine) Advance(now replica.Instant) *replica.Output {
-	m.now, m.plan = now, m.config.GetPlan(now)
+	m.now = now
+	m.plan = m.config.GetPlan(now)
 	output := *m.Machine.Advance(now)
 	m.trackOutput(&output)
 	for _, envelope := range output.Messages {
@@ -117,7 +118,8 @@ func (m *machine) Advance(now replica.Instant) *replica.Output {
 		output.SyncJobs = nil
 	}
 	output.WakeAt = min(output.WakeAt, m.sendDelayed(), m.floodPeers(), m.impersonateMembers())
-	output.Messages, m.outbox = m.outbox, nil
+	output.Messages = m.outbox
+	m.outbox = nil
 	return &output
 }
 

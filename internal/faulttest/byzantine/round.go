@@ -47,10 +47,12 @@ func (m *machine) startRound(parent *chain.Header) {
 		// The store holds the document, and the replica has loaded it.
 		committee = m.Status().Committee
 	}
-	r := &round{tip: chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee}, self: committee.FindMember(m.key), victim: -1}
+	r := &round{tip: chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee},
+		self: committee.FindMember(m.key), victim: -1}
 	r.withholding = withholding{shares: map[chain.Vote]map[int]chain.Share{}, nominees: map[uint32]int{}}
 	for index := range r.heights {
-		r.heights[index] = heightState{entries: map[int][]byte{}, blocks: map[chain.Hash]*wire.Block{}, votes: map[chain.Vote]*wire.Message{}}
+		r.heights[index] = heightState{entries: map[int][]byte{}, blocks: map[chain.Hash]*wire.Block{},
+			votes: map[chain.Vote]*wire.Message{}}
 	}
 	m.committees[committee.Hash()] = committee
 	m.current, m.previous = r, m.current
@@ -87,7 +89,8 @@ func (m *machine) trackRecords(records []*wire.Record) {
 		case *wire.Record_OwnCommit:
 			r.report, _ = chain.DecodeReveal(body.OwnCommit.Reveal) // An adopted commit has no report.
 		case *wire.Record_Frozen:
-			state.frozen, state.entries = body.Frozen.Members, indexEntries(record.Height, body.Frozen.Entries)
+			state.frozen = body.Frozen.Members
+			state.entries = indexEntries(record.Height, body.Frozen.Entries)
 			state.blocks[toHash(body.Frozen.Hash)] = body.Frozen
 		case *wire.Record_Block:
 			state.blocks[toHash(body.Block.Hash)] = body.Block

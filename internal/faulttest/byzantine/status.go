@@ -53,7 +53,8 @@ func (m *machine) rewriteRecoveryResponse(to []chain.MemberKey, message *wire.Me
 		return
 	}
 	response := &wire.RecoveryResponse{Nonce: message.GetRecoveryResponse().Nonce}
-	m.sendFaulty(LieSync, to, &wire.Message{Height: m.drawFalseHeight(message.Height), Body: &wire.Message_RecoveryResponse{RecoveryResponse: response}})
+	m.sendFaulty(LieSync, to, &wire.Message{Height: m.drawFalseHeight(message.Height),
+		Body: &wire.Message_RecoveryResponse{RecoveryResponse: response}})
 }
 
 // serveForgedRound answers with a round that correctly extends the requester's chain and has
@@ -75,15 +76,18 @@ func (m *machine) serveForgedRound(job replica.SyncJob) {
 	}
 	tip := chain.Tip{Genesis: m.node.Genesis, Header: parent, Committee: committee}
 	forged := tip.BuildRound(&chain.Seal{Height: tip.SealHeight(), ParentHash: parent.Hash(), Round: parent.Round + 1}, nil)
-	forged.Results = slices.Repeat([]chain.Result{{Price: chain.MaxPrice, Low: chain.MaxPrice, High: chain.MaxPrice, CountedWeight: committee.TotalWeight()}}, len(committee.Pairs))
+	forged.Results = slices.Repeat([]chain.Result{{Price: chain.MaxPrice, Low: chain.MaxPrice,
+		High: chain.MaxPrice, CountedWeight: committee.TotalWeight()}}, len(committee.Pairs))
 	forged.Header.ResultsRoot = chain.NewResultTree(committee.Pairs, forged.Results).Root()
 	vote := chain.Vote{Kind: chain.Finalize, BlockHash: forged.Header.Hash()}
 	forged.Certificate = chain.Certificate{Kind: vote.Kind, Signers: everyone,
 		Signature: chain.BLSSignature(m.signCompressed(vote.Message(parent.NetworkID, forged.Header.Height)))}
 	if genuine, err := m.node.History.RoundAtHeight(forged.Header.Height); err == nil && m.random.IntN(2) == 0 {
-		forged.Header, forged.Certificate = genuine.Header, genuine.Certificate
+		forged.Header = genuine.Header
+		forged.Certificate = genuine.Certificate
 	}
-	response := &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: forged.Encode()}}, IsRepair: job.Message.GetSyncRequest().GetIsRepair()}
+	response := &wire.SyncResponse{Rounds: []*wire.SyncedRound{{Round: forged.Encode()}},
+		IsRepair: job.Message.GetSyncRequest().GetIsRepair()}
 	m.sendFaulty(LieSync, []chain.MemberKey{job.Peer},
 		&wire.Message{Height: forged.Header.Height + 1, Body: &wire.Message_SyncResponse{SyncResponse: response}})
 }

@@ -21,13 +21,18 @@ const (
 	faultyRegionNode = 1
 )
 
-// announcementAttack makes view 1 of a price height omit an honest reveal that few honest members lack, which leaves every pair without a price.
+// announcementAttack makes view 1 of a price height omit an honest reveal that few honest members lack, which leaves every
+// pair without a price.
 // It delays and drops no honest message, and reacts to one only after its link delay.
 //
 //  1. The faulty members are sealed. They abstain, appear nearest to everybody and answer no request, which disables the repair of entries.
-//  2. withholdingMember never reveals, so no frozen set is complete. It claims to be distant from all but the early members, and the others freeze 110 ms later.
+//  2. withholdingMember never reveals, so no frozen set is complete. It claims to be distant from all but the early members,
+//
+// and the others freeze 110 ms later.
 //  3. pricingMember reveals prices to the early members only. These have enough reveals even if an honest one is missing.
-//  4. An early member announces a set without an honest reveal. The faulty members announce a set without that one and that of pricingMember, and vote for it in view 1.
+//  4. An early member announces a set without an honest reveal. The faulty members announce a set without that one and that of
+//
+// pricingMember, and vote for it in view 1.
 //  5. Each early member votes before most announcements have arrived, and sees a majority for both omissions. The others follow the third.
 type announcementAttack struct {
 	*script
@@ -56,8 +61,10 @@ func setNested[V any](values map[uint64]map[int]V, height uint64, member int, va
 func newAnnouncementAttack(faulty []int, isEarly func(node int) bool) *announcementAttack {
 	config, s := newAttack(announcementMemberCount, len(faulty))
 	copy(s.faulty, faulty)
-	a := &announcementAttack{script: s, config: config, isEarly: isEarly, withholdingMember: faulty[len(faulty)-1], pricingMember: faulty[len(faulty)-2], sendsAnnouncements: true,
-		commits: map[uint64]map[int]chain.Commit{}, reveals: map[uint64]map[int]*chain.Reveal{}, frozenSets: map[uint64]map[int]chain.Bitmap{}}
+	a := &announcementAttack{script: s, config: config, isEarly: isEarly, withholdingMember: faulty[len(faulty)-1],
+		pricingMember: faulty[len(faulty)-2], sendsAnnouncements: true,
+		commits: map[uint64]map[int]chain.Commit{}, reveals: map[uint64]map[int]*chain.Reveal{},
+		frozenSets: map[uint64]map[int]chain.Bitmap{}}
 	getLocation := func(node int) int {
 		if s.isFaulty(node) {
 			return faultyRegionNode
@@ -90,7 +97,8 @@ func (a *announcementAttack) sendCommits(round uint64) {
 	height := 2*round - 1
 	tip := a.FindTip(height)
 	for _, node := range a.faulty {
-		reveal := &chain.Reveal{Member: node, SampledAtMs: tip.Genesis.SampleTimeMs(round), Prices: slices.Repeat([]chain.Price{chain.NoPrice}, len(tip.Committee.Pairs))}
+		reveal := &chain.Reveal{Member: node, SampledAtMs: tip.Genesis.SampleTimeMs(round),
+			Prices: slices.Repeat([]chain.Price{chain.NoPrice}, len(tip.Committee.Pairs))}
 		if node == a.pricingMember {
 			reveal.Prices = a.GetTruePrices(tip.Committee.Pairs)
 		}
@@ -99,7 +107,8 @@ func (a *announcementAttack) sendCommits(round uint64) {
 		setNested(a.reveals, height+1, node, reveal)
 		for _, to := range a.listHonestMembers() {
 			// The recipient buffers the reveal until the seal is final.
-			if a.Send(node, to, newEntryMessage(height, commit.Encode())); node != a.withholdingMember && (node != a.pricingMember || a.isEarly(to)) {
+			if a.Send(node, to, newEntryMessage(height, commit.Encode())); node != a.withholdingMember &&
+				(node != a.pricingMember || a.isEarly(to)) {
 				a.Send(node, to, newEntryMessage(height+1, reveal.Encode()))
 			}
 		}
@@ -122,7 +131,9 @@ func (a *announcementAttack) observeMessage(from int, message *wire.Message) {
 		return
 	}
 	setNested(a.frozenSets, height, from, members)
-	target := slices.IndexFunc(sim.ListNodes(0, announcementMemberCount), func(author int) bool { return !a.isFaulty(author) && !members.Has(author) })
+	target := slices.IndexFunc(sim.ListNodes(0, announcementMemberCount), func(author int) bool {
+		return !a.isFaulty(author) && !members.Has(author)
+	})
 	if target >= 0 && a.isEarly(from) && a.sendsAnnouncements {
 		a.Schedule(a.Now()+a.config.GetDelay(from, a.pricingMember), func() { a.announceAndVote(height, target) })
 	}
@@ -174,8 +185,11 @@ func (a *announcementAttack) assertHonestRevealsCount(t *testing.T) {
 			if a.isFaulty(author) || header.Counted.Has(author) {
 				continue
 			}
-			lacking := slices.DeleteFunc(listInMemberOrder(a.frozenSets[header.Height]), func(members chain.Bitmap) bool { return members.Has(author) })
-			omissions = append(omissions, fmt.Sprintf("round %d omits node %d, missing from %d honest sets", header.Round, author, len(lacking)))
+			lacking := slices.DeleteFunc(listInMemberOrder(a.frozenSets[header.Height]), func(members chain.Bitmap) bool {
+				return members.Has(author)
+			})
+			omissions = append(omissions, fmt.Sprintf("round %d omits node %d, missing from %d honest sets",
+				header.Round, author, len(lacking)))
 		}
 		if published.HasNoPrice() {
 			unpricedCount++
@@ -203,7 +217,8 @@ func TestFalseAnnouncementsCannotTurnPacketLossIntoOmissions(t *testing.T) {
 	}
 }
 
-// delayReveal sends target invalid finalize shares after delay, and gives the early members the finalization as soon as it can be assembled.
+// delayReveal sends target invalid finalize shares after delay, and gives the early members the finalization as soon as it can
+// be assembled.
 func (a *announcementAttack) delayReveal(height uint64, vote chain.Vote, shares map[int]chain.Share, target int, delay time.Duration) {
 	switch len(shares) {
 	case 1:

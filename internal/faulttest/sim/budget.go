@@ -10,7 +10,8 @@ func IsWithinBudget(committees []Committee, isFaulty func(id int) bool) bool {
 	for _, committee := range committees {
 		var faultyWeight, totalWeight uint64
 		for id, weight := range committee.Weights {
-			if totalWeight += weight; isFaulty(id) {
+			totalWeight += weight
+			if isFaulty(id) {
 				faultyWeight += weight
 			}
 		}

@@ -18,7 +18,8 @@ func TestOldSampleIsNotPublishedWithAFreshTimestamp(t *testing.T) {
 	const sealHeight, round = 3, 2
 	const partitionAt, healAt = 2*period - 5*time.Second, 2*period + 10*time.Minute + 10*time.Second
 	config, s := newAttack(10, 3)
-	config.Faults = []sim.Fault{{At: partitionAt, Duration: healAt - partitionAt, Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{Others: sim.ListNodes(4, 7)}}}
+	config.Faults = []sim.Fault{{At: partitionAt, Duration: healAt - partitionAt, Nodes: sim.ListNodes(0, 4),
+		Effect: sim.Partition{Others: sim.ListNodes(4, 7)}}}
 	var honestCommit *wire.Message
 	s.observeMessage = func(_ int, message *wire.Message) {
 		if message.Height == sealHeight && isCommitOf(0, message) {
@@ -35,7 +36,8 @@ func TestOldSampleIsNotPublishedWithAFreshTimestamp(t *testing.T) {
 				reveal := &chain.Reveal{Member: node, Salt: chain.Salt{byte(node)}, Prices: []chain.Price{chain.MinPrice, chain.MinPrice},
 					SampledAtMs: s.Result().Genesis.GenesisTimeMs + healAt.Milliseconds()}
 				commit := s.FindTip(sealHeight).SignCommit(s.GetSigner(node), round, reveal)
-				s.sendToHonest(node, honestCommit, newEntryMessage(sealHeight, commit.Encode()), newEntryMessage(sealHeight+1, reveal.Encode()))
+				s.sendToHonest(node, honestCommit, newEntryMessage(sealHeight, commit.Encode()),
+					newEntryMessage(sealHeight+1, reveal.Encode()))
 			}
 		})
 	}

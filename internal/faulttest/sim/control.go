@@ -67,7 +67,8 @@ func (c *Control) GetSigner(id int) chain.Signer {
 // Send sends message from a Byzantine node, if that is connected to the recipient. It bypasses FilterMessage.
 func (c *Control) Send(from, to int, message *wire.Message) {
 	n := c.getByzantineNode(from)
-	n.busyUntil, n.sendTime = max(n.busyUntil, c.s.now), 0
+	n.busyUntil = max(n.busyUntil, c.s.now)
+	n.sendTime = 0
 	c.s.transmitMessage(n, []int{to}, message)
 }
 
@@ -97,7 +98,8 @@ func (c *Control) SendAsOutsider(to int, lifetime time.Duration, messages ...*wi
 	}
 	s.wakeNode(n, s.now)
 	s.schedule(s.now+lifetime, func() {
-		if n.outsiderCount--; n.machine != nil {
+		n.outsiderCount--
+		if n.machine != nil {
 			n.inbox = append(n.inbox, input{kind: inputDisconnect, peer: outsider})
 			s.wakeNode(n, s.now)
 		}

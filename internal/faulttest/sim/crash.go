@@ -138,7 +138,8 @@ func (c Crash) apply(s *simulation, nodes []*node, duration time.Duration) {
 		n.downCount++
 		s.stopNode(n, c.IsSilent)
 		if c.Disk != DiskIntact && (c.Disk != DiskRolledBack || s.admitRollback(n)) {
-			n.lostVotesHeight, n.votingHeight = s.findNewestHeight(), unknownHeight
+			n.lostVotesHeight = s.findNewestHeight()
+			n.votingHeight = unknownHeight
 			s.tracef(n, "has disk fault %d", c.Disk)
 			s.result.DiskFaultCount++
 			switch c.Disk {
@@ -147,7 +148,8 @@ func (c Crash) apply(s *simulation, nodes []*node, duration time.Duration) {
 			case DiskRolledBack:
 				n.disk = snapshots[n]
 			case DiskLogLost:
-				n.disk.log, n.disk.isLogLost = nil, true
+				n.disk.log = nil
+				n.disk.isLogLost = true
 			case DiskHistoryTruncated:
 				n.disk.rounds = n.disk.rounds[:s.random.IntN(len(n.disk.rounds)+1)]
 			}
@@ -164,7 +166,8 @@ func (c Crash) apply(s *simulation, nodes []*node, duration time.Duration) {
 func (s *simulation) admitRollback(n *node) bool {
 	// A node stays faulty until it has caught up: its answers to a recovering peer are too old.
 	if !s.isWithinBudget(func(other *node) bool {
-		return other == n || other.isByzantine || s.isStoppedForever(other.id) || other.isRolledBack && other.disk.LatestHeight() <= other.lostVotesHeight
+		return other == n || other.isByzantine || s.isStoppedForever(other.id) ||
+			other.isRolledBack && other.disk.LatestHeight() <= other.lostVotesHeight
 	}) {
 		return false
 	}

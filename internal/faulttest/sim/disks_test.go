@@ -19,7 +19,8 @@ func TestLostDiskCannotForkARound(t *testing.T) {
 		{At: 10 * time.Second, Nodes: []int{1}, Effect: sim.Partition{Others: []int{2}}},
 		{At: wipeAt - 2*time.Second, Nodes: []int{1}, Effect: sim.Partition{Others: []int{0, 3}}},
 		{At: wipeAt - time.Second, Duration: 2 * time.Second, Nodes: []int{0}, Effect: sim.Crash{Disk: sim.DiskWiped}},
-		{At: 5 * time.Second, Duration: 2 * time.Second, Nodes: []int{3}, Effect: sim.Crash{Disk: sim.DiskRolledBack, Trigger: sim.Trigger{Delay: wipeAt - 6*time.Second}}},
+		{At: 5 * time.Second, Duration: 2 * time.Second, Nodes: []int{3},
+			Effect: sim.Crash{Disk: sim.DiskRolledBack, Trigger: sim.Trigger{Delay: wipeAt - 6*time.Second}}},
 	}
 	result := runAttack(t, config)
 	require.Equal(t, 2, result.DiskFaultCount)
@@ -30,7 +31,8 @@ func TestLostDiskCannotForkARound(t *testing.T) {
 func TestWipingEveryMemberStartsNoSecondChain(t *testing.T) {
 	config := sim.NewConfig(4)
 	config.Liveness = sim.LivenessNone
-	config.Faults = []sim.Fault{{At: period + 5*time.Second, Duration: time.Second, Nodes: sim.ListNodes(0, 4), Effect: sim.Crash{Disk: sim.DiskWiped}}}
+	config.Faults = []sim.Fault{{At: period + 5*time.Second, Duration: time.Second, Nodes: sim.ListNodes(0, 4),
+		Effect: sim.Crash{Disk: sim.DiskWiped}}}
 	result := runAttack(t, &config)
 	require.Len(t, result.Rounds, 1)
 	for _, node := range result.Nodes {

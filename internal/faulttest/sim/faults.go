@@ -70,7 +70,8 @@ func (p Partition) apply(s *simulation, nodes []*node, duration time.Duration) {
 		for _, n := range nodes {
 			for _, other := range s.nodes {
 				if !slices.Contains(nodes, other) && (p.Others == nil || slices.Contains(p.Others, other.id)) {
-					if visit(n, other); !p.IsOneWay {
+					visit(n, other)
+					if !p.IsOneWay {
 						visit(other, n)
 					}
 				}
@@ -79,7 +80,8 @@ func (p Partition) apply(s *simulation, nodes []*node, duration time.Duration) {
 	}
 	forEachLink(func(from, to *node) {
 		end := &from.links[to.index]
-		if end.blockCount++; !p.IsOneWay {
+		end.blockCount++
+		if !p.IsOneWay {
 			s.closeLinkLater(to, from, idleTimeout, func() bool { return end.blockCount == 0 })
 		}
 	})
@@ -120,7 +122,8 @@ type SlowLinks struct {
 func (l SlowLinks) apply(s *simulation, nodes []*node, duration time.Duration) {
 	setConditions := func(delayChange time.Duration, bandwidthMbit float64) {
 		for _, n := range nodes {
-			if n.extraDelay += delayChange; l.BandwidthMbit != 0 {
+			n.extraDelay += delayChange
+			if l.BandwidthMbit != 0 {
 				n.bandwidthMbit = bandwidthMbit
 			}
 			for _, peer := range s.nodes {

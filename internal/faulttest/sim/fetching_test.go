@@ -32,11 +32,13 @@ func TestFalseAnnouncementCannotHaltTheChain(t *testing.T) {
 				seal, err := s.FindTip(attackedHeight).BuildSeal(append(slices.Clip(commits), *otherCommit))
 				require.NoError(t, err)
 				hash := seal.Hash()
-				s.Send(faultyNode, node, &wire.Message{Height: attackedHeight, Body: &wire.Message_Frozen{Frozen: &wire.Block{Hash: hash[:], Members: []byte{0xff, 0x0f}}}})
+				s.Send(faultyNode, node, &wire.Message{Height: attackedHeight,
+					Body: &wire.Message_Frozen{Frozen: &wire.Block{Hash: hash[:], Members: []byte{0xff, 0x0f}}}})
 			}
 		}
 		s.observeMessage = func(from int, message *wire.Message) {
-			if commit, _ := chain.DecodeCommit(message.GetEntry()); message.Height == attackedHeight && isCommitOf(from, message) && !slices.Contains(commits, *commit) {
+			if commit, _ := chain.DecodeCommit(message.GetEntry()); message.Height == attackedHeight &&
+				isCommitOf(from, message) && !slices.Contains(commits, *commit) {
 				if commits = append(commits, *commit); len(commits) == absentNode {
 					s.Schedule(s.Now()+50*time.Millisecond, announceOtherSeals)
 				}
@@ -93,7 +95,9 @@ func TestFaultyMembersCannotPreventTheirRemoval(t *testing.T) {
 	config.Rounds, config.EpochRounds = 4, 1
 	config.Committees = append(config.Committees, sim.NewCommittee(31, s.listHonestNodes()))
 	config.Faults = []sim.Fault{{Nodes: s.listHonestNodes(), Effect: sim.Approve{Committee: 1}}}
-	hasHandover := slices.ContainsFunc(runAttack(t, config).Rounds, func(published sim.RoundResult) bool { return published.Round.Header.IsHandover() })
+	hasHandover := slices.ContainsFunc(runAttack(t, config).Rounds, func(published sim.RoundResult) bool {
+		return published.Round.Header.IsHandover()
+	})
 	require.True(t, hasHandover)
 }
 
@@ -101,7 +105,8 @@ func TestFaultyMembersCannotPreventTheirRemoval(t *testing.T) {
 func TestCatchUpDoesNotWaitForSilentPeers(t *testing.T) {
 	const crashAt, restartAt = 40 * time.Second, 110 * time.Second
 	config, s := newAttack(31, 10)
-	config.ForgeRoundTrip, config.Faults = forgeZeroRoundTrip, []sim.Fault{{At: crashAt, Duration: restartAt - crashAt, Nodes: []int{0}, Effect: sim.Crash{}}}
+	config.ForgeRoundTrip, config.Faults = forgeZeroRoundTrip,
+		[]sim.Fault{{At: crashAt, Duration: restartAt - crashAt, Nodes: []int{0}, Effect: sim.Crash{}}}
 	s.isDelivered = func(_, _ int, message *wire.Message) bool { return s.Now() < restartAt || message.GetStatus() != nil }
 	config.Intercept = func(packet sim.Packet) time.Duration {
 		if packet.To == 0 && !s.isFaulty(packet.From) && packet.SentAt >= restartAt && packet.SentAt < restartAt+100*time.Millisecond {
@@ -129,7 +134,8 @@ func TestWaitsDoNotAddUpToAMissedDeadline(t *testing.T) {
 		isEarlyStep := class == sim.ClassCommit || class == sim.ClassFrozen || class == sim.ClassNotarize && view == 0
 		switch {
 		case message.Height < 3 || message.Height > 4 || class == sim.ClassStatus:
-		case class == sim.ClassReveal && (from == withholdingNode || from == selectiveNode && to < targetCount), class != sim.ClassReveal && !isEarlyStep:
+		case class == sim.ClassReveal && (from == withholdingNode || from == selectiveNode && to < targetCount), class != sim.ClassReveal &&
+			!isEarlyStep:
 			return false
 		case message.Height == 4:
 			s.Schedule(s.Now()+7*time.Second, func() { s.Send(from, to, message) })

@@ -75,7 +75,8 @@ func (g *generator) drawNeighborhood() {
 func (g *generator) drawLongAgreement() []Fault {
 	roundTrip, everyone := max(2*g.maxDelay, 60*time.Millisecond), ListNodes(0, g.nodeCount)
 	at := max(0, g.config.GetSampleTime(uint64(1+g.IntN(g.faultRoundCount)))-300*time.Millisecond)
-	reorder := Reorder{Probability: drawOne(g, 0.3, 0.5), MaxDelay: drawOne[time.Duration](g, 3, 8, 20) * roundTrip, HoldsFinalization: true}
+	reorder := Reorder{Probability: drawOne(g, 0.3, 0.5), MaxDelay: drawOne[time.Duration](g, 3, 8, 20) * roundTrip,
+		HoldsFinalization: true}
 	faults := []Fault{{At: at, Duration: 80 * roundTrip, Nodes: everyone, Effect: reorder}}
 	if g.drawChance(0.5) {
 		// Without the finalize votes of the seal, the first fault has no price block to act on.
@@ -134,7 +135,8 @@ func (g *generator) drawWeights(members []int) []uint64 {
 		weights := make([]uint64, g.nodeCount)
 		var totalWeight uint64
 		for _, member := range members {
-			if weights[member] = 1 + g.Uint64N(limit); isLongTailed {
+			weights[member] = 1 + g.Uint64N(limit)
+			if isLongTailed {
 				weights[member] = 1 + limit/(2+g.Uint64N(uint64(len(members))))
 			}
 			totalWeight += weights[member]
@@ -158,7 +160,8 @@ func (g *generator) drawTiming() {
 	c.Costs = drawOne(g, Costs{}, TypicalCosts, TypicalCosts, Costs{Sync: 10 * time.Millisecond})
 	c.Period = drawOne(g, 30*time.Second, 30*time.Second, 10*time.Second+200*g.maxDelay)
 	if g.drawChance(0.08) {
-		c.Period, c.Liveness = drawOne(g, 100*time.Millisecond, 500*time.Millisecond, 2*time.Second), LivenessProgress
+		c.Period = drawOne(g, 100*time.Millisecond, 500*time.Millisecond, 2*time.Second)
+		c.Liveness = LivenessProgress
 	}
 	// Honest clocks differ by less than one period, drift included.
 	c.MaxClockOffset = drawOne(g, 0, 0, 50*time.Millisecond, c.Period/10, c.Period*45/100)
@@ -171,7 +174,8 @@ func (g *generator) drawApprovals() {
 		// A handover takes at least three rounds, and the faults should reach it.
 		g.faultRoundCount += 2 + int(g.config.EpochRounds)/2
 		nodes := g.drawNodes(drawOne(g, g.nodeCount, g.nodeCount, g.nodeCount-1))
-		g.config.Faults = append(g.config.Faults, Fault{At: g.drawDuration(g.config.Period * 3 / 2), Nodes: nodes, Effect: Approve{committee}})
+		g.config.Faults = append(g.config.Faults,
+			Fault{At: g.drawDuration(g.config.Period * 3 / 2), Nodes: nodes, Effect: Approve{committee}})
 	}
 }
 
@@ -223,7 +227,8 @@ func (g *generator) drawFaultDuration() time.Duration {
 
 func (g *generator) drawTrigger() Trigger {
 	trigger := Trigger{IsShared: g.drawChance(0.4), AfterPublication: g.drawChance(0.15),
-		After: drawOne(g, 0, 0, ClassCommit, ClassReveal, ClassReveal, ClassFrozen, ClassProposal, ClassNotarize, ClassNullify, ClassFinalize, ClassRecovery)}
+		After: drawOne(g, 0, 0, ClassCommit, ClassReveal, ClassReveal, ClassFrozen, ClassProposal,
+			ClassNotarize, ClassNullify, ClassFinalize, ClassRecovery)}
 	if g.drawChance(0.2) {
 		trigger.Delay = g.drawFaultDuration()
 	}
@@ -231,8 +236,10 @@ func (g *generator) drawTrigger() Trigger {
 }
 
 func (g *generator) drawCrash() Crash {
-	crash := Crash{Trigger: g.drawTrigger(), Step: drawOne(g, StepNone, StepNone, StepCommittees, StepRounds, StepRecords, StepMessages, StepMessages),
-		Disk:     drawOne(g, DiskIntact, DiskIntact, DiskIntact, DiskIntact, DiskWiped, DiskRolledBack, DiskRolledBack, DiskLogLost, DiskHistoryTruncated),
+	crash := Crash{Trigger: g.drawTrigger(), Step: drawOne(g, StepNone, StepNone, StepCommittees, StepRounds,
+		StepRecords, StepMessages, StepMessages),
+		Disk: drawOne(g, DiskIntact, DiskIntact, DiskIntact, DiskIntact, DiskWiped, DiskRolledBack,
+			DiskRolledBack, DiskLogLost, DiskHistoryTruncated),
 		IsSilent: g.drawChance(0.5)}
 	if crash.Disk == DiskRolledBack {
 		crash.Trigger.Delay = g.drawFaultDuration()
@@ -251,7 +258,8 @@ func DrawLongAgreement(random *rand.Rand, period time.Duration, nodeCount, round
 }
 
 func newFaultGenerator(random *rand.Rand, period time.Duration, nodeCount, roundCount int) *generator {
-	return &generator{Rand: random, config: Config{Period: period}, nodeCount: nodeCount, faultRoundCount: roundCount, maxDelay: 100 * time.Millisecond}
+	return &generator{Rand: random, config: Config{Period: period}, nodeCount: nodeCount, faultRoundCount: roundCount,
+		maxDelay: 100 * time.Millisecond}
 }
 
 func (g *generator) drawFault() Fault {
@@ -269,9 +277,11 @@ func (g *generator) drawFault() Fault {
 		if g.drawChance(0.3) {
 			partition.Others = g.drawNodes(1 + g.IntN(g.nodeCount))
 		}
-		fault.Nodes, fault.Effect = g.drawNodes(1+g.IntN(g.nodeCount-1)), partition
+		fault.Nodes = g.drawNodes(1 + g.IntN(g.nodeCount-1))
+		fault.Effect = partition
 	case draw < 73:
-		fault.At, fault.Duration = max(0, fault.At-time.Second), fault.Duration+period/4
+		fault.At = max(0, fault.At-time.Second)
+		fault.Duration += period / 4
 		fault.Effect = Reorder{Probability: drawOne(g, 0.1, 0.3, 0.5), MaxDelay: delay}
 	case draw < 81:
 		fault.Effect = Unreliable{LossProbability: drawOne(g, 0, 0.01, 0.1), DuplicationProbability: drawOne(g, 0, 0.2), MaxDelay: delay}

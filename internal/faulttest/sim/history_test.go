@@ -15,7 +15,8 @@ import (
 func TestDocumentRequestsDoNotStarveSync(t *testing.T) {
 	const memberCount, observer, requestsPerKey, bytesPerSecond = 4, 4, 3, 9 << 20
 	config, s := sim.NewConfig(memberCount+1), &script{}
-	config.Committees, config.Adversary, config.Rounds = []sim.Committee{sim.NewCommittee(memberCount+1, sim.ListNodes(0, memberCount))}, s, 3
+	config.Committees, config.Adversary, config.Rounds = []sim.Committee{sim.NewCommittee(memberCount+1, sim.ListNodes(0, memberCount))},
+		s, 3
 	config.Committees[0].PairCount = 8000
 	s.onStart = func() {
 		committee := s.Result().Genesis.Committee

@@ -33,7 +33,8 @@ func (s *simulation) applyBatch(n *node, now replica.Instant) {
 	remaining := n.inbox[:0]
 	for _, in := range n.inbox {
 		if counts != nil {
-			if counts[in.peer.id]++; counts[in.peer.id] > maxBatchInputs {
+			counts[in.peer.id]++
+			if counts[in.peer.id] > maxBatchInputs {
 				remaining = append(remaining, in)
 				continue
 			}

@@ -63,11 +63,13 @@ func TestCostlyDescriptionsCannotExcludeAReveal(t *testing.T) {
 			return
 		}
 		describedHeight = message.Height
-		block := &wire.Block{Hash: message.GetVote().GetBlockHash(), Members: chain.NewBitmap(memberCount), Entries: slices.Repeat([][]byte{commits[message.Height]}, memberCount)}
+		block := &wire.Block{Hash: message.GetVote().GetBlockHash(), Members: chain.NewBitmap(memberCount),
+			Entries: slices.Repeat([][]byte{commits[message.Height]}, memberCount)}
 		for _, node := range s.faulty {
 			for _, target := range sim.ListNodes(firstTarget, firstTarget+targetCount) {
 				s.Send(node, target, &wire.Message{Height: message.Height, Body: &wire.Message_Block{Block: block}})
-				s.Send(node, target, &wire.Message{Height: message.Height, Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: 1, Block: block}}})
+				s.Send(node, target, &wire.Message{Height: message.Height,
+					Body: &wire.Message_Proposal{Proposal: &wire.Proposal{View: 1, Block: block}}})
 			}
 		}
 	}

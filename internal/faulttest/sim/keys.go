@@ -111,7 +111,8 @@ func buildCommittees(specifications []Committee) ([]*chain.Committee, error) {
 	for index, specification := range specifications {
 		document := chain.CommitteeDocument{ProtocolVersion: chain.ProtocolVersion, Pairs: chaintest.NewPairs(specification.PairCount)}
 		if index > 0 {
-			document.PreviousHash, document.ExpiryRound = committees[specification.Previous].Hash(), chain.MaxRound
+			document.PreviousHash = committees[specification.Previous].Hash()
+			document.ExpiryRound = chain.MaxRound
 		}
 		for node, weight := range specification.Weights {
 			if weight > 0 {

@@ -65,7 +65,9 @@ func (s *simulation) listHealthyNodes(isEligible func(n *node) bool) []*node {
 	weights := s.heights[len(s.heights)-1].weights
 	healthy := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.isHealthy() || !isEligible(n) })
 	return slices.DeleteFunc(slices.Clone(healthy), func(n *node) bool {
-		return weights[n.id] == 0 && !slices.ContainsFunc(healthy, func(peer *node) bool { return weights[peer.id] > 0 && s.canConnect(n, peer) })
+		return weights[n.id] == 0 && !slices.ContainsFunc(healthy, func(peer *node) bool {
+			return weights[peer.id] > 0 && s.canConnect(n, peer)
+		})
 	})
 }
 
@@ -117,7 +119,9 @@ func (s *simulation) monitorRound(round uint64) {
 				n.satOutAt = s.now
 			}
 		}
-		isWithinBudget := s.isWithinBudget(func(n *node) bool { return n.isByzantine || !isTimely(n) || n.satOutAt > max(0, start-s.config.Period) })
+		isWithinBudget := s.isWithinBudget(func(n *node) bool {
+			return n.isByzantine || !isTimely(n) || n.satOutAt > max(0, start-s.config.Period)
+		})
 		if !isWithinBudget || s.fastestClock > 0 && round < uint64(s.fastestClock/s.config.Period)+2 {
 			s.beyondBudgetRound = round
 		} else {
@@ -151,7 +155,8 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 		s.checkHonestLeaders(header, voters)
 	}
 	for _, n := range voters {
-		if member := s.heights[header.Height].committee.FindMember(n.keys.key); areLinksTimely && member >= 0 && !header.Counted.Has(member) {
+		if member := s.heights[header.Height].committee.FindMember(n.keys.key); areLinksTimely && member >= 0 &&
+			!header.Counted.Has(member) {
 			s.failf(InvariantInclusion, "round %d does not count the timely honest node %s", header.Round, n.name)
 		}
 	}
@@ -161,7 +166,8 @@ func (s *simulation) checkDeadline(round uint64, nodes []*node) {
 func (s *simulation) areLinksTimely(nodes []*node) bool {
 	for _, from := range nodes {
 		for _, to := range nodes {
-			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > cmp.Or(s.config.TimelyDelay, defaultTimelyDelay) || from.bandwidthMbit != 0 && from.bandwidthMbit < OrdinaryBandwidthMbit {
+			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > cmp.Or(s.config.TimelyDelay, defaultTimelyDelay) ||
+				from.bandwidthMbit != 0 && from.bandwidthMbit < OrdinaryBandwidthMbit {
 				return false
 			}
 		}

@@ -104,7 +104,8 @@ func (s *simulation) openLink(n, peer *node) {
 		s.closeLink(n, other)
 	}
 	end := &n.links[peer.index]
-	*end = link{connection: end.connection + 1, isUp: true, openedAt: s.now, reader: reader{frames: end.reader.frames, bytes: end.reader.bytes}}
+	*end = link{connection: end.connection + 1, isUp: true, openedAt: s.now,
+		reader: reader{frames: end.reader.frames, bytes: end.reader.bytes}}
 	n.inbox = append(n.inbox, input{kind: inputConnect, peer: peer})
 	s.reportRoundTrip(n, peer)
 }
@@ -182,8 +183,11 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 	startsPacket := end.sentStep != from.stepCount
 	if startsPacket {
 		cost := s.config.Costs.Packet
-		from.sendTime, from.busyUntil, from.cpuTime = from.sendTime+cost, from.busyUntil+cost, from.cpuTime+cost
-		end.sentStep, end.sendDelay = from.stepCount, from.sendTime
+		from.sendTime += cost
+		from.busyUntil += cost
+		from.cpuTime += cost
+		end.sentStep = from.stepCount
+		end.sendDelay = from.sendTime
 		from.sentPacketCount++
 	}
 	packet.SentAt = from.busyUntil - from.sendTime + end.sendDelay
@@ -265,12 +269,14 @@ func (s *simulation) receiveMessage(delivery *event) {
 			return
 		}
 		if readAt > s.now {
-			delivery.at, delivery.isRead = readAt, true
+			delivery.at = readAt
+			delivery.isRead = true
 			s.queue.insertEvent(*delivery)
 			return
 		}
 	}
-	to.inbox = append(to.inbox, input{kind: inputMessage, peer: s.nodes[delivery.from], message: delivery.message, startsPacket: delivery.startsPacket})
+	to.inbox = append(to.inbox, input{kind: inputMessage, peer: s.nodes[delivery.from], message: delivery.message,
+		startsPacket: delivery.startsPacket})
 	s.runNode(to)
 }
 

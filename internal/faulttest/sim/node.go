@@ -111,7 +111,8 @@ func (s *simulation) samplePrices(n *node, pairs []string) []chain.Price {
 	if s.config.EditSample != nil {
 		s.config.EditSample(n.id, prices)
 	}
-	n.sample, n.sampledAt = slices.Clone(prices), s.now
+	n.sample = slices.Clone(prices)
+	n.sampledAt = s.now
 	return prices
 }
 
@@ -139,7 +140,8 @@ func (s *simulation) startNode(n *node) {
 		s.failf(InvariantDurability, "node %s cannot start: %v", n.name, err)
 	}
 	n.machine.SetApprovals(n.approvals)
-	n.wakeAt, n.busyUntil = noWake, 0
+	n.wakeAt = noWake
+	n.busyUntil = 0
 	s.wakeNode(n, s.now)
 }
 
@@ -149,7 +151,9 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 		return
 	}
 	s.tracef(n, "stops")
-	n.machine, n.inbox, n.trigger = nil, nil, nil
+	n.machine = nil
+	n.inbox = nil
+	n.trigger = nil
 	n.disk.dropUnsyncedWrites()
 	clear(n.mesh)
 	for _, peer := range s.nodes {
@@ -164,7 +168,8 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 
 // wakeNode sets the node's timer unless an earlier one is pending. That one causes a spurious Advance.
 func (s *simulation) wakeNode(n *node, at time.Duration) {
-	if at = max(at, n.busyUntil, s.now); at < n.wakeAt {
+	at = max(at, n.busyUntil, s.now)
+	if at < n.wakeAt {
 		n.wakeAt = at
 		s.queue.insertEvent(event{at: at, to: int16(n.index)})
 	}
@@ -180,7 +185,8 @@ func (s *simulation) runNode(n *node) {
 		return
 	}
 	now := n.readClocks(s.now)
-	n.keys.busyTime, n.sendTime = 0, 0
+	n.keys.busyTime = 0
+	n.sendTime = 0
 	s.applyBatch(n, now)
 	n.stepCount++
 	output := n.machine.Advance(now)
@@ -239,8 +245,11 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	}
 	records := output.Records[:countPerformed(StepRecords, len(output.Records))]
 	if output.ResetLog {
-		if records = nil; countPerformed(StepRecords, 1) == 1 {
-			records, n.disk.log, n.disk.isLogLost = output.Records, nil, false
+		records = nil
+		if countPerformed(StepRecords, 1) == 1 {
+			records = output.Records
+			n.disk.log = nil
+			n.disk.isLogLost = false
 		}
 	}
 	if len(records) > 0 {

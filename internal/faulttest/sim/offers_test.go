@@ -35,7 +35,8 @@ func TestFrozenSetLargerThanOneOfferCannotHaltTheChain(t *testing.T) {
 			}
 			committee.Weights[target] = test.targetWeight
 			// Nobody awaits or requests the reveal of a disconnected member.
-			config.Faults = []sim.Fault{{At: 3 * period / 2, Nodes: s.faulty[1:], Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassReveal}}}}
+			config.Faults = []sim.Fault{{At: 3 * period / 2, Nodes: s.faulty[1:],
+				Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassReveal}}}}
 			reveals, isScheduled := map[int]*wire.Message{}, false
 			s.observeMessage = func(from int, message *wire.Message) {
 				if from == target && message.Height == attackedHeight && message.GetEntry() != nil && !isScheduled {

@@ -18,7 +18,8 @@ func TestMemberThatFetchesTheParentCountsInABackToBackRound(t *testing.T) {
 			t.Run(fmt.Sprintf("delay %v seed %d", delay, seed), func(t *testing.T) {
 				config, s := newAttack(10, 3)
 				config.Seed, config.Rounds, config.GetDelay, config.TimelyDelay = seed, 12, sim.NewUniformDelay(delay), 165*time.Millisecond
-				config.ForgeRoundTrip, config.MaxClockOffset, config.ClockOffsets = forgeZeroRoundTrip, 15*time.Second, make([]time.Duration, 10)
+				config.ForgeRoundTrip, config.MaxClockOffset, config.ClockOffsets = forgeZeroRoundTrip,
+					15*time.Second, make([]time.Duration, 10)
 				for node := range config.ClockOffsets {
 					if config.ClockOffsets[node] = -15 * time.Second; node == fastNode || s.isFaulty(node) {
 						config.ClockOffsets[node] = 15 * time.Second

@@ -28,22 +28,28 @@ func (s *simulation) checkPublication(n *node, published replica.Published) repl
 		s.checkHandover(state, header, published.Transcript.Reveals)
 		s.checkFreshness(round, published.Transcript.Reveals)
 		s.checkPartitions(state, header)
-		state.header, state.finalHash = header, header.Hash()
+		state.header = header
+		state.finalHash = header.Hash()
 		s.openRound(header)
-		s.result.Rounds = append(s.result.Rounds, RoundResult{Round: round, Transcript: published.Transcript, encodedTranscript: published.Transcript.Encode(),
-			SampledAt: s.findSampleTime(published.Transcript.Reveals), SealView: s.heights[header.Height-1].finalView, StoredAt: map[int]time.Duration{}})
+		s.result.Rounds = append(s.result.Rounds,
+			RoundResult{Round: round, Transcript: published.Transcript, encodedTranscript: published.Transcript.Encode(),
+				SampledAt: s.findSampleTime(published.Transcript.Reveals), SealView: s.heights[header.Height-1].finalView,
+				StoredAt: map[int]time.Duration{}})
 	}
 	first := &s.result.Rounds[header.Height/2-1]
 	if header.Hash() != state.finalHash || !slices.Equal(round.Results, first.Round.Results) {
-		s.failf(InvariantAgreement, "node %s publishes %.8s at height %d, another node published %.8s", n.name, header.Hash(), header.Height, state.finalHash)
+		s.failf(InvariantAgreement, "node %s publishes %.8s at height %d, another node published %.8s",
+			n.name, header.Hash(), header.Height, state.finalHash)
 	}
 	if _, isStored := first.StoredAt[n.id]; !isStored && !n.isByzantine {
 		first.StoredAt[n.id] = n.busyUntil
 	}
-	s.tracef(n, "publishes round %d at height %d: sealed %x, counted %x", header.Round, header.Height, []byte(header.Sealed), []byte(header.Counted))
+	s.tracef(n, "publishes round %d at height %d: sealed %x, counted %x", header.Round, header.Height,
+		[]byte(header.Sealed), []byte(header.Counted))
 	if published.Transcript != nil {
 		if !bytes.Equal(published.Transcript.Encode(), first.encodedTranscript) {
-			s.failf(InvariantAgreement, "node %s stores other commits or reveals for round %d than its first publisher", n.name, header.Round)
+			s.failf(InvariantAgreement, "node %s stores other commits or reveals for round %d than its first publisher",
+				n.name, header.Round)
 		}
 		published.Transcript = first.Transcript
 	}
@@ -59,7 +65,8 @@ func (s *simulation) findSampleTime(reveals []*chain.Reveal) time.Duration {
 			times = append(times, committed.sampledAt)
 		}
 	}
-	if slices.Sort(times); len(times) == 0 {
+	slices.Sort(times)
+	if len(times) == 0 {
 		return s.now
 	}
 	return times[len(times)/2]
@@ -84,14 +91,18 @@ func (s *simulation) checkCertificate(n *node, state *heightState, round *chain.
 func (s *simulation) checkHeader(state *heightState, header *chain.Header) {
 	parent := s.heights[header.Height-2].header
 	switch sealHash := s.heights[header.Height-1].finalHash; {
-	case header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round <= parent.Round || header.TimestampMs <= parent.TimestampMs:
-		s.failf(InvariantOrder, "round %d with timestamp %d does not follow round %d with timestamp %d", header.Round, header.TimestampMs, parent.Round, parent.TimestampMs)
+	case header.PreviousHash != parent.Hash() || header.PreviousRound != parent.Round || header.Round <= parent.Round ||
+		header.TimestampMs <= parent.TimestampMs:
+		s.failf(InvariantOrder, "round %d with timestamp %d does not follow round %d with timestamp %d",
+			header.Round, header.TimestampMs, parent.Round, parent.TimestampMs)
 	case header.SealHash != sealHash:
 		s.failf(InvariantAgreement, "round %d has seal %.8s, the final seal is %.8s", header.Round, header.SealHash, sealHash)
 	case !state.finalHash.IsZero() && state.finalHash != header.Hash():
-		s.failf(InvariantAgreement, "round %d is published as %.8s, and %.8s can be certified as final", header.Round, header.Hash(), state.finalHash)
+		s.failf(InvariantAgreement, "round %d is published as %.8s, and %.8s can be certified as final",
+			header.Round, header.Hash(), state.finalHash)
 	case header.CommitteeHash != state.committee.Hash():
-		s.failf(InvariantEligibility, "round %d has committee %.8s, its parent names %.8s", header.Round, header.CommitteeHash, state.committee.Hash())
+		s.failf(InvariantEligibility, "round %d has committee %.8s, its parent names %.8s", header.Round,
+			header.CommitteeHash, state.committee.Hash())
 	}
 }
 
@@ -182,7 +193,9 @@ func (h *heightState) computeResult(quotes []quote) chain.Result {
 // checkHandover checks the header's committee fields against the approvals and the epoch boundaries.
 func (s *simulation) checkHandover(state *heightState, header *chain.Header, reveals []*chain.Reveal) {
 	parent := s.heights[header.Height-2].header
-	next, pending, activationRound := parent.NextCommitteeHash, parent.PendingCommitteeHash, parent.ActivationRound
+	next := parent.NextCommitteeHash
+	pending := parent.PendingCommitteeHash
+	activationRound := parent.ActivationRound
 	if pending.IsZero() {
 		for _, document := range s.committees {
 			var weight uint64
@@ -191,18 +204,23 @@ func (s *simulation) checkHandover(state *heightState, header *chain.Header, rev
 					weight += state.weights[state.getMemberNode(reveal.Member)]
 				}
 			}
-			if state.isQuorum(weight) && document.PreviousHash == next && (pending.IsZero() || document.Hash().String() < pending.String()) {
-				pending, activationRound = document.Hash(), header.Round+3
+			if state.isQuorum(weight) && document.PreviousHash == next &&
+				(pending.IsZero() || document.Hash().String() < pending.String()) {
+				pending = document.Hash()
+				activationRound = header.Round + 3
 				for (activationRound-1)%s.config.EpochRounds != 0 {
 					activationRound++
 				}
 			}
 		}
 	} else if header.Round >= activationRound-1 {
-		next, pending, activationRound = pending, chain.Hash{}, 0
+		next = pending
+		pending = chain.Hash{}
+		activationRound = 0
 	}
 	if header.NextCommitteeHash != next || header.PendingCommitteeHash != pending || header.ActivationRound != activationRound {
-		s.failf(InvariantEligibility, "round %d has next committee %.8s and pending committee %.8s from round %d, expected %.8s and %.8s from round %d",
+		s.failf(InvariantEligibility,
+			"round %d has next committee %.8s and pending committee %.8s from round %d, expected %.8s and %.8s from round %d",
 			header.Round, header.NextCommitteeHash, header.PendingCommitteeHash, header.ActivationRound, next, pending, activationRound)
 	}
 }
@@ -212,8 +230,10 @@ func (s *simulation) checkFreshness(round *chain.Round, reveals []*chain.Reveal)
 	timestamp := time.UnixMilli(round.Header.TimestampMs).Sub(genesisTime)
 	tolerance := s.config.Period + time.Duration(s.genesis.MaxClockSkewMs)*time.Millisecond + max(s.config.MaxClockOffset, s.maxClockLead)
 	for _, reveal := range reveals {
-		if committed, isHonest := s.reports[reveal.Salt]; isHonest && timestamp > committed.sampledAt+tolerance && slices.ContainsFunc(round.Results, chain.Result.IsPriced) {
-			s.failf(InvariantFreshness, "round %d has a timestamp %v after the counted sample of node %d", round.Header.Round, timestamp-committed.sampledAt, committed.node)
+		if committed, isHonest := s.reports[reveal.Salt]; isHonest && timestamp > committed.sampledAt+tolerance &&
+			slices.ContainsFunc(round.Results, chain.Result.IsPriced) {
+			s.failf(InvariantFreshness, "round %d has a timestamp %v after the counted sample of node %d",
+				round.Header.Round, timestamp-committed.sampledAt, committed.node)
 		}
 	}
 }
@@ -233,7 +253,9 @@ func (s *simulation) checkPartitions(state *heightState, header *chain.Header) {
 // checkCommittees requires that a node stores only documents that operators made.
 func (s *simulation) checkCommittees(n *node, committees []*chain.Committee) {
 	for _, committee := range committees {
-		if !n.isByzantine && !slices.ContainsFunc(s.committees, func(known *chain.Committee) bool { return known.Hash() == committee.Hash() }) {
+		if !n.isByzantine && !slices.ContainsFunc(s.committees, func(known *chain.Committee) bool {
+			return known.Hash() == committee.Hash()
+		}) {
 			s.failf(InvariantBoundedWork, "node %s stores the committee %.8s, which no operator has approved", n.name, committee.Hash())
 		}
 	}

@@ -97,10 +97,12 @@ func newFailedViewsAttack(outage time.Duration, getExtraMessages func(view uint3
 	config.Faults = []sim.Fault{{At: 45 * time.Second, Duration: outage, Nodes: []int{0}, Effect: sim.Crash{}}}
 	var nextView uint32
 	s.observeMessage = func(_ int, message *wire.Message) {
-		if class, view := sim.Classify(message); (class == sim.ClassNotarize || class == sim.ClassNullify) && message.Height == attackedHeight && view >= nextView {
+		if class, view := sim.Classify(message); (class == sim.ClassNotarize || class == sim.ClassNullify) &&
+			message.Height == attackedHeight && view >= nextView {
 			nextView = view + 1
 			for _, node := range s.faulty {
-				s.sendToHonest(node, s.signVote(node, attackedHeight, chain.Vote{Kind: chain.Notarize, View: view, BlockHash: chain.Hash{1}}),
+				s.sendToHonest(node, s.signVote(node, attackedHeight,
+					chain.Vote{Kind: chain.Notarize, View: view, BlockHash: chain.Hash{1}}),
 					s.signVote(node, attackedHeight, chain.Vote{Kind: chain.Nullify, View: view}))
 				s.sendToHonest(node, getExtraMessages(view)...)
 			}

@@ -134,7 +134,8 @@ func (r *RoundResult) HasNoPrice() bool { return slices.Contains(r.Round.Results
 // listCounts returns what the run exercised, by name.
 func (r *Result) listCounts() map[string]int {
 	counts := map[string]int{"simulator events": r.EventCount, "crashes": r.CrashCount,
-		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds), "checks of a deadline": r.CheckedRoundCount}
+		"crashes with a disk fault": r.DiskFaultCount, "evidence": r.EvidenceCount, "rounds": len(r.Rounds),
+		"checks of a deadline": r.CheckedRoundCount}
 	for _, published := range r.Rounds {
 		header := &published.Round.Header
 		counts["rounds skipped"] += int(header.Round - header.PreviousRound - 1)

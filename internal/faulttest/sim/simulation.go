@@ -96,7 +96,8 @@ func newSimulation(config Config) (*simulation, error) {
 		entropy: rand.NewChaCha8(seed), random: rand.New(rand.NewPCG(config.Seed, 1)),
 		reports: map[chain.Salt]report{}, result: newResult()}
 	s.genesis = newGenesis(&config, committees[0])
-	s.result.Genesis, s.result.Committees = s.genesis, committees
+	s.result.Genesis = s.genesis
+	s.result.Committees = committees
 	s.config.Plan.Colluders = nil
 	for _, id := range config.Byzantine {
 		s.config.Plan.Colluders = append(s.config.Plan.Colluders, NewMemberKey(id))
@@ -119,7 +120,9 @@ func (s *simulation) createNodes() {
 			n.wallOffset = s.config.ClockOffsets[id]
 		}
 		if index != id {
-			n.name, n.twin, s.nodes[id].twin = n.name+"'", s.nodes[id], n
+			n.name += "'"
+			n.twin = s.nodes[id]
+			s.nodes[id].twin = n
 		}
 		s.nodes = append(s.nodes, n)
 	}

@@ -60,7 +60,9 @@ func TestCheckerReportsRunsBeyondTheAssumptions(t *testing.T) {
 		{InvariantPartition, func(c *Config) { c.Faults = []Fault{{Nodes: []int{0, 1}, Effect: falsePartition{}}} }},
 		{InvariantFreshness, func(c *Config) { c.Faults = []Fault{{At: c.Period + 10*time.Millisecond, Effect: backdatedSamples{}}} }},
 		{InvariantInclusion, func(c *Config) {
-			c.TimelyDelay, c.GetDelay = time.Minute, func(from, _ int) time.Duration { return time.Millisecond + time.Duration(from/3)*2*time.Second }
+			c.TimelyDelay, c.GetDelay = time.Minute, func(from, _ int) time.Duration {
+				return time.Millisecond + time.Duration(from/3)*2*time.Second
+			}
 		}},
 		{InvariantValidity, func(c *Config) {
 			c.Byzantine, c.Plan = []int{0, 1}, byzantine.Plan{Behaviors: []byzantine.Behavior{byzantine.Skew}, SkewBps: -100}

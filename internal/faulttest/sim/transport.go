@@ -54,7 +54,8 @@ func (s *simulation) throttleRead(delivery *event) (readAt time.Duration, ok boo
 	}
 	r := &end.reader
 	startAt := max(s.now, r.readAt)
-	if r.readAt = r.frames.takeTokens(startAt, 1, limits.FrameRate, limits.FrameBurst); r.readAt > startAt {
+	r.readAt = r.frames.takeTokens(startAt, 1, limits.FrameRate, limits.FrameBurst)
+	if r.readAt > startAt {
 		if startAt > r.floodEndsAt {
 			r.floodStartedAt = startAt
 		}
@@ -64,7 +65,8 @@ func (s *simulation) throttleRead(delivery *event) (readAt time.Duration, ok boo
 	if !isLargeReply(delivery.message) {
 		r.readAt = max(r.readAt, r.bytes.takeTokens(startAt, int(delivery.byteCount), limits.ByteRate, limits.ByteBurst))
 	}
-	if end.isClosing = end.isClosing || int(delivery.byteCount) > s.getSizeLimit(delivery.message); !end.isClosing {
+	end.isClosing = end.isClosing || int(delivery.byteCount) > s.getSizeLimit(delivery.message)
+	if !end.isClosing {
 		return r.readAt, true
 	}
 	s.schedule(startAt, func() {
@@ -79,7 +81,8 @@ func (s *simulation) throttleRead(delivery *event) (readAt time.Duration, ok boo
 
 // trimBacklog discards what a long pause has queued beyond the credit. The transport closes such a connection as a flood.
 func (s *simulation) trimBacklog(n *node) {
-	limit, counts := s.readLimits.FrameBurst+int(s.readLimits.FrameRate*(maxBacklogCredit+s.readLimits.FloodTimeout).Seconds()), map[*node]int{}
+	limit := s.readLimits.FrameBurst + int(s.readLimits.FrameRate*(maxBacklogCredit+s.readLimits.FloodTimeout).Seconds())
+	counts := map[*node]int{}
 	n.inbox = slices.DeleteFunc(n.inbox, func(in input) bool {
 		counts[in.peer]++
 		return in.kind == inputMessage && counts[in.peer] > limit

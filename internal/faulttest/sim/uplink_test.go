@@ -25,7 +25,8 @@ func TestRepliesOfAllKindsCannotExcludeAReveal(t *testing.T) {
 		}
 		isScheduled = true
 		hash := s.Result().Genesis.Committee.Hash()
-		holdings := &wire.Block{Hash: message.GetVote().GetBlockHash(), Members: chain.NewBitmap(memberCount), Fingerprints: make([]byte, 8)}
+		holdings := &wire.Block{Hash: message.GetVote().GetBlockHash(), Members: chain.NewBitmap(memberCount),
+			Fingerprints: make([]byte, 8)}
 		requests := slices.Repeat([]*wire.Message{
 			{Height: 3, Body: &wire.Message_CommitteeRequest{CommitteeRequest: hash[:]}},
 			{Height: 3, Body: &wire.Message_BlockRequest{BlockRequest: holdings}},
@@ -76,7 +77,8 @@ func TestEmptyAnnouncementsCannotFailHonestLeaders(t *testing.T) {
 				return message.Height < attackedHeight
 			}
 			published := runAttack(t, config).FindRound(2)
-			t.Log("view", published.Round.Certificate.View, "age", getPriceAge(published), "counted", published.Round.Header.Counted.Count())
+			t.Log("view", published.Round.Certificate.View, "age", getPriceAge(published), "counted",
+				published.Round.Header.Counted.Count())
 			require.Less(t, getPriceAge(published), 3*time.Second)
 		})
 	}

@@ -19,8 +19,10 @@ func TestFaultyMembersCannotRepeatNoPrice(t *testing.T) {
 		linkDelays    []time.Duration
 		reportsPrices func(parent *sim.RoundResult) bool
 	}{
-		"one slow member":  {[]time.Duration{600 * time.Millisecond}, (*sim.RoundResult).HasNoPrice},
-		"two slow members": {[]time.Duration{600 * time.Millisecond, 1500 * time.Millisecond}, func(parent *sim.RoundResult) bool { return parent.Round.Header.Round == 1 }},
+		"one slow member": {[]time.Duration{600 * time.Millisecond}, (*sim.RoundResult).HasNoPrice},
+		"two slow members": {[]time.Duration{600 * time.Millisecond, 1500 * time.Millisecond}, func(parent *sim.RoundResult) bool {
+			return parent.Round.Header.Round == 1
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config, s := newAttack(memberCount, faultyCount)
@@ -54,11 +56,13 @@ func TestFaultyMembersCannotDelayEveryRoundUntilTheCutoffs(t *testing.T) {
 			config.ClockOffsets[node] = -clockLag
 		}
 		config.Faults = []sim.Fault{
-			{At: period / 2, Duration: 12 * time.Second, Nodes: []int{0}, Effect: sim.Pause{Trigger: sim.Trigger{After: sim.ClassFinalize}}},
+			{At: period / 2, Duration: 12 * time.Second, Nodes: []int{0},
+				Effect: sim.Pause{Trigger: sim.Trigger{After: sim.ClassFinalize}}},
 			{Nodes: []int{1}, Effect: sim.SourceOutage{Pairs: []int{1}}},
 		}
 		for round := uint64(2); round <= config.Rounds; round++ {
-			config.Faults = append(config.Faults, sim.Fault{At: config.GetSampleTime(round) + clockLag - 100*time.Millisecond, Duration: 14 * time.Second, Nodes: s.faulty, Effect: sim.Pause{}})
+			config.Faults = append(config.Faults, sim.Fault{At: config.GetSampleTime(round) + clockLag - 100*time.Millisecond,
+				Duration: 14 * time.Second, Nodes: s.faulty, Effect: sim.Pause{}})
 		}
 		s.isDelivered = func(from, to int, message *wire.Message) bool {
 			class, _ := sim.Classify(message)

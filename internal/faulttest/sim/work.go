@@ -45,13 +45,16 @@ func (s *simulation) checkFrameCount(n *node, output *replica.Output) {
 	if n.isByzantine || len(output.Messages) < s.readLimits.FrameBurst/8 {
 		return
 	}
-	counts, limit := map[int]int{}, s.readLimits.FrameBurst+int(s.readLimits.FrameRate*s.readLimits.FloodTimeout.Seconds())
+	counts := map[int]int{}
+	limit := s.readLimits.FrameBurst + int(s.readLimits.FrameRate*s.readLimits.FloodTimeout.Seconds())
 	for _, envelope := range output.Messages {
 		for _, key := range envelope.To {
 			id := GetKeyNode(key)
 			counts[id]++
-			if s.notePeak(PeakFrames, counts[id]); counts[id] > limit {
-				s.failf(InvariantBoundedWork, "node %s sends node %d more than %d frames in one step, which closes the connection", n.name, id, limit)
+			s.notePeak(PeakFrames, counts[id])
+			if counts[id] > limit {
+				s.failf(InvariantBoundedWork,
+					"node %s sends node %d more than %d frames in one step, which closes the connection", n.name, id, limit)
 			}
 		}
 	}
@@ -59,7 +62,8 @@ func (s *simulation) checkFrameCount(n *node, output *replica.Output) {
 
 func (s *simulation) checkMessageSize(n *node, message *wire.Message, byteCount int) {
 	if limit := s.getSizeLimit(message); !n.isByzantine && byteCount > limit {
-		s.failf(InvariantBoundedWork, "node %s sends %s of %d bytes, the receiver's limit is %d", n.name, GetType(message), byteCount, limit)
+		s.failf(InvariantBoundedWork, "node %s sends %s of %d bytes, the receiver's limit is %d", n.name,
+			GetType(message), byteCount, limit)
 	}
 }
 
@@ -70,15 +74,18 @@ func (s *simulation) checkWork(window int) {
 	for _, n := range s.nodes {
 		if used := n.cpuTime - n.checkedCPUTime; !n.isByzantine {
 			// Periods below the link delays keep a node busy by themselves.
-			if s.notePeak(PeakCPU, int(used.Milliseconds())); used > limit && s.config.Liveness != LivenessProgress {
+			s.notePeak(PeakCPU, int(used.Milliseconds()))
+			if used > limit && s.config.Liveness != LivenessProgress {
 				s.failf(InvariantBoundedWork, "node %s uses %v of CPU in %v, the limit is %v", n.name, used, workWindow, limit)
 			}
 		}
 		n.checkedCPUTime = n.cpuTime
 	}
 	if n := s.nodes[window/memoryCheckInterval%s.idCount]; s.config.Adversary != nil && window%memoryCheckInterval == 0 && n.isHealthy() {
-		size, limit := measureMemory(reflect.ValueOf(n.machine), map[uintptr]bool{}), baseMemory+memoryPerMember*s.idCount
-		if s.notePeak(PeakMemory, size>>10); size > limit {
+		size := measureMemory(reflect.ValueOf(n.machine), map[uintptr]bool{})
+		limit := baseMemory + memoryPerMember*s.idCount
+		s.notePeak(PeakMemory, size>>10)
+		if size > limit {
 			s.failf(InvariantBoundedWork, "node %s holds %d KiB, the limit is %d KiB", n.name, size>>10, limit>>10)
 		}
 	}
@@ -101,7 +108,8 @@ func measureMemory(value reflect.Value, visited map[uintptr]bool) (size int) {
 	}
 	switch value.Kind() {
 	case reflect.Pointer:
-		if target := value.Type().Elem(); target != reflect.TypeFor[disk]() && target.Name() != "MessageInfo" && target != reflect.TypeFor[time.Location]() {
+		if target := value.Type().Elem(); target != reflect.TypeFor[disk]() && target.Name() != "MessageInfo" &&
+			target != reflect.TypeFor[time.Location]() {
 			size = int(target.Size()) + measureMemory(value.Elem(), visited)
 		}
 	case reflect.Interface:
