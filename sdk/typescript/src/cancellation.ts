@@ -51,6 +51,19 @@ export async function runWithTimeout<Value>(
 }
 
 let timeSliceEndMs = 0;
+/** Waiters resume in separate iterations of the event loop, or their time slices would add up. */
+let lastWaiter = Promise.resolve();
+
+async function startTimeSlice(): Promise<void> {
+  // Browsers have no setImmediate, and delay the setTimeout of a hidden tab by a second or more.
+  const { port1, port2 } = new MessageChannel();
+  await new Promise((resolve) => {
+    port1.onmessage = resolve;
+    port2.postMessage(undefined);
+  });
+  port1.close();
+  timeSliceEndMs = performance.now() + TIME_SLICE_MS;
+}
 
 /**
  * Lets timers and I/O run once per time slice of a long computation; an `await` alone queues only a microtask.
@@ -58,14 +71,8 @@ let timeSliceEndMs = 0;
  */
 export async function yieldToEventLoop(signal: AbortSignal | undefined): Promise<void> {
   if (performance.now() >= timeSliceEndMs) {
-    // Browsers have no setImmediate, and delay the setTimeout of a hidden tab by a second or more.
-    const { port1, port2 } = new MessageChannel();
-    await new Promise((resolve) => {
-      port1.onmessage = resolve;
-      port2.postMessage(undefined);
-    });
-    port1.close();
-    timeSliceEndMs = performance.now() + TIME_SLICE_MS;
+    lastWaiter = lastWaiter.then(startTimeSlice);
+    await lastWaiter;
   }
   signal?.throwIfAborted();
 }

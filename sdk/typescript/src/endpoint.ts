@@ -1,11 +1,15 @@
 import { createParser } from "eventsource-parser";
+import pLimit from "p-limit";
 import type * as v from "valibot";
-import { runWithTimeout } from "./cancellation.js";
+import { raceSignal, RequestScope, yieldToEventLoop } from "./cancellation.js";
 import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
 import { MAX_JSON_LENGTH, parseResponse, quoteText, ResponseTooLargeError } from "./json.js";
 import { apiErrorSchema } from "./schema.js";
 
-const MAX_ERROR_LENGTH = 64 * 1024;
+/** A longer response is read only while it holds a slot, so that concurrent reads do not multiply MAX_JSON_LENGTH. */
+const MAX_SMALL_LENGTH = 128 * 1024;
+const LARGE_RESPONSE_SLOT_COUNT = 2;
+const HISTORY_PATH_PATTERN = /^rounds(\/\d+)?$/;
 
 export type Query = Record<string, number | string[] | string | undefined>;
 
@@ -22,7 +26,7 @@ async function readApiError(response: Response, signal: AbortSignal): Promise<En
   const { status } = response;
   let code: string, message: string;
   try {
-    const body = await readBody(response, signal, MAX_ERROR_LENGTH);
+    const body = await readText(readChunks(response, signal), MAX_SMALL_LENGTH);
     ({ code, message } = parseResponse(apiErrorSchema, body, "error response").error);
   } catch (cause) {
     return new UnavailableError(`HTTP status ${status}`, { cause });
@@ -58,18 +62,23 @@ async function* readChunks(response: Response, signal: AbortSignal): AsyncGenera
   }
 }
 
-async function readBody(response: Response, signal: AbortSignal, maxLength: number): Promise<string> {
-  let body = "";
-  for await (const chunk of readChunks(response, signal)) {
-    body += chunk;
-    if (body.length > maxLength) throw new ResponseTooLargeError(`response exceeds ${maxLength} characters`);
+/** Reads until the end, or until the text is longer than `maxLength`. `chunks` stays open, and ends with its signal. */
+async function readText(chunks: AsyncIterator<string>, maxLength: number): Promise<string> {
+  let text = "";
+  while (text.length <= maxLength) {
+    const chunk = await chunks.next();
+    if (chunk.done) break;
+    text += chunk.value;
   }
-  return body;
+  return text;
 }
 
 /** The HTTP transport to one untrusted node. Every failure is an EndpointError. */
 export class Endpoint {
   readonly #baseUrl: URL;
+  // History has slots of its own, so that it cannot delay the latest value.
+  readonly #historySlots = pLimit(LARGE_RESPONSE_SLOT_COUNT);
+  readonly #otherSlots = pLimit(LARGE_RESPONSE_SLOT_COUNT);
 
   constructor(
     readonly url: string,
@@ -87,10 +96,32 @@ export class Endpoint {
     query: Query,
     signal: AbortSignal | undefined,
   ): Promise<v.InferOutput<Schema>> {
-    const body = await runWithTimeout(signal, this.requestTimeoutMs, async (requestSignal) =>
-      readBody(await this.#sendRequest(path, query, requestSignal), requestSignal, MAX_JSON_LENGTH),
-    );
-    return parseResponse(schema, body, `response to /v1/${path}`);
+    const scope = new RequestScope(signal);
+    const parseBody = async (body: string) => {
+      scope.stopTimeout();
+      if (body.length > MAX_JSON_LENGTH) throw new ResponseTooLargeError(`response exceeds ${MAX_JSON_LENGTH} characters`);
+      await yieldToEventLoop(signal);
+      return parseResponse(schema, body, `response to /v1/${path}`);
+    };
+
+    try {
+      scope.startTimeout(this.requestTimeoutMs);
+      const chunks = readChunks(await this.#sendRequest(path, query, scope.signal), scope.signal);
+      const prefix = await readText(chunks, MAX_SMALL_LENGTH);
+      if (prefix.length <= MAX_SMALL_LENGTH) return await parseBody(prefix);
+
+      // The wait for a slot is not the endpoint's delay. Flow control holds back the rest of the body until then.
+      scope.stopTimeout();
+      const runInSlot = HISTORY_PATH_PATTERN.test(path) ? this.#historySlots : this.#otherSlots;
+      const document = runInSlot(async () => {
+        scope.signal.throwIfAborted();
+        scope.startTimeout(this.requestTimeoutMs);
+        return parseBody(prefix + (await readText(chunks, MAX_JSON_LENGTH - prefix.length)));
+      });
+      return await raceSignal(document, signal);
+    } finally {
+      scope.close();
+    }
   }
 
   /** Yields the data of each server-sent event. The caller aborts `signal` to release the connection. */

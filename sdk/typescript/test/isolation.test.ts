@@ -30,6 +30,34 @@ for (const [name, list] of inflatedLists) {
   });
 }
 
+test("large responses of history take turns, and do not delay a large latest round", { timeout: 30_000 }, async (context) => {
+  const padding = " ".repeat(1 << 20);
+  let requestCount = 0;
+  const endpoint = await startMockNode(context, validChain, {
+    intercept: ({ pathname }, response) => {
+      if (pathname.startsWith("/v1/rounds")) response.write(padding);
+      if (pathname !== "/v1/rounds") return false;
+      // The first two bodies never end, and the third is complete.
+      requestCount++;
+      return requestCount <= 2;
+    },
+  });
+  const { client } = createClient([endpoint], {
+    checkpoint: await createCheckpoint(context, validChain),
+    requestTimeoutMs: 60_000,
+  });
+  const controller = new AbortController();
+  const hungReads = Promise.allSettled([7, 8].map((from) => client.getRounds(from, 1, { signal: controller.signal })));
+  while (requestCount < 2) await setTimeout(5);
+  assert.equal((await client.getLatestRound()).round, 8);
+
+  const queuedRead = client.getRounds(8, 1);
+  assert.equal(await Promise.race([queuedRead, setTimeout(500, "waiting")]), "waiting");
+  controller.abort();
+  await hungReads;
+  assert.equal((await queuedRead).length, 1);
+});
+
 test("a range whose rounds are larger than expected is read in smaller pages", async (context) => {
   const endpoint = await startMockNode(context, validChain, {
     intercept: ({ searchParams }, response) => Number(searchParams.get("limit")) > 2 && sendJson(response, " ".repeat(5 << 20)),
