@@ -21,6 +21,7 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/faulttest/load"
 )
 
 type config struct {
@@ -81,8 +82,13 @@ func (c *config) run(ctx context.Context, output io.Writer) error {
 	defer cancel()
 	var group errgroup.Group
 	group.Go(func() error { c.issueReads(ctx, clients, record); return nil })
-	group.Go(func() error { c.issueHistoryReads(ctx, clients, record); return nil })
-	group.Go(func() error { return c.holdStalledConnections(loadCtx) })
+	group.Go(func() error { c.issueHistoryReads(loadCtx, clients, record); return nil })
+	stalledPaths := c.listStalledPaths()
+	for index := range c.stalledCount {
+		group.Go(func() error {
+			return load.HoldStalledConnection(loadCtx, options.Endpoints[0], stalledPaths[index%len(stalledPaths)])
+		})
+	}
 	group.Go(func() error { return record.sampleSockets(loadCtx) })
 	for index := range c.subscriberCount {
 		group.Go(func() error {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/faulttest/load"
 )
 
 const socketSampleInterval = 250 * time.Millisecond
@@ -133,7 +134,7 @@ func (r *record) checkAnswers(ctx context.Context, options client.Options, outpu
 	defer oracle.Close()
 	firstRound, lastRound := uint64(math.MaxUint64), uint64(0)
 	for _, price := range slices.SortedFunc(maps.Keys(r.prices), func(a, b client.Price) int { return cmp.Compare(a.Round, b.Round) }) {
-		if expected, err := acceptNoPrice(oracle.GetPriceAt(ctx, price.Pair, price.Round)); err != nil {
+		if expected, err := load.AcceptNoPrice(oracle.GetPriceAt(ctx, price.Pair, price.Round)); err != nil {
 			return err
 		} else if price != *expected {
 			return fmt.Errorf("an answer was %+v, expected %+v", price, *expected)

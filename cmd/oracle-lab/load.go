@@ -65,3 +65,15 @@ func newLoadCommand() *cobra.Command {
 	flags.Float64Var(&load.PairZipf, "pair-zipf", 1.1, "exponent of the pairs' popularity")
 	return requireFlags(command, "genesis", "url")
 }
+
+func newSubscribersCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    record.SubscribersCommandName,
+		Short:  "Run the subscribers of a scenario",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return record.RunSubscribers(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
+}

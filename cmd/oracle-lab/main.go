@@ -18,6 +18,7 @@ func main() {
 	root.SetErrPrefix("oracle-lab:")
 	root.AddCommand(newRunCommand(), newSuiteCommand(), newHostCommand(), newVendorsCommand(), newCheckCommand(),
 		newByzantineCommand(), newLoadCommand(), newChildCommand())
+	root.AddCommand(newSubscribersCommand())
 	if root.ExecuteContext(ctx) != nil {
 		stop()
 		os.Exit(1) //nolint:gocritic // The deferred call has run.

@@ -167,7 +167,7 @@ func (h *harness) runSchedule(parent context.Context) error {
 		}
 	}
 	if h.nodes[h.Plan.GetLoadNode()] != nil {
-		h.scheduler.Go(h.recorder.RunLoad)
+		h.scheduler.Go(func(ctx context.Context) error { return h.recorder.RunLoad(ctx, h.Executable) })
 	}
 	h.scheduleFaults()
 	return errors.Join(h.scheduler.Wait(), parent.Err())

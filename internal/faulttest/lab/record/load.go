@@ -4,111 +4,85 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
-	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/faulttest/load"
 )
 
-const maxReadsInFlight = 4096
-
-func (r *Recorder) newClient(nodes []int) (*client.Client, error) {
-	options := client.Options{Genesis: r.Genesis}
+func (r *Recorder) listURLs(nodes []int) (urls []string) {
 	for _, node := range nodes {
-		options.Endpoints = append(options.Endpoints, r.APIURLs[node])
+		urls = append(urls, r.APIURLs[node])
 	}
-	return client.New(options)
+	return urls
 }
 
-// RunLoad runs the scenario's subscribers and readers on the SDK until ctx ends.
-func (r *Recorder) RunLoad(ctx context.Context) (err error) {
-	clients := make([]*client.Client, max(1, r.Plan.Network.Gateways))
-	for index := range clients {
-		if clients[index], err = r.newClient(r.Plan.ListEndpoints(index)); err != nil {
+// listEndpointOrders returns the endpoints of each client of the load.
+func (r *Recorder) listEndpointOrders() [][]string {
+	orders := make([][]string, max(1, r.Plan.Network.Gateways))
+	for index := range orders {
+		orders[index] = r.listURLs(r.Plan.ListEndpoints(index))
+	}
+	return orders
+}
+
+// runWithClients passes one client for each list of endpoints to run.
+func runWithClients(genesis *chain.Genesis, endpointOrders [][]string, run func([]*client.Client)) (err error) {
+	clients := make([]*client.Client, len(endpointOrders))
+	for index, endpoints := range endpointOrders {
+		if clients[index], err = client.New(client.Options{Genesis: genesis, Endpoints: endpoints}); err != nil {
 			return err
 		}
 		defer clients[index].Close()
 	}
-	var group sync.WaitGroup
-	for index := range r.Plan.Load.Subscribers {
-		group.Go(func() { r.subscribe(ctx, clients[index%len(clients)], index+1) })
+	run(clients)
+	return nil
+}
+
+// RunLoad runs the scenario's subscribers and readers on the SDK until ctx ends. executable is the oracle-lab binary.
+func (r *Recorder) RunLoad(ctx context.Context, executable string) error {
+	var group errgroup.Group
+	if r.Plan.Load.Subscribers > 0 {
+		group.Go(func() error { return r.recordSubscribers(ctx, executable) })
 	}
 	for index := range r.Plan.Load.SlowSubscribers {
-		group.Go(func() { r.holdStream(ctx, r.Plan.ListEndpoints(index)[0]) })
+		group.Go(func() error {
+			// The plan may keep that node down for the whole run.
+			_ = load.HoldStalledConnection(ctx, r.APIURLs[r.Plan.ListEndpoints(index)[0]], "/v1/stream?from=1")
+			return nil
+		})
 	}
-	if r.Plan.Load.ReadsPerSecond > 0 {
+
+	err := runWithClients(r.Genesis, r.listEndpointOrders(), func(clients []*client.Client) {
 		select {
 		case <-r.firstRound:
 			IssueReads(ctx, r.Genesis, r.Plan.Load, r.Plan.Seed, clients, r.recordRead)
 		case <-ctx.Done():
 		}
-	}
-	group.Wait()
-	return nil
+	})
+	return errors.Join(err, group.Wait())
 }
 
-func (r *Recorder) subscribe(ctx context.Context, sdk *client.Client, subscriber int) {
-	subscription := sdk.SubscribeAfter(ctx, r.Genesis.Header())
-	defer subscription.Close()
-	for {
-		snapshots, err := subscription.NextBatch(ctx)
-		if err != nil {
-			return
-		}
-		for _, snapshot := range snapshots {
-			receipt := r.newReceipt(history.NewStamp(history.UnknownNode, r.genesisTime), &snapshot.Header)
-			receipt.Subscriber = subscriber
-			r.Writer.Write(history.Event{Receipt: receipt})
-		}
-	}
-}
-
-// holdStream opens an event stream and never reads it.
-func (r *Recorder) holdStream(ctx context.Context, node int) {
-	for {
-		if body, err := r.openResponse(ctx, node, "/v1/stream?from=1"); err == nil {
-			<-ctx.Done()
-			_ = body.Close()
-		}
-		if !ctxtime.Sleep(ctx, time.Second) {
-			return
-		}
-	}
-}
-
-// IssueReads starts reads on schedule until ctx ends, whatever became of earlier ones. It calls report concurrently.
-func IssueReads(ctx context.Context, genesis *chain.Genesis, load scenario.Load, seed int64, clients []*client.Client, report func(*history.Read)) {
-	var group sync.WaitGroup
-	defer group.Wait()
+// IssueReads starts the reads of a scenario until ctx ends. It calls report concurrently.
+func IssueReads(
+	ctx context.Context, genesis *chain.Genesis, plan scenario.Load, seed int64, clients []*client.Client, report func(*history.Read),
+) {
 	genesisTime := time.UnixMilli(genesis.GenesisTimeMs)
-	cumulative, total := make([]float64, len(genesis.Committee.Pairs)), 0.0
-	for pair := range cumulative {
-		total += math.Pow(float64(pair+1), -load.PairZipf)
-		cumulative[pair] = total
+	schedule := load.Schedule{
+		Start: time.Now(), GetRate: func(time.Duration) float64 { return plan.ReadsPerSecond },
+		PairCount: len(genesis.Committee.Pairs), ZipfExponent: plan.PairZipf, Seed: uint64(seed),
 	}
-	random, slots := rand.New(rand.NewPCG(uint64(seed), 0)), make(chan struct{}, maxReadsInFlight)
-	start := history.NewStamp(history.UnknownNode, genesisTime)
-	for index := 0; ; index++ {
-		read := &history.Read{Stamp: start, Reader: index%len(clients) + 1}
-		read.At += time.Duration(float64(index) / load.ReadsPerSecond * float64(time.Second))
-		read.Pair, _ = slices.BinarySearch(cumulative, random.Float64()*total)
-		if wait := read.At - time.Since(genesisTime); ctx.Err() != nil || wait > 0 && !ctxtime.Sleep(ctx, wait) {
-			return
-		}
-		// A wait for a slot counts as latency, because that runs from the scheduled start.
-		slots <- struct{}{}
-		group.Go(func() {
-			readPrice(ctx, genesis, clients[read.Reader-1], read, report)
-			<-slots
-		})
-	}
+	schedule.IssueReads(ctx, func(scheduled load.Read) {
+		clientIndex := scheduled.Index % len(clients)
+		stamp := history.Stamp{Node: history.UnknownNode, At: scheduled.ScheduledAt.Sub(genesisTime).Truncate(10 * time.Microsecond)}
+		read := &history.Read{Stamp: stamp, Reader: clientIndex + 1, Pair: scheduled.PairIndex}
+		readPrice(ctx, genesis, clients[clientIndex], read, report)
+	})
 }
 
 // readPrice reports a verified no_price or stale value as an answer, not as an error.
@@ -121,10 +95,10 @@ func readPrice(ctx context.Context, genesis *chain.Genesis, sdk *client.Client, 
 	if stale, ok := errors.AsType[*client.StaleError](err); ok {
 		price, err = cmp.Or(stale.Price, &client.Price{Round: stale.Round}), nil
 	}
-	if missing, ok := errors.AsType[*client.NoPriceError](err); ok {
-		price, err = &client.Price{Round: missing.Round}, nil
-	}
-	if read.Error = formatError(err); err == nil {
+	price, err = load.AcceptNoPrice(price, err)
+
+	read.Error = formatError(err)
+	if err == nil {
 		read.Round = price.Round
 		read.Price, _ = chain.ParsePrice(price.Value.String()) // The 0 of no_price gives NoPrice.
 	}
@@ -140,10 +114,8 @@ func (r *Recorder) recordRead(read *history.Read) {
 
 // ReadFromGenesis records a read by a new client, which must follow every handover.
 func (r *Recorder) ReadFromGenesis(ctx context.Context, nodes []int) error {
-	sdk, err := r.newClient(nodes)
-	if err != nil {
-		return err
-	}
-	readPrice(ctx, r.Genesis, sdk, &history.Read{Stamp: history.NewStamp(history.UnknownNode, r.genesisTime), IsFromGenesis: true}, r.recordRead)
-	return sdk.Close()
+	return runWithClients(r.Genesis, [][]string{r.listURLs(nodes)}, func(clients []*client.Client) {
+		read := &history.Read{Stamp: history.NewStamp(history.UnknownNode, r.genesisTime), IsFromGenesis: true}
+		readPrice(ctx, r.Genesis, clients[0], read, r.recordRead)
+	})
 }

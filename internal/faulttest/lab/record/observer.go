@@ -99,10 +99,13 @@ func (r *Recorder) verifyFrame(f frame, last uint64) *history.Receipt {
 }
 
 func (r *Recorder) newReceipt(stamp history.Stamp, header *chain.Header) *history.Receipt {
-	hash := header.Hash()
-	r.markServed(header.Round, hash)
-	return &history.Receipt{Stamp: stamp, Round: header.Round, SkippedCount: header.Round - header.PreviousRound - 1,
-		Hash: history.NewDigest(hash)}
+	r.markServed(header.Round, header.Hash())
+	return describeReceipt(stamp, header)
+}
+
+func describeReceipt(stamp history.Stamp, header *chain.Header) *history.Receipt {
+	skippedCount := header.Round - header.PreviousRound - 1
+	return &history.Receipt{Stamp: stamp, Round: header.Round, SkippedCount: skippedCount, Hash: history.NewDigest(header.Hash())}
 }
 
 // Probe reads node's newest price once per period during and after the faults that can remove a
