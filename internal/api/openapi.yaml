@@ -453,7 +453,7 @@ components:
         protocol_version: {type: integer, description: The version of a validator's peer protocol}
         member_name: {type: string, description: Present if this node is in the committee of the next round}
         counted: {type: boolean, description: "Whether this node's reveal counted in the latest round, if it was a member"}
-        wait_reason: {type: string, description: "Why this node does not vote, or why a gateway is syncing"}
+        wait_reason: {type: string, description: "Why this node does not vote, or why a gateway gets no rounds"}
         quorum_weight: *count
         needed_weight: {type: integer, description: The weight that must still connect for a quorum}
         missing_members: {type: array, items: {type: string}}

@@ -29,7 +29,7 @@ type Status struct {
 	// IsRecovered is true once the node has caught up since its start. Until then, latest values
 	// are marked stale, or refused if RefusesLatest.
 	IsRecovered, RefusesLatest bool
-	// WaitReason says why a member does not vote, or why a gateway is syncing.
+	// WaitReason says why a member does not vote, or why a gateway gets no rounds.
 	WaitReason string
 	// ClockOffset is the local wall clock minus the members' median. It is 0 at a gateway.
 	ClockOffset time.Duration

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -17,14 +18,15 @@ Use it only if the network is halted, no lost disk can be recovered, and every o
 newest round of every gateway with "oracle restore". It applies to the next start only.`
 
 func newRestoreCommand() *cobra.Command {
-	var directory string
+	var directory, checkpointFile string
 	var urls []string
 	var isExpiredTrusted bool
 	command := &cobra.Command{
 		Use:   "restore",
 		Short: "Fetch missing rounds from gateways into a stopped validator",
-		Long: "Verify and store the rounds that follow the validator's newest one, from each --url in turn. It is needed\n" +
-			"only if no other validator has them. It signs nothing and leaves the log of votes alone, so it cannot fork the chain.",
+		Long: "Repair the validator's damaged rounds, and store those that follow its newest one or its checkpoint, from each\n" +
+			"--url in turn. It is needed only if no other validator has them. It verifies every round and signs nothing,\n" +
+			"so it cannot fork the chain.",
 		Example: "  oracle restore --home /var/lib/oracle --url https://gateway.example.com",
 		Args:    cobra.NoArgs,
 		PreRun:  warnAboutOwner,
@@ -33,6 +35,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			loaded.CheckpointFile = cmp.Or(checkpointFile, loaded.CheckpointFile)
 			header, err := restore.FetchRounds(command.Context(), loaded, urls, isExpiredTrusted, newLogger(command, loaded.Config.LogLevel.Level))
 			if header != nil {
 				fmt.Fprintf(command.OutOrStdout(), "Newest round: %d (height %d, hash %s)\n", header.Round, header.Height, header.Hash())
@@ -42,6 +45,8 @@ func newRestoreCommand() *cobra.Command {
 	}
 	registerHomeFlag(command, &directory)
 	command.Flags().StringSliceVar(&urls, "url", nil, "API URL of a gateway or validator (repeatable)")
+	command.Flags().StringVar(&checkpointFile, "checkpoint", "",
+		"trusted checkpoint `file`: an empty node starts at it instead of at genesis (default: checkpoint in config.toml)")
 	command.Flags().BoolVar(&isExpiredTrusted, "trust-expired-checkpoint", false,
 		"continue a genesis file or stored history of any age; safe only if you trust every --url")
 	cobra.CheckErr(command.MarkFlagRequired("url"))

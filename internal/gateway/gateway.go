@@ -136,7 +136,9 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 		group.Go(func() error { return g.followUpstream(ctx, u) })
 		group.Go(func() error { g.monitorUpstream(ctx, u); return nil })
 	}
-	for _, task := range []func(context.Context){g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.fillHistory} {
+	for _, task := range []func(context.Context){
+		g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.fillHistory, g.backfillHandovers,
+	} {
 		group.Go(func() error { task(ctx); return nil })
 	}
 	if err := group.Wait(); err != nil {
@@ -144,11 +146,4 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 	}
 	g.logger.Info("gateway stopped", "latest_round", g.store.LatestHeader().Round)
 	return nil
-}
-
-func (g *gateway) getStatus() api.Status {
-	if g.isRecovered.Load() {
-		return api.Status{State: api.StateObserver, IsRecovered: true}
-	}
-	return api.Status{State: api.StateSyncing, RefusesLatest: !g.canServeLatest.Load(), WaitReason: "no upstream has delivered a current round since this gateway started"}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/ingest"
@@ -18,7 +20,6 @@ const (
 	// transcriptBatchSize bounds the transcripts in memory.
 	transcriptBatchSize = 16
 	backfillWindowSize  = 256
-	repairBatchSize     = 256
 	// fullScanInterval separates the searches for transcripts that were deleted from the disk.
 	fullScanInterval = 6 * time.Hour
 )
@@ -176,7 +177,8 @@ func (g *gateway) repairRounds(ctx context.Context) (isComplete bool) {
 			return len(heights) == 0
 		}
 		for _, height := range heights {
-			if err := g.repairFrom(ctx, height); err != nil && ctx.Err() == nil {
+			err := g.fetchFromUpstreams(ctx, func(u *upstream) error { return ingest.RepairRun(ctx, u.source, u.getClient(), g.store, height) })
+			if err != nil && ctx.Err() == nil {
 				g.repairWarning.Do(func() { g.logger.Warn("cannot repair damaged history, retrying", "height", height, "error", err) })
 			}
 		}
@@ -184,29 +186,22 @@ func (g *gateway) repairRounds(ctx context.Context) (isComplete bool) {
 	}
 }
 
-// repairFrom takes a whole run from one upstream, so that another's forged rounds cannot prevent the link.
-func (g *gateway) repairFrom(ctx context.Context, height uint64) error {
-	return g.fetchFromUpstreams(ctx, func(u *upstream) error {
-		repair, err := g.store.StartRepair(height)
-		if err != nil {
-			return err
+// backfillHandovers returns once the store has every handover before its first round.
+func (g *gateway) backfillHandovers(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	_ = g.store.WaitForHeight(ctx, 1) // It fails only when ctx ends.
+	warning := rate.Sometimes{Interval: time.Hour}
+	runWithRetries(ctx, func() <-chan struct{} { return nil }, func() bool {
+		err := g.fetchFromUpstreams(ctx, func(u *upstream) error {
+			return ingest.FetchEarlierHandovers(ctx, u.source, u.getClient(), g.store, g.checkpoint)
+		})
+		if err == nil {
+			stop()
+		} else if ctx.Err() == nil {
+			warning.Do(func() { g.logger.Warn("cannot fetch the handovers before the checkpoint, retrying", "error", err) })
 		}
-		defer repair.Close()
-		for {
-			rounds, err := u.source.FetchRounds(ctx, repair.GetNextRound(), repairBatchSize)
-			if err != nil {
-				return err
-			}
-			rounds = ingest.TakeFirstTerm(rounds)
-			committees, err := ingest.FetchMissingCommittees(ctx, u.getClient(), g.store, rounds)
-			if err != nil {
-				return err
-			}
-			isComplete, err := repair.AddRounds(rounds, committees...)
-			if isComplete || err != nil {
-				return err
-			}
-		}
+		return err == nil
 	})
 }
 

@@ -24,7 +24,7 @@ func newMetrics(registry prometheus.Registerer, rounds *store.Store, now func() 
 		rounds: factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_gateway_rounds_total",
 			Help: "Rounds stored, by the upstream that delivered them first."}, []string{"upstream"}),
 		upstreamErrors: factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_gateway_upstream_errors_total",
-			Help: "Failed requests to upstreams. The reason is unverifiable or unavailable."}, []string{"upstream", "reason"}),
+			Help: "Failed requests to upstreams. The reason is unverifiable, unavailable or pruned."}, []string{"upstream", "reason"}),
 		transcripts: factory.NewCounter(prometheus.CounterOpts{Name: "oracle_gateway_transcripts_total",
 			Help: "Transcripts fetched and stored."}),
 	}

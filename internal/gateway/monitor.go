@@ -35,7 +35,9 @@ type statusReport struct {
 func (g *gateway) monitorUpstream(ctx context.Context, u *upstream) {
 	for ctxtime.Sleep(ctx, minMonitorInterval) {
 		// The client reports its failures.
-		if status, err := u.getClient().GetStatus(ctx); err == nil {
+		status, err := u.getClient().GetStatus(ctx)
+		u.isUnreachable.Store(err != nil)
+		if err == nil {
 			u.report.Store(&statusReport{status, time.Now()})
 			g.searchFork(ctx, u, status)
 			g.collectEvidence(ctx, u)
@@ -53,7 +55,7 @@ func (g *gateway) monitorUpstream(ctx context.Context, u *upstream) {
 // finds an earlier one that a committee of the stored chain signed.
 func (g *gateway) searchFork(ctx context.Context, u *upstream, status *client.Status) {
 	if status.ForkRound != 0 {
-		g.importForks(ctx, u)
+		_ = ingest.ImportForks(ctx, u.source, g.store) // The store logs a fork.
 	}
 
 	low := g.store.FirstRound()
@@ -72,17 +74,6 @@ func (g *gateway) searchFork(ctx context.Context, u *upstream, status *client.St
 		default:
 			return
 		}
-	}
-}
-
-// importForks passes an upstream's alarm on, because that upstream no longer streams either branch.
-func (g *gateway) importForks(ctx context.Context, u *upstream) {
-	var list schema.ForkList
-	if err := u.source.FetchJSON(ctx, "/v1/forks", &list, schema.MaxForkElements); err != nil {
-		return
-	}
-	for _, fork := range list.Forks {
-		_ = ingest.RecordForks(g.store, fork.Stored, fork.Conflicting) // The store logs a fork.
 	}
 }
 

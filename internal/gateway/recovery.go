@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -45,8 +46,10 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 				return
 			}
 		}
-		if time.Since(startedAt) >= recoveryTimeout && !g.canServeLatest.Swap(true) {
-			g.logger.Warn("no recovered upstream has a current round, the latest round is served as stale", "latest_round", latestRound)
+		if time.Since(startedAt) >= recoveryTimeout && !g.canServeLatest.Load() {
+			g.canServeLatest.Store(true)
+			g.logger.Warn("this gateway has not caught up, so its latest round is served as stale",
+				"latest_round", latestRound, "reason", g.getStatus().WaitReason)
 		}
 		select {
 		case <-ctx.Done():
@@ -119,4 +122,30 @@ func (g *gateway) logProgress(ctx context.Context) {
 		}
 		previous, previousTime = header, time.Now()
 	}
+}
+
+func (g *gateway) getStatus() api.Status {
+	if g.isRecovered.Load() {
+		return api.Status{State: api.StateObserver, IsRecovered: true, WaitReason: g.describeUpstreamOutage()}
+	}
+	return api.Status{
+		State: api.StateSyncing, RefusesLatest: !g.canServeLatest.Load(),
+		WaitReason: cmp.Or(g.describeUpstreamOutage(), "no upstream has delivered a current round since this gateway started"),
+	}
+}
+
+// describeUpstreamOutage returns why no upstream can deliver the next round, or "" if one can. The text is public, so it has no URL.
+func (g *gateway) describeUpstreamOutage() string {
+	nextHeight := g.getTrustedHeader().Height + 2
+	reason := "no upstream of this gateway is reachable"
+	for _, u := range g.upstreams {
+		if u.isUnreachable.Load() {
+			continue
+		}
+		if u.prunedHeight.Load() != nextHeight {
+			return ""
+		}
+		reason = "every reachable upstream has pruned the round that this gateway needs next"
+	}
+	return reason
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/ingest"
 )
 
 // damageRound flips one bit of the round with the given position among roundCount rounds in the only segment.
@@ -54,7 +55,7 @@ func TestLongRetiredKeysCannotReplaceADamagedRound(t *testing.T) {
 	// The genesis committee retired 30 days ago. The first upstream answers the repair of round 5 with its keys.
 	dishonest := network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if query := r.URL.Query(); query.Get("from") == "5" && query.Get("limit") == strconv.Itoa(repairBatchSize) {
+			if query := r.URL.Query(); query.Get("from") == "5" && query.Get("limit") == strconv.Itoa(ingest.RepairBatchSize) {
 				_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, forged.Encode()))
 			} else {
 				next.ServeHTTP(w, r)

@@ -32,6 +32,10 @@ type upstream struct {
 	// streamClient follows the rounds, and client reads all else. Only for the first is pruned data a failure.
 	streamClient, client atomic.Pointer[client.Client]
 	report               atomic.Pointer[statusReport]
+	// isUnreachable is true if the last request for its status has failed.
+	isUnreachable atomic.Bool
+	// prunedHeight is the last height that the gateway needed, and that the upstream had pruned.
+	prunedHeight atomic.Uint64
 	// failed wakes monitorUpstream.
 	failed wakeup.Signal
 	// Each reason has its own rate limit, so that timeouts cannot hide the others.
@@ -100,6 +104,7 @@ func (g *gateway) reportUpstreamError(u *upstream, err error) {
 	case errors.Is(err, client.ErrUnverifiable):
 		report("unverifiable", &u.unverifiableWarning, "upstream is unverifiable")
 	case errors.Is(err, client.ErrPruned):
+		u.prunedHeight.Store(g.getTrustedHeader().Height + 2)
 		report("pruned", &u.prunedWarning, "upstream has pruned the round that this gateway needs next; "+
 			"add an upstream that has it, or move the data directory away and start from a recent checkpoint")
 	default:

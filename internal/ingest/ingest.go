@@ -38,6 +38,10 @@ func FetchMissingCommittees(
 ) ([]*chain.Committee, error) {
 	var committees []*chain.Committee
 	isChecked := map[chain.Hash]bool{}
+	// An append after a handover also reads the committee of the newest round, which may be lost.
+	if latest := destination.Latest(); latest != nil {
+		rounds = append([]*chain.Round{latest}, rounds...)
+	}
 	for _, round := range rounds {
 		for _, hash := range store.ListCommitteeHashes(&round.Header) {
 			if isChecked[hash] {

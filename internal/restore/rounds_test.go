@@ -1,12 +1,16 @@
 package restore_test
 
 import (
+	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/home"
@@ -52,5 +56,84 @@ func TestRestoreComparesEveryURLWithTheStoredChain(t *testing.T) {
 				require.NoError(t, err)
 			}
 		})
+	}
+}
+
+func newHome(t *testing.T, network *apitest.Network) *home.Home {
+	return &home.Home{DataDirectory: t.TempDir(), Config: home.NewConfig(home.RoleValidator), Genesis: network.Genesis}
+}
+
+func restoreFrom(t *testing.T, h *home.Home, nodes ...*apitest.Node) error {
+	var urls []string
+	for _, node := range nodes {
+		urls = append(urls, node.URL)
+	}
+	_, err := restore.FetchRounds(t.Context(), h, urls, false, slog.New(slog.DiscardHandler))
+	return err
+}
+
+func requireStoredRounds(t *testing.T, h *home.Home, network *apitest.Network, firstRound uint64) {
+	rounds, err := store.Open(h.DataDirectory, store.Options{Genesis: h.Genesis})
+	require.NoError(t, err)
+	defer rounds.Close()
+	require.Equal(t, firstRound, rounds.FirstRound())
+	for number, expected := range network.Rounds {
+		if number >= firstRound {
+			stored, err := rounds.Round(number)
+			require.NoError(t, err)
+			require.Equal(t, expected, stored)
+		}
+	}
+	require.NoError(t, rounds.FindDamage(t.Context()))
+	require.Empty(t, rounds.DamagedHeights())
+	incomplete, err := rounds.FindCommitteeWithoutHandover()
+	require.NoError(t, err)
+	require.Nil(t, incomplete)
+}
+
+func TestRestoreRepairsOlderRoundsAndLostCommittees(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(4)
+	network.HandOver(1, chaintest.NewPairs(3))
+	network.AddRounds(4)
+	h, complete := newHome(t, network), network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, restoreFrom(t, h, complete))
+
+	paths, err := filepath.Glob(filepath.Join(h.DataDirectory, "rounds", "*.rounds"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[2*len(content)/len(network.Rounds)+100] ^= 1
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	require.NoError(t, os.RemoveAll(filepath.Join(h.DataDirectory, "committees")))
+
+	pruned := network.StartNode(t, apitest.NodeOptions{FirstRound: 5})
+	require.ErrorContains(t, restoreFrom(t, h, pruned), "the round at height 6 stays damaged")
+	require.NoError(t, restoreFrom(t, h, pruned, complete))
+	requireStoredRounds(t, h, network, 1)
+}
+
+func TestEmptyNodeOfAnOldNetworkIsRestoredFromItsCheckpoint(t *testing.T) {
+	const networkAge = 20 * 24 * time.Hour
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-networkAge))
+	network.HandOver(1, chaintest.NewPairs(3))
+	trustedRound := network.AddRound(chaintest.Options{Round: uint64(networkAge/time.Second) - 60}).Header.Round
+	checkpointFile := filepath.Join(t.TempDir(), "checkpoint.json")
+	reader, err := client.New(client.Options{
+		Genesis: network.Genesis, Endpoints: []string{network.StartNode(t, apitest.NodeOptions{}).URL},
+		Now: network.Now, TrustExpiredCheckpoint: true, CheckpointFile: checkpointFile,
+	})
+	require.NoError(t, err)
+	_, err = reader.GetLatestRound(t.Context())
+	require.NoError(t, errors.Join(err, reader.Close()))
+	network.AddRounds(3)
+
+	complete := network.StartNode(t, apitest.NodeOptions{})
+	require.ErrorIs(t, restoreFrom(t, newHome(t, network), complete), client.ErrCheckpointExpired)
+	for _, firstRound := range []uint64{trustedRound, trustedRound + 1} {
+		h := newHome(t, network)
+		h.CheckpointFile = checkpointFile
+		require.NoError(t, restoreFrom(t, h, network.StartNode(t, apitest.NodeOptions{FirstRound: firstRound}), complete))
+		requireStoredRounds(t, h, network, firstRound)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -19,9 +18,6 @@ import (
 const (
 	// maxForkCount bounds the disk space that a dishonest quorum can consume. One fork suffices as proof.
 	maxForkCount = 16
-	// maxRetirementAge equals the SDK's default checkpoint age. Keys that retired earlier are not
-	// assumed to be secret, so their signatures must not raise the alarm.
-	maxRetirementAge = 14 * 24 * time.Hour
 	// resolvedSuffix marks a fork file that an operator has dealt with.
 	resolvedSuffix = ".resolved"
 )
@@ -99,9 +95,9 @@ func (s *Store) findForkCommittee(stored *chain.Round, header *chain.Header) (*c
 	return s.Committee(header.CommitteeHash)
 }
 
-// checkKeysUnexpired fails if a committee that was active at activeAtMs retired more than maxRetirementAge ago.
+// checkKeysUnexpired fails if a committee that was active at activeAtMs retired more than chain.MaxRetirementAge ago.
 func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) error {
-	cutoffMs := max(s.options.Now().UnixMilli(), s.LatestHeader().TimestampMs) - maxRetirementAge.Milliseconds()
+	cutoffMs := max(s.options.Now().UnixMilli(), s.LatestHeader().TimestampMs) - chain.MaxRetirementAge.Milliseconds()
 	if activeAtMs >= cutoffMs {
 		return nil
 	}
@@ -110,7 +106,7 @@ func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) e
 		return err
 	}
 	if atCutoff.Header.NextCommitteeHash != committeeHash {
-		return fmt.Errorf("committee %s retired more than %s ago", committeeHash, maxRetirementAge)
+		return fmt.Errorf("committee %s retired more than %s ago", committeeHash, chain.MaxRetirementAge)
 	}
 	return nil
 }

@@ -71,7 +71,7 @@ func TestOnlyAnAuthorizedCertificateProvesAFork(t *testing.T) {
 	require.NoError(t, f.store.RecordFork(f.buildRound(chaintest.Options{})), "a later round of the same chain")
 
 	require.NoError(t, f.store.Append(f.rounds[len(f.rounds)-1]))
-	f.appendRounds(chaintest.Options{Round: uint64(maxRetirementAge/time.Second) + 100})
+	f.appendRounds(chaintest.Options{Round: uint64(chain.MaxRetirementAge/time.Second) + 100})
 	require.ErrorContains(t, f.store.RecordFork(buildBranch(t, 2)), "retired more than")
 	require.Empty(t, f.store.Forks())
 }
