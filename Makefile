@@ -14,13 +14,15 @@ race:
 lab:
 	go run ./cmd/oracle-lab suite scenarios/small-*.toml --parallel 3 --out out/lab
 
-# Upgrades a network of the previous release in place. Needs that commit in the Git history.
-PREVIOUS_RELEASE = df30b80
-upgrade:
-	rm -rf out/previous && mkdir -p out/previous
-	git archive $(PREVIOUS_RELEASE) | tar -x -C out/previous
-	cd out/previous && go build -buildvcs=false ./cmd/oracle
-	go test ./test/operations -run Upgrade -args -previous-binary $(CURDIR)/out/previous/oracle
+# Upgrades a network of each earlier release in place. Needs those commits in the Git history.
+RELEASES = df30b80 0fe89c5
+upgrade: $(RELEASES:%=upgrade-from-%)
+
+upgrade-from-%:
+	rm -rf out/$* && mkdir -p out/$*
+	git archive $* | tar -x -C out/$*
+	cd out/$* && go build -buildvcs=false ./cmd/oracle
+	go test ./test/operations -run Upgrade -args -previous-binary $(CURDIR)/out/$*/oracle
 
 lint:
 	golangci-lint run ./...

@@ -1,7 +1,9 @@
 package operations_test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -10,16 +12,24 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/p2p"
 )
 
 func (n *network) getNextRound() uint64 { return n.genesis.RoundAt(time.Now().UnixMilli()) + 1 }
 
 func (n *network) launchMembers(members ...*operator) {
 	t := n.t
-	networkFile := strings.NewReplacer("2030-01-31T12:00:00Z", time.Now().Format(time.RFC3339),
+	genesisTime, startScript := time.Now(), getBlock(t, "Launch", "sh", 3)
+	if n.isOld {
+		// The flag stands in for the rounds that such a network has stored by now.
+		genesisTime, startScript = genesisTime.Add(-oldNetworkAge), startScript+" --trust-expired-checkpoint"
+	}
+	networkFile := strings.NewReplacer("2030-01-31T12:00:00Z", genesisTime.Format(time.RFC3339),
 		`"30s"`, `"400ms"`, "= 120", "= 3").Replace(getBlock(t, "Launch", "toml", 0))
 	for _, member := range members {
 		member.runBlock("Launch", 0)
@@ -40,19 +50,33 @@ func (n *network) launchMembers(members ...*operator) {
 	}
 	members[0].waitForDoctorFailure(`(?s)FAIL +node +not running, although.*ok +sources.*warn +peers +1 of 4`)
 	for _, member := range members {
-		member.startNode()
+		member.process, member.logFile = member.startScript(startScript)
 	}
 }
 
 func TestOperatorsFollowTheManual(t *testing.T) {
 	t.Parallel()
+	followManual(t, newNetwork(t))
+}
+
+func TestOperatorsFollowTheManualOnAnOldNetwork(t *testing.T) {
+	if *isOldByDefault {
+		t.Skip("-old-network makes TestOperatorsFollowTheManual the same test")
+	}
+	t.Parallel()
 	n := newNetwork(t)
+	n.isOld = true
+	followManual(t, n)
+}
+
+func followManual(t *testing.T, n *network) {
 	alice, bob, carol, dave := n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave")
 	n.launchMembers(alice, bob, carol, dave)
 	firstRound := bob.waitForFullRound(n.genesis.Committee.Hash())
 	bob.waitForDoctorSuccess(`(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4.*ok +releases +\S+ has weight 40`)
+	bob.createCheckpoint("Get a checkpoint", carol)
 	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +-?\d+.*No members abstain`, bob.runBlock("Choose vendors", 0))
-	require.Contains(t, bob.runBlock("Upgrade", 0), "protocol 2")
+	require.Contains(t, bob.runBlock("Upgrade", 0), fmt.Sprint("protocol ", p2p.ProtocolVersion))
 
 	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")
 	erin := n.newOperator("erin")
@@ -105,24 +129,48 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 
 	t.Log("Restore the whole home. Only bob is left at its genesis address.")
 	erin.stopNode()
-	require.NoError(t, os.RemoveAll(filepath.Join(erin.homeDirectory, "data")))
+	erin.removeData(bob)
 	require.NoError(t, os.RemoveAll(filepath.Join(erin.homeDirectory, "admin")))
-	erin.expectFailure(getBlock(t, "Join", "sh", 0), "initialized only once")
+	erin.expectFailure(getBlock(t, "Launch", "sh", 0), "initialized only once")
 	erin.startNode()
 	erin.waitForFullRound(hash)
 	erin.waitForDoctorSuccess(`ok +peers +4 of 4 members of the current committee`)
 
-	t.Log("Run a gateway, which follows all four handovers from genesis.")
-	gateway := n.createGateway(bob)
+	t.Log("Run a gateway, which follows or backfills all four handovers.")
+	gateway := n.createGateway(bob, movedCarol, newAlice)
 	gateway.waitForFullRound(hash)
-	gateway.waitForDoctorSuccess(`ok +upstreams +1 of 1`)
+	gateway.waitForDoctorSuccess(`ok +upstreams +3 of 3`)
 	_, err := gateway.newClient().GetPrice(t.Context(), "ETH-USD")
 	require.ErrorIs(t, err, client.ErrDelisted)
 	delisted, err := gateway.newClient().GetPriceAt(t.Context(), "ETH-USD", firstRound.Header.Round)
-	require.NoError(t, err)
-	require.Equal(t, firstRound.WireRound().Results[1].Price.Value(), delisted.Value)
+	if n.isOld {
+		require.ErrorIs(t, err, client.ErrPruned)
+	} else {
+		require.NoError(t, err)
+		require.Equal(t, firstRound.WireRound().Results[1].Price.Value(), delisted.Value)
+	}
+	gateway.exportBundle(hash, "4 handovers")
+	newAlice.exportBundle(hash, "handovers")
+	if _, err := exec.LookPath("python3"); err == nil {
+		writeFile(t, filepath.Join(gateway.directory, "price.py"), findBlock(t, readFile(t, repositoryRoot, "docs/api.md"), "python", 0))
+		gateway.waitForScriptOutput("python3 price.py", `^\d+ [\d.]+\n$`)
+	}
 
 	bob.waitForScriptOutput(`oracle committee status --home "$ORACLE_HOME"`, `(?s) activated\n.* active\n`)
+
+	t.Log("A pair that no source lists is approved with a warning, and the gateway exports that it has no price.")
+	bob.runProposal(`oracle committee propose --home "$ORACLE_HOME" --add-pair UNLISTED-USD`)
+	var approvals errgroup.Group
+	for _, member := range []*operator{bob, newAlice, erin} {
+		writeFile(t, filepath.Join(member.directory, "unlisted.json"), readFile(t, bob.directory, "proposal.json"))
+		approvals.Go(func() error {
+			output, err := member.tryScript(`oracle committee approve unlisted.json --home "$ORACLE_HOME"`)
+			assert.Regexp(t, "warning: .*no price for UNLISTED-USD", output)
+			return err
+		})
+	}
+	require.NoError(t, approvals.Wait())
+	gateway.waitForMetric(`oracle_pair_no_price\{pair="UNLISTED-USD"\} 1`)
 
 	erin.stopNode()
 	bob.waitForMetric(`oracle_missing_member_weight\{member="erin"\} 10`)
@@ -130,6 +178,13 @@ func TestOperatorsFollowTheManual(t *testing.T) {
 	bob.stopNode()
 	gateway.waitForMetric("oracle_gateway_upstream_errors_total.*")
 	checkAlertMetrics(t, validatorMetrics+gateway.fetchMetrics(t))
+}
+
+// exportBundle exports and audits a new round of committeeHash from o's own node.
+func (o *operator) exportBundle(committeeHash chain.Hash, expectedOutput string) {
+	o.waitForFullRound(committeeHash)
+	variables := fmt.Sprintf("rm -f bundle.json; GATEWAY_URL=$NODE_URL ROUND=%d\n", o.waitForFullRound(committeeHash).Header.Round)
+	o.waitForScriptOutput(variables+getBlock(o.t, "Run a gateway", "sh", 2), "(?s)"+expectedOutput+".*is verified")
 }
 
 // checkAlertMetrics checks that the nodes export every metric and result label that the alert rules, the dashboard and the manual name.

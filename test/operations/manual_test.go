@@ -56,8 +56,12 @@ func getBlock(t *testing.T, heading, language string, index int) string {
 	manual := readFile(t, repositoryRoot, "docs/operations.md") + "\n## " + readFile(t, repositoryRoot, "docs/recovery.md")
 	_, section, _ := strings.Cut(manual, "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
+	return findBlock(t, section, language, index)
+}
+
+func findBlock(t *testing.T, section, language string, index int) string {
 	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)\n```").FindAllStringSubmatch(section, -1)
-	require.Greater(t, len(blocks), index, "%s blocks under %q", language, heading)
+	require.Greater(t, len(blocks), index, "%s blocks in %.80q", language, section)
 	return blocks[index][1]
 }
 

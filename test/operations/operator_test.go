@@ -1,14 +1,18 @@
 package operations_test
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -20,6 +24,11 @@ import (
 	"github.com/pico-markets/oracle/internal/market"
 )
 
+// oldNetworkAge is beyond the expiry of the genesis file.
+const oldNetworkAge = chain.MaxRetirementAge + 6*24*time.Hour
+
+var isOldByDefault = flag.Bool("old-network", false, "launch every network with an expired genesis file")
+
 // network is all that the operators have in common: the market and, later, the genesis.
 type network struct {
 	t            *testing.T
@@ -27,10 +36,12 @@ type network struct {
 	marketURL    string
 	freePorts    []int
 	genesis      *chain.Genesis
+	// isOld networks need checkpoints. On the others, every node and client starts from genesis.
+	isOld bool
 }
 
 func newNetwork(t *testing.T) *network {
-	n := &network{t: t, marketConfig: market.DefaultConfig()}
+	n := &network{t: t, marketConfig: market.DefaultConfig(), isOld: *isOldByDefault}
 	n.marketConfig.Pairs = 10
 	simulator, err := market.New(n.marketConfig)
 	require.NoError(t, err)
@@ -88,13 +99,37 @@ func (o *operator) startNode() {
 	o.process, o.logFile = o.startScript(getBlock(o.t, "Launch", "sh", 3))
 }
 
-// createGateway follows "Run a gateway".
-func (n *network) createGateway(upstream *operator) *operator {
+// runInitBlock runs a block that creates a home. On an old network it gets a checkpoint from trusted, and on another it omits that flag.
+func (o *operator) runInitBlock(script string, trusted *operator) {
+	writeFile(o.t, filepath.Join(o.directory, home.GenesisFileName), readFile(o.t, trusted.homeDirectory, home.GenesisFileName))
+	if o.network.isOld {
+		o.createCheckpoint("Get a checkpoint", trusted)
+	} else {
+		script = strings.Replace(script, " --checkpoint checkpoint.json", "", 1)
+	}
+	o.runScript(script)
+	o.editConfig()
+}
+
+// createCheckpoint ignores the exit status, which is 1 during a long halt.
+func (o *operator) createCheckpoint(heading string, trusted *operator) {
+	script := fmt.Sprintf("TRUSTED_URL=http://%s\n%s || true", trusted.apiAddress, getBlock(o.t, heading, "sh", 0))
+	o.waitForScriptOutput(script, `Committee: +\w+`)
+}
+
+// createGateway follows "Run a gateway" with up to three upstreams. It trusts the first.
+func (n *network) createGateway(upstreams ...*operator) *operator {
 	gateway := n.newOperator("gateway")
-	gateway.environment = append(gateway.environment, "UPSTREAM_URL=http://"+upstream.apiAddress)
-	upstream.sendFile(home.GenesisFileName, gateway, "")
-	gateway.runBlock("Run a gateway", 0)
-	gateway.editConfig()
+	gateway.environment = append(gateway.environment, "GATEWAY_URL=http://"+gateway.apiAddress)
+	script := getBlock(n.t, "Run a gateway", "sh", 0)
+	for index, variable := range []string{"AMERICA_URL", "EUROPE_URL", "ASIA_URL"} {
+		if index < len(upstreams) {
+			gateway.environment = append(gateway.environment, variable+"=http://"+upstreams[index].apiAddress)
+		} else {
+			script = strings.Replace(script, ` --upstream "$`+variable+`"`, "", 1)
+		}
+	}
+	gateway.runInitBlock(script, upstreams[0])
 	gateway.startGateway()
 	return gateway
 }
@@ -124,9 +159,16 @@ func (o *operator) stopNode() {
 	require.NoError(o.t, err)
 }
 
-// newClient starts from the genesis file, and so verifies every handover again.
+// newClient starts from the node's own root of trust, and so verifies every later handover again.
 func (o *operator) newClient() *client.Client {
-	oracle, err := client.New(client.Options{Genesis: o.network.genesis, Endpoints: []string{"http://" + o.apiAddress}})
+	options := client.Options{Genesis: o.network.genesis, Endpoints: []string{"http://" + o.apiAddress}}
+	if checkpoint, err := os.ReadFile(filepath.Join(o.homeDirectory, "checkpoint.json")); err == nil {
+		options.CheckpointFile = filepath.Join(o.t.TempDir(), "checkpoint.json")
+		writeFile(o.t, options.CheckpointFile, string(checkpoint))
+	} else {
+		options.TrustExpiredCheckpoint = o.network.isOld
+	}
+	oracle, err := client.New(options)
 	require.NoError(o.t, err)
 	o.t.Cleanup(func() { assert.NoError(o.t, oracle.Close()) })
 	return oracle
@@ -160,9 +202,7 @@ func (o *operator) waitForFullRound(committeeHash chain.Hash) (snapshot *client.
 
 // joinNetwork follows "Join" up to the proposal, with the genesis file of member.
 func (o *operator) joinNetwork(member *operator) {
-	writeFile(o.t, filepath.Join(o.directory, home.GenesisFileName), readFile(o.t, member.homeDirectory, home.GenesisFileName))
-	o.runBlock("Join", 0)
-	o.editConfig()
+	o.runInitBlock(getBlock(o.t, "Join", "sh", 0), member)
 	o.startNode()
 	o.waitForState("observer")
 	o.sendFile(o.name+".json", member, "")

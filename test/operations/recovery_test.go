@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/home"
 )
 
 // haltRoundCount rounds without a new one show that a network waits.
@@ -79,8 +81,21 @@ func stopNetwork(members []*operator, gateway *operator) (latestRound uint64) {
 	return gateway.waitForStatus(func(*client.Status) bool { return true }).LatestRound
 }
 
-func (o *operator) removeData() {
+func (o *operator) removeData(trusted *operator) {
 	require.NoError(o.t, os.RemoveAll(filepath.Join(o.homeDirectory, "data")))
+	o.renewCheckpoint(trusted)
+}
+
+// renewCheckpoint follows "One node" if the network is old.
+func (o *operator) renewCheckpoint(trusted *operator) {
+	if !o.network.isOld {
+		return
+	}
+	o.createCheckpoint("One node", trusted)
+	config, err := home.ReadConfig(o.homeDirectory)
+	require.NoError(o.t, err)
+	config.Checkpoint = "checkpoint.json"
+	require.NoError(o.t, home.WriteConfig(o.homeDirectory, config))
 }
 
 func (o *operator) overrideLostVotes() {
@@ -104,13 +119,17 @@ func TestAllDisksLost(t *testing.T) {
 	alice := members[0]
 	latestRound := stopNetwork(members, gateway)
 	for _, member := range members {
-		member.removeData()
+		member.removeData(gateway)
 	}
 	startNodes(members...)
-	require.Zero(t, n.requireHalt(members...), "wiped validators have started a second chain")
-	alice.waitForDoctorFailure(`FAIL +node .*does not vote: .*lost`)
-	alice.waitForMetric("oracle_not_voting 1")
-	waitForOutput(t, alice.logFile, "ERROR.*this member is not voting")
+	if n.isOld {
+		waitForOutput(t, alice.logFile, "fetching the checkpoint's round")
+	} else {
+		require.Zero(t, n.requireHalt(members...), "wiped validators have started a second chain")
+		alice.waitForDoctorFailure(`FAIL +node .*does not vote: .*lost`)
+		alice.waitForMetric("oracle_not_voting 1")
+		waitForOutput(t, alice.logFile, "ERROR.*this member is not voting")
+	}
 	alice.expectFailure(getBlock(t, "Restore from a gateway", "sh", 0), "stop the node first")
 
 	stopNodes(members...)
@@ -128,8 +147,8 @@ func TestAThirdOfTheDisksLost(t *testing.T) {
 	n, members, gateway := launchWithGateway(t)
 	carol, dave := members[2], members[3]
 	stopNetwork(members, gateway)
-	carol.removeData()
-	dave.removeData()
+	carol.removeData(gateway)
+	dave.removeData(gateway)
 	startNodes(members...)
 	carol.waitForDoctorFailure(`FAIL +node .*does not vote: .*lost`)
 	n.requireHalt(members...)
@@ -183,6 +202,42 @@ func TestNewestRoundDamagedEverywhere(t *testing.T) {
 	n.requireOneChain(gateway)
 }
 
+func TestOlderRoundDamagedEverywhere(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	alice, bob, dave := members[0], members[1], members[3]
+	hash := alice.proposeChange("Add and remove pairs", 0)
+	alice.collectApprovals(hash, members[:3]...)
+	damaged := gateway.waitForFullRound(hash).Header
+	gateway.waitForFullRound(hash)
+	gateway.waitForFullRound(hash)
+	stopNetwork(members, gateway)
+	for _, member := range members {
+		paths, err := filepath.Glob(filepath.Join(member.homeDirectory, "data", "rounds", "*.rounds"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		content := []byte(readFile(t, paths[0]))
+		content[bytes.Index(content, damaged.SealHash[:])] ^= 1
+		writeFile(t, paths[0], string(content))
+	}
+
+	t.Log("One member restores the round. Another has lost the active committee too.")
+	alice.runBlock("Restore from a gateway", 0)
+	require.NoError(t, os.RemoveAll(filepath.Join(bob.homeDirectory, "data", "committees")))
+	if !n.isOld {
+		dave.removeData(gateway)
+	}
+	startNodes(members...)
+	for _, member := range members {
+		member.waitForFullRound(hash)
+		oracle := member.newClient()
+		waitUntil(t, func(collect *assert.CollectT) {
+			_, err := oracle.GetRound(t.Context(), damaged.Round)
+			require.NoError(collect, err)
+		})
+	}
+}
+
 func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 	t.Parallel()
 	n, members, gateway := launchWithGateway(t)
@@ -210,6 +265,7 @@ func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 	stopNodes(intact, gateway)
 	intact.runBlock("Fork alarm", 0)
 	gateway.runBlock("Fork alarm", 0)
+	intact.renewCheckpoint(members[0])
 	for _, member := range restored {
 		member.stopNode()
 		member.runBlock("Fork alarm", 1)

@@ -5,7 +5,10 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -16,11 +19,12 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/devnet"
+	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/wal"
 )
 
-var previousBinary = flag.String("previous-binary", "", "absolute path of an oracle binary of peer protocol 1, for TestUpgradeFromProtocol1")
+var previousBinary = flag.String("previous-binary", "", "absolute path of an oracle binary of an earlier release, for the upgrade tests")
 
 // oldNetwork is a devnet of the previous release. Its gateway, market and homes stay as that release made them.
 type oldNetwork struct {
@@ -40,10 +44,10 @@ func startOldNetwork(t *testing.T) *oldNetwork {
 	return n
 }
 
-// killAfterLogWrites kills all validators once the first has written its log writeCount times in a round.
-func (n *oldNetwork) killAfterLogWrites(writeCount int) {
+// waitForLogWrites returns once a validator has written its log writeCount times in a round.
+func (n *oldNetwork) waitForLogWrites(id, writeCount int) {
 	time.Sleep(time.Duration(n.manifest.PeriodMs*3/2-(time.Now().UnixMilli()-n.manifest.GenesisTimeMs)%n.manifest.PeriodMs) * time.Millisecond)
-	path := filepath.Join(n.manifest.Nodes[0].DataDirectory, "wal", "watermark")
+	path := filepath.Join(n.manifest.Nodes[id].DataDirectory, "wal", "watermark")
 	for previous, deadline := []byte(nil), time.Now().Add(waitTimeout); writeCount >= 0; time.Sleep(20 * time.Microsecond) {
 		current, err := os.ReadFile(path)
 		require.NoError(n.t, err)
@@ -52,6 +56,11 @@ func (n *oldNetwork) killAfterLogWrites(writeCount int) {
 			previous, writeCount = current, writeCount-1
 		}
 	}
+}
+
+// killAfterLogWrites kills all validators in the middle of a round.
+func (n *oldNetwork) killAfterLogWrites(writeCount int) {
+	n.waitForLogWrites(0, writeCount)
 	for _, node := range n.manifest.Nodes[:4] {
 		require.NoError(n.t, syscall.Kill(node.PID, syscall.SIGKILL))
 	}
@@ -88,9 +97,80 @@ func (n *oldNetwork) waitForNewRound(countedCount int) {
 	})
 }
 
-func TestUpgradeFromProtocol1(t *testing.T) {
+func getPreviousProtocol(t *testing.T) (protocol int) {
 	if *previousBinary == "" {
 		t.Skip("it needs -previous-binary")
+	}
+	output, err := exec.Command(*previousBinary, "version").Output()
+	require.NoError(t, err)
+	protocol, err = strconv.Atoi(string(regexp.MustCompile(`protocol (\d+)`).FindSubmatch(output)[1]))
+	require.NoError(t, err)
+	return protocol
+}
+
+func killProcess(t *testing.T, process *devnet.Process) {
+	require.NoError(t, process.Signal(syscall.SIGKILL))
+	<-process.Done()
+}
+
+// requireIntactNodes upgrades the gateway too, and reads from every node with both releases.
+func (n *oldNetwork) requireIntactNodes() {
+	t := n.t
+	require.NoError(t, syscall.Kill(n.manifest.Nodes[4].PID, syscall.SIGTERM))
+	waitForOutput(t, n.logFile, `gateway.* exited`)
+	n.startScript("exec oracle gateway --home " + n.manifest.Nodes[4].HomeDirectory)
+	n.waitForNewRound(4)
+
+	genesis, err := client.LoadGenesis(n.manifest.GenesisFile)
+	require.NoError(t, err)
+	for _, node := range n.manifest.Nodes {
+		flags := " --genesis devnet/genesis.json --checkpoint checkpoint.json --url " + node.APIURL
+		n.waitForScriptOutput(`"$PREVIOUS" price BTC-USD`+flags, "BTC-USD")
+		n.runScript(`oracle history BTC-USD --from 1 --genesis devnet/genesis.json --no-checkpoint --url ` + node.APIURL)
+
+		reader, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{node.APIURL}})
+		require.NoError(t, err)
+		evidence, err := reader.GetEvidence(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, evidence)
+		require.NoError(t, reader.Close())
+	}
+}
+
+// TestRollingUpgrade needs both releases in every quorum: first to finish the interrupted round, and then
+// while one member at a time is down.
+func TestRollingUpgrade(t *testing.T) {
+	if getPreviousProtocol(t) != p2p.ProtocolVersion {
+		t.Skip("TestUpgradeFromProtocol1 covers a release of another peer protocol")
+	}
+	for writeCount := 1; writeCount <= 5; writeCount++ {
+		t.Run(fmt.Sprint("log_writes=", writeCount), func(t *testing.T) {
+			t.Parallel()
+			n := startOldNetwork(t)
+			n.killAfterLogWrites(writeCount)
+			t.Logf("the logs hold %d votes of the round in progress", n.countLoggedVotes())
+
+			n.startValidator("oracle", 0)
+			processes := map[int]*devnet.Process{1: n.startValidator(`"$PREVIOUS"`, 1), 2: n.startValidator(`"$PREVIOUS"`, 2)}
+			n.waitForNewRound(3)
+			processes[3] = n.startValidator(`"$PREVIOUS"`, 3)
+			n.waitForNewRound(4)
+			for id := 1; id < 4; id++ {
+				n.waitForLogWrites(id, writeCount)
+				killProcess(t, processes[id])
+				n.waitForNewRound(3)
+				n.startValidator("oracle", id)
+				n.waitForNewRound(4)
+			}
+			n.requireIntactNodes()
+		})
+	}
+}
+
+func TestUpgradeFromProtocol1(t *testing.T) {
+	protocol := getPreviousProtocol(t)
+	if protocol == p2p.ProtocolVersion {
+		t.Skip("TestRollingUpgrade covers a release of this peer protocol")
 	}
 	// A round writes the commit, then the votes of each of its two heights, and then resets the log.
 	for _, test := range []struct{ writeCount, firstOldID int }{{1, 2}, {2, 2}, {3, 2}, {4, 2}, {5, 2}, {3, 1}} {
@@ -106,31 +186,20 @@ func TestUpgradeFromProtocol1(t *testing.T) {
 				// Protocol 1 keeps its quorum, and finishes the round without the upgraded member.
 				process := n.startValidator(`"$PREVIOUS"`, 1)
 				n.waitForNewRound(3)
-				require.NoError(t, process.Signal(syscall.SIGKILL))
-				<-process.Done()
+				killProcess(t, process)
 			}
 			n.startValidator("oracle", 1)
 			const doctorScript = "oracle doctor --home devnet/validator-0"
-			n.waitForFailure(doctorScript, `protocol 1 \(refused\) has weight 2 \(validator-2, validator-3\).*protocol 2 runs on weight 2, and needs 3`)
+			n.waitForFailure(doctorScript, fmt.Sprintf(
+				`protocol %d \(refused\) has weight 2 \(validator-2, validator-3\).*protocol %d runs on weight 2, and needs 3`,
+				protocol, p2p.ProtocolVersion))
 			for index, process := range old {
-				require.NoError(t, process.Signal(syscall.SIGKILL))
-				<-process.Done()
+				killProcess(t, process)
 				n.startValidator("oracle", 2+index)
 				n.waitForNewRound(3 + index)
 			}
 			n.waitForScriptOutput(doctorScript, `ok +releases +\S+ has weight 4\n`)
-
-			genesis, err := client.LoadGenesis(n.manifest.GenesisFile)
-			require.NoError(t, err)
-			for _, node := range n.manifest.Nodes[:4] {
-				reader, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{node.APIURL}})
-				require.NoError(t, err)
-				evidence, err := reader.GetEvidence(t.Context())
-				require.NoError(t, err)
-				require.Empty(t, evidence)
-				require.NoError(t, reader.Close())
-				n.runScript(`"$PREVIOUS" price BTC-USD --genesis devnet/genesis.json --checkpoint checkpoint.json --url ` + node.APIURL)
-			}
+			n.requireIntactNodes()
 		})
 	}
 }
