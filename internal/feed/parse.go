@@ -56,22 +56,8 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 		return nil, &pollError{reason: "malformed", message: "response is not valid JSON"}
 	}
 	root := gjson.Parse(text)
-	var timestampValue gjson.Result
-	if f.ResponseTimestampPath != "" {
-		timestampValue = root.Get(f.ResponseTimestampPath)
-	}
-	selectPath(root, f.QuotesPath).ForEach(func(symbol, value gjson.Result) bool {
-		if f.SymbolPath != "" {
-			symbol = value.Get(f.SymbolPath)
-		}
-		if f.TimestampPath != "" {
-			timestampValue = value.Get(f.TimestampPath)
-		}
-		if name := getText(symbol); name != "" && len(name) <= maxSymbolBytes {
-			entries = append(entries, f.parseEntry(name, value, getText(timestampValue)))
-		}
-		return len(entries) <= maxEntryCount
-	})
+	entries = f.newEntryParser(root).appendEntries(entries, root)
+
 	switch isError := f.isErrorBody(root, entries); {
 	case isError && rateLimitPattern.MatchString(text[:min(len(text), maxErrorBytes)]):
 		return nil, &pollError{reason: "rate_limited", message: "response reports a rate limit", retryAfter: defaultRetryAfter}
@@ -102,37 +88,102 @@ func hasContent(value gjson.Result) bool {
 	return !slices.Contains([]string{"", "null", "false", "0", `"0"`, `""`, "[]", "{}"}, strings.Join(strings.Fields(value.Raw), ""))
 }
 
-func (f *ResponseFormat) parseEntry(symbol string, value gjson.Result, timestampText string) entry {
-	parsed := entry{symbol: symbol}
-	var bidValue gjson.Result
-	if f.BidPath != "" {
-		bidValue = value.Get(f.BidPath)
+// The indexes of entryParser.fields. The activity paths follow them.
+const (
+	symbolField = iota
+	bidField
+	askField
+	timestampField
+	priceField
+	firstActivityField
+)
+
+// entryParser reads the entries of one response.
+type entryParser struct {
+	selector
+	format *ResponseFormat
+	// timestamp is the value of timestampText, which consecutive entries often share.
+	timestampText string
+	timestamp     time.Time
+}
+
+func (f *ResponseFormat) newEntryParser(root gjson.Result) *entryParser {
+	paths := append([]string{f.SymbolPath, f.BidPath, f.AskPath, f.TimestampPath, f.PricePath}, f.ActivityPaths...)
+	parser := &entryParser{selector: newSelector(paths), format: f}
+	if f.ResponseTimestampPath != "" {
+		parser.timestamp = parseTimestamp(getText(root.Get(f.ResponseTimestampPath).Raw))
 	}
-	if bidValue.Exists() {
-		var askReason State
-		parsed.Bid, parsed.dropReason = parseValue(getText(bidValue))
-		parsed.Ask, askReason = parseValue(getText(value.Get(f.AskPath)))
-		parsed.dropReason = cmp.Or(parsed.dropReason, askReason)
-	} else {
-		parsed.Bid, parsed.dropReason = parseValue(getText(selectPath(value, f.PricePath)))
-		parsed.Ask = parsed.Bid
+	return parser
+}
+
+func (p *entryParser) getFieldText(index int) string { return getText(p.fields[index].value) }
+
+// appendEntries stops appending after maxEntryCount + 1 entries.
+func (p *entryParser) appendEntries(entries []entry, root gjson.Result) []entry {
+	container := root
+	if p.format.QuotesPath != "" {
+		container = root.Get(p.format.QuotesPath)
 	}
-	for index, path := range f.ActivityPaths {
-		parsed.Sizes[index%len(parsed.Sizes)] += parseSize(value.Get(path))
+	// The result of a GJSON query or literal need not be a part of the validated response.
+	isValid := p.format.QuotesPath == "" || plainPathPattern.MatchString(p.format.QuotesPath) || gjson.Valid(container.Raw)
+	if root.Type != gjson.JSON || container.Type != gjson.JSON || !isValid {
+		return entries
 	}
-	if f.TimestampPath != "" || f.ResponseTimestampPath != "" {
-		if parsed.timestamp = parseTimestamp(timestampText); parsed.timestamp.IsZero() {
-			parsed.dropReason = cmp.Or(parsed.dropReason, liveness.StateInvalidTimestamp)
+
+	scanMembers(container.Raw, func(key, text string) int {
+		length := p.selectFields(text)
+		parsed := p.parseEntry(key, text[:length])
+		if parsed.symbol != "" && len(parsed.symbol) <= maxSymbolBytes && len(entries) <= maxEntryCount {
+			entries = append(entries, parsed)
 		}
+		return length
+	})
+	return entries
+}
+
+// parseEntry requires the fields of value.
+func (p *entryParser) parseEntry(key, value string) entry {
+	parsed := entry{symbol: key}
+	if p.format.SymbolPath != "" {
+		parsed.symbol = p.getFieldText(symbolField)
+	}
+
+	bidText := p.getFieldText(bidField)
+	hasBook := p.fields[bidField].value != ""
+	if !hasBook && p.format.PricePath != "" {
+		bidText = p.getFieldText(priceField)
+	} else if !hasBook {
+		bidText = getText(value)
+	}
+	parsed.Bid, parsed.dropReason = parseValue(bidText)
+	parsed.Ask = parsed.Bid
+	if hasBook && parsed.dropReason == liveness.StateNone {
+		parsed.Ask, parsed.dropReason = parseValue(p.getFieldText(askField))
+	}
+
+	for index := range p.format.ActivityPaths {
+		parsed.Sizes[index%len(parsed.Sizes)] += parseSize(p.fields[firstActivityField+index].value)
+	}
+
+	if text := p.getFieldText(timestampField); text != p.timestampText {
+		p.timestampText = text
+		p.timestamp = parseTimestamp(text)
+	}
+	parsed.timestamp = p.timestamp
+	if parsed.timestamp.IsZero() && (p.format.TimestampPath != "" || p.format.ResponseTimestampPath != "") {
+		parsed.dropReason = cmp.Or(parsed.dropReason, liveness.StateInvalidTimestamp)
 	}
 	return parsed
 }
 
 // parseSize returns a hash of a value that is not a finite number, so that its changes still count.
-func parseSize(value gjson.Result) float64 {
+func parseSize(value string) float64 {
+	if value == "" {
+		return 0
+	}
 	size, err := strconv.ParseFloat(getText(value), 64)
 	if err != nil || !(math.Abs(size) < maxValue*maxValue) {
-		return float64(uint32(maphash.String(fingerprintSeed, value.Raw)))
+		return float64(uint32(maphash.String(fingerprintSeed, value)))
 	}
 	return size
 }
@@ -167,19 +218,4 @@ func parseTimestamp(text string) time.Time {
 		seconds /= 1000
 	}
 	return time.UnixMicro(int64(seconds * 1e6))
-}
-
-func selectPath(value gjson.Result, path string) gjson.Result {
-	if path == "" {
-		return value
-	}
-	return value.Get(path)
-}
-
-// getText returns a JSON string's content or a number's exact digits, and "" for other types.
-func getText(value gjson.Result) string {
-	if value.Type == gjson.Number {
-		return value.Raw
-	}
-	return value.Str
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
@@ -44,6 +45,7 @@ func TestErrorBodiesFailThePoll(t *testing.T) {
 		{"okx", `{"code":"50011","msg":"Too Many Requests","data":[]}`, "rate_limited"},
 		{"binance", `[{"symbol":"BTCUSDT","price":"104321.57"},{"symbol":"ETHUSDT","price":"3`, "malformed"},
 		{"binance", ``, "malformed"},
+		{"okx", `"{\"data\":[{"`, "malformed"},
 		{"binance", strings.Repeat("[", maxContainerCount+1), "too_large"},
 		{"binance", "[" + strings.Repeat(`{"symbol":"A"},`, maxEntryCount+1) + "{}]", "too_large"},
 	} {
@@ -91,6 +93,27 @@ func FuzzParseEntries(f *testing.F) {
 			}
 			reader := table.NewReader(liveness.Timing{Now: toInstant(now)})
 			require.Equal(t, liveness.StateUnchanged, reader.SourceState(), "a repeated response counted as a change")
+		}
+	})
+}
+
+func FuzzSelectorAgreesWithGJSON(f *testing.F) {
+	for _, text := range []string{`{"a":1,"b":["x","y"],"c":{"d":2}}`, `{"b":[1],"a":"\u0041","a":2}`, `[1,[2,3]]`, `5`, `{"":1}`} {
+		f.Add(text)
+	}
+	paths := []string{"a", "b.0", "b.1", "c.d", "0", "1.1", "b.#", "c.*", "missing"}
+	f.Fuzz(func(t *testing.T, text string) {
+		if !gjson.Valid(text) {
+			t.Skip("parseEntries refuses invalid JSON")
+		}
+		s := newSelector(paths)
+		text = strings.TrimSpace(text)
+		require.Equal(t, len(text), s.selectFields(text))
+		for _, selected := range s.fields {
+			// gjson.Get skips to the first bracket, even within a string.
+			if text[0] != '"' {
+				require.Equal(t, gjson.Get(text, selected.path).Raw, selected.value, selected.path)
+			}
 		}
 	})
 }

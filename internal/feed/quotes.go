@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ type quote struct {
 	// dropReason is liveness.StateNone if the quote is valid and listed.
 	dropReason State
 	liveness.Quote
+	symbol string
 	// responseNumber identifies the last response that listed the symbol, and planNumber the last plan that uses it.
 	responseNumber, planNumber uint64
 }
@@ -24,15 +26,27 @@ type quoteTable struct {
 	liveness.Source
 	quotes                    map[string]*quote
 	responseCount, planNumber uint64
+	// lastOrder has the quote of each entry of the last response. Vendors keep their order, so it saves most lookups in quotes.
+	lastOrder []*quote
 }
 
 func (t *quoteTable) getQuote(symbol string) *quote {
 	current := t.quotes[symbol]
 	if current == nil {
-		current = &quote{dropReason: liveness.StateUnlisted}
-		t.quotes[strings.Clone(symbol)] = current
+		current = &quote{dropReason: liveness.StateUnlisted, symbol: strings.Clone(symbol)}
+		t.quotes[current.symbol] = current
 	}
 	return current
+}
+
+// getEntryQuote must be called for the entries of a response in order.
+func (t *quoteTable) getEntryQuote(index int, symbol string) *quote {
+	if index == len(t.lastOrder) {
+		t.lastOrder = append(t.lastOrder, t.getQuote(symbol))
+	} else if t.lastOrder[index].symbol != symbol {
+		t.lastOrder[index] = t.getQuote(symbol)
+	}
+	return t.lastOrder[index]
 }
 
 // applyObservation drops an observation from the future.
@@ -52,7 +66,7 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 	listedCount := 0
 	for index := range entries {
 		received := &entries[index]
-		current := t.getQuote(received.symbol)
+		current := t.getEntryQuote(index, received.symbol)
 		if current.responseNumber == t.responseCount {
 			current.dropReason = liveness.StateDuplicate
 			continue
@@ -74,6 +88,7 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 		t.applyObservation(current, &observation)
 	}
 
+	t.lastOrder = slices.Delete(t.lastOrder, len(entries), len(t.lastOrder))
 	t.SymbolCount = listedCount
 	if listedCount < len(t.quotes) {
 		t.removeUnlistedQuotes()

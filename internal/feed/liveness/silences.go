@@ -59,19 +59,32 @@ func (h *silenceHistory) addSilence(silence time.Duration, endedAt Instant) bool
 
 // computeQuoteTimeout scales the second longest silence, because the silences of one market have a heavy tail.
 func (h *silenceHistory) computeQuoteTimeout() time.Duration {
-	sorted := h.buckets
-	slices.Sort(sorted[:])
-	if h.bucketCount < minRobustBucketCount {
-		return timeoutFactor * sorted[silenceBucketCount-1]
+	var all, short longestTwo
+	freezeCount := 0
+	for _, silence := range &h.buckets {
+		all.add(silence)
+		if silence < timeoutFactor*maxBusySilence {
+			short.add(silence)
+		} else {
+			freezeCount++
+		}
 	}
 
-	// Rare long silences of a busy quote were freezes. If they were learned, its next freeze would stay priced.
-	end, _ := slices.BinarySearch(sorted[:], timeoutFactor*maxBusySilence)
-	freezeCount := silenceBucketCount - end
-	if freezeCount > 1 && 3*freezeCount <= min(h.bucketCount, silenceBucketCount) && sorted[end-2] <= maxBusySilence {
-		return timeoutFactor * sorted[end-2]
+	switch {
+	case h.bucketCount < minRobustBucketCount:
+		return timeoutFactor * all.first
+	case freezeCount > 1 && 3*freezeCount <= min(h.bucketCount, silenceBucketCount) && short.second <= maxBusySilence:
+		// Rare long silences of a busy quote were freezes. If they were learned, its next freeze would stay priced.
+		return timeoutFactor * short.second
 	}
-	return timeoutFactor * sorted[silenceBucketCount-2]
+	return timeoutFactor * all.second
+}
+
+type longestTwo struct{ first, second time.Duration }
+
+func (l *longestTwo) add(silence time.Duration) {
+	l.second = max(l.second, min(l.first, silence))
+	l.first = max(l.first, silence)
 }
 
 // computeSourceTimeout scales the median, because many markets together are silent only in a cache, which is regular, or a freeze.
