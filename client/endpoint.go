@@ -142,7 +142,13 @@ func getJSON[T any](ctx context.Context, e *endpoint, path string, maxElements i
 
 func (e *endpoint) getCommittee(ctx context.Context, hash chain.Hash) (*chain.Committee, error) {
 	return e.committeeReads.share(ctx, hash, func(ctx context.Context) (*chain.Committee, error) {
-		return getJSON[chain.Committee](ctx, e, "/v1/committees/"+hash.String(), schema.MaxCommitteeElements)
+		// The hash authenticates the document. Committee.UnmarshalJSON would copy the body three times to check its syntax.
+		document, err := getJSON[chain.CommitteeDocument](ctx, e, "/v1/committees/"+hash.String(), schema.MaxCommitteeElements)
+		if err != nil {
+			return nil, err
+		}
+		committee, err := chain.NewCommittee(*document)
+		return committee, markUnverifiable(err)
 	})
 }
 

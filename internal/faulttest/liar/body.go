@@ -148,7 +148,7 @@ func (e *editor) editEvent(event []byte) []byte {
 }
 
 func (e *editor) editFrame(frame []byte) []byte {
-	if e.edit == noEdit {
+	if e.edit == noEdit || e.edit == listHeaders {
 		return frame
 	}
 	round, err := chain.DecodeRound(frame[frameHeaderBytes:])

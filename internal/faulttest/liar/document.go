@@ -77,7 +77,7 @@ func (e *editor) editDocument(document []byte) []byte {
 	switch e.edit {
 	case alter:
 		e.alterField(tree)
-	case inflate, truncate:
+	case inflate, listHeaders, truncate:
 		e.resizeList(tree)
 	}
 	edited, _ := json.Marshal(tree) // Every value came from JSON.
@@ -182,13 +182,8 @@ func (e *editor) resizeList(tree any) {
 		return
 	}
 
-	elements := []any{0}
-	switch variant := e.random.IntN(6); {
-	case variant == 0:
-		elements = []any{map[string]any{}}
-	case variant == 1 && len(list) > 0:
-		elements = list
-	case variant <= 3:
+	elements := drawChoice(e.random, []any{0}, []any{0}, []any{map[string]any{}}, list)
+	if e.edit == listHeaders {
 		headers := e.getHeaders()
 		elements, _ = toTree(headers[:1+e.random.IntN(len(headers))]).([]any)
 	}

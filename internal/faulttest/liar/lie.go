@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,13 +14,15 @@ import (
 )
 
 // editKind is what a lie does to the body of a response.
-type editKind string
+type editKind int
 
 const (
-	noEdit   editKind = ""
-	alter    editKind = "alter"
-	inflate  editKind = "inflate"
-	truncate editKind = "truncate"
+	noEdit editKind = iota
+	alter
+	inflate
+	// listHeaders inflates a JSON list with genuine certified headers.
+	listHeaders
+	truncate
 )
 
 // replayStepMs moves a time parameter of a replayed request by about one round.
@@ -54,6 +55,29 @@ type lie struct {
 	edit                        editKind
 }
 
+var behaviors = []struct {
+	name  string
+	apply func(*lie, *Options)
+}{
+	{"claim fork", func(l *lie, _ *Options) { l.refusalCode = schema.CodeFork }},
+	{"refuse", func(l *lie, _ *Options) { l.refusalCode = drawChoice(l.random, refusalCodes...) }},
+	{"replay", func(l *lie, _ *Options) { l.replayDistance = drawChoice[uint64](l.random, 1, 1, 2, 40) }},
+	{"branch", func(l *lie, options *Options) {
+		l.baseURL = drawChoice(l.random, append([]string{options.Upstream}, options.Branches...)...)
+	}},
+	{"short pages", func(l *lie, _ *Options) { l.hasShortPages = true }},
+	{"flag stale", func(l *lie, _ *Options) { l.flagsStale = true }},
+	{"delay", func(l *lie, options *Options) {
+		l.responseDelay = options.Timeout * drawChoice[time.Duration](l.random, 95, 95, 10_000) / 100
+	}},
+	// At the default timeout this is just below the time after which a stream counts as silent.
+	{"pace", func(l *lie, options *Options) { l.messageDelay = options.Timeout * 55 / 100 }},
+	{"alter", func(l *lie, _ *Options) { l.edit = alter }},
+	{"inflate", func(l *lie, _ *Options) { l.edit = inflate }},
+	{"list headers", func(l *lie, _ *Options) { l.edit = listHeaders }},
+	{"truncate", func(l *lie, _ *Options) { l.edit = truncate }},
+}
+
 // classifyRoute ignores the format, so that binary and JSON clients meet the same lies.
 func classifyRoute(address *url.URL) string {
 	route := pathArgumentPattern.ReplaceAllString(address.Path, "$1/*")
@@ -71,68 +95,21 @@ func newRandom(seed uint64, route string) *rand.Rand {
 
 func drawChoice[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-// drawLie leaves a varying share of the routes honest, because a client stops asking an endpoint
-// that fails early, and would never reach the later steps of a read.
+// drawLie applies to route some of the few behaviors that seed enables. A client stops asking an
+// endpoint that fails early, so with all behaviors at once the later steps of a read would go untested.
 func drawLie(seed uint64, route string, options *Options) *lie {
 	shared := newRandom(seed, "")
-	lyingPercent := drawChoice(shared, 30, 60, 100)
-	isSlow := shared.IntN(4) == 0
-
 	l := &lie{random: newRandom(seed, route), baseURL: options.Upstream}
-	if isSlow && l.random.IntN(4) > 0 {
-		l.responseDelay = options.Timeout * 95 / 100
-	}
-	if l.random.IntN(100) < lyingPercent {
-		l.drawRequestLie(options)
-		l.drawResponseLie(options)
-	}
-	l.describe(options)
-	return l
-}
+	enabledCount := drawChoice(shared, 1, 2, 2, 3, 5)
+	routePercent := drawChoice(shared, 35, 60, 85)
 
-func (l *lie) drawRequestLie(options *Options) {
-	switch l.random.IntN(12) {
-	case 0, 1:
-		l.refusalCode = schema.CodeFork
-	case 2:
-		l.refusalCode = drawChoice(l.random, refusalCodes...)
-	case 3, 4, 5:
-		l.replayDistance = drawChoice[uint64](l.random, 1, 2, 40)
-	case 6, 7, 8:
-		l.baseURL = drawChoice(l.random, append([]string{options.Upstream}, options.Branches...)...)
-	}
-	l.hasShortPages = l.random.IntN(4) == 0
-}
-
-func (l *lie) drawResponseLie(options *Options) {
-	l.edit = drawChoice(l.random, noEdit, noEdit, noEdit, alter, alter, inflate, inflate, truncate)
-	l.flagsStale = l.random.IntN(10) == 0
-	switch l.random.IntN(10) {
-	case 0:
-		l.responseDelay = 100 * options.Timeout
-	case 1, 2, 3, 4:
-		// At the default timeout this is just below the time after which a stream counts as silent.
-		l.messageDelay = options.Timeout * 55 / 100
-	}
-}
-
-func (l *lie) describe(options *Options) {
-	if l.refusalCode != "" {
-		l.descriptions = []string{"refuse " + l.refusalCode}
-		return
-	}
-	add := func(isActive bool, format string, arguments ...any) {
-		if isActive {
-			l.descriptions = append(l.descriptions, fmt.Sprintf(format, arguments...))
+	for _, index := range shared.Perm(len(behaviors))[:enabledCount] {
+		if l.random.IntN(100) < routePercent {
+			behaviors[index].apply(l, options)
+			l.descriptions = append(l.descriptions, behaviors[index].name)
 		}
 	}
-	add(l.baseURL != options.Upstream, "branch %d", slices.Index(options.Branches, l.baseURL))
-	add(l.replayDistance > 0, "replay %d", l.replayDistance)
-	add(l.hasShortPages, "short pages")
-	add(l.flagsStale, "flag stale")
-	add(l.responseDelay > 0, "delay %s", l.responseDelay)
-	add(l.messageDelay > 0, "pace %s", l.messageDelay)
-	add(l.edit != noEdit, "%s", l.edit)
+	return l
 }
 
 func (l *lie) String() string { return strings.Join(l.descriptions, ", ") }
