@@ -8,14 +8,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The node does not answer scrapes.
+          summary: The node does not answer scrapes. It exits if a write fails, so read its log.
 
       - alert: OracleRoundStale
         # Two periods plus the tolerated clock skew: the age at which clients reject a price.
         expr: oracle_latest_round_age_seconds > 75
         labels: {severity: critical}
         annotations:
-          summary: The newest round is stale. Either this node is cut off, or the network has no quorum.
+          summary: The newest round is stale. Either this node is cut off, or the network has no quorum. Run oracle doctor.
 
       - alert: OracleQuorumLost
         expr: oracle_quorum_margin_ratio < 0
@@ -32,7 +32,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The loss of another tenth of the weight would halt the network.
+          summary: The loss of another tenth of the weight would halt the network. Postpone maintenance.
 
       - alert: OraclePairMarginLow
         expr: oracle_pair_spare_weight_min_ratio < 0.1
@@ -66,7 +66,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: More than a fifth of the recent rounds left out this member's report.
+          summary: More than a fifth of the recent rounds left out this member's report. Check links, CPU and oracle_wal_sync_seconds.
 
       - alert: OracleSourceDead
         # A source is not dead while the markets of all the pairs that it lists are closed.
@@ -85,6 +85,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: This member reports no price for some pairs. Run oracle feed check.
+
+      - alert: OracleSourcesFragile
+        expr: oracle_feed_fragile_pairs > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The outage of one vendor would leave {{ $value }} pairs without this member's price. Run oracle feed check.
 
       - alert: OracleSourcePolicyInvalid
         expr: oracle_feed_policy_reload_failed == 1
@@ -112,7 +119,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Less than 5 GiB is free in the data directory. The node exits when a write fails.
+          summary: Less than 5 GiB is free in the data directory. The node exits when a write fails. Add space, or lower storage.reveal_retention.
 
       - alert: OracleOpenFilesHigh
         expr: process_open_fds{job="oracle"} / process_max_fds > 0.8

@@ -21,6 +21,8 @@ tests:
       - {series: 'oracle_feed_quotes{instance="bad", source="a", state="unchanged"}', values: 400x30}
       - {series: 'oracle_feed_abstained_pairs{instance="good"}', values: 0x30}
       - {series: 'oracle_feed_abstained_pairs{instance="bad"}', values: 3x30}
+      - {series: 'oracle_feed_fragile_pairs{instance="good"}', values: 0x10 5x15}
+      - {series: 'oracle_feed_fragile_pairs{instance="bad"}', values: 5x30}
       - {series: 'oracle_clock_offset_seconds{instance="good"}', values: 0.02x30}
       - {series: 'oracle_clock_offset_seconds{instance="bad"}', values: -4x30}
       - {series: 'oracle_damaged_history_runs{instance="good"}', values: 0x30}
@@ -80,6 +82,7 @@ tests:
           - {labels: '{alertname="OracleOwnRevealNotCounted", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleSourceDead", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleAbstaining", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleSourcesFragile", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleClockOffset", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleHistoryDamaged", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleFork", instance="bad"}', value: 1}

@@ -30,8 +30,8 @@ func damageRound(t *testing.T, gateway *testGateway, position, roundCount int) {
 	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 }
 
-func waitForStatus(gateway *testGateway, path string, expectedStatus int, timeout time.Duration) (status int, body string) {
-	for deadline := time.Now().Add(timeout); status != expectedStatus && time.Now().Before(deadline); time.Sleep(pollInterval) {
+func waitForSuccess(gateway *testGateway, path string, timeout time.Duration) (status int, body string) {
+	for deadline := time.Now().Add(timeout); status != http.StatusOK && time.Now().Before(deadline); time.Sleep(pollInterval) {
 		status, body = gateway.get(path)
 	}
 	return status, body
@@ -64,14 +64,14 @@ func TestLongRetiredKeysCannotReplaceADamagedRound(t *testing.T) {
 	}}).URL
 	gateway.options.TrustExpiredCheckpoint, gateway.home.Config.Gateway.Upstreams = false, []string{dishonest, honest}
 	damageRound(t, gateway, 4, len(network.Rounds))
-	_, body := waitForStatus(gateway.start(), "/v1/rounds/5", http.StatusOK, testTimeout)
+	_, body := waitForSuccess(gateway.start(), "/v1/rounds/5", testTimeout)
 	assert.NotContains(t, body, forged.Header.Hash().String(), "round 5 after the repair")
 
 	// The next scrub runs at a start, or 24 h after the last one.
 	gateway.stop()
 	gateway.start()
 	time.Sleep(time.Second)
-	status, body := waitForStatus(gateway, "/v1/rounds/latest", http.StatusOK, 5*time.Second)
+	status, body := waitForSuccess(gateway, "/v1/rounds/latest", 5*time.Second)
 	assert.Equal(t, http.StatusOK, status, body)
 }
 

@@ -72,7 +72,7 @@ func TestRepairAndEvidenceFromAnUpstreamThatStartedAtACheckpoint(t *testing.T) {
 	gateway.stop()
 
 	damageRound(t, gateway, 4, 10)
-	status, body := waitForStatus(gateway.start(), fmt.Sprint("/v1/rounds/", checkpointRound+5), http.StatusOK, 12*time.Second)
+	status, body := waitForSuccess(gateway.start(), fmt.Sprint("/v1/rounds/", checkpointRound+5), 12*time.Second)
 	assert.Equal(t, http.StatusOK, status, "the upstream has the damaged round: %s", body)
 	assert.Eventually(t, func() bool {
 		_, body := gateway.get("/v1/evidence")

@@ -94,7 +94,7 @@ func TestDeadHTTP2ConnectionIsReplaced(t *testing.T) {
 	network.AddRounds(1)
 	upstream.Sync(t)
 	start := time.Now()
-	status, _ := waitForStatus(gateway, "/v1/rounds/4", http.StatusOK, timeout)
+	status, _ := waitForSuccess(gateway, "/v1/rounds/4", timeout)
 	require.Equal(t, http.StatusOK, status,
 		"round 4 after %s, with %d new connections, which would work", time.Since(start), laterDialCount.Load())
 }

@@ -265,12 +265,13 @@ func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 	stopNodes(intact, gateway)
 	intact.runBlock("Fork alarm", 0)
 	gateway.runBlock("Fork alarm", 0)
-	intact.renewCheckpoint(members[0])
 	for _, member := range restored {
 		member.stopNode()
 		member.runBlock("Fork alarm", 1)
 	}
-	startNodes(members...)
+	startNodes(restored...)
+	intact.renewCheckpoint(members[0])
+	intact.startNode()
 	gateway.startGateway()
 	n.requireOneChain(gateway)
 	intact.waitForDoctorSuccess("ok +node")
