@@ -28,18 +28,23 @@ const (
 	medianWideHalfSpread = 23e-4
 	pairSpreadDeviation  = 0.9
 	venueSpreadDeviation = 0.9
-	// maxHalfSpread keeps a healthy book below a validator's default limit. KindVendorSpread makes wider ones.
-	maxHalfSpread = 94e-4
 )
 
 // venue holds the share of the busiest venue's rates, and the multiple of its narrow spreads.
 type venue struct {
 	rate, spread float64
-	hasWideBooks bool
+	// maxWideHalfSpread is 0 if all books are narrow.
+	maxWideHalfSpread float64
 }
 
-// venues is indexed by vendor modulo 5.
-var venues = [...]venue{{1, 1, false}, {1.0 / 5, 1.5, true}, {1.0 / 40, 2.5, true}, {1.0 / 5, 1.5, true}, {1.0 / 40, 2.5, true}}
+// Only a thin venue has books above 100 bps, which alone set no price. KindVendorSpread makes wider ones.
+var (
+	busyVenue   = venue{1, 1, 0}
+	mediumVenue = venue{1.0 / 5, 1.5, 45e-4}
+	thinVenue   = venue{1.0 / 40, 2.5, 94e-4}
+	// venues is indexed by vendor modulo 5.
+	venues = [...]venue{busyVenue, mediumVenue, thinVenue, mediumVenue, thinVenue}
+)
 
 // bookModel implements ModelBook. A pair's true price follows the walk only at that pair's events.
 // A venue moves its book when the true price leaves a band as wide as half its spread.
@@ -147,13 +152,10 @@ type bookGeometry struct {
 
 func newBookGeometry(random key, quoting venue, pair *bookPair) bookGeometry {
 	narrow := pair.narrowHalfSpread * quoting.spread
-	geometry := bookGeometry{halfSpread: narrow, maxTickSize: narrow, phase: random.toUniform()}
-	if quoting.hasWideBooks {
-		wide := pair.wideHalfSpread * math.Exp(venueSpreadDeviation*random.derive(5).toNormal())
-		geometry.halfSpread = max(narrow, min(wide, maxHalfSpread))
-		geometry.skew = 0.9 * (geometry.halfSpread - narrow) * (random.derive(6).toUniform() - 0.5)
-	}
-	return geometry
+	wide := pair.wideHalfSpread * math.Exp(venueSpreadDeviation*random.derive(5).toNormal())
+	halfSpread := max(narrow, min(wide, quoting.maxWideHalfSpread))
+	skew := 0.9 * (halfSpread - narrow) * (random.derive(6).toUniform() - 0.5)
+	return bookGeometry{halfSpread: halfSpread, maxTickSize: narrow, skew: skew, phase: random.toUniform()}
 }
 
 func (g bookGeometry) computeBook(price float64) (bid, ask float64) {
