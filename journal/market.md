@@ -65,6 +65,26 @@ message once for all subscribers.
 price, 63% of the members have two correct ones, under the quorum, and all 13 faulty rounds were `no_price`. Its faults and
 limits are unchanged, and it now has five sources per validator.
 
+## Real spreads, dispersion and halts
+
+Spreads of at most 27 bps, books centered on the truth and venues that jump together hid several kinds of wrong price. The reference is a captured
+Bybit response with 384 USDT markets: a median spread of 29 bps, 87 above 80 bps and 30 above 200.
+
+| Option | Result |
+|---|---|
+| That distribution at every venue | Not built: Binance's recorded books are far narrower, and 8% of all books would exceed a validator's limit |
+| The busiest venue stays narrow, and the other four are log-normal up to 190 bps | The five together have a median of 29 bps and a quarter above 80. A validator with three wide vendors rightly left 5% of the pairs unpriced, and `market-streams` had 2.2% against its limit of 0.1% |
+| **The same, but only the two thin venues exceed 100 bps** | The same quantiles. It assumes that a listed pair has a usable book at most venues. A pair that is wider everywhere has no price |
+
+A wide book is skewed, so that the truth can be anywhere between its bid and ask. With the rules of that time, the p99 error of a healthy market rose from
+under 10 bps to 24, and the property test had 133 wrong results of 28,800. `spreads = "narrow"` keeps the former books for comparisons.
+
+A dispersion gives each vendor a constant offset, in a random order for each pair. A wandering offset was not built: it would change every quote in every
+step, and so make thin books look busy. It is a separate fault, because existing scenarios bound the error after a jump.
+
+Pegged pairs lost their exemption from evidence. Serving whole books in the noise model would have changed the workload of every polling benchmark. So only
+the pegged entries carry sizes, even on Binance's last-trade endpoint, where the real one has none. The presets read them without a change of configuration.
+
 ## Liquidation engine
 
 An account is 24 bytes with two positions, and an unpriced pair is NaN, so one comparison per account decides between
