@@ -21,11 +21,13 @@ var survivorList string
 
 // mutatedPatterns select the code that decides what is signed or accepted.
 var mutatedPatterns = []string{"internal/protocol/consensus/*.go", "internal/protocol/pool/*.go", "internal/protocol/recovery/*.go",
+	"internal/protocol/signing/*.go", "internal/protocol/blocksync/verification/*.go",
 	"chain/committee.go", "chain/evidence.go", "chain/fork.go", "chain/header.go", "chain/merkle.go", "chain/results.go", "chain/reveal.go", "chain/round.go",
 	"chain/seal.go", "chain/tip.go", "chain/transcript.go", "chain/verifier.go", "chain/vote.go"}
 
 // testPatterns select the packages whose tests must catch the mutants.
-var testPatterns = []string{"chain/*_test.go", "internal/protocol/*/*_test.go", "internal/faulttest/sim/*_test.go", "internal/faulttest/adversary/*_test.go"}
+var testPatterns = []string{"chain/*_test.go", "internal/protocol/*/*_test.go", "internal/protocol/blocksync/verification/*_test.go",
+	"internal/faulttest/sim/*_test.go", "internal/faulttest/adversary/*_test.go"}
 
 func listFiles(patterns []string) (paths []string, err error) {
 	for _, pattern := range patterns {

@@ -37,7 +37,9 @@ type instrumenter struct {
 }
 
 // boundaryOperators maps each comparison to the one that differs only for equal operands.
-var boundaryOperators = map[token.Token]token.Token{token.LSS: token.LEQ, token.LEQ: token.LSS, token.GTR: token.GEQ, token.GEQ: token.GTR}
+var boundaryOperators = map[token.Token]token.Token{
+	token.LSS: token.LEQ, token.LEQ: token.LSS, token.GTR: token.GEQ, token.GEQ: token.GTR,
+}
 
 // instrumentFile appends the file's mutants to mutants. In the returned source, the index of a mutant selects it.
 func instrumentFile(path string, source []byte, mutants []Mutant) (instrumented []byte, packageName string, _ []Mutant, _ error) {
@@ -56,7 +58,9 @@ func instrumentFile(path string, source []byte, mutants []Mutant) (instrumented 
 	slices.SortStableFunc(in.edits, func(a, b edit) int { return cmp.Compare(a.start, b.start) })
 	offset := 0
 	for _, e := range in.edits {
-		instrumented, offset = append(append(instrumented, source[offset:e.start]...), e.text...), e.end
+		instrumented = append(instrumented, source[offset:e.start]...)
+		instrumented = append(instrumented, e.text...)
+		offset = e.end
 	}
 	return append(instrumented, source[offset:]...), tree.Name.Name, in.mutants, nil
 }
@@ -130,7 +134,8 @@ func (in *instrumenter) mutateCondition(condition ast.Expr) {
 		prefix, suffix = fmt.Sprintf("%smutateBoundary(%d, %q, ", prefix, len(in.mutants)+len(replacements), comparison.Op), "))"
 		replacements = append(replacements, boundaryOperators[comparison.Op].String())
 		operatorStart := in.file.Offset(comparison.OpPos)
-		in.edits = append(in.edits, edit{len(strings.TrimRight(string(in.source[:operatorStart]), " ")), operatorStart + len(comparison.Op.String()), ","})
+		operandEnd := len(strings.TrimRight(string(in.source[:operatorStart]), " "))
+		in.edits = append(in.edits, edit{operandEnd, operatorStart + len(comparison.Op.String()), ","})
 	}
 	// A suffix goes before any edit that starts at the same offset, such as that of an enclosing comparison's operator.
 	in.edits = append(slices.Insert(in.edits, 0, edit{end, end, suffix}), edit{start, start, prefix})

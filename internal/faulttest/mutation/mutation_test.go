@@ -33,12 +33,28 @@ func TestAdmission(t *testing.T) {
 }
 `
 
-func TestSurvivorsAreTheConditionsThatNoTestDecides(t *testing.T) {
+func writeExampleModule(t *testing.T) string {
 	root := t.TempDir()
-	for name, content := range map[string]string{"go.mod": "module example\n\ngo 1.26\n", "a.go": exampleSource, "a_test.go": exampleTest} {
+	files := map[string]string{"go.mod": "module example\n\ngo 1.26\n", "a.go": exampleSource, "a_test.go": exampleTest}
+	for name, content := range files {
 		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o600))
 	}
-	outcomes, err := (&Check{Root: root, Files: []string{"a.go"}, Packages: []string{"."}, Filter: regexp.MustCompile(""), WorkerCount: 2}).Run(t.Context())
+	return root
+}
+
+func TestReplacementAppliesOnlyToAUniqueText(t *testing.T) {
+	path := filepath.Join(writeExampleModule(t), "a.go")
+	output, err := Replacement{Path: path, Old: ">= 3", New: ">= 2"}.RunTests(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, output, "--- FAIL: TestAdmission")
+
+	_, err = Replacement{Path: path, Old: "weight", New: "size"}.RunTests(t.Context())
+	require.ErrorContains(t, err, "3 times, expected once")
+}
+
+func TestSurvivorsAreTheConditionsThatNoTestDecides(t *testing.T) {
+	check := Check{Root: writeExampleModule(t), Files: []string{"a.go"}, Packages: []string{"."}, Filter: regexp.MustCompile(""), WorkerCount: 2}
+	outcomes, err := check.Run(t.Context())
 	require.NoError(t, err)
 	var survivors []string
 	for _, outcome := range outcomes {
@@ -47,5 +63,7 @@ func TestSurvivorsAreTheConditionsThatNoTestDecides(t *testing.T) {
 		}
 	}
 	require.Len(t, outcomes, 10)
-	require.Equal(t, []string{"a.go isAdmitted: isMember() => true", "a.go isAdmitted: weight>100 => >=", "a.go isAdmitted: weight >= 3 => >"}, survivors)
+	require.Equal(t, []string{
+		"a.go isAdmitted: isMember() => true", "a.go isAdmitted: weight>100 => >=", "a.go isAdmitted: weight >= 3 => >",
+	}, survivors)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	_ "embed"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -61,10 +60,15 @@ func (c *Check) Run(ctx context.Context) ([]Outcome, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	mutants, overlayPath, err := c.writeOverlay(directory)
+	mutants, sources, err := c.instrumentFiles()
 	if err != nil {
 		return nil, err
 	}
+	overlayPath, err := writeOverlay(directory, sources)
+	if err != nil {
+		return nil, err
+	}
+
 	suites := make([]*suite, len(c.Packages))
 	var group errgroup.Group
 	group.SetLimit(c.WorkerCount)
@@ -75,6 +79,7 @@ func (c *Check) Run(ctx context.Context) ([]Outcome, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+
 	slices.SortFunc(suites, func(a, b *suite) int { return int(a.cpuTime - b.cpuTime) })
 	outcomes := make([]Outcome, len(mutants))
 	for index, mutant := range mutants {
@@ -89,32 +94,47 @@ func (c *Check) Run(ctx context.Context) ([]Outcome, error) {
 	return slices.DeleteFunc(outcomes, func(outcome Outcome) bool { return outcome.Name == "" }), err
 }
 
-// writeOverlay writes the instrumented files, and the file for go's -overlay flag that substitutes them.
-func (c *Check) writeOverlay(directory string) (mutants []Mutant, overlayPath string, err error) {
+// instrumentFiles returns the mutants, and the sources that contain them by absolute path.
+func (c *Check) instrumentFiles() (mutants []Mutant, sources map[string][]byte, err error) {
 	root, err := filepath.Abs(c.Root)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
-	sources := map[string][]byte{}
+
+	sources = map[string][]byte{}
 	for _, path := range c.Files {
-		source, err := os.ReadFile(filepath.Join(root, path))
+		absolutePath := filepath.Join(root, path)
+		source, err := os.ReadFile(absolutePath)
 		if err != nil {
-			return nil, "", err
+			return nil, nil, err
 		}
 		var packageName string
-		if sources[path], packageName, mutants, err = instrumentFile(path, source, mutants); err != nil {
-			return nil, "", err
+		sources[absolutePath], packageName, mutants, err = instrumentFile(path, source, mutants)
+		if err != nil {
+			return nil, nil, err
 		}
-		sources[filepath.Join(filepath.Dir(path), "mutation_switch.go")] = []byte(strings.Replace(switchSource, "PACKAGE", packageName, 1))
+		switchPath := filepath.Join(filepath.Dir(absolutePath), "mutation_switch.go")
+		sources[switchPath] = []byte(strings.Replace(switchSource, "PACKAGE", packageName, 1))
 	}
+	return mutants, sources, nil
+}
+
+// writeOverlay writes sources to directory, with the file for go's -overlay flag that substitutes them for their paths.
+func writeOverlay(directory string, sources map[string][]byte) (overlayPath string, err error) {
 	replacements := map[string]string{}
 	for path, source := range sources {
-		replacement := filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
-		replacements[filepath.Join(root, path)], err = replacement, errors.Join(err, os.WriteFile(replacement, source, 0o600))
+		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
+		if err := os.WriteFile(replacements[path], source, 0o600); err != nil {
+			return "", err
+		}
 	}
-	overlay, encodingError := json.Marshal(map[string]any{"Replace": replacements})
+
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		return "", err
+	}
 	overlayPath = filepath.Join(directory, "overlay.json")
-	return mutants, overlayPath, errors.Join(err, encodingError, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
 }
 
 var reachedPattern = regexp.MustCompile(`\nreached mutant (\d+)\n`)
@@ -130,7 +150,9 @@ func (s *suite) runBaseline(ctx context.Context, overlayPath string) error {
 	if err != nil {
 		return fmt.Errorf("the tests of %s fail without a mutant: %w\n%s", s.directory, err, reachedPattern.ReplaceAll(output, nil))
 	}
-	s.cpuTime, s.reachedMutants = baseline.ProcessState.UserTime(), map[int]bool{}
+
+	s.cpuTime = baseline.ProcessState.UserTime()
+	s.reachedMutants = map[int]bool{}
 	for _, match := range reachedPattern.FindAllSubmatch(output, -1) {
 		index, _ := strconv.Atoi(string(match[1])) // The pattern admits only digits.
 		s.reachedMutants[index] = true
@@ -140,8 +162,10 @@ func (s *suite) runBaseline(ctx context.Context, overlayPath string) error {
 
 func (s *suite) newCommand(ctx context.Context, variables ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, s.binary, "-test.failfast", "-test.timeout=20m")
+	command.Dir = s.directory
 	// A failing property test would otherwise write its input to testdata, and spend time on shrinking it.
-	command.Dir, command.Env = s.directory, slices.Concat(os.Environ(), []string{"GOMAXPROCS=1", "GOGC=400", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms"}, variables)
+	defaults := []string{"GOMAXPROCS=1", "GOGC=400", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms"}
+	command.Env = slices.Concat(os.Environ(), defaults, variables)
 	return command
 }
 
@@ -152,7 +176,9 @@ func testMutant(ctx context.Context, suites []*suite, index int, mutant Mutant) 
 			continue
 		}
 		outcome.IsReached = true
-		if s.newCommand(ctx, fmt.Sprintf("ACTIVE_MUTANT=%d", index), fmt.Sprintf("MUTANT_CPU_LIMIT=%v", cpuFactor*s.cpuTime+cpuMargin)).Run() != nil {
+		cpuLimit := cpuFactor*s.cpuTime + cpuMargin
+		err := s.newCommand(ctx, fmt.Sprintf("ACTIVE_MUTANT=%d", index), fmt.Sprintf("MUTANT_CPU_LIMIT=%v", cpuLimit)).Run()
+		if err != nil {
 			outcome.CaughtBy = s.directory
 			break
 		}

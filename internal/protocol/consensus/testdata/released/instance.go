@@ -1,0 +1,163 @@
+// Package consensus holds the voting rules of one height: a weighted, single-shot Simplex with
+// locks. It sees no clock and chooses no leader. Policy asks it to vote, and it refuses any vote
+// that could fork the height or omit a frozen entry. docs/protocol.md has the safety argument.
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// ViewWindow bounds the views before and after the current one for which votes are kept.
+// A certificate skips any distance.
+const ViewWindow = 2
+
+// Effects receives what an instance signs and learns.
+type Effects interface {
+	// RecordVote syncs vote, and block unless it is nil, before the vote is sent.
+	RecordVote(vote *wire.Vote, block *pool.Block)
+	// RecordCertificate syncs certificate no later than the next vote.
+	RecordCertificate(certificate *wire.Certificate)
+	ReportEvidence(evidence *chain.Evidence)
+	ReportDrop(reason string)
+}
+
+// Config fixes one instance.
+type Config struct {
+	NetworkID chain.Hash
+	Height    uint64
+	Committee *chain.Committee
+	// Self is this node's member index, or -1.
+	Self     int
+	Signer   chain.Signer
+	Verifier chain.Verifier
+	// GetBlock returns a block that was built from verified entries, or nil.
+	GetBlock func(chain.Hash) *pool.Block
+	// CanVote is false for an observer, and wherever this member may have cast a vote that it does not know.
+	CanVote func() bool
+	Effects Effects
+	// Offenders have sent an invalid or conflicting signature, and are ignored: the honest members
+	// are a quorum without them. Instances share the bitmap, so each offender is searched for once.
+	Offenders chain.Bitmap
+}
+
+// Certificate is a verified certificate.
+type Certificate struct {
+	*chain.Certificate
+	BlockHash chain.Hash
+	Message   *wire.Certificate
+}
+
+// byKind holds one value per chain.VoteKind.
+type byKind[T any] [chain.Finalize + 1]T
+
+type viewState struct {
+	tallies      byKind[tally]
+	certificates byKind[*Certificate]
+	ownVotes     byKind[*wire.Vote]
+	// voters have cast notarize or nullify.
+	voters      chain.Bitmap
+	votedWeight uint64
+}
+
+// Instance is the agreement at one height. Its state is bounded, however many views fail.
+type Instance struct {
+	config Config
+	view   uint32
+	views  map[uint32]*viewState
+	// quorumVotes have unverified shares of quorum weight.
+	quorumVotes []chain.Vote
+	frozen      *pool.Block
+	// notarization is the one of the highest view.
+	notarization *Certificate
+	// firstNotarization is that of view 0, which can decide the height at any later time.
+	firstNotarization *Certificate
+	// decision is final, but its block may still be missing.
+	decision *Certificate
+	lock     *lock
+	// lastNotarizeView is the highest view in which this member has cast notarize.
+	lastNotarizeView uint32
+}
+
+// New returns an instance in view 0.
+func New(config Config) *Instance { return &Instance{config: config, views: map[uint32]*viewState{}} }
+
+// View returns the view in progress.
+func (i *Instance) View() uint32 { return i.view }
+
+// Frozen returns the block of this member's frozen set, or nil.
+func (i *Instance) Frozen() *pool.Block { return i.frozen }
+
+// Notarization returns the notarization of the highest view, or nil.
+func (i *Instance) Notarization() *Certificate { return i.notarization }
+
+// ListNotarizations returns those whose blocks this member needs: the highest, and that of view 0.
+func (i *Instance) ListNotarizations() []*Certificate {
+	return slices.DeleteFunc(slices.Compact([]*Certificate{i.notarization, i.firstNotarization}), func(c *Certificate) bool { return c == nil })
+}
+
+// Decision returns the certificate that decides the height, or nil.
+func (i *Instance) Decision() *Certificate { return i.decision }
+
+// HasVoted reports whether this member has cast a vote of kind in view.
+func (i *Instance) HasVoted(view uint32, kind chain.VoteKind) bool {
+	return i.views[view] != nil && i.views[view].ownVotes[kind] != nil
+}
+
+// IsNullified reports whether the nullification of a view within the window is held.
+func (i *Instance) IsNullified(view uint32) bool {
+	return i.views[view] != nil && i.views[view].certificates[chain.Nullify] != nil
+}
+
+// DescribeState returns the certificates and the own votes that a member needs to join this view.
+func (i *Instance) DescribeState() (messages []*wire.Message) {
+	addCertificate := func(certificate *Certificate) {
+		if certificate != nil {
+			messages = append(messages, wire.NewCertificateMessage(i.config.Height, certificate.Message))
+		}
+	}
+	if i.decision != nil {
+		addCertificate(i.decision)
+		return messages
+	}
+	addCertificate(i.notarization)
+	var votes []*wire.Message
+	for _, state := range i.listViews() {
+		addCertificate(state.certificates[chain.Nullify])
+		for kind, vote := range state.ownVotes {
+			if vote != nil && state.certificates[kind] == nil {
+				votes = append(votes, wire.NewVoteMessage(i.config.Height, vote))
+			}
+		}
+	}
+	return append(messages, votes...)
+}
+
+func (i *Instance) getFirstView() uint32 { return i.view - min(i.view, ViewWindow) }
+
+// listViews returns the views of the window that have any state, in order.
+func (i *Instance) listViews() (states []*viewState) {
+	for view := i.getFirstView(); view <= i.view+ViewWindow; view++ {
+		if state := i.views[view]; state != nil {
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+func (i *Instance) getView(view uint32) *viewState {
+	if i.views[view] == nil {
+		i.views[view] = &viewState{voters: chain.NewBitmap(len(i.config.Committee.Members))}
+	}
+	return i.views[view]
+}
+
+// enterView forgets the views below the window. No rule votes there again.
+func (i *Instance) enterView(view uint32) {
+	i.view = max(i.view, view)
+	maps.DeleteFunc(i.views, func(view uint32, _ *viewState) bool { return view < i.getFirstView() })
+}

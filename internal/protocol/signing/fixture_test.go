@@ -1,0 +1,128 @@
+package signing
+
+import (
+	"crypto/rand"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/protocol/recovery"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const (
+	memberCount = 4
+	// observerID is the key of no member.
+	observerID = memberCount
+	nonce      = 7
+)
+
+// fixture runs one node at the first round, plays the other members with real keys, and acts as its disk and its Effects.
+type fixture struct {
+	*Height
+	id       int
+	state    *State
+	recovery *recovery.Recovery
+	builder  *chaintest.Builder
+	// others holds the commits and reveals of all members, from another execution.
+	others *chain.Transcript
+	round  *chain.Round
+
+	disk []*wire.Record
+	// sentVotes were on disk when they were sent. unsyncedVoteCount counts the others.
+	sentVotes         []*wire.Vote
+	unsyncedVoteCount int
+	evidence          []*chain.Evidence
+}
+
+// startNode returns node id before any recovery answer.
+func startNode(id int, disk []*wire.Record, isLogLost bool) *fixture {
+	f := &fixture{id: id, builder: chaintest.NewBuilder(memberCount, 1, 1000), disk: disk}
+	tip := f.builder.Tip
+	f.round, f.others = f.builder.Extend(chaintest.Options{})
+
+	f.recovery = recovery.New(disk, isLogLost, false, 1, nonce)
+	readRandom := func(destination []byte) { rand.Read(destination) }
+	f.state = NewState(Config{Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, ReadRandom: readRandom, Recovery: f.recovery}, tip)
+	f.Height = f.state.EnterSealHeight(chain.NewBitmap(memberCount), f)
+	return f
+}
+
+// newFixture returns member 0 with an empty log, ready to sign.
+func newFixture() *fixture { return startNode(0, nil, false).finishRecovery() }
+
+// restart returns the node with the records that f has had synced.
+func (f *fixture) restart() *fixture {
+	f.syncLog()
+	return startNode(f.id, slices.Clone(f.disk), false).finishRecovery()
+}
+
+func (f *fixture) finishRecovery() *fixture {
+	for member := 1; member < memberCount; member++ {
+		f.receiveAnswer(member, f.number, &wire.RecoveryResponse{})
+	}
+	f.recovery.Advance(f.tip.Committee, f.self, f.number)
+	return f
+}
+
+func getKey(id int) chain.MemberKey { return chaintest.NewKey(id).PublicKey() }
+
+func (f *fixture) receiveAnswer(id int, height uint64, answer *wire.RecoveryResponse) bool {
+	answer.Nonce = nonce
+	return f.ReceiveRecoveryAnswer(getKey(id), &wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: answer}})
+}
+
+func (f *fixture) syncLog() {
+	records, isReset := f.recovery.TakeWrites()
+	if isReset {
+		f.disk = nil
+	}
+	f.disk = append(f.disk, records...)
+}
+
+func (f *fixture) commitReport(round uint64) bool {
+	return f.Commit(round, chain.Reveal{SampledAtMs: 1 << 40, Prices: []chain.Price{chain.MinPrice}})
+}
+
+// addCommits adds the commits of members in f.others.
+func (f *fixture) addCommits(members ...int) {
+	for _, member := range members {
+		_, _, _ = f.Pool.Add(f.others.Seal.Commits[member].Encode()) // The callers check the pool's blocks.
+	}
+}
+
+func (f *fixture) signVote(member int, height uint64, vote chain.Vote) *wire.Vote {
+	return wire.NewVote(vote, chaintest.NewKey(member).SignShare(vote.Message(f.tip.Header.NetworkID, height)))
+}
+
+// certify delivers the votes of members 1 to 3 in view 0.
+func (f *fixture) certify(kind chain.VoteKind, blockHash chain.Hash) {
+	for member := 1; member < memberCount; member++ {
+		f.Agreement.ReceiveVote(member, f.signVote(member, f.number, chain.Vote{Kind: kind, BlockHash: blockHash}))
+	}
+	f.Agreement.RenewPairingBudget()
+	f.Agreement.Advance()
+}
+
+// decideSeal commits, and finalizes a seal with every member's commit, in which this member has cast no vote.
+func (f *fixture) decideSeal() {
+	f.commitReport(1)
+	f.addCommits(1, 2, 3)
+	f.certify(chain.Finalize, f.Pool.BuildAll().Hash)
+}
+
+func (f *fixture) enterPriceHeight() { f.Height = f.state.EnterPriceHeight(f.Height, f) }
+
+func (f *fixture) SendVote(vote *wire.Vote) {
+	f.syncLog()
+	if slices.ContainsFunc(f.disk, func(record *wire.Record) bool { return record.GetVote() == vote }) {
+		f.sentVotes = append(f.sentVotes, vote)
+	} else {
+		f.unsyncedVoteCount++
+	}
+}
+
+func (f *fixture) ReportEvidence(evidence *chain.Evidence) { f.evidence = append(f.evidence, evidence) }
+func (f *fixture) ForwardCertificate(*wire.Certificate)    {}
+func (f *fixture) ReportConflict(*chain.Evidence)          {}
+func (f *fixture) ReportDrop(string)                       {}
