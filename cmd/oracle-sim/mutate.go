@@ -20,14 +20,12 @@ import (
 var survivorList string
 
 // mutatedPatterns select the code that decides what is signed or accepted.
-var mutatedPatterns = []string{"internal/protocol/consensus/*.go", "internal/protocol/pool/*.go", "internal/protocol/recovery/*.go",
-	"internal/protocol/signing/*.go", "internal/protocol/blocksync/verification/*.go",
-	"chain/committee.go", "chain/evidence.go", "chain/fork.go", "chain/header.go", "chain/merkle.go", "chain/results.go", "chain/reveal.go", "chain/round.go",
-	"chain/seal.go", "chain/tip.go", "chain/transcript.go", "chain/verifier.go", "chain/vote.go"}
-
-// testPatterns select the packages whose tests must catch the mutants.
-var testPatterns = []string{"chain/*_test.go", "internal/protocol/*/*_test.go", "internal/protocol/blocksync/verification/*_test.go",
-	"internal/faulttest/sim/*_test.go", "internal/faulttest/adversary/*_test.go"}
+var mutatedPatterns = []string{
+	"internal/protocol/signing/*.go", "internal/protocol/consensus/*.go", "internal/protocol/pool/*.go",
+	"internal/protocol/recovery/*.go", "internal/protocol/blocksync/verification/*.go",
+	"chain/committee.go", "chain/evidence.go", "chain/fork.go", "chain/header.go", "chain/merkle.go", "chain/results.go", "chain/reveal.go",
+	"chain/round.go", "chain/seal.go", "chain/tip.go", "chain/transcript.go", "chain/verifier.go", "chain/vote.go",
+}
 
 func listFiles(patterns []string) (paths []string, err error) {
 	for _, pattern := range patterns {
@@ -56,11 +54,8 @@ func newMutateCommand() *cobra.Command {
 			return err
 		}
 		check.Files = slices.DeleteFunc(check.Files, func(path string) bool { return strings.HasSuffix(path, "_test.go") })
-		testFiles, err := listFiles(testPatterns)
-		if err != nil {
-			return err
-		}
-		for _, path := range testFiles {
+		// Only the mutated packages' own tests count. What a simulation catches changes with every change of policy.
+		for _, path := range check.Files {
 			check.Packages = slices.Compact(append(check.Packages, filepath.Dir(path)))
 		}
 		startedAt := time.Now()

@@ -21,7 +21,7 @@ func TestExplorerFindsKnownDefects(t *testing.T) {
 	}{
 		"only the highest notarization exempts from inclusion": {
 			"voting.go", "case i.isNotarized(blockHash):", "case i.notarization != nil && i.notarization.BlockHash == blockHash:",
-			"quick_seals", "progress:",
+			"seals", "progress:",
 		},
 		"only the highest notarization releases a lock": {
 			"lock.go", "if blockHash != excludedHash {", "if blockHash != excludedHash && view == i.notarization.View {",

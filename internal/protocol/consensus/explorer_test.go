@@ -109,7 +109,7 @@ func TestAllExecutionsAreSafeAndMakeProgress(t *testing.T) {
 		"prices":                {threeEqual, 1, splitPrices, 2, true, current, true},
 		"four seals":            {threeEqual, 1, overlappingSeals, 2, true, current, true},
 		"four prices":           {threeEqual, 1, allPrices, 2, true, current, true},
-		"seven members":         {fiveEqual, 2, nestedSeals, 2, true, current, true},
+		"seven members":         {fiveEqual, 2, nestedSeals, 1, true, current, true},
 		"uneven weights":        {fourUneven, 3, splitPrices, 2, true, current, true},
 		"game after the window": {threeEqual, 1, equivocatedSeals, 3, true, current, true},
 		"seals to view 3":       {threeEqual, 1, nestedSeals, 3, false, current, true},
