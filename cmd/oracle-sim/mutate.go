@@ -41,7 +41,7 @@ func listFiles(patterns []string) (paths []string, err error) {
 func newMutateCommand() *cobra.Command {
 	check := mutation.Check{Root: "."}
 	command := &cobra.Command{Use: "mutate [REGEXP]", Args: cobra.MaximumNArgs(1),
-		Short: "Check that the tests catch a change of each condition that decides what is signed or accepted; run it in the repository root"}
+		Short: "Check that the tests catch a change of each condition in the safety code; run it in the repository root"}
 	command.Flags().IntVar(&check.WorkerCount, "workers", runtime.GOMAXPROCS(0), "mutants that run in parallel")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if check.Filter, err = regexp.Compile(strings.Join(arguments, "")); err != nil {
@@ -72,7 +72,9 @@ func newMutateCommand() *cobra.Command {
 // compareSurvivors fails on a survivor that list lacks, and on a name in list that is no mutant. A listed
 // mutant that is caught is only printed, because any change of the protocol moves what the random runs reach.
 func compareSurvivors(out io.Writer, outcomes []mutation.Outcome, list string, filter *regexp.Regexp) error {
-	listed := slices.DeleteFunc(strings.Split(list, "\n"), func(line string) bool { return line == "" || line[0] == '#' || !filter.MatchString(line) })
+	listed := slices.DeleteFunc(strings.Split(list, "\n"), func(line string) bool {
+		return line == "" || line[0] == '#' || !filter.MatchString(line)
+	})
 	var caughtCount, unlistedCount int
 	for _, outcome := range outcomes {
 		index := slices.Index(listed, outcome.Name)
@@ -93,7 +95,8 @@ func compareSurvivors(out io.Writer, outcomes []mutation.Outcome, list string, f
 	}
 	fmt.Fprintf(out, "%d caught, %d survive with a reason\n", caughtCount, len(outcomes)-caughtCount-unlistedCount)
 	if len(outcomes) == 0 || unlistedCount+len(listed) > 0 {
-		return fmt.Errorf("of %d mutants, %d need a test or a reason in cmd/oracle-sim/survivors.txt, and %d names there are outdated", len(outcomes), unlistedCount, len(listed))
+		return fmt.Errorf("of %d mutants, %d need a test or a reason in cmd/oracle-sim/survivors.txt, and %d names there are outdated",
+			len(outcomes), unlistedCount, len(listed))
 	}
 	return nil
 }

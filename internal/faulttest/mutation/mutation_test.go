@@ -53,7 +53,13 @@ func TestReplacementAppliesOnlyToAUniqueText(t *testing.T) {
 }
 
 func TestSurvivorsAreTheConditionsThatNoTestDecides(t *testing.T) {
-	check := Check{Root: writeExampleModule(t), Files: []string{"a.go"}, Packages: []string{"."}, Filter: regexp.MustCompile(""), WorkerCount: 2}
+	check := Check{
+		Root:        writeExampleModule(t),
+		Files:       []string{"a.go"},
+		Packages:    []string{"."},
+		Filter:      regexp.MustCompile(""),
+		WorkerCount: 2,
+	}
 	outcomes, err := check.Run(t.Context())
 	require.NoError(t, err)
 	var survivors []string

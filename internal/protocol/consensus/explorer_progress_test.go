@@ -130,12 +130,14 @@ func (e *explorer) computeTimelyStep(n node, member int, p proposal) *timelyStep
 	voted := a.selectStates(states, func(state *memberState) bool { return int(state.notarizeView) == n.view })
 	refused := a.selectStates(states, func(state *memberState) bool { return int(state.notarizeView) != n.view })
 	notarized := e.applyAfterDeliveries(a, voted, n.certificates, getNotarizationAction(n.view, p.block), actionAdvance)
-	finalizeBit := getFinalizeBit(n.view, p.block)
+	unfinalized := a.selectStates(notarized, func(state *memberState) bool {
+		return state.finalizeMask&getFinalizeBit(n.view, p.block) == 0
+	})
 
 	step := &timelyStep{
 		voted:             e.computeTimelyOutcome(n, set.frozen, voted),
 		refused:           e.computeTimelyOutcome(n, set.frozen, refused),
-		canRefuseFinalize: slices.ContainsFunc(notarized, func(state stateID) bool { return a.states[state].finalizeMask&finalizeBit == 0 }),
+		canRefuseFinalize: len(unfinalized) > 0,
 	}
 	e.timelySteps[key] = step
 	return step

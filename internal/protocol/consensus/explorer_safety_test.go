@@ -44,7 +44,8 @@ func (e *explorer) computeAsynchronousStep(n node, member int) *asynchronousStep
 		hasNotarized := func(state *memberState) bool {
 			return int(state.notarizeView) == n.view && int(state.notarizeBlock) == block
 		}
-		step.notarizing[block] = e.summarizeOptions(n.view, set.frozen, a.selectStates(closure, hasNotarized), a.selectStates(voted, hasNotarized))
+		seeds := a.selectStates(voted, hasNotarized)
+		step.notarizing[block] = e.summarizeOptions(n.view, set.frozen, a.selectStates(closure, hasNotarized), seeds)
 	}
 	e.asynchronousSteps[key] = step
 	return step

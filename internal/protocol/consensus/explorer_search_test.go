@@ -97,7 +97,8 @@ func newExplorer(s search, committee *chain.Committee) *explorer {
 		playedCounts:      map[node]int{},
 	}
 	for _, frozen := range e.blocks {
-		e.automata = append(e.automata, newAutomaton(&memberConfig{committee: committee, blocks: e.blocks, frozen: frozen, versions: s.versions}))
+		config := &memberConfig{committee: committee, blocks: e.blocks, frozen: frozen, versions: s.versions}
+		e.automata = append(e.automata, newAutomaton(config))
 	}
 	for mask := range memberMask(1) << len(e.honestWeights) {
 		hasSubset := slices.ContainsFunc(e.signerMasks, func(smaller memberMask) bool { return smaller&mask == smaller })

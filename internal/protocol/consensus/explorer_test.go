@@ -84,7 +84,8 @@ func runSearch(t *testing.T, s search) *explorer {
 	for _, a := range e.automata {
 		stateCount += len(a.states)
 	}
-	t.Logf("%d member states, %d nodes, %d game nodes, %d failed views", stateCount, len(e.visited), len(e.playedCounts), e.maxFailedViewCount)
+	t.Logf("%d member states, %d nodes, %d game nodes, %d failed views",
+		stateCount, len(e.visited), len(e.playedCounts), e.maxFailedViewCount)
 	return e
 }
 

@@ -30,8 +30,19 @@ func newUnfrozenHarness(memberCount int) *harness {
 	for hash, members := range map[chain.Hash]byte{blockA: 0b0111, blockB: 0b1111, smallBlock: 0b1011} {
 		h.blocks[hash] = &pool.Block{Hash: hash, Members: chain.Bitmap{members}}
 	}
-	h.Instance = New(Config{NetworkID: tip.Header.NetworkID, Height: 1, Committee: tip.Committee, Signer: chaintest.NewKey(0), Verifier: h, Effects: h,
-		GetBlock: func(hash chain.Hash) *pool.Block { return h.blocks[hash] }, CanVote: func() bool { return h.canVote }, Offenders: chain.NewBitmap(memberCount)})
+	h.Instance = New(
+		Config{
+			NetworkID: tip.Header.NetworkID,
+			Height:    1,
+			Committee: tip.Committee,
+			Signer:    chaintest.NewKey(0),
+			Verifier:  h,
+			Effects:   h,
+			GetBlock:  func(hash chain.Hash) *pool.Block { return h.blocks[hash] },
+			CanVote:   func() bool { return h.canVote },
+			Offenders: chain.NewBitmap(memberCount),
+		},
+	)
 	return h
 }
 

@@ -77,7 +77,9 @@ func (i *Instance) verifyQuorum(q *quorum) {
 // continueSearch performs one pairing of the bisection at most.
 func (i *Instance) continueSearch(q *quorum) {
 	// A member that has become an offender since its vote arrived needs no second search.
-	offenderVotes := slices.DeleteFunc(i.listUnverifiedVotes(q.vote), func(v *receivedVote) bool { return !i.config.Offenders.Has(v.member) })
+	offenderVotes := slices.DeleteFunc(i.listUnverifiedVotes(q.vote), func(v *receivedVote) bool {
+		return !i.config.Offenders.Has(v.member)
+	})
 	switch {
 	case len(offenderVotes) > 0:
 		for _, v := range offenderVotes {

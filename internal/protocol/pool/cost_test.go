@@ -27,7 +27,9 @@ func TestRepeatedEntriesAndDescriptionsCauseNoSignatureCheck(t *testing.T) {
 	f.addEntries(t, pool, 0, 0)
 	require.NoError(t, pool.AddMissing([][]byte{second}))
 	require.Equal(t, 1, counter.checkCount)
-	candidate := &Candidate{Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0, 1), Entries: [][]byte{second}}}
+	candidate := &Candidate{
+		Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0, 1), Entries: [][]byte{second}},
+	}
 	require.Nil(t, pool.Resolve(candidate))
 	require.Nil(t, pool.Resolve(candidate))
 	require.Equal(t, 1, counter.checkCount, "the description does not give its hash")
@@ -36,7 +38,11 @@ func TestRepeatedEntriesAndDescriptionsCauseNoSignatureCheck(t *testing.T) {
 func TestDescriptionIsNotReadPastAnInvalidEntry(t *testing.T) {
 	f := newFixture(chaintest.Options{})
 	pool := f.newCommitPool()
-	description := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0), Entries: [][]byte{{}, f.Seal.Commits[0].Encode()}}
+	description := &wire.Block{
+		Hash:    make([]byte, len(chain.Hash{})),
+		Members: newBitmap(0),
+		Entries: [][]byte{{}, f.Seal.Commits[0].Encode()},
+	}
 	require.Nil(t, pool.Resolve(&Candidate{Description: description}))
 	require.Zero(t, pool.Members.Count())
 }
@@ -70,7 +76,13 @@ func TestOnlyTheSecondCommitOfAnEquivocatorIsVerified(t *testing.T) {
 func TestPendingDescriptionIsDecodedOnce(t *testing.T) {
 	f := newFixture(chaintest.Options{})
 	pool := f.newCommitPool()
-	candidate := &Candidate{Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newBitmap(0, 1), Entries: [][]byte{f.Seal.Commits[0].Encode()}}}
+	candidate := &Candidate{
+		Description: &wire.Block{
+			Hash:    make([]byte, len(chain.Hash{})),
+			Members: newBitmap(0, 1),
+			Entries: [][]byte{f.Seal.Commits[0].Encode()},
+		},
+	}
 	require.Nil(t, pool.Resolve(candidate))
 	require.Nil(t, pool.Resolve(candidate))
 	require.Len(t, candidate.commits, 1)
@@ -84,5 +96,16 @@ func TestInvalidRevealIsNeitherAddedNorBuiltInto(t *testing.T) {
 	require.Error(t, err)
 	require.False(t, isFirst)
 	f.addEntries(t, pool, 1, 2, 3, 4, 5, 6)
-	require.Nil(t, pool.Resolve(&Candidate{Description: &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: pool.Possible, Entries: [][]byte{f.Reveals[0].Encode()}}}))
+	require.Nil(
+		t,
+		pool.Resolve(
+			&Candidate{
+				Description: &wire.Block{
+					Hash:    make([]byte, len(chain.Hash{})),
+					Members: pool.Possible,
+					Entries: [][]byte{f.Reveals[0].Encode()},
+				},
+			},
+		),
+	)
 }

@@ -109,7 +109,11 @@ func TestSecondCommitIsReportedAndReplacesTheFirstOnlyInItsOwnBlock(t *testing.T
 
 	conflictCount := 0
 	first.onConflict = func(_, _ *chain.Commit) { conflictCount++ }
-	require.Nil(t, first.Resolve(&Candidate{Description: block.Describe(func(*Entry) bool { return false })}), "a bitmap cannot tell the commits apart")
+	require.Nil(
+		t,
+		first.Resolve(&Candidate{Description: block.Describe(func(*Entry) bool { return false })}),
+		"a bitmap cannot tell the commits apart",
+	)
 	require.Equal(t, block.Seal, first.Resolve(&Candidate{Description: block.Describe(func(*Entry) bool { return true })}).Seal)
 	require.Equal(t, 1, conflictCount)
 	require.Equal(t, f.Seal.Commits[0], *first.GetEntry(0).Commit)

@@ -25,7 +25,11 @@ func TestBlockRecordHoldsExactlyTheEntriesThatTheFrozenRecordLacks(t *testing.T)
 		addCommit(&transcript.Seal.Commits[member])
 	}
 	frozen := entries.BuildAll()
-	late, equivocated := addCommit(&transcript.Seal.Commits[3]), &pool.Entry{Encoded: tip.SignCommit(chaintest.NewKey(0), 2, transcript.Reveals[0]).Encode()}
+	late, equivocated := addCommit(
+		&transcript.Seal.Commits[3],
+	), &pool.Entry{
+		Encoded: tip.SignCommit(chaintest.NewKey(0), 2, transcript.Reveals[0]).Encode(),
+	}
 	block := &pool.Block{Entries: []*pool.Entry{equivocated, frozen.Entries[1], frozen.Entries[2], late}}
 	require.Equal(t, [][]byte{equivocated.Encoded, late.Encoded}, NewBlockRecord(1, block, frozen, entries).GetBlock().GetEntries())
 	require.Len(t, NewBlockRecord(1, block, nil, entries).GetBlock().GetEntries(), 4)

@@ -60,7 +60,10 @@ func (r *Recovery) ExplainWait(height uint64) string {
 	case r.lostBelowHeight == unknownHeight:
 		return "this member has lost its votes, and waits for answers from a quorum of members that have not"
 	case height < r.lostBelowHeight:
-		return fmt.Sprintf("this member has lost its votes, and waits until the other members have decided height %d without it", r.lostBelowHeight-1)
+		return fmt.Sprintf(
+			"this member has lost its votes, and waits until the other members have decided height %d without it",
+			r.lostBelowHeight-1,
+		)
 	case !r.isDone:
 		return "this node waits for answers from a quorum of members that have not lost their votes"
 	default:

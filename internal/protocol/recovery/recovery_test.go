@@ -19,7 +19,10 @@ const (
 var committee = chaintest.NewBuilder(4, 1, 1000).Tip.Committee
 
 func newAnswer(height, nonce uint64, hasLostVotes bool) *wire.Message {
-	return &wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Nonce: nonce, HasLostVotes: hasLostVotes}}}
+	return &wire.Message{
+		Height: height,
+		Body:   &wire.Message_RecoveryResponse{RecoveryResponse: &wire.RecoveryResponse{Nonce: nonce, HasLostVotes: hasLostVotes}},
+	}
 }
 
 func deliverAnswers(r *Recovery, answer *wire.Message, members ...int) {
@@ -39,7 +42,8 @@ func newVote(height uint64) *wire.Record {
 
 func TestIntactMemberVotesOnceAQuorumWithItHasAnswered(t *testing.T) {
 	for name, last := range map[string]*wire.Message{
-		"other nonce": newAnswer(height, nonce+1, false), "ahead": newAnswer(height+1, nonce, false), "lost votes": newAnswer(height, nonce, true),
+		"other nonce": newAnswer(height, nonce+1, false), "ahead": newAnswer(height+1, nonce, false),
+		"lost votes": newAnswer(height, nonce, true),
 	} {
 		r := New([]*wire.Record{newStart(height, 0)}, false, false, height, nonce)
 		deliverAnswers(r, newAnswer(height-1, nonce, false), 1)
@@ -119,7 +123,10 @@ func TestOwnSignatureThatTheLogLacksProvesAnOldDisk(t *testing.T) {
 	} {
 		r := New(test.log, false, false, height, nonce)
 		r.isDone = test.isDone
-		r.ObserveRound(&chain.Round{Header: chain.Header{Height: 6}, Certificate: chain.Certificate{Signers: chain.Bitmap{test.signers}}}, 0)
+		r.ObserveRound(
+			&chain.Round{Header: chain.Header{Height: 6}, Certificate: chain.Certificate{Signers: chain.Bitmap{test.signers}}},
+			0,
+		)
 		require.Equal(t, test.isLost, r.HasLostVotes(100), name)
 	}
 }

@@ -37,12 +37,15 @@ func TestMemberThatSyncsTheRoundInProgressForwardsItsCertificate(t *testing.T) {
 	const height = 4
 	config := newLANConfig(4)
 	config.Byzantine = []int{0}
-	config.Faults = []sim.Fault{{At: 2*period + 70*time.Millisecond, Nodes: []int{0}, Effect: sim.Inject{GetMessages: func() []*wire.Message {
-		return []*wire.Message{{Height: height + 1, Body: &wire.Message_Status{Status: &wire.Status{Tick: 2}}}}
-	}}}}
+	config.Faults = []sim.Fault{
+		{At: 2*period + 70*time.Millisecond, Nodes: []int{0}, Effect: sim.Inject{GetMessages: func() []*wire.Message {
+			return []*wire.Message{{Height: height + 1, Body: &wire.Message_Status{Status: &wire.Status{Tick: 2}}}}
+		}}},
+	}
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
 		isVote := p.Message.Height == height && p.Class >= sim.ClassNotarize && p.Class <= sim.ClassFinalization
-		return isVote && (p.From == 0 || p.To == 1 || p.From == 1 && p.Message.GetVote() != nil) || p.From == 0 && p.To != 1 && p.Message.Height == height+1 && p.SentAt < 5*period/2
+		return isVote && (p.From == 0 || p.To == 1 || p.From == 1 && p.Message.GetVote() != nil) ||
+			p.From == 0 && p.To != 1 && p.Message.Height == height+1 && p.SentAt < 5*period/2
 	})
 	log := recordMessages(&config)
 	published := runScenario(t, config).FindRound(2)

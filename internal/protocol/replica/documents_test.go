@@ -36,7 +36,11 @@ func TestFetchedDocumentMustHaveTheRequestedHash(t *testing.T) {
 	require.True(t, isRequested)
 
 	deliverDocument := func(committee *chain.Committee) []*chain.Committee {
-		network.replicas[0].Receive(network.now, network.keys[1], &wire.Message{Body: &wire.Message_Committee{Committee: committee.Encode()}})
+		network.replicas[0].Receive(
+			network.now,
+			network.keys[1],
+			&wire.Message{Body: &wire.Message_Committee{Committee: committee.Encode()}},
+		)
 		return network.runStep()[0].Committees
 	}
 	require.Empty(t, deliverDocument(newSuccessor(chain.MaxRound-1)))

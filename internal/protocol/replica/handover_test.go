@@ -21,7 +21,10 @@ func newHandoverConfig(nodeCount int, committees ...[]int) sim.Config {
 		committee := sim.NewCommittee(nodeCount, members)
 		committee.Previous, committee.PairCount = max(0, index-1), 2+index
 		if config.Committees = append(config.Committees, committee); index > 0 {
-			config.Faults = append(config.Faults, sim.Fault{At: period / 2, Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: index}})
+			config.Faults = append(
+				config.Faults,
+				sim.Fault{At: period / 2, Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: index}},
+			)
 		}
 	}
 	return config
@@ -72,7 +75,15 @@ func TestPowerLossOfEveryNodeAtEachStepOfAHandover(t *testing.T) {
 			t.Run(fmt.Sprintf("%+v", crash), func(t *testing.T) {
 				config := newHandoverConfig(7, sim.ListNodes(0, 4), sim.ListNodes(2, 7))
 				config.Seed, config.StopsRetired, config.Rounds = uint64(index), true, 6
-				config.Faults = append(config.Faults, sim.Fault{At: config.GetSampleTime(round) - time.Second, Duration: time.Second, Nodes: sim.ListNodes(0, 7), Effect: crash})
+				config.Faults = append(
+					config.Faults,
+					sim.Fault{
+						At:       config.GetSampleTime(round) - time.Second,
+						Duration: time.Second,
+						Nodes:    sim.ListNodes(0, 7),
+						Effect:   crash,
+					},
+				)
 				result := runScenario(t, config)
 				require.Positive(t, result.CrashCount)
 				require.NotNil(t, result.FindRound(round))
@@ -158,6 +169,9 @@ func TestChangeNeedsApprovalsOfAQuorum(t *testing.T) {
 func TestApproverRestartsFromTheRoundThatNamesItsDocument(t *testing.T) {
 	config := newHandoverConfig(5, sim.ListNodes(0, 4), sim.ListNodes(1, 5))
 	config.Faults[0].Duration = period
-	config.Faults = append(config.Faults, sim.Fault{At: 7 * period / 2, Duration: time.Second, Nodes: sim.ListNodes(0, 5), Effect: sim.Crash{}})
+	config.Faults = append(
+		config.Faults,
+		sim.Fault{At: 7 * period / 2, Duration: time.Second, Nodes: sim.ListNodes(0, 5), Effect: sim.Crash{}},
+	)
 	requireFinalCommittee(t, runScenario(t, config))
 }

@@ -23,7 +23,8 @@ func (r *Replica) loadHistory() error {
 			continue
 		}
 		if storedID := stored.Header.NetworkID; storedID != r.tip.Header.NetworkID {
-			return fmt.Errorf("the data directory holds rounds of network %s, the genesis file is of network %s", storedID, r.tip.Header.NetworkID)
+			return fmt.Errorf("the data directory holds rounds of network %s, the genesis file is of network %s",
+				storedID, r.tip.Header.NetworkID)
 		}
 		r.loadRound(stored)
 	}

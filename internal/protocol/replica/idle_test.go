@@ -33,7 +33,9 @@ func TestStepOfAllClocksIsNoticedWithinAQuarterPeriod(t *testing.T) {
 // as a pause too, the feed would expect round 2 that much later.
 func TestWaitBetweenRoundsIsNotPartOfAPause(t *testing.T) {
 	config := newLANConfig(4)
-	config.Faults = []sim.Fault{{At: period + period/4 - 100*time.Millisecond, Duration: 600 * time.Millisecond, Nodes: []int{0, 1, 2, 3}, Effect: sim.Pause{}}}
+	config.Faults = []sim.Fault{
+		{At: period + period/4 - 100*time.Millisecond, Duration: 600 * time.Millisecond, Nodes: []int{0, 1, 2, 3}, Effect: sim.Pause{}},
+	}
 	var estimates []time.Duration
 	config.Observe = func(now time.Duration, node int, output *replica.Output) {
 		if node == 0 && output.SampleAt != 0 && now > period && now < 2*period-time.Second {

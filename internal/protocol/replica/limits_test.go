@@ -38,7 +38,12 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 	syncRequests := repeat(&wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}})
 	entryRequests := repeat(&wire.Message{Height: 2, Body: &wire.Message_EntryRequest{EntryRequest: []byte{0b1111}}})
 
-	require.Equal(t, 2, countReplies(t, sim.ClassSync, syncRequests...), "one request is answered at once, and only the newest of the others waits")
+	require.Equal(
+		t,
+		2,
+		countReplies(t, sim.ClassSync, syncRequests...),
+		"one request is answered at once, and only the newest of the others waits",
+	)
 
 	revealCount := countReplies(t, sim.ClassReveal, entryRequests...)
 	require.GreaterOrEqual(t, revealCount, 4)
@@ -61,7 +66,9 @@ func TestSyncRepliesArePacedBySizeAndYieldToARoundInProgress(t *testing.T) {
 		}
 		var sizes []int
 		config.Intercept = func(p sim.Packet) time.Duration {
-			if elapsed := p.SentAt - 2*period - offset - linkDelay; p.From == 0 && p.To == faultyMember && p.Class == sim.ClassSync && elapsed >= 0 && elapsed < window {
+			if elapsed := p.SentAt - 2*period - offset - linkDelay; p.From == 0 && p.To == faultyMember && p.Class == sim.ClassSync &&
+				elapsed >= 0 &&
+				elapsed < window {
 				sizes = append(sizes, proto.Size(p.Message))
 			}
 			return 0

@@ -17,8 +17,10 @@ import (
 // listCrashes returns a crash at each step of each output of the round whose seal has sealHeight.
 func listCrashes(sealHeight uint64) (crashes []sim.Crash) {
 	for _, trigger := range []sim.Trigger{
-		{After: sim.ClassCommit, Height: sealHeight}, {After: sim.ClassNotarize, Height: sealHeight}, {After: sim.ClassFinalize, Height: sealHeight},
-		{After: sim.ClassReveal, Height: sealHeight + 1}, {After: sim.ClassNotarize, Height: sealHeight + 1}, {AfterPublication: true, Height: sealHeight + 1},
+		{After: sim.ClassCommit, Height: sealHeight}, {After: sim.ClassNotarize, Height: sealHeight},
+		{After: sim.ClassFinalize, Height: sealHeight},
+		{After: sim.ClassReveal, Height: sealHeight + 1}, {After: sim.ClassNotarize, Height: sealHeight + 1},
+		{AfterPublication: true, Height: sealHeight + 1},
 	} {
 		for step := sim.StepNone; step <= sim.StepMessages; step++ {
 			for _, trigger.IsShared = range []bool{false, true} {
@@ -67,7 +69,14 @@ func TestRestartedMemberRevealsTheReportThatItCommittedTo(t *testing.T) {
 func TestRestartKeepsTheFrozenSet(t *testing.T) {
 	config := newLANConfig(4)
 	const restartAt, healAt = period + 500*time.Millisecond, period + 10*time.Second
-	config.Faults = []sim.Fault{{At: period / 2, Duration: 500 * time.Millisecond, Nodes: []int{0}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassNotarize, Height: 2}}}}
+	config.Faults = []sim.Fault{
+		{
+			At:       period / 2,
+			Duration: 500 * time.Millisecond,
+			Nodes:    []int{0},
+			Effect:   sim.Crash{Trigger: sim.Trigger{After: sim.ClassNotarize, Height: 2}},
+		},
+	}
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {
 		if p.Message.Height != 2 || p.SentAt > healAt {
 			return false
@@ -96,7 +105,12 @@ func TestRestartBetweenNotarizationAndFinalizationWithTwins(t *testing.T) {
 		config := newLANConfig(4)
 		config.Seed, config.Twins = seed, []int{3}
 		config.Faults = []sim.Fault{
-			{At: period / 2, Duration: time.Second, Nodes: []int{0, 1, 2}, Effect: sim.Crash{Trigger: sim.Trigger{After: sim.ClassFinalize}, Step: sim.StepMessages}},
+			{
+				At:       period / 2,
+				Duration: time.Second,
+				Nodes:    []int{0, 1, 2},
+				Effect:   sim.Crash{Trigger: sim.Trigger{After: sim.ClassFinalize}, Step: sim.StepMessages},
+			},
 			{At: period + 500*time.Millisecond, Effect: sim.SwapTwins{}},
 		}
 		log := recordMessages(&config)
@@ -172,9 +186,12 @@ func TestRecoveryWithinTwoPeriodsAfterAnHourOfPartition(t *testing.T) {
 	partitions := map[string][]sim.Fault{
 		"halves":             {{Nodes: sim.ListNodes(0, 6), Effect: sim.Partition{}}},
 		"exactly two thirds": {{Nodes: sim.ListNodes(0, 8), Effect: sim.Partition{}}},
-		"three ways":         {{Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{}}, {Nodes: sim.ListNodes(4, 8), Effect: sim.Partition{}}},
-		"one way":            {{Nodes: sim.ListNodes(0, 6), Effect: sim.Partition{IsOneWay: true}}},
-		"Byzantine bridge":   {{Nodes: sim.ListNodes(0, 5), Effect: sim.Partition{Others: sim.ListNodes(5, 10)}}},
+		"three ways": {
+			{Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{}},
+			{Nodes: sim.ListNodes(4, 8), Effect: sim.Partition{}},
+		},
+		"one way":          {{Nodes: sim.ListNodes(0, 6), Effect: sim.Partition{IsOneWay: true}}},
+		"Byzantine bridge": {{Nodes: sim.ListNodes(0, 5), Effect: sim.Partition{Others: sim.ListNodes(5, 10)}}},
 	}
 	for name, faults := range partitions {
 		// The offsets cut the network before the tick, and within the seal's and the price block's agreement.
@@ -192,7 +209,12 @@ func TestRecoveryWithinTwoPeriodsAfterAnHourOfPartition(t *testing.T) {
 				healedAt := config.Faults[0].At + config.Faults[0].Duration
 				result := runScenario(t, config)
 				for _, published := range result.Rounds {
-					require.True(t, published.Round.Header.Round <= 3 || published.SampledAt >= healedAt-period, "round %d was sampled without a quorum", published.Round.Header.Round)
+					require.True(
+						t,
+						published.Round.Header.Round <= 3 || published.SampledAt >= healedAt-period,
+						"round %d was sampled without a quorum",
+						published.Round.Header.Round,
+					)
 				}
 				requireRecovery(t, result, healedAt)
 			})

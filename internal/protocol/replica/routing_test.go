@@ -22,7 +22,12 @@ func newNeighborhoodConfig() sim.Config {
 // listAggregators returns the nodes whose last status at the seal height of round claims the role.
 func (l *messageLog) listAggregators(round uint64) (aggregators []int) {
 	for node := range neighborCount {
-		if statuses := l.findMessages(node, 2*round-1, sim.ClassStatus); len(statuses) > 0 && statuses[len(statuses)-1].GetStatus().IsAggregator {
+		if statuses := l.findMessages(
+			node,
+			2*round-1,
+			sim.ClassStatus,
+		); len(statuses) > 0 &&
+			statuses[len(statuses)-1].GetStatus().IsAggregator {
 			aggregators = append(aggregators, node)
 		}
 	}
@@ -79,7 +84,8 @@ func TestLossOfAllAggregatorsDelaysOneRoundByLessThanASecond(t *testing.T) {
 	afterReveal := sim.Trigger{After: sim.ClassReveal}
 	for name, effect := range map[string]sim.Effect{
 		"crash": sim.Crash{}, "silent crash": sim.Crash{IsSilent: true}, "pause": sim.Pause{},
-		"crash after the reveal": sim.Crash{Trigger: afterReveal, IsSilent: true}, "pause after the reveal": sim.Pause{Trigger: afterReveal},
+		"crash after the reveal": sim.Crash{Trigger: afterReveal, IsSilent: true},
+		"pause after the reveal": sim.Pause{Trigger: afterReveal},
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := newNeighborhoodConfig()

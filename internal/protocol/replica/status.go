@@ -85,7 +85,8 @@ func (r *Replica) measureClockOffset() time.Duration {
 		if member == r.members.Self {
 			offsets = append(offsets, chain.Weighted[time.Duration]{Weight: r.members.GetWeight(member)})
 		} else if p.IsConnected && p.Status != nil {
-			offsets = append(offsets, chain.Weighted[time.Duration]{Value: wallOrigin.Sub(p.WallOrigin), Weight: r.members.GetWeight(member)})
+			offset := wallOrigin.Sub(p.WallOrigin)
+			offsets = append(offsets, chain.Weighted[time.Duration]{Value: offset, Weight: r.members.GetWeight(member)})
 		}
 	}
 	return chain.FindWeightedMedian(offsets)

@@ -43,7 +43,10 @@ func startNode(id int, disk []*wire.Record, isLogLost bool) *fixture {
 
 	f.recovery = recovery.New(disk, isLogLost, false, 1, nonce)
 	readRandom := func(destination []byte) { rand.Read(destination) }
-	f.state = NewState(Config{Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, ReadRandom: readRandom, Recovery: f.recovery}, tip)
+	f.state = NewState(
+		Config{Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, ReadRandom: readRandom, Recovery: f.recovery},
+		tip,
+	)
 	f.Height = f.state.EnterSealHeight(chain.NewBitmap(memberCount), f)
 	return f
 }
@@ -69,7 +72,10 @@ func getKey(id int) chain.MemberKey { return chaintest.NewKey(id).PublicKey() }
 
 func (f *fixture) receiveAnswer(id int, height uint64, answer *wire.RecoveryResponse) bool {
 	answer.Nonce = nonce
-	return f.ReceiveRecoveryAnswer(getKey(id), &wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: answer}})
+	return f.ReceiveRecoveryAnswer(
+		getKey(id),
+		&wire.Message{Height: height, Body: &wire.Message_RecoveryResponse{RecoveryResponse: answer}},
+	)
 }
 
 func (f *fixture) syncLog() {
