@@ -20,6 +20,7 @@ type Market struct {
 	VolatilityBps       float64 `toml:"volatility_bps"`
 	PeggedFraction      float64 `toml:"pegged_fraction"`
 	USDTVendors         []int   `toml:"usdt_vendors"`
+	RateVendors         []int   `toml:"rate_vendors"`
 	Spreads             string  `toml:"spreads"`
 	LagMs               int     `toml:"lag_ms"`
 	Activity            float64 `toml:"activity"`
@@ -63,6 +64,7 @@ func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 	config.NoiseBps, config.VolatilityBps, config.PeggedFraction = table.NoiseBps, table.VolatilityBps, table.PeggedFraction
 	config.LagMs, config.Activity, config.MaxQuietMs, config.Recordings = table.LagMs, table.Activity, table.MaxQuietMs, table.Recordings
 	config.USDTVendors = table.USDTVendors
+	config.RateVendors = table.RateVendors
 	config.Spreads = table.Spreads
 	for _, o := range p.ListMarketOccurrences() {
 		fault := market.Fault{Kind: o.Kind, Start: genesisTime.Add(o.Start), Duration: o.Duration, Vendors: o.Vendors,
