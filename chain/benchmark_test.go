@@ -36,6 +36,12 @@ func BenchmarkComputeResults(b *testing.B) {
 	}
 }
 
+func BenchmarkPriceFromFloat(b *testing.B) {
+	for value := 104321.57; b.Loop(); value += 0.37 {
+		_, _ = chain.PriceFromFloat(value)
+	}
+}
+
 // runOperation benchmarks an operation that reports success.
 func runOperation(b *testing.B, name string, operation func() bool) {
 	b.Run(name, func(b *testing.B) {

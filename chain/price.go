@@ -39,7 +39,7 @@ func ParsePrice(text string) (Price, error) {
 	if exponent < minExponent || exponent > maxExponent || exponent == maxExponent && mantissa != minMantissa {
 		return NoPrice, fmt.Errorf("price %.40q is outside 1e-18 to 1e18", text)
 	}
-	return MinPrice + Price(exponent-minExponent)*codesPerDecade + Price(mantissa-minMantissa), nil
+	return encodePrice(mantissa, exponent), nil
 }
 
 // parseDecimal returns the 8 leading digits of text and the decimal exponent of the first.
@@ -90,7 +90,35 @@ func parseDecimal(text string) (mantissa, exponent int, ok bool) {
 
 // PriceFromFloat rounds value to 8 significant digits. It rejects what ParsePrice rejects.
 func PriceFromFloat(value float64) (Price, error) {
+	if price, isExact := scalePrice(value); isExact {
+		return price, nil
+	}
 	return ParsePrice(strconv.FormatFloat(value, 'e', significantDigits-1, 64))
+}
+
+// scalePrice rounds value in floating point. It declines a value so near a tie, a power of ten or a limit
+// that the error of the scaling, which is below 10^-7 of the last digit, could change the result.
+func scalePrice(value float64) (price Price, isExact bool) {
+	if !(value > 1e-17 && value < 1e17) {
+		return NoPrice, false
+	}
+	_, binaryExponent := math.Frexp(value)
+	exponent := int(math.Floor(float64(binaryExponent-1) * (math.Ln2 / math.Ln10)))
+	if value >= math.Pow10(exponent+1) {
+		exponent++
+	}
+
+	const tieMargin = 1e-5
+	scaled := value * math.Pow10(significantDigits-1-exponent)
+	mantissa := math.Round(scaled)
+	if mantissa <= minMantissa || mantissa >= 10*minMantissa || math.Abs(scaled-mantissa) > 0.5-tieMargin {
+		return NoPrice, false
+	}
+	return encodePrice(int(mantissa), exponent), true
+}
+
+func encodePrice(mantissa, exponent int) Price {
+	return MinPrice + Price(exponent-minExponent)*codesPerDecade + Price(mantissa-minMantissa)
 }
 
 // Decimal returns the exact value of a price other than NoPrice as mantissa * 10^exponent.

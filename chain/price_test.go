@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -133,4 +134,20 @@ func FuzzParsePrice(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) { checkPriceText(t, text) })
+}
+
+func TestPriceFromFloatRoundsAsTheDecimalConversionDoes(t *testing.T) {
+	random := newRandom(9)
+	for range 50_000 {
+		mantissa := []float64{1e7, 1e8 - 1, float64(1e7 + random.IntN(9e7))}[random.IntN(3)]
+		fraction := []float64{0, 0.5, 0.5 + 1e-4*random.NormFloat64(), random.Float64() - 0.5}[random.IntN(4)]
+		center := (mantissa + fraction) * math.Pow10(random.IntN(40)-27)
+		for _, value := range []float64{math.Nextafter(center, 0), center, math.Nextafter(center, math.Inf(1))} {
+			expected, expectedErr := chain.ParsePrice(strconv.FormatFloat(value, 'e', 7, 64))
+			actual, err := chain.PriceFromFloat(value)
+			if actual != expected || (err == nil) != (expectedErr == nil) {
+				require.Failf(t, "wrong price", "value %v gives %s, %v; expected %s, %v", value, actual, err, expected, expectedErr)
+			}
+		}
+	}
 }
