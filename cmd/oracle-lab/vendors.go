@@ -1,17 +1,12 @@
 package main
 
 import (
-	"context"
-	"net"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
 )
-
-// vendorsShutdownDelay outlasts the hosts' audit of a run.
-const vendorsShutdownDelay = 5 * time.Second
 
 func newVendorsCommand() *cobra.Command {
 	var options harness.Options
@@ -29,18 +24,7 @@ func newVendorsCommand() *cobra.Command {
 			if err := checkGenesisTime(options.Plan, genesisTime); err != nil {
 				return err
 			}
-			simulator, err := options.Plan.NewMarket(genesisTime)
-			if err != nil {
-				return err
-			}
-
-			listener, err := net.Listen("tcp", address)
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithDeadline(command.Context(), genesisTime.Add(options.Plan.GetEnd()+vendorsShutdownDelay))
-			defer cancel()
-			return simulator.Serve(ctx, listener)
+			return harness.ServeVendors(command.Context(), options.Plan, genesisTime, address)
 		},
 	}
 	command.Flags().Int64Var(&genesisSeconds, "genesis-time", 0, "Unix seconds, as on the hosts")

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
@@ -47,6 +48,19 @@ func (c *checker) correctClocks() {
 	}
 	c.clockOffsets[history.UnknownNode] = c.clockOffsets[c.plan.GetLoadNode()]
 	c.SubtractOffsets(c.clockOffsets)
+}
+
+// findVendorClockOffset returns how far the vendors' clocks are ahead of the corrected time. A published price is a
+// weighted median, so the time that it encodes is that of the weighted median of those clocks.
+func (c *checker) findVendorClockOffset() time.Duration {
+	var offsets []chain.Weighted[time.Duration]
+	for _, run := range c.Runs {
+		for _, node := range run.Nodes {
+			offset := c.clockOffsets[node] + run.VendorClockLeads[node]
+			offsets = append(offsets, chain.Weighted[time.Duration]{Value: offset, Weight: c.plan.Committees[0].Weights[node]})
+		}
+	}
+	return chain.FindWeightedMedian(offsets)
 }
 
 // listClockSamples returns each host's samples. As in NTP, two nodes that trace the arrival of each other's commits

@@ -88,3 +88,12 @@ func TestBreakdownNamesTheLateMemberOfTheSlowestRound(t *testing.T) {
 	require.Equal(t, 2, slowest.Price.FreezeCounts["grace"])
 	require.Equal(t, 1, slowest.Price.FailedViews)
 }
+
+func TestVendorClocksAreCorrected(t *testing.T) {
+	expected := newFixtureOnHosts(t, true).check(t).MoveToRoundMs.P50 + 70
+	f := newFixtureOnHosts(t, true)
+	for node, run := range f.Runs {
+		run.VendorClockLeads = map[int]time.Duration{node: 70 * time.Millisecond}
+	}
+	require.InDelta(t, expected, f.check(t).MoveToRoundMs.P50, 1)
+}

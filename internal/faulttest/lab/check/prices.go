@@ -9,6 +9,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/examples/liquidator/engine"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/market"
 )
 
 const (
@@ -98,25 +99,37 @@ func (c *checker) auditLiquidations(book *engine.Book, r *round, truths [][]chai
 	for _, truth := range truths {
 		trueValues = append(trueValues, convertPrices(truth))
 	}
-	wrongfulCount, missedCount := book.Audit(input, result, liquidationToleranceBps, trueValues...)
+	wrongfulCount, missedCount := book.Audit(input, result, c.getToleranceBps(r), trueValues...)
 	c.report.WrongfulLiquidations += wrongfulCount
 	c.report.MissedLiquidations += missedCount
 	return nil
+}
+
+// getToleranceBps adds half of an active dispersion, because every price within the venues' range is then a true one.
+func (c *checker) getToleranceBps(r *round) float64 {
+	toleranceBps := float64(liquidationToleranceBps)
+	for _, o := range c.plan.FilterOccurrences(market.KindVendorDispersion) {
+		if o.IsActive(r.sampled) {
+			toleranceBps += o.SpreadBps / 2
+		}
+	}
+	return toleranceBps
 }
 
 // measureQuoteLead reads the age of the published prices from the market's probe. A move that
 // happens later than that before the sample misses the round.
 func (c *checker) measureQuoteLead() {
 	var leadsMs, totalsMs []float64
+	vendorOffset := c.findVendorClockOffset()
 	for _, r := range c.listPlannedRounds() {
 		if r.audit == nil {
 			continue
 		}
-		quotedAt, ok := c.market.FindProbeTime(r.audit.Prices, c.genesisTime.Add(r.sampled))
+		quotedAt, ok := c.market.FindProbeTime(r.audit.Prices, c.genesisTime.Add(r.sampled+vendorOffset))
 		if !ok {
 			continue
 		}
-		quoted := quotedAt.Sub(c.genesisTime)
+		quoted := quotedAt.Sub(c.genesisTime) - vendorOffset
 		leadsMs = append(leadsMs, toMs(r.sampled-quoted))
 		// Price age counts from the earlier of the two instants.
 		if ages := c.report.Rounds[r.number-1].PriceAgeMs; ages.Count > 0 {
@@ -181,14 +194,14 @@ func (c *checker) countAvoidable(r *round) (count int) {
 	return count
 }
 
-// countFrozen counts the priced, unpegged pairs that every vendor had frozen for longer than frozenFraction of a period.
+// countFrozen counts the priced pairs that every vendor had frozen for longer than frozenFraction of a period.
 func (c *checker) countFrozen(r *round) (count int) {
 	unchanged := interval{r.sampled - time.Duration(frozenFraction*float64(c.period)), r.sampled}
 	failed := c.findFailedVendors(func(o *scenario.Occurrence) bool {
 		return o.Kind == scenario.VendorFreeze && interval{o.Start, o.End}.covers(unchanged)
 	})
 	for pair, price := range r.audit.Prices {
-		if price != chain.NoPrice && len(failed[pair]) == c.market.CountVendors() && !c.market.IsPegged(pair) {
+		if price != chain.NoPrice && len(failed[pair]) == c.market.CountVendors() {
 			count++
 		}
 	}

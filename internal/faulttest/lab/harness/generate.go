@@ -121,7 +121,7 @@ func (h *harness) newSpec(ports []int, marketURL string) *devnet.Spec {
 		config.Peer.Listen = devnet.JoinAddress(bindHost, own.PeerPort)
 		vendorURL := marketURL
 		if len(h.VendorAddresses) > 0 {
-			vendorURL = "http://" + h.VendorAddresses[id%len(h.VendorAddresses)]
+			vendorURL = "http://" + h.getVendorAddress(id)
 		}
 		config.Feed = h.market.FeedConfig(vendorURL, id)
 		for _, seed := range h.listSeeds() {

@@ -116,11 +116,14 @@ func Run(ctx context.Context, options Options) error {
 
 func (h *harness) getHost(id int) int { return id % max(1, len(h.Hosts)) }
 
-func (h *harness) execute(ctx context.Context, marketListener net.Listener) error {
+func (h *harness) execute(ctx context.Context, marketListener net.Listener) (err error) {
 	run := &history.Run{FormatVersion: history.FormatVersion, Scenario: h.Plan.Text, GenesisTimeMs: h.GenesisTime.UnixMilli(),
 		HostIndex: h.HostIndex, HostCount: max(1, len(h.Hosts)), Nodes: h.localIDs}
 	for _, committee := range h.committees {
 		run.CommitteeHashes = append(run.CommitteeHashes, committee.Hash())
+	}
+	if run.VendorClockLeads, err = h.measureVendorClocks(ctx); err != nil {
+		return err
 	}
 	h.writer.Write(history.Event{Run: run})
 	h.recorder = record.NewRecorder(record.Config{Plan: h.Plan, Genesis: h.network.Genesis, Committees: h.committees,

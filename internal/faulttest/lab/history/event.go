@@ -56,6 +56,8 @@ type Run struct {
 	HostCount       int          `json:"host_count"`
 	// Nodes ran on this host.
 	Nodes []int `json:"nodes"`
+	// VendorClockLeads holds, by node, how far the clock of its vendors on another machine is ahead of this host's.
+	VendorClockLeads map[int]time.Duration `json:"vendor_clock_leads_ns,omitempty"`
 }
 
 // ProcessState is a change in the life of a node's process.
