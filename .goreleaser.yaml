@@ -34,7 +34,8 @@ archives:
     wrap_in_directory: true
     files:
       - LICENSE
-      - {src: out/manual/archive/**/*, dst: .}
+      - {src: out/manual/archive/*.md, dst: ., strip_parent: true}
+      - {src: out/manual/archive/docs/*, dst: docs, strip_parent: true}
       - deploy/*.service
       - deploy/alerts.yml
       - deploy/grafana.json

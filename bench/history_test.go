@@ -109,7 +109,10 @@ func (t *timingTransport) RoundTrip(request *http.Request) (*http.Response, erro
 func BenchmarkHistoryQueries(b *testing.B) {
 	f, transport, ctx := newYearFixture(b), new(timingTransport), b.Context()
 	genesis := f.network.Genesis
-	oracle, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{f.node.URL}, Now: f.network.Now, TrustExpiredCheckpoint: true, HTTPClient: &http.Client{Transport: transport}})
+	oracle, err := client.New(client.Options{
+		Genesis: genesis, Endpoints: []string{f.node.URL}, Now: f.network.Now, TrustExpiredCheckpoint: true,
+		HTTPClient: &http.Client{Transport: transport},
+	})
 	require.NoError(b, err)
 	_, err = oracle.GetLatestRound(ctx)
 	require.NoError(b, err)

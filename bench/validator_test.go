@@ -118,9 +118,12 @@ func listReadLoads(node devnet.Node, pairs []string) []readLoad {
 		unlisted[index] = fmt.Sprintf("UNLISTED%d-USD", index)
 	}
 	expensive := []string{
-		api + "/v1/rounds/latest?pairs=" + strings.Join(unlisted, ","), api + "/v1/rounds/latest?pairs=" + strings.Join(pairs, ","), api + "/v1/rounds/latest",
-		api + "/v1/rounds?limit=1000", api + "/v1/members/stats", api + "/v1/rounds/8/reveals", api + "/v1/status", api + "/metrics", api + "/",
-		api + "/v1/prices/" + pairs[0], metrics + "/metrics", metrics + "/debug/pprof/heap?gc=1", metrics + "/debug/pprof/goroutine?debug=2",
+		api + "/v1/rounds/latest?pairs=" + strings.Join(unlisted, ","), api + "/v1/rounds/latest?pairs=" +
+			strings.Join(pairs, ","), api + "/v1/rounds/latest",
+		api + "/v1/rounds?limit=1000", api + "/v1/members/stats", api + "/v1/rounds/8/reveals",
+		api + "/v1/status", api + "/metrics", api + "/",
+		api + "/v1/prices/" + pairs[0], metrics + "/metrics", metrics + "/debug/pprof/heap?gc=1",
+		metrics + "/debug/pprof/goroutine?debug=2",
 	}
 	return []readLoad{
 		{name: "idle"},

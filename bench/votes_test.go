@@ -109,7 +109,8 @@ func floodAPI(ctx context.Context, url string, index int, answerCount *atomic.In
 	httpClient := &http.Client{Transport: &http.Transport{}}
 	defer httpClient.CloseIdleConnections()
 	for ctx.Err() == nil {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url+fmt.Sprintf(paths[index%len(paths)], 1+rand.N(voteHistoryRounds)), nil)
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet,
+			url+fmt.Sprintf(paths[index%len(paths)], 1+rand.N(voteHistoryRounds)), nil)
 		if response, err := httpClient.Do(request); err == nil {
 			if _, err := io.Copy(io.Discard, response.Body); err == nil && response.StatusCode == http.StatusOK {
 				answerCount.Add(1)

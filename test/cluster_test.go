@@ -86,7 +86,8 @@ func newCluster(t *testing.T, memberCount, standbyCount int) *cluster {
 	devnet.AssignPorts(nodes, reservation.Ports[1:])
 	c := &cluster{t: t, processes: make([]*devnet.Process, len(nodes)), sparePort: reservation.Ports[0], hashes: map[uint64]chain.Hash{}}
 	c.Network, err = devnet.Generate(t.TempDir(), &devnet.Spec{
-		GenesisTimeMs: time.Now().UnixMilli(), Period: period, EpochRounds: 4, Pairs: market.Pairs(pairCount), Nodes: nodes, AddressSequence: 1,
+		GenesisTimeMs: time.Now().UnixMilli(), Period: period, EpochRounds: 4, Pairs: market.Pairs(pairCount),
+		Nodes: nodes, AddressSequence: 1,
 		NewCommand: func(node devnet.Node) []string { return []string{executable, "node", "--home", node.HomeDirectory} },
 		Configure:  func(id int, config *home.Config) { config.Feed = marketConfig.FeedConfig(marketServer.URL, id) },
 	})

@@ -95,7 +95,9 @@ func TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped(t *testing.T) {
 	for _, id := range []int{7, checkpointObserver} {
 		readerPath := filepath.Join(t.TempDir(), "checkpoint.json")
 		require.NoError(t, os.WriteFile(readerPath, content, 0o600))
-		reader, err := client.New(client.Options{Genesis: c.Genesis, Endpoints: []string{c.Manifest.Nodes[id].APIURL}, CheckpointFile: readerPath})
+		reader, err := client.New(client.Options{
+			Genesis: c.Genesis, Endpoints: []string{c.Manifest.Nodes[id].APIURL}, CheckpointFile: readerPath,
+		})
 		require.NoError(t, err)
 		require.Eventually(t, func() bool {
 			served, err := reader.GetRound(t.Context(), latest.Header.Round)

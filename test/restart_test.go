@@ -46,7 +46,8 @@ func TestClusterSurvivesKillsOfAllNodesDuringARound(t *testing.T) {
 		c.start(all...)
 		latest := c.requireProgress(all...)
 		// A round takes a few milliseconds from its sample time.
-		time.Sleep(time.Until(time.UnixMilli(c.Genesis.SampleTimeMs(latest.Header.Round+1))) + time.Duration(random.Int64N(int64(15*time.Millisecond))))
+		time.Sleep(time.Until(time.UnixMilli(c.Genesis.SampleTimeMs(latest.Header.Round+1))) +
+			time.Duration(random.Int64N(int64(15*time.Millisecond))))
 		c.kill(all...)
 	}
 	c.start(all...)

@@ -54,7 +54,8 @@ func main() {
 	}
 	var err error
 	c.options.Endpoints = strings.Split(*urls, ",")
-	if c.options.Genesis, err = client.LoadGenesis(*genesisPath); err == nil {
+	c.options.Genesis, err = client.LoadGenesis(*genesisPath)
+	if err == nil {
 		err = c.run(context.Background(), os.Stdout)
 	}
 	if err != nil {

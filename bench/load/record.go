@@ -49,7 +49,10 @@ type bucket struct {
 }
 
 func newRecord() *record {
-	return &record{start: time.Now(), buckets: map[bucketKey]*bucket{}, prices: map[client.Price]struct{}{}, newestRounds: map[int]uint64{}, failovers: map[string]int{}}
+	return &record{
+		start: time.Now(), buckets: map[bucketKey]*bucket{}, prices: map[client.Price]struct{}{},
+		newestRounds: map[int]uint64{}, failovers: map[string]int{},
+	}
 }
 
 // raiseNewestRound returns the newest round that a client has returned, including round.
@@ -91,7 +94,9 @@ func (r *record) sampleSockets(ctx context.Context) error {
 	for err == nil && ctxtime.Sleep(ctx, socketSampleInterval) {
 		var targets []string
 		targets, err = process.FileDescriptorTargets()
-		r.maxSockets = max(r.maxSockets, len(slices.DeleteFunc(targets, func(target string) bool { return !strings.HasPrefix(target, "socket:") })))
+		r.maxSockets = max(r.maxSockets, len(slices.DeleteFunc(targets, func(target string) bool {
+			return !strings.HasPrefix(target, "socket:")
+		})))
 	}
 	return err
 }
@@ -99,7 +104,9 @@ func (r *record) sampleSockets(ctx context.Context) error {
 // printSummary returns the first error of any operation.
 func (r *record) printSummary(output io.Writer) error {
 	totals := map[string]*bucket{}
-	for _, key := range slices.SortedFunc(maps.Keys(r.buckets), func(a, b bucketKey) int { return cmp.Or(cmp.Compare(a.kind, b.kind), a.second-b.second) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(r.buckets), func(a, b bucketKey) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), a.second-b.second)
+	}) {
 		current, total := r.buckets[key], cmp.Or(totals[key.kind], new(bucket))
 		totals[key.kind] = &bucket{append(total.latencies, current.latencies...), total.errorCount + current.errorCount}
 		fmt.Fprintf(output, "%s second %d: %s\n", key.kind, key.second, current.summarize())
@@ -119,7 +126,8 @@ func (b *bucket) summarize() string {
 	getQuantile := func(quantile float64) float64 {
 		return b.latencies[int(quantile*float64(len(b.latencies)-1))].Seconds() * 1000
 	}
-	return fmt.Sprintf("%d, %d errors, p50 %.1f ms, p99 %.1f ms, max %.1f ms", len(b.latencies), b.errorCount, getQuantile(0.5), getQuantile(0.99), getQuantile(1))
+	return fmt.Sprintf("%d, %d errors, p50 %.1f ms, p99 %.1f ms, max %.1f ms",
+		len(b.latencies), b.errorCount, getQuantile(0.5), getQuantile(0.99), getQuantile(1))
 }
 
 // checkAnswers compares every distinct answer with the whole round that a new client reads from the
@@ -149,6 +157,7 @@ func (r *record) checkAnswers(ctx context.Context, options client.Options, outpu
 			fullCount++
 		}
 	}
-	fmt.Fprintf(output, "%d distinct answers are correct; %d of %d rounds were published with every member counted\n", len(r.prices), fullCount, roundCount)
+	fmt.Fprintf(output, "%d distinct answers are correct; %d of %d rounds were published with every member counted\n",
+		len(r.prices), fullCount, roundCount)
 	return nil
 }

@@ -19,7 +19,9 @@ const (
 
 // newSchedule ends after the configured duration.
 func (c *config) newSchedule(start time.Time, getRate func(offset time.Duration) float64) load.Schedule {
-	schedule := load.Schedule{Start: start, PairCount: len(c.options.Genesis.Committee.Pairs), ZipfExponent: zipfExponent, Seed: rand.Uint64()}
+	schedule := load.Schedule{
+		Start: start, PairCount: len(c.options.Genesis.Committee.Pairs), ZipfExponent: zipfExponent, Seed: rand.Uint64(),
+	}
 	schedule.GetRate = func(offset time.Duration) float64 {
 		if offset >= c.duration {
 			return 0

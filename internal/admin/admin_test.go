@@ -39,16 +39,17 @@ func (f *fixture) startWithEmptyStore() {
 	rounds, err := store.Open(f.t.TempDir(), store.Options{Genesis: f.builder.Tip.Genesis})
 	require.NoError(f.t, err)
 	isConnected := func(key chain.MemberKey) bool { return f.builder.Tip.Genesis.Committee.FindMember(key) < 2 }
-	server, err := Open(Options{HomeDirectory: f.homeDirectory, Genesis: f.builder.Tip.Genesis, Store: rounds, IsConnected: isConnected, FindDuplicate: func() string { return "" }, SetApprovals: func(documents []*chain.Committee) {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.approved = nil
-		for _, document := range documents {
-			if _, err := rounds.Committee(document.Hash()); err == nil {
-				f.approved = append(f.approved, document.Hash())
+	server, err := Open(Options{HomeDirectory: f.homeDirectory, Genesis: f.builder.Tip.Genesis, Store: rounds,
+		IsConnected: isConnected, FindDuplicate: func() string { return "" }, SetApprovals: func(documents []*chain.Committee) {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.approved = nil
+			for _, document := range documents {
+				if _, err := rounds.Committee(document.Hash()); err == nil {
+					f.approved = append(f.approved, document.Hash())
+				}
 			}
-		}
-	}})
+		}})
 	require.NoError(f.t, err)
 	ctx, cancel := context.WithCancel(f.t.Context())
 	served := make(chan error)
@@ -131,7 +132,8 @@ func TestStatusFollowsAChangeToItsActivation(t *testing.T) {
 	absent.Set(1)
 	status := f.publishRound(chaintest.Options{Approve: winner, Withheld: absent})
 	readiness := &Readiness{ConnectedWeight: 2, QuorumWeight: 3, MissingMembers: []string{winner.Members[2].Name, winner.Members[3].Name}}
-	require.Equal(t, []Approval{{winner.Hash(), StateOpen, chain.MaxRound, new(uint64(2)), readiness}, {expiring.Hash(), StateOpen, 5, new(uint64(0)), readiness}}, status.Approvals)
+	require.Equal(t, []Approval{{winner.Hash(), StateOpen, chain.MaxRound, new(uint64(2)), readiness},
+		{expiring.Hash(), StateOpen, 5, new(uint64(0)), readiness}}, status.Approvals)
 	require.Equal(t, []State{StateOpen, StateExpired}, listStates(f.publishRound(chaintest.Options{})))
 
 	status = f.publishRound(chaintest.Options{Approve: winner})

@@ -57,7 +57,8 @@ func fetchJSON[Result any](ctx context.Context, c *Client, method, path string, 
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("no answer from the validator of home %s (is it running, and as this user?): %w", c.homeDirectory, errors.Unwrap(err))
+		return nil, fmt.Errorf("no answer from the validator of home %s (is it running, and as this user?): %w",
+			c.homeDirectory, errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)

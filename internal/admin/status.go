@@ -73,7 +73,8 @@ func (s *Status) classifyDocument(genesis *chain.Genesis, document *chain.Commit
 	case document.Hash() == s.PendingHash:
 		return StatePending, nil
 	case !s.PendingHash.IsZero():
-		return StateStale, fmt.Errorf("committee %s is already pending for round %d: propose the change again after that round", s.PendingHash, s.ActivationRound)
+		return StateStale, fmt.Errorf("committee %s is already pending for round %d: propose the change again after that round",
+			s.PendingHash, s.ActivationRound)
 	case document.PreviousHash != s.CommitteeHash:
 		return StateStale, err
 	case err != nil:
@@ -99,7 +100,8 @@ func (s *Server) readStatus() (*Status, error) {
 		}
 	}
 	status := &Status{LatestRound: header.Round, Committee: committee, CommitteeHash: committee.Hash(),
-		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound, Approvals: []Approval{}, DuplicateAddress: s.options.FindDuplicate()}
+		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound,
+		Approvals: []Approval{}, DuplicateAddress: s.options.FindDuplicate()}
 	transcript, transcriptErr := store.Transcript(header.Round)
 	for _, document := range s.documents {
 		approval := Approval{Hash: document.Hash(), ExpiryRound: document.ExpiryRound}

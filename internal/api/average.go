@@ -11,7 +11,8 @@ import (
 func (s *Server) serveAverage(w http.ResponseWriter, r *request) error {
 	pair, fromMs, toMs := r.parsePair(r.PathValue("pair")), r.getTime("from_ms"), r.getTime("to_ms")
 	if fromMs == noTime || toMs <= fromMs {
-		r.recordError("from_ms is %.20q and to_ms is %.20q, expected two times in Unix milliseconds, the first below the second", r.query.Get("from_ms"), r.query.Get("to_ms"))
+		r.recordError("from_ms is %.20q and to_ms is %.20q, expected two times in Unix milliseconds, the first below the second",
+			r.query.Get("from_ms"), r.query.Get("to_ms"))
 	}
 	if r.err != nil {
 		return r.err

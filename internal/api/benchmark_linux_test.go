@@ -100,7 +100,8 @@ func BenchmarkHistory(b *testing.B) {
 		b.Run(role, func(b *testing.B) {
 			network, random := newProductionNetwork(*historyPairs), rand.New(rand.NewPCG(3, 4))
 			genesis := network.Genesis
-			node, templates := network.StartNode(b, apitest.NodeOptions{API: api.Options{Limits: limits}}), network.ExtendWithoutTranscripts(7)
+			node, templates := network.StartNode(b, apitest.NodeOptions{API: api.Options{Limits: limits}}),
+				network.ExtendWithoutTranscripts(7)
 			appendLinkedRounds(b, node, genesis, templates)
 			checkResult := func(header *chain.CertifiedHeader, result *schema.PairResult) {
 				expected := templates[header.Round%uint64(len(templates))].Results[genesis.Committee.FindPair(result.Pair)]
@@ -137,7 +138,9 @@ func BenchmarkHistory(b *testing.B) {
 				return list.Rounds
 			}
 			measure("one-pair-1000-rounds", func(pair string, timeMs int64) (string, func([]byte)) {
-				return fmt.Sprintf("/v1/rounds?pairs=%s&from_ms=%d&limit=1000", pair, timeMs), func(body []byte) { require.Len(b, checkRange(body), 1000) }
+				return fmt.Sprintf("/v1/rounds?pairs=%s&from_ms=%d&limit=1000", pair, timeMs), func(body []byte) {
+					require.Len(b, checkRange(body), 1000)
+				}
 			})
 			hourMs := time.Hour.Milliseconds()
 			measure("one-hour-proof", func(pair string, timeMs int64) (string, func([]byte)) {
@@ -149,7 +152,8 @@ func BenchmarkHistory(b *testing.B) {
 			measure("one-hour-average", func(pair string, timeMs int64) (string, func([]byte)) {
 				return fmt.Sprintf("/v1/averages/%s?from_ms=%d&to_ms=%d", pair, timeMs, timeMs+hourMs), func(body []byte) {
 					expected := chain.NewAverager(genesis, pair, timeMs, timeMs+hourMs)
-					for round, err := node.Store.RoundAtTime(timeMs); !expected.IsComplete(); round, err = node.Store.RoundAtHeight(round.Header.Height + 2) {
+					round, err := node.Store.RoundAtTime(timeMs)
+					for ; !expected.IsComplete(); round, err = node.Store.RoundAtHeight(round.Header.Height + 2) {
 						require.NoError(b, err)
 						expected.AddRound(&round.Header, round.Results[genesis.Committee.FindPair(pair)].Price, true)
 					}
@@ -167,7 +171,9 @@ func BenchmarkMemberStats(b *testing.B) {
 	const roundCount = 1000
 	network, random := newProductionNetwork(400), rand.New(rand.NewPCG(5, 6))
 	for range roundCount {
-		network.AddRound(chaintest.Options{Price: func(_, pair int) chain.Price { return chain.Price(1_700_000_000 + 1_000_003*pair + random.IntN(2000)) }})
+		network.AddRound(chaintest.Options{Price: func(_, pair int) chain.Price {
+			return chain.Price(1_700_000_000 + 1_000_003*pair + random.IntN(2000))
+		}})
 	}
 	check := func(body []byte) {
 		var report schema.StatsReport

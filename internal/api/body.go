@@ -24,13 +24,15 @@ type bodyWriter struct {
 }
 
 func (b *bodyWriter) writeBytes(part []byte) {
-	if b.size += len(part); b.destination != nil {
+	b.size += len(part)
+	if b.destination != nil {
 		_, _ = b.destination.Write(part)
 	}
 }
 
 func (b *bodyWriter) writeText(part string) {
-	if b.size += len(part); b.destination != nil {
+	b.size += len(part)
+	if b.destination != nil {
 		_, _ = io.WriteString(b.destination, part)
 	}
 }

@@ -59,7 +59,8 @@ func (s *Server) serveHandovers(w http.ResponseWriter, r *request) error {
 	switch {
 	case len(handovers) > 0 || hash == index.committee.Hash():
 	case s.store.FirstHeight() > firstRoundHeight:
-		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no handover of committee %s", hash)
+		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no handover of committee %s",
+			hash)
 	case !r.wasRecovered:
 		return errSyncing
 	default:

@@ -45,7 +45,8 @@ func (f *fanOut) wait(ctx context.Context, changed <-chan struct{}, timeout <-ch
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	// A waiter that was woken passes its turn on, also if it returns for another reason.
-	if queue.waiters.Remove(element); element.Value == nil {
+	queue.waiters.Remove(element)
+	if element.Value == nil {
 		queue.wakeNext()
 	}
 	if queue.waiters.Len() == 0 && f.queues[changed] == queue {

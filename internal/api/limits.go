@@ -64,7 +64,8 @@ func NewValidatorLimits() Limits {
 // NewGatewayLimits returns limits for a process that only serves reads.
 func NewGatewayLimits() Limits {
 	return Limits{MaxConnections: 20_000, MaxSubscribers: 16_000, SubscriberTimeout: 10 * time.Second,
-		MaxBulkRequests: 128, MaxStatsRounds: 3000, Workers: max(2, runtime.GOMAXPROCS(0)/2), WorkerDutyPercent: 100, CachedRounds: 64, MinHeapBytes: 32 << 20}
+		MaxBulkRequests: 128, MaxStatsRounds: 3000, Workers: max(2, runtime.GOMAXPROCS(0)/2),
+		WorkerDutyPercent: 100, CachedRounds: 64, MinHeapBytes: 32 << 20}
 }
 
 func (l *Limits) validate() error {

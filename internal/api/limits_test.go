@@ -82,7 +82,10 @@ func TestHistoryLoadDoesNotBlockTheLatestPrice(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(2)
 	entered := make(chan struct{})
-	options := api.Options{Limits: api.NewValidatorLimits(), AwaitTranscript: func(ctx context.Context, _ uint64) { close(entered); <-ctx.Done() }}
+	options := api.Options{Limits: api.NewValidatorLimits(), AwaitTranscript: func(ctx context.Context, _ uint64) {
+		close(entered)
+		<-ctx.Done()
+	}}
 	options.Limits.MaxBulkRequests = 1
 	node := network.StartNode(t, apitest.NodeOptions{API: options})
 	reader, err := client.New(client.Options{Genesis: network.Genesis, Endpoints: []string{node.URL}, Now: network.Now})
@@ -124,7 +127,9 @@ func TestRangesThatAreNotReadDoNotBlockAudits(t *testing.T) {
 		defer openResponse(t, http.MethodGet, node.URL+"/v1/rounds?limit=1000", nil).Body.Close()
 	}
 	// Without preemption, the slots are held for longer than waitTimeout.
-	require.Eventually(t, func() bool { return getResponse(t, node.URL+"/v1/rounds/1/reveals").status == http.StatusOK }, waitTimeout, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return getResponse(t, node.URL+"/v1/rounds/1/reveals").status == http.StatusOK
+	}, waitTimeout, time.Millisecond)
 }
 
 func TestRequestRateIsPacedNotRefused(t *testing.T) {
@@ -152,19 +157,24 @@ func TestRequestShapeIsLimited(t *testing.T) {
 		longestPairs[index] = fmt.Sprintf("%020d%%2F%020d", index, index)
 	}
 	require.Len(t, getJSON[schema.Round](t, node.URL+"/v1/rounds/latest?pairs="+strings.Join(longestPairs, "%2C")).Prices, 512)
-	preflight := sendRequest(t, http.MethodOptions, url, nil, "Origin", "https://example.com", "Access-Control-Request-Headers", "last-event-id")
+	preflight := sendRequest(t, http.MethodOptions, url, nil, "Origin", "https://example.com",
+		"Access-Control-Request-Headers", "last-event-id")
 	require.Equal(t, []any{204, "*"}, []any{preflight.status, preflight.header.Get("Access-Control-Allow-Headers")})
 	require.Contains(t, string(getResponse(t, node.URL+"/").body), "<title>Price oracle</title>")
 	getResponse(t, node.URL+"/v1/nothing").requireError(t, http.StatusNotFound, "not_found")
 }
 
 func FuzzRequest(f *testing.F) {
-	for _, target := range []string{"/v1/rounds?from=3&limit=2&pairs=A-B", "/v1/prices/t1/usd?last_priced=true&round=9", "/v1/members/stats?from=0&to=6", "/v1/rounds/4/reveals",
-		"/v1/rounds?from_ms=1800000002000&to_ms=1800000008000", "/v1/averages/T4-USD?from_ms=0&to_ms=1800000009000", "/v1/rates/T1-BTC?time_ms=1800000002000"} {
+	for _, target := range []string{"/v1/rounds?from=3&limit=2&pairs=A-B",
+		"/v1/prices/t1/usd?last_priced=true&round=9", "/v1/members/stats?from=0&to=6", "/v1/rounds/4/reveals",
+		"/v1/rounds?from_ms=1800000002000&to_ms=1800000008000", "/v1/averages/T4-USD?from_ms=0&to_ms=1800000009000",
+		"/v1/rates/T1-BTC?time_ms=1800000002000"} {
 		f.Add(target)
 	}
 	network := newEventfulNetwork()
-	options := api.Options{Genesis: network.Genesis, Store: network.StartNode(f, apitest.NodeOptions{}).Store, Limits: api.Limits{MaxConnections: 1}}
+	options := api.Options{
+		Genesis: network.Genesis, Store: network.StartNode(f, apitest.NodeOptions{}).Store, Limits: api.Limits{MaxConnections: 1},
+	}
 	options.Status = func() api.Status { return api.Status{IsRecovered: true} }
 	_, err := api.New(options)
 	require.ErrorContains(f, err, "MaxSubscribers:0")

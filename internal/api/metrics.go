@@ -21,16 +21,24 @@ type metrics struct {
 }
 
 func newMetrics(registry, public *prometheus.Registry) *metrics {
-	m := &metrics{
-		requests:           prometheus.NewCounterVec(prometheus.CounterOpts{Name: "oracle_api_requests_total", Help: "Finished requests, by route and by error code or ok."}, []string{"route", "code"}),
-		connections:        prometheus.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_connections", Help: "Open API connections."}),
-		refusedConnections: prometheus.NewCounter(prometheus.CounterOpts{Name: "oracle_api_refused_connections_total", Help: "Connections refused at the limit."}),
-		abortedConnections: prometheus.NewCounter(prometheus.CounterOpts{Name: "oracle_api_aborted_connections_total", Help: "Connections reset because the client did not read."}),
-		subscribers:        prometheus.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_subscribers", Help: "Open streams."}),
-		droppedSubscribers: prometheus.NewCounter(prometheus.CounterOpts{Name: "oracle_api_dropped_subscribers_total", Help: "Streams closed because the subscriber did not read."}),
+	newCounter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	for _, collector := range []prometheus.Collector{m.requests, m.connections, m.refusedConnections, m.abortedConnections, m.subscribers, m.droppedSubscribers} {
-		if registry.MustRegister(collector); public != registry {
+	requestOptions := prometheus.CounterOpts{Name: "oracle_api_requests_total", Help: "Finished requests, by route and error code or ok."}
+	m := &metrics{
+		requests:    prometheus.NewCounterVec(requestOptions, []string{"route", "code"}),
+		connections: prometheus.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_connections", Help: "Open API connections."}),
+		subscribers: prometheus.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_subscribers", Help: "Open streams."}),
+
+		refusedConnections: newCounter("oracle_api_refused_connections_total", "Connections refused at the limit."),
+		abortedConnections: newCounter("oracle_api_aborted_connections_total", "Connections reset because the client did not read."),
+		droppedSubscribers: newCounter("oracle_api_dropped_subscribers_total", "Streams closed because the subscriber did not read."),
+	}
+	for _, collector := range []prometheus.Collector{
+		m.requests, m.connections, m.refusedConnections, m.abortedConnections, m.subscribers, m.droppedSubscribers,
+	} {
+		registry.MustRegister(collector)
+		if public != registry {
 			public.MustRegister(collector)
 		}
 	}

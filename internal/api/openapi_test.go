@@ -26,14 +26,16 @@ func TestResponsesMatchOpenAPI(t *testing.T) {
 	require.NoError(t, document.Validate(t.Context()))
 
 	examples := map[string][]string{
-		"/v1/rounds/latest":          {"/v1/rounds/latest", "/v1/rounds/latest?pairs=BTC-USD,T4-USD,NOPE-USD", "/v1/rounds/latest?format=binary", "/v1/rounds/latest?min_round=99"},
+		"/v1/rounds/latest": {"/v1/rounds/latest", "/v1/rounds/latest?pairs=BTC-USD,T4-USD,NOPE-USD",
+			"/v1/rounds/latest?format=binary", "/v1/rounds/latest?min_round=99"},
 		"/v1/rounds/{round}":         {"/v1/rounds/1", "/v1/rounds/6", "/v1/rounds/99"},
 		"/v1/rounds/{round}/reveals": {"/v1/rounds/2/reveals", "/v1/rounds/9/reveals"},
-		"/v1/prices/{pair}":          {"/v1/prices/BTC-USD", "/v1/prices/T1-USD?round=9", "/v1/prices/T4-USD", "/v1/prices/T4-USD?last_priced=true", "/v1/prices/T1-USD?time_ms=1800000002500"},
-		"/v1/rates/{pair}":           {"/v1/rates/T1-BTC", "/v1/rates/T1-BTC?time_ms=1800000002500"},
-		"/v1/averages/{pair}":        {"/v1/averages/T1-USD?from_ms=1800000000000&to_ms=1800000009000"},
-		"/v1/committees/{hash}":      {"/v1/committees/" + network.Tip.Committee.Hash().String()},
-		"/v1/stream":                 {"/v1/stream?from=x"},
+		"/v1/prices/{pair}": {"/v1/prices/BTC-USD", "/v1/prices/T1-USD?round=9",
+			"/v1/prices/T4-USD", "/v1/prices/T4-USD?last_priced=true", "/v1/prices/T1-USD?time_ms=1800000002500"},
+		"/v1/rates/{pair}":      {"/v1/rates/T1-BTC", "/v1/rates/T1-BTC?time_ms=1800000002500"},
+		"/v1/averages/{pair}":   {"/v1/averages/T1-USD?from_ms=1800000000000&to_ms=1800000009000"},
+		"/v1/committees/{hash}": {"/v1/committees/" + network.Tip.Committee.Hash().String()},
+		"/v1/stream":            {"/v1/stream?from=x"},
 	}
 	for pattern, item := range document.Paths.Map() {
 		if examples[pattern] == nil {

@@ -27,7 +27,8 @@ func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
 			return err
 		}
 		err = s.workers.RunStep(r.Context(), func() error {
-			if listings = round.listingsJSON.Load(); listings != nil {
+			listings = round.listingsJSON.Load()
+			if listings != nil {
 				return nil
 			}
 			list, err := s.listPairs(round, index)
@@ -91,7 +92,8 @@ func (s *Server) findUpcomingCommittee(header *chain.Header) (*chain.Committee, 
 	}
 	committee, err := s.store.Committee(hash)
 	if err != nil {
-		return nil, 0, newError(http.StatusServiceUnavailable, schema.CodeUnavailable, "this node does not have the pending committee %s yet", hash)
+		return nil, 0,
+			newError(http.StatusServiceUnavailable, schema.CodeUnavailable, "this node does not have the pending committee %s yet", hash)
 	}
 	return committee, effectiveRound, nil
 }

@@ -18,7 +18,8 @@ func TestPairListFollowsAHandover(t *testing.T) {
 	node := network.StartNode(t, apitest.NodeOptions{})
 	pending := "[{BTC-USD listed 0 0} {T1-USD pending_delisting 5 0} {NEW-USD pending_listing 5 0}]"
 	for index, expected := range []string{
-		"[{BTC-USD listed 0 0} {T1-USD listed 0 0}]", pending, pending, pending, "[{NEW-USD listed 0 0} {BTC-USD listed 0 0} {T1-USD delisted 0 4}]",
+		"[{BTC-USD listed 0 0} {T1-USD listed 0 0}]", pending, pending, pending,
+		"[{NEW-USD listed 0 0} {BTC-USD listed 0 0} {T1-USD delisted 0 4}]",
 	} {
 		var options chaintest.Options
 		if index == 1 {

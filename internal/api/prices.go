@@ -68,7 +68,8 @@ func (s *Server) loadRoundAtTime(ctx context.Context, timeMs int64, parts repres
 		// The age at timeMs is final too, so the answer stays historical for caches.
 		nextJSON := encodeJSON(chain.NewCertifiedHeader(next))
 		selected.extraFields = fmt.Appendf(nil, `,"next":%s,"stale":%t`, nextJSON, s.isStaleAt(&round.Header, timeMs))
-		if selected.encodedRound, err = s.rounds.encodeRound(round); err == nil {
+		selected.encodedRound, err = s.rounds.encodeRound(round)
+		if err == nil {
 			selected.encodeParts(parts)
 		}
 		return err
@@ -134,17 +135,20 @@ func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selecte
 			if !isListed && selected.extraFields == nil {
 				selected.extraFields = fmt.Appendf(nil, `,"last_listed_round":%d`, ending.Round)
 			}
-			if err = findUpTo(ending.Height); !errors.Is(err, store.ErrNotFound) {
+			err = findUpTo(ending.Height)
+			if !errors.Is(err, store.ErrNotFound) {
 				break
 			}
 		}
 	}
 	if errors.Is(err, store.ErrNotFound) {
-		return selected, newError(http.StatusNotFound, schema.CodeNeverPriced, "this node has no priced result of %s up to round %d", pair, newest.Header.Round)
+		return selected, newError(http.StatusNotFound, schema.CodeNeverPriced, "this node has no priced result of %s up to round %d",
+			pair, newest.Header.Round)
 	} else if err != nil {
 		return selected, err
 	}
-	if selected.encodedRound, err = s.loadRound(ctx, number, representation{pairs: []string{pair}}); err == nil && selected.age == fresh {
+	selected.encodedRound, err = s.loadRound(ctx, number, representation{pairs: []string{pair}})
+	if err == nil && selected.age == fresh {
 		selected.age = s.computeStaleness(selected.encodedRound, isListed)
 	}
 	return selected, err
@@ -157,7 +161,8 @@ func (s *Server) explainUnlisted(ctx context.Context, pair string, round uint64)
 	case err != nil:
 		return err
 	case index.classifyUnlisted(pair, round) == schema.CodeDelisted:
-		return newError(http.StatusGone, schema.CodeDelisted, "pair %s was delisted by round %d; last_priced=true returns its last price", pair, round)
+		return newError(http.StatusGone, schema.CodeDelisted, "pair %s was delisted by round %d; last_priced=true returns its last price",
+			pair, round)
 	}
 	return newError(http.StatusNotFound, schema.CodeUnknownPair, "pair %s is not listed in round %d", pair, round)
 }
@@ -175,7 +180,8 @@ func (s *Server) serveRate(w http.ResponseWriter, r *request) error {
 			legs = append(legs, leg.Pair)
 		}
 		if legs == nil {
-			return newError(http.StatusNotFound, schema.CodeUnknownPair, "no pair or two pairs of round %d connect the assets of %s", round.Header.Round, pair)
+			return newError(http.StatusNotFound, schema.CodeUnknownPair, "no pair or two pairs of round %d connect the assets of %s",
+				round.Header.Round, pair)
 		}
 		if rate, _ := round.committee.ComputeRate(round.Results, pair); rate != nil {
 			rateField = append([]byte(`,"rate":`), encodeJSON(rate)...)

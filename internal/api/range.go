@@ -27,7 +27,9 @@ func (h heightSpan) getHeight(index uint64) uint64 { return h.firstHeight + 2*in
 
 // processChunks splits span into chunks, runs produce on up to parallelism of them at once, and
 // passes the results to consume in order.
-func processChunks[T any](span heightSpan, chunkSize uint64, parallelism int, produce func(heightSpan) (T, error), consume func(T) error) error {
+func processChunks[T any](
+	span heightSpan, chunkSize uint64, parallelism int, produce func(heightSpan) (T, error), consume func(T) error,
+) error {
 	type result struct {
 		value T
 		err   error
@@ -49,7 +51,8 @@ func processChunks[T any](span heightSpan, chunkSize uint64, parallelism int, pr
 			pending = append(pending, outcome)
 		}
 		next := <-pending[0]
-		if pending = pending[1:]; next.err != nil {
+		pending = pending[1:]
+		if next.err != nil {
 			return next.err
 		}
 		if err := consume(next.value); err != nil {

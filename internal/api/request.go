@@ -160,7 +160,9 @@ func (r representation) isSmallRange(roundCount uint64) bool {
 }
 
 func (r *request) getRepresentation() representation {
-	selected := representation{isBinary: r.getSwitch("format", "json", "binary"), withTranscripts: r.getSwitch("transcripts", "false", "true")}
+	selected := representation{
+		isBinary: r.getSwitch("format", "json", "binary"), withTranscripts: r.getSwitch("transcripts", "false", "true"),
+	}
 	if r.query.Has("pairs") {
 		selected.pairs = r.parsePairList(r.query.Get("pairs"))
 	}

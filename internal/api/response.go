@@ -65,7 +65,8 @@ func (s *Server) classifyError(r *request, err error) *apiError {
 	case errors.Is(err, store.ErrBeforeFirstRound):
 		return newError(http.StatusNotFound, schema.CodeBeforeFirstRound, "%s", err)
 	case errors.Is(err, store.ErrNotPublished):
-		return newError(http.StatusNotFound, schema.CodeNotPublished, "the round is not published: the latest is %d", s.store.LatestHeader().Round)
+		return newError(http.StatusNotFound, schema.CodeNotPublished, "the round is not published: the latest is %d",
+			s.store.LatestHeader().Round)
 	case errors.Is(err, store.ErrPruned):
 		refusal := newError(http.StatusGone, schema.CodePruned, "%s", err)
 		if errors.Is(err, store.ErrBeforeCheckpoint) {

@@ -49,7 +49,8 @@ func (s *Server) serveReveals(w http.ResponseWriter, r *request) error {
 		return err
 	})
 	if errors.Is(err, store.ErrNotFound) {
-		return newError(http.StatusNotFound, schema.CodeNotFound, "this node has round %d without its reveals; retry or try another node", number)
+		return newError(http.StatusNotFound, schema.CodeNotFound, "this node has round %d without its reveals; retry or try another node",
+			number)
 	} else if err != nil {
 		return err
 	}

@@ -12,7 +12,8 @@ import (
 // checkFork refuses latest values after a fork, because nothing says which branch is the right one.
 func (s *Server) checkFork() error {
 	if forks := s.store.Forks(); len(forks) > 0 {
-		return newError(http.StatusServiceUnavailable, schema.CodeFork, "the chain has forked by round %d; /v1/forks has both certificates", forks[0].GetRound())
+		return newError(http.StatusServiceUnavailable, schema.CodeFork, "the chain has forked by round %d; /v1/forks has both certificates",
+			forks[0].GetRound())
 	}
 	return nil
 }
@@ -33,7 +34,8 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 	case round == nil:
 		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeNoRound, "this node has no round yet")
 	case round.Header.Round < minRound:
-		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeBehind, "min_round is %d, this node's latest round is %d", minRound, round.Header.Round)
+		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeBehind, "min_round is %d, this node's latest round is %d",
+			minRound, round.Header.Round)
 	}
 	return round, s.computeStaleness(round, status.IsRecovered), nil
 }
@@ -70,7 +72,8 @@ func (s *Server) loadAtOrAfter(ctx context.Context, number uint64, selected repr
 		return round, nil
 	}
 	err = s.workers.RunStep(ctx, func() error {
-		if round, err = s.rounds.loadAtOrAfter(number); err == nil {
+		round, err = s.rounds.loadAtOrAfter(number)
+		if err == nil {
 			round.encodeParts(selected)
 		}
 		return err

@@ -207,7 +207,8 @@ func TestCachingHeaders(t *testing.T) {
 		"public, max-age=31536000, immutable": {"/v1/rounds/9", "/v1/rounds/6", "/v1/rounds?from=8&limit=2", "/v1/prices/BTC-USD?round=1",
 			"/v1/rounds/1/reveals", "/v1/committees/" + network.Tip.Committee.Hash().String()},
 		"public, no-cache": {"/v1/rounds/latest", "/v1/prices/BTC-USD", "/v1/prices/T1-USD?last_priced=true"},
-		"no-store":         {"/v1/rounds/10", "/v1/rounds?from=8&limit=3", "/v1/handovers", "/v1/status", "/v1/prices/T4-USD", "/v1/members/stats", "/v1/evidence"},
+		"no-store": {"/v1/rounds/10", "/v1/rounds?from=8&limit=3", "/v1/handovers",
+			"/v1/status", "/v1/prices/T4-USD", "/v1/members/stats", "/v1/evidence"},
 	} {
 		for _, path := range paths {
 			header := getResponse(t, node.URL+path).header
@@ -252,15 +253,18 @@ func TestHandoversAreFoundAtAnyDistance(t *testing.T) {
 	network.AddRounds(3)
 	restarted := network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})
 	for index, handover := range expected {
-		require.Equal(t, expected[index+1:], getJSON[schema.HandoverList](t, restarted.URL+"/v1/handovers?committee="+handover.NextCommitteeHash.String()).Handovers)
+		require.Equal(t, expected[index+1:],
+			getJSON[schema.HandoverList](t, restarted.URL+"/v1/handovers?committee="+handover.NextCommitteeHash.String()).Handovers)
 		committee := getJSON[*chain.Committee](t, restarted.URL+"/v1/committees/"+handover.CommitteeHash.String())
 		require.Equal(t, handover.CommitteeHash, committee.Hash())
 	}
 
 	fromCheckpoint := network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true, FirstRound: expected[3].Round})
-	require.Equal(t, expected[3:], getJSON[schema.HandoverList](t, fromCheckpoint.URL+"/v1/handovers?committee="+expected[3].CommitteeHash.String()).Handovers)
+	require.Equal(t, expected[3:],
+		getJSON[schema.HandoverList](t, fromCheckpoint.URL+"/v1/handovers?committee="+expected[3].CommitteeHash.String()).Handovers)
 	for _, path := range []string{"/v1/handovers", "/v1/rounds/1", "/v1/rounds?from=1", "/v1/stream?from=1"} {
 		getResponse(t, fromCheckpoint.URL+path).requireError(t, http.StatusGone, "pruned")
 	}
-	require.EqualValues(t, network.Tip.Header.Round-expected[3].Round+1, getJSON[schema.StatsReport](t, fromCheckpoint.URL+"/v1/members/stats").RoundCount)
+	require.EqualValues(t, network.Tip.Header.Round-expected[3].Round+1,
+		getJSON[schema.StatsReport](t, fromCheckpoint.URL+"/v1/members/stats").RoundCount)
 }

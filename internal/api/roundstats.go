@@ -52,7 +52,8 @@ func computeRoundStats(round, previous *roundReports) *roundStats {
 		references[index] = pairReference{median: result.Price, previousMedian: previousMedians[index]}
 		if result.IsPriced() {
 			mantissa, _ := result.Price.Decimal()
-			references[index].decadeStart, references[index].bpsPerCode = result.Price-chain.Price(mantissa-minMantissa), 1e4/float64(mantissa)
+			references[index].decadeStart = result.Price - chain.Price(mantissa-minMantissa)
+			references[index].bpsPerCode = 1e4 / float64(mantissa)
 		}
 	}
 	stats.reports = make([]reportStats, len(round.reports))
@@ -124,10 +125,14 @@ func computeReportStats(report, previousReport []chain.Price, references []pairR
 			median := reference.median.Float64()
 			bps = 1e4 * math.Abs(price.Float64()-median) / median
 		}
-		if totalBps += bps; bps > maxBps {
+		totalBps += bps
+		if bps > maxBps {
 			maxBps = bps
 		}
 	}
 	priceCount := len(report) - abstentionCount
-	return reportStats{uint16(priceCount), uint16(abstentionCount), uint16(repeatCount), uint16(unchangedCount), uint16(priceCount - unpricedCount), totalBps, maxBps}
+	return reportStats{
+		uint16(priceCount), uint16(abstentionCount), uint16(repeatCount), uint16(unchangedCount),
+		uint16(priceCount - unpricedCount), totalBps, maxBps,
+	}
 }

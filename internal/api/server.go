@@ -92,13 +92,16 @@ func New(options Options) (*Server, error) {
 		memberCount = len(committee.Members)
 	}
 	if fileLimit := httpserver.GetOpenFileLimit(); options.Limits.fitOpenFileLimit(fileLimit, memberCount) {
-		options.Logger.Warn("lowered api.max_connections to fit the open-file limit", "max_connections", options.Limits.MaxConnections, "open_file_limit", fileLimit)
+		options.Logger.Warn("lowered api.max_connections to fit the open-file limit",
+			"max_connections", options.Limits.MaxConnections, "open_file_limit", fileLimit)
 	}
 	limits := options.Limits
 	statsCapacity := 1 + limits.MaxStatsRounds*referenceMemberCount/max(memberCount, referenceMemberCount)
 	s := &Server{
 		options: options, store: options.Store, networkID: options.Genesis.NetworkID(),
-		rounds:          &roundCache{store: options.Store, capacity: limits.CachedRounds, recent: newLRU[uint64, *encodedRound](limits.CachedRounds)},
+		rounds: &roundCache{
+			store: options.Store, capacity: limits.CachedRounds, recent: newLRU[uint64, *encodedRound](limits.CachedRounds),
+		},
 		committeeBodies: newLRU[chain.Hash, []byte](4),
 		roundStats:      newLRU[uint64, *roundStats](statsCapacity), roundStatsCapacity: statsCapacity,
 		workers:         httpserver.NewWorkers(limits.Workers, limits.WorkerDutyPercent),
@@ -173,7 +176,8 @@ func (s *Server) registerRoutes() {
 		})
 	}
 	notFound := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s.writeError(w, &request{Request: r}, unmatchedRoute, newError(http.StatusNotFound, schema.CodeNotFound, "path %.100q does not exist; /v1/openapi.json lists the paths", r.URL.Path))
+		s.writeError(w, &request{Request: r}, unmatchedRoute,
+			newError(http.StatusNotFound, schema.CodeNotFound, "path %.100q does not exist; /v1/openapi.json lists the paths", r.URL.Path))
 	})
 	s.mux.Handle("/", dashboard.NewHandler(notFound))
 }
@@ -192,10 +196,12 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		header.Set("Allow", "GET, HEAD, OPTIONS")
-		s.writeError(w, &request{Request: r}, unmatchedRoute, newError(http.StatusMethodNotAllowed, schema.CodeMethodNotAllowed, "method is %.20q, expected GET", r.Method))
+		s.writeError(w, &request{Request: r}, unmatchedRoute,
+			newError(http.StatusMethodNotAllowed, schema.CodeMethodNotAllowed, "method is %.20q, expected GET", r.Method))
 	case r.ContentLength != 0:
 		header.Set("Connection", "close")
-		s.writeError(w, &request{Request: r}, unmatchedRoute, newError(http.StatusRequestEntityTooLarge, schema.CodeBadRequest, "request has a body, expected none"))
+		s.writeError(w, &request{Request: r}, unmatchedRoute,
+			newError(http.StatusRequestEntityTooLarge, schema.CodeBadRequest, "request has a body, expected none"))
 	default:
 		s.mux.ServeHTTP(w, r)
 	}

@@ -32,7 +32,8 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	if !r.query.Has("from") {
 		from = to + 1 - min(to, defaultStatsRounds, limit)
 	}
-	if from = max(from, 1); from > to {
+	from = max(from, 1)
+	if from > to {
 		return store.ErrNotPublished
 	}
 	if to-from >= limit {
@@ -50,7 +51,9 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	if err != nil {
 		return err
 	}
-	tally := statsTally{report: schema.StatsReport{From: from, To: to, Members: []schema.MemberStats{}}, memberIndexes: map[chain.MemberKey]int{}}
+	tally := statsTally{
+		report: schema.StatsReport{From: from, To: to, Members: []schema.MemberStats{}}, memberIndexes: map[chain.MemberKey]int{},
+	}
 	var body []byte
 	err = processChunks(span, statsChunkRounds, s.options.Limits.Workers,
 		func(chunk heightSpan) ([]*roundStats, error) { return s.loadRoundStats(r.Context(), chunk) },

@@ -18,16 +18,17 @@ func TestMemberStatsIdentifyEachBehavior(t *testing.T) {
 	t.Parallel()
 	network := apitest.NewNetwork(16, 2, newNetwork(0).Now())
 	for round := 1; round <= 4; round++ {
-		network.AddRound(chaintest.Options{Absent: chain.Bitmap{1 << 0}, Withheld: chain.Bitmap{1 << 1}, Price: func(member, pair int) chain.Price {
-			value := map[int]float64{2: 100 * float64(round-1), 3: 100, 4: 101 * float64(round)}[member]
-			if member == 5 && pair == 0 {
-				return chain.NoPrice
-			} else if value == 0 {
-				value = 100 * float64(round)
-			}
-			price, _ := chain.PriceFromFloat(value)
-			return price
-		}})
+		network.AddRound(chaintest.Options{Absent: chain.Bitmap{1 << 0}, Withheld: chain.Bitmap{1 << 1},
+			Price: func(member, pair int) chain.Price {
+				value := map[int]float64{2: 100 * float64(round-1), 3: 100, 4: 101 * float64(round)}[member]
+				if member == 5 && pair == 0 {
+					return chain.NoPrice
+				} else if value == 0 {
+					value = 100 * float64(round)
+				}
+				price, _ := chain.PriceFromFloat(value)
+				return price
+			}})
 	}
 	report := getJSON[schema.StatsReport](t, network.StartNode(t, apitest.NodeOptions{}).URL+"/v1/members/stats?from=3&to=50")
 	require.Equal(t, []any{uint64(3), uint64(4), 2, 2}, []any{report.From, report.To, report.RoundCount, report.TranscriptCount})
@@ -42,11 +43,14 @@ func TestMemberStatsIdentifyEachBehavior(t *testing.T) {
 	} {
 		m := report.Members[index]
 		require.Equal(t, expected, fmt.Sprintf("missed %d withheld %d reported %d abstained %d repeats %d unchanged %d mean %.0f max %.0f",
-			m.MissedCommits, m.WithheldReveals, m.ReportedPrices, m.Abstentions, m.Repeats, m.UnchangedPrices, m.MeanDeviationBps, m.MaxDeviationBps), m.Name)
+			m.MissedCommits, m.WithheldReveals, m.ReportedPrices, m.Abstentions, m.Repeats,
+			m.UnchangedPrices, m.MeanDeviationBps, m.MaxDeviationBps), m.Name)
 	}
 
 	report = getJSON[schema.StatsReport](t, network.StartNode(t, apitest.NodeOptions{WithoutTranscripts: true}).URL+"/v1/members/stats")
-	require.Equal(t, []int{4, 0, 4, 0}, []int{report.RoundCount, report.TranscriptCount, report.Members[0].MissedCommits, report.Members[6].ReportedPrices})
+	require.Equal(t, []int{4, 0, 4, 0}, []int{
+		report.RoundCount, report.TranscriptCount, report.Members[0].MissedCommits, report.Members[6].ReportedPrices,
+	})
 }
 
 func TestMemberStatsFollowKeysAcrossAHandover(t *testing.T) {
@@ -61,7 +65,8 @@ func TestMemberStatsFollowKeysAcrossAHandover(t *testing.T) {
 	require.Equal(t, map[string]int{"member-0": 3, "member-1": 3, "member-2": 5, "member-3": 5, "member-4": 2, "member-5": 2}, roundCounts)
 	require.Zero(t, getJSON[schema.StatsReport](t, node.URL+"/v1/members/stats?from=5&to=7").RoundCount)
 	require.EqualValues(t, 2, getJSON[schema.StatsReport](t, node.URL+"/v1/members/stats").From, "the default range fits the limit")
-	require.Contains(t, getResponse(t, node.URL+"/v1/members/stats?from=1").requireError(t, http.StatusBadRequest, "bad_request").Message, "span 9 rounds")
+	require.Contains(t, getResponse(t, node.URL+"/v1/members/stats?from=1").requireError(t, http.StatusBadRequest, "bad_request").Message,
+		"span 9 rounds")
 }
 
 func TestMemberStatsIncludeTranscriptsThatArriveLater(t *testing.T) {

@@ -88,7 +88,8 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 		TotalWeight: committee.TotalWeight(), ClockOffsetMs: status.ClockOffset.Milliseconds(),
 		TimeMs: nowMs, CommitteeHash: committee.Hash(), NetworkID: s.networkID, NetworkName: genesis.NetworkName,
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MaxClockSkewMs: genesis.MaxClockSkewMs,
-		Role: schema.RoleGateway, Release: description.Release, ProtocolVersion: description.ProtocolVersion, WaitReason: status.WaitReason, QuorumWeight: committee.QuorumWeight(),
+		Role: schema.RoleGateway, Release: description.Release, ProtocolVersion: description.ProtocolVersion,
+		WaitReason: status.WaitReason, QuorumWeight: committee.QuorumWeight(),
 	}
 	if description.PublicKey != (chain.MemberKey{}) {
 		body.Role = schema.RoleValidator

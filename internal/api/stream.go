@@ -57,12 +57,15 @@ func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 	if refusal.status != http.StatusServiceUnavailable {
 		return refusal
 	}
-	writeBody(w, contentEvents, cacheNever, fmt.Appendf(nil, "retry: %d\n: %s\n", minReconnectDelayMs+rand.N(minReconnectDelayMs), refusal.encodeBody()))
+	writeBody(w, contentEvents, cacheNever,
+		fmt.Appendf(nil, "retry: %d\n: %s\n", minReconnectDelayMs+rand.N(minReconnectDelayMs), refusal.encodeBody()))
 	return nil
 }
 
 func (s *Server) runStream(w http.ResponseWriter, r *request) error {
-	stream := subscriber{server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round")}
+	stream := subscriber{
+		server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round"),
+	}
 	if r.query.Has("from") {
 		stream.from = max(1, stream.from, stream.minRound)
 	}

@@ -34,7 +34,10 @@ func TestPriceAtATimeCarriesItsSuccessor(t *testing.T) {
 	require.Equal(t, "public, no-cache", getResponse(t, url+"BTC-USD?time_ms="+formatTime(9000)).header.Get("Cache-Control"))
 	getResponse(t, url+"BTC-USD?time_ms="+formatTime(999)).requireError(t, http.StatusNotFound, "before_first_round")
 	getResponse(t, url+"T4-USD?time_ms="+formatTime(8000)).requireError(t, http.StatusGone, "delisted")
-	for _, query := range []string{"time_ms=1800000002", "time_ms=1800000002000000", "time_ms=-1", "time_ms=5&round=1", "time_ms=5&min_round=1", "time_ms=5&last_priced=true"} {
+	for _, query := range []string{
+		"time_ms=1800000002", "time_ms=1800000002000000", "time_ms=-1", "time_ms=5&round=1",
+		"time_ms=5&min_round=1", "time_ms=5&last_priced=true",
+	} {
 		require.Contains(t, getResponse(t, url+"BTC-USD?"+query).requireError(t, http.StatusBadRequest, "bad_request").Message, "time_ms")
 	}
 	fromCheckpoint := network.StartNode(t, apitest.NodeOptions{FirstRound: 3})
@@ -119,8 +122,11 @@ func TestAverageStatesItsGapsAndIsFinal(t *testing.T) {
 	addPricedRound(network, 6, "1000")
 	url := network.StartNode(t, apitest.NodeOptions{}).URL + "/v1/averages/"
 	window := "?from_ms=" + formatTime(1500) + "&to_ms=" + formatTime(6000)
-	require.JSONEq(t, `{"pair":"BTC-USD","from_ms":1800000001500,"to_ms":1800000006000,"average":"300","covered_ms":1500,"round_count":2,"first_round":1,"last_round":3,
-		"gaps":[{"from_ms":1800000002000,"to_ms":1800000003000,"reason":"no_price"},{"from_ms":1800000004000,"to_ms":1800000006000,"reason":"skipped"}]}`,
+	require.JSONEq(t,
+		`{"pair":"BTC-USD","from_ms":1800000001500,"to_ms":1800000006000,"average":"300","covered_ms":1500,
+		"round_count":2,"first_round":1,"last_round":3,
+		"gaps":[{"from_ms":1800000002000,"to_ms":1800000003000,"reason":"no_price"},
+		{"from_ms":1800000004000,"to_ms":1800000006000,"reason":"skipped"}]}`,
 		string(getResponse(t, url+"btc/usd"+window).body))
 	getResponse(t, url+"NOPE-USD"+window).requireError(t, http.StatusNotFound, "unknown_pair")
 	getResponse(t, url+"BTC-USD?from_ms=0&to_ms="+formatTime(6001)).requireError(t, http.StatusNotFound, "not_published")

@@ -15,7 +15,9 @@ import (
 
 // LoadRoot loads the checkpoint at path, or none if path is empty, and applies the SDK's age limit
 // to the newest of that checkpoint, the stored chain and the genesis file. So a service can keep the flag.
-func LoadRoot(path string, genesis *chain.Genesis, rounds *store.Store, now time.Time, isExpiredTrusted bool) (trusted *client.Checkpoint, err error) {
+func LoadRoot(
+	path string, genesis *chain.Genesis, rounds *store.Store, now time.Time, isExpiredTrusted bool,
+) (trusted *client.Checkpoint, err error) {
 	root := rounds.LatestHeader()
 	if path != "" {
 		if trusted, err = loadFile(path, genesis, rounds, now); err != nil {
@@ -46,8 +48,9 @@ func checkStoredCommittee(genesis *chain.Genesis, tip *chain.Header, trusted *cl
 	if age <= client.DefaultMaxCheckpointAge {
 		return nil
 	}
-	return fmt.Errorf("%w: the stored chain ends at round %d, whose committee retired %s ago, and the limit is %s; move the data directory away to start at "+
-		"the checkpoint, or start with --trust-expired-checkpoint if you trust the nodes that this one follows",
+	return fmt.Errorf("%w: the stored chain ends at round %d, whose committee retired %s ago, and the limit is %s; "+
+		"move the data directory away to start at the checkpoint, "+
+		"or start with --trust-expired-checkpoint if you trust the nodes that this one follows",
 		client.ErrCheckpointExpired, tip.Round, age.Round(time.Second), client.DefaultMaxCheckpointAge)
 }
 

@@ -119,7 +119,8 @@ func printReveals(table io.Writer, audit *client.Audit, pair string) error {
 		case !audit.Header.Counted.Has(index):
 			report = "withheld"
 		case price != chain.NoPrice:
-			if report = price.String(); result.IsPriced() {
+			report = price.String()
+			if result.IsPriced() {
 				deviation = fmt.Sprintf("%+.2f", 1e4*(price.Float64()/result.Price.Float64()-1))
 			}
 		}

@@ -76,7 +76,8 @@ func printAverage(output io.Writer, average *chain.Average) {
 	if average.CoveredMs > 0 {
 		value = fmt.Sprintf("%s  rounds %d to %d", average.Value, average.FirstRound, average.LastRound)
 	}
-	fmt.Fprintf(output, "%s %s  %s to %s  covers %s of %s\n", average.Pair, value, formatTimestamp(average.FromMs), formatTimestamp(average.ToMs),
+	fmt.Fprintf(output, "%s %s  %s to %s  covers %s of %s\n",
+		average.Pair, value, formatTimestamp(average.FromMs), formatTimestamp(average.ToMs),
 		time.Duration(average.CoveredMs)*time.Millisecond, time.Duration(average.ToMs-average.FromMs)*time.Millisecond)
 	for _, gap := range average.Gaps {
 		fmt.Fprintf(output, "gap  %s to %s  %s\n", formatTimestamp(gap.FromMs), formatTimestamp(gap.ToMs), gap.Reason)

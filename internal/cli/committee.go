@@ -79,7 +79,8 @@ func newProposeCommand() *cobra.Command {
 	flags.StringVar(&outputFile, "out", "proposal.json", "the `file` to create")
 	return attachAdminSession(command, func(session *adminSession, _ []string) (err error) {
 		if !flags.Changed("expiry-round") {
-			change.ExpiryRound = session.genesis.ActivationRound(session.genesis.RoundAt(time.Now().Add(defaultProposalLifetime).UnixMilli()))
+			expiry := time.Now().Add(defaultProposalLifetime)
+			change.ExpiryRound = session.genesis.ActivationRound(session.genesis.RoundAt(expiry.UnixMilli()))
 		}
 		if change.Weights, err = parseWeights(weights); err != nil {
 			return err
@@ -119,7 +120,9 @@ func parseWeights(entries []string) (map[string]uint64, error) {
 }
 
 func newDiffCommand() *cobra.Command {
-	command := &cobra.Command{Use: "diff PROPOSAL_FILE", Short: "Show what a committee document changes, and its hash", Args: withUsage(cobra.ExactArgs(1))}
+	command := &cobra.Command{
+		Use: "diff PROPOSAL_FILE", Short: "Show what a committee document changes, and its hash", Args: withUsage(cobra.ExactArgs(1)),
+	}
 	return attachAdminSession(command, func(session *adminSession, args []string) error {
 		document, err := readProposal(args[0])
 		if err != nil {
@@ -131,7 +134,10 @@ func newDiffCommand() *cobra.Command {
 }
 
 func newApproveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "approve PROPOSAL_FILE", Short: "Approve a committee document in this validator's reports", Args: withUsage(cobra.ExactArgs(1))}
+	command := &cobra.Command{
+		Use: "approve PROPOSAL_FILE", Short: "Approve a committee document in this validator's reports",
+		Args: withUsage(cobra.ExactArgs(1)),
+	}
 	return attachAdminSession(command, func(session *adminSession, args []string) error {
 		document, err := readProposal(args[0])
 		if err != nil {
@@ -168,7 +174,10 @@ func checkAddedPairs(ctx context.Context, homeDirectory string, pairs []string) 
 }
 
 func newRevokeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates", Args: withUsage(cobra.ExactArgs(1))}
+	command := &cobra.Command{
+		Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates",
+		Args: withUsage(cobra.ExactArgs(1)),
+	}
 	return attachAdminSession(command, func(session *adminSession, args []string) (err error) {
 		var hash chain.Hash
 		if err := hash.UnmarshalText([]byte(args[0])); err != nil {
@@ -187,7 +196,9 @@ func newRevokeCommand() *cobra.Command {
 }
 
 func newCommitteeStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show the committee, the pending change and this validator's approvals", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "status", Short: "Show the committee, the pending change and this validator's approvals", Args: cobra.NoArgs,
+	}
 	isJSON := command.Flags().Bool("json", false, "print JSON, with the whole committee")
 	return attachAdminSession(command, func(session *adminSession, _ []string) error {
 		if *isJSON {
@@ -214,22 +225,26 @@ func (s *adminSession) printDiff(document *chain.Committee) {
 		fmt.Fprintln(s.output, line)
 	}
 	fmt.Fprintf(s.output, "Before:  %s\nAfter:   %s\n", describeCommittee(s.status.Committee), describeCommittee(document))
-	fmt.Fprintf(s.output, "Expires: round %d (%s)\nHash:    %s\n", document.ExpiryRound, formatSampleTime(s.genesis, document.ExpiryRound), document.Hash())
+	fmt.Fprintf(s.output, "Expires: round %d (%s)\nHash:    %s\n",
+		document.ExpiryRound, formatSampleTime(s.genesis, document.ExpiryRound), document.Hash())
 }
 
 func (s *adminSession) printStatus() {
 	status := s.status
-	fmt.Fprintf(s.output, "Round:     %d\nCommittee: %s (%s)\n", status.LatestRound, status.CommitteeHash, describeCommittee(status.Committee))
+	fmt.Fprintf(s.output, "Round:     %d\nCommittee: %s (%s)\n",
+		status.LatestRound, status.CommitteeHash, describeCommittee(status.Committee))
 	if status.PendingHash.IsZero() {
 		fmt.Fprintln(s.output, "Pending:   none")
 	} else {
-		fmt.Fprintf(s.output, "Pending:   %s from round %d (%s)\n", status.PendingHash, status.ActivationRound, formatSampleTime(s.genesis, status.ActivationRound))
+		fmt.Fprintf(s.output, "Pending:   %s from round %d (%s)\n",
+			status.PendingHash, status.ActivationRound, formatSampleTime(s.genesis, status.ActivationRound))
 	}
 	for _, approval := range status.Approvals {
 		fmt.Fprintf(s.output, "Approval:  %s %s", approval.Hash, approval.State)
 		if approval.State == admin.StateOpen {
 			if approval.ApprovingWeight != nil {
-				fmt.Fprintf(s.output, ", approved by weight %d of %d, needs %d", *approval.ApprovingWeight, status.Committee.TotalWeight(), status.Committee.QuorumWeight())
+				fmt.Fprintf(s.output, ", approved by weight %d of %d, needs %d",
+					*approval.ApprovingWeight, status.Committee.TotalWeight(), status.Committee.QuorumWeight())
 			}
 			fmt.Fprintf(s.output, ", expires in round %d", approval.ExpiryRound)
 		}

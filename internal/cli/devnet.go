@@ -49,7 +49,8 @@ func newDevnetCommand() *cobra.Command {
 	flags.DurationVar(&settings.Period.Duration, "period", 2*time.Second, "interval between rounds")
 	flags.Uint64Var(&settings.EpochRounds, "epoch-rounds", 10, "rounds between the points at which the committee can change")
 	flags.StringVar(&options.Directory, "dir", "", "directory to create or resume (default: a temporary one, removed on exit)")
-	flags.StringVar(&options.MarketFile, "market", "", "market file of a new devnet, with faults or recordings (default: healthy streaming vendors)")
+	flags.StringVar(&options.MarketFile, "market", "",
+		"market file of a new devnet, with faults or recordings (default: healthy streaming vendors)")
 	command.MarkFlagsMutuallyExclusive("market", "pairs")
 	cobra.CheckErr(command.MarkFlagDirname("dir"))
 	return command

@@ -16,8 +16,9 @@ func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check a node's configuration, key, disk, clock, sources and peers",
-		Long:  "Check a home directory and its surroundings, whether or not the node is running.\nThe exit status is 1 if a check fails, as it does whenever a validator would not be counted. Warnings do not change it.",
-		Args:  cobra.NoArgs,
+		Long: "Check a home directory and its surroundings, whether or not the node is running.\n" +
+			"The exit status is 1 if a check fails, as it does whenever a validator would not be counted. Warnings do not change it.",
+		Args: cobra.NoArgs,
 	}
 	registerHomeFlag(command, &directory)
 	timeout := command.Flags().Duration("timeout", 10*time.Second, "how long to wait for each source, peer and upstream")

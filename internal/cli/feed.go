@@ -52,7 +52,9 @@ func newFeedCommand() *cobra.Command {
 	return newCommandGroup("feed", "Inspect a validator's price sources", check)
 }
 
-func checkFeed(ctx context.Context, homeDirectory string, pairs []string, mustProbe bool, timeout time.Duration) (doctor.SourceView, error) {
+func checkFeed(
+	ctx context.Context, homeDirectory string, pairs []string, mustProbe bool, timeout time.Duration,
+) (doctor.SourceView, error) {
 	if timeout <= 0 {
 		return doctor.SourceView{}, fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
 	}
@@ -75,13 +77,15 @@ func printSourceView(output io.Writer, view doctor.SourceView) error {
 	for _, pair := range view.Pairs {
 		for _, quote := range pair.Quotes {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
-				pair.Pair, quote.Source, quote.Symbol, quote.Price, formatQuoteAge(quote.AgeMs), formatQuoteAge(quote.LastChangeMs), quote.State)
+				pair.Pair, quote.Source, quote.Symbol, quote.Price, formatQuoteAge(quote.AgeMs),
+				formatQuoteAge(quote.LastChangeMs), quote.State)
 		}
 		fmt.Fprintf(table, "%s\t(report)\t-\t%s\t-\t-\t%s\n", pair.Pair, pair.Price, describeOutcome(pair))
 	}
 	fmt.Fprintln(table, "\nSOURCE\tSTATE\tSYMBOLS\tLATENCY\tERROR")
 	for _, source := range view.Sources {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n", source.Name, source.State, source.SymbolCount, formatQuoteAge(&source.LatencyMs), cmp.Or(doctor.FormatSourceError(source), "-"))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\n",
+			source.Name, source.State, source.SymbolCount, formatQuoteAge(&source.LatencyMs), cmp.Or(doctor.FormatSourceError(source), "-"))
 	}
 	origin := "Read directly from the sources"
 	if view.IsRunningNode {

@@ -51,7 +51,8 @@ func runFeedCheck(t *testing.T, config market.Config, arguments ...string) (stri
 		nodes[id] = devnet.NodeSpec{Role: home.RoleValidator, Weight: 1, PeerPort: 1 + id, APIPort: 11 + id, MetricsPort: 21 + id}
 	}
 	network, err := devnet.Generate(t.TempDir(), &devnet.Spec{
-		GenesisTimeMs: time.Now().UnixMilli(), Period: 30 * time.Second, EpochRounds: 120, Pairs: market.Pairs(config.Pairs), Nodes: nodes, AddressSequence: 1,
+		GenesisTimeMs: time.Now().UnixMilli(), Period: 30 * time.Second, EpochRounds: 120,
+		Pairs: market.Pairs(config.Pairs), Nodes: nodes, AddressSequence: 1,
 		NewCommand: func(devnet.Node) []string { return nil },
 		Configure:  func(id int, nodeConfig *home.Config) { nodeConfig.Feed = config.FeedConfig(marketURL, id) },
 	})

@@ -16,7 +16,8 @@ import (
 )
 
 func newGenesisCommand() *cobra.Command {
-	return newCommandGroup("genesis", "Assemble and verify a network's genesis file", newGenesisAssembleCommand(), newGenesisVerifyCommand())
+	return newCommandGroup("genesis", "Assemble and verify a network's genesis file",
+		newGenesisAssembleCommand(), newGenesisVerifyCommand())
 }
 
 func newGenesisAssembleCommand() *cobra.Command {

@@ -77,8 +77,9 @@ func warnAboutOwner(command *cobra.Command, _ []string) {
 	if account, err := user.LookupId(owner); err == nil {
 		owner = account.Username
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "oracle: warning: %[1]s belongs to user %[2]s, who cannot open the files that this command creates; "+
-		"run it with `sudo -u %[2]s`, or run `sudo chown -R %[2]s: %[1]s` afterwards\n", directory, owner)
+	fmt.Fprintf(command.ErrOrStderr(),
+		"oracle: warning: %[1]s belongs to user %[2]s, who cannot open the files that this command creates; "+
+			"run it with `sudo -u %[2]s`, or run `sudo chown -R %[2]s: %[1]s` afterwards\n", directory, owner)
 }
 
 func (o *initOptions) newConfig() *home.Config {
@@ -161,7 +162,8 @@ func newRecordCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			record, err := home.RenewRecord(directory)
 			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "Wrote %s with the address %s\n", filepath.Join(directory, home.MemberFileName), record.Address.Address)
+				fmt.Fprintf(command.OutOrStdout(), "Wrote %s with the address %s\n",
+					filepath.Join(directory, home.MemberFileName), record.Address.Address)
 			}
 			return err
 		},

@@ -29,17 +29,21 @@ func newMarketCommand() *cobra.Command {
 				return err
 			}
 			if command.Flags().Changed("print-sources") {
-				return toml.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"feed": simulator.FeedConfig("http://"+listenAddress, int(validatorIndex))})
+				return toml.NewEncoder(command.OutOrStdout()).Encode(map[string]any{
+					"feed": simulator.FeedConfig("http://"+listenAddress, int(validatorIndex)),
+				})
 			}
 			listener, err := net.Listen("tcp", listenAddress)
 			if err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Serving %d pairs from %d vendors at http://%s\n", len(simulator.Pairs()), simulator.CountVendors(), listener.Addr())
+			fmt.Fprintf(command.OutOrStdout(), "Serving %d pairs from %d vendors at http://%s\n",
+				len(simulator.Pairs()), simulator.CountVendors(), listener.Addr())
 			return simulator.Serve(command.Context(), listener)
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "market file with the seed, pairs, vendors and faults (default: a healthy market of 400 pairs)")
+	command.Flags().StringVar(&configPath, "config", "",
+		"market file with the seed, pairs, vendors and faults (default: a healthy market of 400 pairs)")
 	command.Flags().StringArrayVar(&recordingPaths, "replay", nil, "recording to serve from its start, in real time; repeatable")
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:7800", "address to listen on")
 	command.Flags().Uint16Var(&validatorIndex, "print-sources", 0, "print the [feed] table of the validator with this index, and exit")

@@ -43,7 +43,9 @@ func newMembersCommand() *cobra.Command {
 				var risks *risk.Report
 				if riskRoundCount > 0 {
 					// The statistics need neither reveals nor a current root of trust, so they are shown in any case.
-					if risks, err = fetchRisk(command.Context(), oracle, max(report.From, report.To+1-min(report.To, riskRoundCount)), report.To); err != nil {
+					risks, err = fetchRisk(command.Context(), oracle,
+						max(report.From, report.To+1-min(report.To, riskRoundCount)), report.To)
+					if err != nil {
 						fmt.Fprintln(command.ErrOrStderr(), "oracle: cannot analyze the reveals:", err)
 					}
 				}
@@ -63,21 +65,25 @@ func newMembersCommand() *cobra.Command {
 	reader.register(command)
 	command.Flags().Uint64Var(&from, "from", 0, "the first round (default: 99 before the last)")
 	command.Flags().Uint64Var(&to, "to", 0, "the last round (default: the latest)")
-	command.Flags().Uint64Var(&riskRoundCount, "risk-rounds", defaultRiskRoundCount, "how many of the last rounds to search for correlated failures; 0 skips the search")
+	command.Flags().Uint64Var(&riskRoundCount, "risk-rounds", defaultRiskRoundCount,
+		"how many of the last rounds to search for correlated failures; 0 skips the search")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
 }
 
 func printMemberStats(output io.Writer, report *client.StatsReport) error {
 	slices.SortStableFunc(report.Members, func(a, b client.MemberStats) int {
-		return cmp.Or(cmp.Compare(b.MissedCommits+b.WithheldReveals, a.MissedCommits+a.WithheldReveals), cmp.Compare(b.MeanDeviationBps, a.MeanDeviationBps))
+		return cmp.Or(cmp.Compare(b.MissedCommits+b.WithheldReveals, a.MissedCommits+a.WithheldReveals),
+			cmp.Compare(b.MeanDeviationBps, a.MeanDeviationBps))
 	})
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Rounds %d to %d: %d published, %d with reveals\n\n", report.From, report.To, report.RoundCount, report.TranscriptCount)
+	fmt.Fprintf(table, "Rounds %d to %d: %d published, %d with reveals\n\n",
+		report.From, report.To, report.RoundCount, report.TranscriptCount)
 	fmt.Fprintln(table, "MEMBER\tWEIGHT\tROUNDS\tMISSED\tWITHHELD\tABSTAINED\tREPEATS\tUNCHANGED\tMEAN BPS\tMAX BPS")
 	for _, m := range report.Members {
 		// The name is unverified, so control characters are escaped.
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.2f\n", strings.Trim(strconv.Quote(m.Name), `"`), m.Weight, m.Rounds, m.MissedCommits, m.WithheldReveals,
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%s\t%s\t%.2f\t%.2f\n",
+			strings.Trim(strconv.Quote(m.Name), `"`), m.Weight, m.Rounds, m.MissedCommits, m.WithheldReveals,
 			formatPercentage(m.Abstentions, m.Abstentions+m.ReportedPrices), formatPercentage(m.Repeats, m.ReportedPrices),
 			formatPercentage(m.UnchangedPrices, m.ReportedPrices), m.MeanDeviationBps, m.MaxDeviationBps)
 	}

@@ -66,7 +66,8 @@ func newPriceCommand() *cobra.Command {
 			}
 			if output.pairOutput != nil && output.Status == schema.StatusPriced {
 				fmt.Fprintf(command.OutOrStdout(), "%s  weight %d/%d  %s\n", formatResult(output.pairOutput),
-					output.CountedWeight, output.TotalWeight, formatRound(output.Round, output.TimestampMs, errors.Is(err, client.ErrStale)))
+					output.CountedWeight, output.TotalWeight,
+					formatRound(output.Round, output.TimestampMs, errors.Is(err, client.ErrStale)))
 			}
 			return err
 		},
@@ -86,7 +87,10 @@ func newPriceOutput(price *client.Price, err error, hasRound bool) (output price
 		price = stale.Price
 	}
 	if price != nil && !errors.Is(err, client.ErrFork) {
-		output = priceOutput{pairOutput: newPairOutput(price.Pair, price, nil), Round: price.Round, TimestampMs: price.TimestampMs, TotalWeight: price.TotalWeight}
+		output = priceOutput{
+			pairOutput: newPairOutput(price.Pair, price, nil), Round: price.Round,
+			TimestampMs: price.TimestampMs, TotalWeight: price.TotalWeight,
+		}
 		if !hasRound {
 			output.Stale = &isStale
 		}

@@ -32,20 +32,26 @@ func (f *readerFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&f.options.Endpoints, "url", nil, "API URL of a validator or gateway; repeat it for failover")
 	flags.StringVar(&f.genesisFile, "genesis", "", "the network's genesis file")
-	flags.StringVar(&f.options.CheckpointFile, "checkpoint", "", "file that keeps what was verified between runs; created if missing (default: one per network in $XDG_STATE_HOME/oracle)")
+	flags.StringVar(&f.options.CheckpointFile, "checkpoint", "",
+		"file that keeps what was verified between runs; created if missing (default: one per network in $XDG_STATE_HOME/oracle)")
 	flags.BoolVar(&f.hasNoCheckpoint, "no-checkpoint", false, "start from the genesis file, and keep nothing")
-	flags.DurationVar(&f.options.MaxCheckpointAge, "max-checkpoint-age", client.DefaultMaxCheckpointAge, "refuse an older checkpoint or genesis file")
-	flags.BoolVar(&f.options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false, "accept a checkpoint or genesis file of any age; safe only if you trust every --url")
+	flags.DurationVar(&f.options.MaxCheckpointAge, "max-checkpoint-age", client.DefaultMaxCheckpointAge,
+		"refuse an older checkpoint or genesis file")
+	flags.BoolVar(&f.options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
+		"accept a checkpoint or genesis file of any age; safe only if you trust every --url")
 	flags.DurationVar(&f.options.RequestTimeout, "timeout", client.DefaultRequestTimeout, "timeout of one request to one node")
 	command.MarkFlagsMutuallyExclusive("checkpoint", "no-checkpoint")
 	cobra.CheckErr(command.MarkFlagRequired("genesis"))
 }
 
 func (f *readerFlags) loadOptions() (options client.Options, err error) {
-	if options = f.options; options.RequestTimeout <= 0 || options.MaxCheckpointAge <= 0 {
-		return options, fmt.Errorf("--timeout is %s and --max-checkpoint-age is %s, expected positive durations", options.RequestTimeout, options.MaxCheckpointAge)
+	options = f.options
+	if options.RequestTimeout <= 0 || options.MaxCheckpointAge <= 0 {
+		return options, fmt.Errorf("--timeout is %s and --max-checkpoint-age is %s, expected positive durations",
+			options.RequestTimeout, options.MaxCheckpointAge)
 	}
-	if options.Genesis, err = client.LoadGenesis(f.genesisFile); err != nil || options.CheckpointFile != "" || f.hasNoCheckpoint {
+	options.Genesis, err = client.LoadGenesis(f.genesisFile)
+	if err != nil || options.CheckpointFile != "" || f.hasNoCheckpoint {
 		return options, err
 	}
 	if options.CheckpointFile, err = client.PrepareDefaultCheckpointFile(options.Genesis); err != nil {
@@ -102,7 +108,8 @@ func classifyReadError(err error) string {
 		{client.ErrStale, schema.CodeStale}, {client.ErrNoPrice, schema.StatusNoPrice}, {client.ErrSkipped, schema.CodeSkipped},
 		{client.ErrIncomplete, "incomplete"}, {client.ErrBeforeFirstRound, schema.CodeBeforeFirstRound},
 		{client.ErrDelisted, schema.CodeDelisted}, {client.ErrNotListed, schema.CodeUnknownPair}, {client.ErrUnverifiable, "unverifiable"},
-		{client.ErrNotPublished, schema.CodeNotPublished}, {client.ErrPruned, schema.CodePruned}, {client.ErrUnavailable, schema.CodeUnavailable},
+		{client.ErrNotPublished, schema.CodeNotPublished}, {client.ErrPruned, schema.CodePruned},
+		{client.ErrUnavailable, schema.CodeUnavailable},
 	} {
 		if errors.Is(err, class.cause) {
 			return class.code

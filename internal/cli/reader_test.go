@@ -103,7 +103,8 @@ func TestReadersReportStaleValuesAndOtherNetworks(t *testing.T) {
 
 func TestWatchCommand(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
-	f.requireOutput("watch t2/usd T1-USD --from 4 --count 2", nil, "T2-USD 1", "rounds 5 to 6 skipped round 7", "T2-USD delisted", "T1-USD no_price")
+	f.requireOutput("watch t2/usd T1-USD --from 4 --count 2", nil, "T2-USD 1", "rounds 5 to 6 skipped round 7",
+		"T2-USD delisted", "T1-USD no_price")
 	f.requireOutput("watch NOPE-USD", client.ErrNotListed)
 	output, err := f.runOnline("watch", "--json", "--from", "1", "--count", "5")
 	require.NoError(t, err)
@@ -121,7 +122,8 @@ func TestWatchCommand(t *testing.T) {
 
 func TestAuditAndExportCommands(t *testing.T) {
 	f, path := newReaderFixture(t, time.Now()), filepath.Join(t.TempDir(), "bundle.json")
-	f.requireOutput("audit 7 --pair btc-usd", nil, "member-4 1 withheld -", "member-5 1 99 -100.00", "Round 7 is verified", "4 sealed and 3 counted of 4", "1 priced, 1 no_price")
+	f.requireOutput("audit 7 --pair btc-usd", nil, "member-4 1 withheld -", "member-5 1 99 -100.00",
+		"Round 7 is verified", "4 sealed and 3 counted of 4", "1 priced, 1 no_price")
 	f.requireOutput("audit 6", client.ErrSkipped)
 	_, err := f.runOnline("export", "7", "--out", path)
 	require.NoError(t, err)
@@ -147,7 +149,8 @@ func TestAuditAndExportCommands(t *testing.T) {
 
 func TestMembersCommand(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
-	f.requireOutput("members --from 5", nil, "Rounds 5 to 7: 1 published", "MAX BPS member-4 1 1 0 1 - - - 0.00 0.00", "member-5 1 1 0 0 50.0% 0.0% 0.0% 100.00 100.00")
+	f.requireOutput("members --from 5", nil, "Rounds 5 to 7: 1 published",
+		"MAX BPS member-4 1 1 0 1 - - - 0.00 0.00", "member-5 1 1 0 0 50.0% 0.0% 0.0% 100.00 100.00")
 	f.requireOutput("members --to 4 --json", nil, `{"from":1,"to":4,"round_count":4,`)
 }
 
@@ -155,8 +158,10 @@ func TestTimeAndDerivedPriceCommands(t *testing.T) {
 	start := time.Now().Truncate(time.Minute)
 	f := newReaderFixture(t, start)
 	formatTime := func(offset time.Duration) string { return start.Add(offset).UTC().Format(time.RFC3339Nano) }
-	for _, spelling := range []string{formatTime(2500 * time.Millisecond), fmt.Sprint(start.Unix() + 2), fmt.Sprint(start.UnixMilli() + 2999),
-		start.Add(2 * time.Second).In(time.FixedZone("", 3600)).Format(" 2006-01-02 15:04:05 -0700"), start.Add(2 * time.Second).UTC().Format("2006-01-02 15:04:05 UTC")} {
+	for _, spelling := range []string{formatTime(2500 * time.Millisecond), fmt.Sprint(start.Unix() + 2),
+		fmt.Sprint(start.UnixMilli() + 2999),
+		start.Add(2 * time.Second).In(time.FixedZone("", 3600)).Format(" 2006-01-02 15:04:05 -0700"),
+		start.Add(2 * time.Second).UTC().Format("2006-01-02 15:04:05 UTC")} {
 		output, err := f.runOnline("price", "BTC-USD", "--at", spelling)
 		require.NoError(t, err)
 		require.Contains(t, output, "round 2 ", spelling)
@@ -172,9 +177,11 @@ func TestTimeAndDerivedPriceCommands(t *testing.T) {
 	f.requireOutput("rate T1-BTC --json", client.ErrNoPrice, `{"error":{"code":"no_price"`)
 	f.requireOutput("rate T1-BTC --json --round 1", nil, `{"pair":"T1-BTC","rate":"0.99041407308624631"`, `"inverse":true`, `"round":1,`)
 
-	f.requireOutput("average BTC-USD --window 2s --from "+formatTime(time.Second), nil, "BTC-USD 104321.685 rounds 1 to 2", "covers 2s of 2s")
+	f.requireOutput("average BTC-USD --window 2s --from "+formatTime(time.Second), nil,
+		"BTC-USD 104321.685 rounds 1 to 2", "covers 2s of 2s")
 	f.requireOutput("average BTC-USD --window 3s", client.ErrIncomplete, "covers 1s of 3s gap", "skipped")
-	f.requireOutput("average BTC-USD --json --window 3s --to "+formatTime(7*time.Second), client.ErrIncomplete, `"covered_ms":1000`, `"code":"incomplete"`)
+	f.requireOutput("average BTC-USD --json --window 3s --to "+formatTime(7*time.Second),
+		client.ErrIncomplete, `"covered_ms":1000`, `"code":"incomplete"`)
 
 	f.requireOutput("history T2-USD --from 4", nil, "round 4", "T2-USD 1", "rounds 5 to 6 skipped round 7", "T2-USD delisted")
 	f.requireOutput("history T1-USD --from 7 --json", nil, `{"pair":"T1-USD","status":"no_price","round":7,`)

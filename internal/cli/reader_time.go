@@ -28,16 +28,19 @@ func (f *timeFlag) Set(text string) (err error) {
 	text = strings.ToUpper(strings.TrimSpace(text))
 	// Nine digits exclude a round number and a date such as 20270108.
 	if number, err := strconv.ParseInt(text, 10, 64); err == nil && len(text) > 9 && number > 0 {
-		if f.Time = time.UnixMilli(number); number < minUnixMilliseconds {
+		f.Time = time.UnixMilli(number)
+		if number < minUnixMilliseconds {
 			f.Time = time.Unix(number, 0)
 		}
 		return nil
 	}
 	date, clock, _ := strings.Cut(strings.Replace(strings.Replace(text, "UTC", "Z", 1), " ", "T", 1), "T")
 	for _, layout := range timeLayouts {
-		if f.Time, err = time.Parse(layout, date+"T"+strings.ReplaceAll(clock, " ", "")); err == nil {
+		f.Time, err = time.Parse(layout, date+"T"+strings.ReplaceAll(clock, " ", ""))
+		if err == nil {
 			return nil
 		}
 	}
-	return errors.New("expected a time with its zone, such as 2027-01-08T09:30:00Z or 2027-01-08T10:30+01:00, or Unix seconds or milliseconds")
+	return errors.New("expected a time with its zone, such as 2027-01-08T09:30:00Z or 2027-01-08T10:30+01:00, " +
+		"or Unix seconds or milliseconds")
 }

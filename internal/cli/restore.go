@@ -36,7 +36,8 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			loaded.CheckpointFile = cmp.Or(checkpointFile, loaded.CheckpointFile)
-			header, err := restore.FetchRounds(command.Context(), loaded, urls, isExpiredTrusted, newLogger(command, loaded.Config.LogLevel.Level))
+			header, err := restore.FetchRounds(command.Context(), loaded, urls, isExpiredTrusted,
+				newLogger(command, loaded.Config.LogLevel.Level))
 			if header != nil {
 				fmt.Fprintf(command.OutOrStdout(), "Newest round: %d (height %d, hash %s)\n", header.Round, header.Height, header.Hash())
 			}
@@ -64,7 +65,8 @@ func newOverrideCommand() *cobra.Command {
 		PreRun: warnAboutOwner,
 	}
 	registerHomeFlag(command, &directory)
-	latestRound := command.Flags().Uint64(roundFlag, 0, "the newest `round` that the operators have found anywhere; it must be this node's newest")
+	latestRound := command.Flags().Uint64(roundFlag, 0,
+		"the newest `round` that the operators have found anywhere; it must be this node's newest")
 	command.RunE = func(*cobra.Command, []string) error {
 		fmt.Fprintln(command.OutOrStdout(), overrideWarning)
 		loaded, err := home.Load(directory)

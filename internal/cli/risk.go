@@ -48,7 +48,9 @@ func fetchRisk(ctx context.Context, oracle *client.Client, from, to uint64) (*ri
 	var rounds []risk.Round
 	for index, transcript := range transcripts {
 		if transcript != nil {
-			rounds = append(rounds, risk.Round{Number: headers[index].Round, Results: snapshots[index].WireRound().Results, Reveals: transcript.Reveals})
+			rounds = append(rounds, risk.Round{
+				Number: headers[index].Round, Results: snapshots[index].WireRound().Results, Reveals: transcript.Reveals,
+			})
 		}
 	}
 	if len(rounds) == 0 {
@@ -60,7 +62,8 @@ func fetchRisk(ctx context.Context, oracle *client.Client, from, to uint64) (*ri
 func printRisk(output io.Writer, report *risk.Report) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(report.UnreportedPairs) > 0 {
-		fmt.Fprintf(table, "\nNo member reports %s: no price, spare weight -%d\n", summarizeNames(report.UnreportedPairs), report.QuorumWeight)
+		fmt.Fprintf(table, "\nNo member reports %s: no price, spare weight -%d\n",
+			summarizeNames(report.UnreportedPairs), report.QuorumWeight)
 	}
 	fmt.Fprintf(table, "\nLeast spare weight in the last %d rounds (a price needs %d of %d)\n\n",
 		report.RoundCount, report.QuorumWeight, report.TotalWeight)

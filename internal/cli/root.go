@@ -16,7 +16,8 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newMarketCommand(), newFeedCommand())
-	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(), newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
+	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(),
+		newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
 	root.AddCommand(newNodeCommand(), newGatewayCommand(), newRestoreCommand(), newOverrideCommand())
 	root.AddCommand(newReaderCommands()...)
 	return root

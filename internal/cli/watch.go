@@ -48,7 +48,9 @@ func newWatchCommand() *cobra.Command {
 				}
 				options.pairs = append(options.pairs, pair)
 			}
-			reader.options.OnEndpointError = func(endpoint string, err error) { fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", endpoint, err) }
+			reader.options.OnEndpointError = func(endpoint string, err error) {
+				fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", endpoint, err)
+			}
 			return reader.runWithClient(func(oracle *client.Client) error {
 				return options.watchRounds(command.Context(), oracle, command.OutOrStdout())
 			})
@@ -98,18 +100,22 @@ func (o *watchOptions) printRound(output io.Writer, snapshot *client.Snapshot, i
 	}
 	results, pricedCount := make([]*pairOutput, len(pairs)), 0
 	for index, pair := range pairs {
-		if results[index] = getPairOutput(snapshot, pair); results[index].Status == schema.StatusPriced {
+		results[index] = getPairOutput(snapshot, pair)
+		if results[index].Status == schema.StatusPriced {
 			pricedCount++
 		}
 	}
 	if o.isJSON {
-		return json.NewEncoder(output).Encode(watchOutput{header.Round, header.PreviousRound, header.Hash(), snapshot.TimestampMs(), isStale, results})
+		return json.NewEncoder(output).Encode(watchOutput{
+			header.Round, header.PreviousRound, header.Hash(), snapshot.TimestampMs(), isStale, results,
+		})
 	}
 	var text strings.Builder
 	text.WriteString(formatSkippedRounds(header.PreviousRound, header.Round))
 	prefix := formatRound(header.Round, snapshot.TimestampMs(), isStale)
 	if o.pairs == nil {
-		fmt.Fprintf(&text, "%s  %d/%d pairs priced  %d/%d members counted\n", prefix, pricedCount, len(pairs), header.Counted.Count(), len(snapshot.Committee.Members))
+		fmt.Fprintf(&text, "%s  %d/%d pairs priced  %d/%d members counted\n",
+			prefix, pricedCount, len(pairs), header.Counted.Count(), len(snapshot.Committee.Members))
 	}
 	for index := range o.pairs {
 		fmt.Fprintf(&text, "%s  %s\n", prefix, formatResult(results[index]))

@@ -123,8 +123,10 @@ func (s *Spec) buildNetwork(directory string) (*Network, error) {
 	for id, node := range s.Nodes {
 		name := fmt.Sprintf("%s-%d", node.Role, roleCounts[node.Role])
 		roleCounts[node.Role]++
-		manifest.Nodes = append(manifest.Nodes, Node{ID: id, Name: name, Role: node.Role, IsStandby: node.Role == home.RoleValidator && node.Weight == 0,
-			APIURL: "http://" + node.formatAddress(node.APIPort), MetricsURL: "http://" + node.formatAddress(node.MetricsPort) + "/metrics"})
+		manifest.Nodes = append(manifest.Nodes, Node{
+			ID: id, Name: name, Role: node.Role, IsStandby: node.Role == home.RoleValidator && node.Weight == 0,
+			APIURL: "http://" + node.formatAddress(node.APIPort), MetricsURL: "http://" + node.formatAddress(node.MetricsPort) + "/metrics",
+		})
 		if node.Role != home.RoleValidator {
 			continue
 		}
@@ -162,7 +164,8 @@ func (n NodeSpec) formatAddress(port int) string {
 func (s *Spec) writeHome(node *Node, config *home.Config, genesis *chain.Genesis) error {
 	err := home.Create(node.HomeDirectory, config, home.Identity{Name: node.Name, Seed: s.DeriveSeed(node.ID)})
 	if errors.Is(err, fs.ErrExist) {
-		if err = nil; !s.KeepsConfig {
+		err = nil
+		if !s.KeepsConfig {
 			err = home.WriteConfig(node.HomeDirectory, config)
 		}
 	}

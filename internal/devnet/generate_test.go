@@ -18,7 +18,9 @@ func newTwoHostSpec(hostIndex int) *Spec {
 		NewCommand: func(node Node) []string { return []string{"run", node.HomeDirectory} }, Configure: func(int, *home.Config) {}}
 	var ports []int
 	for id, weight := range []uint64{5, 4, 4, 3, 0, 0} {
-		spec.Nodes = append(spec.Nodes, NodeSpec{Role: home.RoleValidator, Weight: weight, Host: []string{"host-a", "host-b"}[id%2], IsRemote: id%2 != hostIndex})
+		spec.Nodes = append(spec.Nodes, NodeSpec{
+			Role: home.RoleValidator, Weight: weight, Host: []string{"host-a", "host-b"}[id%2], IsRemote: id%2 != hostIndex,
+		})
 		ports = append(ports, 100+id, 200+id, 300+id)
 	}
 	spec.Nodes[5].Role = home.RoleGateway
@@ -44,7 +46,8 @@ func TestHostsGenerateTheSameNetworkIndependently(t *testing.T) {
 	require.Equal(t, "host-a:104", standby.Config.Peer.AdvertisedAddress)
 	gateway, err := home.Load(second.Manifest.Nodes[5].HomeDirectory)
 	require.NoError(t, err)
-	require.ElementsMatch(t, []string{"http://host-a:200", "http://host-b:201", "http://host-a:202", "http://host-b:203", "http://host-a:204"}, gateway.Config.Gateway.Upstreams)
+	require.ElementsMatch(t, []string{"http://host-a:200", "http://host-b:201", "http://host-a:202",
+		"http://host-b:203", "http://host-a:204"}, gateway.Config.Gateway.Upstreams)
 }
 
 func TestRegenerationCreatesNoLogForAnExistingKey(t *testing.T) {

@@ -18,7 +18,8 @@ func loadMarketConfig(options Options, pairCount int) (config market.Config, isS
 	_, err = os.Stat(storedPath)
 	switch isStored = !errors.Is(err, fs.ErrNotExist); {
 	case isStored && options.MarketFile != "":
-		return config, true, fmt.Errorf("--market is set, but the devnet in --dir already has %s: omit the flag or use another directory", storedPath)
+		return config, true,
+			fmt.Errorf("--market is set, but the devnet in --dir already has %s: omit the flag or use another directory", storedPath)
 	case isStored:
 		config, err = market.ReadConfig(storedPath)
 		return config, true, err
@@ -45,10 +46,12 @@ func (s *state) saveState(options Options) (simulator *market.Market, pairs []st
 		s.Settings.Pairs = len(simulator.Pairs())
 	}
 	// A stored market may have gained pairs for a later listing.
-	if pairs = market.Pairs(s.Settings.Pairs); len(config.Recordings) > 0 {
+	pairs = market.Pairs(s.Settings.Pairs)
+	if len(config.Recordings) > 0 {
 		pairs = simulator.Pairs()
 	}
-	if err = jsonfile.Write(filepath.Join(options.Directory, stateFileName), s, 0o600); err == nil && !isStored {
+	err = jsonfile.Write(filepath.Join(options.Directory, stateFileName), s, 0o600)
+	if err == nil && !isStored {
 		err = config.WriteFile(filepath.Join(options.Directory, marketFileName))
 	}
 	return simulator, pairs, err

@@ -17,7 +17,8 @@ func TestMarketFileSetsThePairsOfANewDevnetOnly(t *testing.T) {
 	require.ErrorContains(t, err, "fx.csv")
 	require.NoFileExists(t, filepath.Join(options.Directory, stateFileName))
 
-	require.NoError(t, os.WriteFile(filepath.Join(sourceDirectory, "fx.csv"), []byte("time_ms,vendor,pair,bid,ask\n1000,a,EUR-USD,1.1,1.2\n"), 0o600))
+	require.NoError(t,
+		os.WriteFile(filepath.Join(sourceDirectory, "fx.csv"), []byte("time_ms,vendor,pair,bid,ask\n1000,a,EUR-USD,1.1,1.2\n"), 0o600))
 	for _, current := range []Options{options, {Directory: options.Directory}} {
 		_, pairs, err := new(state).saveState(current)
 		require.NoError(t, err)

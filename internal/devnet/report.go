@@ -41,7 +41,8 @@ func printEndpoints(options Options, network *Network) {
 			fmt.Fprintln(table, "...\tthe manifest lists every node")
 		}
 	}
-	fmt.Fprintf(table, "market\t%s\ngenesis\t%s\nmanifest\t%s\n\n", manifest.MarketURL, manifest.GenesisFile, filepath.Join(options.Directory, manifestFileName))
+	fmt.Fprintf(table, "market\t%s\ngenesis\t%s\nmanifest\t%s\n\n",
+		manifest.MarketURL, manifest.GenesisFile, filepath.Join(options.Directory, manifestFileName))
 	fmt.Fprintf(table, "In another terminal:\n  %s price %s --url %s --genesis %s\n\n",
 		options.Executable, shownPair, listEndpoints(manifest)[0], manifest.GenesisFile)
 	_ = table.Flush() // printRounds detects a failed output.
@@ -131,7 +132,8 @@ func describeRound(snapshot *client.Snapshot) string {
 		shownPrice = result.Price.String()
 	}
 	line := fmt.Sprintf("round %d verified: %s %s, %d/%d pairs priced, %d/%d members counted, age %s", header.Round,
-		snapshot.Committee.Pairs[shownIndex], shownPrice, pricedCount, len(snapshot.WireRound().Results), header.Counted.Count(), len(snapshot.Committee.Members),
+		snapshot.Committee.Pairs[shownIndex], shownPrice, pricedCount, len(snapshot.WireRound().Results),
+		header.Counted.Count(), len(snapshot.Committee.Members),
 		time.Since(time.UnixMilli(header.TimestampMs)).Round(time.Millisecond))
 	if header.IsHandover() {
 		line += fmt.Sprintf(", handover to committee %.12s", header.NextCommitteeHash)

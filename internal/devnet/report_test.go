@@ -21,7 +21,9 @@ func TestPausedRangeOfValidatorsHoldsFewEndpoints(t *testing.T) {
 	endpoints := listEndpoints(manifest)
 	require.Equal(t, "gateway", endpoints[0])
 	for firstID := range validatorCount - pausedCount + 1 {
-		paused := slices.DeleteFunc(slices.Clone(manifest.Nodes[firstID:firstID+pausedCount]), func(node Node) bool { return !slices.Contains(endpoints, node.APIURL) })
+		paused := slices.DeleteFunc(slices.Clone(manifest.Nodes[firstID:firstID+pausedCount]), func(node Node) bool {
+			return !slices.Contains(endpoints, node.APIURL)
+		})
 		require.LessOrEqual(t, len(paused), 3)
 	}
 }

@@ -114,8 +114,9 @@ func (s *state) generateFiles(options Options, keepsConfig bool) (*Network, erro
 	if err != nil {
 		return nil, err
 	}
-	spec := &Spec{KeySeed: s.KeySeed, GenesisTimeMs: s.GenesisTimeMs, Period: s.Settings.Period.Duration, EpochRounds: s.Settings.EpochRounds,
-		Pairs: pairs, Nodes: s.listNodes(), AddressSequence: s.AddressSequence, KeepsConfig: keepsConfig,
+	spec := &Spec{KeySeed: s.KeySeed, GenesisTimeMs: s.GenesisTimeMs, Period: s.Settings.Period.Duration,
+		EpochRounds: s.Settings.EpochRounds,
+		Pairs:       pairs, Nodes: s.listNodes(), AddressSequence: s.AddressSequence, KeepsConfig: keepsConfig,
 		MarketURL: "http://" + s.formatMarketAddress()}
 	spec.NewCommand = func(node Node) []string {
 		subcommand := map[home.Role]string{home.RoleValidator: "node", home.RoleGateway: "gateway"}[node.Role]

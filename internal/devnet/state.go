@@ -52,18 +52,21 @@ type state struct {
 func (s Settings) Validate() error {
 	switch period := s.Period.Duration; {
 	case s.Validators < chain.MinMembers:
-		return fmt.Errorf("--validators is %d, expected at least %d: with fewer, one validator holds a third of the weight, so the network tolerates no fault",
+		return fmt.Errorf("--validators is %d, expected at least %d: "+
+			"with fewer, one validator holds a third of the weight, so the network tolerates no fault",
 			s.Validators, chain.MinMembers)
 	case s.Standbys < 0:
 		return fmt.Errorf("--standbys is %d, expected 0 or more", s.Standbys)
 	case s.Gateways < 0:
 		return fmt.Errorf("--gateways is %d, expected 0 or more", s.Gateways)
 	case max(s.Validators, s.Standbys, s.Gateways, s.countNodes()) > maxNodeCount:
-		return fmt.Errorf("--validators, --standbys and --gateways are %d, %d and %d, expected at most %d in all", s.Validators, s.Standbys, s.Gateways, maxNodeCount)
+		return fmt.Errorf("--validators, --standbys and --gateways are %d, %d and %d, expected at most %d in all",
+			s.Validators, s.Standbys, s.Gateways, maxNodeCount)
 	case s.Pairs < 1 || s.Pairs > chain.MaxPairs:
 		return fmt.Errorf("--pairs is %d, expected 1 to %d", s.Pairs, chain.MaxPairs)
 	case period.Milliseconds() < chain.MinPeriodMs || period.Milliseconds() > chain.MaxPeriodMs || period%time.Millisecond != 0:
-		return fmt.Errorf("--period is %s, expected whole milliseconds from %s to %s", period, chain.MinPeriodMs*time.Millisecond, chain.MaxPeriodMs*time.Millisecond)
+		return fmt.Errorf("--period is %s, expected whole milliseconds from %s to %s",
+			period, chain.MinPeriodMs*time.Millisecond, chain.MaxPeriodMs*time.Millisecond)
 	case s.EpochRounds < 1 || s.EpochRounds > 1<<32:
 		return fmt.Errorf("--epoch-rounds is %d, expected 1 to %d", s.EpochRounds, uint64(1<<32))
 	}
@@ -80,11 +83,13 @@ func (s Settings) checkResume(stored Settings, isFlagSet func(name string) bool)
 		name          string
 		given, stored any
 	}{
-		{"validators", s.Validators, stored.Validators}, {"standbys", s.Standbys, stored.Standbys}, {"gateways", s.Gateways, stored.Gateways},
+		{"validators", s.Validators, stored.Validators}, {"standbys", s.Standbys, stored.Standbys},
+		{"gateways", s.Gateways, stored.Gateways},
 		{"pairs", s.Pairs, stored.Pairs}, {"period", s.Period, stored.Period}, {"epoch-rounds", s.EpochRounds, stored.EpochRounds},
 	} {
 		if isFlagSet(flag.name) && flag.given != flag.stored {
-			return fmt.Errorf("--%s is %v, but the devnet in --dir was created with %v: omit the flag or use another directory", flag.name, flag.given, flag.stored)
+			return fmt.Errorf("--%s is %v, but the devnet in --dir was created with %v: omit the flag or use another directory",
+				flag.name, flag.given, flag.stored)
 		}
 	}
 	return nil
@@ -115,7 +120,10 @@ func newState(options Options) (*state, error) {
 	settings := options.Settings
 	validatorCount := settings.Validators + settings.Standbys
 	startDelay := minStartDelay + startCPUPerPeer*time.Duration(validatorCount*validatorCount/runtime.GOMAXPROCS(0))
-	created := &state{FormatVersion: stateFormatVersion, Settings: settings, GenesisTimeMs: time.Now().Add(startDelay - settings.Period.Duration).UnixMilli()}
+	created := &state{
+		FormatVersion: stateFormatVersion, Settings: settings,
+		GenesisTimeMs: time.Now().Add(startDelay - settings.Period.Duration).UnixMilli(),
+	}
 	_, _ = rand.Read(created.KeySeed[:]) // It never fails.
 	return created, nil
 }

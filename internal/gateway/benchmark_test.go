@@ -34,13 +34,16 @@ func BenchmarkCatchUp(b *testing.B) {
 		b.Run(setup.name, func(b *testing.B) {
 			var urls []string
 			for range setup.upstreamCount {
-				urls = append(urls, network.StartNode(b, apitest.NodeOptions{API: api.Options{Limits: setup.limits}, WithoutTranscripts: true}).URL)
+				urls = append(urls, network.StartNode(b, apitest.NodeOptions{
+					API: api.Options{Limits: setup.limits}, WithoutTranscripts: true,
+				}).URL)
 			}
 			for b.Loop() {
 				gateway := newGateway(b, network, urls...)
 				gateway.options.Logger = slog.New(slog.DiscardHandler)
 				gateway.start().waitForTip()
-				gateway.waitForResponse(fmt.Sprint("/v1/rounds/", network.Tip.Header.Round), http.StatusOK, network.Tip.Header.Hash().String())
+				gateway.waitForResponse(fmt.Sprint("/v1/rounds/", network.Tip.Header.Round),
+					http.StatusOK, network.Tip.Header.Hash().String())
 				gateway.stop()
 			}
 			b.ReportMetric(float64(b.N**catchUpLength)/b.Elapsed().Seconds(), "rounds/s")

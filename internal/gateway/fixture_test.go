@@ -50,7 +50,8 @@ func newGateway(t testing.TB, network *apitest.Network, upstreams ...string) *te
 	require.NoError(t, err)
 	t.Cleanup(reservation.Release)
 	config := home.NewConfig(home.RoleGateway)
-	config.API.Listen, config.Metrics.Listen = fmt.Sprint("127.0.0.1:", reservation.Ports[0]), fmt.Sprint("127.0.0.1:", reservation.Ports[1])
+	config.API.Listen, config.Metrics.Listen = fmt.Sprint("127.0.0.1:", reservation.Ports[0]),
+		fmt.Sprint("127.0.0.1:", reservation.Ports[1])
 	config.Gateway.Upstreams = upstreams
 	return &testGateway{
 		t: t, network: network, url: "http://" + config.API.Listen,
@@ -90,7 +91,8 @@ func (g *testGateway) waitForResponse(path string, expectedStatus int, expectedT
 		if status == expectedStatus && strings.Contains(body, expectedText) {
 			return
 		}
-		require.True(g.t, time.Now().Before(deadline), "GET %s returns %d %.300q, expected %d with %.300q", path, status, body, expectedStatus, expectedText)
+		require.True(g.t, time.Now().Before(deadline), "GET %s returns %d %.300q, expected %d with %.300q",
+			path, status, body, expectedStatus, expectedText)
 	}
 }
 
@@ -105,14 +107,19 @@ func (g *testGateway) requireHistory(firstRound uint64) {
 	g.waitForTip()
 	for number, round := range g.network.Rounds {
 		if number >= firstRound {
-			expected := schema.AppendFrame(schema.AppendFrame(nil, schema.FrameRound, round.Encode()), schema.FrameTranscript, g.network.Transcripts[number].Encode())
-			g.waitForResponse(fmt.Sprint("/v1/rounds?format=binary&transcripts=true&limit=1&from=", number), http.StatusOK, string(expected))
+			expected := schema.AppendFrame(schema.AppendFrame(nil, schema.FrameRound, round.Encode()),
+				schema.FrameTranscript, g.network.Transcripts[number].Encode())
+			g.waitForResponse(fmt.Sprint("/v1/rounds?format=binary&transcripts=true&limit=1&from=", number),
+				http.StatusOK, string(expected))
 		}
 	}
 }
 
 func (g *testGateway) newClient(checkpointFile string) *client.Client {
-	reader, err := client.New(client.Options{Genesis: g.network.Genesis, Endpoints: []string{g.url}, Now: g.network.Now, CheckpointFile: checkpointFile, RequestTimeout: testTimeout})
+	reader, err := client.New(client.Options{
+		Genesis: g.network.Genesis, Endpoints: []string{g.url}, Now: g.network.Now,
+		CheckpointFile: checkpointFile, RequestTimeout: testTimeout,
+	})
 	require.NoError(g.t, err)
 	g.t.Cleanup(func() { assert.NoError(g.t, reader.Close()) })
 	return reader

@@ -27,8 +27,11 @@ func TestAnyOtherBranchRaisesTheAlarmDurablyAndDownstream(t *testing.T) {
 	for name, extend := range map[string]func(*apitest.Network){
 		"behind":                        func(branch *apitest.Network) { branch.AddRound(chaintest.Options{Round: 3}) },
 		"later round at a lower height": func(branch *apitest.Network) { branch.AddRound(chaintest.Options{Round: 30}) },
-		"ahead":                         func(branch *apitest.Network) { branch.AddRound(chaintest.Options{Round: 3}); branch.AddRounds(20) },
-		"under another committee":       func(branch *apitest.Network) { branch.HandOver(7, chaintest.NewPairs(3)); branch.AddRounds(20) },
+		"ahead": func(branch *apitest.Network) {
+			branch.AddRound(chaintest.Options{Round: 3})
+			branch.AddRounds(20)
+		},
+		"under another committee": func(branch *apitest.Network) { branch.HandOver(7, chaintest.NewPairs(3)); branch.AddRounds(20) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

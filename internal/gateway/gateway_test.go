@@ -162,7 +162,10 @@ func TestOverdueRoundShowsTheMembersThatAnUpstreamMisses(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(1)
 	validator := network.StartNode(t, apitest.NodeOptions{API: api.Options{Describe: func() api.Description {
-		return api.Description{PublicKey: chaintest.NewKey(0).PublicKey(), Peers: map[chain.MemberKey]api.Peer{chaintest.NewKey(2).PublicKey(): {IsConnected: true}}}
+		return api.Description{
+			PublicKey: chaintest.NewKey(0).PublicKey(),
+			Peers:     map[chain.MemberKey]api.Peer{chaintest.NewKey(2).PublicKey(): {IsConnected: true}},
+		}
 	}}})
 	gateway := newGateway(t, network, validator.URL).start()
 	gateway.waitForResponse("/v1/status", http.StatusOK, `"needed_weight":0,"missing_members":[]`)
@@ -223,7 +226,8 @@ func TestCollectsOnlyValidEvidence(t *testing.T) {
 	newEvidence := func(member, signer int) *chain.Evidence {
 		evidence := &chain.Evidence{CommitteeHash: network.Tip.Committee.Hash(), Height: 1, Member: member}
 		for round := range uint64(2) {
-			evidence.Commits = append(evidence.Commits, *network.Tip.SignCommit(chaintest.NewKey(signer), 1+round, &chain.Reveal{Member: member}))
+			evidence.Commits = append(evidence.Commits,
+				*network.Tip.SignCommit(chaintest.NewKey(signer), 1+round, &chain.Reveal{Member: member}))
 		}
 		return evidence
 	}

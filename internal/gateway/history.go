@@ -177,7 +177,9 @@ func (g *gateway) repairRounds(ctx context.Context) (isComplete bool) {
 			return len(heights) == 0
 		}
 		for _, height := range heights {
-			err := g.fetchFromUpstreams(ctx, func(u *upstream) error { return ingest.RepairRun(ctx, u.source, u.getClient(), g.store, height) })
+			err := g.fetchFromUpstreams(ctx, func(u *upstream) error {
+				return ingest.RepairRun(ctx, u.source, u.getClient(), g.store, height)
+			})
 			if err != nil && ctx.Err() == nil {
 				g.repairWarning.Do(func() { g.logger.Warn("cannot repair damaged history, retrying", "height", height, "error", err) })
 			}

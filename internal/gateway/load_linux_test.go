@@ -44,7 +44,8 @@ func BenchmarkNonReaders(b *testing.B) {
 	for _, pairCount := range []int{400, 4000} {
 		for name, target := range map[string]string{
 			"latest-pairs": "/v1/rounds/latest?pairs=PAIRS", "stream-pairs": "/v1/stream?pairs=PAIRS", "latest": "/v1/rounds/latest",
-			"stream": "/v1/stream", "stream-binary": "/v1/stream?format=binary", "stream-history": "/v1/stream?from=ROUND", "round": "/v1/rounds/ROUND", "range": "/v1/rounds?from=ROUND",
+			"stream": "/v1/stream", "stream-binary": "/v1/stream?format=binary",
+			"stream-history": "/v1/stream?from=ROUND", "round": "/v1/rounds/ROUND", "range": "/v1/rounds?from=ROUND",
 		} {
 			b.Run(fmt.Sprintf("pairs=%d/%s", pairCount, name), func(b *testing.B) { measureNonReaders(b, binary, pairCount, target) })
 		}
@@ -141,7 +142,8 @@ func openNonReaders(ctx context.Context, b *testing.B, address, target string) {
 	for index := range connections {
 		dialers.Go(func() (err error) {
 			if connections[index], err = dialer.DialContext(ctx, "tcp", address); err == nil {
-				_, err = fmt.Fprintf(connections[index], "GET %s HTTP/1.1\r\nHost: gateway\r\n\r\n", strings.Replace(target, "ROUND", fmt.Sprint(1+index%pastRoundCount), 1))
+				_, err = fmt.Fprintf(connections[index], "GET %s HTTP/1.1\r\nHost: gateway\r\n\r\n",
+					strings.Replace(target, "ROUND", fmt.Sprint(1+index%pastRoundCount), 1))
 			}
 			return err
 		})

@@ -18,8 +18,9 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer, rounds *store.Store, now func() time.Time) *metrics {
 	registry.MustRegister(telemetry.NewStoreCollector(rounds, now))
 	factory := promauto.With(registry)
+	countForks := func() float64 { return float64(len(rounds.Forks())) }
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "oracle_gateway_conflicts_total",
-		Help: "Certified rounds that contradict the stored chain. Any value above 0 is a fork."}, func() float64 { return float64(len(rounds.Forks())) })
+		Help: "Certified rounds that contradict the stored chain. Any value above 0 is a fork."}, countForks)
 	return &metrics{
 		rounds: factory.NewCounterVec(prometheus.CounterOpts{Name: "oracle_gateway_rounds_total",
 			Help: "Rounds stored, by the upstream that delivered them first."}, []string{"upstream"}),

@@ -115,9 +115,11 @@ func (g *gateway) logProgress(ctx context.Context) {
 	for previous, previousTime := g.getTrustedHeader(), time.Now(); ctxtime.Sleep(ctx, progressInterval); {
 		header, elapsed := g.getTrustedHeader(), time.Since(previousTime).Seconds()
 		currentRound := max(header.Round, g.genesis.RoundAt(g.now().UnixMilli()))
-		if roundCount := (header.Height - previous.Height) / 2; roundCount >= bulkRoundCount && currentRound >= header.Round+bulkRoundCount {
+		roundCount := (header.Height - previous.Height) / 2
+		if roundCount >= bulkRoundCount && currentRound >= header.Round+bulkRoundCount {
 			roundsPerSecond := float64(roundCount) / elapsed
-			g.logger.Info("catching up", "latest_round", header.Round, "current_round", currentRound, "rounds_per_second", int(roundsPerSecond),
+			g.logger.Info("catching up", "latest_round", header.Round, "current_round", currentRound,
+				"rounds_per_second", int(roundsPerSecond),
 				"remaining", time.Duration(float64(currentRound-header.Round)/roundsPerSecond)*time.Second)
 		}
 		previous, previousTime = header, time.Now()

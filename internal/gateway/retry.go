@@ -23,7 +23,8 @@ func runWithRetries(ctx context.Context, getWakeSignal func() <-chan struct{}, a
 		if attempt() {
 			retryDelay = 0
 		} else {
-			retryDelay = min(max(minRetryDelay, 2*retryDelay), max(maxRetryDelay, min(retryDutyDivisor*time.Since(startedAt), maxDutyDelay)))
+			retryDelay = min(max(minRetryDelay, 2*retryDelay),
+				max(maxRetryDelay, min(retryDutyDivisor*time.Since(startedAt), maxDutyDelay)))
 			delay = retryDelay
 		}
 		select {

@@ -67,7 +67,8 @@ func (c *Connection) Write(data []byte) (total int, err error) {
 		c.writeStart.Store(int64(c.server.getUptime()))
 		size, err := c.Conn.Write(chunk)
 		c.writeStart.Store(0)
-		if total += size; errors.Is(err, os.ErrDeadlineExceeded) {
+		total += size
+		if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.abort()
 		}
 		if err != nil && c.isAborted.Load() {

@@ -96,7 +96,8 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		s.requestLimiter, s.acceptLimiter = rate.NewLimiter(rate.Limit(limit), 1+limit/100), rate.NewLimiter(rate.Limit(limit), 1+limit/100)
 	}
 	server := &http.Server{
-		Handler: s, MaxHeaderBytes: maxHeadBytes - headSlackBytes, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		Handler: s, MaxHeaderBytes: maxHeadBytes - headSlackBytes, ReadTimeout: readTimeout,
+		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn), ConnState: s.trackConnection,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connection)
@@ -177,7 +178,8 @@ func (s *Server) refuseConnection(socket net.Conn) {
 	s.options.OnEvent(ConnectionRefused)
 	_ = socket.SetWriteDeadline(time.Now().Add(refusalTimeout))
 	fmt.Fprintf(socket, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
-		"Cache-Control: no-store\r\nRetry-After: 1\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n%s", len(s.options.RefusalBody), s.options.RefusalBody)
+		"Cache-Control: no-store\r\nRetry-After: 1\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n%s",
+		len(s.options.RefusalBody), s.options.RefusalBody)
 }
 
 // sweepBlockedWrites bounds the buffers, here and in the kernel, of clients that do not read. It

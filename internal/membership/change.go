@@ -33,7 +33,8 @@ func Propose(current *chain.Committee, change Change) (*chain.Committee, error) 
 	}
 	for _, record := range change.AddedRecords {
 		if findMember(document.Members, record.Name) >= 0 {
-			return nil, fmt.Errorf("cannot add member %q: the name is taken; to replace its keys, remove it in the same proposal", record.Name)
+			return nil,
+				fmt.Errorf("cannot add member %q: the name is taken; to replace its keys, remove it in the same proposal", record.Name)
 		}
 		var weight uint64
 		if index := findMember(current.Members, record.Name); index >= 0 {
@@ -78,7 +79,8 @@ func Diff(before, after *chain.Committee) (lines []string) {
 		previous, isKept := remaining[member.Name]
 		delete(remaining, member.Name)
 		if !isKept {
-			lines = append(lines, fmt.Sprintf("+ member %s: weight %d, public_key %s, bls_public_key %x", member.Name, member.Weight, member.PublicKey, member.BLSPublicKey[:]))
+			lines = append(lines, fmt.Sprintf("+ member %s: weight %d, public_key %s, bls_public_key %x",
+				member.Name, member.Weight, member.PublicKey, member.BLSPublicKey[:]))
 			continue
 		}
 		if previous.Weight != member.Weight {
@@ -88,7 +90,8 @@ func Diff(before, after *chain.Committee) (lines []string) {
 			lines = append(lines, fmt.Sprintf("~ member %s: public_key %s -> %s", member.Name, previous.PublicKey, member.PublicKey))
 		}
 		if previous.BLSPublicKey != member.BLSPublicKey {
-			lines = append(lines, fmt.Sprintf("~ member %s: bls_public_key %x -> %x", member.Name, previous.BLSPublicKey[:], member.BLSPublicKey[:]))
+			lines = append(lines,
+				fmt.Sprintf("~ member %s: bls_public_key %x -> %x", member.Name, previous.BLSPublicKey[:], member.BLSPublicKey[:]))
 		}
 	}
 	for _, member := range before.Members {

@@ -66,7 +66,8 @@ func AssembleGenesis(network *Network, records []*Record) (*chain.Genesis, error
 	case network.GenesisTime == nil:
 		return nil, errors.New("genesis_time is missing")
 	case !hasOffset:
-		return nil, fmt.Errorf("genesis_time is %v, expected an unquoted date and time with offset, such as 2030-01-31T12:00:00Z", network.GenesisTime)
+		return nil, fmt.Errorf("genesis_time is %v, expected an unquoted date and time with offset, such as 2030-01-31T12:00:00Z",
+			network.GenesisTime)
 	case network.Period.Duration%time.Millisecond != 0:
 		return nil, fmt.Errorf("period is %s, expected whole milliseconds", network.Period)
 	}
@@ -110,7 +111,9 @@ func buildCommittee(document chain.CommitteeDocument, weights map[string]uint64)
 	if err != nil {
 		return nil, err
 	}
-	document.Members = slices.SortedFunc(slices.Values(unsorted.Members), func(a, b chain.Member) int { return cmp.Compare(a.Name, b.Name) })
+	document.Members = slices.SortedFunc(slices.Values(unsorted.Members), func(a, b chain.Member) int {
+		return cmp.Compare(a.Name, b.Name)
+	})
 	document.Pairs = slices.Sorted(slices.Values(unsorted.Pairs))
 	return chain.NewCommittee(document)
 }

@@ -118,7 +118,8 @@ func TestReadRecordsRejectsEdits(t *testing.T) {
 func TestProposeChangesMembersWeightsKeysAndPairs(t *testing.T) {
 	current := newGenesis(t).Committee
 	erin, newAlice := newRecord(t, 4, "erin"), newRecord(t, 5, "alice")
-	change := Change{RemovedNames: []string{"alice", "Dave"}, AddedRecords: []*Record{erin, newAlice}, Weights: map[string]uint64{"erin": 9, "bob": 11},
+	change := Change{RemovedNames: []string{"alice", "Dave"}, AddedRecords: []*Record{erin, newAlice},
+		Weights:    map[string]uint64{"erin": 9, "bob": 11},
 		AddedPairs: []string{"sol/usd", "ADA-USD"}, RemovedPairs: []string{"eth-usd"}, ExpiryRound: 500}
 	proposal, err := Propose(current, change)
 	require.NoError(t, err)

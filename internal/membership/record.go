@@ -81,5 +81,7 @@ func (r *Record) buildMessage() []byte {
 }
 
 func (r *Record) newMember(weight uint64) chain.Member {
-	return chain.Member{Name: r.Name, Weight: weight, PublicKey: r.PublicKey, BLSPublicKey: r.BLSPublicKey, ProofOfPossession: r.ProofOfPossession}
+	return chain.Member{
+		Name: r.Name, Weight: weight, PublicKey: r.PublicKey, BLSPublicKey: r.BLSPublicKey, ProofOfPossession: r.ProofOfPossession,
+	}
 }

@@ -114,7 +114,9 @@ func (r *repairer) extendRepair(ctx context.Context, network *p2p.Network, peer 
 	return repair.AddRounds(response.Rounds, response.GetCommittees()...)
 }
 
-func (r *repairer) fetchHistory(ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64) (*verification.Response, error) {
+func (r *repairer) fetchHistory(
+	ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64,
+) (*verification.Response, error) {
 	request := &repairRequest{peer, make(chan *wire.SyncResponse, 1)}
 	r.pending.Store(request)
 	defer r.pending.Store(nil)

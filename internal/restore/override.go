@@ -23,7 +23,9 @@ func openStore(h *home.Home, logger *slog.Logger) (*store.Store, error) {
 	if err := h.RequireRole(home.RoleValidator); err != nil {
 		return nil, err
 	}
-	rounds, err := store.Open(h.DataDirectory, store.Options{Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: logger})
+	rounds, err := store.Open(h.DataDirectory, store.Options{
+		Genesis: h.Genesis, TranscriptRetention: h.Config.Storage.RevealRetention.Duration, Logger: logger,
+	})
 	if errors.Is(err, store.ErrLocked) {
 		return nil, fmt.Errorf("%w: stop the node first", err)
 	}
@@ -48,7 +50,8 @@ func OverrideLostVotes(h *home.Home, latestRound uint64, logger *slog.Logger) (e
 	}
 	defer func() { err = errors.Join(err, rounds.Close()) }()
 	if storedRound := rounds.LatestHeader().Round; storedRound != latestRound {
-		return fmt.Errorf("the newest stored round is %d, not %d: if a node has a later round, fetch it with `oracle restore`", storedRound, latestRound)
+		return fmt.Errorf("the newest stored round is %d, not %d: if a node has a later round, fetch it with `oracle restore`",
+			storedRound, latestRound)
 	}
 	return os.WriteFile(filepath.Join(h.DataDirectory, overrideFileName), nil, disk.FileMode)
 }
@@ -56,7 +59,8 @@ func OverrideLostVotes(h *home.Home, latestRound uint64, logger *slog.Logger) (e
 // ConsumeOverride reports whether OverrideLostVotes was called since the last start, and durably
 // forgets that. The caller holds the lock of dataDirectory.
 func ConsumeOverride(dataDirectory string) (isOverridden bool, err error) {
-	if err = os.Remove(filepath.Join(dataDirectory, overrideFileName)); errors.Is(err, fs.ErrNotExist) {
+	err = os.Remove(filepath.Join(dataDirectory, overrideFileName))
+	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {
 		return false, err

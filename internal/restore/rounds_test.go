@@ -44,7 +44,8 @@ func TestRestoreComparesEveryURLWithTheStoredChain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := &home.Home{DataDirectory: t.TempDir(), Config: home.NewConfig(home.RoleValidator), Genesis: network.Genesis}
-			header, err := restore.FetchRounds(t.Context(), h, []string{network.StartNode(t, apitest.NodeOptions{}).URL, test.node.URL}, false, logger)
+			header, err := restore.FetchRounds(t.Context(), h,
+				[]string{network.StartNode(t, apitest.NodeOptions{}).URL, test.node.URL}, false, logger)
 			require.Equal(t, network.Tip.Header, header)
 			rounds, openErr := store.Open(h.DataDirectory, store.Options{Genesis: h.Genesis, Logger: logger})
 			require.NoError(t, openErr)

@@ -65,7 +65,8 @@ func findFailures(committee *chain.Committee, rounds []Round) []failureSet {
 				} else if median != h.median {
 					h.moveCount++
 				}
-				if h.price, h.median = price, median; price == chain.NoPrice || h.moveCount >= frozenMoveCount {
+				h.price, h.median = price, median
+				if price == chain.NoPrice || h.moveCount >= frozenMoveCount {
 					sets[reveal.Member].bits.Set(index*pairCount + pair)
 					sets[reveal.Member].count++
 				}
@@ -88,7 +89,8 @@ func findGroups(committee *chain.Committee, rounds []Round) []Group {
 			}
 			return isInGroup
 		})
-		if group.Pairs, group.RoundCount = first.describe(committee.Pairs, len(rounds)); len(group.Members) > 1 && group.RoundCount >= minFailedRoundCount {
+		group.Pairs, group.RoundCount = first.describe(committee.Pairs, len(rounds))
+		if len(group.Members) > 1 && group.RoundCount >= minFailedRoundCount {
 			groups = append(groups, group)
 		}
 	}

@@ -38,7 +38,8 @@ func (s *Store) classifyOldHeader(header *chain.Header) error {
 		return err
 	}
 	if stored.Header.Hash() != header.Hash() {
-		return fmt.Errorf("round %d with hash %s %w, which has %s at height %d", header.Round, header.Hash(), ErrConflict, stored.Header.Hash(), header.Height)
+		return fmt.Errorf("round %d with hash %s %w, which has %s at height %d",
+			header.Round, header.Hash(), ErrConflict, stored.Header.Hash(), header.Height)
 	}
 	return fmt.Errorf("round %d: %w", header.Round, ErrDuplicate)
 }

@@ -34,7 +34,9 @@ func (s *Store) StartAt(round *chain.Round) error {
 			header.Height, header.NetworkID, ErrConflict, current.header.Height, current.header.NetworkID)
 	}
 	start := checkpoint{header.Height / 2, header.Round, header.Hash()}
-	if err := errors.Join(os.WriteFile(filepath.Join(s.segments.directory, start.getName()), nil, disk.FileMode), disk.SyncPath(s.segments.directory)); err != nil {
+	err := errors.Join(os.WriteFile(filepath.Join(s.segments.directory, start.getName()), nil, disk.FileMode),
+		disk.SyncPath(s.segments.directory))
+	if err != nil {
 		return err
 	}
 	if err := s.extendTip(nil, []*chain.Round{round}, start); err != nil {
@@ -54,7 +56,8 @@ func (s *Store) loadCheckpoint() (checkpoint, error) {
 	for _, entry := range entries {
 		var start checkpoint
 		var hashText []byte
-		if _, err := fmt.Sscanf(entry.Name(), "checkpoint-%d-%d-%s", &start.index, &start.round, &hashText); err == nil && start.hash.UnmarshalText(hashText) == nil {
+		_, err := fmt.Sscanf(entry.Name(), "checkpoint-%d-%d-%s", &start.index, &start.round, &hashText)
+		if err == nil && start.hash.UnmarshalText(hashText) == nil {
 			return start, nil
 		}
 	}

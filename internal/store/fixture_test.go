@@ -31,7 +31,11 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	builder := chaintest.NewBuilder(4, 2, 1_000_000)
-	f := &fixture{Builder: builder, t: t, directory: t.TempDir(), options: Options{Genesis: builder.Tip.Genesis, Logger: slog.New(slog.DiscardHandler)}}
+	f := &fixture{
+		Builder: builder, t: t, directory: t.TempDir(), options: Options{
+			Genesis: builder.Tip.Genesis, Logger: slog.New(slog.DiscardHandler),
+		},
+	}
 	f.options.Now = func() time.Time { return time.UnixMilli(builder.Tip.Genesis.GenesisTimeMs) }
 	f.reopen()
 	t.Cleanup(func() { require.NoError(t, f.store.Close()) })

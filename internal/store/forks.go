@@ -31,7 +31,8 @@ type ForkError struct {
 }
 
 func (e *ForkError) Error() string {
-	return fmt.Sprintf("%s: certified round %d at height %d with hash %s contradicts the stored round %d at height %d with hash %s", ErrFork,
+	return fmt.Sprintf("%s: certified round %d at height %d with hash %s contradicts the stored round %d at height %d with hash %s",
+		ErrFork,
 		e.Conflicting.Round, e.Conflicting.Height, e.Conflicting.HeaderHash, e.Stored.Round, e.Stored.Height, e.Stored.HeaderHash)
 }
 
@@ -129,7 +130,8 @@ func (s *Store) saveFork(stored, conflicting *chain.Round) error {
 	if err == nil {
 		err = s.files.writeSyncedFile(path, payload)
 	}
-	s.options.Logger.Error("the chain has forked, latest values are refused until an operator resolves it", "file", path, "error", errors.Join(fork, err))
+	s.options.Logger.Error("the chain has forked, latest values are refused until an operator resolves it",
+		"file", path, "error", errors.Join(fork, err))
 	forks = append(slices.Clone(forks), fork)
 	slices.SortStableFunc(forks, compareForks)
 	s.forks.sorted.Store(&forks)

@@ -156,7 +156,8 @@ func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 
 func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *record, err error) {
 	for _, index := range indexes {
-		if stored, err = s.getRecord(current, index); !errors.Is(err, ErrDamaged) {
+		stored, err = s.getRecord(current, index)
+		if !errors.Is(err, ErrDamaged) {
 			break
 		}
 	}

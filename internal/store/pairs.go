@@ -39,9 +39,10 @@ func ReadPairs(dataDirectory string, genesis *chain.Genesis) ([]string, error) {
 		if pairs == nil {
 			continue
 		}
-		return slices.Concat(pairs, slices.DeleteFunc(s.readCommitteePairs(newest.round.Header.PendingCommitteeHash), func(pair string) bool {
-			return slices.Contains(pairs, pair)
-		})), nil
+		return slices.Concat(pairs,
+			slices.DeleteFunc(s.readCommitteePairs(newest.round.Header.PendingCommitteeHash), func(pair string) bool {
+				return slices.Contains(pairs, pair)
+			})), nil
 	}
 }
 

@@ -91,7 +91,8 @@ func (s *Store) IndexProofs(ctx context.Context) error {
 	defer s.proofs.extendMutex.Unlock()
 	size, err := s.proofs.file.Seek(0, io.SeekEnd)
 	for height := max(s.FirstHeight(), 2*uint64(size/int64(proofSlotBytes))); err == nil && height <= s.LatestHeight(); height += 2 {
-		if err = errors.Join(ctx.Err(), s.indexRound(height)); runtime.GOMAXPROCS(0) < minSpareCoreCount {
+		err = errors.Join(ctx.Err(), s.indexRound(height))
+		if runtime.GOMAXPROCS(0) < minSpareCoreCount {
 			ctxtime.Sleep(ctx, proofIndexPause)
 		}
 	}

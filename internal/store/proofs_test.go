@@ -25,7 +25,8 @@ func TestIndexedPathsEqualThoseOfTheWholeTree(t *testing.T) {
 			require.NoError(t, store.IndexProofs(t.Context()))
 			tree := chain.NewResultTree(committee.Pairs, round.Results)
 			for pairIndex := range pairCount {
-				require.Equal(t, tree.Path(pairIndex), store.FindMerklePath(round, committee, pairIndex), "pair %d of %d", pairIndex, pairCount)
+				require.Equal(t, tree.Path(pairIndex), store.FindMerklePath(round, committee, pairIndex), "pair %d of %d",
+					pairIndex, pairCount)
 			}
 		}
 		require.NoError(t, store.Close())

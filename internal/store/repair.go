@@ -109,7 +109,8 @@ func (r *RunRepair) verifyRounds(rounds []*chain.Round, committees []*chain.Comm
 	if err != nil {
 		return err
 	}
-	return errors.Join(rounds[0].Verify(first.NetworkID, committee), chain.VerifyChain(chain.StandardVerifier{}, first, rounds[1:], getCommittee))
+	return errors.Join(rounds[0].Verify(first.NetworkID, committee),
+		chain.VerifyChain(chain.StandardVerifier{}, first, rounds[1:], getCommittee))
 }
 
 func newReplacementConflict(header *chain.Header) error {

@@ -18,7 +18,8 @@ func TestRepairRejectsARoundThatItsStoredChildDoesNotName(t *testing.T) {
 	t.Parallel()
 	f, branch := newFixture(t), newFixture(t)
 	successor := f.NewCommittee(4, 4, chaintest.NewPairs(2))
-	f.appendRounds(chaintest.Options{}, chaintest.Options{}, chaintest.Options{}, chaintest.Options{Approve: successor}, chaintest.Options{Round: 8})
+	f.appendRounds(chaintest.Options{}, chaintest.Options{}, chaintest.Options{},
+		chaintest.Options{Approve: successor}, chaintest.Options{Round: 8})
 	f.appendRounds(chaintest.Options{}, chaintest.Options{Round: 30 * 86_400})
 	require.Equal(t, successor, f.Tip.Committee)
 

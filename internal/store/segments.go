@@ -52,7 +52,8 @@ func openSegments(directory string) (*segmentSet, error) {
 	for _, entry := range entries {
 		var parsed segment
 		_, err := fmt.Sscanf(entry.Name(), "%d-%d", &parsed.firstIndex, &parsed.recordSize)
-		if err == nil && parsed.getName() == entry.Name() && parsed.firstIndex > 0 && parsed.recordSize > 0 && parsed.recordSize <= maxRecordSize {
+		if err == nil && parsed.getName() == entry.Name() && parsed.firstIndex > 0 &&
+			parsed.recordSize > 0 && parsed.recordSize <= maxRecordSize {
 			sorted = append(sorted, parsed)
 		}
 	}
@@ -77,7 +78,8 @@ func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return last.firstIndex + uint64(info.Size()/last.recordSize) - 1, errors.Join(disk.SyncPath(s.getPath(last)), disk.SyncPath(s.directory))
+	return last.firstIndex + uint64(info.Size()/last.recordSize) - 1,
+		errors.Join(disk.SyncPath(s.getPath(last)), disk.SyncPath(s.directory))
 }
 
 func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
@@ -160,7 +162,8 @@ func (s *segmentSet) writeFrames(target segment, firstIndex uint64, frames []byt
 	file, err := os.OpenFile(s.getPath(target), os.O_WRONLY, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		// The file was deleted while the store was open.
-		if err = s.createSegment(target); err == nil {
+		err = s.createSegment(target)
+		if err == nil {
 			file, err = os.OpenFile(s.getPath(target), os.O_WRONLY, 0)
 		}
 	}

@@ -96,13 +96,17 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	s := &Store{directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: wakeup.New()}
+	s := &Store{
+		directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: wakeup.New(),
+	}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.lock.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
-	s.startPeriodicTask(ctx, "sync files", 0, func(ctx context.Context) error { return s.files.syncAfterWrite(ctx, options.Genesis.Period()) })
+	s.startPeriodicTask(ctx, "sync files", 0, func(ctx context.Context) error {
+		return s.files.syncAfterWrite(ctx, options.Genesis.Period())
+	})
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
 	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
@@ -132,7 +136,8 @@ func (s *Store) load() error {
 		return ErrLocked
 	}
 	for _, name := range []string{
-		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, transcriptsDirectoryName, evidenceDirectoryName, forksDirectoryName,
+		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, transcriptsDirectoryName,
+		evidenceDirectoryName, forksDirectoryName,
 	} {
 		if err := disk.MakeDirectory(filepath.Join(s.directory, name)); err != nil {
 			return err
@@ -168,7 +173,8 @@ func (s *Store) loadTip() error {
 	for index := lastIndex; index >= start.firstIndex() && current.record == nil; index-- {
 		newest, err := s.segments.readRecord(index)
 		if err == nil && newest.round.Header.NetworkID != genesisHeader.NetworkID {
-			return fmt.Errorf("it holds rounds of network %s, the genesis file is of network %s", newest.round.Header.NetworkID, genesisHeader.NetworkID)
+			return fmt.Errorf("it holds rounds of network %s, the genesis file is of network %s",
+				newest.round.Header.NetworkID, genesisHeader.NetworkID)
 		}
 		if err == nil {
 			current.record, current.header, current.checkpoint = newest, &newest.round.Header, start
@@ -177,7 +183,8 @@ func (s *Store) loadTip() error {
 		}
 	}
 	if current.header.Height != 2*lastIndex {
-		s.options.Logger.Warn("dropped the damaged tail of the round store", "height", current.header.Height, "dropped_rounds", lastIndex-current.header.Height/2)
+		s.options.Logger.Warn("dropped the damaged tail of the round store", "height",
+			current.header.Height, "dropped_rounds", lastIndex-current.header.Height/2)
 	}
 	s.tip.Store(current)
 	if err := s.CheckLatestCommittees(); isLost(err) {

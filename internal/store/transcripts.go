@@ -79,7 +79,8 @@ func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) 
 		err = fmt.Errorf("%w: seal does not match seal_hash %s", ErrDamaged, header.SealHash)
 	}
 	if errors.Is(err, ErrDamaged) {
-		s.options.Logger.Warn("found a damaged transcript", "round", header.Round, "error", errors.Join(err, os.Rename(path, path+damagedSuffix)))
+		s.options.Logger.Warn("found a damaged transcript", "round", header.Round, "error",
+			errors.Join(err, os.Rename(path, path+damagedSuffix)))
 		s.damagedTranscripts.add(header.Height / 2)
 		s.damageFound.Notify()
 		err = ErrNotFound
@@ -91,14 +92,16 @@ func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) 
 }
 
 func (s *Store) getTranscriptPath(number uint64) string {
-	return filepath.Join(s.directory, transcriptsDirectoryName, strconv.FormatUint(number-number%roundsPerBucket, 10), strconv.FormatUint(number, 10))
+	return filepath.Join(s.directory, transcriptsDirectoryName, strconv.FormatUint(number-number%roundsPerBucket, 10),
+		strconv.FormatUint(number, 10))
 }
 
 // pruneTranscripts relies on buckets and files being named after their lowest round.
 func (s *Store) pruneTranscripts(ctx context.Context) error {
 	firstRetained, root := s.FirstRetainedRound(), filepath.Join(s.directory, transcriptsDirectoryName)
 	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err = errors.Join(err, ctx.Err()); err != nil || path == root {
+		err = errors.Join(err, ctx.Err())
+		if err != nil || path == root {
 			return err
 		}
 		number, parseErr := strconv.ParseUint(strings.TrimSuffix(entry.Name(), damagedSuffix), 10, 64)

@@ -81,8 +81,10 @@ func Serve(ctx context.Context, listener net.Listener, registry *prometheus.Regi
 	mux.Handle("GET /metrics", NewHandler(registry, workers))
 	mux.Handle("GET /debug/pprof/", newProfileHandler())
 	return httpserver.Serve(ctx, listener, httpserver.Options{
-		Handler: mux, MaxConnections: GetMaxConnections(httpserver.GetOpenFileLimit()), RequestsPerSecond: requestsPerSecond, Workers: workers,
-		RefusalBody: []byte(`{"error":{"code":"overloaded","message":"the metrics listener is at its limit of connections"}}`), Logger: slog.Default(),
+		Handler: mux, MaxConnections: GetMaxConnections(httpserver.GetOpenFileLimit()),
+		RequestsPerSecond: requestsPerSecond, Workers: workers,
+		RefusalBody: []byte(`{"error":{"code":"overloaded","message":"the metrics listener is at its limit of connections"}}`),
+		Logger:      slog.Default(),
 	})
 }
 

@@ -66,7 +66,8 @@ func parsePosition(data []byte) (position, []byte, error) {
 	if len(payload) < positionSize {
 		return position{}, nil, fmt.Errorf("%w: frame has %d bytes, expected at least %d", disk.ErrDamaged, len(payload), positionSize)
 	}
-	return position{[8]byte(payload), binary.BigEndian.Uint64(payload[8:]), int64(binary.BigEndian.Uint64(payload[16:]))}, payload[positionSize:], nil
+	return position{[8]byte(payload), binary.BigEndian.Uint64(payload[8:]), int64(binary.BigEndian.Uint64(payload[16:]))},
+		payload[positionSize:], nil
 }
 
 func splitRecords(body []byte) (records [][]byte, err error) {

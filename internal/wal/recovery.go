@@ -15,7 +15,8 @@ import (
 func readDirectory(directory string) (records [][]byte, end position, err error) {
 	var slots [2][]byte
 	for slot, name := range slotNames {
-		if slots[slot], err = os.ReadFile(filepath.Join(directory, name)); errors.Is(err, syscall.EIO) {
+		slots[slot], err = os.ReadFile(filepath.Join(directory, name))
+		if errors.Is(err, syscall.EIO) {
 			return nil, position{}, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 		} else if err != nil {
 			return nil, position{}, err
@@ -47,7 +48,8 @@ func recoverRecords(slots [2][]byte, watermark []byte) (records [][]byte, end po
 	}
 	synced, _, err := parsePosition(watermark)
 	if err == nil && (synced.logID != end.logID || synced.isAfter(end)) || hasLaterBatch(slots, end) {
-		return nil, position{}, fmt.Errorf("%w: write-ahead log lacks synced records after offset %d of generation %d", disk.ErrDamaged, end.offset, end.generation)
+		return nil, position{}, fmt.Errorf("%w: write-ahead log lacks synced records after offset %d of generation %d",
+			disk.ErrDamaged, end.offset, end.generation)
 	}
 	return records, end, nil
 }

@@ -155,7 +155,9 @@ func recordSnapshots(t testing.TB) (snapshots []snapshot) {
 			} else {
 				require.NoError(t, log.Append(batch))
 			}
-			snapshots = append(snapshots, snapshot{[2][]byte{readFile(slotNames[0]), readFile(slotNames[1])}, readFile(watermarkName), slices.Clone(records)})
+			snapshots = append(snapshots, snapshot{
+				[2][]byte{readFile(slotNames[0]), readFile(slotNames[1])}, readFile(watermarkName), slices.Clone(records),
+			})
 		}
 	}
 	return snapshots

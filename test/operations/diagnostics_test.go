@@ -34,7 +34,8 @@ func TestEveryToolNamesThePausedMembers(t *testing.T) {
 	alice.waitForMetric("oracle_needed_weight 7")
 	alice.waitForMetric(`oracle_quorum_margin_ratio -0.175`)
 	alice.waitForMetric(`oracle_missing_member_weight\{member="dave"\} 10`)
-	alice.waitForDoctorFailure(`FAIL +peers .* weight is 20 of 40; a quorum needs weight 7 more; missing: carol, dave; carol: \S+ is open, but`)
+	alice.waitForDoctorFailure(`FAIL +peers .* weight is 20 of 40; a quorum needs weight 7 more; ` +
+		`missing: carol, dave; carol: \S+ is open, but`)
 	waitForOutput(t, alice.logFile, `lost the connection to a quorum.*needed_weight=7 missing_members="\[carol dave\]"`)
 	status, err := alice.newClient().GetStatus(t.Context())
 	require.NoError(t, err)
@@ -83,7 +84,8 @@ func TestHangupReloadsTheConfiguration(t *testing.T) {
 		writeFile(t, path, "colour = 1\n"+original)
 		signalNodes(syscall.SIGHUP, o)
 		waitForOutput(t, o.logFile, `cannot reload.*line 1: unknown key`)
-		writeFile(t, path, strings.NewReplacer("'INFO'", "'debug'", "data_directory = 'data'", "data_directory = 'other'").Replace(original))
+		writeFile(t, path,
+			strings.NewReplacer("'INFO'", "'debug'", "data_directory = 'data'", "data_directory = 'other'").Replace(original))
 		signalNodes(syscall.SIGHUP, o)
 		waitForOutput(t, o.logFile, `(?s)reloaded the configuration.*log_level=DEBUG.*need a restart.*\[storage\]`)
 	}

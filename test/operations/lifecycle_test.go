@@ -189,7 +189,8 @@ func (o *operator) exportBundle(committeeHash chain.Hash, expectedOutput string)
 
 // checkAlertMetrics checks that the nodes export every metric and result label that the alert rules, the dashboard and the manual name.
 func checkAlertMetrics(t *testing.T, exported string) {
-	text := readFile(t, repositoryRoot, "deploy/alerts.yml") + readFile(t, repositoryRoot, "deploy/grafana.json") + readFile(t, repositoryRoot, "docs/operations.md")
+	text := readFile(t, repositoryRoot, "deploy/alerts.yml") + readFile(t, repositoryRoot, "deploy/grafana.json") +
+		readFile(t, repositoryRoot, "docs/operations.md")
 	selectors := regexp.MustCompile(`((?:oracle|process)_\w+)(?:\{(result)!?=("\w+")\})?`).FindAllStringSubmatch(text, -1)
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
@@ -203,7 +204,9 @@ func checkAlertMetrics(t *testing.T, exported string) {
 func TestLaunchCommandsReportMistakes(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	operators := []*operator{n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave"), n.newOperator("erin")}
+	operators := []*operator{
+		n.newOperator("alice"), n.newOperator("bob"), n.newOperator("carol"), n.newOperator("dave"), n.newOperator("erin"),
+	}
 	alice, erin := operators[0], operators[4]
 	for _, member := range operators[:4] {
 		member.runBlock("Launch", 0)

@@ -34,7 +34,9 @@ func TestMain(m *testing.M) {
 	if err := testbuild.BuildPrograms(directory, "cmd/oracle"); err != nil {
 		log.Panic(err)
 	}
-	if err := errors.Join(os.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH")), os.Setenv("XDG_STATE_HOME", filepath.Join(directory, "state"))); err != nil {
+	err = errors.Join(os.Setenv("PATH", directory+string(os.PathListSeparator)+os.Getenv("PATH")),
+		os.Setenv("XDG_STATE_HOME", filepath.Join(directory, "state")))
+	if err != nil {
 		log.Panic(err)
 	}
 	m.Run()

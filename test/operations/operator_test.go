@@ -74,7 +74,9 @@ func (n *network) newOperator(name string) *operator {
 	o := &operator{shell: shell{t: n.t, directory: n.t.TempDir()}, network: n, name: name,
 		peerAddress: n.takeAddress(), apiAddress: n.takeAddress(), metricsAddress: n.takeAddress()}
 	o.homeDirectory = filepath.Join(o.directory, "home")
-	o.environment = []string{"ORACLE_HOME=" + o.homeDirectory, "NAME=" + name, "ADDRESS=" + o.peerAddress, "NODE_URL=http://" + o.apiAddress}
+	o.environment = []string{
+		"ORACLE_HOME=" + o.homeDirectory, "NAME=" + name, "ADDRESS=" + o.peerAddress, "NODE_URL=http://" + o.apiAddress,
+	}
 	return o
 }
 

@@ -51,7 +51,9 @@ func (n *network) requireHalt(members ...*operator) (latestRound uint64) {
 	n.t.Helper()
 	readLatestRound := func() (latestRound uint64) {
 		for _, member := range members {
-			latestRound = max(latestRound, member.waitForStatus(func(status *client.Status) bool { return status.NeededWeight == 0 }).LatestRound)
+			latestRound = max(latestRound, member.waitForStatus(func(status *client.Status) bool {
+				return status.NeededWeight == 0
+			}).LatestRound)
 		}
 		return latestRound
 	}
@@ -103,7 +105,8 @@ func (o *operator) overrideLostVotes() {
 	require.Error(o.t, err)
 	require.True(o.t, strings.HasPrefix(output, "THIS CAN FORK THE CHAIN"), output)
 	require.Contains(o.t, output, "nothing was changed")
-	o.runScript("ROUND=" + regexp.MustCompile(`Newest round: (\d+)`).FindStringSubmatch(output)[1] + "\n" + getBlock(o.t, "Override lost votes", "sh", 1))
+	o.runScript("ROUND=" + regexp.MustCompile(`Newest round: (\d+)`).FindStringSubmatch(output)[1] +
+		"\n" + getBlock(o.t, "Override lost votes", "sh", 1))
 }
 
 // requireOneChain checks that the gateway, which has kept all rounds, accepts new ones.
@@ -133,7 +136,8 @@ func TestAllDisksLost(t *testing.T) {
 	alice.expectFailure(getBlock(t, "Restore from a gateway", "sh", 0), "stop the node first")
 
 	stopNodes(members...)
-	alice.expectFailure(fmt.Sprintf("ROUND=%d\n%s", latestRound, getBlock(t, "Override lost votes", "sh", 1)), "the newest stored round is 0")
+	alice.expectFailure(fmt.Sprintf("ROUND=%d\n%s", latestRound, getBlock(t, "Override lost votes", "sh", 1)),
+		"the newest stored round is 0")
 	for _, member := range members[:3] {
 		require.Contains(t, member.runBlock("Restore from a gateway", 0), fmt.Sprintf("Newest round: %d ", latestRound))
 		member.overrideLostVotes()
@@ -291,7 +295,8 @@ func TestHandoverWaitsForTheNewQuorum(t *testing.T) {
 	for range haltRoundCount / 2 {
 		alice.waitForFullRound(n.genesis.Committee.Hash())
 	}
-	alice.waitForScriptOutput(statusScript, `(?s)Pending: +none.* open.*not connected: erin, frank.*withholds its approval.*weight is 40, needs 41`)
+	alice.waitForScriptOutput(statusScript,
+		`(?s)Pending: +none.* open.*not connected: erin, frank.*withholds its approval.*weight is 40, needs 41`)
 
 	t.Log("A newcomer starts, and fails after the handover. Its committee halts until it returns.")
 	newcomers[0].startNode()

@@ -46,7 +46,8 @@ func startOldNetwork(t *testing.T) *oldNetwork {
 
 // waitForLogWrites returns once a validator has written its log writeCount times in a round.
 func (n *oldNetwork) waitForLogWrites(id, writeCount int) {
-	time.Sleep(time.Duration(n.manifest.PeriodMs*3/2-(time.Now().UnixMilli()-n.manifest.GenesisTimeMs)%n.manifest.PeriodMs) * time.Millisecond)
+	phaseMs := (time.Now().UnixMilli() - n.manifest.GenesisTimeMs) % n.manifest.PeriodMs
+	time.Sleep(time.Duration(n.manifest.PeriodMs*3/2-phaseMs) * time.Millisecond)
 	path := filepath.Join(n.manifest.Nodes[id].DataDirectory, "wal", "watermark")
 	for previous, deadline := []byte(nil), time.Now().Add(waitTimeout); writeCount >= 0; time.Sleep(20 * time.Microsecond) {
 		current, err := os.ReadFile(path)
@@ -93,7 +94,8 @@ func (n *oldNetwork) waitForNewRound(countedCount int) {
 	n.t.Helper()
 	offset := len(readFile(n.t, n.logFile))
 	waitUntil(n.t, func(collect *assert.CollectT) {
-		require.Regexp(collect, fmt.Sprintf(`(?s)verified.*verified: BTC-USD [\d.]+, \d+/400 pairs priced, %d/4 members`, countedCount), readFile(collect, n.logFile)[offset:])
+		require.Regexp(collect, fmt.Sprintf(`(?s)verified.*verified: BTC-USD [\d.]+, \d+/400 pairs priced, %d/4 members`, countedCount),
+			readFile(collect, n.logFile)[offset:])
 	})
 }
 

@@ -43,7 +43,9 @@ type Network struct {
 // NewNetwork returns a chain without rounds, which began at genesisTime.
 func NewNetwork(memberCount, pairCount int, genesisTime time.Time) *Network {
 	builder := chaintest.NewBuilder(memberCount, pairCount, genesisTime.UnixMilli())
-	network := &Network{Builder: builder, Genesis: builder.Tip.Genesis, Rounds: map[uint64]*chain.Round{}, Transcripts: map[uint64]*chain.Transcript{}}
+	network := &Network{
+		Builder: builder, Genesis: builder.Tip.Genesis, Rounds: map[uint64]*chain.Round{}, Transcripts: map[uint64]*chain.Transcript{},
+	}
 	network.timeMs.Store(genesisTime.UnixMilli())
 	return network
 }
@@ -126,7 +128,9 @@ type Node struct {
 
 // StartNode starts a node that stops with the test.
 func (n *Network) StartNode(t Test, options NodeOptions) *Node {
-	roundStore, err := store.Open(t.TempDir(), store.Options{Genesis: n.Genesis, TranscriptRetention: options.TranscriptRetention, Now: n.Now})
+	roundStore, err := store.Open(t.TempDir(), store.Options{
+		Genesis: n.Genesis, TranscriptRetention: options.TranscriptRetention, Now: n.Now,
+	})
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

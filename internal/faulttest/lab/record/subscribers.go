@@ -80,7 +80,9 @@ func RunSubscribers(ctx context.Context, input io.Reader, output io.Writer) erro
 		}
 		return err
 	})
-	err := runWithClients(config.Genesis, config.EndpointOrders, func(clients []*client.Client) { config.subscribeAll(ctx, clients, receipts) })
+	err := runWithClients(config.Genesis, config.EndpointOrders, func(clients []*client.Client) {
+		config.subscribeAll(ctx, clients, receipts)
+	})
 	close(receipts)
 	return errors.Join(err, writer.Wait())
 }
