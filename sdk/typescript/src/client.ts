@@ -64,10 +64,11 @@ export class OracleClient {
     if (options.endpoints.length === 0) throw new RangeError("endpoints is empty, expected at least one URL");
     const endpoints = options.endpoints.map((url) => new Endpoint(url, requestTimeoutMs));
 
-    // History can be large, so it is hedged only after a whole timeout.
-    const hedgeDelaysMs = { latest: Math.min(hedgeDelayMs, requestTimeoutMs), history: requestTimeoutMs };
+    const shortDelayMs = Math.min(hedgeDelayMs, requestTimeoutMs);
+    // A range can be large, so it is hedged only after a whole timeout.
+    const hedgeDelaysMs = { latest: shortDelayMs, lookup: shortDelayMs, range: requestTimeoutMs };
     // A search for a fork must not cost a read more than a silent endpoint does.
-    const verifier = new Verifier(createTrustState(options), hedgeDelaysMs.latest / 2);
+    const verifier = new Verifier(createTrustState(options), shortDelayMs / 2);
     this.#verifier = verifier;
     this.#pool = new EndpointPool(endpoints, {
       hedgeDelaysMs,
@@ -116,7 +117,7 @@ export class OracleClient {
     checkInteger("from", from, MAX_ROUND);
     checkInteger("limit", limit, MAX_RANGE_ROUNDS);
     const pairs = parsePairs(options.pairs);
-    return this.#reader.runRead("history", options.signal, (source) => readRounds(this.#verifier, source, from, limit, pairs));
+    return this.#reader.runRead("range", options.signal, (source) => readRounds(this.#verifier, source, from, limit, pairs));
   }
 
   /**
@@ -125,7 +126,7 @@ export class OracleClient {
    */
   async getRoundAtTime(time: Date | number, options: RoundOptions = {}): Promise<Snapshot> {
     const [timeMs, pairs] = [parseTime("time", time), parsePairs(options.pairs)];
-    const result = await this.#reader.runRead("history", options.signal, (source) =>
+    const result = await this.#reader.runRead("lookup", options.signal, (source) =>
       readRoundAtTime(this.#verifier, source, timeMs, pairs),
     );
     if (result instanceof BeforeFirstRoundError) throw result;
@@ -183,7 +184,7 @@ export class OracleClient {
   ): Promise<Average & { value: string }> {
     const [pair, fromMs, toMs] = [parsePair(pairText), parseTime("from", from), parseTime("to", to)];
     checkInteger("to - from", toMs - fromMs, MAX_AVERAGE_PERIODS * this.#verifier.genesis.periodMs);
-    const average = await this.#reader.runRead("history", options.signal, (source) =>
+    const average = await this.#reader.runRead("range", options.signal, (source) =>
       readAverage(this.#verifier, source, pair, fromMs, toMs),
     );
     if (average.value === undefined || average.gaps.length > 0) throw new GapError(average);

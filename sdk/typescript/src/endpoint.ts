@@ -3,7 +3,7 @@ import pLimit from "p-limit";
 import type * as v from "valibot";
 import { raceSignal, RequestScope, yieldToEventLoop } from "./cancellation.js";
 import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
-import { MAX_JSON_LENGTH, parseResponse, quoteText, ResponseTooLargeError } from "./json.js";
+import { MAX_JSON_LENGTH, quoteText, ResponseBuffer } from "./json.js";
 import { apiErrorSchema } from "./schema.js";
 
 /** A longer response is read only while it holds a slot, so that concurrent reads do not multiply MAX_JSON_LENGTH. */
@@ -26,8 +26,9 @@ async function readApiError(response: Response, signal: AbortSignal): Promise<En
   const { status } = response;
   let code: string, message: string;
   try {
-    const body = await readText(readChunks(response, signal), MAX_SMALL_LENGTH);
-    ({ code, message } = parseResponse(apiErrorSchema, body, "error response").error);
+    const body = new ResponseBuffer("error response", MAX_SMALL_LENGTH);
+    await readChunksInto(body, readChunks(response, signal));
+    ({ code, message } = body.parse(apiErrorSchema).error);
   } catch (cause) {
     return new UnavailableError(`HTTP status ${status}`, { cause });
   }
@@ -62,15 +63,13 @@ async function* readChunks(response: Response, signal: AbortSignal): AsyncGenera
   }
 }
 
-/** Reads until the end, or until the text is longer than `maxLength`. `chunks` stays open, and ends with its signal. */
-async function readText(chunks: AsyncIterator<string>, maxLength: number): Promise<string> {
-  let text = "";
-  while (text.length <= maxLength) {
+/** Reads until the end, or until `body` is longer than `stopLength`. `chunks` stays open, and ends with its signal. */
+async function readChunksInto(body: ResponseBuffer, chunks: AsyncIterator<string>, stopLength = Infinity): Promise<void> {
+  while (body.length <= stopLength) {
     const chunk = await chunks.next();
-    if (chunk.done) break;
-    text += chunk.value;
+    if (chunk.done) return;
+    body.append(chunk.value);
   }
-  return text;
 }
 
 /** The HTTP transport to one untrusted node. Every failure is an EndpointError. */
@@ -95,20 +94,21 @@ export class Endpoint {
     path: string,
     query: Query,
     signal: AbortSignal | undefined,
+    maxLength = MAX_JSON_LENGTH,
   ): Promise<v.InferOutput<Schema>> {
     const scope = new RequestScope(signal);
-    const parseBody = async (body: string) => {
+    const body = new ResponseBuffer(`response to /v1/${path}`, maxLength);
+    const parseBody = async () => {
       scope.stopTimeout();
-      if (body.length > MAX_JSON_LENGTH) throw new ResponseTooLargeError(`response exceeds ${MAX_JSON_LENGTH} characters`);
       await yieldToEventLoop(signal);
-      return parseResponse(schema, body, `response to /v1/${path}`);
+      return body.parse(schema);
     };
 
     try {
       scope.startTimeout(this.requestTimeoutMs);
       const chunks = readChunks(await this.#sendRequest(path, query, scope.signal), scope.signal);
-      const prefix = await readText(chunks, MAX_SMALL_LENGTH);
-      if (prefix.length <= MAX_SMALL_LENGTH) return await parseBody(prefix);
+      await readChunksInto(body, chunks, MAX_SMALL_LENGTH);
+      if (body.length <= MAX_SMALL_LENGTH) return await parseBody();
 
       // The wait for a slot is not the endpoint's delay. Flow control holds back the rest of the body until then.
       scope.stopTimeout();
@@ -116,11 +116,13 @@ export class Endpoint {
       const document = runInSlot(async () => {
         scope.signal.throwIfAborted();
         scope.startTimeout(this.requestTimeoutMs);
-        return parseBody(prefix + (await readText(chunks, MAX_JSON_LENGTH - prefix.length)));
+        await readChunksInto(body, chunks);
+        return parseBody();
       });
       return await raceSignal(document, signal);
     } finally {
       scope.close();
+      body.release();
     }
   }
 

@@ -5,7 +5,8 @@ import { EndpointError, NotPublishedError, PrunedError, StaleError, UnavailableE
 const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 
-export type ReadKind = "latest" | "history";
+/** A lookup reads a few past rounds, and a range any number of them. */
+export type ReadKind = "latest" | "lookup" | "range";
 export type EndpointErrorHandler = (endpoint: string, error: EndpointError | StaleError) => void;
 
 export interface Failure {

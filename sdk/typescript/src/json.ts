@@ -1,34 +1,44 @@
 import { isSafeNumber, parse as parseLosslessJson } from "lossless-json";
 import * as v from "valibot";
 import { UnverifiableError } from "./errors.js";
+import { MAX_MEMBER_COUNT } from "./schema.js";
 
 /** Bounds one response or stream event, in characters. A round of 16,384 pairs needs at most 3.5 Mi. */
 export const MAX_JSON_LENGTH = 4 * 1024 * 1024;
 /** Bounds the memory and the time of JSON.parse, which the length alone does not. A round of 16,384 pairs has 115,000 values. */
 const MAX_JSON_VALUE_COUNT = 200_000;
 const MAX_MESSAGE_LENGTH = 300;
+// The greatest lengths of the parts of an answer. A header has one more character per member, in its four bitmaps.
+const MAX_HEADER_LENGTH = 1300;
+const MAX_RESULT_LENGTH = 220;
+const MAX_PROVEN_RESULT_LENGTH = 1200;
+/** Room for fields that a later release adds. */
+const EXTENSION_LENGTH = 16 * 1024;
 
-/** A response exceeds MAX_JSON_LENGTH or MAX_JSON_VALUE_COUNT. */
+/** Returns the greatest length of a round with `pairCount` results, with or without their Merkle paths. */
+export function computeRoundLength(memberCount: number, pairCount: number, hasPaths: boolean): number {
+  return MAX_HEADER_LENGTH + memberCount + pairCount * (hasPaths ? MAX_PROVEN_RESULT_LENGTH : MAX_RESULT_LENGTH);
+}
+
+/** Returns the length limit of an answer with `roundCount` headers of any committee, each with `pairs` or else all pairs. */
+export function computeMaxLength(roundCount: number, pairs: readonly string[] | undefined): number {
+  if (pairs === undefined) return MAX_JSON_LENGTH;
+  return Math.min(MAX_JSON_LENGTH, EXTENSION_LENGTH + roundCount * computeRoundLength(MAX_MEMBER_COUNT, pairs.length, true));
+}
+
+/** A response exceeds its length limit, or MAX_JSON_VALUE_COUNT. */
 export class ResponseTooLargeError extends UnverifiableError {}
 
 /** Quotes and truncates untrusted text for an error message. */
 export const quoteText = (text: string) => JSON.stringify(text.slice(0, MAX_MESSAGE_LENGTH));
 
-/** Every value but the root follows a comma or an opening bracket. Those inside strings count too, and are rare. */
-function checkValueCount(text: string, subject: string): void {
-  const separatorPattern = /[,[{]/g;
-  for (let valueCount = 0; separatorPattern.test(text); valueCount++) {
-    if (valueCount === MAX_JSON_VALUE_COUNT)
-      throw new ResponseTooLargeError(`${subject} exceeds ${MAX_JSON_VALUE_COUNT} JSON values`);
-  }
-}
-
 function decodeJson<Schema extends v.GenericSchema>(schema: Schema, subject: string, parseText: () => unknown) {
   let value: unknown;
   try {
     value = parseText();
-  } catch (cause) {
-    throw new UnverifiableError(`${subject} is not JSON: ${quoteText(String(cause))}`, { cause });
+  } catch (error) {
+    // As a cause, a SyntaxError would keep the whole text in memory.
+    throw new UnverifiableError(`${subject} is not JSON: ${quoteText(String(error))}`);
   }
 
   const result = v.safeParse(schema, value, { abortEarly: true });
@@ -48,12 +58,49 @@ export function parseFile<Schema extends v.GenericSchema>(schema: Schema, text: 
   return decodeJson(schema, subject, () => parseLosslessJson(text.replace(/^\uFEFF/, ""), null, parseNumber));
 }
 
-/** Parses an endpoint's text in bounded time and memory. lossless-json would allocate an object for each character of a string. */
+/** Collects one JSON document of an endpoint, and rejects it as soon as parsing it would take too much time or memory. */
+export class ResponseBuffer {
+  #text = "";
+  #valueCount = 0;
+
+  /** `subject` names the document in each UnverifiableError. */
+  constructor(
+    private readonly subject: string,
+    private readonly maxLength = MAX_JSON_LENGTH,
+  ) {}
+
+  get length(): number {
+    return this.#text.length;
+  }
+
+  append(chunk: string): void {
+    this.#text += chunk;
+    if (this.length > this.maxLength) throw new ResponseTooLargeError(`${this.subject} exceeds ${this.maxLength} characters`);
+
+    // Every value but the root follows a comma or an opening bracket. Those inside strings count too, and are rare.
+    const separatorPattern = /[,[{]/g;
+    while (separatorPattern.test(chunk)) this.#valueCount++;
+    if (this.#valueCount > MAX_JSON_VALUE_COUNT)
+      throw new ResponseTooLargeError(`${this.subject} exceeds ${MAX_JSON_VALUE_COUNT} JSON values`);
+  }
+
+  /** The stack trace of an error refers to this object, so the text would live as long as that error. */
+  release(): void {
+    this.#text = "";
+  }
+
+  /** lossless-json would allocate an object for each character of a string. */
+  parse<Schema extends v.GenericSchema>(schema: Schema): v.InferOutput<Schema> {
+    return decodeJson(schema, this.subject, () => JSON.parse(quoteExpiryRound(this.#text)));
+  }
+}
+
 export function parseResponse<Schema extends v.GenericSchema>(
   schema: Schema,
   text: string,
   subject: string,
 ): v.InferOutput<Schema> {
-  checkValueCount(text, subject);
-  return decodeJson(schema, subject, () => JSON.parse(quoteExpiryRound(text)));
+  const buffer = new ResponseBuffer(subject);
+  buffer.append(text);
+  return buffer.parse(schema);
 }

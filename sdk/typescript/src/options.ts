@@ -18,9 +18,9 @@ export interface ClientOptions {
   maxCheckpointAgeMs?: number;
   /** Lifts that limit, so that the keys of retired members can mislead the client. Use it only with nodes that you run. */
   trustExpiredCheckpoint?: boolean;
-  /** How long a read of the latest value waits before it also asks the next endpoint. Default: 500 ms. */
+  /** How long a read of one round waits before it also asks the next endpoint. Default: 500 ms. */
   hedgeDelayMs?: number;
-  /** The timeout of each HTTP request, and how long a read of history waits before it also asks the next endpoint. Default: 5 s. */
+  /** The timeout of each HTTP request, and how long a range or an average waits before it also asks the next endpoint. Default: 5 s. */
   requestTimeoutMs?: number;
   /** Observes the failures that a failover hides. */
   onEndpointError?: EndpointErrorHandler;

@@ -2,15 +2,10 @@ import { type Average, Averager } from "./average.js";
 import type { Query, Source } from "./endpoint.js";
 import { BeforeFirstRoundError, NotPublishedError, UnverifiableError } from "./errors.js";
 import { checkExtends, checkFirstFrom } from "./header.js";
-import { MAX_JSON_LENGTH, ResponseTooLargeError } from "./json.js";
+import { computeMaxLength, computeRoundLength, MAX_JSON_LENGTH, ResponseTooLargeError } from "./json.js";
 import { type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
-
-// The greatest lengths in JSON. A header has one more character per member, in its four bitmaps.
-const MAX_HEADER_LENGTH = 1300;
-const MAX_RESULT_LENGTH = 220;
-const MAX_PROVEN_RESULT_LENGTH = 1200;
 
 /** At most `limit` rounds from a number on, or from the round in force at `fromMs` to the first at `toMs` or later. */
 type Range = { from: number; limit: number } | { fromMs: number; toMs: number };
@@ -34,17 +29,21 @@ function createNotNewestError({ round }: Header, timeMs: number): UnverifiableEr
 
 /** Returns how many rounds of any known committee fit in one response. */
 function computePageLimit({ committees }: Verifier, pairs: string[] | undefined): number {
-  const roundLengths = committees.map((committee) => {
-    const resultsLength = pairs ? pairs.length * MAX_PROVEN_RESULT_LENGTH : committee.pairs.length * MAX_RESULT_LENGTH;
-    return MAX_HEADER_LENGTH + committee.members.length + resultsLength;
-  });
+  const roundLengths = committees.map((committee) =>
+    computeRoundLength(committee.members.length, (pairs ?? committee.pairs).length, pairs !== undefined),
+  );
   return Math.min(MAX_RANGE_ROUNDS, Math.floor(MAX_JSON_LENGTH / Math.max(...roundLengths)));
 }
 
 /** Lowers `limit` while the response is too large, because a committee that is not loaded yet can be larger than the known ones. */
-async function fetchPage(source: Source, query: Query, limit: number): Promise<{ rounds: Round[]; isFull: boolean }> {
+async function fetchPage(
+  source: Source,
+  query: Query & { pairs: string[] | undefined },
+  limit: number,
+): Promise<{ rounds: Round[]; isFull: boolean }> {
   try {
-    const { rounds } = await source.endpoint.getJson(rangeSchema, "rounds", { ...query, limit }, source.signal);
+    const maxLength = computeMaxLength(limit, query.pairs);
+    const { rounds } = await source.endpoint.getJson(rangeSchema, "rounds", { ...query, limit }, source.signal, maxLength);
     if (rounds.length > limit) throw new UnverifiableError(`range has ${rounds.length} rounds, expected at most ${limit}`);
     return { rounds, isFull: rounds.length === limit };
   } catch (error) {
@@ -62,9 +61,11 @@ async function* readRange(
 ): AsyncGenerator<Snapshot> {
   const toMs = "toMs" in range ? range.toMs : Infinity;
   let remainingCount = "limit" in range ? range.limit : Infinity;
+  // Timestamps are about a period apart, and a window needs a round on each side. If it has more, another page follows.
+  const windowRoundCount = "toMs" in range ? Math.ceil((range.toMs - range.fromMs) / verifier.genesis.periodMs) + 3 : Infinity;
   let last: Round | undefined;
   while (remainingCount > 0 && (last?.timestamp_ms ?? -1) < toMs) {
-    const limit = Math.min(remainingCount, computePageLimit(verifier, pairs));
+    const limit = Math.min(remainingCount, windowRoundCount, computePageLimit(verifier, pairs));
     const start = last ? { from: last.round + 1 } : "from" in range ? { from: range.from } : { from_ms: range.fromMs };
     const query = { ...start, to_ms: "toMs" in range ? Math.max(toMs - 1, range.fromMs) : undefined, pairs };
     const { rounds, isFull } = await fetchPage(source, query, limit);

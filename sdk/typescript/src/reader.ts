@@ -40,9 +40,11 @@ export class Reader {
   ): Promise<Value> {
     const { trust } = this.verifier;
     trust.checkUsable();
-    if (kind === "history") await this.#refreshCheckpoint(signal);
+    if (kind !== "latest") await this.#refreshCheckpoint(signal);
+
+    const runInQueue = kind === "latest" ? this.#queues.latest : this.#queues.history;
     const value = await raceSignal(
-      this.#queues[kind](() => this.pool.readWithFailover(kind, signal, read)),
+      runInQueue(() => this.pool.readWithFailover(kind, signal, read)),
       signal,
     );
     trust.checkNotForked();
@@ -62,7 +64,7 @@ export class Reader {
   /** Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if no endpoint knows one. */
   async getLastPricedRound(pair: string, latest: Snapshot, signal: AbortSignal | undefined): Promise<Snapshot> {
     let denialCount = 0;
-    return this.runRead("history", signal, async (source) => {
+    return this.runRead("lookup", signal, async (source) => {
       const snapshot = await readLastPricedRound(this.verifier, source, pair, latest);
       if (snapshot !== undefined) return snapshot;
       // The denial is unsigned, so the other endpoints are asked too.
@@ -94,7 +96,7 @@ export class Reader {
     return this.#requests.join(pairs ? `${round} ${pairs.join()}` : String(round), callerSignal, async (signal) => {
       const result = await (round === "latest"
         ? this.#requestLatestRound(pairs, signal)
-        : this.runRead("history", signal, (source) => readRound(verifier, source, round, pairs)));
+        : this.runRead("lookup", signal, (source) => readRound(verifier, source, round, pairs)));
       if (result instanceof SkippedError) throw result;
       if (pairs === undefined) setBounded(this.#cachedRounds, result.round, result, MAX_CACHED_ROUND_COUNT);
       return result;

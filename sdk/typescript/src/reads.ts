@@ -2,13 +2,14 @@ import type { Committee } from "./committee.js";
 import { hasApiCode, type Query, type Source } from "./endpoint.js";
 import { SkippedError, StaleError, UnverifiableError } from "./errors.js";
 import { checkFirstFrom } from "./header.js";
+import { computeMaxLength } from "./json.js";
 import { readRounds } from "./ranges.js";
 import { type CertifiedHeader, pairAnswerSchema, type Round, roundSchema } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
 async function fetchPair({ endpoint, signal }: Source, pair: string, query: Query): Promise<Round> {
-  const answer = await endpoint.getJson(pairAnswerSchema, `prices/${pair}`, query, signal);
+  const answer = await endpoint.getJson(pairAnswerSchema, `prices/${pair}`, query, signal, computeMaxLength(1, [pair]));
   return { ...answer, prices: [answer] };
 }
 
@@ -27,9 +28,11 @@ async function fetchRound(
       if (!hasApiCode(error, "unknown_pair", "delisted")) throw error;
     }
   }
+
+  const maxLength = computeMaxLength(1, pairs);
   return "round" in query
-    ? endpoint.getJson(roundSchema, `rounds/${query.round}`, { pairs }, signal)
-    : endpoint.getJson(roundSchema, "rounds/latest", { ...query, pairs }, signal);
+    ? endpoint.getJson(roundSchema, `rounds/${query.round}`, { pairs }, signal, maxLength)
+    : endpoint.getJson(roundSchema, "rounds/latest", { ...query, pairs }, signal, maxLength);
 }
 
 /** Verifies the header of an answer for the latest value, which must not be older than `minRound`. */

@@ -4,7 +4,8 @@ export const MAX_ROUND = 2 ** 36;
 export const MAX_RANGE_ROUNDS = 1000;
 const MAX_COMMITTEE_PAIR_COUNT = 16_384;
 const MAX_MERKLE_PATH_LENGTH = Math.log2(MAX_COMMITTEE_PAIR_COUNT);
-const MAX_HANDOVER_PAGE_LENGTH = 256;
+export const MAX_MEMBER_COUNT = 4096;
+export const MAX_HANDOVER_PAGE_LENGTH = 256;
 const PAIR_PATTERN = /^[A-Z0-9]{1,20}-[A-Z0-9]{1,20}$/;
 
 const canonicalizePair = (text: string) => text.trim().toUpperCase().replace("/", "-");
@@ -34,7 +35,7 @@ const memberFields = {
   proof_of_possession: defineHex(48),
 };
 const defineMembers = <Member extends v.GenericSchema>(member: Member) =>
-  v.pipe(v.array(member), v.minLength(4), v.maxLength(4096));
+  v.pipe(v.array(member), v.minLength(4), v.maxLength(MAX_MEMBER_COUNT));
 const committeeFields = {
   protocol_version: v.literal(1),
   previous_hash: hashSchema,

@@ -7,6 +7,7 @@ import type { Source } from "./endpoint.js";
 import { UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
+import { computeMaxLength } from "./json.js";
 import { verifyResults } from "./results.js";
 import {
   type CertifiedHeader,
@@ -15,6 +16,7 @@ import {
   handoversSchema,
   type Header,
   headerSchema,
+  MAX_HANDOVER_PAGE_LENGTH,
   rangeSchema,
   type Result,
   type Round,
@@ -172,7 +174,8 @@ export class Verifier {
 
     await this.#branchChecks.runCheck(source, async (checkSource) => {
       const query = { from, limit: 1, pairs: this.probePairs };
-      const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, checkSource.signal)).rounds;
+      const maxLength = computeMaxLength(1, query.pairs);
+      const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, checkSource.signal, maxLength)).rounds;
       // A later round would advance the newest header without showing a fork.
       if (round !== undefined && round.previous_round < from) await this.#verifyAcrossHandovers(round, checkSource);
     });
@@ -190,7 +193,8 @@ export class Verifier {
     while (header.round > this.newestRound && !trust.hasTerm(header.committee_hash)) {
       const termCount = trust.terms.length;
       const query = { committee: trust.newestHeader.next_committee_hash };
-      const { handovers } = await source.endpoint.getJson(handoversSchema, "handovers", query, source.signal);
+      const maxLength = computeMaxLength(MAX_HANDOVER_PAGE_LENGTH, []);
+      const { handovers } = await source.endpoint.getJson(handoversSchema, "handovers", query, source.signal, maxLength);
       checkHandoverSequence(handovers, query.committee);
 
       for (const handover of handovers) {

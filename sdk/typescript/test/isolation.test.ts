@@ -25,10 +25,26 @@ for (const [name, list] of inflatedLists) {
         intercept: ({ pathname }, response) => pathname.startsWith(`/v1/${resource}`) && Boolean(response.end(`{"a":${list}}`)),
       });
       const { client } = createClient([endpoint]);
-      await assert.rejects(resource === "pairs" ? client.getPairs() : client.getRounds(7, 2), /exceeds 200000 JSON values/);
+      await assert.rejects(
+        resource === "pairs" ? client.getPairs() : client.getRounds(7, 2),
+        /exceeds (200000 JSON values|\d+ characters)/,
+      );
     }
   });
 }
+
+test("the length limit of a response follows from its request", async (context) => {
+  const endpoint = await startMockNode(context, validChain, {
+    intercept: ({ pathname }, response) => {
+      if (/prices|rounds/.test(pathname)) response.write(" ".repeat(100_000));
+      return false;
+    },
+  });
+  const { client } = createClient([endpoint], { checkpoint: await createCheckpoint(context, validChain) });
+  assert.equal((await client.getLatestRound()).round, 8);
+  await assert.rejects(client.getPrice("BTC-USD"), /exceeds \d{5} characters/);
+  await assert.rejects(client.getRoundAtTime(round7.timestamp_ms, { pairs: ["BTC-USD"] }), /exceeds \d{5} characters/);
+});
 
 test("large responses of history take turns, and do not delay a large latest round", { timeout: 30_000 }, async (context) => {
   const padding = " ".repeat(1 << 20);

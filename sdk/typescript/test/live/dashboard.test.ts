@@ -133,6 +133,11 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     for (const view of [validatorPage, page]) await waitForText(view, "#banner", /1 more is needed.*validator-2, validator-3/);
   });
 
+  await context.test("a gateway without an upstream names that cause", async () => {
+    for (const name of ["validator-0", "validator-1"]) process.kill(devnet.getNode(name).pid, "SIGKILL");
+    await waitForText(page, "#banner .bad", /This gateway receives no rounds.*no upstream/);
+  });
+
   await context.test("an unreachable node raises the banner", async () => {
     process.kill(gateway.pid, "SIGKILL");
     await waitForText(page, "#banner", "unreachable");
