@@ -72,6 +72,8 @@ export class OracleClient {
     this.#verifier = verifier;
     this.#pool = new EndpointPool(endpoints, {
       hedgeDelaysMs,
+      requestTimeoutMs,
+      getTermCount: () => verifier.trust.terms.length,
       onEndpointError,
       probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
       verifyForks: (source) => verifier.checkForkReport(source),

@@ -17,6 +17,9 @@ export interface Failure {
 export interface PoolOptions {
   /** How long an attempt runs before the next endpoint is asked too. */
   hedgeDelaysMs: Record<ReadKind, number>;
+  requestTimeoutMs: number;
+  /** Grows while an attempt verifies handovers. */
+  getTermCount: () => number;
   onEndpointError: EndpointErrorHandler | undefined;
   /** Resolves if the endpoint has a fresh, verified round. */
   probeEndpoint: (source: Source) => Promise<unknown>;
@@ -24,11 +27,17 @@ export interface PoolOptions {
   verifyForks: (source: Source) => Promise<void>;
 }
 
+/** The attempts of one read that have not ended. */
+type Attempts<Value> = Map<Endpoint, Promise<Failure | { endpoint: Endpoint; value: Value }>>;
+
 interface Backoff {
   durationMs: number;
   /** On the monotonic clock. */
   endTimeMs: number;
 }
+
+/** Reports whether an honest, current endpoint can fail in this way, in which case no other has a better answer. */
+const mayBeFinal = ({ error }: Failure) => error instanceof StaleError || error instanceof NotPublishedError;
 
 /** Returns the newest stale value if there is one, and otherwise the most specific class among `failures`. */
 export function combineFailures(failures: Failure[]): EndpointError | StaleError {
@@ -89,7 +98,8 @@ export class EndpointPool {
 
   /**
    * Returns the first successful attempt, and tries each endpoint at most once. An attempt has one deadline for all its
-   * requests, after which the next endpoint is asked. It keeps running then, because a long read can be honest.
+   * requests, after which the next endpoint is asked. It keeps running then, because a long read can be honest,
+   * but for at most one more timeout once another endpoint has given a stale or missing round.
    */
   async readWithFailover<Value>(
     kind: ReadKind,
@@ -97,32 +107,10 @@ export class EndpointPool {
     read: (source: Source) => Promise<Value>,
   ): Promise<Value> {
     await this.#waitForBackoff(signal);
-    const remainingEndpoints = this.listEndpoints();
-    const attempts = new Map<Endpoint, Promise<Failure | { endpoint: Endpoint; value: Value }>>();
-    const failures: Failure[] = [];
+    const attempts: Attempts<Value> = new Map();
     const scope = new RequestScope(signal);
     try {
-      while (failures.length < this.endpoints.length) {
-        const endpoint = remainingEndpoints.shift();
-        if (endpoint !== undefined) {
-          const source = { endpoint, signal: scope.signal };
-          const attempt = read(source).then(
-            (value) => ({ endpoint, value }),
-            (error: unknown) => this.recordFailure(source, error, kind === "latest"),
-          );
-          attempts.set(endpoint, attempt);
-        }
-        const hedgeTimers = remainingEndpoints.length > 0 ? [sleep(this.options.hedgeDelaysMs[kind], scope.signal)] : [];
-        const outcome = await Promise.race([...attempts.values(), ...hedgeTimers]);
-        if (outcome === undefined) continue;
-        if ("value" in outcome) {
-          this.#recordWinner(outcome.endpoint, [...attempts.keys()]);
-          return outcome.value;
-        }
-        attempts.delete(outcome.endpoint);
-        failures.push(outcome);
-      }
-      throw combineFailures(failures);
+      return await this.#runAttempts(kind, scope.signal, attempts, read);
     } catch (error) {
       if (signal?.aborted !== true) throw error;
       // With a caller's timeout below the request timeout, the next read must not wait for the same hung endpoints.
@@ -133,11 +121,61 @@ export class EndpointPool {
     }
   }
 
-  #recordWinner(winner: Endpoint, activeEndpoints: Endpoint[]): void {
-    this.recordSuccess(winner);
-    for (const endpoint of activeEndpoints.slice(0, activeEndpoints.indexOf(winner))) {
+  async #runAttempts<Value>(
+    kind: ReadKind,
+    signal: AbortSignal,
+    attempts: Attempts<Value>,
+    read: (source: Source) => Promise<Value>,
+  ): Promise<Value> {
+    const remainingEndpoints = this.listEndpoints();
+    const failures: Failure[] = [];
+    while (failures.length < this.endpoints.length) {
+      const endpoint = remainingEndpoints.shift();
+      if (endpoint !== undefined) {
+        const source = { endpoint, signal };
+        const attempt = read(source).then(
+          (value) => ({ endpoint, value }),
+          (error: unknown) => this.recordFailure(source, error, kind === "latest"),
+        );
+        attempts.set(endpoint, attempt);
+      }
+
+      const timers: Promise<"hedge" | "deadline">[] = [];
+      if (remainingEndpoints.length > 0) timers.push(sleep(this.options.hedgeDelaysMs[kind], signal).then(() => "hedge"));
+      else if (kind !== "range" && failures.some(mayBeFinal)) timers.push(this.#waitForDeadline(signal));
+      const outcome = await Promise.race([...attempts.values(), ...timers]);
+      if (outcome === "hedge") continue;
+      if (outcome === "deadline") {
+        this.#recordSlowEndpoints([...attempts.keys()]);
+        break;
+      }
+
+      if ("value" in outcome) {
+        const activeEndpoints = [...attempts.keys()];
+        this.recordSuccess(outcome.endpoint);
+        this.#recordSlowEndpoints(activeEndpoints.slice(0, activeEndpoints.indexOf(outcome.endpoint)));
+        return outcome.value;
+      }
+      attempts.delete(outcome.endpoint);
+      failures.push(outcome);
+    }
+    throw combineFailures(failures);
+  }
+
+  /** Waits for a request timeout without a new term, so that an honest endpoint can finish a long sequence of handovers. */
+  async #waitForDeadline(signal: AbortSignal): Promise<"deadline"> {
+    const { getTermCount, requestTimeoutMs } = this.options;
+    for (;;) {
+      const termCount = getTermCount();
+      await sleep(requestTimeoutMs, signal);
+      if (getTermCount() === termCount) return "deadline";
+    }
+  }
+
+  #recordSlowEndpoints(endpoints: Endpoint[]): void {
+    for (const endpoint of endpoints) {
       this.#extendBackoff(endpoint);
-      this.options.onEndpointError?.(endpoint.url, new UnavailableError("no answer before that of the next endpoint"));
+      this.options.onEndpointError?.(endpoint.url, new UnavailableError("no answer before that of another endpoint"));
     }
   }
 

@@ -80,7 +80,8 @@ async function* readRange(
     yield* await verifier.verifyRange(rounds, pairs, source);
     last = rounds.at(-1);
     remainingCount -= rounds.length;
-    if ("limit" in range && !isFull) break;
+    // A short page ends at the endpoint's latest round. Asking again would let it stretch the read by a timeout per round.
+    if (!isFull) break;
   }
   if ("from" in range && last === undefined) throw new NotPublishedError(`round ${range.from} is not published`);
   if ("toMs" in range && (last?.timestamp_ms ?? -1) < toMs)

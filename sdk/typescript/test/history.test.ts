@@ -173,24 +173,37 @@ test("the list of pairs follows from the committees", async (context) => {
     await assert.rejects(listPairs(validChain, [{ ...delisting, ...forgery }]), { code: "unverifiable" });
 });
 
-test("a window that spans several short pages is read to its end", async (context) => {
+test("a short page ends a window, and the next endpoint is asked", async (context) => {
   const endpoint = await startMockNode(context, validChain, {
     intercept: ({ searchParams }) => {
       searchParams.set("limit", "1");
       return false;
     },
   });
-  const { client } = createClient([endpoint]);
+  const { client, errors } = createClient([endpoint, await startMockNode(context, validChain)]);
   assert.equal((await client.getAverage("BTC-USD", getTimeMs(6), getTimeMs(8))).value, "6.5");
+  assert.equal(getItem(errors, 0).code, "not_published");
 });
 
 test("an endpoint cannot make a read of a time walk the history before it", async (context) => {
-  const node = await startMockNode(context, validChain, {
-    intercept: ({ searchParams }, response) =>
-      searchParams.has("from_ms") && Boolean(response.end(JSON.stringify({ rounds: [round1] }))),
-  });
-  await assert.rejects(createClient([node]).client.getRoundAtTime(getTimeMs(7)), {
-    code: "unverifiable",
-    message: /round 1 is not the newest/,
-  });
+  const readTime = async (firstPage: Round[]) => {
+    const node = await startMockNode(context, validChain, {
+      intercept: ({ searchParams }, response) => {
+        if (searchParams.has("to_ms")) assert.ok(searchParams.has("from_ms"), "a second page was requested");
+        return searchParams.has("from_ms") && Boolean(response.end(JSON.stringify({ rounds: firstPage })));
+      },
+    });
+    return createClient([node]).client.getRoundAtTime(getTimeMs(7));
+  };
+  await assert.rejects(readTime([round1]), { code: "not_published" });
+  await assert.rejects(readTime([round1, round2, round3]), { code: "unverifiable", message: /round 1 is not the newest/ });
+});
+
+test("a window with more rounds than periods is read to its end", async (context) => {
+  const entries = [1, 2, 3, 4, 5, 6, 7, 8].map((round): [number, chain.RoundOverrides] => [
+    round,
+    { header: { timestamp_ms: getTimeMs(1) + round } },
+  ]);
+  const node = await startMockNode(context, chain.extendChain(genesis.header, firstCommittee, entries));
+  assert.equal((await createClient([node]).client.getAverage("OLD-USD", getTimeMs(1) + 1, getTimeMs(1) + 8)).value, "4");
 });

@@ -155,6 +155,24 @@ test("the requests that one stream event causes share its deadline", { timeout: 
   assert.match(getItem(errors, 0).message, /timeout after 1000 ms/);
 });
 
+test("a slow endpoint holds back a stale answer for one timeout, not one per request", { timeout: 30_000 }, async (context) => {
+  const honest = await startMockNode(context, validChain);
+  let slowRequestCount = 0;
+  const slow = await startMockNode(context, validChain, {
+    intercept: (_, response) => {
+      slowRequestCount++;
+      // After this answer, the client asks for the round.
+      void setTimeout(1500).then(() => sendError(response, 404, "delisted"));
+      return true;
+    },
+  });
+  const options = { checkpoint: await createCheckpoint(context, validChain), requestTimeoutMs: 2000, ...setClock(20) };
+  const { client, errors } = createClient([honest, slow], options);
+  await assert.rejects(client.getPrice("BTC-USD"), { code: "stale" });
+  assert.match(getItem(errors, 1).message, /no answer before/);
+  assert.equal(slowRequestCount, 2);
+});
+
 test("a view skips the backlog of an endpoint that starts at an old round", async (context) => {
   const rounds = extendChain(genesis.header, firstCommittee, [[1], [2], [3], [1000]]);
   const replaying = await startMockNode(context, rounds, {

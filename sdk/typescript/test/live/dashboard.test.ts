@@ -93,7 +93,9 @@ test("the dashboard follows a live devnet", { timeout: 600_000 }, async (context
     await waitForText(page, "#participation", "3 / 4");
     await waitForText(page, "#margin-detail", "weight 3, quorum 3");
     await waitForText(page, "#member-rows tr", /validator-3.*No commit/);
-    await waitForText(page, "#banner", "No weight is spare");
+    // The pointer rests on a row, so the alert overlaps the page until it leaves.
+    await waitForText(page, "#banner p", "No weight is spare");
+    await page.mouse.move(0, 0);
   });
 
   await context.test("without a quorum, the stale banner shows above the last round", async () => {
