@@ -60,14 +60,15 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 	}
 	e := &examination{home: loaded, timeout: timeout, committee: loaded.Genesis.Committee}
 	e.status, _ = e.fetchStatus(ctx, "http://"+formatLocalAddress(loaded.Config.API.Listen))
-	checks := []check{{"home", e.describeHome}, {"node", e.checkNode}, {"disk", e.checkDisk}, {"clock", e.checkClock}}
+	checks := []check{{"home", e.checkHome}, {"node", e.checkNode}, {"disk", e.checkDisk}, {"clock", e.checkClock}}
 	if loaded.Config.Role == home.RoleGateway {
 		checks = append(checks, check{"upstreams", e.checkUpstreams})
 	} else {
 		adminCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if status, err := admin.NewClient(loaded.Directory).GetStatus(adminCtx); err == nil {
-			e.committee, e.duplicateAddress = status.Committee, status.DuplicateAddress
+			e.committee = status.Committee
+			e.duplicateAddress = status.DuplicateAddress
 		} else {
 			e.status = nil // Whatever answers on api.listen is not this home's node.
 		}
@@ -104,10 +105,6 @@ func (e *examination) fetchStatus(ctx context.Context, url string) (*client.Stat
 	}
 	defer oracle.Close()
 	return oracle.GetStatus(ctx)
-}
-
-func (e *examination) describeHome(context.Context) Finding {
-	return newFinding(SeverityOK, "valid %s home of network %s (%s)", e.home.Config.Role, e.home.Genesis.NetworkName, e.home.Genesis.NetworkID())
 }
 
 func (e *examination) nameCommittee() string {

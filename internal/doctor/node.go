@@ -46,6 +46,9 @@ func (e *examination) checkStoppedNode() Finding {
 		}
 		_ = listener.Close()
 	}
+	if err := e.checkRoot(); err != nil {
+		return newFinding(SeverityFailure, "not running, and it would not start: %v", err)
+	}
 	if e.hasLaunched() {
 		return newFinding(SeverityFailure, "not running, although the network has launched; its listen addresses are free")
 	}
@@ -65,16 +68,24 @@ func describeMissingMembers(status *schema.Status) (suffix string) {
 
 // checkReleases shows the progress of an upgrade.
 func (e *examination) checkReleases(context.Context) Finding {
-	weights, names := map[string]uint64{}, map[string][]string{}
+	if len(e.status.Members) == 0 {
+		return newFinding(SeverityWarning, "the running node lists no releases: restart it with this release, which uses protocol %d",
+			p2p.ProtocolVersion)
+	}
+
+	weights := map[string]uint64{}
+	names := map[string][]string{}
 	var refusedWeight uint64
 	for _, member := range e.status.Members {
 		release := member.Release
 		if member.RefusedVersion != 0 {
-			release, refusedWeight = fmt.Sprintf("protocol %d (refused)", member.RefusedVersion), refusedWeight+member.Weight
+			release = fmt.Sprintf("protocol %d (refused)", member.RefusedVersion)
+			refusedWeight += member.Weight
 		} else if member.Connection == schema.ConnectionDisconnected {
 			continue
 		}
-		weights[release], names[release] = weights[release]+member.Weight, append(names[release], member.Name)
+		weights[release] += member.Weight
+		names[release] = append(names[release], member.Name)
 	}
 	var parts []string
 	for _, release := range slices.Sorted(maps.Keys(weights)) {

@@ -64,58 +64,54 @@ func (e *examination) collectAddresses() map[chain.MemberKey]chain.AddressRecord
 	return addresses
 }
 
-// checkPeers only opens TCP connections: the peers would take a handshake with the node's key for a
-// duplicate. An open port proves little, so a running node's status decides.
-func (e *examination) checkPeers(ctx context.Context) Finding {
-	members, addresses := e.committee.Members, e.collectAddresses()
-	errs := runProbes(len(members), func(index int) error {
-		member := members[index]
-		record, isKnown := addresses[member.PublicKey]
-		isSelf := member.PublicKey == e.home.Key.PublicKey()
-		switch {
-		case isSelf && e.status == nil, !isSelf && e.status != nil && !slices.Contains(e.status.MissingMembers, member.Name):
-			return nil
-		case !isKnown:
-			return fmt.Errorf("%s: no address is known", member.Name)
-		}
-		conn, err := (&net.Dialer{Timeout: e.timeout}).DialContext(ctx, "tcp", record.Address)
-		if err != nil {
-			return fmt.Errorf("%s: %w", member.Name, err)
-		}
-		_ = conn.Close()
-		if !isSelf && e.status != nil {
-			return fmt.Errorf("%s: %s is open, but the member does not answer there", member.Name, record.Address)
-		}
+// probeMember only opens a TCP connection: the peer would take a handshake with the node's key for a duplicate.
+// An open port proves little, so a running node's status decides.
+func (e *examination) probeMember(ctx context.Context, member chain.Member, addresses map[chain.MemberKey]chain.AddressRecord) error {
+	record, isKnown := addresses[member.PublicKey]
+	isSelf := member.PublicKey == e.home.Key.PublicKey()
+	isRunning := e.status != nil
+	switch {
+	case isSelf && !isRunning, !isSelf && isRunning && !slices.Contains(e.status.MissingMembers, member.Name):
 		return nil
-	})
-	failureCount, failures := summarizeFailures(errs)
+	case !isKnown:
+		return fmt.Errorf("%s: no address is known", member.Name)
+	}
+
+	conn, err := (&net.Dialer{Timeout: e.timeout}).DialContext(ctx, "tcp", record.Address)
+	if err != nil {
+		return fmt.Errorf("%s: %w", member.Name, err)
+	}
+	_ = conn.Close()
+	if !isSelf && isRunning {
+		return fmt.Errorf("%s: %s is open, but the member does not answer there", member.Name, record.Address)
+	}
+	return nil
+}
+
+func (e *examination) checkPeers(ctx context.Context) Finding {
+	members := e.committee.Members
+	addresses := e.collectAddresses()
+	failureCount, failures := summarizeFailures(runProbes(len(members), func(index int) error {
+		return e.probeMember(ctx, members[index], addresses)
+	}))
 	severity := SeverityOK
 	if failureCount > 0 {
 		severity = SeverityWarning
 	}
+
 	status := e.status
 	if status == nil {
-		return newFinding(severity, "%d of %d members of %s are reachable%s", len(members)-failureCount, len(members), e.nameCommittee(), failures)
+		return newFinding(severity, "%d of %d members of %s are reachable%s",
+			len(members)-failureCount, len(members), e.nameCommittee(), failures)
 	}
-	if status.NeededWeight > 0 && e.hasLaunched() {
+	// The status of protocol 1 has ConnectedWeight, but no NeededWeight and no members.
+	if e.hasLaunched() && (status.NeededWeight > 0 || len(status.Members) == 0 && !e.committee.IsQuorum(status.ConnectedWeight)) {
 		severity = SeverityFailure
 	}
-	return newFinding(severity, "%d of %d members of %s answer, connected weight is %d of %d%s%s", len(members)-len(status.MissingMembers), len(members),
-		e.nameCommittee(), status.ConnectedWeight, status.TotalWeight, describeMissingMembers(status), failures)
-}
-
-func (e *examination) checkUpstreams(ctx context.Context) Finding {
-	upstreams := e.home.Config.Gateway.Upstreams
-	failureCount, failures := summarizeFailures(runProbes(len(upstreams), func(index int) error {
-		_, err := e.fetchStatus(ctx, upstreams[index])
-		return err
-	}))
-	severity := SeverityOK
-	switch {
-	case failureCount == len(upstreams):
-		severity = SeverityFailure
-	case failureCount > 0:
-		severity = SeverityWarning
+	weight := fmt.Sprintf("connected weight is %d of %d", status.ConnectedWeight, status.TotalWeight)
+	if len(status.Members) == 0 {
+		return newFinding(severity, "%s%s", weight, failures)
 	}
-	return newFinding(severity, "%d of %d upstreams answer for this network%s", len(upstreams)-failureCount, len(upstreams), failures)
+	return newFinding(severity, "%d of %d members of %s answer, %s%s%s",
+		len(members)-len(status.MissingMembers), len(members), e.nameCommittee(), weight, describeMissingMembers(status), failures)
 }

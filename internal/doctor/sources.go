@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -50,16 +51,28 @@ func InspectSources(ctx context.Context, h *home.Home, pairs []string, mustProbe
 	}
 	if isRunning && !mustProbe {
 		if selected, isComplete := running.SelectPairs(pairs); isComplete {
-			return SourceView{true, selected}, nil
+			return newSourceView(h, true, selected), nil
 		}
 	}
 	ctx, cancel = context.WithTimeout(ctx, timeout)
 	defer cancel()
 	inspection, err := feed.Probe(ctx, h.Config.Feed, feed.Options{Period: h.Genesis.Period()}, pairs, networkPairs)
-	return SourceView{false, inspection}, err
+	return newSourceView(h, false, inspection), err
 }
 
-// ListProblems describes the failed sources, the unpriced pairs and the doubtful settings.
+// newSourceView adds a warning for each source that is configured without a bid and an ask.
+func newSourceView(h *home.Home, isRunningNode bool, inspection feed.Inspection) SourceView {
+	for _, source := range h.Config.Feed.Sources {
+		hasDefaultPaths := source.Stream != "" || source.Preset != "" && source.PricePath == ""
+		if source.BidPath == "" && !hasDefaultPaths {
+			inspection.Warnings = append(inspection.Warnings, fmt.Sprintf(
+				"source %q has no bid_path and ask_path; the last trade of a thin market can be over 50 bps off", cmp.Or(source.Name, source.Preset)))
+		}
+	}
+	return SourceView{isRunningNode, inspection}
+}
+
+// ListProblems describes the failed sources, the unpriced and fragile pairs, and the doubtful settings.
 func (v SourceView) ListProblems() (problems []string) {
 	for _, source := range v.ListFailedSources() {
 		problem := fmt.Sprintf("source %s is %s", source.Name, source.State)
@@ -70,6 +83,9 @@ func (v SourceView) ListProblems() (problems []string) {
 	}
 	if unpriced := v.ListUnpricedPairs(); len(unpriced) > 0 {
 		problems = append(problems, fmt.Sprintf("%d of %d pairs have no price: %s", len(unpriced), len(v.Pairs), formatPairs(unpriced)))
+	}
+	if fragile := v.ListFragilePairs(); len(fragile) > 0 {
+		problems = append(problems, fmt.Sprintf("%d of %d pairs survive no vendor failure: %s", len(fragile), len(v.Pairs), formatPairs(fragile)))
 	}
 	return append(problems, v.Warnings...)
 }
@@ -94,11 +110,7 @@ func (v SourceView) SummarizeRedundancy() string {
 	}
 	var parts []string
 	for failureCount := range len(v.Sources) {
-		switch pairs := pairsBySurvival[failureCount]; {
-		case len(pairs) == 0:
-		case failureCount == 0:
-			parts = append(parts, fmt.Sprintf("0 for %d of %d pairs (%s)", len(pairs), len(v.Pairs), formatPairs(pairs)))
-		default:
+		if pairs := pairsBySurvival[failureCount]; len(pairs) > 0 {
 			parts = append(parts, fmt.Sprintf("%d for %d of %d pairs", failureCount, len(pairs), len(v.Pairs)))
 		}
 	}
@@ -124,12 +136,18 @@ func (e *examination) checkSources(ctx context.Context) Finding {
 	if err != nil {
 		return newFinding(SeverityFailure, "%v", err)
 	}
+	return gradeSources(view)
+}
+
+func gradeSources(view SourceView) Finding {
 	problems := view.ListProblems()
 	if len(problems) == 0 {
 		return newFinding(SeverityOK, "%d sources are live; %s", len(view.Sources), view.SummarizeRedundancy())
 	}
+
 	severity := SeverityWarning
-	if len(view.ListUnpricedPairs()) > 0 && !slices.ContainsFunc(view.Pairs, func(status feed.PairStatus) bool { return status.Price != chain.NoPrice }) {
+	hasPrice := slices.ContainsFunc(view.Pairs, func(status feed.PairStatus) bool { return status.Price != chain.NoPrice })
+	if !hasPrice && len(view.ListUnpricedPairs()) > 0 {
 		severity = SeverityFailure
 	}
 	return newFinding(severity, "%s; %s: see `oracle feed check`", strings.Join(problems, "; "), view.SummarizeRedundancy())

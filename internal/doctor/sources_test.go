@@ -42,3 +42,22 @@ func TestSourcesAreShownAsTheRunningValidatorSeesThem(t *testing.T) {
 	require.False(t, view.IsRunningNode)
 	require.Equal(t, []string{"NEW-USD", "EUR-USD"}, view.ListUnpricedPairs(), "a probe uses the running validator's pairs")
 }
+
+func TestSourcesAreNotOKWhileAPairSurvivesNoFailure(t *testing.T) {
+	view := SourceView{Inspection: feed.Inspection{
+		Sources: []feed.SourceStatus{{Name: "a", State: feed.StateLive}, {Name: "b", State: feed.StateLive}},
+		Pairs:   []feed.PairStatus{{Pair: "BTC-USD", Price: chain.MinPrice, Outcome: feed.OutcomePriced, SurvivedFailures: 1}},
+	}}
+	require.Equal(t, SeverityOK, gradeSources(view).Severity)
+
+	view.Pairs[0].SurvivedFailures = 0
+	require.Equal(t, SeverityWarning, gradeSources(view).Severity)
+	require.Contains(t, gradeSources(view).Detail, "1 of 1 pairs survive no vendor failure: BTC-USD")
+}
+
+func TestSourceWithoutBidAndAskHasAWarning(t *testing.T) {
+	sources := []feed.SourceConfig{{Stream: "okx"}, {Preset: "kraken"}, {Name: "trades"}}
+	view := newSourceView(&home.Home{Config: &home.Config{Feed: feed.Config{Sources: sources}}}, false, feed.Inspection{})
+	require.Len(t, view.Warnings, 1)
+	require.Contains(t, view.Warnings[0], `source "trades" has no bid_path`)
+}

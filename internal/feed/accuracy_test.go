@@ -205,6 +205,7 @@ func measureDispersedCrash(t *testing.T, spreads string, rangeBps float64) *accu
 	const period, vendorCount = 30 * time.Second, 3
 	start := time.Now().Add(5*time.Minute + period/2)
 	config := market.NewStreamingConfig()
+	config.Seed += int64(*firstSeed)
 	config.Pairs = 100
 	config.MaxQuietMs = 1000
 	config.Spreads = spreads

@@ -17,7 +17,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		"[feed]\nmax_unchanged = '-1s'":                                                       "feed.max_unchanged is -1s",
 		"[feed]\nmax_disagreement_bps = nan":                                                  "feed.max_disagreement_bps is NaN",
 		"[feed]\npegged_pairs = ['USDT']":                                                     `feed.pegged_pairs[0]: pair "USDT"`,
-		"[[feed.sources]]\npreset = 'binanse'":                                                `feed.sources[0]: preset is "binanse", expected one of [binance kraken okx]`,
+		"[[feed.sources]]\npreset = 'binanse'":                                                `feed.sources[0]: preset is "binanse", expected one of [binance bitstamp kraken okx]`,
 		"[[feed.sources]]\nurl = 'http://127.0.0.1'":                                          `name is ""`,
 		"[[feed.sources]]\nname = 'a'":                                                        "url is not",
 		binance + binance:                                                                     `feed.sources[1]: name "binance" is a duplicate`,

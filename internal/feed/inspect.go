@@ -139,6 +139,16 @@ func (i Inspection) ListUnpricedPairs() (pairs []string) {
 	return pairs
 }
 
+// ListFragilePairs returns the priced pairs that the outage of one vendor would leave without a price.
+func (i Inspection) ListFragilePairs() (pairs []string) {
+	for _, status := range i.Pairs {
+		if status.Outcome == OutcomePriced && status.SurvivedFailures == 0 {
+			pairs = append(pairs, status.Pair)
+		}
+	}
+	return pairs
+}
+
 // ListFailedSources returns the sources that are neither live nor closed.
 func (i Inspection) ListFailedSources() []SourceStatus {
 	return slices.DeleteFunc(slices.Clone(i.Sources), func(status SourceStatus) bool {

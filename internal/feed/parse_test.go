@@ -15,6 +15,8 @@ import (
 var presetResponses = map[string]string{
 	"binance": `[{"symbol":"ETHBTC","bidPrice":"0.03750000","bidQty":"431.00000000","askPrice":"0.03751000","askQty":"9.00000000"},
 		{"symbol":"BTCUSDT","bidPrice":"104320.00000000","bidQty":"2.00000000","askPrice":"104322.10000000","askQty":"1.00000000"}]`,
+	"bitstamp": `[{"timestamp":"1799343382","open":"103500","high":"105000","low":"102900","last":"104321.57","volume":"22.5","vwap":"104001",
+		"bid":"104320","ask":"104322.1","side":"0","open_24":"103500","percent_change_24":"0.79","pair":"BTC/USDT"}]`,
 	"kraken": `{"error":[],"result":{"BTC/USDT":{"a":["104322.10000","1","1.000"],"b":["104320.00000","2","2.000"],"c":["104321.57000","0.00067643"],
 		"v":["4083.67","4412.73"],"p":["104001.1","103950.2"],"t":[34619,38907],"l":["103000.3","102900.3"],"h":["105000.0","105000.0"],"o":"103500.8"}}}`,
 	"okx": `{"code":"0","msg":"","data":[{"instType":"SPOT","instId":"BTC-USDT","last":"104321.57","lastSz":"0.1","askPx":"104322.1","askSz":"11",

@@ -34,6 +34,14 @@ var presets = map[string]preset{
 			SymbolFormat: "{BASE}{QUOTE}",
 		},
 	},
+	"bitstamp": {
+		url:         "https://www.bitstamp.net/api/v2/ticker/",
+		minInterval: time.Second,
+		// The ticker has no sizes, so the volume of 24 hours shows activity.
+		format: ResponseFormat{
+			SymbolPath: "pair", PricePath: "last", BidPath: "bid", AskPath: "ask", ActivityPaths: []string{"volume"}, SymbolFormat: "{BASE}/{QUOTE}",
+		},
+	},
 	"kraken": {
 		url: "https://api.kraken.com/0/public/Ticker",
 		// assetVersion=1 selects keys such as BTC/USD instead of the irregular XXBTZUSD.

@@ -71,7 +71,7 @@ func (r *propertyResult) addRound(c *randomCase, test *bookTest, prices []chain.
 	// A move after the final poll, or within a vendor's normal lag before it, is simultaneous with the sample.
 	low := test.market.TruePrices(time.Now())
 	high := test.market.TruePrices(time.Now())
-	for age := 50 * time.Millisecond; age <= 400*time.Millisecond; age += 50 * time.Millisecond {
+	for age := 50 * time.Millisecond; age <= 400*time.Millisecond+c.getMaxPollDelay(); age += 50 * time.Millisecond {
 		for index, truth := range test.market.TruePrices(time.Now().Add(-age)) {
 			low[index] = min(low[index], truth)
 			high[index] = max(high[index], truth)
@@ -90,6 +90,14 @@ func (r *propertyResult) addRound(c *randomCase, test *bookTest, prices []chain.
 		}
 	}
 	return wrongIndexes
+}
+
+// getMaxPollDelay returns how much earlier than usual the quotes of the slowest vendor may have been read.
+func (c *randomCase) getMaxPollDelay() (delay time.Duration) {
+	for _, vendor := range c.vendors {
+		delay = max(delay, vendor.latency*3/2)
+	}
+	return delay
 }
 
 // isHiddenByWideBooks reports whether price is inside the book of every right vendor that has a current quote, or of one of them
@@ -131,16 +139,39 @@ func (c *randomCase) hasCrashed(test *bookTest, pairIndex int) bool {
 	return false
 }
 
+// W3 and W4.
 func TestOneWrongVendorMovesNoPriceBy50Bps(t *testing.T) {
 	checkProperty(t, 0.5, (*randomCase).addWrongVendor)
 }
 
+// W1, W2 and W5.
 func TestStoppedVendorsDoNotOutvoteOneThatShowsAMove(t *testing.T) {
 	checkProperty(t, 0.3, (*randomCase).addStoppedVendors)
 }
 
+// W6.
 func TestChangeOfUnitAtMostVendorsSetsNoPrice(t *testing.T) {
 	checkProperty(t, 0.5, (*randomCase).addChangeOfUnit)
+}
+
+// M1 and M4.
+func TestSlowVendorsWithOneOutageKeepTheirPrices(t *testing.T) {
+	checkProperty(t, 0.99, (*randomCase).addOutageAndLatency)
+}
+
+// W7.
+func TestOneVendorAlonePricesNothing(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/10; seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			c := drawCase(seed)
+			c.vendors = c.vendors[:1]
+			c.addWrongVendor()
+			c.runRounds(t, func(_ *bookTest, round int, prices []chain.Price) {
+				require.Zero(t, countPriced(prices), "seed %d, round %d", seed, round)
+			})
+		})
+	}
 }
 
 // W8 and W10. The pegged pairs freeze like the others.

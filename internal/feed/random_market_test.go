@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 const (
 	propertyPairCount  = 40
 	propertyRoundCount = 24
+	maxRandomLatency   = 350 * time.Millisecond
 )
 
 // quoteAlteration changes a vendor's quote of the pair at index before it is served.
@@ -29,6 +31,9 @@ type randomVendor struct {
 	// isUnlisted is indexed by pair.
 	isUnlisted []bool
 	alter      quoteAlteration
+	latency    time.Duration
+	// failsAt is zero for a vendor without an outage.
+	failsAt time.Time
 }
 
 // randomCase is a market with thin and pegged pairs, crashes and a depeg, and one validator with 3 to 5 vendors.
@@ -196,6 +201,16 @@ func (c *randomCase) addChangeOfUnit() {
 	}
 }
 
+// addOutageAndLatency makes the vendors busy and slow, and fails one of them from some time on.
+func (c *randomCase) addOutageAndLatency() {
+	c.config.MaxQuietMs = 250
+	for index := range c.vendors {
+		clear(c.vendors[index].isUnlisted)
+		c.vendors[index].latency = time.Duration(c.random.Int64N(int64(maxRandomLatency)))
+	}
+	c.vendors[c.random.IntN(len(c.vendors))].failsAt = c.drawTime()
+}
+
 // serveVendors returns the validator's configuration and the handlers of its sources.
 func (c *randomCase) serveVendors(t *testing.T, test *bookTest) (feed.Config, feed.MockVendors) {
 	var text string
@@ -211,9 +226,20 @@ func (c *randomCase) serveVendors(t *testing.T, test *bookTest) (feed.Config, fe
 			text += fmt.Sprintf("[[feed.sources]]\nname = 'again'\nurl = 'http://127.0.0.1/%s/?again'\n%s", name, keys)
 		}
 		symbols, alter := vendor.newListing(test, index)
-		handlers[name] = feed.Serialize(serveView(test.market.NewView(index, 0), symbols, alter))
+		handlers[name] = vendor.addTransportFaults(feed.Serialize(serveView(test.market.NewView(index, 0), symbols, alter)))
 	}
 	return feed.ParseConfig(t, text), handlers
+}
+
+func (v randomVendor) addTransportFaults(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if !v.failsAt.IsZero() && time.Now().After(v.failsAt) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		handler(writer, request)
+		time.Sleep(v.latency)
+	}
 }
 
 // newListing returns the vendor's symbols, and the alteration that converts its quotes to them.

@@ -62,7 +62,8 @@ func (s *schedule) getLead(history *pollHistory) time.Duration {
 // getMaxAge bounds the time from the start of a poll to the use of its quotes. It covers a backup
 // poll or an idle interval, but not the reference poll of a long period.
 func (s *schedule) getMaxAge(history *pollHistory) time.Duration {
-	return max(backupLead, s.getIdleInterval(), history.minInterval) + backupLead + s.getLead(history) + history.latency
+	interval := max(backupLead, s.getIdleInterval(), history.minInterval)
+	return interval + backupLead + max(s.getLead(history), history.latency) + history.latency
 }
 
 // recordSample keeps an estimate that was already made for the following sample.

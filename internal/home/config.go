@@ -24,16 +24,32 @@ import (
 
 const configFormatVersion = 1
 
+// exampleSources is the first example of docs/sources.md.
 const exampleSources = `
-# A validator abstains on every pair until it has sources. Use at least three independent vendors,
-# and test them with "oracle feed check". docs/sources.md lists the presets and every key.
+# A validator abstains on every pair until it has sources. These six survive the outage of any one exchange.
+# Uncomment them, and test them with "oracle feed check". docs/sources.md lists every key.
 #
 # [[feed.sources]]
-# name = "vendor"
-# url = "https://vendor.example.com/tickers"
-# symbol_path = "symbol"
-# price_path = "price"
-# symbol_format = "{BASE}{QUOTE}"
+# stream = "kraken"
+#
+# [[feed.sources]]
+# stream = "coinbase"
+#
+# [[feed.sources]]
+# stream = "binance"
+# convert_via = "USDT-USD"
+#
+# [[feed.sources]]
+# stream = "okx"
+# convert_via = "USDT-USD"
+#
+# [[feed.sources]]
+# stream = "bybit"
+# convert_via = "USDT-USD"
+#
+# [[feed.sources]]
+# preset = "bitstamp"
+# pairs = ["USDT-USD", "USDC-USD"]
 `
 
 // Role is the kind of node that a home belongs to.

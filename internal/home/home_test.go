@@ -149,15 +149,32 @@ func TestLoadResolvesPathsAgainstTheHome(t *testing.T) {
 	require.Equal(t, slog.LevelDebug, home.Config.LogLevel.Level)
 }
 
-func TestExampleSourceIsValidOnceUncommented(t *testing.T) {
+func TestExampleSourcesAreThoseOfTheManual(t *testing.T) {
 	directory := createHome(t, newValidatorConfig())
 	text, err := os.ReadFile(filepath.Join(directory, ConfigFileName))
 	require.NoError(t, err)
 	settings, example, _ := strings.Cut(string(text), "# [[feed.sources]]")
-	writeConfigText(t, directory, settings+"[[feed.sources]]"+strings.ReplaceAll(example, "# ", ""))
+	writeConfigText(t, directory, settings+"[[feed.sources]]"+strings.ReplaceAll(example, "\n#", "\n"))
 	config, err := ReadConfig(directory)
 	require.NoError(t, err)
-	require.Len(t, config.Feed.Sources, 1)
+
+	manual, err := os.ReadFile("../../docs/sources.md")
+	require.NoError(t, err)
+	_, block, _ := strings.Cut(string(manual), "```toml\n")
+	block, _, _ = strings.Cut(block, "```")
+	writeConfigText(t, directory, settings+block)
+	documented, err := ReadConfig(directory)
+	require.NoError(t, err)
+	require.Len(t, documented.Feed.Sources, 6)
+	require.Equal(t, documented.Feed, config.Feed)
+}
+
+func TestCheckpointPathStartsAtTheHome(t *testing.T) {
+	config := newValidatorConfig()
+	config.Checkpoint = "checkpoint.json"
+	home, err := Load(createHome(t, config))
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(home.Directory, "checkpoint.json"), home.CheckpointFile)
 }
 
 func FuzzAcceptedConfigCanBeWrittenBack(f *testing.F) {

@@ -73,5 +73,9 @@ func (b *Ballot) newRate(decision Decision) Rate {
 		}
 		rate.validAt = max(rate.validAt, v.getValidAt(v))
 	}
+	if rate.SupportCount == 1 {
+		// Even with min_sources = 1, the rate of one vendor must not outvote a direct quote.
+		rate.validAt = 0
+	}
 	return rate
 }
