@@ -154,9 +154,9 @@ func TestChangeOfUnitAtMostVendorsSetsNoPrice(t *testing.T) {
 	checkProperty(t, 0.5, (*randomCase).addChangeOfUnit)
 }
 
-// M1 and M4.
+// M1 and M4. The unpriced results include the restarts during the outage of one of a rate's two vendors.
 func TestSlowVendorsWithOneOutageKeepTheirPrices(t *testing.T) {
-	checkProperty(t, 0.99, (*randomCase).addOutageAndLatency)
+	checkProperty(t, 0.97, (*randomCase).addOutageAndLatency)
 }
 
 // W7.

@@ -23,12 +23,12 @@ type Agreement struct {
 }
 
 // DecideRate is Decide for a convert_via pair. It also returns the agreement to pass to the next sample.
-func (b *Ballot) DecideRate(limits PairLimits, last Agreement, now Instant) (Rate, Agreement) {
+func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement) {
 	decision := b.Decide(limits)
 	switch decision.Outcome {
 	case OutcomePriced:
 		rate := b.newRate(decision)
-		return rate, Agreement{rate.Value, rate.margin, min(rate.validAt, now)}
+		return rate, Agreement{rate.Value, rate.margin, rate.validAt}
 	case OutcomeTooFewVendors:
 		limits.MinSources = 1
 		return b.continueRate(limits, last), last
@@ -71,7 +71,7 @@ func (b *Ballot) newRate(decision Decision) Rate {
 		if rate.lastMover.Reading == nil || v.moves.movedAt > rate.lastMover.moves.movedAt {
 			rate.lastMover = *v
 		}
-		rate.validAt = max(rate.validAt, v.getValidAt(v))
+		rate.validAt = max(rate.validAt, min(v.getValidAt(v), v.ObservedAt))
 	}
 	if rate.SupportCount == 1 {
 		// Even with min_sources = 1, the rate of one vendor must not outvote a direct quote.
