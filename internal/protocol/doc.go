@@ -21,7 +21,7 @@
 //  4. height.advanceVoting runs pacemaker.Pacemaker.Advance, which calls consensus.Instance.Notarize for the frozen
 //     block. Each own vote passes signing's recorder.RecordVote, height.SendVote and broadcast.Router.SendVote.
 //  5. consensus.Instance.Advance turns a quorum of votes into a notarization and casts finalize. The next quorum decides.
-//     If the sets differ, the pacemaker calls Nullify and runs further views, with Notarize for each proposed block.
+//     If the sets differ, the pacemaker calls Nullify, and Notarize for their union. After that each view has a leader.
 //  6. height.announceDecision sends the finalization, and the report from signing.Height.GetReveal.
 //  7. Replica.finishHeight calls Replica.enterPriceHeight.
 //

@@ -23,12 +23,11 @@ func (c *Clock) ScheduleAt(times ...time.Duration) {
 	}
 }
 
-// Mark sets a zero *at to the current time, and returns *at.
-func (c *Clock) Mark(at *time.Duration) time.Duration {
+// SetOnce sets a zero *at to the current time.
+func (c *Clock) SetOnce(at *time.Duration) {
 	if *at == 0 {
 		*at = c.Now
 	}
-	return *at
 }
 
 // GetTime returns Now as a time.Time with an arbitrary origin, for rate limiters.

@@ -16,7 +16,7 @@ type proposal struct {
 // ReceiveProposal keeps member's first proposal of its highest view.
 func (p *Pacemaker) ReceiveProposal(member int, message *wire.Proposal) {
 	switch view := message.GetView(); {
-	case view == 0 || !message.GetBlock().IsWellFormed(len(p.proposals)):
+	case view == frozenView || !message.GetBlock().IsWellFormed(len(p.proposals)):
 		p.Members.ReportDrop(wire.DropMalformed)
 	case view > p.Agreement.View()+consensus.ViewWindow:
 		p.Members.ReportDrop(wire.DropFuture)
@@ -30,14 +30,60 @@ func (p *Pacemaker) ReceiveProposal(member int, message *wire.Proposal) {
 
 // supplyLeaders gives the leaders of this view and the next every frozen set by the time that they may propose.
 func (p *Pacemaker) supplyLeaders() {
-	firstView := max(p.view, 1)
+	firstView := max(p.view, FirstLedView)
 	for view := firstView; view <= firstView+1; view++ {
-		if leader := p.findLeader(view); leader == p.Members.Self {
+		leader := p.findLeader(view)
+		if leader == p.Members.Self {
 			p.Exchange.CollectSets(view, p.Members.Clock.HasReached(p.getAnnouncementDeadline(0)))
 		} else {
 			p.Exchange.OfferBlock(leader, p.Agreement.Frozen())
 		}
 	}
+
+	if p.view >= FirstLedView {
+		p.Exchange.RelayFor(p.findLeader(p.view), p.view)
+	}
+	if p.view >= unionView {
+		p.Exchange.RelayFor(p.findLeader(p.view+1), p.view+1)
+		p.prepareNextView()
+	}
+}
+
+// prepareNextView lets the next leader spread its block's reveals while the nullification is on its way.
+func (p *Pacemaker) prepareNextView() {
+	isLeaving := p.Agreement.HasVoted(p.view, chain.Nullify) && p.Agreement.Notarization() == nil
+	if !isLeaving || p.Pool.IsSeal() || p.findLeader(p.view+1) != p.Members.Self {
+		return
+	}
+	collectedAt := p.slowAt + p.Members.Timing.ForView(p.view+1).Collection
+	p.Members.Clock.ScheduleAt(collectedAt)
+	if p.Members.Clock.HasReached(collectedAt) {
+		p.prepareBlock(p.view + 1)
+	}
+}
+
+// prepareBlock fixes the block of all entries for view. A reveal that arrives later is in no timely member's frozen set,
+// and adding it would let faulty members put their reveals on the leader's uplink at the last moment.
+func (p *Pacemaker) prepareBlock(view uint32) *viewState {
+	state := p.getView(view)
+	if state.prepared == nil {
+		state.prepared = p.Pool.BuildAll()
+		state.isRelayed = p.Exchange.Spread(state.prepared)
+	}
+	return state
+}
+
+// notarizeProposal votes for the leader's block.
+func (p *Pacemaker) notarizeProposal() (hasVoted bool) {
+	leader := p.findLeader(p.view)
+	if leader == p.Members.Self {
+		p.proposeIfDue()
+	}
+	proposed := p.proposals[leader]
+	if proposed.view != p.view {
+		return false
+	}
+	return p.notarizeBlock(proposed.blockHash, p.Members.NewBitmap(leader))
 }
 
 // proposeIfDue sends this member's proposal, once per view.
@@ -50,26 +96,23 @@ func (p *Pacemaker) proposeIfDue() {
 	if !p.Members.Clock.HasReached(startAt) {
 		return
 	}
-	block := p.chooseBlock()
-	if block == nil {
-		return
-	}
 
-	p.proposals[p.Members.Self] = proposal{p.view, block.Hash}
-	p.Router.ForwardCertificates()
-	p.Exchange.SendProposal(p.view, block)
+	// Members may be locked on the highest notarized block, so the leader repeats it. While that block is being fetched,
+	// only a nullification justifies another.
+	notarization := p.Agreement.Notarization()
+	switch {
+	case notarization != nil && p.Pool.GetBlock(notarization.BlockHash) != nil:
+		block := p.Pool.GetBlock(notarization.BlockHash)
+		p.Router.ForwardNotarization(notarization.Message)
+		p.propose(block, p.Exchange.Spread(block))
+	case notarization == nil || p.Agreement.IsNullified(p.view-1):
+		state := p.prepareBlock(p.view)
+		p.propose(state.prepared, state.isRelayed)
+	}
 }
 
-// chooseBlock repeats the highest notarized block, on which members may be locked. Otherwise it builds the block of
-// every entry. It returns nil while it must wait for the notarized block.
-func (p *Pacemaker) chooseBlock() *pool.Block {
-	notarization := p.Agreement.Notarization()
-	if notarization == nil {
-		return p.Pool.BuildAll()
-	}
-	block := p.Pool.GetBlock(notarization.BlockHash)
-	if block == nil && p.Agreement.IsNullified(p.view-1) {
-		return p.Pool.BuildAll()
-	}
-	return block
+func (p *Pacemaker) propose(block *pool.Block, isRelayed bool) {
+	p.proposals[p.Members.Self] = proposal{p.view, block.Hash}
+	p.Router.ForwardCertificates()
+	p.Exchange.SendProposal(p.view, block, isRelayed)
 }

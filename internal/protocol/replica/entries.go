@@ -16,7 +16,7 @@ const sampleEstimateTolerance = 10 * time.Millisecond
 func (r *Replica) advancePacer() {
 	h := r.current
 	previousPulse := r.pacer.Pulse()
-	commitRound := h.collector.CountArrivals()
+	commitRound := h.collector.GetCommitRound()
 	r.pacer.Advance(r.wall, round.Progress{ParentRound: r.tip.Header.Round, IsSealed: !h.pool.IsSeal(), CommitRound: commitRound})
 
 	pulse := r.pacer.Pulse()
@@ -85,10 +85,10 @@ func (r *Replica) freezeOrRepairEntries() {
 	}
 
 	awaited, extraGrace := r.findAwaitedMembers()
-	r.clock.Mark(&h.startAt)
-	reason := h.collector.Check(h.startAt, extraGrace, awaited)
+	r.clock.SetOnce(&h.startAt)
+	reason := h.collector.FindFreezeReason(h.startAt, extraGrace, awaited)
 	if reason == "" {
-		r.clock.Mark(&h.dueAt)
+		r.clock.SetOnce(&h.dueAt)
 		h.exchange.RepairEntries(h.dueAt, awaited)
 		return
 	}

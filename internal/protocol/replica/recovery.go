@@ -18,7 +18,7 @@ func (r *Replica) repeatRecoveryRequests() {
 		return
 	}
 
-	r.clock.Mark(&r.recoveryRequestedAt)
+	r.clock.SetOnce(&r.recoveryRequestedAt)
 	if r.clock.HasReached(r.recoveryRequestedAt + r.members.Timing.Retransmission) {
 		r.recoveryRequestedAt = r.clock.Now
 		for _, p := range r.members.Peers {

@@ -39,8 +39,8 @@ func NewCollector(members *peers.Members, entries *pool.Pool) *Collector {
 	return c
 }
 
-// CountArrivals returns the highest round with commits of more than W/3, or 0.
-func (c *Collector) CountArrivals() uint64 {
+// GetCommitRound returns the highest round with commits of more than W/3, or 0.
+func (c *Collector) GetCommitRound() uint64 {
 	c.addArrivals()
 	return c.commitRound
 }
@@ -68,8 +68,8 @@ func (c *Collector) GetGraceEnd(startAt time.Duration) time.Duration {
 	return max(startAt+c.members.Timing.Grace, c.enoughAt+c.members.Timing.MinGrace)
 }
 
-// Check returns the reason to freeze now, or "". awaited members get the grace interval and extraGrace.
-func (c *Collector) Check(startAt, extraGrace time.Duration, awaited chain.Bitmap) string {
+// FindFreezeReason returns the reason to freeze now, or "". awaited members get the grace interval and extraGrace.
+func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited chain.Bitmap) string {
 	c.addArrivals()
 	// A seal needs a quorum of commits. A price block may have fewer reveals, and then has no prices.
 	if c.pool.IsSeal() && !c.pool.HasQuorum() {
@@ -79,7 +79,7 @@ func (c *Collector) Check(startAt, extraGrace time.Duration, awaited chain.Bitma
 		return c.freezeAt(startAt+c.members.Timing.Cutoff, FreezeCutoff)
 	}
 
-	c.members.Clock.Mark(&c.enoughAt)
+	c.members.Clock.SetOnce(&c.enoughAt)
 	if c.pool.Members.Contains(awaited) {
 		return FreezeComplete
 	}

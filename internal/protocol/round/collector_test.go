@@ -16,7 +16,7 @@ func waitForFreeze(c *Collector, awaited chain.Bitmap) (string, time.Duration) {
 	clock := c.members.Clock
 	for startAt := clock.Now; ; clock.Now = clock.WakeAt {
 		clock.WakeAt = startAt + time.Hour
-		if reason := c.Check(startAt, 0, awaited); reason != "" || clock.Now == startAt+time.Hour {
+		if reason := c.FindFreezeReason(startAt, 0, awaited); reason != "" || clock.Now == startAt+time.Hour {
 			return reason, clock.Now - startAt
 		}
 	}

@@ -10,12 +10,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -49,6 +48,7 @@ type Message struct {
 	//	*Message_RecoveryResponse
 	//	*Message_StateRequest
 	//	*Message_Nomination
+	//	*Message_RelayRequest
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -251,6 +251,15 @@ func (x *Message) GetNomination() *Nomination {
 	return nil
 }
 
+func (x *Message) GetRelayRequest() *Block {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RelayRequest); ok {
+			return x.RelayRequest
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -334,6 +343,11 @@ type Message_Nomination struct {
 	Nomination *Nomination `protobuf:"bytes,21,opt,name=nomination,proto3,oneof"`
 }
 
+type Message_RelayRequest struct {
+	// A leader asks the receiver to send the reveals of these members to each announcer that lacks them. The hash is zero.
+	RelayRequest *Block `protobuf:"bytes,22,opt,name=relay_request,json=relayRequest,proto3,oneof"`
+}
+
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Entry) isMessage_Body() {}
@@ -367,6 +381,8 @@ func (*Message_RecoveryResponse) isMessage_Body() {}
 func (*Message_StateRequest) isMessage_Body() {}
 
 func (*Message_Nomination) isMessage_Body() {}
+
+func (*Message_RelayRequest) isMessage_Body() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1288,7 +1304,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v2\"\xa8\a\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\xe6\a\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v2.StatusH\x00R\x06status\x12\x16\n" +
@@ -1310,7 +1326,8 @@ const file_wire_proto_rawDesc = "" +
 	"\rstate_request\x18\x11 \x01(\fH\x00R\fstateRequest\x12<\n" +
 	"\n" +
 	"nomination\x18\x15 \x01(\v2\x1a.oracle.wire.v2.NominationH\x00R\n" +
-	"nominationB\x06\n" +
+	"nomination\x12<\n" +
+	"\rrelay_request\x18\x16 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\frelayRequestB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
 	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xd1\x01\n" +
 	"\x06Status\x12\x12\n" +
@@ -1424,20 +1441,21 @@ var file_wire_proto_depIdxs = []int32{
 	8,  // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
 	10, // 9: oracle.wire.v2.Message.recovery_response:type_name -> oracle.wire.v2.RecoveryResponse
 	3,  // 10: oracle.wire.v2.Message.nomination:type_name -> oracle.wire.v2.Nomination
-	2,  // 11: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
-	9,  // 12: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
-	5,  // 13: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
-	12, // 14: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	13, // 15: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
-	2,  // 16: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
-	2,  // 17: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
-	5,  // 18: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
-	6,  // 19: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	2,  // 11: oracle.wire.v2.Message.relay_request:type_name -> oracle.wire.v2.Block
+	2,  // 12: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	9,  // 13: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	5,  // 14: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
+	12, // 15: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	13, // 16: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	2,  // 17: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	2,  // 18: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	5,  // 19: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	6,  // 20: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1463,6 +1481,7 @@ func file_wire_proto_init() {
 		(*Message_RecoveryResponse)(nil),
 		(*Message_StateRequest)(nil),
 		(*Message_Nomination)(nil),
+		(*Message_RelayRequest)(nil),
 	}
 	file_wire_proto_msgTypes[11].OneofWrappers = []any{
 		(*Record_Start)(nil),

@@ -12,12 +12,8 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-const (
-	// NoIncumbent means that view 1 has only drawn candidates.
-	NoIncumbent = -1
-	// drawCount candidates are all absent in 1 of 6,500 views, if a third of the weight is.
-	drawCount = 8
-)
+// drawCount candidates are all absent in 1 of 6,500 views, if a third of the weight is.
+const drawCount = 8
 
 // election chooses the leader of one view. Each member nominates the first candidate that it has
 // heard from, so a paused one costs no view. Members that disagree on the result lose one view at most.
@@ -55,10 +51,10 @@ func findMemberAtWeight(committee *chain.Committee, offset uint64) (member int) 
 	return member
 }
 
-// updateTimelyAnnouncers stops at the deadline for the first two leaders. After a stall only faulty members may have
+// updateTimelyAnnouncers stops at the deadline, for the first two leaders. After a stall only faulty members may have
 // met that deadline, so later leaders come from all announcers.
 func (p *Pacemaker) updateTimelyAnnouncers() {
-	if p.Agreement.View() > 1 || !p.Members.Clock.HasReached(p.getAnnouncementDeadline(0)) {
+	if p.Agreement.View() > FirstLedView || !p.Members.Clock.HasReached(p.getAnnouncementDeadline(0)) {
 		p.timelyAnnouncers = append(p.timelyAnnouncers[:0], p.Exchange.Announcers...)
 	}
 }
@@ -69,9 +65,8 @@ func (p *Pacemaker) findNominee(view uint32) (nominee int, isSettled bool) {
 	e := &p.getView(view).election
 	if e.candidates == nil {
 		e.candidates = drawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
-		// A draw at every height would give the faulty members a third of all first views.
-		if view == 1 && p.Incumbent != NoIncumbent {
-			e.candidates = slices.Insert(e.candidates, 0, p.Incumbent)
+		if view == FirstLedView {
+			e.candidates = slices.Concat(p.Incumbents, e.candidates)
 		}
 	}
 	for _, candidate := range e.candidates {
@@ -130,22 +125,5 @@ func (p *Pacemaker) ReceiveNomination(member int, nomination *wire.Nomination) {
 	e.weights[nominee] += p.Members.GetWeight(member)
 	if p.Members.Committee.ExceedsThird(e.weights[nominee]) && e.weights[nominee] > e.weights[e.winner] {
 		e.winner = nominee
-	}
-}
-
-// ChooseIncumbent returns the first candidate of the next height, once this one is decided in view. A
-// leader keeps the role only if the height took no longer than an honest leader needs, so a faulty
-// incumbent cannot be much slower than an honest one. All members see the decision within one delay.
-func (p *Pacemaker) ChooseIncumbent(view uint32) int {
-	ledView := max(view, 1)
-	startAt := p.getView(ledView).startAt
-	isLate := startAt != 0 && p.Members.Clock.HasReached(startAt+p.Members.Timing.ForView(ledView).Incumbency)
-	switch {
-	case p.view > ledView+1 || isLate:
-		return NoIncumbent
-	case view == 0 || startAt == 0:
-		return p.Incumbent
-	default:
-		return p.findLeader(view)
 	}
 }

@@ -1,0 +1,114 @@
+package broadcast
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const (
+	// maxDirectSize is what a leader sends of missing reveals by itself: 42 ms of the slowest supported uplink.
+	maxDirectSize = 512 << 10
+	// relayCount relays of one reveal are all faulty in 1 of 6,500 cases, if a third of the members is.
+	relayCount = 8
+)
+
+// Spread has relays send the reveals of block that announcers lack, if they are too many for this member's uplink.
+// It reports whether it did. The relays are drawn in private, so faulty members cannot arrange to be chosen.
+func (e *Exchange) Spread(block *pool.Block) (isRelayed bool) {
+	missing, missingSize := e.findMissingReveals(block)
+	if missingSize <= maxDirectSize {
+		return false
+	}
+
+	relays := slices.Collect(e.Announcers.All())
+	random := rand.New(rand.NewPCG(e.drawSalt(), 0))
+	random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+
+	// Each relay gets at most relayCount reveals.
+	assignments := make([][]int, len(relays))
+	for slot := range relayCount * min(len(missing), len(relays)) {
+		index := slot % len(relays)
+		assignments[index] = append(assignments[index], missing[slot/relayCount])
+	}
+
+	for index, authors := range assignments {
+		if authors != nil {
+			e.sendRelayRequest(relays[index], e.members.NewBitmap(authors...))
+		}
+	}
+	return true
+}
+
+// findMissingReveals returns the authors of the reveals of block that any announcer lacks, and the size of all those copies.
+func (e *Exchange) findMissingReveals(block *pool.Block) (authors []int, size int) {
+	if e.pool.IsSeal() {
+		return nil, 0
+	}
+	for _, entry := range block.Entries {
+		if count := e.findAnnouncersWithout(entry.Member).Count(); count > 0 {
+			authors = append(authors, entry.Member)
+			size += count * len(entry.Encoded)
+		}
+	}
+	return authors, size
+}
+
+func (e *Exchange) findAnnouncersWithout(author int) chain.Bitmap {
+	announcers := e.members.NewBitmap()
+	for member := range e.Announcers.All() {
+		if !e.getAnnouncedSet(member).Has(author) {
+			announcers.Set(member)
+		}
+	}
+	return announcers
+}
+
+func (e *Exchange) getAnnouncedSet(member int) chain.Bitmap {
+	return e.senders[member].announcement.Description.GetMembers()
+}
+
+func (e *Exchange) sendRelayRequest(relay int, authors chain.Bitmap) {
+	request := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: authors}
+	size := 0
+	for author := range authors.Subtract(e.getAnnouncedSet(relay)).All() {
+		encoded := e.pool.GetEntry(author).Encoded
+		size += len(encoded)
+		if size <= maxAttachedSize {
+			request.Entries = append(request.Entries, encoded)
+		}
+	}
+	e.members.Send(e.members.Peers[relay], &wire.Message{Height: e.height, Body: &wire.Message_RelayRequest{RelayRequest: request}})
+}
+
+// ReceiveRelayRequest keeps member's newest request until member is known to lead.
+func (e *Exchange) ReceiveRelayRequest(member int, request *wire.Block) {
+	if e.pool.IsSeal() || !request.IsWellFormed(len(e.members.Peers)) || chain.Bitmap(request.GetMembers()).Count() > relayCount {
+		e.members.ReportDrop(wire.DropMalformed)
+		return
+	}
+	e.senders[member].relayRequest = request
+}
+
+// RelayFor serves one request of the leader of view. Each reveal is relayed once per height.
+func (e *Exchange) RelayFor(leader int, view uint32) {
+	from := &e.senders[leader]
+	if from.relayRequest == nil || from.relayedView >= view {
+		return
+	}
+	request := from.relayRequest
+	from.relayRequest = nil
+	from.relayedView = view
+	if err := e.pool.AddMissing(request.GetEntries()); err != nil {
+		e.members.ReportDrop(wire.DropInvalid)
+	}
+
+	authors := e.pool.Members.Intersect(request.GetMembers()).Subtract(e.relayed)
+	e.relayed = e.relayed.Union(authors)
+	for author := range authors.All() {
+		e.members.SendToMembers(e.findAnnouncersWithout(author), wire.NewEntryMessage(e.height, e.pool.GetEntry(author).Encoded))
+	}
+}

@@ -1,0 +1,58 @@
+package pacemaker
+
+import (
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// The first views have no leader. In frozenView a member votes for its frozen set. If the sets differ, usually by an
+// entry that arrived as the grace interval ended, it votes in unionView for all entries that any member has frozen.
+// That block contains each voter's frozen set, so the inclusion rule applies unchanged.
+const (
+	frozenView = 0
+	unionView  = 1
+	// FirstLedView is the first view with a leader.
+	FirstLedView = 2
+)
+
+// findFrozenViewEnd returns when to nullify frozenView, which starts unionView.
+func (p *Pacemaker) findFrozenViewEnd() (endAt time.Duration, isKnown bool) {
+	tally := p.Agreement.GetTally()
+	if tally.LeadingWeight == tally.VotedWeight {
+		return p.findPostQuorumEnd()
+	}
+
+	// Members that finalize a notarization of frozenView are locked, and unionView then fails. Members whose announcements
+	// are still in transit may add to the union. Once neither is possible, waiting gains nothing.
+	committee := p.Members.Committee
+	expected := p.Pool.Possible.Intersect(p.Members.FindResponsive(0))
+	pendingWeight := max(committee.SumWeights(expected), tally.VotedWeight) - tally.VotedWeight
+	canBeNotarized := committee.IsQuorum(tally.LeadingWeight + pendingWeight)
+	if !canBeNotarized && p.getUnion().Contains(expected) {
+		return p.Members.Clock.Now, true
+	}
+	return p.slowAt + p.Members.Timing.Announcement, true
+}
+
+func (p *Pacemaker) getUnion() chain.Bitmap {
+	return p.Exchange.Announced.Union(p.Agreement.Frozen().Members)
+}
+
+// notarizeUnion votes for the union, or for the notarized block of frozenView, on which members may be locked.
+func (p *Pacemaker) notarizeUnion() (hasVoted bool) {
+	if notarization := p.Agreement.Notarization(); notarization != nil {
+		// Unless a member has left frozenView without the notarization, the finalization is on its way.
+		isNeeded := p.Agreement.GetTally().NotarizeWeight > 0 || p.Agreement.HasVoted(frozenView, chain.Nullify)
+		if !isNeeded {
+			return false
+		}
+		return p.notarizeBlock(notarization.BlockHash, notarization.Signers)
+	}
+
+	union := p.getUnion()
+	if !p.Pool.Members.Contains(union) {
+		return false
+	}
+	return p.Agreement.Notarize(p.Pool.Build(union).Hash)
+}
