@@ -99,3 +99,12 @@ func TestForgedCertificatesAreVerifiedWithinTheBudget(t *testing.T) {
 	}
 	require.Equal(t, searchForgerCount, h.config.Offenders.Count())
 }
+
+func TestSearchEndsWhenItsViewLeavesTheWindow(t *testing.T) {
+	h := newHarness(searchMemberCount)
+	h.receiveMixedVotes(newNotarize(0, blockA))
+	h.runBoundedStep(t)
+	h.RestoreCertificate(h.signCertificate(newNullify(ViewWindow), 1))
+	h.runBoundedStep(t)
+	require.Equal(t, maxPairingsPerStep, h.checkCount)
+}

@@ -161,3 +161,27 @@ func TestCandidateResolvesOnceItsEntriesArriveUnlessOneIsInvalid(t *testing.T) {
 	require.Nil(t, pool.Resolve(invalid))
 	require.Equal(t, f.Seal, pool.Resolve(valid).Seal)
 }
+
+func TestAddMissingAddsEveryEntryUpToAQuorum(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	pool := NewRevealPool(f.tip, f.Seal)
+	var entries [][]byte
+	for _, reveal := range f.Reveals[:5] {
+		entries = append(entries, reveal.Encode())
+	}
+	require.NoError(t, pool.AddMissing(entries))
+	require.True(t, pool.HasQuorum())
+}
+
+// acceptingVerifier stands for a signer that makes several valid signatures of one message, as Ed25519 allows.
+type acceptingVerifier struct{ chain.StandardVerifier }
+
+func (acceptingVerifier) Verify(chain.MemberKey, []byte, chain.Signature) bool { return true }
+
+func TestSecondSignatureOfOneCommitIsNoConflict(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	pool := NewCommitPool(f.tip, acceptingVerifier{}, func(_, _ *chain.Commit) { t.Error("a conflict was reported") })
+	f.addEntries(t, pool, 0)
+	f.Seal.Commits[0].Signature[0]++
+	f.addEntries(t, pool, 0)
+}

@@ -164,3 +164,11 @@ func TestResetKeepsTheRecordsThatAreNotYetReplayed(t *testing.T) {
 	require.True(t, isReset)
 	require.Equal(t, []*wire.Record{newStart(5, 0), newVote(5), newVote(6), newVote(7), newVote(8)}, records)
 }
+
+func TestHandshakeStaysDoneUnderTheNextCommittee(t *testing.T) {
+	r := New(nil, false, false, height, nonce)
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
+	require.True(t, r.IsDone())
+	r.Advance(chaintest.NewBuilder(10, 1, 1000).Tip.Committee, 0, height+2)
+	require.True(t, r.IsDone())
+}

@@ -45,9 +45,7 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 		"one request is answered at once, and only the newest of the others waits",
 	)
 
-	revealCount := countReplies(t, sim.ClassReveal, entryRequests...)
-	require.GreaterOrEqual(t, revealCount, 4)
-	require.Less(t, revealCount, 4*requestCount/2)
+	require.Equal(t, 32, countReplies(t, sim.ClassReveal, entryRequests...), "the burst")
 
 	recoveryRequest := &wire.Message{Height: 3, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
 	require.Equal(t, 1, countReplies(t, sim.ClassRecovery, slices.Concat(syncRequests, entryRequests, []*wire.Message{recoveryRequest})...),

@@ -15,9 +15,9 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// The file holds each log write of round 1, in order, from a lockstepNetwork on release 0fe89c5. At the seal height, the finalize votes
-// of view 0 and the proposal of view 1 were dropped, so the logs have locks and a failed view. At the price height member 3 was silent.
-// After each write, all members restart on today's code.
+// The file holds each log write of round 1, in order, from a lockstepNetwork on release 0fe89c5. At the seal height, the proposal
+// of view 1 and the finalize votes before view 2 were dropped, so the logs have locks and a failed view. At the price height member 3
+// was silent. After each write, all members restart on today's code.
 func TestLogsOfTheReleasedVersionReplayInMidRound(t *testing.T) {
 	content, err := os.ReadFile("testdata/log-writes-0fe89c5.jsonl")
 	require.NoError(t, err)

@@ -57,7 +57,7 @@ func (h *Height) checkRecoveryAnswer(peer chain.MemberKey) {
 
 // provesLostCommit reports whether encoded is a valid commit of this member that the log lacks.
 func (h *Height) provesLostCommit(encoded []byte) bool {
-	if !h.Pool.IsSeal() || len(encoded) == 0 || bytes.Equal(encoded, h.ownCommit.GetCommit()) {
+	if !h.Pool.IsSeal() || bytes.Equal(encoded, h.ownCommit.GetCommit()) {
 		return false
 	}
 	entry, _, err := h.Pool.Add(encoded)

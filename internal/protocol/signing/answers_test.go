@@ -80,7 +80,6 @@ func TestObserverChecksNoAnswer(t *testing.T) {
 	require.Zero(t, f.offenders.Count())
 }
 
-// Otherwise a faulty member could repeat the proof, and move the bound, for as long as the height lasts.
 func TestKnownLossIsNotProvenAgain(t *testing.T) {
 	f := startNode(0, nil, true)
 	f.receiveAnswer(1, 1, &wire.RecoveryResponse{})
@@ -132,4 +131,18 @@ func TestBoundOfLostVotesDoesNotCrossAHandover(t *testing.T) {
 	f.round.Header.NextCommitteeHash = next.Hash()
 	require.Same(t, next, f.state.ExtendChain(f.round, next).Committee)
 	require.False(t, f.recovery.CanVote(4))
+}
+
+// Every member has the reveal, and the log of a price height has no commit to compare it with.
+func TestOwnRevealInAnAnswerProvesNoLoss(t *testing.T) {
+	f := startNode(0, nil, false)
+	for member := 1; member <= 2; member++ {
+		f.receiveAnswer(member, 1, &wire.RecoveryResponse{})
+	}
+	f.recovery.Advance(f.tip.Committee, 0, 1)
+	f.decideSeal()
+	f.enterPriceHeight()
+	require.NotEmpty(t, f.GetOwnEntry())
+	require.True(t, f.receiveAnswer(3, 2, &wire.RecoveryResponse{Commit: f.GetOwnEntry()}))
+	require.False(t, f.recovery.HasLostVotes(2))
 }

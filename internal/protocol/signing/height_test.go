@@ -73,6 +73,7 @@ func TestReportIsRevealedOnlyAfterTheFinalization(t *testing.T) {
 	f.commitReport(1)
 	f.addCommits(1, 2, 3)
 	sealHash := f.Pool.BuildAll().Hash
+	require.Nil(t, f.GetDecidedBlock())
 	require.Nil(t, f.GetReveal())
 	f.certify(chain.Notarize, sealHash)
 	require.Nil(t, f.GetReveal())

@@ -80,3 +80,10 @@ func TestDecidedSealIsLoggedWithTheFirstRecordOfThePriceHeight(t *testing.T) {
 	restarted.enterPriceHeight()
 	require.Equal(t, f.Agreement.Frozen().Hash, restarted.Agreement.Frozen().Hash)
 }
+
+func TestCommitOfAnotherKeyIsNoOwnEntry(t *testing.T) {
+	f := newFixture()
+	f.commitReport(1)
+	f.syncLog()
+	require.Nil(t, startNode(1, f.disk, false).GetOwnEntry())
+}

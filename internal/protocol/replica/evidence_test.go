@@ -1,0 +1,34 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Member 3 sends member 0 two conflicting votes once round 1 has pulsed.
+func TestConflictingVotesAreVerifiedAfterTheRound(t *testing.T) {
+	for signer, expectedCount := range map[int]int{faultyMember: 1, nonMember: 0} {
+		network := newLockstepNetwork(t, [lockstepMemberCount][]*wire.Record{})
+		network.runStep()
+		for block := range byte(2) {
+			vote := chain.Vote{Kind: chain.Notarize, View: 1, BlockHash: chain.Hash{block}}
+			share := chaintest.NewKey(signer).SignShare(vote.Message(network.genesis.NetworkID(), 1))
+			network.replicas[0].Receive(network.now, network.keys[faultyMember], wire.NewVoteMessage(1, wire.NewVote(vote, share)))
+		}
+
+		var roundCount, evidenceCount int
+		for range 200 {
+			output := network.runStep()[0]
+			roundCount += len(output.Rounds)
+			evidenceCount += len(output.Evidence)
+			require.LessOrEqual(t, evidenceCount, roundCount)
+		}
+		require.Equal(t, 1, roundCount)
+		require.Equal(t, expectedCount, evidenceCount, "signed by key %d", signer)
+	}
+}
