@@ -68,6 +68,7 @@ func newSearchCommand() *cobra.Command {
 		Args: cobra.NoArgs}
 	o.addFlags(command)
 	var size adversary.NetworkSize
+	skipsShrinking := command.Flags().Bool("no-shrink", false, "store each attack at once, with its needless rules and faults")
 	command.Flags().IntVar(&size.MemberCount, "members", 0, "size of the genesis committee; 0 draws 4 to 13")
 	command.Flags().IntVar(&size.PairCount, "pairs", 0, "pairs, on links of 100 Mbit/s; 0 draws a few, or 400 in large committees")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -79,7 +80,8 @@ func newSearchCommand() *cobra.Command {
 		}
 
 		out := command.OutOrStdout()
-		search := adversary.Search{Seed: o.seed, Size: size, WorkerCount: o.workerCount, RunCount: o.runCount}
+		search := adversary.Search{Seed: o.seed, Size: size, WorkerCount: o.workerCount, RunCount: o.runCount,
+			SkipsShrinking: *skipsShrinking}
 		search.Report = func(finding adversary.Finding) error {
 			fmt.Fprintf(out, "run %d violates an invariant, after %v of CPU time\n", finding.RunCount, finding.CPUTime.Round(time.Second))
 			return o.writeAttack(out, fmt.Sprintf("%s-%d", finding.Violation.Invariant, finding.RunCount), finding.Attack)

@@ -191,3 +191,58 @@ func BenchmarkAttacks(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+// runTactic returns the events of the honest members under count draws of a tactic.
+func runTactic(t *testing.T, selected tactic, count uint64) map[string]int {
+	events := map[string]int{}
+	for seed := range count {
+		g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
+		g.drawNetwork(NetworkSize{MemberCount: 7})
+		g.drawPlainNetwork()
+		g.Rules = selected.drawRules(g)
+
+		result := runAttack(t, &g.Attack)
+		require.Nil(t, result.Violation, "%s", g.Encode())
+		for name, eventCount := range result.Events {
+			events[name] += eventCount
+		}
+	}
+	return events
+}
+
+func TestTacticsReachTheHonestMembers(t *testing.T) {
+	for expectedEvent, drawRules := range map[string]func(*generator) []Rule{
+		"nullification": (*generator).drawSplitAnnouncements,
+		"drop invalid":  (*generator).drawInvalidShares,
+	} {
+		require.Positive(t, runTactic(t, tactic{drawRules: drawRules}, 20)[expectedEvent], expectedEvent)
+	}
+}
+
+// Node 2 is down and node 3 sends no vote, so only a certificate from the adversary can complete a quorum.
+func TestAssembledCertificatesAreAccepted(t *testing.T) {
+	attack := newHealthyAttack(3)
+	attack.Faults = []Fault{{At: time.Second, Nodes: []int{2}, Crash: &sim.Crash{}}}
+	attack.Rules = []Rule{{On: SourceOwn, Action: ActionDrop, Types: []string{"vote", "certificate", "sync_response"}}}
+	isPublished := func() bool {
+		config, err := attack.BuildConfig()
+		require.NoError(t, err)
+		config.Liveness = sim.LivenessNone
+		result, err := sim.Run(config)
+		require.NoError(t, err)
+		return result.FindRound(1) != nil && len(result.FindRound(1).StoredAt) == 2
+	}
+	require.False(t, isPublished())
+
+	attack.Rules = append(attack.Rules, Rule{On: SourceQuorum, Action: ActionSend, Message: "certificate",
+		Fields: map[string]string{"certificate.block_hash": "most_voted"}})
+	require.True(t, isPublished())
+}
+
+func TestSendersTakeTheViewsInTurn(t *testing.T) {
+	rule := ruleState{Rule: &Rule{SendersPerView: 2}, senders: []int{9, 8, 7, 6, 5}}
+	for view, expected := range [][]int{{9, 8}, {7, 6}, {5}, {9, 8}} {
+		senders := slices.DeleteFunc(slices.Clone(rule.senders), func(node int) bool { return !rule.isSenderOfView(node, uint32(view)) })
+		require.Equal(t, expected, senders, "view %d", view)
+	}
+}

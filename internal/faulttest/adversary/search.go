@@ -33,6 +33,8 @@ type Search struct {
 	WorkerCount int
 	// RunCount, unless 0, ends the search before its context does.
 	RunCount int
+	// SkipsShrinking reports attacks as they were drawn. Shrinking one on 120 members takes about 10 CPU minutes.
+	SkipsShrinking bool
 	// Report receives each shrunk attack that differs in kind from the earlier ones. Its error ends the search.
 	Report func(finding Finding) error
 
@@ -228,7 +230,7 @@ func (s *Search) markSeen(signature string) bool {
 func (s *Search) reportFinding(ctx context.Context, finding Finding) error {
 	kind := getViolationKind(finding.Violation)
 	isReproduced := func(simpler *Attack) bool {
-		if ctx.Err() != nil {
+		if s.SkipsShrinking || ctx.Err() != nil {
 			return false
 		}
 		result, err := simpler.Run()

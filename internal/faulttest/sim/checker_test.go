@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+func newIdleSimulation(t *testing.T) *simulation {
+	s, err := newSimulation(NewConfig(4))
+	require.NoError(t, err)
+	s.openRound(s.genesis.Header())
+	return s
+}
+
+func TestThirdCrowdedOutRoundOfAWindowIsAViolation(t *testing.T) {
+	s := newIdleSimulation(t)
+	for _, round := range []uint64{1, 60, 60, 121} {
+		require.NotPanics(t, func() { s.countCrowdedOutRound(round) })
+	}
+	require.Panics(t, func() { s.countCrowdedOutRound(179) })
+}
+
+func TestThirdFailedViewOfAnHonestLeaderIsAViolation(t *testing.T) {
+	s := newIdleSimulation(t)
+	state := s.heights[1]
+	state.finalView = 7
+	check := func() { s.checkHonestLeaders(&chain.Header{Height: 2}, s.nodes[:3]) }
+
+	// Views 1 and 2 count. View 3 has a faulty leader, view 4 a disputed one, view 5 no proposal, and view 7 decides.
+	for view, node := range map[uint32]int{1: 0, 2: 1, 3: 3, 4: 0, 7: 2} {
+		state.noteLeader(view, node, true)
+	}
+	state.noteLeader(4, 1, false)
+	state.noteLeader(5, 0, false)
+	require.NotPanics(t, check)
+
+	state.noteLeader(6, 2, true)
+	require.Panics(t, check)
+}
