@@ -28,14 +28,13 @@ var tactics = []tactic{
 	{drawRules: (*generator).drawSplitAnnouncements, needsFaultyLeader: true},
 }
 
-// drawTacticAttack draws a network and one tactic. Most such networks have no fault, so that every round is within budget.
-func (g *generator) drawTacticAttack(size NetworkSize) {
+// drawTacticAttack draws a network and the rules of a tactic. Most such networks have no fault, so that every round is within budget.
+func (g *generator) drawTacticAttack(size NetworkSize, selected tactic) {
 	g.drawNetwork(size)
 	if g.drawChance(0.7) {
 		g.drawPlainNetwork()
 	}
 
-	selected := drawOne(g, tactics...)
 	if selected.adaptNetwork != nil {
 		selected.adaptNetwork(g)
 	}

@@ -3,7 +3,6 @@ package adversary
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -38,8 +37,9 @@ type Search struct {
 	// Report receives each shrunk attack that differs in kind from the earlier ones. Its error ends the search.
 	Report func(finding Finding) error
 
-	mutex   sync.Mutex
-	summary Summary
+	mutex      sync.Mutex
+	summary    Summary
+	strategies []*strategy
 	// features holds, for each, the cheapest attack that shows it. corpus lists the keys.
 	features map[feature]candidate
 	corpus   []feature
@@ -101,9 +101,10 @@ func (s *Search) Run(ctx context.Context) (Summary, error) {
 	s.features = map[feature]candidate{}
 	s.elites = map[string][]candidate{}
 	s.seen = map[string]bool{}
+	s.strategies = s.listStrategies()
 	s.summary = Summary{Peaks: map[string]int{}}
 	err := runWorkers(ctx, s.Seed, s.WorkerCount, func(ctx context.Context, g *generator) (bool, error) {
-		attack := s.drawAttack(g)
+		attack, drawnBy := s.drawAttack(g)
 		config, err := attack.BuildConfig()
 		if err != nil {
 			return false, err
@@ -112,6 +113,7 @@ func (s *Search) Run(ctx context.Context) (Summary, error) {
 		if err != nil {
 			return false, err
 		}
+		s.chargeStrategy(drawnBy, result.EventCount)
 		runCount, shouldShrink := s.recordResult(attack, &config.Adversary.(*engine).coverage, result)
 		if shouldShrink {
 			err = s.reportFinding(ctx, Finding{attack, result.Violation, runCount, readCPUTime()})
@@ -125,36 +127,6 @@ func readCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// drawAttack returns a new attack, or a variation of one that showed a feature or came close to a limit.
-func (s *Search) drawAttack(g *generator) *Attack {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	drawParent := func() *Attack {
-		if g.drawChance(0.5) {
-			return s.features[drawOne(g, s.corpus...)].attack
-		}
-		return drawOne(g, s.elites[drawOne(g, slices.Sorted(maps.Keys(s.elites))...)]...).attack
-	}
-	switch draw := g.IntN(100); {
-	case draw < 35:
-		g.drawTacticAttack(s.Size)
-	case draw < 55 || len(s.elites) == 0:
-		g.drawNetwork(s.Size)
-		g.drawRules()
-	default:
-		g.Attack = *drawParent()
-		for range 1 + g.IntN(4) {
-			if g.drawChance(0.25) {
-				g.mutateNetwork(s.Size)
-			} else {
-				g.mutateRules(drawParent())
-			}
-		}
-	}
-	attack := g.Attack
-	return &attack
 }
 
 var numberPattern = regexp.MustCompile(`\S*\d\S*`)
