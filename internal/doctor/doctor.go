@@ -119,7 +119,8 @@ func (e *examination) checkKey(context.Context) Finding {
 	index := e.committee.FindMember(publicKey)
 	switch {
 	case e.duplicateAddress != "":
-		return newFinding(SeverityFailure, "the peers have seen a second process with %s, at %s, in the last 10 minutes", publicKey, e.duplicateAddress)
+		return newFinding(SeverityFailure, "the peers have seen a second process with %s, at %s, in the last 10 minutes",
+			publicKey, e.duplicateAddress)
 	case index < 0 && e.status != nil:
 		return newFinding(SeverityFailure, "%s is not in the current committee, so this node is not counted", publicKey)
 	case index < 0:
@@ -129,5 +130,6 @@ func (e *examination) checkKey(context.Context) Finding {
 	if member != e.home.Key.NewMember(member.Name, member.Weight) {
 		return newFinding(SeverityFailure, "%s lists %s with another bls_public_key", e.nameCommittee(), publicKey)
 	}
-	return newFinding(SeverityOK, "member %s of %s, weight %d of %d", member.Name, e.nameCommittee(), member.Weight, e.committee.TotalWeight())
+	return newFinding(SeverityOK, "member %s of %s, weight %d of %d",
+		member.Name, e.nameCommittee(), member.Weight, e.committee.TotalWeight())
 }

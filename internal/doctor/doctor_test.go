@@ -24,7 +24,11 @@ import (
 func generateStoppedNetwork(t *testing.T) []devnet.Node {
 	vendor := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(vendor.Close)
-	spec := &devnet.Spec{GenesisTimeMs: 1, Period: time.Second, EpochRounds: 4, Pairs: []string{"BTC-USD"}, NewCommand: func(devnet.Node) []string { return nil }}
+	spec := &devnet.Spec{
+		GenesisTimeMs: 1, Period: time.Second, EpochRounds: 4, Pairs: []string{"BTC-USD"}, NewCommand: func(devnet.Node) []string {
+			return nil
+		},
+	}
 	spec.Configure = func(id int, config *home.Config) {
 		if id == 0 {
 			config.Feed = market.DefaultConfig().FeedConfig(vendor.URL, id)
@@ -94,7 +98,9 @@ func TestRunningNodeFailsWheneverItIsNotCounted(t *testing.T) {
 }
 
 func TestClockOffsetIsGradedInBothDirections(t *testing.T) {
-	for offset, expected := range map[time.Duration]Severity{time.Second: SeverityOK, 15 * time.Second: SeverityWarning, 16 * time.Second: SeverityFailure} {
+	for offset, expected := range map[time.Duration]Severity{
+		time.Second: SeverityOK, 15 * time.Second: SeverityWarning, 16 * time.Second: SeverityFailure,
+	} {
 		require.Equal(t, expected, gradeClockOffset(offset, 15*time.Second).Severity)
 		require.Equal(t, expected, gradeClockOffset(-offset, 15*time.Second).Severity)
 	}

@@ -37,16 +37,22 @@ func (e *examination) checkDisk(context.Context) Finding {
 	if err != nil {
 		return newFinding(SeverityFailure, "cannot write: %v", err)
 	}
-	freeBytes, severity, advice := filesystem.Bavail*uint64(filesystem.Bsize), SeverityOK, ""
+	freeBytes := filesystem.Bavail * uint64(filesystem.Bsize)
+	severity := SeverityOK
+	advice := ""
 	switch {
 	case freeBytes < minFreeBytes:
-		severity, advice = SeverityFailure, "; the node stops when a write fails"
+		severity = SeverityFailure
+		advice = "; the node stops when a write fails"
 	case freeBytes < advisedFreeBytes:
-		severity, advice = SeverityWarning, "; history grows without bound"
+		severity = SeverityWarning
+		advice = "; history grows without bound"
 	case latency > slowSync:
-		severity, advice = SeverityWarning, "; expected at most "+slowSync.String()
+		severity = SeverityWarning
+		advice = "; expected at most " + slowSync.String()
 	}
-	return newFinding(severity, "%.1f GiB free in %s, a synced write takes %s%s", float64(freeBytes)/(1<<30), directory, latency.Round(10*time.Microsecond), advice)
+	return newFinding(severity, "%.1f GiB free in %s, a synced write takes %s%s",
+		float64(freeBytes)/(1<<30), directory, latency.Round(10*time.Microsecond), advice)
 }
 
 func measureSyncLatency(directory string) (time.Duration, error) {

@@ -24,7 +24,8 @@ func (e *examination) checkNode(context.Context) Finding {
 	summary := fmt.Sprintf("running, state %s, round %d", status.State, status.LatestRound)
 	switch {
 	case status.ForkRound != 0:
-		return newFinding(SeverityFailure, "%s; it holds proof of a FORK at round %d: see /v1/forks and \"Fork alarm\" in docs/recovery.md", summary, status.ForkRound)
+		return newFinding(SeverityFailure, "%s; it holds proof of a FORK at round %d: see /v1/forks and \"Fork alarm\" in docs/recovery.md",
+			summary, status.ForkRound)
 	case !e.hasLaunched():
 	case status.MemberName != "" && status.WaitReason != "":
 		return newFinding(SeverityFailure, "%s; it does not vote: %s", summary, status.WaitReason)
@@ -99,5 +100,6 @@ func (e *examination) checkReleases(context.Context) Finding {
 	if refusedWeight == 0 {
 		return newFinding(SeverityOK, "%s", strings.Join(parts, "; "))
 	}
-	return newFinding(SeverityWarning, "%s; protocol %d runs on weight %d, and needs %d", strings.Join(parts, "; "), p2p.ProtocolVersion, e.status.ConnectedWeight, e.status.QuorumWeight)
+	return newFinding(SeverityWarning, "%s; protocol %d runs on weight %d, and needs %d",
+		strings.Join(parts, "; "), p2p.ProtocolVersion, e.status.ConnectedWeight, e.status.QuorumWeight)
 }

@@ -66,7 +66,8 @@ func newSourceView(h *home.Home, isRunningNode bool, inspection feed.Inspection)
 		hasDefaultPaths := source.Stream != "" || source.Preset != "" && source.PricePath == ""
 		if source.BidPath == "" && !hasDefaultPaths {
 			inspection.Warnings = append(inspection.Warnings, fmt.Sprintf(
-				"source %q has no bid_path and ask_path; the last trade of a thin market can be over 50 bps off", cmp.Or(source.Name, source.Preset)))
+				"source %q has no bid_path and ask_path; the last trade of a thin market can be over 50 bps off",
+				cmp.Or(source.Name, source.Preset)))
 		}
 	}
 	return SourceView{isRunningNode, inspection}
@@ -85,7 +86,8 @@ func (v SourceView) ListProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("%d of %d pairs have no price: %s", len(unpriced), len(v.Pairs), formatPairs(unpriced)))
 	}
 	if fragile := v.ListFragilePairs(); len(fragile) > 0 {
-		problems = append(problems, fmt.Sprintf("%d of %d pairs survive no vendor failure: %s", len(fragile), len(v.Pairs), formatPairs(fragile)))
+		problems = append(problems,
+			fmt.Sprintf("%d of %d pairs survive no vendor failure: %s", len(fragile), len(v.Pairs), formatPairs(fragile)))
 	}
 	return append(problems, v.Warnings...)
 }
@@ -95,12 +97,14 @@ func FormatSourceError(source feed.SourceStatus) string {
 	if source.RetryInMs == 0 {
 		return source.Error
 	}
-	return fmt.Sprintf("%s, next attempt in %s", source.Error, (time.Duration(source.RetryInMs) * time.Millisecond).Round(100*time.Millisecond))
+	return fmt.Sprintf("%s, next attempt in %s",
+		source.Error, (time.Duration(source.RetryInMs) * time.Millisecond).Round(100*time.Millisecond))
 }
 
 // SummarizeRedundancy counts the priced pairs by the number of vendor failures that they survive.
 func (v SourceView) SummarizeRedundancy() string {
-	pairsBySurvival, closedCount := map[int][]string{}, 0
+	pairsBySurvival := map[int][]string{}
+	closedCount := 0
 	for _, status := range v.Pairs {
 		if status.Outcome == feed.OutcomeClosed {
 			closedCount++

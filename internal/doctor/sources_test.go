@@ -21,7 +21,10 @@ func TestSourcesAreShownAsTheRunningValidatorSeesThem(t *testing.T) {
 		Pairs:   []feed.PairStatus{{Pair: "NEW-USD", Outcome: feed.OutcomeTooFewVendors}, {Pair: "EUR-USD", Outcome: feed.OutcomeClosed}},
 	}
 	server, err := admin.Open(admin.Options{
-		HomeDirectory: loaded.Directory, Genesis: loaded.Genesis, SetApprovals: func([]*chain.Committee) {}, InspectFeed: func() feed.Inspection { return running },
+		HomeDirectory: loaded.Directory, Genesis: loaded.Genesis, SetApprovals: func([]*chain.Committee) {},
+		InspectFeed: func() feed.Inspection {
+			return running
+		},
 	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -35,7 +38,9 @@ func TestSourcesAreShownAsTheRunningValidatorSeesThem(t *testing.T) {
 	view, err := InspectSources(ctx, loaded, nil, false, time.Minute)
 	require.NoError(t, err)
 	require.Equal(t, SourceView{true, running}, view)
-	require.Equal(t, []string{"source a is failed (HTTP status 503, next attempt in 50s)", "1 of 2 pairs have no price: NEW-USD"}, view.ListProblems())
+	require.Equal(t, []string{
+		"source a is failed (HTTP status 503, next attempt in 50s)", "1 of 2 pairs have no price: NEW-USD",
+	}, view.ListProblems())
 
 	view, err = InspectSources(ctx, loaded, nil, true, time.Minute)
 	require.NoError(t, err)

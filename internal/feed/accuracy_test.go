@@ -115,7 +115,28 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 	}
 }
 
-// TestFreezeAtEveryVendorIsDetected logs how long the frozen pairs of each quarter, from the busiest, stay priced.
+// measureFreeze returns how long the frozen pairs of each quarter, from the busiest, stay priced.
+func measureFreeze(t *testing.T, period time.Duration, fraction float64, isLastTrade bool) (longest [4]time.Duration) {
+	start := time.Now().Add(10 * time.Minute)
+	config := market.NewStreamingConfig()
+	config.Faults = []market.Fault{{
+		Kind: market.KindVendorFreeze, Vendors: []int{0, 1, 2}, Timestamps: market.TimestampsFresh, PairFraction: fraction, Start: start,
+	}}
+	test := newBookTest(t, config)
+	test.startFeed(t, period, 3, isLastTrade)
+	test.measureRounds(int(time.Until(start) / period))
+
+	for time.Since(start) < 11*time.Minute {
+		prices := feed.SampleNextRound(test.feed, test.pairs...)
+		for _, index := range test.market.FaultPairs(0) {
+			if prices[index] != chain.NoPrice {
+				longest[index/100] = time.Since(start)
+			}
+		}
+	}
+	return longest
+}
+
 func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 	for _, freeze := range []struct {
 		fraction    float64
@@ -130,22 +151,7 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 				}
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
-					config, start := market.NewStreamingConfig(), time.Now().Add(10*time.Minute)
-					config.Faults = []market.Fault{{
-						Kind: market.KindVendorFreeze, Vendors: []int{0, 1, 2}, Timestamps: market.TimestampsFresh, PairFraction: freeze.fraction, Start: start,
-					}}
-					test := newBookTest(t, config)
-					test.startFeed(t, period, 3, freeze.isLastTrade)
-					test.measureRounds(int(time.Until(start) / period))
-					var longest [4]time.Duration
-					for time.Since(start) < 6*time.Minute {
-						prices := feed.SampleNextRound(test.feed, test.pairs...)
-						for _, index := range test.market.FaultPairs(0) {
-							if prices[index] != chain.NoPrice {
-								longest[index/100] = time.Since(start)
-							}
-						}
-					}
+					longest := measureFreeze(t, period, freeze.fraction, freeze.isLastTrade)
 					t.Logf("%s: last priced after %v", t.Name(), longest)
 					require.Less(t, slices.Max(longest[:]), max(period, freeze.limit))
 				})

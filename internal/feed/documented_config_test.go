@@ -17,7 +17,8 @@ func TestKrakenPresetAddsAssetVersionToAConfiguredURL(t *testing.T) {
 		f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, feed.FormatSources("kraken\npreset = 'kraken'")), feed.MockVendors{
 			"kraken": func(writer http.ResponseWriter, request *http.Request) {
 				symbol := map[bool]string{true: "BTC/USD", false: "XXBTZUSD"}[request.FormValue("assetVersion") == "1"]
-				fmt.Fprintf(writer, `{"error":[],"result":{%q:{"a":["100.01","1","%d"],"b":["99.99","1","1"]}}}`, symbol, time.Now().UnixMilli())
+				fmt.Fprintf(writer, `{"error":[],"result":{%q:{"a":["100.01","1","%d"],"b":["99.99","1","1"]}}}`, symbol,
+					time.Now().UnixMilli())
 			},
 		})
 		require.Equal(t, []float64{100, 100}, collectPrices(f, 2, "BTC-USD"))

@@ -91,11 +91,14 @@ func (c *SourceConfig) readAPIKey() (string, error) {
 			return "", fmt.Errorf("api_key_file: %w", err)
 		}
 		if info, err := os.Stat(c.APIKeyFile); err == nil && info.Mode().Perm()&0o004 != 0 {
-			return "", fmt.Errorf("api_key_file %s is readable by every user (mode %04o): run chmod 600 on it", c.APIKeyFile, info.Mode().Perm())
+			return "", fmt.Errorf("api_key_file %s is readable by every user (mode %04o): run chmod 600 on it",
+				c.APIKeyFile, info.Mode().Perm())
 		}
-		key, origin = strings.TrimPrefix(string(content), "\ufeff"), "api_key_file "+c.APIKeyFile
+		key = strings.TrimPrefix(string(content), "\ufeff")
+		origin = "api_key_file " + c.APIKeyFile
 	case c.APIKeyEnv != "":
-		key, origin = os.Getenv(c.APIKeyEnv), "the variable that api_key_env names"
+		key = os.Getenv(c.APIKeyEnv)
+		origin = "the variable that api_key_env names"
 	default:
 		return "", nil
 	}
@@ -122,7 +125,8 @@ func newEndpoint(config *SourceConfig, transport http.RoundTripper) (*endpoint, 
 	if config.APIKeyHeader != "" {
 		request.Header.Set(config.APIKeyHeader, key)
 	}
-	query, addedQuery := request.URL.Query(), presets[config.Preset].query
+	query := request.URL.Query()
+	addedQuery := presets[config.Preset].query
 	for name, value := range addedQuery {
 		if !query.Has(name) {
 			query.Set(name, value)
@@ -134,7 +138,9 @@ func newEndpoint(config *SourceConfig, transport http.RoundTripper) (*endpoint, 
 	if config.APIKeyQuery != "" || len(addedQuery) > 0 {
 		request.URL.RawQuery = query.Encode()
 	}
-	return &endpoint{request: request, transport: transport, timeout: config.Timeout.Duration, maxResponseBytes: config.MaxResponseBytes}, nil
+	return &endpoint{
+		request: request, transport: transport, timeout: config.Timeout.Duration, maxResponseBytes: config.MaxResponseBytes,
+	}, nil
 }
 
 // newTransport returns the transport that all polled sources share.

@@ -117,15 +117,22 @@ func TestDropsAreCountedAndNoQuoteIsLoggedOrExported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pairs := []string{"A-USD", "B-USD", "C-USD", "D-USD", "E-USD", "F-USD"}
 		vendor := switchAfter(time.Second, serveText(`{"A-USD": 424242`), func(writer http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(writer, `{"A-USD": %f, "B-USD": -424242, "C-USD": "424242x", "D-USD": 424242e30, "E-USD": 1, "E-USD": 2, "UNUSED": 0}`, addJitter(424242))
+			fmt.Fprintf(writer,
+				`{"A-USD": %f, "B-USD": -424242, "C-USD": "424242x", "D-USD": 424242e30, "E-USD": 1, "E-USD": 2, "UNUSED": 0}`,
+				addJitter(424242))
 		})
 		f := StartFeed(t, ParseConfig(t, "feed.min_sources = 1\n"+FormatSources("a")),
-			Options{Period: 30 * time.Second, Logger: slog.New(slog.NewTextHandler(&logs, nil)), Registry: registry, Transport: HandlerTransport{vendor}})
+			Options{
+				Period: 30 * time.Second, Logger: slog.New(slog.NewTextHandler(&logs, nil)), Registry: registry,
+				Transport: HandlerTransport{vendor},
+			})
 		f.SetPairs(pairs)
 		requirePrice(t, 424242, SampleNextRound(f, pairs...)[0])
 		successCount := testutil.ToFloat64(f.metrics.polls.WithLabelValues("a", "success"))
 		require.GreaterOrEqual(t, successCount, 2.0)
-		for _, reason := range []State{liveness.StateNotPositive, liveness.StateUnparsable, liveness.StateOutOfRange, liveness.StateDuplicate} {
+		for _, reason := range []State{
+			liveness.StateNotPositive, liveness.StateUnparsable, liveness.StateOutOfRange, liveness.StateDuplicate,
+		} {
 			require.Equal(t, successCount, testutil.ToFloat64(f.metrics.droppedQuotes.WithLabelValues("a", reason.String())), reason)
 		}
 		require.Equal(t, 1.0, testutil.ToFloat64(f.metrics.polls.WithLabelValues("a", "malformed")))

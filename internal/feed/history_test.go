@@ -64,7 +64,9 @@ func TestTradeJustBeforeACrashOutvotesItForOneRoundAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period, crashAt = 30 * time.Second, 10*time.Minute + 15*time.Second
 		thin := serveThinPair("BTC-USD", 12*time.Second)
-		f := StartMockFeed(t, period, Config{}, MockVendors{"a": thin, "b": thin, "c": switchAfter(crashAt, serveBitcoin(100), serveBitcoin(80))})
+		f := StartMockFeed(t, period, Config{}, MockVendors{
+			"a": thin, "b": thin, "c": switchAfter(crashAt, serveBitcoin(100), serveBitcoin(80)),
+		})
 		for range crashAt/period + 1 {
 			SampleNextRound(f, "BTC-USD")
 		}
@@ -120,7 +122,9 @@ func TestEndOfOneVendorsFreezeLeavesQuietPairsPriced(t *testing.T) {
 			})
 		}
 		healthy := newVendor(nil)
-		f := StartMockFeed(t, period, Config{}, MockVendors{"a": serveBetween(freezeAt, freezeEnd, healthy, newVendor(pairs[1:15])), "b": healthy, "c": healthy})
+		f := StartMockFeed(t, period, Config{}, MockVendors{
+			"a": serveBetween(freezeAt, freezeEnd, healthy, newVendor(pairs[1:15])), "b": healthy, "c": healthy,
+		})
 		for range freezeAt / period {
 			SampleNextRound(f, pairs...)
 		}
@@ -157,8 +161,10 @@ func TestThinConvertedQuotesAreNotMultipliedByALaterRate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				tether := serveThinPair("X-USDT", tradeOffset)
-				rate := switchAfter(depegAt, serveMoving(map[string]float64{"USDT-USD": 1}), serveMoving(map[string]float64{"USDT-USD": 0.9}))
-				config := ParseConfig(t, "feed.max_unchanged = '10m'\n"+FormatSources("a"+converted, "b"+converted, "x"+rateOnly, "y"+rateOnly))
+				rate := switchAfter(depegAt, serveMoving(map[string]float64{"USDT-USD": 1}),
+					serveMoving(map[string]float64{"USDT-USD": 0.9}))
+				config := ParseConfig(t,
+					"feed.max_unchanged = '10m'\n"+FormatSources("a"+converted, "b"+converted, "x"+rateOnly, "y"+rateOnly))
 				f := StartMockFeed(t, period, config,
 					MockVendors{"a": tether, "b": tether, "x": rate, "y": rate})
 				for range depegAt/period - 1 {

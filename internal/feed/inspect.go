@@ -69,7 +69,8 @@ func (f *Feed) Inspect() Inspection {
 	}
 	inspection := Inspection{AgeMs: now.Sub(shown.takenAt).Milliseconds(), Sources: shown.sources, Warnings: slices.Clone(f.plan.warnings)}
 	if f.reloadError != nil {
-		inspection.Warnings = append(inspection.Warnings, fmt.Sprintf("the last reload failed, so an earlier policy is in effect: %v", f.reloadError))
+		inspection.Warnings = append(inspection.Warnings,
+			fmt.Sprintf("the last reload failed, so an earlier policy is in effect: %v", f.reloadError))
 	}
 	f.mutex.Unlock()
 	inspection.Warnings = append(inspection.Warnings, shown.listConversionWarnings()...)
@@ -158,9 +159,11 @@ func (i Inspection) ListFailedSources() []SourceStatus {
 
 // Check returns an error if a source has failed or an open pair has no price.
 func (i Inspection) Check() error {
-	failedCount, unpricedCount := len(i.ListFailedSources()), len(i.ListUnpricedPairs())
+	failedCount := len(i.ListFailedSources())
+	unpricedCount := len(i.ListUnpricedPairs())
 	if failedCount+unpricedCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d of %d sources are not live, and %d of %d pairs have no price", failedCount, len(i.Sources), unpricedCount, len(i.Pairs))
+	return fmt.Errorf("%d of %d sources are not live, and %d of %d pairs have no price",
+		failedCount, len(i.Sources), unpricedCount, len(i.Pairs))
 }

@@ -60,7 +60,8 @@ func newSymbolMapping(format *ResponseFormat, policy *SourcePolicy) (*symbolMapp
 
 func (m *symbolMapping) setImpliedCurrency(currency string) error {
 	upperCaseFormat := strings.ToUpper(m.format)
-	hasBase, hasQuote := strings.Contains(upperCaseFormat, "{BASE}"), strings.Contains(upperCaseFormat, "{QUOTE}")
+	hasBase := strings.Contains(upperCaseFormat, "{BASE}")
+	hasQuote := strings.Contains(upperCaseFormat, "{QUOTE}")
 	currency = strings.ToUpper(strings.TrimSpace(currency))
 	switch _, err := chain.NormalizePair(currency + "-X"); {
 	case !hasBase && !hasQuote || strings.ContainsAny(m.formatSymbol("A-B"), "{}"):
@@ -108,7 +109,8 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 	case market != "" && market != expectedMarket:
 		return fmt.Errorf("currency mismatch: market is %s, but %s needs %s; check invert and convert_via", market, pair, expectedMarket)
 	case (market == "" || config.Symbol == "") && !m.canSpell(expectedMarket):
-		return fmt.Errorf("currency mismatch: %s needs the market %s, which does not fit implied_currency; check invert and convert_via", pair, expectedMarket)
+		return fmt.Errorf("currency mismatch: %s needs the market %s, which does not fit implied_currency; check invert and convert_via",
+			pair, expectedMarket)
 	case market != "":
 	case prefixMultiplier != 0:
 		symbol = symbol[:len(symbol)-len(expectedSymbol)] + expectedSymbol
@@ -140,12 +142,15 @@ func (m *symbolMapping) findRoute(pair string) (route, bool) {
 	if m.isExcluded[pair] || len(m.isIncluded) > 0 && !m.isIncluded[pair] {
 		return route{}, false
 	}
-	found, market := route{unitMultiplier: 1}, pair
+	found := route{unitMultiplier: 1}
+	market := pair
 	if converted, ok := findMarket(pair, m.convertVia); ok {
-		found.convertVia, market = m.convertVia, converted
+		found.convertVia = m.convertVia
+		market = converted
 	}
 	if !m.canSpell(market) {
-		found.isInverted, market = true, invertPair(market)
+		found.isInverted = true
+		market = invertPair(market)
 	}
 	found.symbol = m.formatSymbol(market)
 	return found, m.canSpell(market)

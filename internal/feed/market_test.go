@@ -30,7 +30,9 @@ func startMarketTest(t *testing.T, period time.Duration, validatorIndex int, fau
 	simulator, err := market.New(config)
 	require.NoError(t, err)
 	options := feed.Options{Period: period, Transport: feed.HandlerTransport{Handler: simulator.NewHandler()}}
-	return &marketTest{simulator, feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", validatorIndex), options), market.Pairs(config.Pairs)}
+	return &marketTest{
+		simulator, feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", validatorIndex), options), market.Pairs(config.Pairs),
+	}
 }
 
 // requireRound requires an abstention on exactly the pairs at abstainedIndexes, and all other

@@ -44,13 +44,15 @@ func newMetrics(registry prometheus.Registerer, sources []*source, countFragileP
 		droppedQuotes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "oracle_feed_dropped_quotes_total", Help: "Invalid quotes of the polled symbols in use, by reason.",
 		}, []string{"source", "reason"}),
-		abstainedPairs: newGauge("oracle_feed_abstained_pairs", "Pairs without a price in the last sample, except those outside their trading hours."),
-		closedPairs:    newGauge("oracle_feed_closed_pairs", "Pairs outside their trading hours in the last sample."),
-		reloadFailed:   newGauge("oracle_feed_policy_reload_failed", "1 if the last reload of the policy file failed, and otherwise 0."),
-		quoteGauges:    make([][liveness.StateCount]prometheus.Gauge, len(sources)),
+		abstainedPairs: newGauge("oracle_feed_abstained_pairs",
+			"Pairs without a price in the last sample, except those outside their trading hours."),
+		closedPairs:  newGauge("oracle_feed_closed_pairs", "Pairs outside their trading hours in the last sample."),
+		reloadFailed: newGauge("oracle_feed_policy_reload_failed", "1 if the last reload of the policy file failed, and otherwise 0."),
+		quoteGauges:  make([][liveness.StateCount]prometheus.Gauge, len(sources)),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "oracle_feed_fragile_pairs", Help: "Priced pairs of the last sample that the outage of one vendor would leave without a price.",
+		Name: "oracle_feed_fragile_pairs",
+		Help: "Priced pairs of the last sample that the outage of one vendor would leave without a price.",
 	}, countFragilePairs)
 	quotes := factory.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "oracle_feed_quotes", Help: "Quotes of a source in the last sample, by state.",

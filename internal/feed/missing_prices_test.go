@@ -74,15 +74,20 @@ func TestBackupPollReplacesAFailedFinalPoll(t *testing.T) {
 }
 
 func TestBackoffIsBoundedAndShown(t *testing.T) {
-	for status, limit := range map[int]time.Duration{http.StatusServiceUnavailable: maxRetryAfter, http.StatusTooManyRequests: maxRateLimitRetryAfter} {
+	for status, limit := range map[int]time.Duration{
+		http.StatusServiceUnavailable: maxRetryAfter, http.StatusTooManyRequests: maxRateLimitRetryAfter,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			const period = 10 * time.Second
-			f := StartMockFeed(t, period, Config{}, MockVendors{"a": switchAfter(time.Second, func(writer http.ResponseWriter, _ *http.Request) {
-				writer.Header().Set("Retry-After", "86400")
-				writer.WriteHeader(status)
-			}, serveBitcoin(100))})
+			f := StartMockFeed(t, period, Config{},
+				MockVendors{"a": switchAfter(time.Second, func(writer http.ResponseWriter, _ *http.Request) {
+					writer.Header().Set("Retry-After", "86400")
+					writer.WriteHeader(status)
+				}, serveBitcoin(100))})
 			requireRounds(t, f, "BTC-USD", 0)
-			expected := SourceStatus{Name: "a", State: StateFailed, Error: fmt.Sprint("HTTP status ", status), RetryInMs: (limit - period).Milliseconds()}
+			expected := SourceStatus{
+				Name: "a", State: StateFailed, Error: fmt.Sprint("HTTP status ", status), RetryInMs: (limit - period).Milliseconds(),
+			}
 			require.Equal(t, []SourceStatus{expected}, f.Inspect().Sources)
 			for range limit/period - 1 {
 				requireRounds(t, f, "BTC-USD", 0)
@@ -95,7 +100,8 @@ func TestBackoffIsBoundedAndShown(t *testing.T) {
 func TestInspectionCountsTheFailuresThatEachPairSurvives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const converted = "\nconvert_via = 'USDT-USD'"
-		config := ParseConfig(t, "[feed.pairs.USDT-USD]\nmin_sources = 1\n"+FormatSources("a"+converted, "b"+converted, "c"+converted, "rate"))
+		config := ParseConfig(t,
+			"[feed.pairs.USDT-USD]\nmin_sources = 1\n"+FormatSources("a"+converted, "b"+converted, "c"+converted, "rate"))
 		tether := serveMoving(map[string]float64{"BTC-USDT": 100, "ETH-BTC": 0.04})
 		f := StartMockFeed(t, time.Second, config, MockVendors{
 			"a": tether, "b": tether, "c": tether, "rate": serveMoving(map[string]float64{"USDT-USD": 1, "ETH-BTC": 0.04}),
@@ -114,7 +120,8 @@ func TestSymbolFormatMayOmitACurrency(t *testing.T) {
 	for format, rates := range map[string]map[string]float64{"{BASE}": {"EUR": 1.25, "JPY": 0.00625}, "{quote}": {"eur": 0.8, "jpy": 160}} {
 		synctest.Test(t, func(t *testing.T) {
 			config := ParseConfig(t, FormatSources(fmt.Sprintf("a\nsymbol_format = %q\nimplied_currency = 'usd'", format)))
-			prices := SampleNextRound(StartMockFeed(t, time.Second, config, MockVendors{"a": serveMoving(rates)}), "EUR-USD", "USD-JPY", "EUR-JPY")
+			prices := SampleNextRound(StartMockFeed(t, time.Second, config, MockVendors{"a": serveMoving(rates)}), "EUR-USD", "USD-JPY",
+				"EUR-JPY")
 			for index, expected := range []float64{1.25, 160, 0} {
 				requirePrice(t, expected, prices[index])
 			}

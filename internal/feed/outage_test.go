@@ -63,7 +63,8 @@ func TestThreeVendorsOfARateSurviveAStartDuringAnyOutage(t *testing.T) {
 	for _, failed := range []string{"kraken", "coinbase", "binance", "okx", "bybit", "bitstamp"} {
 		synctest.Test(t, func(t *testing.T) {
 			config := ParseConfig(t, FormatSources(
-				"kraken", "coinbase", "binance"+convertedKeys, "okx"+convertedKeys, "bybit"+convertedKeys, "bitstamp\npairs = ['USDT-USD']"))
+				"kraken", "coinbase", "binance"+convertedKeys, "okx"+convertedKeys, "bybit"+convertedKeys,
+				"bitstamp\npairs = ['USDT-USD']"))
 			vendors := MockVendors{
 				"kraken": serveDirect(90, 0.9), "coinbase": serveDirect(90, 0.9), "bitstamp": serveDirect(90, 0.9),
 				"binance": serveTether(100), "okx": serveTether(100), "bybit": serveTether(100),
@@ -80,8 +81,11 @@ func TestThreeVendorsOfARateSurviveAStartDuringAnyOutage(t *testing.T) {
 func TestTrustedRateDoesNotOutvoteADirectQuote(t *testing.T) {
 	for rate, expected := range map[float64]float64{1: 100, 0.5: 0} {
 		runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-			config := ParseConfig(t, "[feed.pairs.USDT-USD]\nmin_sources = 1\n"+FormatSources("kraken", "a"+convertedKeys, "b"+convertedKeys))
-			f := StartMockFeed(t, period, config, MockVendors{"kraken": serveDirect(100, rate), "a": serveTether(100), "b": serveTether(100)})
+			config := ParseConfig(t,
+				"[feed.pairs.USDT-USD]\nmin_sources = 1\n"+FormatSources("kraken", "a"+convertedKeys, "b"+convertedKeys))
+			f := StartMockFeed(t, period, config, MockVendors{
+				"kraken": serveDirect(100, rate), "a": serveTether(100), "b": serveTether(100),
+			})
 			requireRounds(t, f, "BTC-USD", expected, expected, expected)
 		})
 	}
@@ -115,7 +119,8 @@ func TestSlowVendorIsNotFrozen(t *testing.T) {
 					SampleNextRound(f, "BTC-USD")
 				}
 				for round := range 15 {
-					require.NotEqual(t, chain.NoPrice, SampleNextRound(f, "BTC-USD")[0], "period %s, %d ms, round %d", period, latency, round)
+					require.NotEqual(t, chain.NoPrice, SampleNextRound(f, "BTC-USD")[0], "period %s, %d ms, round %d",
+						period, latency, round)
 				}
 			})
 		}

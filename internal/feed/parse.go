@@ -64,7 +64,10 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 	case isError:
 		return nil, &pollError{reason: "vendor_error", message: "response reports an error"}
 	case len(entries) == 0:
-		return nil, &pollError{reason: "malformed", message: fmt.Sprintf("response has no entries at quotes_path %q and symbol_path %q", f.QuotesPath, f.SymbolPath)}
+		return nil, &pollError{
+			reason:  "malformed",
+			message: fmt.Sprintf("response has no entries at quotes_path %q and symbol_path %q", f.QuotesPath, f.SymbolPath),
+		}
 	case len(entries) > maxEntryCount:
 		return nil, &pollError{reason: "too_large", message: fmt.Sprintf("response has more than %d entries", maxEntryCount)}
 	}

@@ -59,7 +59,9 @@ func TestErrorBodiesFailThePoll(t *testing.T) {
 }
 
 func TestErrorPathFailsThePollUnlessItIsEmpty(t *testing.T) {
-	for value, isError := range map[string]bool{`0`: false, `"0"`: false, `null`: false, `[ ]`: false, `false`: false, `1008`: true, `"failed"`: true} {
+	for value, isError := range map[string]bool{
+		`0`: false, `"0"`: false, `null`: false, `[ ]`: false, `false`: false, `1008`: true, `"failed"`: true,
+	} {
 		format := ResponseFormat{QuotesPath: "data", ErrorPath: "status.error_code"}
 		_, failure := format.parseEntries(nil, []byte(`{"code": 200, "status": {"error_code": `+value+`}, "data": {"A": 1}}`))
 		require.Equal(t, isError, failure != nil, value)
@@ -68,9 +70,11 @@ func TestErrorPathFailsThePollUnlessItIsEmpty(t *testing.T) {
 
 func TestInvalidPricesAreClassified(t *testing.T) {
 	for value, expected := range map[string]State{
-		`1.5`: liveness.StateNone, `"1.5e-9"`: liveness.StateNone, `0`: liveness.StateNotPositive, `"0.00000000"`: liveness.StateNotPositive, `-3`: liveness.StateNotPositive,
+		`1.5`: liveness.StateNone, `"1.5e-9"`: liveness.StateNone, `0`: liveness.StateNotPositive,
+		`"0.00000000"`: liveness.StateNotPositive, `-3`: liveness.StateNotPositive,
 		`1e19`: liveness.StateOutOfRange, `"1e-19"`: liveness.StateOutOfRange, `1e999`: liveness.StateOutOfRange,
-		`"NaN"`: liveness.StateUnparsable, `""`: liveness.StateUnparsable, `null`: liveness.StateUnparsable, `true`: liveness.StateUnparsable, `[1]`: liveness.StateUnparsable,
+		`"NaN"`: liveness.StateUnparsable, `""`: liveness.StateUnparsable, `null`: liveness.StateUnparsable,
+		`true`: liveness.StateUnparsable, `[1]`: liveness.StateUnparsable,
 		`"1,000"`: liveness.StateUnparsable, `"0x10"`: liveness.StateUnparsable,
 	} {
 		entries, failure := (&ResponseFormat{}).parseEntries(nil, []byte(`{"A":`+value+`}`))
@@ -91,7 +95,8 @@ func FuzzParseEntries(f *testing.F) {
 			table.applyResponse(entries, now)
 			table.applyResponse(entries, now.Add(time.Second))
 			for _, parsed := range entries {
-				require.True(t, parsed.dropReason != liveness.StateNone || min(parsed.Bid, parsed.Ask) >= minValue && max(parsed.Bid, parsed.Ask) <= maxValue)
+				require.True(t, parsed.dropReason != liveness.StateNone || min(parsed.Bid, parsed.Ask) >= minValue &&
+					max(parsed.Bid, parsed.Ask) <= maxValue)
 			}
 			reader := table.NewReader(liveness.Timing{Now: toInstant(now)})
 			require.Equal(t, liveness.StateUnchanged, reader.SourceState(), "a repeated response counted as a change")

@@ -16,7 +16,8 @@ const (
 func (f *Feed) detectSuspension(now time.Time) {
 	for _, polled := range f.sources {
 		if !polled.dueAt.IsZero() && now.Sub(polled.dueAt) > min(suspensionThreshold, f.schedule.window/2) {
-			f.resumedAt, polled.dueAt = now, time.Time{}
+			f.resumedAt = now
+			polled.dueAt = time.Time{}
 		}
 	}
 }

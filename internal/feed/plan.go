@@ -123,7 +123,8 @@ func (f *Feed) planPair(p *plan, pair string, canConvert bool, isUsed map[string
 			route: found, conversionIndex: f.planConversion(p, found.convertVia, isUsed), sourceIndex: index,
 			isStream: f.sources[index].client != nil, vendor: settings.vendor, pairHours: planned.hours, sourceHours: settings.hours,
 			limits: liveness.QuoteLimits{
-				MaxUnchanged: quoteLimits.MaxUnchanged.Duration, MaxAge: quoteLimits.MaxAge.Duration, MaxHalfSpread: quoteLimits.MaxSpreadBps / 2e4,
+				MaxUnchanged: quoteLimits.MaxUnchanged.Duration, MaxAge: quoteLimits.MaxAge.Duration,
+				MaxHalfSpread: quoteLimits.MaxSpreadBps / 2e4,
 			},
 		})
 	}
@@ -155,12 +156,14 @@ func (s *source) attachInputs(inputs []*input) {
 	s.table.planNumber++
 	s.plannedQuotes = s.plannedQuotes[:0]
 	for index, planned := range inputs {
-		planned.quote, symbols[index] = s.table.getQuote(planned.symbol), planned.symbol
+		planned.quote = s.table.getQuote(planned.symbol)
+		symbols[index] = planned.symbol
 		if s.client != nil && planned.quote.planNumber == 0 {
 			planned.quote.dropReason = liveness.StateNoMessage
 		}
 		if planned.quote.planNumber != s.table.planNumber {
-			planned.quote.planNumber, s.plannedQuotes = s.table.planNumber, append(s.plannedQuotes, planned.quote)
+			planned.quote.planNumber = s.table.planNumber
+			s.plannedQuotes = append(s.plannedQuotes, planned.quote)
 		}
 	}
 	if s.client != nil {

@@ -100,11 +100,16 @@ func readPolicy(path string) (*Policy, error) {
 }
 
 func (l QuoteLimits) inherit(fallback QuoteLimits) QuoteLimits {
-	return QuoteLimits{cmp.Or(l.MaxSpreadBps, fallback.MaxSpreadBps), cmp.Or(l.MaxUnchanged, fallback.MaxUnchanged), cmp.Or(l.MaxAge, fallback.MaxAge)}
+	return QuoteLimits{
+		cmp.Or(l.MaxSpreadBps, fallback.MaxSpreadBps), cmp.Or(l.MaxUnchanged, fallback.MaxUnchanged), cmp.Or(l.MaxAge, fallback.MaxAge),
+	}
 }
 
 func (l Limits) inherit(fallback Limits) Limits {
-	return Limits{cmp.Or(l.MinSources, fallback.MinSources), cmp.Or(l.MaxDisagreementBps, fallback.MaxDisagreementBps), l.QuoteLimits.inherit(fallback.QuoteLimits)}
+	return Limits{
+		cmp.Or(l.MinSources, fallback.MinSources), cmp.Or(l.MaxDisagreementBps, fallback.MaxDisagreementBps),
+		l.QuoteLimits.inherit(fallback.QuoteLimits),
+	}
 }
 
 // inherit accumulates exclusions, and otherwise lets the entries of p replace those of fallback.

@@ -31,7 +31,8 @@ func TestReloadAppliesAValidPolicyAndKeepsTheOldOneOtherwise(t *testing.T) {
 			"a": serveBitcoin(100), "b": serveMoving(map[string]float64{"XBT-USD": 100.2}),
 		})
 		requireRounds(t, f, "BTC-USD", 0)
-		require.NoError(t, reload("\ufeffversion = 1\r\n[sources.b.symbols]\r\n'btc/usd' = { symbol = 'XBT-USD', market = 'BTC-USD' }\r\n[sources.unused]"))
+		require.NoError(t,
+			reload("\ufeffversion = 1\r\n[sources.b.symbols]\r\n'btc/usd' = { symbol = 'XBT-USD', market = 'BTC-USD' }\r\n[sources.unused]"))
 		// The new symbol is live without another poll.
 		requirePrice(t, 100.1, f.Sample([]string{"BTC-USD"})[0])
 		require.Contains(t, f.Inspect().Warnings[0], `sources."unused" matches no source`)
@@ -54,7 +55,8 @@ func TestReloadAppliesAValidPolicyAndKeepsTheOldOneOtherwise(t *testing.T) {
 
 func TestConfigurationOverridesThePolicyFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := "[feed.pairs.A-USD]\nmax_disagreement_bps = 300\n" + FormatSources("a\nsymbols.A-USD = {}", "b\nexclude_pairs = ['C-USD']")
+		config := "[feed.pairs.A-USD]\nmax_disagreement_bps = 300\n" + FormatSources("a\nsymbols.A-USD = {}",
+			"b\nexclude_pairs = ['C-USD']")
 		policy := "version = 1\nmax_disagreement_bps = 10\n[pairs.A-USD]\nmax_disagreement_bps = 20\n[sources.b.symbols]\nC-USD = {}\n[sources.a]\nexclude_pairs = ['a/usd']"
 		f, _ := startPolicyFeed(t, config, policy, MockVendors{
 			"a": serveMoving(map[string]float64{"A-USD": 100, "B-USD": 100, "C-USD": 100}),
@@ -75,11 +77,14 @@ func TestClosedMarketHasNoPriceAndIsNoFault(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f, _ := startPolicyFeed(t, FormatSources("a", "b"), schedule+policy, MockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100)})
+				f, _ := startPolicyFeed(t, FormatSources("a", "b"), schedule+policy,
+					MockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100)})
 				requireRounds(t, f, "BTC-USD", 100, 0, 0)
 				require.Equal(t, OutcomeClosed, f.Inspect().Pairs[0].Outcome)
 				require.NoError(t, f.Inspect().Check())
-				require.Equal(t, []float64{0, 1}, []float64{testutil.ToFloat64(f.metrics.abstainedPairs), testutil.ToFloat64(f.metrics.closedPairs)})
+				require.Equal(t, []float64{0, 1}, []float64{
+					testutil.ToFloat64(f.metrics.abstainedPairs), testutil.ToFloat64(f.metrics.closedPairs),
+				})
 				requireRounds(t, f, "BTC-USD", 100)
 			})
 		})
@@ -90,7 +95,9 @@ func TestPairIsClosedIfEveryVendorThatListsItIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		policy := "version = 1\n[schedules.fx]\ntime_zone = 'UTC'\nopen = ['Mon-Fri 00:00-24:00']\n[sources.FX1]\nschedule = 'fx'\n[sources.fx2]\nschedule = 'fx'"
 		broker := serveText(`{"EUR-USD": 1.08}`)
-		f, _ := startPolicyFeed(t, FormatSources("a", "b", "fx1", "fx2"), policy, MockVendors{"a": serveBitcoin(100), "b": serveBitcoin(100), "fx1": broker, "fx2": broker})
+		f, _ := startPolicyFeed(t, FormatSources("a", "b", "fx1", "fx2"), policy, MockVendors{
+			"a": serveBitcoin(100), "b": serveBitcoin(100), "fx1": broker, "fx2": broker,
+		})
 		SampleNextRound(f, "BTC-USD", "EUR-USD")
 		require.Empty(t, f.Inspect().Warnings)
 		require.Equal(t, OutcomeClosed, f.Inspect().Pairs[1].Outcome)
@@ -119,14 +126,17 @@ func TestTradingHoursFollowTheLocalClockAndHolidays(t *testing.T) {
 	for text, isOpenAt := range map[string]map[string]bool{
 		newYork + "open = ['Sun 17:00-Fri 17:00']": {
 			// Daylight saving time begins on March 14.
-			"2027-03-12 21:59": true, "2027-03-12 22:00": false, "2027-03-14 20:59": false, "2027-03-14 21:00": true, "2027-03-17 04:00": true,
+			"2027-03-12 21:59": true, "2027-03-12 22:00": false, "2027-03-14 20:59": false, "2027-03-14 21:00": true,
+			"2027-03-17 04:00": true,
 		},
 		newYork + "open = ['mon - fri 9:30 - 16:00']\nholidays = [2027-11-25, '2027-11-26 13:00-24:00']": {
-			"2027-11-24 14:29": false, "2027-11-24 14:30": true, "2027-11-25 15:00": false, "2027-11-26 17:59": true, "2027-11-26 18:00": false,
+			"2027-11-24 14:29": false, "2027-11-24 14:30": true, "2027-11-25 15:00": false, "2027-11-26 17:59": true,
+			"2027-11-26 18:00": false,
 			"2027-11-27 15:00": false,
 		},
 		"time_zone = 'Asia/Tokyo'\nopen = ['Fri-Sun 22:00-02:00']": {
-			"2027-01-08 13:00": true, "2027-01-09 16:59": true, "2027-01-10 16:59": true, "2027-01-10 17:00": false, "2027-01-11 13:00": false,
+			"2027-01-08 13:00": true, "2027-01-09 16:59": true, "2027-01-10 16:59": true, "2027-01-10 17:00": false,
+			"2027-01-11 13:00": false,
 		},
 	} {
 		hours, err := parseHours(t, text)

@@ -36,7 +36,8 @@ func (f *Feed) claimPoll(polled *source) (now time.Time, delay time.Duration) {
 		polled.dueAt = f.schedule.findEarliestPoll(&polled.history)
 	}
 	if delay = polled.dueAt.Sub(now); delay <= 0 {
-		polled.history.startedAt, polled.dueAt = now, now.Add(polled.config.Timeout.Duration)
+		polled.history.startedAt = now
+		polled.dueAt = now.Add(polled.config.Timeout.Duration)
 	}
 	return now, delay
 }
@@ -72,11 +73,14 @@ func (f *Feed) recordPoll(polled *source, startedAt time.Time, failure *pollErro
 	defer f.mutex.Unlock()
 	now := time.Now()
 	f.detectSuspension(now)
-	previousFailure, polled.failure = polled.failure, failure
-	history, duration := &polled.history, now.Sub(startedAt)
+	previousFailure = polled.failure
+	polled.failure = failure
+	history := &polled.history
+	duration := now.Sub(startedAt)
 	f.metrics.recordPoll(polled.config.Name, duration, failure)
 	if failure != nil {
-		history.retryAt, history.needsFollowUp = now.Add(failure.retryAfter), false
+		history.retryAt = now.Add(failure.retryAfter)
+		history.needsFollowUp = false
 		return previousFailure
 	}
 	if !startedAt.Before(f.resumedAt) {

@@ -39,7 +39,8 @@ var presets = map[string]preset{
 		minInterval: time.Second,
 		// The ticker has no sizes, so the volume of 24 hours shows activity.
 		format: ResponseFormat{
-			SymbolPath: "pair", PricePath: "last", BidPath: "bid", AskPath: "ask", ActivityPaths: []string{"volume"}, SymbolFormat: "{BASE}/{QUOTE}",
+			SymbolPath: "pair", PricePath: "last", BidPath: "bid", AskPath: "ask", ActivityPaths: []string{"volume"},
+			SymbolFormat: "{BASE}/{QUOTE}",
 		},
 	},
 	"kraken": {
@@ -48,14 +49,16 @@ var presets = map[string]preset{
 		query:       map[string]string{"assetVersion": "1"},
 		minInterval: time.Second,
 		format: ResponseFormat{
-			QuotesPath: "result", PricePath: "c.0", BidPath: "b.0", AskPath: "a.0", ActivityPaths: []string{"b.2", "a.2"}, SymbolFormat: "{BASE}/{QUOTE}",
+			QuotesPath: "result", PricePath: "c.0", BidPath: "b.0", AskPath: "a.0", ActivityPaths: []string{"b.2", "a.2"},
+			SymbolFormat: "{BASE}/{QUOTE}",
 		},
 	},
 	"okx": {
 		url:         "https://www.okx.com/api/v5/market/tickers?instType=SPOT",
 		minInterval: 100 * time.Millisecond,
 		format: ResponseFormat{
-			QuotesPath: "data", SymbolPath: "instId", PricePath: "last", BidPath: "bidPx", AskPath: "askPx", ActivityPaths: []string{"bidSz", "askSz"},
+			QuotesPath: "data", SymbolPath: "instId", PricePath: "last", BidPath: "bidPx", AskPath: "askPx",
+			ActivityPaths: []string{"bidSz", "askSz"},
 			TimestampPath: "ts",
 		},
 	},
@@ -77,7 +80,9 @@ func (c *SourceConfig) applyDefaults() error {
 	c.QuotesPath = cmp.Or(c.QuotesPath, defaults.format.QuotesPath)
 	c.SymbolPath = cmp.Or(c.SymbolPath, defaults.format.SymbolPath)
 	if c.PricePath+c.BidPath+c.AskPath == "" {
-		c.PricePath, c.BidPath, c.AskPath = defaults.format.PricePath, defaults.format.BidPath, defaults.format.AskPath
+		c.PricePath = defaults.format.PricePath
+		c.BidPath = defaults.format.BidPath
+		c.AskPath = defaults.format.AskPath
 	}
 	// Changing sizes do not show that a last trade is current.
 	if c.ActivityPaths == nil && c.BidPath != "" {
@@ -101,6 +106,8 @@ func (c *SourceConfig) applyStreamDefaults() error {
 	if !reflect.DeepEqual(*c, permitted) {
 		return errors.New("stream is set, which excludes preset, timeout, min_interval, symbol_format, the paths and API keys")
 	}
-	c.Name, c.URL, c.SymbolFormat = cmp.Or(c.Name, c.Stream), cmp.Or(c.URL, defaults.URL), defaults.SymbolFormat
+	c.Name = cmp.Or(c.Name, c.Stream)
+	c.URL = cmp.Or(c.URL, defaults.URL)
+	c.SymbolFormat = defaults.SymbolFormat
 	return nil
 }

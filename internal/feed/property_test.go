@@ -60,7 +60,9 @@ func (c *randomCase) runRounds(t *testing.T, checkRound func(test *bookTest, rou
 	for round := range propertyRoundCount {
 		if round == 0 || round == c.restartRound {
 			stop()
-			test.feed, stop = feed.StartStoppableFeed(t, config, feed.Options{Period: c.period, Transport: feed.HandlerTransport{Handler: handlers}})
+			test.feed, stop = feed.StartStoppableFeed(t, config, feed.Options{
+				Period: c.period, Transport: feed.HandlerTransport{Handler: handlers},
+			})
 		}
 		checkRound(test, round, feed.SampleNextRound(test.feed, test.pairs...))
 	}

@@ -76,7 +76,8 @@ func (v recordedVendor) serveDelayed(delay time.Duration, factor float64) http.H
 		var entries []string
 		for pair, series := range v {
 			if tick := series.findTick(time.Now().Add(-delay)); tick != nil {
-				entries = append(entries, fmt.Sprintf(`%q:{"bid":%v,"ask":%v,"size":%v,"time":%d}`, pair, tick.Bid*factor, tick.Ask*factor, tick.BidSize, tick.At.UnixMilli()))
+				entries = append(entries, fmt.Sprintf(`%q:{"bid":%v,"ask":%v,"size":%v,"time":%d}`, pair, tick.Bid*factor, tick.Ask*factor,
+					tick.BidSize, tick.At.UnixMilli()))
 			}
 		}
 		fmt.Fprintf(writer, "{%s}", strings.Join(entries, ","))
@@ -111,7 +112,8 @@ func (a *accuracy) getErrorBps(quantile float64) float64 {
 }
 
 func (a *accuracy) String() string {
-	return fmt.Sprintf("%.3f%% of %d priced, error p99 %.1f bps, max %.1f bps", 100*a.getPricedShare(), len(a.errorsBps)+a.unpricedCount, a.getErrorBps(0.99), a.getErrorBps(1))
+	return fmt.Sprintf("%.3f%% of %d priced, error p99 %.1f bps, max %.1f bps",
+		100*a.getPricedShare(), len(a.errorsBps)+a.unpricedCount, a.getErrorBps(0.99), a.getErrorBps(1))
 }
 
 // findLongestGap returns the ticks around the longest pause of a series.
@@ -124,6 +126,43 @@ func (s tickSeries) findLongestGap() (start, end time.Time) {
 	return start, end
 }
 
+// fxReplay is the recording of two brokers, with the weekend of the one that closes first and reopens last.
+type fxReplay struct {
+	vendors                        map[string]recordedVendor
+	start, end, closedAt, openedAt time.Time
+}
+
+// findRange returns the range of both brokers' quotes, from the final poll to the sample.
+func (r *fxReplay) findRange(pair string) (low, high float64) {
+	low = math.Inf(1)
+	for _, vendor := range r.vendors {
+		for _, at := range []time.Time{time.Now().Add(-200 * time.Millisecond), time.Now()} {
+			if tick := vendor[pair].findTick(at); tick != nil {
+				low = min(low, tick.Bid, tick.Ask)
+				high = max(high, tick.Bid, tick.Ask)
+			}
+		}
+	}
+	return low, high
+}
+
+func (r *fxReplay) measure(t *testing.T, period time.Duration, policy string) (open accuracy, pricedAfterClose time.Duration) {
+	pairs := []string{"EUR-USD", "NZD-USD"}
+	f := feed.StartMockFeed(t, period, feed.ParseConfig(t, policy+feed.FormatSources("fxcm\n"+bookFormat, "oanda\n"+bookFormat)),
+		feed.MockVendors{"fxcm": r.vendors["fxcm"].serveDelayed(0, 1), "oanda": r.vendors["oanda"].serveDelayed(0, 1)})
+	for time.Until(r.end) > period {
+		for index, price := range feed.SampleNextRound(f, pairs...) {
+			if now := time.Now(); !now.After(r.closedAt) || !now.Before(r.openedAt) {
+				low, high := r.findRange(pairs[index])
+				open.addResult(price, low, high)
+			} else if price != chain.NoPrice && r.openedAt.Sub(now) > time.Minute {
+				pricedAfterClose = now.Sub(r.closedAt)
+			}
+		}
+	}
+	return open, pricedAfterClose
+}
+
 func TestReplayOfTheFXRecording(t *testing.T) {
 	const hours = `[feed.schedules.fx]
 		time_zone = "America/New_York"
@@ -132,10 +171,9 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 		EUR-USD.schedule = "fx"
 		NZD-USD.schedule = "fx"
 	`
-	vendors, start, end := readRecording(t, "fx-2014-05-02-to-05.csv.gz")
-	pairs := []string{"EUR-USD", "NZD-USD"}
-	// OANDA closes first and reopens last.
-	closedAt, openedAt := vendors["oanda"]["EUR-USD"].findLongestGap()
+	var replay fxReplay
+	replay.vendors, replay.start, replay.end = readRecording(t, "fx-2014-05-02-to-05.csv.gz")
+	replay.closedAt, replay.openedAt = replay.vendors["oanda"]["EUR-USD"].findLongestGap()
 	for _, test := range []struct {
 		period time.Duration
 		policy string
@@ -143,41 +181,19 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 		offset time.Duration
 	}{
 		{time.Second, hours, 0}, {4 * time.Second, hours, 0}, {30 * time.Second, "", 0}, {30 * time.Second, hours, 0},
-		{30 * time.Second, hours, 5 * time.Second}, {30 * time.Second, hours, 11 * time.Second}, {30 * time.Second, hours, 17 * time.Second}, {30 * time.Second, hours, 23 * time.Second},
+		{30 * time.Second, hours, 5 * time.Second}, {30 * time.Second, hours, 11 * time.Second},
+		{30 * time.Second, hours, 17 * time.Second}, {30 * time.Second, hours, 23 * time.Second},
 	} {
 		t.Run(fmt.Sprintf("%s/hours=%t/offset=%s", test.period, test.policy != "", test.offset), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				time.Sleep(time.Until(start) + test.offset)
-				f := feed.StartMockFeed(t, test.period, feed.ParseConfig(t, test.policy+feed.FormatSources("fxcm\n"+bookFormat, "oanda\n"+bookFormat)),
-					feed.MockVendors{"fxcm": vendors["fxcm"].serveDelayed(0, 1), "oanda": vendors["oanda"].serveDelayed(0, 1)})
-				var open accuracy
-				var pricedAfterClose time.Duration
-				for time.Until(end) > test.period {
-					for index, price := range feed.SampleNextRound(f, pairs...) {
-						now := time.Now()
-						if now.After(closedAt) && now.Before(openedAt) {
-							if price != chain.NoPrice && openedAt.Sub(now) > time.Minute {
-								pricedAfterClose = now.Sub(closedAt)
-							}
-							continue
-						}
-						// The range is that of both brokers' quotes, from the final poll to the sample.
-						low, high := math.Inf(1), 0.0
-						for _, vendor := range vendors {
-							for _, at := range []time.Time{now.Add(-200 * time.Millisecond), now} {
-								if tick := vendor[pairs[index]].findTick(at); tick != nil {
-									low, high = min(low, tick.Bid, tick.Ask), max(high, tick.Bid, tick.Ask)
-								}
-							}
-						}
-						open.addResult(price, low, high)
-					}
-				}
+				time.Sleep(time.Until(replay.start) + test.offset)
+				open, pricedAfterClose := replay.measure(t, test.period, test.policy)
 				t.Logf("%s: open: %s; last price %s after the last tick of Friday", t.Name(), &open, pricedAfterClose.Round(time.Second))
 				require.GreaterOrEqual(t, open.getPricedShare(), 0.999)
 				require.LessOrEqual(t, open.getErrorBps(1), 2.0)
-				require.LessOrEqual(t, pricedAfterClose, map[bool]time.Duration{true: time.Minute, false: 4 * time.Minute}[test.policy != ""])
+				require.LessOrEqual(t, pricedAfterClose,
+					map[bool]time.Duration{true: time.Minute, false: 4 * time.Minute}[test.policy != ""])
 			})
 		})
 	}
@@ -277,7 +293,8 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				result := depegReplay{venue, test.rates}.measure(t, start, end)
-				t.Logf("BTC: %s; USDC: %s; while depegged: %s; USDT: %s", &result.pairs[0], &result.pairs[1], &result.depegged, &result.pairs[2])
+				t.Logf("BTC: %s; USDC: %s; while depegged: %s; USDT: %s",
+					&result.pairs[0], &result.pairs[1], &result.depegged, &result.pairs[2])
 				require.Zero(t, result.wrongfulCount)
 				require.InDelta(t, 0.8633, result.lowestUSDC.Float64(), 1e-4)
 				require.Less(t, result.pairs[0].getErrorBps(1), 50.0)

@@ -38,7 +38,8 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 				for index, price := range test.quotes {
 					vendors[fmt.Sprint(index)] = serveBitcoin(price)
 				}
-				prices := SampleNextRound(StartMockFeed(t, 2*time.Second, Config{Rules: Rules{Limits: test.limits}}, vendors), "BTC-USD", "ETH-USD")
+				prices := SampleNextRound(StartMockFeed(t, 2*time.Second, Config{Rules: Rules{Limits: test.limits}}, vendors), "BTC-USD",
+					"ETH-USD")
 				requirePrice(t, test.expected, prices[0])
 				requirePrice(t, 0, prices[1])
 			})
@@ -76,8 +77,11 @@ func TestSampleMapsInvertsAndConverts(t *testing.T) {
 			return func() map[string]any { return map[string]any{"usdt_usd": addJitter(rate), "sol_usd": addJitter(200)} }
 		}
 		f := StartMockFeed(t, 10*time.Second, ParseConfig(t, conversionConfig), MockVendors{
-			"tether": serveMoving(map[string]float64{"BTCUSDT": 1e5, "USDTTRY": 40, "JPYUSD": 0.00625, "gold": 2500, "ETHBTC": 0.04, "LUNAUSDT": 1}),
-			"dollar": switchAfter(15*time.Second, serveQuotes(serveDollar(1)), switchAfter(25*time.Second, serveQuotes(serveDollar(0.8)), serveHang)),
+			"tether": serveMoving(map[string]float64{
+				"BTCUSDT": 1e5, "USDTTRY": 40, "JPYUSD": 0.00625, "gold": 2500, "ETHBTC": 0.04, "LUNAUSDT": 1,
+			}),
+			"dollar": switchAfter(15*time.Second, serveQuotes(serveDollar(1)),
+				switchAfter(25*time.Second, serveQuotes(serveDollar(0.8)), serveHang)),
 		})
 		for _, expected := range [][]float64{
 			{1e5, 0.025, 160, 2500, 0.04, 0, 0},

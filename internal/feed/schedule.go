@@ -68,7 +68,8 @@ func (s *schedule) getMaxAge(history *pollHistory) time.Duration {
 
 // recordSample keeps an estimate that was already made for the following sample.
 func (s *schedule) recordSample(now time.Time) {
-	s.sampledAt, s.isOverdue = now, false
+	s.sampledAt = now
+	s.isOverdue = false
 	if s.expectedAt.Sub(now) <= s.getBaseLead() {
 		s.expectedAt = now.Add(s.period)
 	}

@@ -65,7 +65,9 @@ func TestUnannouncedAndMovedSamplesArePriced(t *testing.T) {
 func TestSampleAfterTheNextAnnouncementIsPriced(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 		for step := 1; step < 10; step++ {
-			f := StartMockFeed(t, period, Config{}, MockVendors{"a": switchAfter(3*period-250*time.Millisecond, serveBitcoin(100), serveBitcoin(50))})
+			f := StartMockFeed(t, period, Config{}, MockVendors{
+				"a": switchAfter(3*period-250*time.Millisecond, serveBitcoin(100), serveBitcoin(50)),
+			})
 			SampleNextRound(f)
 			f.ExpectSample(time.Now().Add(period))
 			time.Sleep(period + time.Millisecond)
@@ -95,7 +97,9 @@ func TestQuoteFromBeforeAHangExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newMockSource("a")
 		source.Timeout.Duration = time.Hour
-		f := StartMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, MockVendors{"a": switchAfter(45*time.Second, serveBitcoin(100), serveHang)})
+		f := StartMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, MockVendors{
+			"a": switchAfter(45*time.Second, serveBitcoin(100), serveHang),
+		})
 		requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
 		requirePrice(t, 0, SampleNextRound(f, "BTC-USD")[0])
 	})
@@ -107,7 +111,9 @@ func TestSlowSourceIsPolledEarlyEnough(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			crashAt := 5*period + period/4
-			f := StartMockFeed(t, period, Config{}, MockVendors{"a": addLatency(latency, switchAfter(crashAt, serveBitcoin(100), serveBitcoin(1)))})
+			f := StartMockFeed(t, period, Config{}, MockVendors{
+				"a": addLatency(latency, switchAfter(crashAt, serveBitcoin(100), serveBitcoin(1))),
+			})
 			for _, expected := range []float64{100, 100, 100, 100, 100, 1, 1} {
 				requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
 			}
@@ -136,9 +142,10 @@ func TestMinIntervalIsHonoredAndTheSourceStaysLive(t *testing.T) {
 func TestRetryAfterIsHonored(t *testing.T) {
 	serverTime := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	for status, header := range map[int]http.Header{
-		http.StatusTooManyRequests:    {"Retry-After": {"45"}},
-		http.StatusTeapot:             {"Retry-After": {"45"}},
-		http.StatusServiceUnavailable: {"Date": {serverTime.Format(http.TimeFormat)}, "Retry-After": {serverTime.Add(45 * time.Second).Format(http.TimeFormat)}},
+		http.StatusTooManyRequests: {"Retry-After": {"45"}},
+		http.StatusTeapot:          {"Retry-After": {"45"}},
+		http.StatusServiceUnavailable: {"Date": {serverTime.Format(http.TimeFormat)},
+			"Retry-After": {serverTime.Add(45 * time.Second).Format(http.TimeFormat)}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var recorder pollRecorder
@@ -149,7 +156,9 @@ func TestRetryAfterIsHonored(t *testing.T) {
 				}
 				writer.WriteHeader(status)
 			}
-			f := StartMockFeed(t, 10*time.Second, Config{}, MockVendors{"a": recorder.wrap(switchAfter(time.Second, refuse, serveBitcoin(100)))})
+			f := StartMockFeed(t, 10*time.Second, Config{}, MockVendors{
+				"a": recorder.wrap(switchAfter(time.Second, refuse, serveBitcoin(100))),
+			})
 			for _, expected := range []float64{0, 0, 0, 0, 100} {
 				requirePrice(t, expected, SampleNextRound(f, "BTC-USD")[0])
 			}
@@ -160,8 +169,12 @@ func TestRetryAfterIsHonored(t *testing.T) {
 
 func TestSampleAfterAProcessPauseHasCurrentPrices(t *testing.T) {
 	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		vendors := MockVendors{"a": addLatency(10*time.Millisecond, switchAfter(2*period, serveBitcoin(100), serveBitcoin(50))), "b": serveHang}
-		f, err := New(Config{Rules: Rules{Limits: Limits{MinSources: 1}}, Sources: []SourceConfig{newMockSource("a"), newMockSource("b")}}, Options{Period: period, Transport: HandlerTransport{vendors}})
+		vendors := MockVendors{
+			"a": addLatency(10*time.Millisecond, switchAfter(2*period, serveBitcoin(100), serveBitcoin(50))), "b": serveHang,
+		}
+		f, err := New(Config{
+			Rules: Rules{Limits: Limits{MinSources: 1}}, Sources: []SourceConfig{newMockSource("a"), newMockSource("b")},
+		}, Options{Period: period, Transport: HandlerTransport{vendors}})
 		require.NoError(t, err)
 		// Stopping the pollers without touching their state stands in for SIGSTOP.
 		resumePollers := func() (pause func()) {

@@ -61,7 +61,8 @@ func compileSettings(local Rules, sources []SourceConfig, shared *Policy) (*sett
 		}
 		keys[strings.ToLower(key)] = key
 	}
-	unused, vendors := maps.Clone(shared.Sources), map[string]bool{}
+	unused := maps.Clone(shared.Sources)
+	vendors := map[string]bool{}
 	for index, source := range sources {
 		key := cmp.Or(keys[strings.ToLower(source.Name)], keys[source.Vendor], source.Name)
 		delete(unused, key)
@@ -74,8 +75,9 @@ func compileSettings(local Rules, sources []SourceConfig, shared *Policy) (*sett
 		s.warnings = append(s.warnings, fmt.Sprintf("policy_file: sources.%.50q matches no source's name or vendor", key))
 	}
 	if len(vendors) > 0 && s.limits.MinSources > len(vendors) {
-		s.warnings = append(s.warnings, fmt.Sprintf("min_sources is %d, but the number of vendors is %d, so only pairs with their own min_sources have a price",
-			s.limits.MinSources, len(vendors)))
+		s.warnings = append(s.warnings,
+			fmt.Sprintf("min_sources is %d, but the number of vendors is %d, so only pairs with their own min_sources have a price",
+				s.limits.MinSources, len(vendors)))
 	}
 	return s, s.checkConversions()
 }
@@ -157,7 +159,8 @@ func (s *settings) checkConversions() error {
 func (s *settings) listUnusedEntries(isUsed map[string]bool) (warnings []string) {
 	checkPairs := func(field string, pairs []string) {
 		if pairs = slices.DeleteFunc(pairs, func(pair string) bool { return isUsed[pair] }); len(pairs) > 0 {
-			warnings = append(warnings, fmt.Sprintf("%s has entries that match no current or pending pair: %s", field, strings.Join(pairs, ", ")))
+			warnings = append(warnings,
+				fmt.Sprintf("%s has entries that match no current or pending pair: %s", field, strings.Join(pairs, ", ")))
 		}
 	}
 	checkPairs("pairs", slices.Sorted(maps.Keys(s.pairs)))

@@ -33,7 +33,9 @@ type source struct {
 
 // newSource lets a stream use its own transport if streamTransport is nil.
 func (f *Feed) newSource(config SourceConfig, pollTransport, streamTransport http.RoundTripper) (created *source, err error) {
-	created = &source{config: config, history: pollHistory{minInterval: config.MinInterval.Duration}, table: quoteTable{quotes: map[string]*quote{}}}
+	created = &source{
+		config: config, history: pollHistory{minInterval: config.MinInterval.Duration}, table: quoteTable{quotes: map[string]*quote{}},
+	}
 	if config.Stream == "" {
 		created.reschedule = wakeup.New()
 		created.endpoint, err = newEndpoint(&config, pollTransport)
@@ -76,7 +78,8 @@ func (s *source) listOpenQuotes(inputs []*input, now time.Time) []*liveness.Quot
 func (f *Feed) logTransition(current *source, previousFailure, failure *pollError) {
 	switch {
 	case failure != nil && previousFailure == nil:
-		f.logger.Warn("price source failed", "source", current.config.Name, "reason", failure.reason, "error", failure.message, "retry_after", failure.retryAfter)
+		f.logger.Warn("price source failed", "source", current.config.Name, "reason", failure.reason, "error", failure.message,
+			"retry_after", failure.retryAfter)
 	case failure == nil && previousFailure != nil:
 		f.logger.Info("price source recovered", "source", current.config.Name)
 	}

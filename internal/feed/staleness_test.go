@@ -66,7 +66,8 @@ func TestFrozenQuoteIsNotRevivedByAnInterruption(t *testing.T) {
 			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
 				// The vendor returns just before a sample, with a frozen price that this member has not seen.
 				f := StartMockFeed(t, period, Config{}, MockVendors{
-					"a": switchAfter(period, serveBitcoin(100), switchAfter(10*period-250*time.Millisecond, interruption, serveText(`{"BTC-USD": 90}`))),
+					"a": switchAfter(period, serveBitcoin(100),
+						switchAfter(10*period-250*time.Millisecond, interruption, serveText(`{"BTC-USD": 90}`))),
 				})
 				requirePrice(t, 100, SampleNextRound(f, "BTC-USD")[0])
 				SampleNextRound(f)
@@ -101,29 +102,31 @@ func TestTimestampsMustBeCurrent(t *testing.T) {
 		formatTimestamp func(pollNumber int) any
 		expected        float64
 	}{
-		"milliseconds":         {func(int) any { return time.Now().UnixMilli() }, 100},
-		"seconds as text":      {func(int) any { return fmt.Sprint(time.Now().Unix()) }, 100},
-		"RFC 3339":             {func(int) any { return time.Now() }, 100},
-		"clock 15 s behind":    {func(int) any { return time.Now().Add(-15 * time.Second) }, 100},
-		"clock 15 s ahead":     {func(int) any { return time.Now().Add(15 * time.Second) }, 100},
-		"nanoseconds":          {func(int) any { return time.Now().UnixNano() }, 100},
-		"one far-future value": {func(number int) any { return map[bool]int64{true: 1e15 * 4, false: time.Now().Unix()}[number == 2] }, 100},
-		"5 minutes old":        {func(int) any { return time.Now().Add(-5 * time.Minute) }, 0},
-		"an hour old":          {func(int) any { return time.Now().Add(-time.Hour).UnixMilli() }, 0},
-		"an hour ahead":        {func(int) any { return time.Now().Add(time.Hour) }, 0},
-		"frozen":               {func(int) any { return virtualStart }, 0},
-		"two frozen replicas":  {func(number int) any { return virtualStart.Unix() + int64(number%2) }, 0},
-		"missing":              {func(int) any { return nil }, 0},
+		"milliseconds":      {func(int) any { return time.Now().UnixMilli() }, 100},
+		"seconds as text":   {func(int) any { return fmt.Sprint(time.Now().Unix()) }, 100},
+		"RFC 3339":          {func(int) any { return time.Now() }, 100},
+		"clock 15 s behind": {func(int) any { return time.Now().Add(-15 * time.Second) }, 100},
+		"clock 15 s ahead":  {func(int) any { return time.Now().Add(15 * time.Second) }, 100},
+		"nanoseconds":       {func(int) any { return time.Now().UnixNano() }, 100},
+		"one far-future value": {func(number int) any { return map[bool]int64{true: 1e15 * 4, false: time.Now().Unix()}[number == 2] },
+			100},
+		"5 minutes old":       {func(int) any { return time.Now().Add(-5 * time.Minute) }, 0},
+		"an hour old":         {func(int) any { return time.Now().Add(-time.Hour).UnixMilli() }, 0},
+		"an hour ahead":       {func(int) any { return time.Now().Add(time.Hour) }, 0},
+		"frozen":              {func(int) any { return virtualStart }, 0},
+		"two frozen replicas": {func(number int) any { return virtualStart.Unix() + int64(number%2) }, 0},
+		"missing":             {func(int) any { return nil }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				source := newMockSource("a")
 				source.QuotesPath, source.ResponseTimestampPath = "rates", "time"
 				pollNumber := 0
-				f := StartMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}}, MockVendors{"a": serveQuotes(func() map[string]any {
-					pollNumber++
-					return map[string]any{"time": test.formatTimestamp(pollNumber), "rates": map[string]any{"BTC-USD": addJitter(100)}}
-				})})
+				f := StartMockFeed(t, 30*time.Second, Config{Sources: []SourceConfig{source}},
+					MockVendors{"a": serveQuotes(func() map[string]any {
+						pollNumber++
+						return map[string]any{"time": test.formatTimestamp(pollNumber), "rates": map[string]any{"BTC-USD": addJitter(100)}}
+					})})
 				SampleNextRound(f)
 				for range 5 {
 					requirePrice(t, test.expected, SampleNextRound(f, "BTC-USD")[0])
@@ -152,13 +155,15 @@ func TestPairThatChangesEverySecondIsUnpricedSoonAfterItFreezes(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				freezeAt := time.Now().Add(10*time.Minute + period*time.Duration(seed)/12)
 				f := StartMockFeed(t, period, Config{}, MockVendors{
-					"a": newTradingVendor(seed, time.Second, freezeAt), "b": newTradingVendor(seed, 5*time.Second, freezeAt), "c": newTradingVendor(seed, 40*time.Second, freezeAt),
+					"a": newTradingVendor(seed, time.Second, freezeAt), "b": newTradingVendor(seed, 5*time.Second, freezeAt),
+					"c": newTradingVendor(seed, 40*time.Second, freezeAt),
 				})
 				for time.Since(freezeAt) < 2*time.Minute {
 					if price := SampleNextRound(f, "BTC-USD")[0]; price != chain.NoPrice {
 						longest = max(longest, time.Since(freezeAt))
 					} else {
-						require.False(t, time.Since(virtualStart) > time.Minute && time.Now().Before(freezeAt), "seed %d abstained before the freeze", seed)
+						require.False(t, time.Since(virtualStart) > time.Minute && time.Now().Before(freezeAt),
+							"seed %d abstained before the freeze", seed)
 					}
 				}
 			})
@@ -173,7 +178,8 @@ func TestOverdueQuoteConfirmsOnlyANearbyPriceAndOnlyBriefly(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const period = 30 * time.Second
 			f := StartMockFeed(t, period, Config{}, MockVendors{
-				"a": switchAfter(period, serveBitcoin(100), serveConstant("BTC-USD", 100)), "b": switchAfter(period, serveBitcoin(100), serveBitcoin(laterPrice)),
+				"a": switchAfter(period, serveBitcoin(100), serveConstant("BTC-USD", 100)),
+				"b": switchAfter(period, serveBitcoin(100), serveBitcoin(laterPrice)),
 			})
 			requireRounds(t, f, "BTC-USD", 100)
 			requireRounds(t, f, "BTC-USD", expectedPrices...)
@@ -182,10 +188,14 @@ func TestOverdueQuoteConfirmsOnlyANearbyPriceAndOnlyBriefly(t *testing.T) {
 }
 
 func TestPairFrozenBeforeARestartHasNoPrice(t *testing.T) {
-	for name, third := range map[string]http.HandlerFunc{"all vendors": serveConstant("BTC-USD", 100), "two vendors, during a fall": serveBitcoin(80)} {
+	for name, third := range map[string]http.HandlerFunc{
+		"all vendors": serveConstant("BTC-USD", 100), "two vendors, during a fall": serveBitcoin(80),
+	} {
 		t.Run(name, func(t *testing.T) {
 			runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-				f := StartMockFeed(t, period, Config{}, MockVendors{"a": serveConstant("BTC-USD", 100), "b": serveConstant("BTC-USD", 100), "c": third})
+				f := StartMockFeed(t, period, Config{}, MockVendors{
+					"a": serveConstant("BTC-USD", 100), "b": serveConstant("BTC-USD", 100), "c": third,
+				})
 				requireRounds(t, f, "BTC-USD", 0, 0, 0, 0, 0)
 			})
 		})
@@ -199,7 +209,9 @@ func TestThinVenuesDoNotOutvoteAMoveThatTheyHaveNotSeen(t *testing.T) {
 			lastTrade := time.Since(virtualStart).Truncate(time.Minute)
 			return map[string]any{"BTC-USD": map[bool]float64{false: 100, true: 80}[lastTrade > crashAfter] + lastTrade.Minutes()/1000}
 		})
-		f := StartMockFeed(t, period, Config{}, MockVendors{"a": switchAfter(crashAfter, serveBitcoin(100), serveBitcoin(80)), "b": thin, "c": thin})
+		f := StartMockFeed(t, period, Config{}, MockVendors{
+			"a": switchAfter(crashAfter, serveBitcoin(100), serveBitcoin(80)), "b": thin, "c": thin,
+		})
 		for range 11*time.Minute/period + 2 {
 			price, elapsed := SampleNextRound(f, "BTC-USD")[0], time.Since(virtualStart)
 			switch {

@@ -28,7 +28,9 @@ func (f *Feed) watchStream(ctx context.Context, watched *source) {
 		f.mutex.Lock()
 		now := time.Now()
 		f.detectSuspension(now)
-		watched.dueAt, watched.history.retryAt, watched.failure = now.Add(streamStatusInterval), status.RetryAt, nil
+		watched.dueAt = now.Add(streamStatusInterval)
+		watched.history.retryAt = status.RetryAt
+		watched.failure = nil
 		if status.Error != "" {
 			watched.failure = &pollError{message: status.Error}
 		}

@@ -46,7 +46,9 @@ func (b *bookTest) requirePricedRounds(t *testing.T, count int) {
 
 func TestMoveJustBeforeTheSampleIsStreamedIntoTheReport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		test := startStreamTest(t, nil, market.Fault{Kind: market.KindPriceJump, Factor: 0.5, Start: time.Time{}.Add(streamPeriod - 100*time.Millisecond)})
+		test := startStreamTest(t, nil, market.Fault{
+			Kind: market.KindPriceJump, Factor: 0.5, Start: time.Time{}.Add(streamPeriod - 100*time.Millisecond),
+		})
 		test.requirePricedRounds(t, 1)
 	})
 }
@@ -55,8 +57,14 @@ func TestFrozenStreamsHaveNoPriceAlsoAfterAReconnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		vendors := []int{0, 1, 2}
 		test := startStreamTest(t, nil,
-			market.Fault{Kind: market.KindVendorFreeze, Vendors: vendors, Timestamps: market.TimestampsFresh, Duration: tomlfile.Duration{Duration: 6 * streamPeriod}},
-			market.Fault{Kind: market.KindVendorOutage, Vendors: vendors, Mode: market.ModeError, Start: time.Time{}.Add(streamPeriod), Duration: tomlfile.Duration{Duration: time.Second}})
+			market.Fault{
+				Kind: market.KindVendorFreeze, Vendors: vendors, Timestamps: market.TimestampsFresh,
+				Duration: tomlfile.Duration{Duration: 6 * streamPeriod},
+			},
+			market.Fault{
+				Kind: market.KindVendorOutage, Vendors: vendors, Mode: market.ModeError, Start: time.Time{}.Add(streamPeriod),
+				Duration: tomlfile.Duration{Duration: time.Second},
+			})
 		require.Empty(t, test.measureRounds(5).errorsBps)
 		test.measureRounds(1)
 		test.requirePricedRounds(t, 1)

@@ -77,7 +77,8 @@ func TestSingleSourceOfARateHasOneVote(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				tether := serveMoving(map[string]float64{"BTC-USDT": 60000 / 0.9})
-				config := "[feed]\npegged_pairs = ['USDT-USD']\n" + FormatSources("a"+converted, "b"+converted) + FormatSources(test.directSources...)
+				config := "[feed]\npegged_pairs = ['USDT-USD']\n" + FormatSources("a"+converted,
+					"b"+converted) + FormatSources(test.directSources...)
 				f := StartMockFeed(t, 4*time.Second, ParseConfig(t, config), MockVendors{
 					"a": tether, "b": tether, "x": serveBitcoin(60000), "y": serveBitcoin(60000),
 					"rate": serveQuotes(func() map[string]any {
@@ -172,7 +173,8 @@ func TestVendorListedTwiceCountsOnce(t *testing.T) {
 			config := ParseConfig(t, FormatSources("a", "again", "b", "c"))
 			config.Sources[1].URL = duplicateURL
 			f := StartMockFeed(t, time.Second, config, MockVendors{
-				"a": serveBitcoin(200), "b": serveBitcoin(100), "c": switchAfter(2*time.Second, serveBitcoin(100), serveConstant("ETH-USD", 1)),
+				"a": serveBitcoin(200), "b": serveBitcoin(100),
+				"c": switchAfter(2*time.Second, serveBitcoin(100), serveConstant("ETH-USD", 1)),
 			})
 			requireRounds(t, f, "BTC-USD", 100, 100, 0)
 			require.Contains(t, f.Inspect().Warnings[0], `"a" and "again" are one vendor`)
@@ -226,15 +228,18 @@ func TestHaltedPeggedMarketDoesNotVetoADepeg(t *testing.T) {
 			fmt.Fprintf(writer, `[{"symbol":"OTHERUSD","price":"%f"}%s]`, addJitter(5000), market)
 		},
 		"book that stops": func(writer http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(writer, `[{"symbol":"OTHERUSD","price":"%f"},{"symbol":"USDCUSD","bidPrice":"0.9999","askPrice":"1.0001","bidQty":"%d"}]`,
+			fmt.Fprintf(writer,
+				`[{"symbol":"OTHERUSD","price":"%f"},{"symbol":"USDCUSD","bidPrice":"0.9999","askPrice":"1.0001","bidQty":"%d"}]`,
 				addJitter(5000), min(time.Since(virtualStart), 2*period))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				config := ParseConfig(t, "[feed]\npegged_pairs = ['USDC-USD']\nmin_sources = 1\n"+FormatSources("binance\npreset = 'binance'", "b"))
+				config := ParseConfig(t,
+					"[feed]\npegged_pairs = ['USDC-USD']\nmin_sources = 1\n"+FormatSources("binance\npreset = 'binance'", "b"))
 				f := StartMockFeed(t, period, config, MockVendors{
-					"binance": halted, "b": switchAfter(2*period, serveConstant("USDC-USD", 1), serveMoving(map[string]float64{"USDC-USD": 0.87})),
+					"binance": halted,
+					"b":       switchAfter(2*period, serveConstant("USDC-USD", 1), serveMoving(map[string]float64{"USDC-USD": 0.87})),
 				})
 				requireRounds(t, f, "USDC-USD", 1, 1, 0.87, 0.87)
 				require.NotEqual(t, StateLive, listStates(f)[0])
@@ -251,7 +256,11 @@ func TestUnitMultiplierDividesTheQuote(t *testing.T) {
 			symbols.PEPE-USDT = { symbol = "1000PEPEUSDT", market = "PEPE-USDT" }
 			symbols.BABY-USDT = { symbol = "1MBABYUSDT" }
 			symbols.USD-JPY = { symbol = "yen", market = "JPY-USD", invert = true, unit_multiplier = 100 }`)),
-			MockVendors{"a": serveMoving(map[string]float64{"1000SATSUSDT": 0.2, "1000PEPEUSDT": 0.01, "1MBABYUSDT": 3, "yen": 0.625, "1INCHUSDT": 0.4})})
+			MockVendors{
+				"a": serveMoving(map[string]float64{
+					"1000SATSUSDT": 0.2, "1000PEPEUSDT": 0.01, "1MBABYUSDT": 3, "yen": 0.625, "1INCHUSDT": 0.4,
+				}),
+			})
 		prices := SampleNextRound(f, "SATS-USDT", "PEPE-USDT", "BABY-USDT", "USD-JPY", "1INCH-USDT")
 		for index, expected := range []float64{2e-4, 1e-5, 3e-6, 160, 0.4} {
 			requirePrice(t, expected, prices[index])
@@ -273,7 +282,9 @@ func TestVendorsBehindOneProxyAreNotTrustedAlone(t *testing.T) {
 			config.Sources[index].URL = "http://proxy.example.com/" + config.Sources[index].Name
 		}
 		quiet := serveConstant("UMEE-USD", 1.05)
-		f := StartMockFeed(t, time.Second, config, MockVendors{"a": quiet, "b": quiet, "c": serveMoving(map[string]float64{"UMEE-USD": 105})})
+		f := StartMockFeed(t, time.Second, config, MockVendors{
+			"a": quiet, "b": quiet, "c": serveMoving(map[string]float64{"UMEE-USD": 105}),
+		})
 		requireRounds(t, f, "UMEE-USD", 0, 0)
 		require.Contains(t, strings.Join(f.Inspect().Warnings, "\n"), "min_sources is 2, but the number of vendors is 1")
 	})

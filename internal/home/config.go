@@ -66,7 +66,7 @@ type Config struct {
 	FormatVersion int           `toml:"format_version"`
 	Role          Role          `toml:"role" comment:"\"validator\" (run with oracle node) or \"gateway\" (run with oracle gateway)."`
 	LogLevel      LogLevel      `toml:"log_level" comment:"debug, info, warn or error."`
-	Checkpoint    string        `toml:"checkpoint" comment:"A file from oracle checkpoint. An empty node needs one to join a network that is over 14 days old."`
+	Checkpoint    string        `toml:"checkpoint" comment:"From oracle checkpoint. Needed to join a network over 14 days old."`
 	Peer          PeerConfig    `toml:"peer,omitempty"`
 	Gateway       GatewayConfig `toml:"gateway,omitempty"`
 	API           APIConfig     `toml:"api"`
@@ -91,9 +91,9 @@ func (l *LogLevel) UnmarshalText(text []byte) error {
 
 // PeerConfig configures a validator's connections to the others.
 type PeerConfig struct {
-	Listen            string   `toml:"listen" comment:"Accepts the other validators, over mutual TLS. It must be reachable from all of them."`
-	AdvertisedAddress string   `toml:"advertised_address" comment:"The host:port that the other validators dial. To move hosts, change it and restart."`
-	Seeds             []string `toml:"seeds" comment:"member.json files of current members. Needed only to start from an empty disk once the genesis members have left or moved."`
+	Listen            string   `toml:"listen" comment:"Accepts the other validators, over mutual TLS. All must be able to reach it."`
+	AdvertisedAddress string   `toml:"advertised_address" comment:"The host:port that other validators dial. To move, change it and restart."`
+	Seeds             []string `toml:"seeds" comment:"member.json files of current members, for an empty node once the genesis members are gone."`
 }
 
 // GatewayConfig names the nodes that a gateway follows.
@@ -106,7 +106,7 @@ type APIConfig struct {
 	Listen            string `toml:"listen" comment:"The HTTP API and the dashboard. Use \":PORT\" to serve other hosts."`
 	MaxConnections    int    `toml:"max_connections"`
 	MaxSubscribers    int    `toml:"max_subscribers" comment:"Open streams. They count as connections too."`
-	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests beyond this rate wait; 0 is unlimited. Serve heavy read load from gateways."`
+	RequestsPerSecond int    `toml:"requests_per_second" comment:"Requests beyond this rate wait; 0 is unlimited."`
 }
 
 // MetricsConfig configures the Prometheus endpoint.
@@ -116,8 +116,8 @@ type MetricsConfig struct {
 
 // StorageConfig configures the data directory.
 type StorageConfig struct {
-	DataDirectory   string            `toml:"data_directory" comment:"Holds all state, and no key or configuration. A relative path starts at the home directory."`
-	RevealRetention tomlfile.Duration `toml:"reveal_retention" comment:"How long to keep the commits and reveals that audits need; \"0s\" is forever. Rounds are kept forever."`
+	DataDirectory   string            `toml:"data_directory" comment:"All state, and no key. A relative path starts at the home."`
+	RevealRetention tomlfile.Duration `toml:"reveal_retention" comment:"How long to keep what audits need; \"0s\" is forever."`
 }
 
 // NewConfig returns the defaults of role. A validator also needs Peer.AdvertisedAddress, and a
@@ -125,12 +125,18 @@ type StorageConfig struct {
 func NewConfig(role Role) *Config {
 	config := &Config{FormatVersion: configFormatVersion, Role: role, Storage: StorageConfig{DataDirectory: "data"}}
 	limits := getDefaultLimits(role)
-	config.API = APIConfig{MaxConnections: limits.MaxConnections, MaxSubscribers: limits.MaxSubscribers, RequestsPerSecond: limits.RequestsPerSecond}
+	config.API = APIConfig{
+		MaxConnections: limits.MaxConnections, MaxSubscribers: limits.MaxSubscribers, RequestsPerSecond: limits.RequestsPerSecond,
+	}
 	if role == RoleGateway {
-		config.API.Listen, config.Metrics.Listen = "127.0.0.1:7411", "127.0.0.1:7412"
+		config.API.Listen = "127.0.0.1:7411"
+		config.Metrics.Listen = "127.0.0.1:7412"
 		return config
 	}
-	config.Peer.Listen, config.API.Listen, config.Metrics.Listen = ":7400", "127.0.0.1:7401", "127.0.0.1:7402"
+
+	config.Peer.Listen = ":7400"
+	config.API.Listen = "127.0.0.1:7401"
+	config.Metrics.Listen = "127.0.0.1:7402"
 	config.Storage.RevealRetention.Duration = 7 * 24 * time.Hour
 	return config
 }
@@ -145,7 +151,9 @@ func getDefaultLimits(role Role) api.Limits {
 // NewAPILimits returns the role's limits with the configured ones applied.
 func (c *Config) NewAPILimits() api.Limits {
 	limits := getDefaultLimits(c.Role)
-	limits.MaxConnections, limits.MaxSubscribers, limits.RequestsPerSecond = c.API.MaxConnections, c.API.MaxSubscribers, c.API.RequestsPerSecond
+	limits.MaxConnections = c.API.MaxConnections
+	limits.MaxSubscribers = c.API.MaxSubscribers
+	limits.RequestsPerSecond = c.API.RequestsPerSecond
 	return limits
 }
 
@@ -220,7 +228,8 @@ func (c *Config) Validate() error {
 	case strings.HasPrefix(c.Storage.DataDirectory, "~/") && os.Getenv("HOME") == "":
 		return fmt.Errorf("storage.data_directory is %q and $HOME is not set, expected an absolute path", c.Storage.DataDirectory)
 	case c.API.MaxSubscribers < 1 || c.API.MaxSubscribers >= c.API.MaxConnections:
-		return fmt.Errorf("api.max_subscribers is %d, expected at least 1 and less than api.max_connections (%d)", c.API.MaxSubscribers, c.API.MaxConnections)
+		return fmt.Errorf("api.max_subscribers is %d, expected at least 1 and less than api.max_connections (%d)",
+			c.API.MaxSubscribers, c.API.MaxConnections)
 	case c.API.RequestsPerSecond < 0:
 		return fmt.Errorf("api.requests_per_second is %d, expected 0 or more", c.API.RequestsPerSecond)
 	case c.Storage.RevealRetention.Duration < 0:

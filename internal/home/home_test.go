@@ -50,7 +50,9 @@ func TestCreatedValidatorLoadsWithSafeDefaults(t *testing.T) {
 	home, err := Load(createHome(t, newValidatorConfig()))
 	require.NoError(t, err)
 	require.Equal(t, chain.NewPrivateKey(identity.Seed).PublicKey(), home.Key.PublicKey())
-	require.Equal(t, []Listener{{"api.listen", "127.0.0.1:7401"}, {"metrics.listen", "127.0.0.1:7402"}, {"peer.listen", ":7400"}}, home.Config.ListListeners())
+	require.Equal(t, []Listener{
+		{"api.listen", "127.0.0.1:7401"}, {"metrics.listen", "127.0.0.1:7402"}, {"peer.listen", ":7400"},
+	}, home.Config.ListListeners())
 	require.Equal(t, 7*24*time.Hour, home.Config.Storage.RevealRetention.Duration)
 	require.False(t, isLogLost(t, home.DataDirectory))
 	require.NoError(t, home.RequireRole(RoleValidator))
