@@ -78,6 +78,8 @@ type Client struct {
 	roundReads sharedReads[uint64, *Snapshot]
 	lastPrices lastPriceCache
 	delistings delistingCache
+	// hasLatestReadFailed describes the last read of the latest round.
+	hasLatestReadFailed atomic.Bool
 	// refreshedAt is when a read of history last tried to advance the checkpoint.
 	refreshedAt atomic.Pointer[time.Time]
 }

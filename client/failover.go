@@ -50,7 +50,8 @@ func tryEndpoints[T any](ctx context.Context, c *Client, kind readKind, attempt 
 		}
 	}
 	endpoints, backoff := c.pool.orderEndpoints()
-	if backoff > 0 {
+	// Failed reads of history must not delay the latest price.
+	if backoff > 0 && (kind != latestRead || c.hasLatestReadFailed.Load()) {
 		ctxtime.Sleep(ctx, backoff)
 		if ctx.Err() != nil {
 			return zero, markUnavailable(ctx.Err())
@@ -62,6 +63,9 @@ func tryEndpoints[T any](ctx context.Context, c *Client, kind readKind, attempt 
 		read.waiting = append(read.waiting, plannedAttempt{e, e.timeout})
 	}
 	value, err := read.run(ctx)
+	if kind == latestRead {
+		c.hasLatestReadFailed.Store(err != nil)
+	}
 	c.saver.saveIfDue(ctx)
 	return value, err
 }

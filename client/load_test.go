@@ -80,16 +80,16 @@ func (h *fakeHosts) RoundTrip(request *http.Request) (*http.Response, error) {
 	h.update(func() {
 		h.requestCounts[request.Host]++
 		h.running++
-		state, number, h.maxRunning = h.faults[request.Host], h.latestRound, max(h.maxRunning, h.running)
+		h.maxRunning = max(h.maxRunning, h.running)
+		state = h.faults[request.Host]
+		number = h.latestRound
 	})
 	defer h.update(func() { h.running-- })
 	if state == refusing {
 		return nil, syscall.ECONNREFUSED
 	}
-	if !ctxtime.Sleep(
-		request.Context(),
-		map[fault]time.Duration{0: roundTrip, hanging: time.Hour, congested: 2500 * time.Millisecond}[state],
-	) {
+	delays := map[fault]time.Duration{0: roundTrip, hanging: time.Hour, congested: 2500 * time.Millisecond}
+	if !ctxtime.Sleep(request.Context(), delays[state]) {
 		return nil, request.Context().Err()
 	}
 	if from, err := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64); err == nil {
@@ -172,6 +172,27 @@ func TestReadsBackOffWhileEveryEndpointFails(t *testing.T) {
 		hosts.update(func() { clear(hosts.faults) })
 		_, errorCount = readSteadily(t.Context(), oracle, time.Second)
 		require.Zero(t, errorCount)
+	})
+}
+
+func TestFailedHistoryReadsDoNotDelayTheLatestRound(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(2)
+	synctest.Test(t, func(t *testing.T) {
+		hosts, oracle := startFakeHosts(t, network)
+		_, err := oracle.GetLatestRound(t.Context())
+		require.NoError(t, err)
+		hosts.update(func() { hosts.faults = map[string]fault{"first": refusing, "second": refusing, "validator": refusing} })
+		for range 20 {
+			_, err := oracle.GetRounds(t.Context(), 1, 2)
+			require.ErrorIs(t, err, client.ErrUnavailable)
+		}
+
+		hosts.update(func() { clear(hosts.faults) })
+		start := time.Now()
+		_, err = oracle.GetLatestRound(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, roundTrip, time.Since(start))
 	})
 }
 

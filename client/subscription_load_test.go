@@ -63,6 +63,7 @@ func TestSubscriptionsBoundTheirConnectsAndShareACommittee(t *testing.T) {
 			})
 		}
 		subscribers.Wait()
+		require.NoError(t, oracle.Close(), "it ends the requests in the background")
 		require.LessOrEqual(t, hosts.committeeRequestCount.Load(), int64(2), "at most one for each wave of connects")
 		require.LessOrEqual(t, hosts.maxRunning, 512+1)
 	})
