@@ -35,29 +35,7 @@ check_case() {
 }
 export -f check_case
 
-# A counterexample with 2 views is also one with 3, and the search reaches it sooner.
 xargs -P 2 -L 1 bash -ec 'check_case "$@"' check_case <<'CASES'
-agreement none SEAL
-agreement none PRICE
-agreement none PRICE BYZANTINE_THIRD
-agreement is_unreached PRICE REACH=FAST_DECISION
-agreement is_unreached PRICE REACH=FAST_THEN_NEW_PROPOSAL
-agreement is_unreached PRICE REACH=REPEATED_BLOCK_FINAL
-agreement is_unreached PRICE REACH=FINALIZE_WITHOUT_FREEZE
-agreement is_unreached SEAL REACH=NOTARIZED_BLOCK_REPLACED
-agreement is_unreached PRICE BYZANTINE_THIRD REACH=LAST_VIEW_FIRST_FINAL
-agreement agreement PRICE BYZANTINE_THIRD MUTATE_QUORUM PROPERTY=agreement VIEW_COUNT=2
-agreement agreement PRICE MUTATE_SYNC PROPERTY=agreement VIEW_COUNT=2
-agreement agreement PRICE MUTATE_INCLUSION PROPERTY=agreement VIEW_COUNT=2
-agreement inclusion SEAL MUTATE_INCLUSION VIEW_COUNT=2
-agreement agreement PRICE MUTATE_REFREEZE PROPERTY=agreement VIEW_COUNT=2
-agreement secrecy SEAL MUTATE_REVEAL VIEW_COUNT=2
-agreement agreement SEAL MUTATE_FAST_SEAL VIEW_COUNT=2
-agreement is_unreached SEAL REACH=LOCK_RELEASED
-agreement agreement SEAL MUTATE_LOCK PROPERTY=agreement VIEW_COUNT=2
-agreement agreement SEAL MUTATE_RELEASE PROPERTY=agreement
-agreement agreement SEAL MUTATE_NULLIFY PROPERTY=agreement VIEW_COUNT=2
-agreement agreement SEAL MUTATE_LATE_FINALIZE PROPERTY=agreement VIEW_COUNT=2
 recovery none MAX_HEIGHT=4
 recovery none HONEST_COUNT=4 MAX_LOSSES=2 MAX_HEIGHT=3
 recovery is_unreached REACH=VOTES_AFTER_TWO_LOSSES

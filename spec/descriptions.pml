@@ -1,6 +1,6 @@
 /*
  * One voter obtains the block of one proposal, while a Byzantine member describes blocks falsely.
- * README.md lists the options, the properties and the abstractions.
+ * README.md states the properties and the mutations, and check.sh lists the runs.
  */
 
 /* A block is the set of its entries, and is its own hash. The entries that every block has are left out. */

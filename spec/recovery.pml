@@ -1,7 +1,7 @@
 /*
  * The restart handshake over several heights: any honest member can lose its log or its rounds,
  * and 1 Byzantine member votes at every height and answers with any height.
- * README.md lists the options, the property and the abstractions.
+ * README.md states the property and the mutations, and check.sh lists the runs.
  */
 
 #ifndef HONEST_COUNT

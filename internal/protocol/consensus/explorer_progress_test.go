@@ -11,12 +11,8 @@ import "slices"
 //   - That notarization, and the certificate that started the view, arrive before the proposal.
 //   - A member nullifies a view only after it has tried to vote for the proposal.
 
-const (
-	// firstLeaderView is the first view with a leader.
-	firstLeaderView = 1
-	// failedViewLimit is the promise: the faulty members can fail this many views in a row, and no more.
-	failedViewLimit = 2
-)
+// failedViewLimit is the promise: the faulty members can fail this many views in a row, and no more.
+const failedViewLimit = 2
 
 // proposal is what the leader sends. notarizationView is that of its highest notarization, or none.
 type proposal struct{ notarizationView, block int }

@@ -1,6 +1,10 @@
 package consensus_test
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
+)
 
 // This file searches the views in which messages have any delay and any block may be proposed.
 
@@ -80,7 +84,7 @@ func (e *explorer) exploreNode(n node) {
 	}
 	e.visited[key] = true
 
-	if e.playsGame && n.view >= firstLeaderView {
+	if e.playsGame && n.view >= pacemaker.FirstLedView {
 		e.playTimelyView(n, 0)
 	}
 	if n.view > e.lastView {

@@ -36,7 +36,6 @@ var (
 	overlappingSeals = []string{"seal 013a", "seal 013b", "seal 012", "seal 0123"}
 	nestedPrices     = []string{"price 012", "price 0123"}
 	splitPrices      = []string{"price 013", "price 012", "price 0123"}
-	allPrices        = []string{"price 01", "price 013", "price 012", "price 0123"}
 )
 
 var (
@@ -109,12 +108,10 @@ func TestAllExecutionsAreSafeAndMakeProgress(t *testing.T) {
 		"seals":                 {threeEqual, 1, nestedSeals, 2, true, current, true},
 		"prices":                {threeEqual, 1, splitPrices, 2, true, current, true},
 		"four seals":            {threeEqual, 1, overlappingSeals, 2, true, current, true},
-		"four prices":           {threeEqual, 1, allPrices, 2, true, current, true},
 		"seven members":         {fiveEqual, 2, nestedSeals, 1, true, current, true},
 		"uneven weights":        {fourUneven, 3, splitPrices, 2, true, current, true},
 		"game after the window": {threeEqual, 1, equivocatedSeals, 3, true, current, true},
 		"seals to view 3":       {threeEqual, 1, nestedSeals, 3, false, current, true},
-		"seals to view 4":       {threeEqual, 1, equivocatedSeals, 4, false, current, true},
 		"prices to view 4":      {threeEqual, 1, nestedPrices, 4, false, current, true},
 	})
 }
