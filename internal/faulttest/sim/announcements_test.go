@@ -217,30 +217,63 @@ func TestFalseAnnouncementsCannotTurnPacketLossIntoOmissions(t *testing.T) {
 	}
 }
 
-// delayReveal sends target invalid finalize shares after delay, and gives the early members the finalization as soon as it can
-// be assembled.
-func (a *announcementAttack) delayReveal(height uint64, vote chain.Vote, shares map[int]chain.Share, target int, delay time.Duration) {
-	switch len(shares) {
-	case 1:
-		a.Schedule(a.Now()+delay, func() {
-			for _, node := range a.faulty {
-				// A share for another height is well formed and invalid.
-				a.Send(node, target, wire.NewVoteMessage(height, a.signVote(node, 0, vote).GetVote()))
-			}
-		})
-	case 2*announcementMemberCount/3 + 1 - len(a.faulty):
-		allShares, signers := listInMemberOrder(shares), chain.NewBitmap(announcementMemberCount)
-		for _, node := range a.faulty {
-			allShares = append(allShares, chain.Share(a.signVote(node, height, vote).GetVote().GetShare()))
+// forger returns an invalid message of node about vote.
+type forger func(node int, height uint64, vote chain.Vote) *wire.Message
+
+// newInvalidShare uses a share for another height, which is well formed.
+func (a *announcementAttack) newInvalidShare(node int, height uint64, vote chain.Vote) *wire.Message {
+	return wire.NewVoteMessage(height, a.signVote(node, 0, vote).GetVote())
+}
+
+// delayAggregatorReveals has each faulty member send a message of forge to one aggregator of region per round, delay after the
+// first finalize vote for the seal. The early members get the finalization as soon as it can be assembled.
+func (a *announcementAttack) delayAggregatorReveals(region int, delay time.Duration, forge forger) {
+	// The first three honest members of a region are its aggregators.
+	targets := slices.DeleteFunc(a.listHonestMembers(), func(node int) bool { return topology.WAN5.GetRegion(node) != region })
+	shares := map[uint64]map[int]chain.Share{}
+	receiveShare := func(from int, height uint64, vote chain.Vote, share chain.Share) {
+		if _, isKnown := shares[height][from]; isKnown {
+			return
 		}
-		for _, node := range slices.AppendSeq(slices.Clone(a.faulty), maps.Keys(shares)) {
-			signers.Set(node)
+		setNested(shares, height, from, share)
+
+		switch len(shares[height]) {
+		case 1:
+			a.Schedule(a.Now()+delay, func() {
+				for _, node := range a.faulty {
+					a.Send(node, targets[height/2], forge(node, height, vote))
+				}
+			})
+		case 2*announcementMemberCount/3 + 1 - len(a.faulty):
+			a.sendEarlyCertificate(height, vote, shares[height])
 		}
-		certificate := &chain.Certificate{Kind: vote.Kind, View: vote.View, Signers: signers, Signature: sim.AggregateShares(allShares...)}
-		for _, to := range a.listHonestMembers() {
-			if a.isEarly(to) {
-				a.Send(a.pricingMember, to, wire.NewCertificateMessage(height, wire.NewCertificate(certificate, vote.BlockHash)))
-			}
+	}
+
+	a.script.observeMessage = func(from int, message *wire.Message) {
+		a.observeMessage(from, message)
+		if vote, ok := message.GetVote().Parse(); ok && vote.Kind == chain.Finalize && wire.IsSealHeight(message.Height) {
+			a.Schedule(a.Now()+a.config.GetDelay(from, a.pricingMember), func() {
+				receiveShare(from, message.Height, vote, chain.Share(message.GetVote().GetShare()))
+			})
+		}
+	}
+}
+
+// sendEarlyCertificate adds the faulty shares to the honest ones.
+func (a *announcementAttack) sendEarlyCertificate(height uint64, vote chain.Vote, honestShares map[int]chain.Share) {
+	shares := listInMemberOrder(honestShares)
+	for _, node := range a.faulty {
+		shares = append(shares, chain.Share(a.signVote(node, height, vote).GetVote().GetShare()))
+	}
+	signers := chain.NewBitmap(announcementMemberCount)
+	for _, node := range slices.AppendSeq(slices.Clone(a.faulty), maps.Keys(honestShares)) {
+		signers.Set(node)
+	}
+
+	certificate := &chain.Certificate{Kind: vote.Kind, View: vote.View, Signers: signers, Signature: sim.AggregateShares(shares...)}
+	for _, to := range a.listHonestMembers() {
+		if a.isEarly(to) {
+			a.Send(a.pricingMember, to, wire.NewCertificateMessage(height, wire.NewCertificate(certificate, vote.BlockHash)))
 		}
 	}
 }
@@ -274,20 +307,7 @@ func TestFalseAnnouncementsCannotTurnADelayedRevealIntoAnOmission(t *testing.T) 
 			a := newAnnouncementAttack(faulty, test.isEarly)
 			a.config.Rounds, a.sendsAnnouncements, a.keepsPricingMember = 3, test.sendsAnnouncements, test.keepsPricingMember
 			a.isDelivered = func(int, int, *wire.Message) bool { return false }
-			// The first three honest members of a region are its aggregators.
-			targets := slices.DeleteFunc(a.listHonestMembers(), func(node int) bool { return topology.WAN5.GetRegion(node) != euRegion })
-			shares := map[uint64]map[int]chain.Share{}
-			a.script.observeMessage = func(from int, message *wire.Message) {
-				a.observeMessage(from, message)
-				if vote, ok := message.GetVote().Parse(); ok && vote.Kind == chain.Finalize && wire.IsSealHeight(message.Height) {
-					a.Schedule(a.Now()+a.config.GetDelay(from, a.pricingMember), func() {
-						if _, isKnown := shares[message.Height][from]; !isKnown {
-							setNested(shares, message.Height, from, chain.Share(message.GetVote().GetShare()))
-							a.delayReveal(message.Height, vote, shares[message.Height], targets[message.Height/2], 65*time.Millisecond)
-						}
-					})
-				}
-			}
+			a.delayAggregatorReveals(euRegion, 65*time.Millisecond, a.newInvalidShare)
 			a.assertHonestRevealsCount(t)
 		})
 	}
