@@ -24,6 +24,8 @@ var bitmapRole = role{choices: []choice{
 		members := b.known.members[b.findMostVotedHash(b.known, chain.Notarize, 0)]
 		return []byte(selectMembers(b.tip.Committee, func(member, node int) bool { return members.Has(member) || node == b.sender }))
 	}},
+	{"few_honest", func(b *builder) any { return b.drawFewMembers(b.honestNodes) }},
+	{"few_faulty", func(b *builder) any { return b.drawFewMembers(b.attack.Faulty) }},
 	newMemberChoice("all", func(*builder, int, int) bool { return true }),
 	newMemberChoice("none", func(*builder, int, int) bool { return false }),
 	newMemberChoice("existing", func(b *builder, member, _ int) bool { return b.known.entries[member] != nil }),
@@ -34,6 +36,13 @@ var bitmapRole = role{choices: []choice{
 	}),
 	newMemberChoice("random", func(b *builder, _, _ int) bool { return b.rule.random.IntN(4) > 0 }),
 }}
+
+// drawFewMembers selects as many of nodes as one relay request may name.
+func (b *builder) drawFewMembers(nodes []int) []byte {
+	const maxCount = 8
+	indexes := b.rule.random.Perm(len(nodes))[:min(maxCount, len(nodes))]
+	return selectMembers(b.tip.Committee, func(_, node int) bool { return slices.Contains(indexes, slices.Index(nodes, node)) })
+}
 
 // selectBareQuorum removes honest members from those with an entry while a quorum remains.
 func (b *builder) selectBareQuorum() any {

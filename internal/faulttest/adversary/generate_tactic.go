@@ -8,6 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
 )
 
 // A tactic draws rules that have an effect only together, so that independent draws would never combine them.
@@ -26,6 +27,7 @@ var tactics = []tactic{
 	{drawRules: (*generator).drawInvalidShares},
 	{drawRules: (*generator).drawEntriesForLeaders, needsFaultyLeader: true},
 	{drawRules: (*generator).drawSplitAnnouncements, needsFaultyLeader: true},
+	{drawRules: (*generator).drawRelayLoad, needsFaultyLeader: true},
 }
 
 // drawTacticAttack draws a network and the rules of a tactic. Most such networks have no fault, so that every round is within budget.
@@ -44,7 +46,7 @@ func (g *generator) drawTacticAttack(size NetworkSize, selected tactic) {
 	}
 }
 
-// drawSeedWithFaultyLeader stands for waiting until the public draws give the faulty members an early view of a
+// drawSeedWithFaultyLeader stands for waiting until the public draws give the faulty members the first led view of a
 // height, and honest members the next three views.
 func (g *generator) drawSeedWithFaultyLeader(heights string) {
 	const attemptCount = 100
@@ -53,7 +55,7 @@ func (g *generator) drawSeedWithFaultyLeader(heights string) {
 		height = 2
 	}
 
-	view := drawOne[uint32](g, 1, 2)
+	const view = pacemaker.FirstLedView
 	for range attemptCount {
 		g.Seed = uint64(g.Uint32())
 		genesis, err := sim.BuildGenesis(&sim.Config{Seed: g.Seed, Committees: g.Committees, Period: g.Period, EpochRounds: g.EpochRounds})
@@ -120,7 +122,7 @@ func (g *generator) drawShortDelay() time.Duration {
 
 // newSilenceRule drops what the faulty replicas contribute to agreement, except for keptTypes.
 func newSilenceRule(heights string, keptTypes ...string) Rule {
-	types := []string{"entry", "vote", "certificate", "proposal", "nomination", "block"}
+	types := []string{"entry", "vote", "certificate", "proposal", "nomination", "block", "relay_request"}
 	types = slices.DeleteFunc(types, func(name string) bool { return slices.Contains(keptTypes, name) })
 	return Rule{On: SourceOwn, Types: types, Heights: heights, Action: ActionDrop}
 }
@@ -212,6 +214,21 @@ func (g *generator) drawSplitAnnouncements() []Rule {
 
 	return []Rule{g.drawSingleEntryRule(heights, drawOne(g, targets, targets[:1])), announcement, lateEntry,
 		newSilenceRule(heights, drawOne(g, "", "", "block", "vote"))}
+}
+
+// drawRelayLoad shows all faulty reveals to a few members, so that the leaders need relays. The faulty members relay
+// nothing, and make honest relays send entries of their choice.
+func (g *generator) drawRelayLoad() []Rule {
+	lateReveals := g.drawSingleEntryRule("price", g.drawTargets()[:1])
+	lateReveals.Senders = nil
+	announcement := Rule{On: SourceOwn, Types: []string{"frozen"}, Heights: "price", Action: ActionReplace,
+		Fields: map[string]string{"frozen.members": drawOne(g, "none", "none", "honest", "all", "random")}}
+	request := Rule{On: SourceHonest, Types: []string{drawOne(g, "nomination", "frozen", "relay_request")}, Heights: "price",
+		Action: ActionSend, Delay: g.drawShortDelay(), Message: "relay_request", Fields: map[string]string{
+			"relay_request.members": drawOne(g, "few_honest", "few_faulty", "few_faulty", "all"),
+			"relay_request.entries": drawOne(g, "all", "all", "none", "repeated", "large")}}
+
+	return []Rule{lateReveals, announcement, request, newSilenceRule("price", drawOne(g, "", "", "proposal", "vote"))}
 }
 
 // drawAdjacentRounds spreads the clocks so far that a round can start as its parent is published, and
