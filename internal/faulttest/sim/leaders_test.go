@@ -17,8 +17,8 @@ import (
 // lateRevealHeight is the price height of round 2.
 const lateRevealHeight = 4
 
-// findSeed skips skipCount seeds, and returns the next one at which the first candidates of lateRevealHeight are faulty in faultyViews and honest in
-// honestViews. It stands for waiting until the public draws have such a height.
+// findSeed skips skipCount seeds, and returns the next one at which the first candidates of lateRevealHeight are faulty in
+// faultyViews and honest in honestViews. It stands for waiting until the public draws have such a height.
 func findSeed(t *testing.T, config sim.Config, s *script, skipCount int, faultyViews, honestViews []uint32) uint64 {
 	config.Rounds, config.Adversary, config.Byzantine = 0, nil, nil
 	genesis := *runAttack(t, &config).Genesis
@@ -28,7 +28,8 @@ func findSeed(t *testing.T, config sim.Config, s *script, skipCount int, faultyV
 		isFaulty := func(view uint32) bool {
 			return s.isFaulty(drawCandidate(networkID, len(genesis.Committee.Members), lateRevealHeight, view, 0))
 		}
-		if !slices.ContainsFunc(faultyViews, func(view uint32) bool { return !isFaulty(view) }) && !slices.ContainsFunc(honestViews, isFaulty) {
+		if !slices.ContainsFunc(faultyViews, func(view uint32) bool { return !isFaulty(view) }) &&
+			!slices.ContainsFunc(honestViews, isFaulty) {
 			if skipCount--; skipCount < 0 {
 				return seed
 			}
@@ -101,9 +102,9 @@ func dropProposalsUpTo(lastView uint32) func(sim.Packet) time.Duration {
 	}
 }
 
-// The clocks of nodes 0 to 5 are 15 s ahead, and the others 15 s behind. Late reveals or lost proposals fail views 3 to 5 of round 2, and the first candidates
-// of views 2 and 6 to 11 are faulty. The fast clocks publish round 2 over a quarter period after
-// their sample time of round 3, so they tick round 4 when the slow ones tick round 3. The faulty members tick round 4 too.
+// The clocks of nodes 0 to 5 are 15 s ahead, and the others 15 s behind. Late reveals or lost proposals fail views 3 to 5 of
+// round 2, and the first candidates of views 2 and 6 to 11 are faulty. The fast clocks publish round 2 over a quarter period
+// after their sample time of round 3. They must not tick round 4, as the faulty members do, when the slow ones tick round 3.
 func TestSlowRoundSkipsNoRoundWithClocks15SecondsOff(t *testing.T) {
 	t.Parallel()
 	const skew, fastCount = 15 * time.Second, 6
@@ -123,12 +124,14 @@ func TestSlowRoundSkipsNoRoundWithClocks15SecondsOff(t *testing.T) {
 			s.onStart = func() {
 				s.Schedule(3*period+skew-time.Second, func() {
 					for _, node := range s.faulty {
-						s.sendToHonest(node, &wire.Message{Height: lateRevealHeight + 1, Body: &wire.Message_Status{Status: &wire.Status{Tick: 4, TipRound: 2}}})
+						s.sendToHonest(node, &wire.Message{Height: lateRevealHeight + 1,
+							Body: &wire.Message_Status{Status: &wire.Status{Tick: 4, TipRound: 2}}})
 					}
 				})
 			}
 			result := runAttack(t, config)
-			t.Logf("seed %d: round 2 takes %v from its sample, in view %d", config.Seed, getPriceAge(result.FindRound(2))-skew, result.FindRound(2).Round.Certificate.View)
+			t.Logf("seed %d: round 2 takes %v from its sample, in view %d", config.Seed, getPriceAge(result.FindRound(2))-skew,
+				result.FindRound(2).Round.Certificate.View)
 			require.NotNil(t, result.FindRound(3), "round 3 is skipped")
 			require.False(t, result.FindRound(3).HasNoPrice())
 		})

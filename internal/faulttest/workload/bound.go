@@ -9,7 +9,8 @@ import (
 // computePropagationBounds returns, for each of nodes, the price age if they are the only members,
 // and only link delays take time. Commits and reveals come from all of them; the two votes on the
 // seal and the one on the price block come from a quorum. The result is nil if they are no quorum.
-func computePropagationBounds(nodes []int, weights []uint64, totalWeight uint64, getDelay func(from, to int) time.Duration) []time.Duration {
+func computePropagationBounds(nodes []int, weights []uint64, totalWeight uint64,
+	getDelay func(from, to int) time.Duration) []time.Duration {
 	var presentWeight uint64
 	for _, node := range nodes {
 		presentWeight += weights[node]
@@ -23,7 +24,8 @@ func computePropagationBounds(nodes []int, weights []uint64, totalWeight uint64,
 		nextTimes := make([]time.Duration, len(nodes))
 		for receiverIndex, receiver := range nodes {
 			for index, sender := range nodes {
-				if arrivals[index].Value, arrivals[index].Weight = times[index], weights[sender]; sender != receiver {
+				arrivals[index] = chain.Weighted[time.Duration]{Value: times[index], Weight: weights[sender]}
+				if sender != receiver {
 					arrivals[index].Value += getDelay(sender, receiver)
 				}
 			}

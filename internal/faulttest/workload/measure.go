@@ -41,7 +41,8 @@ func (s *Scenario) Measure() (*Measurement, error) {
 		return nil, result.Violation
 	}
 	m := &Measurement{Samples: map[string][]float64{},
-		Counts: map[string]int{"rounds due": int(config.Rounds), SkippedRounds: 0, UnpricedRounds: 0, MissedDeadlines: 0, ExcludedReports: 0}}
+		Counts: map[string]int{"rounds due": int(config.Rounds), SkippedRounds: 0, UnpricedRounds: 0, MissedDeadlines: 0,
+			ExcludedReports: 0}}
 	for name, count := range result.Events {
 		m.Counts["event "+name] = count
 	}
@@ -65,7 +66,8 @@ func (s *Scenario) Measure() (*Measurement, error) {
 		m.addSample("sent per round, packets", float64(node.SentPacketCount)/float64(config.Rounds))
 		m.addDuration("modeled CPU per round, ms", node.CPUTime/time.Duration(config.Rounds))
 	}
-	for _, bound := range computePropagationBounds(present, config.Committees[0].Weights, result.Committees[0].TotalWeight(), config.GetDelay) {
+	for _, bound := range computePropagationBounds(present, config.Committees[0].Weights, result.Committees[0].TotalWeight(),
+		config.GetDelay) {
 		m.addDuration(PropagationBound, bound)
 	}
 	return m, nil
@@ -109,7 +111,8 @@ func (s *Scenario) measureRound(m *Measurement, result *sim.Result, published *s
 		if storedAt > config.GetSampleTime(header.Round+1) {
 			m.Counts[MissedDeadlines]++
 		}
-		if m.Counts["timely reports"]++; !header.Counted.Has(id) {
+		m.Counts["timely reports"]++
+		if !header.Counted.Has(id) {
 			m.Counts[ExcludedReports]++
 		}
 	}
@@ -121,7 +124,9 @@ func (s *Scenario) findFaultStarts(at time.Duration) map[int]time.Duration {
 	starts := map[int]time.Duration{}
 	for _, fault := range s.Config.Faults {
 		for _, id := range fault.Nodes {
-			if start, isKnown := starts[id]; (fault.Duration == 0 || fault.At+fault.Duration+recoveryTime > at) && (!isKnown || fault.At < start) {
+			start, isKnown := starts[id]
+			isActive := fault.Duration == 0 || fault.At+fault.Duration+recoveryTime > at
+			if isActive && (!isKnown || fault.At < start) {
 				starts[id] = fault.At
 			}
 		}
@@ -165,5 +170,6 @@ func (m *Measurement) GetPercentile(name string, percent int) float64 {
 // Summarize returns the main figures in one line.
 func (m *Measurement) Summarize() string {
 	return fmt.Sprintf("price age p50 %.0f ms, max %.0f ms, %d rounds skipped, %d with a no_price, %d timely reports not counted",
-		m.GetPercentile(PriceAge, 50), m.GetPercentile(PriceAge, 100), m.Counts[SkippedRounds], m.Counts[UnpricedRounds], m.Counts[ExcludedReports])
+		m.GetPercentile(PriceAge, 50), m.GetPercentile(PriceAge, 100),
+		m.Counts[SkippedRounds], m.Counts[UnpricedRounds], m.Counts[ExcludedReports])
 }

@@ -44,7 +44,8 @@ func TestRotatingFaultsChangeAndStayWithinBudget(t *testing.T) {
 			var faultyWeight, totalWeight uint64
 			for id, weight := range config.Committees[0].Weights {
 				isActive := func(other sim.Fault) bool {
-					return slices.Contains(other.Nodes, id) && other.At <= fault.At && (other.Duration == 0 || fault.At < other.At+other.Duration+recoveryTime)
+					return slices.Contains(other.Nodes, id) && other.At <= fault.At &&
+						(other.Duration == 0 || fault.At < other.At+other.Duration+recoveryTime)
 				}
 				if totalWeight += weight; slices.Contains(config.Byzantine, id) || slices.ContainsFunc(config.Faults, isActive) {
 					faultyWeight += weight

@@ -54,14 +54,13 @@ func findMemberAtWeight(committee *chain.Committee, offset uint64) (member int) 
 // updateTimelyAnnouncers stops at the deadline, for the first two leaders. After a stall only faulty members may have
 // met that deadline, so later leaders come from all announcers.
 func (p *Pacemaker) updateTimelyAnnouncers() {
-	if p.Agreement.View() > FirstLedView || !p.Members.Clock.HasReached(p.getAnnouncementDeadline(0)) {
+	if p.Agreement.View() > FirstLedView || !p.Members.Clock.HasReached(p.getAnnouncementDeadline()) {
 		p.timelyAnnouncers = append(p.timelyAnnouncers[:0], p.Exchange.Announcers...)
 	}
 }
 
-// findNominee returns the first candidate that has announced its frozen set in time. isSettled is false while
-// the announcement of an earlier one, whose entry has arrived, may still be on its way.
-func (p *Pacemaker) findNominee(view uint32) (nominee int, isSettled bool) {
+// findNominee returns the first candidate that has announced its frozen set in time.
+func (p *Pacemaker) findNominee(view uint32) int {
 	e := &p.getView(view).election
 	if e.candidates == nil {
 		e.candidates = drawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
@@ -71,19 +70,16 @@ func (p *Pacemaker) findNominee(view uint32) (nominee int, isSettled bool) {
 	}
 	for _, candidate := range e.candidates {
 		if candidate == p.Members.Self || p.timelyAnnouncers.Has(candidate) {
-			return candidate, true
-		}
-		if p.Pool.Members.Has(candidate) && !p.Members.Clock.HasReached(p.getAnnouncementDeadline(view)) {
-			return candidate, false
+			return candidate
 		}
 	}
-	return e.candidates[0], true
+	return e.candidates[0]
 }
 
 // getAnnouncementDeadline allows for a candidate that has waited longer for a distant member than this one.
-func (p *Pacemaker) getAnnouncementDeadline(view uint32) time.Duration {
+func (p *Pacemaker) getAnnouncementDeadline() time.Duration {
 	timing := p.Members.Timing
-	return p.slowAt + timing.ForView(view).Collection + timing.MaxGrace - timing.Grace
+	return p.slowAt + timing.Unit + timing.MaxGrace - timing.Grace
 }
 
 // findLeader returns the winner of the election, or else the own nominee.
@@ -91,22 +87,14 @@ func (p *Pacemaker) findLeader(view uint32) int {
 	if winner := p.getView(view).winner; winner >= 0 {
 		return winner
 	}
-	nominee, _ := p.findNominee(view)
-	return nominee
+	return p.findNominee(view)
 }
 
-// nominate sends the own nomination for view, and reports whether it is settled.
-func (p *Pacemaker) nominate(view uint32) bool {
-	p.Members.Clock.ScheduleAt(p.getAnnouncementDeadline(view))
-	nominee, isSettled := p.findNominee(view)
-	if !isSettled {
-		return false
-	}
-
-	nomination := &wire.Nomination{View: view, Member: uint32(nominee)}
+// nominate sends the own nomination for view.
+func (p *Pacemaker) nominate(view uint32) {
+	nomination := &wire.Nomination{View: view, Member: uint32(p.findNominee(view))}
 	p.ReceiveNomination(p.Members.Self, nomination)
 	p.Members.SendToMembers(p.Members.Others, &wire.Message{Height: p.Height, Body: &wire.Message_Nomination{Nomination: nomination}})
-	return true
 }
 
 // ReceiveNomination counts member's first nomination for a view. Faulty members alone elect nobody.

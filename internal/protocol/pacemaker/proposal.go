@@ -34,7 +34,7 @@ func (p *Pacemaker) supplyLeaders() {
 	for view := firstView; view <= firstView+1; view++ {
 		leader := p.findLeader(view)
 		if leader == p.Members.Self {
-			p.Exchange.CollectSets(view, p.Members.Clock.HasReached(p.getAnnouncementDeadline(0)))
+			p.Exchange.CollectSets(view, p.Members.Clock.HasReached(p.getAnnouncementDeadline()))
 		} else {
 			p.Exchange.OfferBlock(leader, p.Agreement.Frozen())
 		}

@@ -133,7 +133,8 @@ func (r *Replica) getBufferedSizeLimit() int {
 // estimateDecodedSize counts the slice headers of entries, which take only two bytes on the wire if empty.
 func estimateDecodedSize(message *wire.Message) int {
 	const sliceHeaderSize = 24
-	block := cmp.Or(message.GetBlock(), message.GetFrozen(), message.GetBlockRequest(), message.GetRelayRequest(), message.GetProposal().GetBlock())
+	block := cmp.Or(message.GetBlock(), message.GetFrozen(), message.GetBlockRequest(), message.GetRelayRequest(),
+		message.GetProposal().GetBlock())
 	return proto.Size(message) + sliceHeaderSize*len(block.GetEntries())
 }
 

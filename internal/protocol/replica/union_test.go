@@ -63,7 +63,8 @@ func TestLateEntryCostsOneDelayAndNoLeader(t *testing.T) {
 func TestAnnouncedEntryIsRepairedAfterTheFreeze(t *testing.T) {
 	config := newLateEntryConfig(sim.ClassCommit, 4)
 	config.Faults = append(config.Faults,
-		sim.Fault{At: period / 2, Nodes: []int{lateAuthor, 6}, Effect: sim.Crash{IsSilent: true, Trigger: sim.Trigger{After: sim.ClassCommit}}})
+		sim.Fault{At: period / 2, Nodes: []int{lateAuthor, 6},
+			Effect: sim.Crash{IsSilent: true, Trigger: sim.Trigger{After: sim.ClassCommit}}})
 	intercept := config.Intercept
 	config.Intercept = func(p sim.Packet) time.Duration {
 		switch {

@@ -37,7 +37,8 @@ func TestCommitsAreFrozen(t *testing.T) {
 		tip := chaintest.NewBuilder(4, 1, 1000).Tip
 		commits := pool.NewCommitPool(tip, chain.StandardVerifier{}, nil)
 		for member, round := range test.rounds {
-			require.NoError(t, commits.AddMissing([][]byte{tip.SignCommit(chaintest.NewKey(member), round, &chain.Reveal{Member: member}).Encode()}))
+			require.NoError(t, commits.AddMissing([][]byte{tip.SignCommit(chaintest.NewKey(member), round,
+				&chain.Reveal{Member: member}).Encode()}))
 		}
 		reason, _ := waitForFreeze(NewCollector(newMembers(tip), commits), test.awaited)
 		require.Equal(t, test.expected, reason, name)
@@ -64,6 +65,7 @@ func TestRevealsWaitForTheCutoffOnlyIfMostPairsDependOnIt(t *testing.T) {
 		require.NoError(t, reveals.AddMissing(encoded[:3]))
 		reason, elapsed := waitForFreeze(NewCollector(members, reveals), reveals.Possible)
 		require.Equal(t, expected, reason, "%d abstentions", abstentionCount)
-		require.Equal(t, map[string]time.Duration{FreezeGrace: members.Timing.Grace, FreezeCutoff: members.Timing.Cutoff}[expected], elapsed)
+		require.Equal(t, map[string]time.Duration{FreezeGrace: members.Timing.Grace, FreezeCutoff: members.Timing.Cutoff}[expected],
+			elapsed)
 	}
 }

@@ -47,7 +47,8 @@ func (c *Certificate) Parse() (certificate *chain.Certificate, blockHash chain.H
 	if !ok || len(c.GetSignature()) != len(chain.BLSSignature{}) {
 		return nil, blockHash, false
 	}
-	return &chain.Certificate{Kind: vote.Kind, View: vote.View, Signature: chain.BLSSignature(c.GetSignature()), Signers: c.GetSigners()}, vote.BlockHash, true
+	signature := chain.BLSSignature(c.GetSignature())
+	return &chain.Certificate{Kind: vote.Kind, View: vote.View, Signature: signature, Signers: c.GetSigners()}, vote.BlockHash, true
 }
 
 // IsWellFormed reports whether the hash and the bitmap have the right sizes for a committee of memberCount.
