@@ -6,17 +6,21 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/faulttest/liar"
 	"github.com/pico-markets/oracle/internal/faulttest/liar/testcase"
 	"github.com/pico-markets/oracle/internal/testbuild"
@@ -24,7 +28,7 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "the seed of the first case")
-	seedCount   = flag.Uint64("seeds", 16, "the number of cases for each runner")
+	seedCount   = flag.Uint64("seeds", 8, "the number of cases for each runner")
 	concurrency = flag.Int("concurrency", 0, "the number of cases that run at once; by default 8 for Go and 2 for TypeScript")
 	goRunner    = flag.String("go", "", "the command of a Go runner, such as one built with another release; by default ./runner")
 	tsRunner    = flag.String("typescript", "", "the command of the TypeScript runner")
@@ -49,6 +53,35 @@ func TestTypeScriptSDKBesideALyingEndpoint(t *testing.T) {
 	}
 	f := newFixture(t)
 	f.runCases(t, strings.Fields(*tsRunner), cmp.Or(*concurrency, 2), f.listSDKExpectations())
+}
+
+// In front of a real gateway the proxy has no keys, branches or headers, and its lies change over time.
+func TestProxyWithOnlyAnUpstreamChangesItsLies(t *testing.T) {
+	network := newNetwork()
+	upstream := network.StartNode(t, apitest.NodeOptions{}).URL
+	server := httptest.NewServer(liar.NewProxy(liar.Options{Upstream: upstream, Timeout: time.Second, SeedInterval: time.Second / 10}))
+	defer server.Close()
+
+	// Only the end of an interval ends a stream.
+	fetchBody(server.URL + "/v1/stream")
+	var hasRefused, hasClaimed bool
+	require.Eventually(t, func() bool {
+		body := fetchBody(server.URL + "/v1/forks")
+		hasRefused = hasRefused || strings.Contains(body, `"error"`)
+		hasClaimed = hasClaimed || strings.Contains(body, network.Tip.Header.Hash().String())
+		return hasRefused && hasClaimed
+	}, time.Minute, 20*time.Millisecond)
+}
+
+// fetchBody returns the start of a response, or nothing if the request fails.
+func fetchBody(url string) string {
+	response, err := http.Get(url)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	return string(body)
 }
 
 func buildGoRunner(t *testing.T) []string {

@@ -1,5 +1,10 @@
 // Package liar is a mock endpoint for tests: a reverse proxy in front of an honest node that alters,
 // inflates, delays, truncates and replays its answers. One seed decides what it does on each route.
+//
+// Its test lists it before an honest endpoint, and requires the right answers within two request
+// timeouts and 256 MB from the Go SDK, a gateway and, with -typescript, the TypeScript SDK:
+//
+//	go test ./internal/faulttest/liar -v -first-seed 1 -seeds 200
 package liar
 
 import (
