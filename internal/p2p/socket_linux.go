@@ -19,6 +19,12 @@ const (
 	// uncappedUserTimeoutMs closes the connection on older kernels before the backoff exceeds about 1.5 s. A paused
 	// process survives it, because its kernel still acknowledges.
 	uncappedUserTimeoutMs = 4000
+	// tcpRTOMinUs and tcpDelayedACKMaxUs are TCP_RTO_MIN_US and TCP_DELACK_MAX_US of Linux 6.15. An entry is the last
+	// packet of its flight, so only a timeout repairs its loss, by default 200 ms after the round trip (journal/packet-loss.md).
+	tcpRTOMinUs         = 45
+	minRetransmissionUs = 40_000
+	tcpDelayedACKMaxUs  = 46
+	maxDelayedACKUs     = minRetransmissionUs / 2
 )
 
 func setPlatformOptions(conn *net.TCPConn) {
@@ -35,6 +41,8 @@ func setPlatformOptions(conn *net.TCPConn) {
 			timeoutMs = uncappedUserTimeoutMs
 		}
 		_ = setOption(unix.TCP_USER_TIMEOUT, timeoutMs)
+		_ = setOption(tcpRTOMinUs, minRetransmissionUs)
+		_ = setOption(tcpDelayedACKMaxUs, maxDelayedACKUs)
 		// BBR keeps its window through the idle time between rounds. Where it is not permitted, a
 		// reveal of over 14 KB takes a second flight (journal/transport.md).
 		_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
