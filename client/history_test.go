@@ -122,7 +122,9 @@ func TestAverageStatesItsGaps(t *testing.T) {
 func TestEndpointCannotShiftTheWindowOfAnAverage(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(5)
-	expectedErrors := map[string]error{"from=3": client.ErrPruned, "from=1": client.ErrUnverifiable, "from=2&limit=1": client.ErrUnverifiable}
+	expectedErrors := map[string]error{
+		"from=3": client.ErrPruned, "from=1": client.ErrUnverifiable, "from=2&limit=1": client.ErrUnverifiable,
+	}
 	for target, expected := range expectedErrors {
 		oracle := newClient(t, network, client.Options{}, startRewritingNode(t, network, "/v1/rounds", "/v1/rounds?pairs=BTC-USD&"+target))
 		_, err := oracle.GetAverage(newContext(t), "BTC-USD", getTime(2000), getTime(5000))
