@@ -111,3 +111,6 @@ against 24 ms with polling. `quote_lead_ms` had a median of 17 to 19 ms before, 
 
 JSON is now 40% of the profile, the WebSocket library and TLS 24%, and the quote table 15%. Walking a message with GJSON took 0.67 µs instead of 1.3
 for Binance, and 1.8 instead of 2.7 for OKX, without the handler. That would gain an estimated 8 ms of 60 and lose the type checks, so it was not built.
+fastjson took 1.4 to 1.6 µs for OKX, against 3.9 in the same run. It keeps a node for every token, so an 8 MiB message could hold hundreds of MB. It was not built either.
+
+On 120 single-core machines with three streams, a validator now takes 106 ms per round, against 67 with polling. JSON is 19 ms of that.
