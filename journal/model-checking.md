@@ -1,5 +1,7 @@
 # Making the agreement model small enough for CI
 
+The model of agreement has since been replaced by [an explorer of the Go code](withheld-certificates.md).
+
 The goal was an exhaustive search with 4 members and 3 views in two minutes on 2 cores. spin 6.5.2 stored
 0.25 to 0.4 million states per second on a shared AMD EPYC virtual machine.
 

@@ -55,3 +55,14 @@ None was a fork that could be reproduced.
 | A paused member forwarded 271 certificates at once | Keep those of the window |
 
 Left: replies of several kinds can still add up to about 240 ms on a 100 Mbit/s uplink, by arithmetic. One byte budget for all peers would let faulty members starve honest requests.
+
+## Moving the boundary
+
+A review of 0fe89c5 removed six guards in `replica` with the whole suite passing. Committing, revealing, freezing, replay and the recovery answers lay beside the
+clock, outside the import test and the mutation check. They are now package `signing`. Two of the guards were calls that a caller could omit: the
+constructors now replay the log and check earlier answers, and only `ExtendChain`, which shows each round to the recovery, moves the tip.
+The digests of 600 seeds, and the traces of 200 of them, were identical after the move and the unfolding.
+
+The mutation check used to run the simulator's suite for each mutant that the unit tests missed. With unit tests alone it has about 1,020 mutants and takes 630 CPU-seconds.
+53 more then survived, 26 of them in the verification of synced rounds, which had two tests. One was a real gap in `signing`: without the check for a seal height, a peer
+could return a member's own reveal as a lost commit, and stop it from voting.
