@@ -10,7 +10,7 @@ import (
 )
 
 func newCheckpointCommand() *cobra.Command {
-	var reader readerFlags
+	reader := readerFlags{needsCheckpointWrite: true}
 	command := &cobra.Command{
 		Use:   "checkpoint",
 		Short: "Create or advance a checkpoint file, and print its round and committee",

@@ -20,6 +20,8 @@ type readerFlags struct {
 	options         client.Options
 	genesisFile     string
 	hasNoCheckpoint bool
+	// needsCheckpointWrite makes a failed write an error. Otherwise a full disk must not fail a verified read.
+	needsCheckpointWrite bool
 }
 
 // newReaderCommands returns the commands that read from nodes.
@@ -29,6 +31,7 @@ func newReaderCommands() []*cobra.Command {
 }
 
 func (f *readerFlags) register(command *cobra.Command) {
+	f.options.OnCheckpointError = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "oracle: warning:", err) }
 	flags := command.Flags()
 	flags.StringSliceVar(&f.options.Endpoints, "url", nil, "API URL of a validator or gateway; repeat it for failover")
 	flags.StringVar(&f.genesisFile, "genesis", "", "the network's genesis file")
@@ -72,7 +75,14 @@ func (f *readerFlags) runWithClient(run func(*client.Client) error) (err error) 
 	if err != nil {
 		return err
 	}
-	return errors.Join(run(oracle), oracle.Close())
+	err = run(oracle)
+
+	closeErr := oracle.Close()
+	if closeErr == nil || f.needsCheckpointWrite || errors.Is(closeErr, client.ErrFork) {
+		return errors.Join(err, closeErr)
+	}
+	f.options.OnCheckpointError(closeErr)
+	return err
 }
 
 // readError is the "error" field of the JSON output of a failed read.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -217,4 +218,20 @@ func TestDefaultRangesStartAtTheCheckpointOfANode(t *testing.T) {
 	f.requireOutput("history BTC-USD", nil, "round 7")
 	f.requireOutput("history BTC-USD --from 3", client.ErrPruned)
 	f.requireOutput("members", nil, "Rounds 7 to 7", "No member reports T1-USD", "Least spare weight in the last 1 rounds")
+}
+
+func TestFailedCheckpointWriteFailsOnlyTheCheckpointCommand(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	directory := filepath.Join(t.TempDir(), "state")
+	f.node = f.network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_ = os.RemoveAll(directory) // The second case fails if the directory remains.
+			next.ServeHTTP(w, r)
+		})
+	}})
+	flags := " --checkpoint " + filepath.Join(directory, "checkpoint.json")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	f.requireOutput("price BTC-USD"+flags, nil, "BTC-USD 100")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	f.requireOutput("checkpoint"+flags, os.ErrNotExist)
 }

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
@@ -12,38 +9,22 @@ import (
 // ReadPairs returns the pairs of the committee that follows the newest intact round in dataDirectory, and then
 // those that a stored pending committee adds. It takes no lock and changes no file, so a node may start meanwhile.
 func ReadPairs(dataDirectory string, genesis *chain.Genesis) ([]string, error) {
-	segments, err := openSegments(filepath.Join(dataDirectory, roundsDirectoryName))
-	if errors.Is(err, fs.ErrNotExist) {
+	s := &Store{directory: dataDirectory, options: Options{Genesis: genesis}}
+	newest, err := findNewestHeader(dataDirectory, func(header *chain.Header) bool {
+		return s.readCommitteePairs(header.NextCommitteeHash) != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if newest == nil {
 		return genesis.Committee.Pairs, nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	lastIndex, err := segments.syncAndFindLastIndex()
-	if err != nil {
-		return nil, err
-	}
-	s := &Store{directory: dataDirectory, options: Options{Genesis: genesis}}
-	for index := lastIndex; ; index-- {
-		if _, isFound := segments.findSegment(index); !isFound {
-			return genesis.Committee.Pairs, nil
-		}
-		newest, err := segments.readRecord(index)
-		if isLost(err) {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		pairs := s.readCommitteePairs(newest.round.Header.NextCommitteeHash)
-		if pairs == nil {
-			continue
-		}
-		return slices.Concat(pairs,
-			slices.DeleteFunc(s.readCommitteePairs(newest.round.Header.PendingCommitteeHash), func(pair string) bool {
-				return slices.Contains(pairs, pair)
-			})), nil
-	}
+
+	pairs := s.readCommitteePairs(newest.NextCommitteeHash)
+	addedPairs := slices.DeleteFunc(s.readCommitteePairs(newest.PendingCommitteeHash), func(pair string) bool {
+		return slices.Contains(pairs, pair)
+	})
+	return slices.Concat(pairs, addedPairs), nil
 }
 
 // readCommitteePairs returns a new slice, or nil if no copy is readable. Unlike loadCommittee, it rewrites no copy.

@@ -31,7 +31,7 @@ type subscriberConfig struct {
 }
 
 // recordSubscribers runs the subscribers in a child process. In this one, each round would put thousands of
-// goroutines ahead of the readers, whose latency would then be that of the Go scheduler (journal/serving-load.md).
+// goroutines ahead of the readers, whose latency would then be that of the Go scheduler (journal/latest-price.md).
 func (r *Recorder) recordSubscribers(ctx context.Context, executable string) error {
 	command := exec.Command(executable, SubscribersCommandName)
 	command.Stderr = os.Stderr
