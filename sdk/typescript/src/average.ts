@@ -52,7 +52,8 @@ export class Averager {
   /** The first round must be the newest one with a timestamp of at most `fromMs`, or the chain's first. */
   addRound(input: AverageInput): void {
     const { genesis } = this;
-    const [previous, endMs] = [this.#previous, input.header.timestamp_ms];
+    const previous = this.#previous;
+    const endMs = input.header.timestamp_ms;
     this.#previous = input;
     if (previous?.price === undefined) {
       const reason = previous === undefined ? "before_first_round" : previous.isListed ? "no_price" : "not_listed";

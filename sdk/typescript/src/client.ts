@@ -127,7 +127,8 @@ export class OracleClient {
    * NotPublishedError until that proof exists, BeforeFirstRoundError, and StaleError if the round was stale at `time`.
    */
   async getRoundAtTime(time: Date | number, options: RoundOptions = {}): Promise<Snapshot> {
-    const [timeMs, pairs] = [parseTime("time", time), parsePairs(options.pairs)];
+    const timeMs = parseTime("time", time);
+    const pairs = parsePairs(options.pairs);
     const result = await this.#reader.runRead("lookup", options.signal, (source) =>
       readRoundAtTime(this.#verifier, source, timeMs, pairs),
     );
@@ -184,7 +185,9 @@ export class OracleClient {
     to: Date | number,
     options: ReadOptions = {},
   ): Promise<Average & { value: string }> {
-    const [pair, fromMs, toMs] = [parsePair(pairText), parseTime("from", from), parseTime("to", to)];
+    const pair = parsePair(pairText);
+    const fromMs = parseTime("from", from);
+    const toMs = parseTime("to", to);
     checkInteger("to - from", toMs - fromMs, MAX_AVERAGE_PERIODS * this.#verifier.genesis.periodMs);
     const average = await this.#reader.runRead("range", options.signal, (source) =>
       readAverage(this.#verifier, source, pair, fromMs, toMs),

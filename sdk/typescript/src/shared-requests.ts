@@ -29,7 +29,8 @@ export class SharedRequests<Value> {
     try {
       return await raceSignal(request.promise, signal);
     } finally {
-      if (--request.callerCount === 0 && this.#requests.get(key) === request) {
+      request.callerCount--;
+      if (request.callerCount === 0 && this.#requests.get(key) === request) {
         this.#requests.delete(key);
         request.controller.abort();
       }

@@ -98,13 +98,15 @@ export class Subscription {
     return snapshot;
   }
 
-  #claimReturnToPreferred({ endpoint }: Source): boolean {
-    if (performance.now() < this.#nextReturnTimeMs || !this.pool.hasPreferredEndpoint(endpoint)) return false;
+  #isReturnDue({ endpoint }: Source): boolean {
+    return performance.now() >= this.#nextReturnTimeMs && this.pool.hasPreferredEndpoint(endpoint);
+  }
+
+  #scheduleNextReturn(): void {
     // An endpoint that has worked for long starts again at the shortest interval.
     if (performance.now() > this.#nextReturnTimeMs + MAX_RETURN_INTERVAL_MS) this.#returnIntervalMs = MIN_RETURN_INTERVAL_MS;
     this.#nextReturnTimeMs = performance.now() + this.#returnIntervalMs;
     this.#returnIntervalMs = Math.min(2 * this.#returnIntervalMs, MAX_RETURN_INTERVAL_MS);
-    return true;
   }
 
   /** Returns, right after a round, if the subscription should connect anew although the endpoint has not failed. */
@@ -134,7 +136,11 @@ export class Subscription {
         source.signal?.throwIfAborted();
         if (isOld && !isFirstEvent && waitMs > genesis.periodMs / 2)
           throw new UnavailableError(`stale round ${snapshot.round} took ${Math.round(waitMs)} ms, too slow to catch up`);
-        if (this.#lastHeader === undefined || (!isOld && this.#claimReturnToPreferred(source))) return;
+        if (this.#lastHeader === undefined) return;
+        if (!isOld && this.#isReturnDue(source)) {
+          this.#scheduleNextReturn();
+          return;
+        }
       }
     } finally {
       scope.close();

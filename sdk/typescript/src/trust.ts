@@ -131,12 +131,14 @@ export class TrustState {
   /** Takes a header whose hash and certificate are valid under the committee of its term. */
   addHeader(verifiedHeader: CertifiedHeader): void {
     const header = v.parse(certifiedHeaderSchema, verifiedHeader); // Drops the results.
-    for (let conflict; (conflict = this.findConflict(header)) !== undefined;) {
+    for (let conflict = this.findConflict(header); conflict !== undefined; conflict = this.findConflict(header)) {
       // A header that expired keys have forged must not block the terms that are still trusted.
       const isDisplaced = this.#hasExpiredKeys(conflict.trusted) && !this.#hasExpiredKeys(header);
-      if (!isDisplaced || !this.#recentHeaders.delete(conflict.trusted.hash))
+      if (!isDisplaced || !this.#recentHeaders.has(conflict.trusted.hash))
         this.raiseFork(conflict.trusted, header, conflict.reason);
+      this.#recentHeaders.delete(conflict.trusted.hash);
     }
+
     const isNewer = header.round > this.#newestHeader.round;
     if (!isNewer && header.next_committee_hash !== this.findCommitteeHash(header.round + 1)) {
       throw new UnverifiableError(
@@ -155,7 +157,8 @@ export class TrustState {
     // Otherwise anybody with the leaked keys of an old committee could stop every client.
     if (this.#hasExpiredKeys(trusted) || this.#hasExpiredKeys(conflicting))
       throw new UnverifiableError(fork.message, { cause: fork });
-    throw (this.#fork ??= fork);
+    this.#fork ??= fork;
+    throw this.#fork;
   }
 
   /** Returns the sample time of the first round after the term of `header`, or Infinity in the current term. */
