@@ -45,8 +45,8 @@ func (e *examination) checkNextRound(ctx context.Context, upstream string, round
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.JoinPath("v1/rounds", strconv.FormatUint(round, 10)).String(),
-		nil)
+	roundURL := address.JoinPath("v1/rounds", strconv.FormatUint(round, 10))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, roundURL.String(), nil)
 	if err != nil {
 		return err
 	}

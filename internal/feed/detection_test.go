@@ -25,7 +25,8 @@ func TestStalenessDetectionAndFalseAbstentions(t *testing.T) {
 					handler(writer, request)
 				}
 			})
-			t.Logf("period %s: frozen quotes last sampled after %.2f periods; false abstentions: %.2f%% with 5%% of the responses 300 ms late",
+			t.Logf("period %s: frozen quotes last sampled after %.2f periods; "+
+				"false abstentions: %.2f%% with 5%% of the responses 300 ms late",
 				period, float64(detection)/float64(period), 100*late)
 			require.LessOrEqual(t, detection, period*4/5)
 			require.Less(t, late, 0.01)

@@ -28,29 +28,36 @@ func computeBusyQuotes(pairs []string, elapsed time.Duration) map[string]any {
 	return quotes
 }
 
-func TestRepeatedFreezesAreNotLearnedAsUsualSilence(t *testing.T) {
-	runAtEachPeriod(t, func(t *testing.T, period time.Duration) {
-		// Each cycle is healthy for its first half. In the last cycle, only one pair freezes.
-		const cycleCount, halfCycle = 5, time.Minute
-		pairs := generatePairs(20)
-		vendor := serveQuotes(func() map[string]any {
-			elapsed := time.Since(virtualStart)
-			frozenAt := min(elapsed, (elapsed-1).Truncate(2*halfCycle)+halfCycle)
-			if elapsed <= 2*(cycleCount-1)*halfCycle {
-				return computeBusyQuotes(pairs, frozenAt)
-			}
-			quotes := computeBusyQuotes(pairs, elapsed)
-			quotes[pairs[0]] = computeBusyQuotes(pairs, frozenAt)[pairs[0]]
-			return quotes
-		})
-		f := StartMockFeed(t, period, Config{}, MockVendors{"a": vendor, "b": vendor, "c": vendor})
-		for half := range 2 * cycleCount {
-			for round := range halfCycle / period {
-				isPriced := SampleNextRound(f, pairs...)[0] != chain.NoPrice
-				require.Equal(t, half%2 == 0, isPriced, "cycle %d, round %d", half/2, round)
-			}
+// requireRepeatedFreezesUnpriced runs cycles that are healthy for their first half. In the last cycle, only one pair freezes.
+func requireRepeatedFreezesUnpriced(t *testing.T, period, halfCycle time.Duration) {
+	const cycleCount = 5
+	pairs := generatePairs(20)
+	vendor := serveQuotes(func() map[string]any {
+		elapsed := time.Since(virtualStart)
+		frozenAt := min(elapsed, (elapsed-1).Truncate(2*halfCycle)+halfCycle)
+		if elapsed <= 2*(cycleCount-1)*halfCycle {
+			return computeBusyQuotes(pairs, frozenAt)
 		}
+		quotes := computeBusyQuotes(pairs, elapsed)
+		quotes[pairs[0]] = computeBusyQuotes(pairs, frozenAt)[pairs[0]]
+		return quotes
 	})
+	f := StartMockFeed(t, period, Config{}, MockVendors{"a": vendor, "b": vendor, "c": vendor})
+	for half := range 2 * cycleCount {
+		for round := range halfCycle / period {
+			isPriced := SampleNextRound(f, pairs...)[0] != chain.NoPrice
+			require.Equal(t, half%2 == 0, isPriced, "cycle %d, round %d", half/2, round)
+		}
+	}
+}
+
+func TestRepeatedFreezesAreNotLearnedAsUsualSilence(t *testing.T) {
+	runAtEachPeriod(t, func(t *testing.T, period time.Duration) { requireRepeatedFreezesUnpriced(t, period, time.Minute) })
+}
+
+// One quote alone cannot tell a freeze of 24 s from a lull.
+func TestShortFreezesOfAWholeSourceAreNotLearned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { requireRepeatedFreezesUnpriced(t, 4*time.Second, 24*time.Second) })
 }
 
 // serveThinPair serves a pair that trades once in 5 minutes, at offset.

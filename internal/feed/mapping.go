@@ -115,7 +115,8 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 	case prefixMultiplier != 0:
 		symbol = symbol[:len(symbol)-len(expectedSymbol)] + expectedSymbol
 	case !strings.EqualFold(symbol, expectedSymbol):
-		return fmt.Errorf("currency mismatch: symbol is %.50q, but %s needs %q; check invert and convert_via, or state the symbol's currencies in market",
+		return fmt.Errorf("currency mismatch: symbol is %.50q, but %s needs %q; "+
+			"check invert and convert_via, or state the symbol's currencies in market",
 			symbol, pair, expectedSymbol)
 	default:
 		symbol = expectedSymbol

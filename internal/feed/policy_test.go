@@ -32,7 +32,8 @@ func TestReloadAppliesAValidPolicyAndKeepsTheOldOneOtherwise(t *testing.T) {
 		})
 		requireRounds(t, f, "BTC-USD", 0)
 		require.NoError(t,
-			reload("\ufeffversion = 1\r\n[sources.b.symbols]\r\n'btc/usd' = { symbol = 'XBT-USD', market = 'BTC-USD' }\r\n[sources.unused]"))
+			reload("\ufeffversion = 1\r\n[sources.b.symbols]\r\n"+
+				"'btc/usd' = { symbol = 'XBT-USD', market = 'BTC-USD' }\r\n[sources.unused]"))
 		// The new symbol is live without another poll.
 		requirePrice(t, 100.1, f.Sample([]string{"BTC-USD"})[0])
 		require.Contains(t, f.Inspect().Warnings[0], `sources."unused" matches no source`)
@@ -57,7 +58,8 @@ func TestConfigurationOverridesThePolicyFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := "[feed.pairs.A-USD]\nmax_disagreement_bps = 300\n" + FormatSources("a\nsymbols.A-USD = {}",
 			"b\nexclude_pairs = ['C-USD']")
-		policy := "version = 1\nmax_disagreement_bps = 10\n[pairs.A-USD]\nmax_disagreement_bps = 20\n[sources.b.symbols]\nC-USD = {}\n[sources.a]\nexclude_pairs = ['a/usd']"
+		policy := "version = 1\nmax_disagreement_bps = 10\n[pairs.A-USD]\nmax_disagreement_bps = 20\n" +
+			"[sources.b.symbols]\nC-USD = {}\n[sources.a]\nexclude_pairs = ['a/usd']"
 		f, _ := startPolicyFeed(t, config, policy, MockVendors{
 			"a": serveMoving(map[string]float64{"A-USD": 100, "B-USD": 100, "C-USD": 100}),
 			"b": serveMoving(map[string]float64{"A-USD": 102, "B-USD": 100.2, "C-USD": 100}),
@@ -93,7 +95,8 @@ func TestClosedMarketHasNoPriceAndIsNoFault(t *testing.T) {
 
 func TestPairIsClosedIfEveryVendorThatListsItIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		policy := "version = 1\n[schedules.fx]\ntime_zone = 'UTC'\nopen = ['Mon-Fri 00:00-24:00']\n[sources.FX1]\nschedule = 'fx'\n[sources.fx2]\nschedule = 'fx'"
+		policy := "version = 1\n[schedules.fx]\ntime_zone = 'UTC'\nopen = ['Mon-Fri 00:00-24:00']\n" +
+			"[sources.FX1]\nschedule = 'fx'\n[sources.fx2]\nschedule = 'fx'"
 		broker := serveText(`{"EUR-USD": 1.08}`)
 		f, _ := startPolicyFeed(t, FormatSources("a", "b", "fx1", "fx2"), policy, MockVendors{
 			"a": serveBitcoin(100), "b": serveBitcoin(100), "fx1": broker, "fx2": broker,

@@ -78,7 +78,8 @@ func (s *schedule) recordSample(now time.Time) {
 // recordEstimate ignores the late announcement of a sample that has just been taken.
 func (s *schedule) recordEstimate(at, now time.Time) {
 	if at.Sub(s.sampledAt) > s.getBaseLead() {
-		s.expectedAt, s.isOverdue = at, s.isOverdue || !now.Before(s.expectedAt)
+		s.isOverdue = s.isOverdue || !now.Before(s.expectedAt)
+		s.expectedAt = at
 	}
 }
 

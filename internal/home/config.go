@@ -92,8 +92,8 @@ func (l *LogLevel) UnmarshalText(text []byte) error {
 // PeerConfig configures a validator's connections to the others.
 type PeerConfig struct {
 	Listen            string   `toml:"listen" comment:"Accepts the other validators, over mutual TLS. All must be able to reach it."`
-	AdvertisedAddress string   `toml:"advertised_address" comment:"The host:port that other validators dial. To move, change it and restart."`
-	Seeds             []string `toml:"seeds" comment:"member.json files of current members, for an empty node once the genesis members are gone."`
+	AdvertisedAddress string   `toml:"advertised_address" comment:"The host:port that the others dial. To move, change it and restart."`
+	Seeds             []string `toml:"seeds" comment:"member.json files of members, for an empty node once the genesis members are gone."`
 }
 
 // GatewayConfig names the nodes that a gateway follows.

@@ -139,7 +139,8 @@ func TestReadConfigNamesTheInvalidKey(t *testing.T) {
 func TestLoadResolvesPathsAgainstTheHome(t *testing.T) {
 	directory := createHome(t, newValidatorConfig())
 	writeConfigText(t, directory, "log_level = 'debug'\n[peer]\nadvertised_address = 'moved.example.com:1'\nseeds = ['member.json']\n"+
-		"[storage]\ndata_directory = '/srv/oracle'\n[[feed.sources]]\npreset = 'binance'\napi_key_file = 'vendor.key'\napi_key_header = 'X-Key'")
+		"[storage]\ndata_directory = '/srv/oracle'\n"+
+		"[[feed.sources]]\npreset = 'binance'\napi_key_file = 'vendor.key'\napi_key_header = 'X-Key'")
 	record, err := RenewRecord(directory)
 	require.NoError(t, err)
 	require.Equal(t, "moved.example.com:1", record.Address.Address)

@@ -186,12 +186,15 @@ func (b *Ballot) removeDisputedSupporters() {
 }
 
 // removeUndecidedSupporters applies if price has left a stopped quote behind. A book that is wide enough to
-// overlap that quote does not show the move, so it cannot be the second vendor for it.
+// overlap that quote does not show the move, so it cannot be the second vendor for it. In a crash, three vendors have shown it.
 func (b *Ballot) removeUndecidedSupporters(price float64) {
 	for index := range b.Votes {
 		stopped := &b.Votes[index]
 		if stopped.State != StateSuperseded && stopped.State != StateOverdue || stopped.acceptsPrice(price) {
 			continue
+		}
+		if b.isInCrash() {
+			return
 		}
 		for voterIndex := range b.voters {
 			v := &b.voters[voterIndex]
