@@ -15,7 +15,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
-	"github.com/pico-markets/oracle/internal/tomlfile"
 )
 
 var (
@@ -187,54 +186,4 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 			require.LessOrEqual(t, books.measureRounds(4).unpricedCount, 4, "%+v", test.fault)
 		})
 	}
-}
-
-// M2 and M5. The market falls by 20% in 2 minutes, and the venues stay apart from the start of the fall.
-func TestBusyVenuesThatDisperseInACrashArePricedWithinTheirRange(t *testing.T) {
-	for _, spreads := range []string{market.SpreadsNarrow, market.SpreadsReal} {
-		for _, rangeBps := range []float64{100, 200, 300} {
-			t.Run(fmt.Sprintf("%s/%vbps", spreads, rangeBps), func(t *testing.T) {
-				t.Parallel()
-				synctest.Test(t, func(t *testing.T) {
-					result := measureDispersedCrash(t, spreads, rangeBps)
-					t.Logf("%s: %s", t.Name(), result)
-					require.GreaterOrEqual(t, result.getPricedShare(), 0.99)
-					require.LessOrEqual(t, result.getErrorBps(1), 1.0)
-				})
-			})
-		}
-	}
-}
-
-// measureDispersedCrash measures errors from the range of the venues' books at the final poll.
-func measureDispersedCrash(t *testing.T, spreads string, rangeBps float64) *accuracy {
-	const period, vendorCount = 30 * time.Second, 3
-	start := time.Now().Add(5*time.Minute + period/2)
-	config := market.NewStreamingConfig()
-	config.Seed += int64(*firstSeed)
-	config.Pairs = 100
-	config.MaxQuietMs = 1000
-	config.Spreads = spreads
-	config.Faults = []market.Fault{
-		{Kind: market.KindPriceJump, Start: start, Duration: tomlfile.Duration{Duration: 2 * time.Minute}, Factor: 0.8},
-		{Kind: market.KindVendorDispersion, Start: start, Vendors: []int{0, 1, 2}, SpreadBps: rangeBps},
-	}
-	test := newBookTest(t, config)
-	test.startFeed(t, period, vendorCount, false)
-	test.measureRounds(int(time.Until(start) / period))
-
-	result := &accuracy{}
-	for range 10 {
-		prices := feed.SampleNextRound(test.feed, test.pairs...)
-		var views [vendorCount][]market.Quote
-		for vendor := range views {
-			views[vendor] = test.market.NewView(vendor, 0).ComputeQuotes(time.Now().Add(-200 * time.Millisecond))
-		}
-		for index, price := range prices {
-			low := min(views[0][index].Bid, views[1][index].Bid, views[2][index].Bid)
-			high := max(views[0][index].Ask, views[1][index].Ask, views[2][index].Ask)
-			result.addResult(price, low, high)
-		}
-	}
-	return result
 }

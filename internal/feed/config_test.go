@@ -39,6 +39,19 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		{"[[feed.sources]]\nstream = 'binanse'", `stream is "binanse", expected one of [binance bybit`},
 		{"[[feed.sources]]\nstream = 'okx'\nprice_path = 'p'", "stream is set, which excludes"},
 		{"[[feed.sources]]\nstream = 'okx'\nurl = 'http://127.0.0.1'", "url is not of the form ws://"},
+
+		{binance + "symbols.BTC-USD = {symbol = 'BTCUSDT'}", `currency mismatch: symbol is "BTCUSDT", but BTC-USD needs "BTCUSD"`},
+		{
+			binance + "symbols.BTC-USD = {symbol = 'x', market = 'BTC-USDT'}",
+			"currency mismatch: market is BTC-USDT, but BTC-USD needs BTC-USD",
+		},
+		{binance + "symbols.USD-JPY = {market = 'JPY-USD'}", "currency mismatch: market is JPY-USD"},
+		{binance + "symbols.BTC-USD = {symbol = 'BTCUSD', invert = true}", "currency mismatch"},
+		{binance + "symbols.BTC-USD = {symbol = 'BTCUSDT', convert_via = 'USDC-USD'}", "currency mismatch"},
+		{binance + "symbols.BTC-USD = {symbol = 'BTCUSDT', convert_via = 'USDT-EUR'}", "currency mismatch: convert_via USDT-EUR"},
+		{binance + "symbols.BTC-USD = {convert_via = 'BTC-USD'}", "currency mismatch"},
+		{binance + "symbols.BTC-USD = {}\nsymbols.btc-usd = {}", "BTC-USD is already in symbols"},
+		{binance + "symbols.A-C = {convert_via = 'B-C'}\nsymbols.B-C = {convert_via = 'A-C'}", "convert_via A-C has 0 sources"},
 	} {
 		config := ParseConfig(t, test.text)
 		require.ErrorContains(t, config.Validate(), test.expected, test.text)

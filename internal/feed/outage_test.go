@@ -91,6 +91,17 @@ func TestTrustedRateDoesNotOutvoteADirectQuote(t *testing.T) {
 	}
 }
 
+// The vendor is 70 bps high on the rate, which moves the other's converted quote by 35, and another 70 on the pair.
+func TestVendorDoesNotAddItsInfluenceOnARateToThatOnAPair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := ParseConfig(t, FormatSources("wrong", "rate\npairs = ['USDT-USD']", "a"+convertedKeys))
+		f := StartMockFeed(t, 30*time.Second, config, MockVendors{
+			"wrong": serveDirect(101.05, 1.007), "rate": serveDirect(100, 1), "a": serveTether(100),
+		})
+		requireRounds(t, f, "BTC-USD", 0, 0)
+	})
+}
+
 // W10: USDT falls to 0.90 while its rate is frozen at both vendors. A quiet rate stays live for minutes.
 func TestFrozenRateDoesNotOutvoteDirectQuotes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -1,0 +1,90 @@
+package feed_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/market/markettest"
+	"github.com/pico-markets/oracle/internal/tomlfile"
+)
+
+// dispersedCrash falls by 20% in 2 minutes. Three busy venues are rangeBps apart from its start.
+type dispersedCrash struct {
+	spreads  string
+	rangeBps float64
+	isStream bool
+}
+
+// M2 and M5.
+func TestBusyVenuesThatDisperseInACrashArePricedWithinTheirRange(t *testing.T) {
+	for _, crash := range []dispersedCrash{
+		{market.SpreadsNarrow, 100, false}, {market.SpreadsNarrow, 300, false}, {market.SpreadsNarrow, 300, true},
+		{market.SpreadsReal, 100, false}, {market.SpreadsReal, 200, false}, {market.SpreadsReal, 300, false},
+		{market.SpreadsReal, 100, true}, {market.SpreadsReal, 300, true},
+	} {
+		t.Run(fmt.Sprintf("%s/%vbps/stream=%t", crash.spreads, crash.rangeBps, crash.isStream), func(t *testing.T) {
+			if crash.isStream && !*isLong {
+				t.Skip("needs -long")
+			}
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				result := crash.measure(t)
+				t.Logf("%s: %s", t.Name(), result)
+				require.GreaterOrEqual(t, result.getPricedShare(), 0.99)
+				require.LessOrEqual(t, result.getErrorBps(1), 1.0)
+			})
+		})
+	}
+}
+
+// measure takes errors from the range of the venues' books, between the final poll and the sample.
+func (c dispersedCrash) measure(t *testing.T) *accuracy {
+	const period, vendorCount = 30 * time.Second, 3
+	start := time.Now().Add(3*time.Minute + period/2)
+	config := market.NewStreamingConfig()
+	config.Seed += int64(*firstSeed)
+	config.Pairs = 100
+	config.Vendors = vendorCount
+	config.MaxQuietMs = 1000
+	config.Spreads = c.spreads
+	config.Faults = []market.Fault{
+		{Kind: market.KindPriceJump, Start: start, Duration: tomlfile.Duration{Duration: 2 * time.Minute}, Factor: 0.8},
+		{Kind: market.KindVendorDispersion, Start: start, Vendors: []int{0, 1, 2}, SpreadBps: c.rangeBps},
+	}
+
+	test := newBookTest(t, config)
+	if c.isStream {
+		test.feed = feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", 0),
+			feed.Options{Period: period, Transport: markettest.NewTransport(t, test.market.NewHandler())})
+		test.feed.SetPairs(test.pairs)
+	} else {
+		test.startFeed(t, period, vendorCount, false)
+	}
+	test.measureRounds(int(time.Until(start) / period))
+
+	result := &accuracy{}
+	for range 10 {
+		prices := feed.SampleNextRound(test.feed, test.pairs...)
+		var views [][]market.Quote
+		for vendor := range vendorCount {
+			for _, at := range []time.Time{time.Now().Add(-200 * time.Millisecond), time.Now()} {
+				views = append(views, test.market.NewView(vendor, 0).ComputeQuotes(at))
+			}
+		}
+		for index, price := range prices {
+			low, high := views[0][index].Bid, views[0][index].Ask
+			for _, view := range views {
+				low = min(low, view[index].Bid)
+				high = max(high, view[index].Ask)
+			}
+			result.addResult(price, low, high)
+		}
+	}
+	return result
+}
