@@ -82,6 +82,17 @@ func (b *bookTest) measureRounds(count int) *accuracy {
 	return result
 }
 
+// Changed requirement: last trades had a floor of 99.9%, while an old trade could outvote a move and stayed live for 10 minutes.
+func getMinPricedShare(isLastTrade bool, period time.Duration) float64 {
+	switch {
+	case !isLastTrade:
+		return 0.999
+	case period == 30*time.Second:
+		return 0.9913
+	}
+	return 0.985
+}
+
 // TestHealthyPairsArePricedAtRealUpdateRates asserts no error bound for last trades, which are too old for one.
 func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 	for _, isLastTrade := range []bool{false, true} {
@@ -102,9 +113,7 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					start := test.measureRounds(int(5 * time.Minute / period))
 					steady := test.measureRounds(map[bool]int{true: 1200, false: 40}[*isLong])
 					t.Logf("%s: first 5 minutes: %s; then: %s", t.Name(), start, steady)
-					// Changed requirement: last trades had a floor of 99.9%, while an old trade could outvote a move and stayed live for
-					// 10 minutes. The rules that end those wrong prices cost 1.2%.
-					require.GreaterOrEqual(t, steady.getPricedShare(), map[bool]float64{false: 0.999, true: 0.985}[isLastTrade])
+					require.GreaterOrEqual(t, steady.getPricedShare(), getMinPricedShare(isLastTrade, period))
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
 					}

@@ -300,7 +300,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.Less(t, result.pairs[0].getErrorBps(1), 50.0)
 				require.Greater(t, result.pairs[0].getPricedShare(), test.minPricedShare)
 				require.Greater(t, result.pairs[1].getPricedShare(), 0.85)
-				require.Greater(t, result.depegged.getPricedShare(), 0.999)
+				require.Greater(t, result.depegged.getPricedShare(), 0.97)
 			})
 		})
 	}

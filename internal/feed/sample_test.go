@@ -47,6 +47,18 @@ func TestSampleCombinesLiveSources(t *testing.T) {
 	}
 }
 
+func TestSupersededQuoteConfirmsOnlyASmallMove(t *testing.T) {
+	for laterPrice, expected := range map[float64]float64{99.5: 99.6, 99.4: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			const period = 30 * time.Second
+			f := StartMockFeed(t, period, Config{}, MockVendors{
+				"a": switchAfter(2*period, serveBitcoin(100), serveBitcoin(laterPrice)), "b": serveConstant("BTC-USD", 100),
+			})
+			requireRounds(t, f, "BTC-USD", 100, 100, expected)
+		})
+	}
+}
+
 const conversionConfig = `
 [feed]
 pegged_pairs = ["usdt/usd"]

@@ -10,6 +10,8 @@ const (
 	// They may therefore be dispersionFactor times as far apart as two.
 	minDispersedCount = 3
 	dispersionFactor  = 6
+	// maxConfirmationShift is the part of the tolerance by which a superseded quote may move a price: 15 bps by default.
+	maxConfirmationShift = 0.375
 )
 
 // PairLimits are the configured limits of one pair.
@@ -45,21 +47,44 @@ type Ballot struct {
 
 // Decide applies the steps of "How a price is decided" in docs/sources.md to b.Votes.
 func (b *Ballot) Decide(limits PairLimits) Decision {
+	decision, hasSuperseded := b.decideVotes(limits)
+	switch {
+	case !hasSuperseded || decision.Outcome == OutcomePriced:
+		return decision
+	case decision.Outcome == OutcomeTooFewVendors && len(b.voters) == 1 && limits.MinSources <= 2:
+		return b.confirmSmallMove(limits.Tolerance)
+	}
+	return Decision{Outcome: OutcomeDisagreement}
+}
+
+func (b *Ballot) decideVotes(limits PairLimits) (decision Decision, hasSuperseded bool) {
 	for index := range b.Votes {
 		b.Votes[index].setAcceptedRange(b.Votes[index].getRadius(limits.Tolerance))
 	}
-	hasSuperseded := b.markSupersededVotes(limits.Tolerance)
+	hasSuperseded = b.markSupersededVotes(limits.Tolerance)
 	if hasSuperseded {
 		// Even with min_sources = 1, a vendor must not become the only voter by moving.
 		limits.MinSources = max(limits.MinSources, 2)
 	}
 
 	b.mergeVotes(limits.Tolerance)
-	decision := b.decideMergedVotes(limits)
-	if hasSuperseded && decision.Outcome != OutcomePriced {
-		decision.Outcome = OutcomeDisagreement
+	return b.decideMergedVotes(limits), hasSuperseded
+}
+
+// confirmSmallMove prices the only voter if a superseded quote accepts a price very near it. Last trades often lag that little.
+func (b *Ballot) confirmSmallMove(tolerance float64) Decision {
+	voter := &b.voters[0]
+	for index := range b.Votes {
+		v := &b.Votes[index]
+		if v.State != StateSuperseded || v.Vendors&voter.Vendors != 0 || !v.isNarrow(tolerance) || !voter.isNarrow(tolerance) {
+			continue
+		}
+		price := min(max(voter.Value, v.low), v.high)
+		if isWithin(price, voter.Value, 1+maxConfirmationShift*tolerance) {
+			return Decision{Outcome: OutcomePriced, Value: price, Vendors: voter.Vendors | v.Vendors, SupportCount: 2}
+		}
 	}
-	return decision
+	return Decision{Outcome: OutcomeDisagreement}
 }
 
 func (b *Ballot) markSupersededVotes(tolerance float64) (hasSuperseded bool) {
@@ -224,7 +249,7 @@ func (b *Ballot) hasLiveSupporter() bool {
 func (b *Ballot) addConfirmations(price, tolerance float64) {
 	for index := len(b.voters); index < len(b.merged); index++ {
 		v := &b.merged[index]
-		if v.State == StateOverdue && 2*v.halfSpread <= tolerance && v.acceptsPrice(price) {
+		if v.State == StateOverdue && v.isNarrow(tolerance) && v.acceptsPrice(price) {
 			b.supporters |= 1 << index
 		}
 	}

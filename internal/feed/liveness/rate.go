@@ -24,7 +24,12 @@ type Agreement struct {
 
 // DecideRate is Decide for a convert_via pair. It also returns the agreement to pass to the next sample.
 func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement) {
-	decision := b.Decide(limits)
+	decision, hasSuperseded := b.decideVotes(limits)
+	if hasSuperseded && decision.Outcome != OutcomePriced {
+		// The shift of confirmSmallMove would add to the error of each converted quote.
+		decision.Outcome = OutcomeDisagreement
+	}
+
 	switch decision.Outcome {
 	case OutcomePriced:
 		rate := b.newRate(decision)

@@ -39,6 +39,9 @@ func (v *Vote) getRadius(tolerance float64) float64 {
 	return radius
 }
 
+// isNarrow reports whether every price that v accepts is within tolerance of its whole book.
+func (v *Vote) isNarrow(tolerance float64) bool { return 2*v.halfSpread <= tolerance }
+
 func (v *Vote) setAcceptedRange(radius float64) {
 	v.low = v.Value * (1 - radius)
 	v.high = v.Value * (1 + radius)
