@@ -15,7 +15,11 @@ from the leader's in every view. The spin model had the right rule, "any notariz
 | Any notarization exempts, but only the highest unlocks | Over the limit |
 | Both | 2 |
 
-The review ran the first and third rows to five failed views. The scripted attacks now end in view 2, after 1.7 to 1.9 s, as their controls do.
+The review ran the first and third rows to five failed views. The scripted attacks then ended in view 2, after 1.7 to 1.9 s, as their controls did.
+
+When view 1 lost its leader, the scripts passed with the fix reverted: the union decided the height before the attack began. They now fail view 1 by announcing a commit that
+does not exist, and assert the deciding view. With the fix reverted, all 9 halt again, in view 18 at the deadline or view 101 after 10 minutes. With it they end in view 3, after
+1.8 to 2.0 s. The variant that first removes an honest incumbent no longer removes it, so it now tests only that.
 
 The instance keeps the highest notarized view per block, and a lock keeps the view of each `finalize` vote. Each can grow by one element per failed view.
 A window would bound them, but a forgotten notarization is the fault that this fixes.
