@@ -25,7 +25,9 @@ func (n *network) getNextRound() uint64 { return n.genesis.RoundAt(time.Now().Un
 func (n *network) launchMembers(members ...*operator) {
 	t := n.t
 	genesisTime, startScript := time.Now(), getBlock(t, "Launch", "sh", 3)
+	stoppedReason := "although"
 	if n.isOld {
+		stoppedReason = "and it would not start: checkpoint has expired"
 		// The flag stands in for the rounds that such a network has stored by now.
 		genesisTime, startScript = genesisTime.Add(-oldNetworkAge), startScript+" --trust-expired-checkpoint"
 	}
@@ -48,7 +50,7 @@ func (n *network) launchMembers(members ...*operator) {
 		require.Contains(t, output, n.genesis.NetworkID().String())
 		member.editConfig()
 	}
-	members[0].waitForDoctorFailure(`(?s)FAIL +node +not running, although.*ok +sources.*warn +peers +1 of 4`)
+	members[0].waitForDoctorFailure(`(?s)FAIL +node +not running, ` + stoppedReason + `.*ok +sources.*warn +peers +1 of 4`)
 	for _, member := range members {
 		member.process, member.logFile = member.startScript(startScript)
 	}

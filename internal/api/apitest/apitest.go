@@ -134,6 +134,10 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	// The duplicate keeps the port after Stop, when a parallel test could otherwise get it.
+	socket, err := listener.(*net.TCPListener).File()
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, socket.Close()) })
 	node := &Node{URL: "http://" + listener.Addr().String(), Store: roundStore, network: n, options: options}
 	node.Status.Store(&api.Status{State: api.StateObserver, IsRecovered: true})
 	node.Sync(t)
@@ -160,7 +164,7 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 	node.Stop = sync.OnceFunc(func() {
 		cancel()
 		<-stopped
-		reserveAddress(t, listener.Addr().String())
+		refuseConnections(t, socket)
 	})
 	t.Cleanup(func() {
 		cancel()
@@ -170,9 +174,9 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 	return node
 }
 
-// reserveAddress closes every connection to a stopped node, whose port a parallel test could otherwise get.
-func reserveAddress(t Test, address string) {
-	listener, err := net.Listen("tcp", address)
+// refuseConnections closes every connection to the socket of a stopped node.
+func refuseConnections(t Test, socket *os.File) {
+	listener, err := net.FileListener(socket)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, listener.Close()) })
 	go func() {
