@@ -1,6 +1,6 @@
 # Detecting frozen quotes
 
-The first release called an unchanged price dead. [The second design](#second-design-liveness-from-evidence) replaces that rule, and keeps
+[sampling.md](sampling.md) has the third design of the vote. The first release called an unchanged price dead. [The second design](#second-design-liveness-from-evidence) replaces that rule, and keeps
 its dating of changes and its poll schedule. `max_unchanged` in the first part is now the fixed window of 4/5 of a period.
 
 ## Problem
