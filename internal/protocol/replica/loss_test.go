@@ -61,3 +61,15 @@ func TestMemberWithAFastClockFetchesACommitAtOnce(t *testing.T) {
 	require.Less(t, log.findMessages(3, 3, sim.ClassCommit)[0].at, 2*period-200*time.Millisecond)
 	require.Less(t, log.findMessages(3, 4, sim.ClassReveal)[0].at-2*period, 6*linkDelay)
 }
+
+// Each member sends 1.3 MB of reveals, which takes 100 ms at 100 Mbit/s. One reveal also waits two round trips for TCP's slow start.
+func TestGraceIntervalCoversTheTransferOfLargeReveals(t *testing.T) {
+	const delayedNode = 3
+	config := sim.NewConfig(40)
+	config.Rounds, config.BandwidthMbit, config.Committees[0].PairCount = 1, 100, 8192
+	config.GetDelay = sim.NewUniformDelay(80 * time.Millisecond)
+	config.Intercept = newInterceptor(320*time.Millisecond, func(p sim.Packet) bool {
+		return p.Class == sim.ClassReveal && p.From == delayedNode
+	})
+	require.True(t, runScenario(t, config).FindRound(1).Round.Header.CountsAllSealed())
+}

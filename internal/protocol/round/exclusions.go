@@ -15,7 +15,7 @@ const (
 )
 
 // ExclusionHistory lists the recent rounds that lost their prices because faulty members committed promptly, so that a
-// slow honest member stayed unsealed, and then abstained. It follows from the chain, so all members wait alike.
+// slow honest member stayed unsealed, and then abstained. It follows from the published rounds.
 // Within budget it stays empty, because the timely honest quorum prices the round.
 type ExclusionHistory []exclusion
 
@@ -38,17 +38,24 @@ func (h *ExclusionHistory) ObserveRound(round *chain.Round, committee *chain.Com
 		return
 	}
 
-	transcript := loadTranscript()
-	if transcript == nil {
-		return
+	if needsUnsealedWeight(round, committee, loadTranscript()) {
+		*h = append(*h, exclusion{height: header.Height, committeeHash: committee.Hash(), sealed: header.Sealed})
 	}
+}
+
+// needsUnsealedWeight reports whether the unsealed members could have priced more pairs than have a price. Only the
+// transcript tells a closed market from such a pair. A member without it counts both, so that no member misses an exclusion.
+func needsUnsealedWeight(round *chain.Round, committee *chain.Committee, transcript *chain.Transcript) bool {
+	if transcript == nil {
+		unpriced := slices.DeleteFunc(slices.Clone(round.Results), chain.Result.IsPriced)
+		return 2*len(unpriced) > len(round.Results)
+	}
+
 	pairs := newPairCoverage(committee)
 	for _, reveal := range transcript.Reveals {
 		pairs.addReveal(reveal)
 	}
-	if pairs.isMostlyPending(committee.TotalWeight() - sealedWeight) {
-		*h = append(*h, exclusion{height: header.Height, committeeHash: committee.Hash(), sealed: header.Sealed})
-	}
+	return pairs.isMostlyPending(committee.TotalWeight() - committee.SumWeights(round.Header.Sealed))
 }
 
 // GetExtraGrace returns how much longer the commits of the missing members of committee are awaited. Every member gets

@@ -41,3 +41,15 @@ func TestOnlyACrowdedOutRoundLengthensTheGraceAndNotForever(t *testing.T) {
 	require.Zero(t, observeRound(12+ExclusionHeights, 0b1111, 0, 0b1111))
 	require.Zero(t, getUnsealedGrace())
 }
+
+// Faulty members can make one member fetch a round without its transcript. It must wait as long as the others.
+func TestExclusionIsNoticedWithoutTheTranscript(t *testing.T) {
+	committee := chaintest.NewBuilder(4, 1, 1000).Tip.Committee
+	header := chain.Header{Height: 2, Sealed: chain.Bitmap{0b0111}, Suspected: chain.Bitmap{0b0001}}
+	for price, expectedCount := range map[chain.Price]int{chain.NoPrice: 1, 1: 0} {
+		var history ExclusionHistory
+		round := &chain.Round{Header: header, Results: []chain.Result{{Price: price}}}
+		history.ObserveRound(round, committee, func() *chain.Transcript { return nil })
+		require.Len(t, history, expectedCount)
+	}
+}
