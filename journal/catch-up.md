@@ -51,3 +51,20 @@ never read could hold 8 MiB.
 Syncing from genesis and only pinning the checkpoint keeps all history, but retired keys could fill the store with a
 fork that never reaches the checkpoint. So the node fetches the checkpoint's round with a repair request before it creates
 the replica, which needs no change to the protocol. The cost is that it cannot serve earlier history.
+
+## A probe behind bulk requests
+
+A probe is a request for one round, about 8 KB, on which a deadline can depend. The server had one queue, ordered by past use. One request for 1 MiB from each of
+39 faulty members kept a probe waiting for 38 s, which excluded 39 of 40 new members at a handover and missed a deadline by 23 s.
+
+| Option | Result |
+|---|---|
+| Rank by the end time at the full rate | The review measured that 13 targets stay excluded |
+| Rank by the end time at one member's share | Passes the review's five tests. By argument, not run: small requests can age the large ones for 120 s, and then all of them pass a probe |
+| One queue for probes and one for the rest, each paced alone | Chosen. A probe waits for at most one probe of each other member, whatever was queued or used before |
+
+Probes do not wait for the history backlog, although they are charged to it: each would otherwise wait 125 ms behind a bulk response, or 5 s in all.
+They are served in order of arrival, because a member that has just caught up has the highest use. A probe that asks for reveals is a bulk request.
+The cost is a second 1 MiB/s during a round. In the review's attack the target now stores the round 554 ms after the first node, against 341 ms without the requests.
+
+The client's backoff had no test, and could be removed unnoticed. It stays, because a slow link needs it for large responses. Its test also shows that false claims cannot start it.

@@ -187,3 +187,26 @@ No run violated a row of agreement, validity, inclusion, order or durability. Ne
 | `slow-subscriber` | Not shown | Held at 3 s; violated at 30 s | The same; then a wrong fix. Moved to 520 s, the probe ended at 550 s, before 13 s had passed since the round at 540 s. It is back at 510 s, and not shown at 30 s |
 
 The catch-up benchmark fell from 3,400 to 1,700 rounds/s. The cause was not the new limit on history replies: its 119 in-process peers were building their proof index. With a prepared index it gives 3,200 to 3,350.
+
+## Restoring the loosened rows
+
+A review found that four rows had been loosened after failures.
+
+| Row | Options | Choice and reason |
+|---|---|---|
+| `coverage` | Keep 2% of a round; or add a bound on the run | Both. The measured rate was 0.05%, so 2% hid a factor of 40 |
+| `freshness` | Excuse a restarted node while the value is the latest; or until it has caught up | Until a status that was requested after the restart is not `syncing`. A pause excuses nothing |
+| `sampling` | The reveals' times; a new log line; or the metric of the commit step | The metric, which the previous release has too. Two scrapes less than a period apart, with one commit between them, give its exact time and only one round that fits. A round without two such times is no case |
+| The warm-up excuse, and books that stay quiet for at most 10 s | Delete both; or also report those rounds apart | Apart, as `warm-up`, with the same limits. One row would fail after every restart, and hide any other cause |
+
+Mixed releases no longer excuse anybody, and both releases get the same configuration, as an operator's would. The upgrade takes 33 s instead of 11, because
+11 batches with 5 s of excuse each left no due round. The slow subscriber moved from 510 s to 84 s: hosts that came back 3 s late from the power loss missed its only round of 30 s.
+
+`withhold_certificates` is the halt of the review on real sockets. It cannot see votes as they are sent, so it times its certificates by the nullification.
+In the simulator (8 of 31 members, 30 seeds) the seal took up to 8 views on 0fe89c5, and 4 with the fix. It did not reach a halt there.
+
+| Rehearsal: 11 validators, 3 standbys and 2 gateways on loopback, upgraded from 0fe89c5, on a loaded machine | Result |
+|---|---|
+| The first 245 s, on the old feed | Only `warm-up` failed: 17 of 1,200 results had no price at 30 s, and 189 of 12,400 at 3 s. Later rounds lacked 0 of 2,000 and 3 of 18,800. The depeg cost at most 30 bps |
+| The short schedule, on the new feed | `coverage` failed too. One vendor that turned 300 bps wrong left 201 of 400 pairs without a price, and 20 after 24 s |
+| The same run, at 3 s | The chain halted for good at 352 s, by an error of the schedule. The Byzantine third withheld certificates while another member lost its disk. Back on honest code, those members learned of votes that their logs lacked, and rightly refused to vote. That phase now omits this behavior |

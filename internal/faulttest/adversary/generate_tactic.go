@@ -83,7 +83,12 @@ func drawFirstCandidate(genesis *chain.Genesis, height uint64, view uint32) int 
 }
 
 func (g *generator) drawTacticRules(selected tactic) {
-	g.drawLies()
+	g.RoundTrip = ""
+	g.Prices = ""
+	if g.drawChance(0.3) {
+		g.drawLies()
+	}
+
 	g.Rules = selected.drawRules(g)
 	for range drawOne(g, 0, 0, 0, 1, 2) {
 		g.Rules = append(g.Rules, g.drawRule())
@@ -177,12 +182,17 @@ func (g *generator) drawCertificateRule(age int) Rule {
 
 // drawInvalidShares makes the targets search their aggregates, and withholds the certificates that would save them that.
 func (g *generator) drawInvalidShares() []Rule {
-	heights := drawOne(g, "seal", "seal", "price", "")
+	heights := drawOne(g, "seal", "seal", "seal", "price", "")
 	targets := g.drawTargets()
-	rules := []Rule{{On: SourceOwn, Types: []string{"vote", "certificate"}, Heights: heights, Action: ActionDrop, Recipients: targets}}
+	// The senders are offenders after one round, and later rounds are the most costly part of a run.
+	until := drawOne[time.Duration](g, 0, 1, 1) * g.Period * 3 / 2
+	rules := []Rule{{On: SourceOwn, Types: []string{"vote", "certificate"}, Heights: heights, Until: until, Action: ActionDrop,
+		Recipients: targets}}
 
-	for _, kind := range drawOne(g, []string{"matching"}, []string{"notarize", "finalize"}, []string{"notarize", "finalize", "nullify"}) {
-		rules = append(rules, Rule{On: SourceHonest, Types: []string{"vote"}, Heights: heights, Action: ActionSend, Recipients: targets,
+	kinds := []string{"notarize", "finalize", "nullify"}
+	for _, kind := range drawOne(g, []string{"matching"}, kinds[:2], kinds[:2], kinds) {
+		rules = append(rules, Rule{On: SourceHonest, Types: []string{"vote"}, Kind: drawOne(g, 0, uint32(chain.Notarize)),
+			Heights: heights, Until: until, Action: ActionSend, Recipients: targets,
 			Message: "vote", Fields: map[string]string{"vote.kind": kind, "vote.share": "invalid"}})
 	}
 	return rules
