@@ -112,6 +112,7 @@ func newSlowestCommand() *cobra.Command {
 		Short: "Search for the attack that delays a workload's rounds most, starting from the rules in the files"}
 	o.addFlags(command)
 	load.addFlags(command)
+	omitsFloods := command.Flags().Bool("no-floods", false, "leave out rules that repeat or inflate messages, which can saturate any link")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if err := load.completeWorkload(); err != nil {
 			return err
@@ -122,6 +123,7 @@ func newSlowestCommand() *cobra.Command {
 		out, violationCount := command.OutOrStdout(), 0
 		search := adversary.SlowestSearch{Workload: &load.Workload, Topology: load.topology, Seed: o.seed,
 			WorkerCount: o.workerCount, RunCount: o.runCount}
+		search.OmitsFloods = *omitsFloods
 		search.Report = func(attack *adversary.Attack, measurement *workload.Measurement) error {
 			if measurement == nil {
 				violationCount++

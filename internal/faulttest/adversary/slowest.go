@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
@@ -17,6 +18,8 @@ type SlowestSearch struct {
 	WorkerCount int
 	// RunCount, unless 0, ends the search before its context does.
 	RunCount int
+	// OmitsFloods leaves out repeated and oversized messages, which can saturate a link whatever the protocol does.
+	OmitsFloods bool
 	// Start holds attacks whose rules the search tries first.
 	Start []*Attack
 	// Report receives each attack that is slower than all before, and each that violates an invariant,
@@ -115,11 +118,20 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 		rule.From = 0
 		rule.Until = 0
 		rule.IsHeld = false
-		if rule.On != SourceTimer {
+		if rule.On != SourceTimer && (!s.OmitsFloods || !rule.isFlood()) {
 			attack.Rules = append(attack.Rules, rule)
 		}
 	}
 	return &attack
+}
+
+func (r *Rule) isFlood() bool {
+	for _, choice := range r.Fields {
+		if slices.Contains([]string{"large", "repeated", "many", "many_empty"}, choice) {
+			return true
+		}
+	}
+	return r.RepeatCount > 1
 }
 
 // drawScenario replaces everything but the lies by a new draw of the workload.
