@@ -28,11 +28,12 @@ func (e *Exchange) Spread(block *pool.Block) (isRelayed bool) {
 	random := rand.New(rand.NewPCG(e.drawSalt(), 0))
 	random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 
-	// Each relay gets at most relayCount reveals.
+	// Each relay gets at most relayCount reveals. If there are more reveals than relays, each reveal gets fewer relays.
+	slotCount := relayCount * min(len(missing), len(relays))
 	assignments := make([][]int, len(relays))
-	for slot := range relayCount * min(len(missing), len(relays)) {
+	for slot := range slotCount {
 		index := slot % len(relays)
-		assignments[index] = append(assignments[index], missing[slot/relayCount])
+		assignments[index] = append(assignments[index], missing[slot*len(missing)/slotCount])
 	}
 
 	for index, authors := range assignments {

@@ -144,11 +144,14 @@ func (t *Table) removeUnused() {
 }
 
 // Admit charges one reply to p's limit, or counts a drop and returns false.
-func (t *Table) Admit(p *Peer, kind ReplyKind) bool {
+func (t *Table) Admit(p *Peer, kind ReplyKind) bool { return t.AdmitCount(p, kind, 1) }
+
+// AdmitCount is Admit for count replies that must be sent together. A count above the burst takes the whole burst.
+func (t *Table) AdmitCount(p *Peer, kind ReplyKind, count int) bool {
 	if p.limiters[kind] == nil {
 		p.limiters[kind] = newLimiter(kind, t.memberCount)
 	}
-	isAdmitted := p.limiters[kind].AllowN(t.clock.GetTime(), 1)
+	isAdmitted := p.limiters[kind].AllowN(t.clock.GetTime(), min(count, p.limiters[kind].Burst()))
 	if !isAdmitted {
 		t.reportDrop(wire.DropRateLimited)
 	}
