@@ -109,6 +109,11 @@ func (r *Replica) findAwaitedMembers() (awaited chain.Bitmap, extraGrace time.Du
 
 	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
 	awaited = r.members.FindResponsive(r.tip.Header.Round)
+	// An honest member has frozen. Waiting longer would let those that have frozen raise the view, and so the timeouts.
+	committee := r.members.Committee
+	if committee.ReachesThird(committee.SumWeights(h.exchange.Announcers)) {
+		return awaited, 0
+	}
 	missing := awaited.Subtract(h.pool.Members)
 	return awaited, r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, missing)
 }

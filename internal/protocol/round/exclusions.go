@@ -60,11 +60,11 @@ func needsUnsealedWeight(round *chain.Round, committee *chain.Committee, transcr
 
 // GetExtraGrace returns how much longer the commits of the missing members of committee are awaited. Every member gets
 // up to period/8, so that faulty members cannot exclude another one in each round. A member that was itself unsealed
-// gets up to period/3, which still leaves the slowest honest clock time for the deadline.
+// gets up to period/4, which still leaves the slowest honest clock time for the deadline.
 func (h ExclusionHistory) GetExtraGrace(period time.Duration, committee *chain.Committee, missing chain.Bitmap) time.Duration {
 	grace := min(square(len(h))*exclusionGrace, period/8)
 	for member := range missing.All() {
-		grace = max(grace, min(square(h.countExclusions(committee, member))*period/8, period/3))
+		grace = max(grace, min(square(h.countExclusions(committee, member))*period/8, period/4))
 	}
 	return grace
 }

@@ -37,7 +37,7 @@ func TestOnlyACrowdedOutRoundLengthensTheGraceAndNotForever(t *testing.T) {
 	require.Equal(t, time.Second, observeRound(10, 0b0111, 0b0001, 0b0110))
 	require.Equal(t, time.Minute/8, getUnsealedGrace())
 	require.Equal(t, 4*time.Second, observeRound(12, 0b0111, 0b0001, 0b0110))
-	require.Equal(t, time.Minute/3, getUnsealedGrace())
+	require.Equal(t, time.Minute/4, getUnsealedGrace())
 	require.Zero(t, observeRound(12+ExclusionHeights, 0b1111, 0, 0b1111))
 	require.Zero(t, getUnsealedGrace())
 }
