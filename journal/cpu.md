@@ -134,3 +134,74 @@ I expected the controller to matter under a flood, where it had cut the peak fro
 All three are deleted. `variants/sysmon-timer-slack.patch` restores the first on 0db7721, `raw-system-calls.patch` the second on b8120db, and `gc-controller.patch` the third on cf0e2ac.
 
 With a core per validator that conclusion was wrong for the second and the third, which are restored, and their patches removed: see [waiting-and-leaders.md](waiting-and-leaders.md).
+
+## CPU per round on single-core machines
+
+A healthy round cost 77 ms against a target of 40, and 176 ms at 4,000 pairs against 90. All figures are from 120 single-core EPYC VMs in `wan5` with a 2 s period.
+
+System-wide profiles of 7 of those VMs at 0fe89c5, in ms per round:
+
+| Work | 400 pairs | 4,000 pairs |
+|---|--:|--:|
+| Receiving 380 packets: read, decrypt, decode, queue | 16 | 22 |
+| Ed25519 checks of commits | 12 | 12 |
+| Sending 445 packets | 10 | 11 |
+| Polling and sampling the sources | 7 | 58 |
+| Scheduler and epoll | 6 | 7 |
+| The runtime's monitor thread, 300 wake-ups | 3.5 | 5 |
+| Storing reveals, mostly zeroing new page cache | 2 | 11 |
+| Median | 1 | 11 |
+| Garbage collection | 1 | 14 |
+| Whole validator, with BLS and the rest | 83 | 190 |
+| The VM's network tunnel, on the same core | 91 | 108 |
+
+**The floor of 22 ms belongs to a faster core.** An Ed25519 check takes 103 µs here and 44 µs in the roofline, and the median 1.1 against 0.6 ms. At that ratio the floor is about 40 ms without sources.
+
+Variants ran side by side: each VM ran another one in each of three runs of 13 rounds, and a fit of VM x run x variant removed the VMs' speeds. The standard error is about 0.6 ms.
+
+| Each change on top of the previous one | CPU, ms | Gain by itself |
+|---|--:|--:|
+| Before | 78.1 | |
+| curve25519-voi for Ed25519, with the standard library's rules (81 to 42 µs) | 74.1 | 4.0 |
+| **1 ms of timer slack for the whole process** | 64.1 | 10.0 |
+| Entry messages decoded without reflection | 63.9 | 0.2; the profile shows 1.6 |
+| Pooled buffers for frames and digests | 63.3 | 0.6 |
+| Linked buckets in the median (12.3 to 6.9 ms at 4,000 pairs) | 63.1 | 0.2 |
+
+The last three aim at 4,000 pairs, where they were measured only together with the first two: 176 to 149 ms, on different sets of VMs.
+`PriceFromFloat` now scales in floating point, and formats only near a tie: 21 ns per price.
+
+- **Timer slack gains three times what the profile charges the monitor thread.** My explanation is that each of its sleeps programs a timer, which is a VM exit, and evicts the worker's caches.
+  Above, I had rejected slack for the whole process because it delays the sample timer. That delay is at most 1 ms, the resolution of Go's timers anyway, and it needs no signal handler.
+- curve25519-voi has had no commit since 2023, and validity of a seal depends on it. A test compares its verdicts with the standard library's on small-order, mixed-order and non-canonical keys and nonces.
+  Its precomputed keys gain another 8%, under 1 ms a round, and were left out.
+
+What failed:
+
+| Variant | CPU, ms | Its baseline |
+|---|--:|--:|
+| Sleeping 1 ms after each step, so that packets arrive in batches | 68.7 | 63.1 |
+| The same for 3 ms | 64.2 | 63.1 |
+| `SCHED_BATCH`, so that a packet does not preempt the tunnel | 62.8 | 63.1 |
+| Slack of 4 ms; of 20 ms | 66.8; 66.7 | 67.6 |
+| Slack of 20 ms, and an exact sleep of 2 ms; of 5 ms | 67.6; 63.7 | 67.6 |
+| Profile-guided optimization | 67.3 | 67.6 |
+| Transparent huge pages | 69.0 | 67.6 |
+
+I expected batching to be the main gain. But a timer costs about as much as the packets' wake-ups that it saves, and only 5 ms gains anything, which each of five hops would add to the price age.
+A sampling profile showed the 1 ms sleep as a gain of 11 ms, while `getrusage` showed a loss of 5: trust the accounting. `variants/batched-reads.patch` has the exact sleep.
+
+Not built: dropping the read that returns `EAGAIN` (all reads together take 1.6 ms), caching aggregate keys (the signers differ per certificate), and buffering the lab's trace (0.6 ms, and a kill would lose it).
+
+What remains is flat: packets 25 ms, Ed25519 8, BLS about 6, sources 6. One all-to-all step costs about 8 ms, so the next gain is a round without the tick broadcast.
+
+Alternately on one set of VMs, 10 rounds each, with the protocol and the feed of a3c386c on the new side:
+
+| | Price age p50 / p99, ms | CPU, ms |
+|---|---|---|
+| 0fe89c5 | 575 / 645, 586 / 676, 582 / 719 | 83.4, 84.3, 85.3 |
+| a3c386c | 558 / 616, 566 / 609, 582 / 634 | 65.2, 66.4, 67.9 |
+| 0fe89c5, 4,000 pairs; 119 hosts' histories | 664 / 793 | 193 |
+| a3c386c, 4,000 pairs; 114 hosts' histories | 659 / 805 | 155 |
+
+Both CPU targets are missed. At 4,000 pairs I expected the cheaper parsing of sources to add to the 27 ms above, and have no profile of that run.

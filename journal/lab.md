@@ -234,3 +234,16 @@ On the protocol of df30b80, `rotating-pauses` gives 1,181 / 5,541 ms (p50 / p99,
 
 Virtual clusters have at most 8 sites, so `cities30` is emulated inside the processes there too. With 10 validators on separate machines that gave 442 / 483 ms.
 When every member has a fault at some time, the old rule made every host audit every round, which is 1.1 MB per host for 300 rounds. Each round now has three auditors.
+
+## Host clocks
+
+After 90 minutes hosts were up to 140 ms apart, which added to the p99 and gave false `secrecy` violations. Fresh VMs are already 40 ms off either way.
+
+| Option | Problem |
+|---|---|
+| Compare each host's pulses or decisions with its region's | It would also correct away a host that is always slow, and flatter the p99 |
+| The wall time in status messages | Includes the scenario's skew, and ties the lab to one message |
+| Trace every commit's arrival | 120 times the history |
+| **Each round pairs the validators anew, and both trace the other's commit** | Chosen: NTP's estimate, for one event per node and round. Iterated medians discard stalls |
+
+Vendors on other machines were my next mistake: the first run reported quotes 56 ms *after* the sample, because the price that encodes the time uses the vendors' clock. Each host now measures that too.

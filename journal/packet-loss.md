@@ -23,3 +23,18 @@ With all members up and 1% loss, neither changes anything. On 120 VMs with 39 cr
 - The first early repair also fired on a slow link: 400 pairs at 5 Mbit/s went from 0.98 to 1.24 s. It now needs three quarters of the entries.
 - A lower `TCP_RTO_MIN_US` and linear timeouts were not built. They would retransmit reveals that only wait in a slow link's queue.
 - Fetching votes from neighbors was not built. It needs a new message and a pairing per vote, and would save up to one timeout in each of three steps.
+
+## Real loss at an MTU of 1,500
+
+120 single-core VMs in `wan5`, 1% loss, healthy members, 20 rounds each. An entry is the last packet of its flight, so its loss waits for a timeout of a round trip plus 200 ms.
+
+| | Price age p50 / p99, ms | CPU, ms | Sent, kB |
+|---|---|--:|--:|
+| Linux defaults | 623 / 669 | 71 | 270 |
+| `TCP_RTO_MIN_US` 40 ms, `TCP_DELACK_MAX_US` 20 ms | 592 / 647 | 65 | 253 |
+
+That is one run each; without loss, at an MTU of 60,000, another set of VMs gave 538 / 601. The objection above did not hold: at 4,000 pairs behind a cap of 100 Mbit/s,
+retransmissions were 1.07% of the machines' TCP segments without the options and 1.11% with them. The options are now set.
+
+They do not help where the protocol is the cause. Before view 1 took the union of the sets, `production-mixed-2s` gave 2,285 / 4,497 ms without and 2,448 / 4,517 with them, and skipped 4 of 35 rounds:
+a round that overruns starts the next one inside that one's pauses. And those 4,000 pairs took 5 s a round, because the grace interval ended while reveals were still arriving.

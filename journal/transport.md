@@ -121,7 +121,7 @@ paced over a quarter of a round trip, which is still better than a second flight
 
 ## Protocol 2: proofs of life
 
-The raw system calls above are gone ([cpu.md](cpu.md)). Three faults had one cause: the transport believed the peer or the socket.
+The raw system calls above were deleted and then restored ([cpu.md](cpu.md)). Three faults had one cause: the transport believed the peer or the socket.
 
 **A forged round trip.** One echo field turned 200 ms into 0.
 
@@ -158,3 +158,26 @@ Devnet of 4, 100 ms period, one validator stopped for 12 s, both binaries side b
 | With the credit | 0, 0, 0 | 586, 356, 142 |
 
 A backlog that a stalled network causes earns no credit, because the reader cannot tell it from a peer that has saved up.
+
+## Work that no limit counted
+
+**TLS records.** The read rates counted frames and plaintext, and `crypto/tls` accepts 16 key updates per plaintext byte inside one `Read`.
+
+| Option | Problem |
+|---|---|
+| Charge ciphertext to the byte rate | A key update has 27 bytes, so 1 MiB/s is still 39,000 key derivations a second |
+| Compare ciphertext with plaintext | TLS reads ahead by tens of KiB, so each new connection would get over a thousand for free |
+| **Pass TLS one record at a time, against a budget that each frame header renews** | Chosen. It needs a 2.5 KiB buffer per connection, so that a reveal still takes one system call |
+
+Unused budget expires, or a peer could pack many frames into one record and spend the savings at once.
+
+**Accepted sockets.** The handshake slots were taken on a new goroutine, and an eviction closed its socket on another. On one core the accept loop outran both.
+It now takes the slot itself, and closes the evicted socket before the next accept. 256 handshakes and 256 outsiders were also all of the 512 files that the API leaves, so handshakes got 128.
+
+**Refusals by retired members.** A third of any committee in a node's past could close its network for good.
+
+| Option | Problem |
+|---|---|
+| Ignore refusals until the node has caught up | A real copy never catches up, because every member refuses it. It would take over at the original's next restart |
+| Stop signing, and keep dialing | The same takeover, and then the original is refused |
+| **Send only requests for history, avoid the refusing members, and weigh their refusals again under each committee** | Chosen. When the suspension ends every connection is closed, because the protocol resends only on a new one |

@@ -30,7 +30,8 @@ type canvas struct {
 func Draw(title string, report *check.Report) []byte {
 	ageStep := chooseStep(max(1, report.PriceAgeMs.Max), maxTickCount/2)
 	c := &canvas{roundCount: len(report.Rounds), maxAgeMs: ageStep * (math.Floor(report.PriceAgeMs.Max/ageStep) + 1)}
-	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%.0f" font-family="DejaVu Sans, sans-serif" font-size="12">`+"\n",
+	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" width="1000" height="%.0f"`+
+		` font-family="DejaVu Sans, sans-serif" font-size="12">`+"\n",
 		laneTop+laneHeight*float64(len(report.Faults))+10)
 	c.drawRectangle(0, 0, 1000, laneTop+laneHeight*float64(len(report.Faults))+10, "white")
 	c.drawText(left, 20, "start", "black", title+": price age by round")
