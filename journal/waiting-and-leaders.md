@@ -122,3 +122,19 @@ The 10 ms and the CPU are the price of deleting the relays and the signal handle
 
 With 1% loss on the VMs, p50 / p99 / maximum ms: `mixed` 1,142 / 2,233 / 2,346 in 190 rounds (df30b80: 2,789 / 3,824 / 3,886 in 28, counting 91% of the honest weight), `attack-third` 2,259 / 3,224 / 3,303,
 `attack` 2,084 / 3,384 / 3,456, `attack-1s` 2,898 / 4,318 / 4,348. An earlier run of `mixed` had 40 rounds and a p99 of 1,139: too short to meet a failed view. Each p99 is set by one or two rounds that took a second longer.
+
+## Late ticks and exclusions, after the review of 0fe89c5
+
+The rule against ticking a round a quarter period late skipped rounds after a clock correction, and a skipped round let faulty ticks split the commits. It is deleted. The cost shows
+at a 2 s period under faults: a late round meets the next round's pauses as well as its own, and the lateness can persist where it used to skip a round.
+
+An old pulse now waits a lead less T/2 from the pulse. A whole lead, as the review proposed, would make every fast clock sample one delay too late for the grace interval.
+
+| Wait after an exclusion | Verdict |
+|---|---|
+| Until the cutoff, while the members that are not suspects are no quorum | Rejected on paper. One honest suspect gives 15 s rounds for an hour, and faulty members that abstain one at a time get 39 rounds without prices |
+| Only for the member that was unsealed | Rejected on paper. Another slow member in each round repeats `no_price` |
+| **As before for any member, and up to a quarter period for the unsealed one** | Built. A third of the period left slow clocks only 4 s for the deadline |
+
+Only the transcript tells a closed market from a pair that needed the unsealed weight. I first ignored a round without a transcript. The search then made two members wait 1 s and a third 4 s,
+and the first two burned four views in every round. Such a round now counts all unpriced pairs. A review found the same effect with a false `is_passive`, so the wait also ends once a third has announced.
