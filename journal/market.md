@@ -85,6 +85,25 @@ step, and so make thin books look busy. It is a separate fault, because existing
 Pegged pairs lost their exemption from evidence. Serving whole books in the noise model would have changed the workload of every polling benchmark. So only
 the pegged entries carry sizes, even on Binance's last-trade endpoint, where the real one has none. The presets read them without a change of configuration.
 
+### The manual's sources at 120 validators
+
+`scenarios/market-manual.toml` ran three times, on a 32-core machine whose load average was 40 to 240. Each run published all 16 rounds.
+
+| Run | Unpriced, of 400, in the three rounds of the crash | After the depeg | Largest error | Wrongful liquidations: outside the range / against the median venue | Violations |
+|---|---|--:|--:|---|---|
+| 1 | 22, 14, 37 | 112 | 140 bps | 0 / 1,223 | None |
+| 2 | 36, 28, 29 | 102 | 149 bps | 0 / 436 | `inclusion`, one pair |
+| 3, with wide books kept as supporters in a crash | 8, 6, 0 | 107 | 153 bps | 0 / 415 | `inclusion`, one pair |
+
+Outside the dispersion the largest error was 26 bps. Within it, a price is anywhere in the venues' range, and the lab's 50 bps around one true price called that
+wrongful. The lab now allows 50 bps beyond the range while a dispersion lasts. An engine that needs less cannot get it from venues that are 3% apart.
+
+In each violation, 82 or 83 validators reported the pair, against a quorum of 81, and 5 or 3 members that waited for a core were too late to count.
+The scenario has not been run on an idle machine. Its first version also demanded that every pair have a price in every round, which real update rates do not allow.
+Its bound of 4% unpriced was set after run 1, and guards against regressions only.
+
+Five seconds after the depeg, a quarter of the pairs have no price for one round: their converted books have not changed since the rate moved, and Kraken is down.
+
 ## Liquidation engine
 
 An account is 24 bytes with two positions, and an unpriced pair is NaN, so one comparison per account decides between

@@ -300,6 +300,8 @@ func startExchangeFeed(t *testing.T, pairs []string, exchanges ...*mockExchange)
 }
 
 // newExchange lists market, and a busy market that shows the exchange to be live.
+//
+//nolint:unparam // The callers name the market, because they sample it by name.
 func newExchange(protocol, market string, getBook func(elapsed time.Duration) mockBook) *mockExchange {
 	_, quoteCurrency, _ := strings.Cut(market, "-")
 	return &mockExchange{
