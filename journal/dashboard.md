@@ -40,3 +40,22 @@ requests and add a history entry per step.
 
 **Found only in screenshots,** with every test passing: a green margin under a "No quorum" banner, a "Live" badge above a held round on a
 phone, and a linked round at the chart's edge when it loaded before the latest one. Each has an assertion now.
+
+## Spare weight that is gone, and rows that move
+
+The margin came from the last round alone, so it stayed at +28.6% for 29 s after two of seven members had stopped. It now subtracts the counted members
+that the status lists as missing. Taking the minimum with `connected_weight` alone was rejected: one member that abstains and two that are gone cost three,
+and that minimum says two. Subtracting exactly, from the reveals, would tie the margin to the slowest request, so it is a lower bound.
+
+Rows were rewritten by position, and a click opened another pair in up to 5 of 8 tries. Three things move a row, and each needed its own fix:
+
+| Cause | Fix |
+|---|---|
+| A row gets another pair | One element per pair, for life |
+| A new round changes the order | The order pauses under the pointer or the focus. A touch screen reports neither, so there it never changes by itself |
+| An alert pushes the page down | The heights above the table are locked while the pointer is on it. Scrolling to compensate was not built: it cannot undo an alert that ends at the top of the page |
+
+The label of a round hid its milliseconds, so entering it opened the round before. Reading a whole second as its end would have fixed that too, but the page
+would then disagree with `oracle price --at`. The label has the milliseconds instead.
+
+Outdated values were dimmed by opacity, to 2.7:1. They now take the muted text color, and a test composites and measures every visible text in both color schemes.

@@ -1,5 +1,5 @@
 import { createParser } from "eventsource-parser";
-import pLimit from "p-limit";
+import pLimit, { type LimitFunction } from "p-limit";
 import type * as v from "valibot";
 import { raceSignal, RequestScope, yieldToEventLoop } from "./cancellation.js";
 import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
@@ -10,6 +10,17 @@ import { apiErrorSchema } from "./schema.js";
 const MAX_SMALL_LENGTH = 128 * 1024;
 const LARGE_RESPONSE_SLOT_COUNT = 2;
 const HISTORY_PATH_PATTERN = /^rounds(\/\d+)?$/;
+
+/** All clients of a process share the slots of an endpoint, because they share its memory. */
+const slotsByKey = new Map<string, LimitFunction>();
+
+/** History has slots of its own, so that it cannot delay the latest value. */
+function getSlots(baseUrl: URL, path: string): LimitFunction {
+  const key = `${baseUrl.href} ${HISTORY_PATH_PATTERN.test(path) ? "history" : "other"}`;
+  const slots = slotsByKey.get(key) ?? pLimit(LARGE_RESPONSE_SLOT_COUNT);
+  slotsByKey.set(key, slots);
+  return slots;
+}
 
 export type Query = Record<string, number | string[] | string | undefined>;
 
@@ -75,9 +86,6 @@ async function readChunksInto(body: ResponseBuffer, chunks: AsyncIterator<string
 /** The HTTP transport to one untrusted node. Every failure is an EndpointError. */
 export class Endpoint {
   readonly #baseUrl: URL;
-  // History has slots of its own, so that it cannot delay the latest value.
-  readonly #historySlots = pLimit(LARGE_RESPONSE_SLOT_COUNT);
-  readonly #otherSlots = pLimit(LARGE_RESPONSE_SLOT_COUNT);
 
   constructor(
     readonly url: string,
@@ -112,7 +120,7 @@ export class Endpoint {
 
       // The wait for a slot is not the endpoint's delay. Flow control holds back the rest of the body until then.
       scope.stopTimeout();
-      const runInSlot = HISTORY_PATH_PATTERN.test(path) ? this.#historySlots : this.#otherSlots;
+      const runInSlot = getSlots(this.#baseUrl, path);
       const document = runInSlot(async () => {
         scope.signal.throwIfAborted();
         scope.startTimeout(this.requestTimeoutMs);

@@ -58,16 +58,14 @@ test("large responses of history take turns, and do not delay a large latest rou
       return requestCount <= 2;
     },
   });
-  const { client } = createClient([endpoint], {
-    checkpoint: await createCheckpoint(context, validChain),
-    requestTimeoutMs: 60_000,
-  });
+  const options = { checkpoint: await createCheckpoint(context, validChain), requestTimeoutMs: 60_000 };
+  const { client } = createClient([endpoint], options);
   const controller = new AbortController();
   const hungReads = Promise.allSettled([7, 8].map((from) => client.getRounds(from, 1, { signal: controller.signal })));
   while (requestCount < 2) await setTimeout(5);
   assert.equal((await client.getLatestRound()).round, 8);
 
-  const queuedRead = client.getRounds(8, 1);
+  const queuedRead = createClient([endpoint], options).client.getRounds(8, 1);
   assert.equal(await Promise.race([queuedRead, setTimeout(500, "waiting")]), "waiting");
   controller.abort();
   await hungReads;

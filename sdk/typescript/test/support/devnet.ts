@@ -55,8 +55,9 @@ export async function startDevnet(context: TestContext, flags: string): Promise<
   const approveChange = async (...changes: string[]) => {
     const proposalFile = join(directory, `proposal-${Date.now()}.json`);
     await runCommand("committee", "propose", "--home", getNode("validator-0").home_directory, "--out", proposalFile, ...changes);
-    for (const id of [0, 1, 2])
-      await runCommand("committee", "approve", proposalFile, "--home", getNode(`validator-${id}`).home_directory);
+    // Each approval of a pair without a source waits for a timeout.
+    const homeDirectories = [0, 1, 2].map((id) => getNode(`validator-${id}`).home_directory);
+    await Promise.all(homeDirectories.map((home) => runCommand("committee", "approve", proposalFile, "--home", home)));
   };
   return { directory, genesisFile: manifest.genesis_file, getNode, runCommand, approveChange };
 }
