@@ -1,13 +1,13 @@
 package chain
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	"runtime"
 	"slices"
 
 	"filippo.io/edwards25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	blst "github.com/supranational/blst/bindings/go"
 	"golang.org/x/sync/errgroup"
 )
@@ -44,15 +44,12 @@ type Verifier interface {
 	VerifyClaims(claims ...Claim) bool
 }
 
-// StandardVerifier verifies Ed25519 with curve25519-voi and BLS12-381 with blst.
+// StandardVerifier verifies Ed25519 with the standard library and BLS12-381 with blst.
 type StandardVerifier struct{}
-
-// ed25519Options accept exactly the signatures that crypto/ed25519 accepts, in half its time.
-var ed25519Options = &ed25519.Options{Verify: ed25519.VerifyOptionsStdLib}
 
 // Verify implements Verifier.
 func (StandardVerifier) Verify(key MemberKey, message []byte, signature Signature) bool {
-	return ed25519.VerifyWithOptions(key[:], message, signature[:], ed25519Options)
+	return ed25519.Verify(key[:], message, signature[:])
 }
 
 // Aggregate implements Verifier. The subgroup check is left to the verification of the sum.

@@ -174,7 +174,8 @@ The last three aim at 4,000 pairs, where they were measured only together with t
 - **Timer slack gains three times what the profile charges the monitor thread.** My explanation is that each of its sleeps programs a timer, which is a VM exit, and evicts the worker's caches.
   Above, I had rejected slack for the whole process because it delays the sample timer. That delay is at most 1 ms, the resolution of Go's timers anyway, and it needs no signal handler.
 - curve25519-voi has had no commit since 2023, and validity of a seal depends on it. A test compares its verdicts with the standard library's on small-order, mixed-order and non-canonical keys and nonces.
-  Its precomputed keys gain another 8%, under 1 ms a round, and were left out.
+  Its precomputed keys gain another 8%, under 1 ms a round, and were left out. **It was reverted** (`variants/curve25519-voi.patch`): 4 ms do not justify an unmaintained
+  library in every validator and client, and a second implementation of a rule on which all must agree. The figures of this section include it.
 
 What failed:
 
