@@ -36,8 +36,10 @@ type Attack struct {
 	Faulty []int
 	// RoundTrip and Prices name entries of roundTripLies and priceLies. Empty values are honest.
 	RoundTrip, Prices string
-	Faults            []Fault
-	Rules             []Rule
+	// MaxForgedSize, unless 0, discards larger messages of the rules, except for proposals, which only a leader sends.
+	MaxForgedSize int
+	Faults        []Fault
+	Rules         []Rule
 }
 
 // Source is what triggers a rule.
@@ -180,7 +182,7 @@ func (a *Attack) adapt(config *sim.Config) *Attack {
 	adapted := &Attack{Seed: config.Seed, Committees: config.Committees, EpochRounds: config.EpochRounds,
 		Rounds: config.Rounds, Period: config.Period, Jitter: config.Jitter,
 		LossProbability: config.LossProbability, BandwidthMbit: config.BandwidthMbit, Faulty: config.Byzantine,
-		RoundTrip: a.RoundTrip, Prices: a.Prices}
+		RoundTrip: a.RoundTrip, Prices: a.Prices, MaxForgedSize: a.MaxForgedSize}
 	repeat := func(indexes []int, oldCount, newCount int) []int {
 		if indexes == nil {
 			return nil

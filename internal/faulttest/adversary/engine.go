@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -225,6 +227,9 @@ func (e *engine) performAction(b *builder) {
 		return
 	}
 	message := b.buildMessage()
+	if limit := e.attack.MaxForgedSize; limit > 0 && message.GetProposal() == nil && proto.Size(message) > limit {
+		return
+	}
 	e.coverAction(b.recipient, rule.Rule, message)
 	switch {
 	case rule.Action != ActionSendAsOutsider:

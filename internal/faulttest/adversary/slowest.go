@@ -2,12 +2,14 @@ package adversary
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/faulttest/workload"
 )
+
+// maxNonFloodSize from each of 39 members takes 50 ms of a link of 100 Mbit/s.
+const maxNonFloodSize = 16 << 10
 
 // SlowestSearch looks for the rules with which the Byzantine members of a workload delay rounds most.
 type SlowestSearch struct {
@@ -114,24 +116,18 @@ func (s *SlowestSearch) drawAttack(g *generator) *Attack {
 	// Rules that last for the whole run stay effective in a longer one.
 	attack := g.Attack
 	attack.Rules = nil
+	if s.OmitsFloods {
+		attack.MaxForgedSize = maxNonFloodSize
+	}
 	for _, rule := range g.Rules {
 		rule.From = 0
 		rule.Until = 0
 		rule.IsHeld = false
-		if rule.On != SourceTimer && (!s.OmitsFloods || !rule.isFlood()) {
+		if rule.On != SourceTimer && (!s.OmitsFloods || rule.RepeatCount == 0) {
 			attack.Rules = append(attack.Rules, rule)
 		}
 	}
 	return &attack
-}
-
-func (r *Rule) isFlood() bool {
-	for _, choice := range r.Fields {
-		if slices.Contains([]string{"large", "repeated", "many", "many_empty"}, choice) {
-			return true
-		}
-	}
-	return r.RepeatCount > 1
 }
 
 // drawScenario replaces everything but the lies by a new draw of the workload.
