@@ -7,8 +7,10 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - gocognit
     - gocritic
     - gocyclo
+    - lll
     - misspell
     - nilerr
     - revive
@@ -16,6 +18,11 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    gocognit:
+      min-complexity: 25
+    lll:
+      line-length: 140
+      tab-width: 4
     gocyclo:
       min-complexity: 25
   exclusions:

@@ -1,4 +1,4 @@
-.PHONY: build test race lab upgrade lint model mutate typescript generate clean
+.PHONY: build test long accuracy liar operations baseline race lab upgrade lint model mutate typescript generate clean
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -6,9 +6,29 @@ build:
 test:
 	go test ./...
 
+# The exhaustive search of the voting rules, and every scripted attack.
+long:
+	go test ./internal/protocol/consensus ./internal/faulttest/sim -timeout 30m -long
+
+# Every accuracy case of the feed. The recorded markets are replayed if MARKET_DATA exists.
+MARKET_DATA = ../shared/market-data
+accuracy:
+	go test ./internal/feed -timeout 30m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
+
 # A simulation runs on one goroutine, and the two packages of simulator tests take 6 minutes under the race detector.
 race:
 	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$)
+
+# The Go SDK and a gateway beside a lying endpoint.
+liar:
+	go test ./internal/faulttest/liar -seeds 100
+
+# The operator's manual, on a network that is over 14 days old.
+operations:
+	go test ./test/operations -args -old-network
+
+baseline:
+	cd bench/baseline && go test ./...
 
 # Runs the small scenarios on real processes.
 lab:
