@@ -67,3 +67,6 @@ than the next term's first sample time. Retired keys can thus misanswer for the 
 On 0fe89c5, seeds 97 and 125 show the memory fault, and 69 and 132 the missing deadline. The other findings are too rare for 140 seeds, so these were
 selected by the lies that they draw: 60 for the short pages, 323 and 1528 for the list of headers (18 s and 11 s), and 1437 and 1509 for the retired keys
 ("round 5 is stale"). All pass now. The default 16 seeds would find few of them, so each fault also has a test of its own.
+
+A review then found two faults that no seed can, because each case has one read per client and a current chain: the backoff of refused history reads
+delayed the next latest read by 0.5 to 1 s, and `getLastPrice` on a stale round without a price gave `no_price` where Go gives `stale`.

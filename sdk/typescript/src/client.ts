@@ -164,9 +164,7 @@ export class OracleClient {
     });
     if (snapshot.findHistoricalPrice(pair) === undefined)
       snapshot = await this.#reader.getLastPricedRound(pair, snapshot, signal);
-    const price = snapshot.getHistoricalPrice(pair);
-    snapshot.checkAge();
-    return price;
+    return snapshot.getPrice(pair);
   }
 
   /** Returns a cross rate such as `ETH-JPY` from the newest round. Throws as `Snapshot.getRate` does. */

@@ -57,6 +57,7 @@ export class EndpointPool {
   /** Has an entry for each failing endpoint. */
   readonly #backoffs = new Map<Endpoint, Backoff>();
   readonly #probedEndpoints = new Set<Endpoint>();
+  #hasLatestReadFailed = false;
 
   constructor(
     private readonly endpoints: Endpoint[],
@@ -106,12 +107,16 @@ export class EndpointPool {
     signal: AbortSignal | undefined,
     read: (source: Source) => Promise<Value>,
   ): Promise<Value> {
-    await this.#waitForBackoff(signal);
+    // Failed reads of history must not delay the latest price.
+    if (kind !== "latest" || this.#hasLatestReadFailed) await this.#waitForBackoff(signal);
     const attempts: Attempts<Value> = new Map();
     const scope = new RequestScope(signal);
     try {
-      return await this.#runAttempts(kind, scope.signal, attempts, read);
+      const value = await this.#runAttempts(kind, scope.signal, attempts, read);
+      if (kind === "latest") this.#hasLatestReadFailed = false;
+      return value;
     } catch (error) {
+      if (kind === "latest") this.#hasLatestReadFailed = true;
       if (signal?.aborted !== true) throw error;
       // With a caller's timeout below the request timeout, the next read must not wait for the same hung endpoints.
       for (const endpoint of attempts.keys()) this.#extendBackoff(endpoint);
