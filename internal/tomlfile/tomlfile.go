@@ -111,7 +111,8 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 func (d *Duration) UnmarshalText(text []byte) (err error) {
 	if d.Duration, err = parseDuration(string(text)); err != nil {
 		// For a bare number, the decoder reports a position only with this error type.
-		return unstable.NewParserError(text, `%.40q is not a quoted duration such as "30s" or "1h30m", in the units d, h, m, s and ms`, text)
+		return unstable.NewParserError(text, `%.40q is not a quoted duration such as "30s" or "1h30m", in the units d, h, m, s and ms`,
+			text)
 	}
 	return nil
 }

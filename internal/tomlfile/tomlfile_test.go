@@ -70,7 +70,8 @@ func TestKeysThatDifferInCaseAreAmbiguousOnlyForAField(t *testing.T) {
 
 func TestDurationAcceptsDays(t *testing.T) {
 	var duration Duration
-	for text, expected := range map[string]time.Duration{"7d": 168 * time.Hour, "1.5d": 36 * time.Hour, "1d12h30m": 36*time.Hour + 30*time.Minute} {
+	for text, expected := range map[string]time.Duration{"7d": 168 * time.Hour, "1.5d": 36 * time.Hour,
+		"1d12h30m": 36*time.Hour + 30*time.Minute} {
 		require.NoError(t, duration.UnmarshalText([]byte(text)))
 		require.Equal(t, expected, duration.Duration)
 	}
