@@ -12,10 +12,12 @@ const maxBackgroundWait = time.Second
 
 // backgroundTasks runs the work that must not stall a read: probes, fork checks and checkpoint writes.
 type backgroundTasks struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	// mutex keeps a task from starting while stop waits.
+	// stopMutex serializes the calls of stop.
+	stopMutex sync.Mutex
+	// mutex guards ctx and cancel, and keeps a task from joining running while stop waits.
 	mutex   sync.Mutex
+	ctx     context.Context
+	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
 
@@ -24,28 +26,38 @@ func newBackgroundTasks() *backgroundTasks {
 	return &backgroundTasks{ctx: ctx, cancel: cancel}
 }
 
-// start runs task, unless stop was called. The returned channel is closed once task is not running.
+// start runs task, whose context has already ended if stop is waiting. The returned channel is closed once task has returned.
 func (b *backgroundTasks) start(task func(context.Context)) <-chan struct{} {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	ctx := b.ctx
 	done := make(chan struct{})
-	if b.ctx.Err() != nil {
-		close(done)
-		return done
-	}
-	b.running.Go(func() {
+	run := func() {
 		defer close(done)
-		task(b.ctx)
-	})
+		task(ctx)
+	}
+
+	if ctx.Err() == nil {
+		b.running.Go(run)
+	} else {
+		go run()
+	}
 	return done
 }
 
-// stop cancels the tasks and waits for them.
+// stop cancels the running tasks and waits for them. Later tasks run, because a view or a read
+// that outlives Client.Close still needs its fork checks and checkpoint writes.
 func (b *backgroundTasks) stop() {
+	b.stopMutex.Lock()
+	defer b.stopMutex.Unlock()
 	b.mutex.Lock()
 	b.cancel()
 	b.mutex.Unlock()
 	b.running.Wait()
+
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.ctx, b.cancel = context.WithCancel(context.Background())
 }
 
 // waitForTask reports whether done was closed within timeout, and before the end of ctx.

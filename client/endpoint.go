@@ -38,6 +38,8 @@ type endpoint struct {
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
 	committeeReads sharedReads[chain.Hash, *chain.Committee]
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]
+	// viewPolls has one key, so that all views of a client share one request.
+	viewPolls sharedReads[struct{}, *Snapshot]
 	// responseCount counts the responses that were read to their end.
 	responseCount atomic.Uint64
 }

@@ -202,6 +202,8 @@ func (f *failover[T]) recordFailure(ctx context.Context, result attemptResult[T]
 // reportFailure records the failure of e, and returns err with its name.
 func (c *Client) reportFailure(e *endpoint, err error) error {
 	switch {
+	case errors.Is(err, errNoLastPrice):
+		return err
 	case errors.Is(err, ErrStale), errors.Is(err, errSilent), errors.Is(err, errStaleStream):
 		// In a halt this holds for every endpoint, and reads must still report it promptly.
 		c.pool.recordFailure(e, minRetryDelay)

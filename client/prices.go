@@ -42,6 +42,9 @@ func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Pr
 	return snapshot.GetHistoricalPrice(pair)
 }
 
+// errNoLastPrice is unsigned, so the next endpoint is asked too. It is no failure of the endpoint.
+var errNoLastPrice = errors.New("the endpoint has no priced result of the pair")
+
 // lastPriceCache holds, for each pair that GetLastPrice has found a price of, the newest one.
 type lastPriceCache struct {
 	searches sharedReads[lastPriceKey, *Price]
@@ -114,12 +117,9 @@ func (c *Client) findLastPrice(ctx context.Context, latest *Snapshot, pair strin
 	price, _ := latest.GetHistoricalPrice(pair)
 	cached := c.lastPrices.update(pair, nil, 0)
 	if price == nil && cached.latestRound < key.latestRound {
-		search := func(ctx context.Context, e *endpoint) (*Price, error) {
-			return c.searchLastPrice(ctx, e, pair, key.latestRound)
-		}
 		var err error
 		price, err = c.lastPrices.searches.share(ctx, key, func(ctx context.Context) (*Price, error) {
-			return tryEndpoints(ctx, c, smallRead, search)
+			return c.searchEndpoints(ctx, pair, key.latestRound)
 		})
 		if err != nil {
 			return nil, err
@@ -128,8 +128,19 @@ func (c *Client) findLastPrice(ctx context.Context, latest *Snapshot, pair strin
 	return c.lastPrices.update(pair, price, key.latestRound).price, nil
 }
 
-// searchLastPrice returns nil if e finds no price. It verifies every round that may still be fresh,
-// and takes the endpoint's word only for the older ones.
+// searchEndpoints returns nil if an endpoint denies that pair has had a price, and no other proves one.
+func (c *Client) searchEndpoints(ctx context.Context, pair string, latestRound uint64) (*Price, error) {
+	price, err := tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*Price, error) {
+		return c.searchLastPrice(ctx, e, pair, latestRound)
+	})
+	if errors.Is(err, errNoLastPrice) && ctx.Err() == nil {
+		return nil, nil
+	}
+	return price, err
+}
+
+// searchLastPrice fails with errNoLastPrice if e finds no price. It verifies every round that
+// may still be fresh, and takes the endpoint's word only for the older ones.
 func (c *Client) searchLastPrice(ctx context.Context, e *endpoint, pair string, latestRound uint64) (*Price, error) {
 	var newest *Price
 	for from := max(1, c.genesis.RoundAt(c.now().UnixMilli()-c.genesis.MaxPriceAgeMs())); from < latestRound; {
@@ -150,7 +161,7 @@ func (c *Client) searchLastPrice(ctx context.Context, e *endpoint, pair string, 
 	path := fmt.Sprintf("/v1/prices/%s?last_priced=true&min_round=%d", pair, latestRound)
 	decoded, err := getJSON[schema.Price](ctx, e, path, schema.MaxPairRoundElements)
 	if slices.Contains([]string{schema.CodeDelisted, schema.CodeUnknownPair, schema.CodeNeverPriced}, getErrorCode(err)) {
-		return nil, nil
+		return nil, errNoLastPrice
 	} else if err != nil {
 		return nil, err
 	}

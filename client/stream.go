@@ -151,14 +151,31 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 	c, e := s.client, s.endpoint
 	switch {
 	case s.isAtLatest:
-		if err := c.checkMinRound(ctx, e, rounds[0], s.minRound); err != nil {
-			return nil, err
-		}
-		return c.verifyRange(ctx, e, 0, rounds)
+		return s.verifyLatestRounds(ctx, rounds)
 	case s.parent == nil:
 		return c.verifyRange(ctx, e, s.from, rounds)
 	}
 	return c.verifySuccessors(ctx, e, s.parent, rounds)
+}
+
+// verifyLatestRounds verifies the first rounds of a stream from the latest round.
+func (s *stream) verifyLatestRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
+	c, e := s.client, s.endpoint
+	if err := c.checkMinRound(ctx, e, rounds[0], s.minRound); err != nil {
+		return nil, err
+	}
+	snapshots, err := c.verifyRange(ctx, e, 0, rounds)
+	last := &rounds[len(rounds)-1].Header
+	if err != nil || s.skipsBacklog || !c.isStale(last) {
+		return snapshots, err
+	}
+
+	// This subscription would have to deliver every successor of last, at the rate that e chooses.
+	_, _ = c.readLatestRound(ctx) // It raises newestRound if any endpoint has a newer round.
+	if c.trust.newestRound.Load() > last.Round {
+		return nil, errStaleStream
+	}
+	return snapshots, nil
 }
 
 // advanceCheckpoint follows the handovers up to the verified round, if SubscribeAfter has started in a
@@ -195,8 +212,7 @@ func (s *stream) computeSilenceTimeout() time.Duration {
 	genesis := s.client.genesis
 	sampleTime := time.UnixMilli(genesis.SampleTimeMs(min(s.nextRound, chain.MaxRound)))
 	untilSampleTime := min(max(sampleTime.Sub(s.client.now()), 0), genesis.Period())
-	overdueDelay := min(max(genesis.Period()/2, minOverdueDelay), maxOverdueDelay)
-	return untilSampleTime + overdueDelay + s.extraDelay
+	return untilSampleTime + s.client.computeOverdueDelay() + s.extraDelay
 }
 
 func (s *stream) readRounds(ctx context.Context, path string) error {

@@ -31,6 +31,11 @@ var (
 	errReturning = errors.New("a preferred endpoint has recovered")
 )
 
+// computeOverdueDelay returns the time from a round's sample time until it is overdue.
+func (c *Client) computeOverdueDelay() time.Duration {
+	return min(max(c.genesis.Period()/2, minOverdueDelay), maxOverdueDelay)
+}
+
 // Subscription delivers each published round once and in order, across reconnects and failover.
 // It retries until it is closed, a fork is proven or the root of trust expires.
 // Only one goroutine may receive from it.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/ctxtime"
 )
 
 // maxHaltReportInterval bounds the time for which WaitForRound blocks during a halt.
@@ -17,8 +20,10 @@ var errNoRoundYet = fmt.Errorf("%w: the view has no round yet", ErrUnavailable)
 // take no lock, and apply the staleness rules at the time of each call. It is safe for concurrent use.
 type View struct {
 	subscription *Subscription
-	state        atomic.Pointer[viewState]
-	done         chan struct{}
+	// writeMutex serializes the writers of state.
+	writeMutex sync.Mutex
+	state      atomic.Pointer[viewState]
+	done       chan struct{}
 }
 
 // viewState is immutable.
@@ -30,6 +35,14 @@ type viewState struct {
 	replaced chan struct{}
 }
 
+// getRound returns 0 if s has no snapshot.
+func (s *viewState) getRound() uint64 {
+	if s.snapshot == nil {
+		return 0
+	}
+	return s.snapshot.Header.Round
+}
+
 // OpenView follows the network until ctx ends or Close is called. It returns at once; WaitForRound
 // waits for the first round.
 func (c *Client) OpenView(ctx context.Context) *View {
@@ -37,12 +50,63 @@ func (c *Client) OpenView(ctx context.Context) *View {
 	v.state.Store(&viewState{replaced: make(chan struct{})})
 	go func() {
 		defer close(v.done)
-		for batch := range v.subscription.batches {
-			v.storeState(batch[len(batch)-1], nil)
-		}
+		v.followRounds()
 		v.storeState(nil, v.subscription.err)
 	}()
 	return v
+}
+
+// followRounds returns once the subscription and the polls have ended.
+func (v *View) followRounds() {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	defer v.subscription.cancel()
+	if endpoints := v.subscription.client.pool.endpoints; len(endpoints) > 1 {
+		for _, e := range endpoints {
+			polls.Go(func() { v.pollEndpoint(v.subscription.ctx, e) })
+		}
+	}
+
+	for batch := range v.subscription.batches {
+		v.storeSnapshot(batch[len(batch)-1])
+	}
+}
+
+// pollEndpoint asks e for its latest round while the view's next round is overdue. The subscription
+// waits for one endpoint at a time, and that one can use up several timeouts.
+func (v *View) pollEndpoint(ctx context.Context, e *endpoint) {
+	c := v.subscription.client
+	overdueDelay := c.computeOverdueDelay()
+	for delay := overdueDelay; ctxtime.Sleep(ctx, delay); {
+		overdueTime := time.UnixMilli(c.genesis.SampleTimeMs(v.state.Load().getRound() + 1)).Add(overdueDelay)
+		// The bound covers a step of the wall clock.
+		delay = min(overdueTime.Sub(c.now()), overdueDelay)
+		if delay > 0 {
+			continue
+		}
+
+		delay = overdueDelay
+		snapshot, err := e.viewPolls.share(ctx, struct{}{}, func(ctx context.Context) (*Snapshot, error) {
+			ctx, cancel := context.WithTimeout(ctx, e.timeout)
+			defer cancel()
+			snapshot, _, err := c.fetchLatestRound(ctx, e)
+			return snapshot, err
+		})
+		// The subscription reports the failures of endpoints.
+		if err == nil {
+			v.storeSnapshot(snapshot)
+			c.saver.saveIfDue(ctx)
+		}
+	}
+}
+
+// storeSnapshot ignores a snapshot that is not newer than the view's.
+func (v *View) storeSnapshot(snapshot *Snapshot) {
+	v.writeMutex.Lock()
+	defer v.writeMutex.Unlock()
+	if snapshot.Header.Round > v.state.Load().getRound() {
+		v.storeState(snapshot, nil)
+	}
 }
 
 func (v *View) storeState(snapshot *Snapshot, endErr error) {

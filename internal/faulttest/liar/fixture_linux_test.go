@@ -161,8 +161,7 @@ func (f *fixture) listSDKExpectations() []expectation {
 		expect(testcase.Read{Method: "getLatestRound", Pair: pair}, f.formatPrice(latest)),
 		expect(testcase.Read{Method: "getPrice", Pair: pair}, f.formatPrice(latest)),
 		expect(testcase.Read{Method: "getPrice", Pair: "T1-USD"}, "no_price "),
-		// Only an endpoint's word says whether a stale price exists.
-		expect(testcase.Read{Method: "getLastPrice", Pair: "T1-USD"}, "stale ", "no_price "),
+		expect(testcase.Read{Method: "getLastPrice", Pair: "T1-USD"}, "stale "),
 		expect(testcase.Read{Method: "getRate", Pair: "BTC-T2"}, fmt.Sprintf("ok %d:%s", latest, rate.Value)),
 		expect(testcase.Read{Method: "getPriceAt", Pair: pair, Round: past}, f.formatPrice(past)),
 		expect(testcase.Read{Method: "getPriceAt", Pair: pair, Round: latest - 1}, "skipped "),

@@ -3,14 +3,15 @@ package gateway
 import (
 	"context"
 	"encoding/pem"
+	"errors"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,8 +21,25 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 )
 
+// TestMain trusts the certificate that all httptest servers share. crypto/x509 reads SSL_CERT_FILE once per process.
+func TestMain(m *testing.M) {
+	file, err := os.CreateTemp("", "certificate")
+	if err != nil {
+		log.Panic(err)
+	}
+	defer os.Remove(file.Name())
+
+	server := httptest.NewTLSServer(nil)
+	server.Close()
+	block := &pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}
+	if err := errors.Join(pem.Encode(file, block), file.Close(), os.Setenv("SSL_CERT_FILE", file.Name())); err != nil {
+		log.Panic(err)
+	}
+	m.Run()
+}
+
+// Both tests of this file start their wait before t.Parallel, so that it overlaps the sequential tests of later files.
 func TestUnfinishedTLSHandshakesAreClosed(t *testing.T) {
-	t.Parallel()
 	const duration = time.Minute
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -36,7 +54,9 @@ func TestUnfinishedTLSHandshakesAreClosed(t *testing.T) {
 	}()
 	network := newNetwork(3)
 	newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL, "https://"+listener.Addr().String()).start().waitForTip()
-	time.Sleep(duration)
+	elapsed := time.After(duration)
+	t.Parallel()
+	<-elapsed
 	require.LessOrEqual(t, acceptedCount.Load()-closedCount.Load(), int64(upstreamConnectionCount),
 		"open connections after %s; %d were closed", duration, closedCount.Load())
 }
@@ -62,7 +82,6 @@ func (c *lossyConn) Read(data []byte) (int, error) {
 	}
 }
 
-// It is not parallel, because it sets SSL_CERT_FILE, which crypto/x509 reads once per process.
 func TestDeadHTTP2ConnectionIsReplaced(t *testing.T) {
 	const timeout = 75 * time.Second
 	network := newNetwork(3)
@@ -73,10 +92,6 @@ func TestDeadHTTP2ConnectionIsReplaced(t *testing.T) {
 	proxy.EnableHTTP2 = true
 	proxy.StartTLS()
 	t.Cleanup(func() { proxy.CloseClientConnections(); proxy.Close() })
-	certificateFile := filepath.Join(t.TempDir(), "certificate.pem")
-	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})
-	require.NoError(t, os.WriteFile(certificateFile, certificate, 0o600))
-	t.Setenv("SSL_CERT_FILE", certificateFile)
 
 	var isLost atomic.Bool
 	var laterDialCount atomic.Int64
@@ -93,8 +108,12 @@ func TestDeadHTTP2ConnectionIsReplaced(t *testing.T) {
 	isLost.Store(true)
 	network.AddRounds(1)
 	upstream.Sync(t)
-	start := time.Now()
-	status, _ := waitForSuccess(gateway, "/v1/rounds/4", timeout)
-	require.Equal(t, http.StatusOK, status,
-		"round 4 after %s, with %d new connections, which would work", time.Since(start), laterDialCount.Load())
+	statuses := make(chan int, 1)
+	go func() {
+		status, _ := waitForSuccess(gateway, "/v1/rounds/4", timeout)
+		statuses <- status
+	}()
+	t.Parallel()
+	status := <-statuses
+	require.Equal(t, http.StatusOK, status, "round 4 after %s, with %d new connections, which would work", timeout, laterDialCount.Load())
 }
