@@ -102,3 +102,27 @@ func TestKeysExpireByTheClockInAStoreThatIsBehind(t *testing.T) {
 	require.Empty(t, f.store.Forks())
 	require.NotEmpty(t, f.store.DamagedHeights())
 }
+
+// Release 0fe89c5 could store such a round in a repair.
+func TestStoredRoundOfExpiredKeysThatItsChildDoesNotNameIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, timestampOffset := range map[string]time.Duration{"old timestamp": 0, "current timestamp": 30 * 24 * time.Hour} {
+		f, branch := newFixture(t), newFixture(t)
+		f.appendRounds(chaintest.Options{}, chaintest.Options{}, chaintest.Options{},
+			chaintest.Options{Approve: f.NewCommittee(4, 4, chaintest.NewPairs(2))}, chaintest.Options{Round: 8})
+		f.appendRounds(chaintest.Options{}, chaintest.Options{Round: 30 * 86_400})
+		branch.buildRound(chaintest.Options{})
+		forged := branch.buildRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+		forged.Header.TimestampMs += timestampOffset.Milliseconds()
+		stored, err := f.store.newRecord(nil, forged)
+		require.NoError(t, err)
+		require.NoError(t, f.store.segments.writeRecords([]*record{stored}))
+
+		require.NoError(t, f.store.scrubHistory(t.Context()))
+		assert.Empty(t, f.store.Forks(), name)
+		_, err = f.store.Round(2)
+		assert.ErrorIs(t, err, ErrDamaged, name)
+		require.NoError(t, f.repairWith(f.rounds[1:2]), name)
+		f.requireAllRounds()
+	}
+}

@@ -43,7 +43,10 @@ func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
 	committeeErrors := map[chain.Hash]error{s.options.Genesis.Committee.Hash(): nil}
 	err := s.scrubRounds(ctx, pause, func(round *chain.Round) int {
 		if child != nil && chain.CheckSameChain(&round.Header, &child.Header) != nil {
-			s.reportContradiction(round, child)
+			isRejected := s.reportContradiction(round, child)
+			if isRejected {
+				return 0
+			}
 		}
 
 		hashes := ListCommitteeHashes(&round.Header)
@@ -63,13 +66,19 @@ func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
 }
 
 // reportContradiction handles intact rounds of two branches, as after a restore from two backups.
-// Expired keys prove no fork, so their round counts as damage.
-func (s *Store) reportContradiction(round, child *chain.Round) {
-	if err := s.checkKeysUnexpired(round.Header.CommitteeHash, round.Header.TimestampMs); err != nil {
-		s.reportDamage(round.Header.Height/2, errors.Join(chain.CheckSameChain(&round.Header, &child.Header), err))
-		return
+// Expired keys prove no fork, so their round counts as damage, which is not served and can be repaired.
+func (s *Store) reportContradiction(round, child *chain.Round) (isRejected bool) {
+	// Those keys can also choose the timestamp of their round.
+	err := s.checkKeysUnexpired(round.Header.CommitteeHash, min(round.Header.TimestampMs, child.Header.TimestampMs))
+	if err == nil {
+		_ = s.saveFork(round, child) // It logs the fork.
+		return false
 	}
-	_ = s.saveFork(round, child) // It logs the fork.
+
+	index := round.Header.Height / 2
+	s.segments.rejectedHashes.Store(index, round.Header.Hash())
+	s.reportDamage(index, errors.Join(chain.CheckSameChain(&round.Header, &child.Header), err))
+	return true
 }
 
 // reportLostCommittees reports the round that hands over to a lost committee, because peers send

@@ -41,6 +41,8 @@ type segmentSet struct {
 	// createMutex serializes the writers of sorted, which is copied on write.
 	createMutex sync.Mutex
 	sorted      atomic.Pointer[[]segment]
+	// rejectedHashes maps an index to the hash of a forged round that is stored there, and counts as damaged.
+	rejectedHashes sync.Map
 }
 
 func openSegments(directory string) (*segmentSet, error) {
@@ -104,6 +106,9 @@ func (s *segmentSet) readRecord(index uint64) (*record, error) {
 	var stored *record
 	if err == nil {
 		stored, err = decodeRecord(*frame, index)
+	}
+	if hash, isRejected := s.rejectedHashes.Load(index); err == nil && isRejected && hash == stored.round.Header.Hash() {
+		err = fmt.Errorf("%w: the next stored round contradicts it", ErrDamaged)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)
