@@ -273,9 +273,14 @@ func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 		member.stopNode()
 		member.runBlock("Fork alarm", 1)
 	}
-	startNodes(restored...)
-	intact.renewCheckpoint(members[0])
-	intact.startNode()
+	if n.isOld {
+		// The checkpoint comes from a running member.
+		startNodes(restored...)
+		intact.renewCheckpoint(members[0])
+		intact.startNode()
+	} else {
+		startNodes(members...)
+	}
 	gateway.startGateway()
 	n.requireOneChain(gateway)
 	intact.waitForDoctorSuccess("ok +node")
