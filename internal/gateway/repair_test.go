@@ -66,6 +66,7 @@ func TestLongRetiredKeysCannotReplaceADamagedRound(t *testing.T) {
 	damageRound(t, gateway, 4, len(network.Rounds))
 	_, body := waitForSuccess(gateway.start(), "/v1/rounds/5", testTimeout)
 	assert.NotContains(t, body, forged.Header.Hash().String(), "round 5 after the repair")
+	assert.Contains(t, body, network.Rounds[5].Header.Hash().String(), "round 5 after the repair")
 
 	// The next scrub runs at a start, or 24 h after the last one.
 	gateway.stop()
