@@ -86,10 +86,11 @@ func (r centralRange) findPrice(votes []Vote, selected voteSet) (float64, bool) 
 	return min(max(r.getCenter(), low), high), low <= high
 }
 
-// getRelativeWidth returns 0 for a gap between two books.
+// getRelativeWidth includes the width of a rate that converted either end, and not a gap between two books.
 func (r centralRange) getRelativeWidth(votes []Vote) float64 {
+	rateWidth := max(votes[r.lower.index].getRateWidth(), votes[r.upper.index].getRateWidth())
 	if r.lower.price >= votes[r.lower.index].Value {
-		return 0
+		return rateWidth
 	}
-	return (r.upper.price - r.lower.price) / r.getCenter()
+	return rateWidth + (r.upper.price-r.lower.price)/r.getCenter()
 }

@@ -80,7 +80,7 @@ func (b *Ballot) confirmSmallMove(tolerance float64) Decision {
 			continue
 		}
 		price := min(max(voter.Value, v.low), v.high)
-		if isWithin(price, voter.Value, 1+maxConfirmationShift*tolerance) {
+		if isWithin(price, voter.Value, 1+maxConfirmationShift*tolerance) && !b.isSuperseded(v, price, tolerance) {
 			return Decision{Outcome: OutcomePriced, Value: price, Vendors: voter.Vendors | v.Vendors, SupportCount: 2}
 		}
 	}
@@ -95,7 +95,7 @@ func (b *Ballot) markSupersededVotes(tolerance float64) (hasSuperseded bool) {
 		case !v.canVote():
 		case v.Rate != nil && v.validAt < v.Rate.lastMover.moves.movedAt:
 			outdated |= 1 << index
-		case b.isSuperseded(v, tolerance):
+		case b.isSuperseded(v, v.Value, tolerance):
 			superseded |= 1 << index
 		}
 	}
@@ -114,10 +114,11 @@ func (b *Ballot) markSupersededVotes(tolerance float64) (hasSuperseded bool) {
 	return superseded != 0
 }
 
-func (b *Ballot) isSuperseded(v *Vote, tolerance float64) bool {
+// isSuperseded reports whether a quote that rejects price supersedes v.
+func (b *Ballot) isSuperseded(v *Vote, price, tolerance float64) bool {
 	for index := range b.Votes {
 		other := &b.Votes[index]
-		if other.Value != 0 && !other.acceptsPrice(v.Value) && v.isSupersededBy(other, tolerance) {
+		if other.Value != 0 && !other.acceptsPrice(price) && v.isSupersededBy(other, tolerance) {
 			return true
 		}
 	}
@@ -174,7 +175,7 @@ func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
 func (b *Ballot) isInCrash() bool {
 	crashCount := 0
 	for index := range b.voters {
-		if v := &b.voters[index]; v.ObservedAt.Sub(v.moves.lastCrash.at) < crashDuration {
+		if v := &b.voters[index]; v.ObservedAt.Sub(v.moves.crashedAt) < crashDuration {
 			crashCount++
 		}
 	}
@@ -249,7 +250,7 @@ func (b *Ballot) hasLiveSupporter() bool {
 func (b *Ballot) addConfirmations(price, tolerance float64) {
 	for index := len(b.voters); index < len(b.merged); index++ {
 		v := &b.merged[index]
-		if v.State == StateOverdue && v.isNarrow(tolerance) && v.acceptsPrice(price) {
+		if v.State == StateOverdue && v.isNarrow(tolerance) && v.acceptsPrice(price) && !b.isSuperseded(v, price, tolerance) {
 			b.supporters |= 1 << index
 		}
 	}

@@ -13,11 +13,14 @@ const (
 	maxPollSkew = 250 * time.Millisecond
 	// maxMoveCount bounds a moveHistory.
 	maxMoveCount = 16
-	// A vendor is in a crash for crashDuration after its midpoint has moved by crashRatio, in either direction.
+	// A vendor is in a crash for crashDuration after its midpoint has moved by crashRatio within that time, in either direction.
 	crashRatio    = 1.02
 	crashDuration = 10 * time.Minute
 	// jumpRatio is the change between two observations that may be a change of unit rather than of price.
 	jumpRatio = 1.25
+	// A vendor that was minUnitRatio away, minDisputeTime after another's jump, was not merely late.
+	minUnitRatio   = 5
+	minDisputeTime = time.Minute
 )
 
 type move struct {
@@ -31,14 +34,15 @@ type moveHistory struct {
 	moves []move
 	// movedAt dates the last move after the first observation, or is zero.
 	movedAt Instant
-	// lastCrash is the last move by crashRatio. Until the first, it has the first midpoint and no time.
-	lastCrash move
+	// crashedAt dates the last move by crashRatio from crashOrigin, which is at most crashDuration older. jumpedAt dates the last jump.
+	crashedAt, jumpedAt Instant
+	crashOrigin         move
 	// logJumpSum adds up the logarithms of the ratios of all jumps.
 	logJumpSum float64
 }
 
 func newMoveHistory(first move) *moveHistory {
-	return &moveHistory{moves: []move{first}, lastCrash: move{midpoint: first.midpoint}}
+	return &moveHistory{moves: []move{first}, crashOrigin: first}
 }
 
 // addMove returns a history that shares the array of h.moves, in which it overwrites nothing.
@@ -46,10 +50,15 @@ func (h *moveHistory) addMove(added move, previousMidpoint float64) *moveHistory
 	next := *h
 	next.moves = append(next.moves[max(0, len(next.moves)+1-maxMoveCount):], added)
 	next.movedAt = added.at
-	if !isWithin(added.midpoint, next.lastCrash.midpoint, crashRatio) {
-		next.lastCrash = added
+	if added.at.Sub(next.crashOrigin.at) > crashDuration {
+		next.crashOrigin = move{added.at, previousMidpoint}
+	}
+	if !isWithin(added.midpoint, next.crashOrigin.midpoint, crashRatio) {
+		next.crashedAt = added.at
+		next.crashOrigin = added
 	}
 	if !isWithin(added.midpoint, previousMidpoint, jumpRatio) {
+		next.jumpedAt = added.at
 		next.logJumpSum += math.Log(added.midpoint / previousMidpoint)
 	}
 	return &next

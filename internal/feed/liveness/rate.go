@@ -1,6 +1,10 @@
 package liveness
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // Rate is the decision of a convert_via pair.
 type Rate struct {
@@ -9,9 +13,13 @@ type Rate struct {
 	SharedVendors VendorSet
 	// IsContinued means that one vendor is left, which is near the last Agreement.
 	IsContinued bool
+	// LastQuote is the value of the rate's quote that was updated last. Without a price, it lets the converted quotes show a move.
+	LastQuote float64
 
-	// lastMover is the supporting vote that moved last.
+	// lastMover is the supporting vote that dates the last move of the rate.
 	lastMover Vote
+	// width is that of the intersection of the books that set the rate.
+	width float64
 	// validAt is the time up to which enough vendors are known to have confirmed the rate.
 	validAt Instant
 }
@@ -32,21 +40,21 @@ func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement)
 
 	switch decision.Outcome {
 	case OutcomePriced:
-		rate := b.newRate(decision)
+		rate := b.newRate(decision, limits.Tolerance)
 		return rate, Agreement{rate.Value, rate.margin, rate.validAt}
 	case OutcomeTooFewVendors:
 		limits.MinSources = 1
 		return b.continueRate(limits, last), last
 	case OutcomeDisagreement:
-		return Rate{Decision: decision}, Agreement{}
+		return b.newRate(decision, limits.Tolerance), Agreement{}
 	}
-	return Rate{Decision: decision}, last
+	return b.newRate(decision, limits.Tolerance), last
 }
 
 // continueRate lets too few vendors set a rate. Near the last agreement, they cannot move it further than one of two could.
 // Otherwise all that the rate converts counts as one vote of theirs.
 func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
-	rate := b.newRate(b.decideMergedVotes(limits))
+	rate := b.newRate(b.decideMergedVotes(limits), limits.Tolerance)
 	rate.SharedVendors = rate.Vendors
 	if rate.Outcome != OutcomePriced || last.value == 0 {
 		return rate
@@ -62,25 +70,48 @@ func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
 	return rate
 }
 
-func (b *Ballot) newRate(decision Decision) Rate {
+func (b *Ballot) newRate(decision Decision, tolerance float64) Rate {
 	rate := Rate{Decision: decision}
 	if decision.Outcome != OutcomePriced {
+		rate.LastQuote = b.findLastQuote()
 		return rate
 	}
 
+	var supporters []Vote
+	var selected voteSet
 	for index := range b.voters {
-		if !b.supporters.contains(index) {
-			continue
+		if v := &b.voters[index]; b.supporters.contains(index) {
+			supporters = append(supporters, *v)
+			selected |= 1 << index
+			rate.validAt = max(rate.validAt, min(v.getValidAt(v), v.ObservedAt))
 		}
-		v := &b.voters[index]
-		if rate.lastMover.Reading == nil || v.moves.movedAt > rate.lastMover.moves.movedAt {
-			rate.lastMover = *v
-		}
-		rate.validAt = max(rate.validAt, min(v.getValidAt(v), v.ObservedAt))
 	}
+	rate.lastMover = selectLastMover(supporters, tolerance)
+	rate.width = findCentralRange(b.voters, selected, &b.sides).getRelativeWidth(b.voters)
 	if rate.SupportCount == 1 {
 		// Even with min_sources = 1, the rate of one vendor must not outvote a direct quote.
 		rate.validAt = 0
 	}
 	return rate
+}
+
+// selectLastMover sorts supporters. It skips the vote that moved last if two others are narrow: that vote cannot move their median.
+func selectLastMover(supporters []Vote, tolerance float64) Vote {
+	slices.SortStableFunc(supporters, func(first, second Vote) int { return cmp.Compare(second.moves.movedAt, first.moves.movedAt) })
+	if len(supporters) > 2 && supporters[1].isNarrow(tolerance) && supporters[2].isNarrow(tolerance) {
+		return supporters[1]
+	}
+	return supporters[0]
+}
+
+// findLastQuote returns 0 if no vote has a value.
+func (b *Ballot) findLastQuote() (value float64) {
+	var updatedAfter Instant
+	for index := range b.Votes {
+		if v := &b.Votes[index]; v.Value != 0 && v.UpdatedAfter >= updatedAfter {
+			value = v.Value
+			updatedAfter = v.UpdatedAfter
+		}
+	}
+	return value
 }

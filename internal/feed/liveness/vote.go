@@ -39,6 +39,14 @@ func (v *Vote) getRadius(tolerance float64) float64 {
 	return radius
 }
 
+// getRateWidth returns the relative width of the range in which the true value of v.Rate lies.
+func (v *Vote) getRateWidth() float64 {
+	if v.Rate == nil {
+		return 0
+	}
+	return max(v.Rate.width, 2*v.Rate.margin)
+}
+
 // isNarrow reports whether every price that v accepts is within tolerance of its whole book.
 func (v *Vote) isNarrow(tolerance float64) bool { return 2*v.halfSpread <= tolerance }
 
@@ -138,10 +146,11 @@ func (v *Vote) getLogJumpSum() float64 {
 }
 
 // isDisputedBy reports whether other has recently been active at the price from which v has jumped. That is a change of unit,
-// or a crash that cannot be told from one.
+// or a crash that cannot be told from one. A later outage of other does not end the dispute of a unit.
 func (v *Vote) isDisputedBy(other *Vote) bool {
 	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue
-	if !isActive || other.Value == 0 || isWithin(v.Value, other.Value, jumpRatio) {
+	hasStayed := other.ChangedAfter.Sub(v.moves.jumpedAt) > minDisputeTime && !isWithin(v.Value, other.Value, minUnitRatio)
+	if !isActive && !hasStayed || other.Value == 0 || isWithin(v.Value, other.Value, jumpRatio) {
 		return false
 	}
 	ownJumps, otherJumps := v.getLogJumpSum(), other.getLogJumpSum()
@@ -149,9 +158,8 @@ func (v *Vote) isDisputedBy(other *Vote) bool {
 	return math.Abs(ownJumps) > math.Abs(otherJumps) && math.Abs(distance-ownJumps+otherJumps) < math.Abs(distance)/2
 }
 
-// Discard removes the value of v. reason becomes its State, unless it had no effect anyway.
-func (v *Vote) Discard(reason State) {
-	v.Value = 0
+// Exclude makes reason the State of v, unless it had no effect anyway. While v has a Value, it can still supersede others.
+func (v *Vote) Exclude(reason State) {
 	if v.getRank() > 0 {
 		v.State = reason
 	}

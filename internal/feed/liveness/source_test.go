@@ -1,0 +1,28 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A clock without NTP gains 100 ppm, and is 15 s ahead after 42 hours.
+func TestDriftOfTheLocalClockIsNoLag(t *testing.T) {
+	var source Source
+	var q Quote
+	startedAt := time.Unix(1_800_000_000, 0)
+	for elapsed := time.Duration(0); elapsed < 42*time.Hour; elapsed += 10 * time.Second {
+		drifted := elapsed + elapsed/10_000
+		at := testNow.Add(drifted)
+		source.RecordObservation(&q, &Observation{
+			Book:  Book{Bid: 99.99, Ask: 100.01, Sizes: [2]float64{elapsed.Seconds()}},
+			After: at, At: at, Timestamp: startedAt.Add(elapsed), WallTime: startedAt.Add(drifted),
+		})
+	}
+
+	var reading Reading
+	reader := source.NewReader(Timing{Now: q.ObservedAt, Window: time.Minute, IsStream: true})
+	reader.ReadQuote(&reading, &q, &QuoteLimits{MaxHalfSpread: 100e-4}, StateNone)
+	require.Equal(t, StateLive.String(), reading.State.String())
+}
