@@ -205,3 +205,15 @@ func TestPairFrozenAtEveryVendorHasNoPriceAfterFourMinutesOrARestart(t *testing.
 		})
 	}
 }
+
+// In this case one of the two vendors of the rate is 76 bps low, and biases the pairs too.
+func TestDisputedRateConvertsNoDispersedPrice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := drawCase(50433)
+		c.addWrongVendor()
+		var result propertyResult
+		c.runRounds(t, func(test *bookTest, round int, prices []chain.Price) {
+			require.Empty(t, result.addRound(c, test, prices), "round %d", round)
+		})
+	})
+}

@@ -192,7 +192,8 @@ func (b *Ballot) findDispersedPrice(tolerance float64) (float64, Outcome) {
 
 	liveCount := 0
 	for index := range b.voters {
-		if b.supporters.contains(index) && b.voters[index].State == StateLive {
+		// The error of a disputed rate is common to all that it converts, so a median does not remove it.
+		if v := &b.voters[index]; b.supporters.contains(index) && v.State == StateLive && v.getRateWidth() <= tolerance {
 			liveCount++
 		}
 	}
