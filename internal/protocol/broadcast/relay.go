@@ -12,7 +12,7 @@ import (
 const (
 	// maxDirectSize is what a leader sends of missing reveals by itself: 42 ms of the slowest supported uplink.
 	maxDirectSize = 512 << 10
-	// relayCount relays of one reveal are all faulty in 1 of 6,500 cases, if a third of the members is.
+	// relayCount relays of one reveal are all faulty in 1 of 6,500 cases, if a third of the weight is.
 	relayCount = 8
 )
 
@@ -24,24 +24,45 @@ func (e *Exchange) Spread(block *pool.Block) (isRelayed bool) {
 		return false
 	}
 
-	relays := slices.Collect(e.Announcers.All())
-	random := rand.New(rand.NewPCG(e.drawSalt(), 0))
-	random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-
-	// Each relay gets at most relayCount reveals. If there are more reveals than relays, each reveal gets fewer relays.
-	slotCount := relayCount * min(len(missing), len(relays))
-	assignments := make([][]int, len(relays))
-	for slot := range slotCount {
-		index := slot % len(relays)
-		assignments[index] = append(assignments[index], missing[slot*len(missing)/slotCount])
-	}
-
-	for index, authors := range assignments {
+	for relay, authors := range e.assignRelays(missing) {
 		if authors != nil {
-			e.sendRelayRequest(relays[index], e.members.NewBitmap(authors...))
+			e.sendRelayRequest(relay, e.members.NewBitmap(authors...))
 		}
 	}
 	return true
+}
+
+// assignRelays returns the authors that each member relays, at most relayCount. Every reveal gets a relay before any gets
+// its next, so that many missing reveals get fewer relays each.
+func (e *Exchange) assignRelays(missing []int) (assignments [][]int) {
+	assignments = make([][]int, len(e.senders))
+	random := rand.New(rand.NewPCG(e.drawSalt(), 0))
+	for _, author := range slices.Repeat(missing, relayCount) {
+		relay := e.drawRelay(random, func(announcer int) bool {
+			return len(assignments[announcer]) < relayCount && !slices.Contains(assignments[announcer], author)
+		})
+		if relay >= 0 {
+			assignments[relay] = append(assignments[relay], author)
+		}
+	}
+	return assignments
+}
+
+// drawRelay returns an announcer that isEligible accepts, or -1. The draw is by weight, because faulty members can be the majority.
+func (e *Exchange) drawRelay(random *rand.Rand, isEligible func(announcer int) bool) (relay int) {
+	relay = -1
+	var totalWeight uint64
+	for announcer := range e.Announcers.All() {
+		if !isEligible(announcer) {
+			continue
+		}
+		weight := e.members.GetWeight(announcer)
+		totalWeight += weight
+		if random.Uint64N(totalWeight) < weight {
+			relay = announcer
+		}
+	}
+	return relay
 }
 
 // findMissingReveals returns the authors of the reveals of block that any announcer lacks, and the size of all those copies.
