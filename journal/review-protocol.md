@@ -1,0 +1,73 @@
+# Review of the third protocol design
+
+A review of the changes since 0fe89c5: the union view, relays, the lock and exemption rules, the pairing budget, the probe queue and
+exclusions. The reviewer had written none of it. It found no fork, no halt and no early reveal, and four faults, all fixed.
+Every attack ran in the simulator, none on real processes. Unless stated: 120 members, 400 pairs, 100 Mbit/s, five regions, a 30 s period.
+
+## Faults
+
+| # | Fault | Before | After | Test in `internal/faulttest/sim` |
+|--:|---|---|---|---|
+| 1 | Many light members request the seal just before a reveal | The reveal is uncounted with 60, 80 or 100 faulty members | Counted | `replyflood_test.go` |
+| 2 | Empty announcements displace reveals from the relays | View 6 to 10, 3.7 to 9.1 s | View 2, 1.4 s | `relays_test.go` |
+| 3 | Members await a missing commit for unequal times | View 14 to 16; 2 of 38 deadlines missed | Below view 5, none of 18, with the longest wait also cut to a quarter period | `extragrace_test.go` |
+| 4 | Relays are drawn by count | 2 to 6 honest leaders fail on 5 of 6 seeds, up to 13.7 s | None fails | `relays_test.go` |
+
+**1 and 4 have one cause: a bound that holds for a third of the members, while the budget is a third of the weight.** With uneven weights most members can be
+faulty. All earlier scripts on capped links had equal weights. In 1, each peer could draw three whole seals and 80 commits. A requested seal is now
+charged to the limit on entries. The simulator has one queue per uplink, so the harm on a real link with fair queueing is probably smaller.
+
+**2.** `Spread` served the first `len(relays)` missing reveals and dropped the others, and then sent a proposal without entries. Four empty announcements
+make every reveal missing, and five public faulty reveals make them more than the relays. Each leader then gets one new reveal with a high index.
+Alone that fails few views, because voters fetch the block in time. Two further steps delay the fetch:
+
+| Step | Views of 3 seeds | Price age |
+|---|---|---|
+| A new reveal to one voter every 32 ms; each defers its request by `Timing.Idle` | 10, 10, 6 | 4.0 to 9.1 s |
+| 80 reveals requested from the leader by each faulty member | 5, 6, 6 | 3.1 to 4.2 s |
+| Both | 10, 10, 6 | 3.7 to 8.6 s |
+
+Both steps remain possible. The fixes of 2 and 4 remove the need to fetch. A cap of T/2 on the deferral was not tried: by calculation it still fails views 2 to 9.
+
+**3.** 31 members, clocks 15 s behind, after two exclusions. A faulty member that never commits claims to be passive to 11 members, which freeze at once. With faulty `nullify`
+votes they raise the view for the 10 s that the others wait, and each faulty leader then costs 2 s. The extra grace now ends once a third has announced.
+The cost, argued: beyond the budget, one honest member that has the slow member's commit early ends the wait for all.
+
+## Attacks that failed
+
+| Attack | Result |
+|---|---|
+| Request reveals from one voter per view, to delay its vote | No effect: votes overtake reveals |
+| Request reveals from the only holder of a frozen reveal, to delay its offer | View 2 with 39 or 110 faulty members, view 4 with 100 |
+| 80 or 100 forged finalizations just before the valid one | The reveal is up to 98 ms late, and counted |
+| Give the leader the notarization, and its farthest voter the nullification, so that the proposal comes T/2 late | No failed view on 6 seeds: the leader got the nullification first. By calculation it fails a view if the voter is a whole delay ahead |
+| Announce every withheld reveal, while giving leaders new ones | Weaker than announcing one: the repair then spreads the new reveals |
+
+## Read without a finding
+
+| Subject | Conclusion |
+|---|---|
+| The bisection over several steps | It blames no honest member: a group is blamed unverified only if it completes an invalid sum whose other half is valid |
+| `nullify` of view 0 without a certificate | Agreement uses only the locks and `lastNotarizeView`. Every member leaves view 0 with its own vote or a certificate that it forwards |
+| Members of 0fe89c5 beside these | Same votes and certificates. View 1 and the election of view 2 can split, and an old relay drops its request, which costs views. The simulator cannot run both |
+| Ticks without the quarter-period rule | A clock 30 s ahead ticks the next round two leads after the slowest ticks this one |
+| `CatchUp` without its minimum of 2T | Changes only periods below 4.3 s, where inclusion in a round that starts as its parent is published is not promised |
+
+Open, argued: the limit on requested entries counts entries per peer, not bytes for all. The faulty third can draw 21 Mbit/s from one member at 120 x 400,
+and more than 100 Mbit/s at 300 x 400 or 120 x 4,000, while a price height lasts.
+
+## Strictness of the tests
+
+The changed tests and checkers of `internal/protocol` and `internal/faulttest/{sim,adversary,workload}` were compared with 0fe89c5, and the tests of the previous review with their originals.
+No limit is looser. For each default simulator and replica test, the highest view was also compared between the releases: the scripts that aim at a leader still reach one.
+
+| Test | Verdict |
+|---|---|
+| `TestWithheldNotarizationsCannotHaltTheChain` | Fails on 3 of 3 seeds with the old exemption rule restored |
+| `TestWithheldNotarizationsCannotHaltTheChainAfterAnHonestIncumbent` | Passes with that rule restored. It now guards only that the incumbent keeps its role |
+| `TestLateRevealsCannotFailHonestLeaders` | Fails if no relay request is sent. Its third attacked view is now the first with doubled timeouts |
+| `TestEmptyAnnouncementsCannotFailHonestLeaders` | Passes if no relay request is sent, although an honest leader then fails: it asserts only 3 s, as before |
+| `TestSlowIncumbentLosesTheRoleOrCostsAtMostHalfAUnit` | Its workload now drops entry requests, so that a late proposal still matters |
+| The test in `staletick_test.go` | Its round is no longer skipped, so it no longer reaches a pulse for an old round. `TestOldPulseIsNotSampledAtOnceAfterAnEarlierEcho` covers that rule |
+| `TestSafetyPackagesImportNoClockAndNoPolicy` | Allows `cmp`, `errors`, `sync` and two safety packages, and covers two more packages |
+| `slow-late-proposals.json` | Vacuous in both releases: no proposal is sent |
