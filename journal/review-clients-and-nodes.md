@@ -67,7 +67,7 @@ earlier review with its original. None of the latter lost a limit or an assertio
 | `TestLostCommitteeOfTheTipDropsItsRounds`, `TestPriceAtATimeCarriesItsSuccessor`, two range tests in TypeScript, the dashboard's bad target | The behavior was reversed on purpose | Their replacements are as strict |
 | `TestOnlyARestartExcusesNoPriceDuringTheWarmUp` | Deleted | A restart now excuses nothing: the row `warm-up` has the same bounds |
 | The rows `coverage` and `warm-up` | One set of rounds became two | Stricter, except that a pair's minimum allowance of 2 rounds applies to each set |
-| The row `staleness` | A restart excuses the stale flag only until the node has caught up. A full or slow disk and a slow or one-way link now count as restarts | Stricter for restarts, slightly looser for those faults |
+| The row `freshness` | A restart excuses the stale flag only until the node has caught up. A full or slow disk and a slow or one-way link now count as restarts | Stricter for restarts, slightly looser for those faults |
 
 `go test ./internal/gateway` took 102 s, because a test that sleeps for 60 s ran after two sequential ones of 20 s. The two connection tests now start
 their waits first, and it takes 61 s with the same limits. A new test covers a validator's repair from several answers.
