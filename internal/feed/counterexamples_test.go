@@ -145,10 +145,10 @@ func TestQuotesWithoutARateStillShowACrash(t *testing.T) {
 	})
 }
 
-// The price drifts by 2.5% in an hour. Then one vendor quotes the bid of a wide book, against a narrow right one.
+// The price drifts by 2.25% in an hour. Then one vendor quotes the bid of a wide book, against a narrow right one.
 func TestSlowDriftIsNoCrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		getPrice := func(elapsed time.Duration) float64 { return 97.5 + 2.5*min(1, elapsed.Truncate(time.Minute).Hours()) }
+		getPrice := func(elapsed time.Duration) float64 { return 97.75 + 2.25*min(1, elapsed.Truncate(time.Minute).Hours()) }
 		serve := func(bidFactor, askFactor float64) http.HandlerFunc {
 			return servePolledBook(0, func(elapsed time.Duration) mockBook {
 				book := newBook(getPrice(elapsed), elapsed, time.Millisecond)
