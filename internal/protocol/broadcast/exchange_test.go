@@ -183,3 +183,13 @@ func TestNullificationGoesToTheLeaderAndTheNeighborsAtOnce(t *testing.T) {
 	router.InformLeader(9)
 	require.ElementsMatch(t, []int{1, 2, 3, 9}, slices.Collect(maps.Keys(h.takeMessages())))
 }
+
+// One peer of 40 gets two seconds of its share of 8 MiB/s, and at most 32 entries.
+func TestRequestedRevealsAreLimitedByCountAndBySize(t *testing.T) {
+	for pairCount, expectedCount := range map[int]int{400: 32, 8192: 10} {
+		h := newPriceHeight(40, pairCount)
+		h.deliverReveals(listMembers(40)...)
+		h.AnswerEntryRequest(1, h.pool.Possible)
+		require.Len(t, h.takeMessages()[1], expectedCount, "%d pairs", pairCount)
+	}
+}

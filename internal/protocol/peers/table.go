@@ -48,16 +48,22 @@ type ReplyKind int
 const (
 	ReplyState ReplyKind = iota
 	ReplyBlock
-	ReplyEntry
+	replyEntry
 	ReplyDocument
 	replyKindCount
 )
 
+// entryByteRate is what all peers together can request of entries, in bytes per second. A third of it leaves most of the
+// slowest supported uplink to this member's own messages.
+const entryByteRate = 8 << 20
+
+// getEntryRate returns one peer's entries per second. The entries of a faulty third may have reached only one honest member.
+func getEntryRate(memberCount int) int { return max(memberCount/3, 16) }
+
 func newLimiter(kind ReplyKind, memberCount int) *rate.Limiter {
 	switch kind {
-	case ReplyEntry:
-		// The entries of a faulty third may have reached only one honest member.
-		count := max(memberCount/3, 16)
+	case replyEntry:
+		count := getEntryRate(memberCount)
 		return rate.NewLimiter(rate.Limit(count), 2*count)
 	case ReplyDocument:
 		// A peer needs one or two documents per committee change.
@@ -144,10 +150,21 @@ func (t *Table) removeUnused() {
 }
 
 // Admit charges one reply to p's limit, or counts a drop and returns false.
-func (t *Table) Admit(p *Peer, kind ReplyKind) bool { return t.AdmitCount(p, kind, 1) }
+func (t *Table) Admit(p *Peer, kind ReplyKind) bool { return t.admitCount(p, kind, 1) }
 
-// AdmitCount is Admit for count replies that must be sent together. A count above the burst takes the whole burst.
-func (t *Table) AdmitCount(p *Peer, kind ReplyKind, count int) bool {
+// AdmitEntries is Admit for encoded entries that must be sent together. An entry that exceeds its share of entryByteRate
+// counts as several.
+func (t *Table) AdmitEntries(p *Peer, entries ...[]byte) bool {
+	unitSize := entryByteRate / (t.memberCount * getEntryRate(t.memberCount))
+	count := 0
+	for _, encoded := range entries {
+		count += 1 + len(encoded)/unitSize
+	}
+	return t.admitCount(p, replyEntry, count)
+}
+
+// admitCount charges count replies. A count above the burst takes the whole burst.
+func (t *Table) admitCount(p *Peer, kind ReplyKind, count int) bool {
 	if p.limiters[kind] == nil {
 		p.limiters[kind] = newLimiter(kind, t.memberCount)
 	}
