@@ -120,3 +120,51 @@ Two searches on 8-core VMs took about 30 and 25 core-hours, of which about 5 and
 The first left 122 findings, which all replay clean now; they led to the stale-pulse rule and to a limit on a paused node's backlog in the simulator. The second left 50 findings: 37 of `bounded_work`, 9 of `recovery` and 4 of `inclusion`. After the fix of the pacer, and with the checker's second
 period for recovery, 49 replay clean. In the last one, three faulty members fill the 100 Mbit/s downlink of an honest one with oversized announcements. The simulator has no TCP flow control, and a saturated member is not timely, so it is a stated limit.
 A further 41,504 runs on the fixed pacer found nothing. `slowest` gave p50 2,080 and at most 4,591 ms on 31 members, and 2,041 and 3,729 on 16.
+
+## Attacks that need several rules at once
+
+55 core-hours of search missed a halt by 10% of the weight, and three ways to exclude or delay honest members. There were two causes:
+
+- The adversary could not express them. It could not pick the block with the most honest shares, act when shares reach a quorum, address the leader, or withhold one member's entry at every holder.
+- The checker waited for a missed deadline, about 17 failed views. Nothing rewarded the first failed view under an honest leader.
+
+| Change | Effect by itself, on 0fe89c5 |
+|---|---|
+| The invariant `progress`: at most 2 failed views under honest leaders | Of 9 violations in 1,500 draws of withheld certificates, 8 are visible only to it. Late reveals violate nothing else |
+| Tactics, with 1 to 3 freely drawn certificate rules | No violation in 1,500 draws on 10 members. Honest members repaired the withheld commit from their neighbors, unless its author claimed to be passive |
+| One older certificate for all and one newer for the targets, on a seed whose first leader is faulty (not measured apart) | 9 violations in 1,500 draws on 13 members |
+| Bulk requests while all faulty members withhold their reveals | None in 76 draws on 40 members. A member does not ask a neighbor whose own entry is missing, so it asked only honest ones |
+| The same, with one author's reveal withheld by all of them | 1 in 24 |
+| Equal shares of simulator events, instead of runs, for the strategies | On 120 members, 17 runs in 151 CPU s instead of 8 in 176 |
+
+The tactics were written with the four faults known. The times below show that the search covers these kinds with drawn targets, moments and networks.
+They do not show that it would have found an unknown kind. No stored attack took part. Each time is one seed, in CPU time of a loaded machine, until the first violation.
+
+| Fault | Code | Search | CPU time |
+|---|---|---|--:|
+| Withheld notarizations | 0fe89c5 | 4 to 13 members | 99 s |
+| | The new protocol, with only that voting rule reverted | The same | 26 s |
+| Bulk requests before a probe | 0fe89c5 | 40 members, 400 pairs | 106 s |
+| | The new protocol, with one sync queue | The same | 35 s |
+| Late reveals for the leader | 0fe89c5 | 120 members, 400 pairs | 26 min; not in the 62 min of a second seed |
+| Invalid shares | 0fe89c5 | The same | 59 min; not in 60 min before that tactic was narrowed |
+
+The review's trial fixes cure the found attacks of the first, second and fourth kind, and not the third, as expected. The new protocol survives all four.
+Invalid shares succeed in 2 of 60 draws, because only the aggregators of one region are slow enough to be excluded.
+
+Stored attacks age: when leaders moved from view 1 to view 2, both new files passed with their fixes reverted. They were found again on the new protocol.
+
+On the new protocol the search found one fault, after 4 CPU minutes: members that lacked a transcript computed another history of exclusions, and froze 2.7 s apart in every round.
+
+## The slowest attack at 400 pairs on 100 Mbit/s
+
+39 of 120 members are faulty. Each figure is `bench --byzantine 39 --attack FILE --runs 4 --rounds 6 --seed 100`, on seeds that the search did not see.
+
+| Attack | Price age: p50 | Maximum |
+|---|--:|--:|
+| `slow-entries-and-announcements.json`: entries reach a few members, some get no announcement, and faulty leaders are silent | 2,390 ms | 3,632 ms |
+| `slow-downlink-burst.json`: late reveals, and one message of 190 KB from each faulty member to each honest one while the relays send | 3,412 ms | 3,990 ms |
+
+The second looked like a fault of the relays. Without the burst it has a p50 of 1,440 ms, so it is a saturated link. `--no-floods` first left out choices by name,
+and the search rebuilt the same message from other choices within a minute. It now limits the size.
+The first is an earlier slow attack with small changes: 44 core-minutes on 120 members added 3% to its median.

@@ -210,3 +210,4 @@ In the simulator (8 of 31 members, 30 seeds) the seal took up to 8 views on 0fe8
 | The first 245 s, on the old feed | Only `warm-up` failed: 17 of 1,200 results had no price at 30 s, and 189 of 12,400 at 3 s. Later rounds lacked 0 of 2,000 and 3 of 18,800. The depeg cost at most 30 bps |
 | The short schedule, on the new feed | `coverage` failed too. One vendor that turned 300 bps wrong left 201 of 400 pairs without a price, and 20 after 24 s |
 | The same run, at 3 s | The chain halted for good at 352 s, by an error of the schedule. The Byzantine third withheld certificates while another member lost its disk. Back on honest code, those members learned of votes that their logs lacked, and rightly refused to vote. That phase now omits this behavior |
+| The short schedule again | The chain recovered. `warm-up` and `coverage` still failed, with 191 of 400 pairs unpriced after the wrong vendor. At 3 s one round missed its deadline, between the two lost disks beside the Byzantine third. Every other row with a case held, `isolation` included |

@@ -152,7 +152,7 @@ func (v *verifier) checkFreshness(promise *Promise) {
 		}
 
 		mayBeSyncing := slices.ContainsFunc(v.listFaults(Interval{answer.body.TimestampMs, answer.ReceivedMs}), func(fault *Fault) bool {
-			return fault.restartsProcess() && slices.Contains(fault.Nodes, answer.Node) &&
+			return fault.restartsProcess() && fault.Effect != Degraded && slices.Contains(fault.Nodes, answer.Node) &&
 				!slices.ContainsFunc(recoveries[answer.Node], Interval{fault.Possible[1], answer.SentMs}.contains)
 		})
 		if !mayBeSyncing {

@@ -239,6 +239,10 @@ var mutatedRecords = []struct {
 	{promise: "freshness", name: "restarted node stays stale after catching up", mutate: func(f *fixture) {
 		markStaleAfterRestart(f, "active")
 	}},
+	{promise: "freshness", name: "degraded node marks a fresh value", mutate: func(f *fixture) {
+		markStaleAfterRestart(f, "syncing")
+		f.timeline.Faults[len(f.timeline.Faults)-1].Effect = Degraded
+	}},
 	{promise: "freshness", name: "paused node marks a fresh value", mutate: func(f *fixture) {
 		markStaleAfterRestart(f, "syncing")
 		f.timeline.Faults[len(f.timeline.Faults)-1].KeepsProcess = true

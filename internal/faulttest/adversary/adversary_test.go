@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"flag"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
+
+var isLong = flag.Bool("long", false, "also run the stored attacks on 120 members and 400 pairs")
 
 func drawAttack(seed uint64, memberCount int) *Attack {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
@@ -140,6 +143,10 @@ func TestStoredAttacksFail(t *testing.T) {
 	for _, path := range paths {
 		attack, err := ReadAttack(path)
 		require.NoError(t, err)
+		if attack.getNodeCount() >= 120 && attack.Committees[0].PairCount >= 400 && !*isLong {
+			t.Logf("%s needs -long", path)
+			continue
+		}
 		assert.Nil(t, runAttack(t, attack).Violation, path)
 	}
 }
