@@ -18,23 +18,32 @@ import (
 func LoadRoot(
 	path string, genesis *chain.Genesis, rounds *store.Store, now time.Time, isExpiredTrusted bool,
 ) (trusted *client.Checkpoint, err error) {
-	root := rounds.LatestHeader()
 	if path != "" {
-		if trusted, err = loadFile(path, genesis, rounds, now); err != nil {
-			return nil, err
-		}
-		if trusted.Header.Height > root.Height {
-			if err := checkStoredCommittee(genesis, root, trusted, now); err != nil && !isExpiredTrusted {
-				return nil, err
-			}
-			root = &trusted.Header
-		}
+		trusted, err = loadFile(path, genesis, rounds, now)
 	}
-	if err := client.CheckRootAge(genesis, root, client.DefaultMaxCheckpointAge, now); err != nil && !isExpiredTrusted {
-		return nil, fmt.Errorf("%w; name that file as checkpoint in config.toml or with --checkpoint, "+
-			"or start with --trust-expired-checkpoint if you trust the nodes that this one follows", err)
+	if err == nil && !isExpiredTrusted {
+		err = CheckAge(genesis, rounds.LatestHeader(), trusted, now)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return trusted, nil
+}
+
+// CheckAge returns client.ErrCheckpointExpired if long-retired keys could extend the stored header tip. trusted may be nil.
+func CheckAge(genesis *chain.Genesis, tip *chain.Header, trusted *client.Checkpoint, now time.Time) error {
+	root := tip
+	if trusted != nil && trusted.Header.Height > tip.Height {
+		if err := checkStoredCommittee(genesis, tip, trusted, now); err != nil {
+			return err
+		}
+		root = &trusted.Header
+	}
+	if err := client.CheckRootAge(genesis, root, client.DefaultMaxCheckpointAge, now); err != nil {
+		return fmt.Errorf("%w; name that file as checkpoint in config.toml or with --checkpoint, "+
+			"or start with --trust-expired-checkpoint if you trust the nodes that this one follows", err)
+	}
+	return nil
 }
 
 // checkStoredCommittee applies the age limit to the retirement of the committee that extends tip. A store that

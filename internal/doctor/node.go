@@ -29,6 +29,8 @@ func (e *examination) checkNode(context.Context) Finding {
 	case !e.hasLaunched():
 	case status.MemberName != "" && status.WaitReason != "":
 		return newFinding(SeverityFailure, "%s; it does not vote: %s", summary, status.WaitReason)
+	case status.Stale && status.WaitReason != "":
+		return newFinding(SeverityFailure, "%s, which is stale: %s%s", summary, status.WaitReason, describeMissingMembers(status))
 	case status.Stale && status.NeededWeight > 0:
 		return newFinding(SeverityFailure, "%s, which is stale%s", summary, describeMissingMembers(status))
 	case status.Stale:

@@ -72,6 +72,10 @@ func (g *gateway) followUpstream(ctx context.Context, u *upstream) error {
 
 // followSubscription returns nil once the subscription is redundant or far behind the store.
 func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
+	if err := g.checkRootAge(); err != nil {
+		return err
+	}
+
 	position := g.getTrustedHeader()
 	subscription := u.streamClient.Load().SubscribeAfter(ctx, position)
 	defer subscription.Close()
@@ -121,7 +125,19 @@ func (g *gateway) getTrustedHeader() *chain.Header {
 	return header
 }
 
+// checkRootAge repeats the check of Run. During a long suspension or partition, the committee of the tip may have retired.
+func (g *gateway) checkRootAge() error {
+	if g.isExpiredTrusted {
+		return nil
+	}
+	return checkpoint.CheckAge(g.genesis, g.store.LatestHeader(), g.checkpoint, g.now())
+}
+
 func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*client.Snapshot) error {
+	if err := g.checkRootAge(); err != nil {
+		return err
+	}
+
 	rounds := ingest.ExtractRounds(snapshots)
 	if err := checkpoint.CheckRounds(g.checkpoint, rounds...); err != nil {
 		return err

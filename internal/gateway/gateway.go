@@ -33,7 +33,7 @@ type Options struct {
 	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
 	// at its successor instead of genesis, and no round may contradict it. The default is the home's.
 	CheckpointFile string
-	// TrustExpiredCheckpoint lets the gateway start from a genesis file, checkpoint or stored chain of any age.
+	// TrustExpiredCheckpoint lets the gateway extend a genesis file, checkpoint or stored chain of any age.
 	TrustExpiredCheckpoint bool
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
@@ -48,17 +48,19 @@ type Options struct {
 type gateway struct {
 	genesis *chain.Genesis
 	// checkpoint is nil without Options.CheckpointFile.
-	checkpoint *client.Checkpoint
-	store      *store.Store
-	now        func() time.Time
-	logger     *slog.Logger
-	metrics    *metrics
+	checkpoint       *client.Checkpoint
+	isExpiredTrusted bool
+	store            *store.Store
+	now              func() time.Time
+	logger           *slog.Logger
+	metrics          *metrics
 
 	upstreams []*upstream
 	// historyChanged wakes fillHistory.
 	historyChanged              wakeup.Signal
 	transcriptMutex             sync.Mutex
 	repairWarning, storeWarning rate.Sometimes
+	expiryWarning               rate.Sometimes
 
 	// appendMutex orders the upstreams' batches, and serializes the writers of lastDelivery.
 	appendMutex  sync.Mutex
@@ -75,6 +77,8 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	}
 	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, historyChanged: wakeup.New()}
 	g.repairWarning.Interval, g.storeWarning.Interval = warningInterval, warningInterval
+	g.expiryWarning.Interval = warningInterval
+	g.isExpiredTrusted = options.TrustExpiredCheckpoint
 	g.lastDelivery.Store(new(delivery))
 	if g.now == nil {
 		g.now = time.Now

@@ -268,8 +268,12 @@ func TestStartsAfterACheckpoint(t *testing.T) {
 
 	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 100})
 	validator.Sync(t)
-	gateway.waitForTip()
+	gateway.waitForResponse("/v1/status", http.StatusOK, "root of trust has expired")
 	gateway.stop()
+	gateway.options.TrustExpiredCheckpoint = true
+	gateway.start().waitForTip()
+	gateway.stop()
+	gateway.options.TrustExpiredCheckpoint = false
 	gateway.start().requireHistory(checkpointRound + 1)
 	gateway.stop()
 	require.NoError(t, os.RemoveAll(gateway.home.DataDirectory))

@@ -138,6 +138,10 @@ func (g *gateway) getStatus() api.Status {
 
 // describeUpstreamOutage returns why no upstream can deliver the next round, or "" if one can. The text is public, so it has no URL.
 func (g *gateway) describeUpstreamOutage() string {
+	if g.checkRootAge() != nil {
+		return "this gateway's root of trust has expired: restart it with a recent checkpoint, or with --trust-expired-checkpoint"
+	}
+
 	nextHeight := g.getTrustedHeader().Height + 2
 	reason := "no upstream of this gateway is reachable"
 	for _, u := range g.upstreams {

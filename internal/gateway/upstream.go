@@ -80,7 +80,7 @@ func (g *gateway) createUpstreams(urls []string, httpClient *http.Client) error 
 		}
 		u.options = client.Options{
 			Genesis: g.genesis, Now: g.now, Endpoints: []string{url}, HTTPClient: httpClient,
-			// The root of trust is the stored chain or the checkpoint, whose age Run has checked.
+			// The root of trust is the stored chain or the checkpoint, whose age storeBatch checks.
 			TrustExpiredCheckpoint: true,
 			OnEndpointError:        func(endpoint string, err error) { g.reportUpstreamError(u, fmt.Errorf("%s: %w", endpoint, err)) },
 		}
@@ -93,6 +93,11 @@ func (g *gateway) createUpstreams(urls []string, httpClient *http.Client) error 
 }
 
 func (g *gateway) reportUpstreamError(u *upstream, err error) {
+	if errors.Is(err, client.ErrCheckpointExpired) {
+		g.expiryWarning.Do(func() { g.logger.Error("this gateway stores no further round", "error", err) })
+		return
+	}
+
 	_ = ingest.RecordProvenFork(g.store, err) // The store logs a fork.
 	u.failed.Notify()
 
