@@ -42,10 +42,12 @@ groups:
           summary: A pair loses its price if another tenth of the weight stops reporting it. Run oracle members.
 
       - alert: OraclePairsUnpriced
-        # A gateway knows no trading hours. It alerts for each pair, so that Alertmanager can mute a closed market.
+        # A gateway knows no trading hours. It takes a market as closed for the weekend if its pair had no price a week
+        # ago either, but had one half a week ago. Alertmanager can mute other closures by the label pair.
         expr: |
           oracle_no_price_pairs - oracle_feed_closed_pairs > 0
             or oracle_pair_no_price == 1 unless ignoring (pair) oracle_feed_closed_pairs
+              unless (oracle_pair_no_price offset 1w unless oracle_pair_no_price offset 84h)
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -96,3 +96,16 @@ tests:
           - {labels: '{alertname="OracleEquivocation", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleDuplicateKey", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleSourceDead", instance="wrong-symbols"}', value: 1}
+
+  # Hours 0 to 4 and 168 to 172 stand for two weekends. A pair has a series only while it has no price.
+  - interval: 5m
+    input_series:
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="EUR-USD"}', values: 1x48 _x1967 1x48}
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD"}', values: _x2016 1x48}
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="ETH-USD"}', values: 1x2064}
+    promql_expr_test:
+      - expr: count by (pair) (ALERTS{alertname="OraclePairsUnpriced", alertstate="firing"})
+        eval_time: 170h
+        exp_samples:
+          - {labels: '{pair="BTC-USD"}', value: 1}
+          - {labels: '{pair="ETH-USD"}', value: 1}
