@@ -170,29 +170,28 @@ func TestFreezeAtEveryVendorIsDetected(t *testing.T) {
 
 // Vendor 0 is the busiest, so the other four have often not changed since its fault began.
 func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
-	for _, test := range []struct {
-		fault market.Fault
-		// A jump at one vendor is also the input of TestThinBooksDoNotOutvoteACrash, until two others have a new order.
-		ignoredRoundCount int
-	}{
-		{market.Fault{Kind: market.KindVendorBias, BiasBps: 300}, 10},
-		{market.Fault{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh}, 0},
-		{market.Fault{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh, PairFraction: 0.5}, 0},
+	for _, fault := range []market.Fault{
+		{Kind: market.KindVendorBias, BiasBps: 300},
+		{Kind: market.KindVendorOutlier, Probability: 0.5, Factor: 1.03},
+		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh},
+		{Kind: market.KindVendorFreeze, Timestamps: market.TimestampsFresh, PairFraction: 0.5},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			const period, healthyRoundCount = 3 * time.Second, 30
-			test.fault.Vendors = []int{0}
-			test.fault.Start = time.Now().Add(healthyRoundCount * period)
-			config := market.NewStreamingConfig()
-			config.MaxQuietMs = 10_000
-			config.Spreads = market.SpreadsNarrow
-			config.Faults = []market.Fault{test.fault}
+		for _, spreads := range []string{market.SpreadsNarrow, market.SpreadsReal} {
+			synctest.Test(t, func(t *testing.T) {
+				const period, healthyRoundCount = 3 * time.Second, 30
+				fault.Vendors = []int{0}
+				fault.Start = time.Now().Add(healthyRoundCount * period)
+				config := market.NewStreamingConfig()
+				config.MaxQuietMs = 10_000
+				config.Spreads = spreads
+				config.Faults = []market.Fault{fault}
 
-			books := newBookTest(t, config)
-			books.startFeed(t, period, 5, false)
-			books.measureRounds(healthyRoundCount + test.ignoredRoundCount)
-			// A few pairs lack a price without any fault, when a busy book pauses and its history is short.
-			require.LessOrEqual(t, books.measureRounds(4).unpricedCount, 4, "%+v", test.fault)
-		})
+				books := newBookTest(t, config)
+				books.startFeed(t, period, 5, false)
+				books.measureRounds(healthyRoundCount)
+				// A few pairs lack a price without any fault, when a busy book pauses and its history is short.
+				require.LessOrEqual(t, books.measureRounds(4).unpricedCount, 4, "%s spreads, %+v", spreads, fault)
+			})
+		}
 	}
 }

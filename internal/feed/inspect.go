@@ -66,6 +66,7 @@ func (f *Feed) Inspect() Inspection {
 	shown := f.lastSample.clone()
 	if shown.plan == nil || now.Sub(shown.takenAt) > 2*f.schedule.period {
 		f.takeSnapshot(shown, now, false)
+		shown.decidePairs(shown.plan.listPairs())
 	}
 	inspection := Inspection{AgeMs: now.Sub(shown.takenAt).Milliseconds(), Sources: shown.sources, Warnings: slices.Clone(f.plan.warnings)}
 	if f.reloadError != nil {

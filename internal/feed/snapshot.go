@@ -15,17 +15,20 @@ type snapshot struct {
 	readings   []liveness.Reading
 	sources    []SourceStatus
 	agreements []liveness.Agreement
+	// wrongVendor is set by decidePairs.
+	wrongVendor liveness.WrongVendor
 }
 
 // clone returns a copy that the next sample does not overwrite.
 func (s *snapshot) clone() *snapshot {
-	return &snapshot{s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements)}
+	return &snapshot{s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements), s.wrongVendor}
 }
 
 // takeSnapshot overwrites taken, and requires f.mutex. Only a sample updates the statistics that assume one snapshot per round.
 func (f *Feed) takeSnapshot(taken *snapshot, now time.Time, isSample bool) {
 	taken.plan = f.plan
 	taken.takenAt = now
+	taken.wrongVendor = liveness.WrongVendor{}
 	taken.readings = slices.Grow(taken.readings[:0], f.plan.inputCount)[:f.plan.inputCount]
 
 	taken.agreements = taken.agreements[:0]

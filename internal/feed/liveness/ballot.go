@@ -38,6 +38,8 @@ type Decision struct {
 type Ballot struct {
 	// Votes has one element for each source of the pair, at most 32. Decide updates their states.
 	Votes []Vote
+	// WrongVendor supersedes no quote within its error.
+	WrongVendor WrongVendor
 
 	// merged has one vote per vendor, of which voters is the prefix that can vote. supporters is a subset of merged.
 	merged, voters []Vote
@@ -118,7 +120,10 @@ func (b *Ballot) markSupersededVotes(tolerance float64) (hasSuperseded bool) {
 func (b *Ballot) isSuperseded(v *Vote, price, tolerance float64) bool {
 	for index := range b.Votes {
 		other := &b.Votes[index]
-		if other.Value != 0 && !other.acceptsPrice(price) && v.isSupersededBy(other, tolerance) {
+		if other.Value == 0 || other.acceptsPrice(price) || b.WrongVendor.explainsGap(v, other, tolerance) {
+			continue
+		}
+		if v.isSupersededBy(other, tolerance) {
 			return true
 		}
 	}

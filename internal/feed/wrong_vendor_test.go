@@ -1,0 +1,99 @@
+package feed_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed"
+)
+
+// vendorMove is what one of five vendors quotes from eventAt on. Every price is 100 until then.
+type vendorMove struct {
+	// busyPrice applies to the first movedCount busy pairs, and quietPrice to X-USD. Zero means 100.
+	busyPrice, quietPrice float64
+	movedCount            int
+	// isFrozen stops all books 15 s before eventAt.
+	isFrozen bool
+}
+
+const busyPairCount = 200
+
+// serveBooks changes X-USD every 45 s, the last time 15 s before eventAt, unless the vendor moves it.
+func (m vendorMove) serveBooks(pairs []string) http.HandlerFunc {
+	const quietInterval, lastChangeAt = 45 * time.Second, eventAt - 15*time.Second
+	startedAt := time.Now()
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		elapsed := time.Since(startedAt)
+		if m.isFrozen {
+			elapsed = min(elapsed, lastChangeAt)
+		}
+
+		entries := map[string]any{}
+		for index, pair := range pairs {
+			book := newBook(100, elapsed, time.Millisecond)
+			switch {
+			case index == 0 && m.quietPrice != 0:
+				book = newBook(selectPrice(elapsed, 100, m.quietPrice), elapsed, time.Millisecond)
+			case index == 0:
+				book = newBook(100, elapsed+quietInterval-lastChangeAt%quietInterval, quietInterval)
+			case index <= m.movedCount:
+				book = newBook(selectPrice(elapsed, 100, m.busyPrice), elapsed, time.Millisecond)
+			}
+			entries[pair] = map[string]any{"bid": book.bid, "ask": book.ask, "size": book.size}
+		}
+		_ = json.NewEncoder(writer).Encode(entries)
+	}
+}
+
+// In every case the first vendor moves X-USD, and the four others have not changed it since. Only the busy pairs differ.
+func TestBusyPairsTellAWrongVendorFromACrash(t *testing.T) {
+	lowVendor := vendorMove{busyPrice: 97, quietPrice: 97, movedCount: busyPairCount}
+	follower := vendorMove{busyPrice: 97, movedCount: busyPairCount}
+	frozen := vendorMove{isFrozen: true}
+	for name, test := range map[string]struct {
+		vendors  [5]vendorMove
+		isPriced bool
+	}{
+		"the others go on at the old prices": {[5]vendorMove{lowVendor}, true},
+		"the others follow":                  {[5]vendorMove{lowVendor, follower, follower, follower, follower}, false},
+		"the others are frozen":              {[5]vendorMove{lowVendor, frozen, frozen, frozen, frozen}, false},
+		"only one other goes on":             {[5]vendorMove{lowVendor, frozen, frozen, frozen}, false},
+		"two vendors are outvoted":           {[5]vendorMove{lowVendor, {busyPrice: 103, movedCount: busyPairCount}}, false},
+		"the move exceeds the error":         {[5]vendorMove{{busyPrice: 97, quietPrice: 95, movedCount: busyPairCount}}, false},
+		"few pairs are outvoted":             {[5]vendorMove{{busyPrice: 97, quietPrice: 97, movedCount: 9}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				pairs := []string{"X-USD"}
+				for index := range busyPairCount {
+					pairs = append(pairs, fmt.Sprintf("BUSY%d-USD", index))
+				}
+				var sources string
+				handlers := feed.MockVendors{}
+				for index, vendor := range test.vendors {
+					sources += feed.FormatSources(fmt.Sprint("v", index, polledBookKeys))
+					handlers[fmt.Sprint("v", index)] = vendor.serveBooks(pairs)
+				}
+
+				f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, sources), handlers)
+				for range historyRoundCount {
+					feed.SampleNextRound(f, pairs...)
+				}
+				price := feed.SampleNextRound(f, pairs...)[0]
+				require.Equal(t, price, f.Inspect().Pairs[0].Price)
+				if test.isPriced {
+					require.InDelta(t, 100, price.Float64(), 0.01)
+				} else {
+					require.Equal(t, chain.NoPrice, price)
+				}
+			})
+		})
+	}
+}
