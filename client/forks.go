@@ -47,11 +47,39 @@ func (v *verifier) runCheck(ctx context.Context, e *endpoint, kind checkKind, ch
 // the checkpoint's does not contradict it by its newest header alone. A refusal is no error, because a
 // dishonest endpoint could as well send trusted.
 func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.Header) error {
-	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error { return v.compareRound(ctx, e, trusted) })
+	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error { return v.compareOrPostpone(ctx, e, trusted) })
 	if errors.Is(err, ErrUnverifiable) {
 		return err
 	}
 	return nil
+}
+
+// repeatBranchCheck starts the postponed check of source, if there is one. The checkpoint has since
+// advanced along the branch of source, so no later check would expose that branch.
+func (v *verifier) repeatBranchCheck(source proofSource) {
+	e, isOnline := source.(*endpoint)
+	if !isOnline {
+		return
+	}
+	trusted := e.uncheckedHeader.Swap(nil)
+	if trusted == nil {
+		return
+	}
+
+	v.tasks.start(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, e.timeout)
+		defer cancel()
+		_ = v.compareOrPostpone(ctx, e, trusted) // The trust store records a fork.
+	})
+}
+
+// compareOrPostpone leaves trusted to repeatBranchCheck if e may answer later.
+func (v *verifier) compareOrPostpone(ctx context.Context, e *endpoint, trusted *chain.Header) error {
+	err := v.compareRound(ctx, e, trusted)
+	if err != nil && !errors.Is(err, ErrUnverifiable) && !errors.Is(err, ErrPruned) {
+		e.uncheckedHeader.CompareAndSwap(nil, trusted)
+	}
+	return err
 }
 
 func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.Header) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -33,7 +34,7 @@ type delistings struct {
 }
 
 // GetPairs returns the pairs as of the latest round, whatever its age. Every entry is verified, but
-// an endpoint can leave out a delisted pair.
+// a delisted pair is missing if every endpoint that answers promptly leaves it out.
 func (c *Client) GetPairs(ctx context.Context) (*PairList, error) {
 	latest, err := c.readLatestRound(ctx)
 	if err != nil {
@@ -129,14 +130,45 @@ func (c *Client) getDelistings(ctx context.Context, header *chain.Header) ([]Pai
 		return cached.pairs, nil
 	}
 	return c.delistings.fetches.share(ctx, header.CommitteeHash, func(ctx context.Context) ([]PairListing, error) {
-		pairs, err := tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) ([]PairListing, error) {
-			return c.fetchDelistings(ctx, e, header.Round)
-		})
+		pairs, err := c.collectDelistings(ctx, header.Round)
 		if err == nil {
 			c.delistings.newest.Store(&delistings{header.CommitteeHash, pairs})
 		}
 		return pairs, err
 	})
+}
+
+// collectDelistings merges the first answer with those that the other endpoints give within
+// HedgeDelay, because an omission is unverifiable. The result has each pair once, with its last delisting.
+func (c *Client) collectDelistings(ctx context.Context, round uint64) ([]PairListing, error) {
+	type answer struct {
+		source *endpoint
+		pairs  []PairListing
+	}
+	first, err := tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (answer, error) {
+		pairs, err := c.fetchDelistings(ctx, e, round)
+		return answer{e, pairs}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, c.options.HedgeDelay)
+	defer cancel()
+	var requests sync.WaitGroup
+	otherPairs := make([][]PairListing, len(c.pool.endpoints))
+	for index, e := range c.pool.endpoints {
+		if e != first.source {
+			requests.Go(func() { otherPairs[index], _ = c.fetchDelistings(ctx, e, round) })
+		}
+	}
+	requests.Wait()
+
+	pairs := slices.Concat(append(otherPairs, first.pairs)...)
+	slices.SortFunc(pairs, func(a, b PairListing) int {
+		return cmp.Or(strings.Compare(a.Pair, b.Pair), cmp.Compare(b.LastListedRound, a.LastListedRound))
+	})
+	return slices.CompactFunc(pairs, func(a, b PairListing) bool { return a.Pair == b.Pair }), nil
 }
 
 // fetchDelistings checks each delisting before round against the committees on both sides of its handover.

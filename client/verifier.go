@@ -113,6 +113,9 @@ func (v *verifier) findCommittee(ctx context.Context, source proofSource, header
 	if err := v.trust.checkRoot(trusted); err != nil {
 		return nil, err
 	}
+	if header.Height > trusted.Height {
+		v.repeatBranchCheck(source)
+	}
 	e, isOnline := source.(*endpoint)
 	if isOnline && trusted.Height > 0 && header.Height > trusted.Height && header.CheckParent(trusted) != nil {
 		if err := v.checkBranch(ctx, e, trusted); err != nil {
