@@ -201,9 +201,23 @@ export class OracleClient {
     return this.getAverage(pair, toMs - windowMs, toMs, options);
   }
 
-  /** Returns the pairs of the newest round, with pending listings and delistings, and the delisted pairs. Throws StaleError. */
+  /** Returns the pairs of the newest round whatever its age, with pending listings and delistings, and the delisted pairs. */
   async getPairs(options: ReadOptions = {}): Promise<PairListing[]> {
-    return this.#reader.runRead("latest", options.signal, (source) => readPairs(this.#verifier, source));
+    const listingsBySnapshot = new Map<Snapshot, PairListing[]>();
+    try {
+      return await this.#reader.runRead("latest", options.signal, async (source) => {
+        const { snapshot, listings } = await readPairs(this.#verifier, source);
+        listingsBySnapshot.set(snapshot, listings);
+        // After a stale answer the other endpoints are asked too.
+        snapshot.checkAge();
+        return listings;
+      });
+    } catch (error) {
+      const listings = error instanceof StaleError ? listingsBySnapshot.get(error.snapshot) : undefined;
+      if (listings === undefined) throw error;
+      this.#verifier.trust.checkNotForked();
+      return listings;
+    }
   }
 
   async #getSelectedRound(round: number | "latest", options: RoundOptions): Promise<Snapshot> {

@@ -4,6 +4,7 @@ import { UnverifiableError } from "./errors.js";
 import { isHandover } from "./header.js";
 import { verifyLatestHeader } from "./reads.js";
 import { pairListSchema } from "./schema.js";
+import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
 export type PairListing =
@@ -13,11 +14,10 @@ export type PairListing =
   | { pair: string; status: "delisted"; lastListedRound: number };
 
 /** Derives the listings from verified committees. The endpoint can omit a delisted pair, but cannot invent one. */
-export async function readPairs(verifier: Verifier, source: Source): Promise<PairListing[]> {
+export async function readPairs(verifier: Verifier, source: Source): Promise<{ snapshot: Snapshot; listings: PairListing[] }> {
   const minRound = Math.max(verifier.newestRound, 1);
   const answer = await source.endpoint.getJson(pairListSchema, "pairs", { min_round: minRound }, source.signal);
   const committee = await verifyLatestHeader(verifier, source, answer, minRound);
-  verifier.createSnapshot(answer, committee).checkAge();
 
   const hasPending = !isHandover(answer) && answer.pending_committee_hash !== ZERO_HASH;
   const next = await verifier.getCommittee(hasPending ? answer.pending_committee_hash : answer.next_committee_hash, source);
@@ -40,5 +40,5 @@ export async function readPairs(verifier: Verifier, source: Source): Promise<Pai
       throw new UnverifiableError(`pair ${pair} was not delisted after round ${lastListedRound}`);
     listings.set(pair, { pair, status, lastListedRound });
   }
-  return [...listings.values()];
+  return { snapshot: verifier.createSnapshot(answer, committee), listings: [...listings.values()] };
 }

@@ -3,8 +3,8 @@ import { BackgroundChecks } from "./background-checks.js";
 import { preloadPublicKeys } from "./bls.js";
 import { yieldToEventLoop } from "./cancellation.js";
 import { Committee } from "./committee.js";
-import type { Source } from "./endpoint.js";
-import { UnverifiableError } from "./errors.js";
+import type { Endpoint, Source } from "./endpoint.js";
+import { PrunedError, UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
 import { computeMaxLength } from "./json.js";
@@ -30,6 +30,9 @@ export class Verifier {
   readonly #committees = new Map<string, Committee>();
   readonly #newestPricedRounds = new Map<string, number>();
   readonly #branchChecks: BackgroundChecks;
+  readonly #repeatedBranchChecks = new BackgroundChecks(0);
+  /** For each endpoint, a verified round whose branch check it has refused, or not answered in time. */
+  readonly #uncheckedRounds = new Map<Endpoint, number>();
   readonly #forkReportChecks: BackgroundChecks;
 
   /** A read waits at most `maxCheckWaitMs` for a search for a fork. */
@@ -170,16 +173,30 @@ export class Verifier {
   /** A header far ahead of the newest verified one cannot show a fork by itself, so the endpoint's version of that round must. */
   async #checkBranch(header: Header, source: Source): Promise<void> {
     const from = this.newestRound;
-    if (from === 0 || header.previous_round <= from) return;
+    if (from === 0 || header.round <= from) return;
 
-    await this.#branchChecks.runCheck(source, async (checkSource) => {
-      const query = { from, limit: 1, pairs: this.probePairs };
-      const maxLength = computeMaxLength(1, query.pairs);
-      const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, checkSource.signal, maxLength)).rounds;
-      // A later round would advance the newest header without showing a fork.
-      if (round !== undefined && round.previous_round < from) await this.#verifyAcrossHandovers(round, checkSource);
-    });
+    // The newest header has since advanced along this endpoint's branch, so no later check would expose that branch.
+    const uncheckedRound = this.#uncheckedRounds.get(source.endpoint);
+    if (uncheckedRound !== undefined)
+      await this.#repeatedBranchChecks.runCheck(source, (checkSource) => this.#compareRound(uncheckedRound, checkSource));
+    if (header.previous_round > from)
+      await this.#branchChecks.runCheck(source, (checkSource) => this.#compareRound(from, checkSource));
     this.trust.checkNotForked();
+  }
+
+  /** Verifies the endpoint's version of the verified round `from`, and records it as unchecked if it may answer later. */
+  async #compareRound(from: number, source: Source): Promise<void> {
+    const { endpoint, signal } = source;
+    if (this.#uncheckedRounds.get(endpoint) === from) this.#uncheckedRounds.delete(endpoint);
+    try {
+      const query = { from, limit: 1, pairs: this.probePairs };
+      const [round] = (await endpoint.getJson(rangeSchema, "rounds", query, signal, computeMaxLength(1, query.pairs))).rounds;
+      // A later round would advance the newest header without showing a fork.
+      if (round !== undefined && round.previous_round < from) await this.#verifyAcrossHandovers(round, source);
+    } catch (error) {
+      const isFinal = error instanceof UnverifiableError || error instanceof PrunedError;
+      if (!isFinal && !this.#uncheckedRounds.has(endpoint)) this.#uncheckedRounds.set(endpoint, from);
+    }
   }
 
   async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {

@@ -173,6 +173,12 @@ test("the list of pairs follows from the committees", async (context) => {
     await assert.rejects(listPairs(validChain, [{ ...delisting, ...forgery }]), { code: "unverifiable" });
 });
 
+test("the list of pairs is readable in a halt, and comes from the newest round", async (context) => {
+  const endpoints = [await startMockNode(context, [round1]), await startMockNode(context, validChain)];
+  const expected = await createClient(endpoints.slice(1)).client.getPairs();
+  assert.deepEqual(await createClient(endpoints, { now: () => getTimeMs(1000) }).client.getPairs(), expected);
+});
+
 test("a short page ends a window, and the next endpoint is asked", async (context) => {
   const endpoint = await startMockNode(context, validChain, {
     intercept: ({ searchParams }) => {

@@ -119,6 +119,23 @@ test("a branch check that ends after its read still stops the client", { timeout
   assert.throws(() => snapshot.getPrice("BTC-USD"), ForkError);
 });
 
+test("a refused branch check is repeated with the next round", { timeout: 30_000 }, async (context) => {
+  const laterRounds = extendChain(round7, thirdCommittee, [[8, { price: "666" }], [9], [10], [11], [12]]);
+  const branch = [...validChain.slice(0, -1), ...laterRounds.slice(0, -1)];
+  let isOverloaded = true;
+  const endpoint = await startMockNode(context, branch, {
+    intercept: ({ pathname }, response) => pathname === "/v1/rounds" && isOverloaded && Boolean(response.writeHead(503).end()),
+  });
+  const checkpoint = await createCheckpoint(context, validChain);
+  const { client } = createClient([endpoint], { checkpoint, hedgeDelayMs: 20_000, requestTimeoutMs: 20_000, ...setClock(12) });
+  assert.equal((await client.getLatestRound()).round, 11);
+
+  isOverloaded = false;
+  branch.push(getItem(laterRounds, -1));
+  while (!((await client.getLatestRound().catch((error: unknown) => error)) instanceof ForkError))
+    await setTimeout(5, undefined, { signal: context.signal });
+});
+
 test("a view leaves an endpoint that claims a fork and never proves it", { timeout: 30_000 }, async (context) => {
   let checkCount = 0;
   const claimant = await startMockNode(context, validChain, {
