@@ -77,7 +77,7 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
 		return err
 	}
-	d.status = newStatusTracker(d.store, d.logger, d.machine.Status())
+	d.status = newStatusTracker(h.Genesis, d.store, d.logger, d.machine.Status())
 	d.updateFeedPairs()
 	return nil
 }

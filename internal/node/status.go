@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
@@ -20,6 +21,8 @@ const (
 	recoveryTimeout  = 3 * time.Second
 	progressInterval = 5 * time.Second
 	waitLogInterval  = time.Minute
+	// launchGracePeriod after the genesis time, an empty store is unusual.
+	launchGracePeriod = time.Minute
 )
 
 // snapshot is the replica's status as other goroutines may see it.
@@ -37,7 +40,7 @@ type statusTracker struct {
 	// committeeChanged wakes the peerMonitor.
 	committeeChanged wakeup.Signal
 
-	startedAt, refreshedAt, progressLoggedAt time.Time
+	genesisTime, startedAt, refreshedAt, progressLoggedAt time.Time
 	// waitLogAt is when to log Status.WaitReason. It is zero while the member votes.
 	waitLogAt    time.Time
 	loggedHeight uint64
@@ -48,11 +51,11 @@ type statusTracker struct {
 	duplicateReason string
 }
 
-func newStatusTracker(rounds *store.Store, logger *slog.Logger, status replica.Status) *statusTracker {
+func newStatusTracker(genesis *chain.Genesis, rounds *store.Store, logger *slog.Logger, status replica.Status) *statusTracker {
 	now := time.Now()
 	return &statusTracker{
 		store: rounds, logger: logger, committeeChanged: wakeup.New(), startedAt: now, progressLoggedAt: now,
-		loggedHeight: rounds.LatestHeight(), current: snapshot{Status: status},
+		loggedHeight: rounds.LatestHeight(), current: snapshot{Status: status}, genesisTime: time.UnixMilli(genesis.GenesisTimeMs),
 	}
 }
 
@@ -99,6 +102,7 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 	next := snapshot{Status: machine.Status()}
 	next.canServeLatest = previous.canServeLatest || next.IsRecovered ||
 		!next.IsFetching && t.refreshedAt.Sub(t.startedAt) >= recoveryTimeout
+	next.WaitReason = t.explainEmptyStore(next.WaitReason)
 	t.mutex.Lock()
 	t.current = next
 	t.mutex.Unlock()
@@ -106,6 +110,15 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 		t.committeeChanged.Notify()
 	}
 	t.logChanges(&previous.Status, &next.Status)
+}
+
+// explainEmptyStore adds the missing round to waitReason, because the replica does not know that its peers have pruned it.
+func (t *statusTracker) explainEmptyStore(waitReason string) string {
+	isOverdue := t.refreshedAt.Sub(t.startedAt) >= recoveryTimeout && t.refreshedAt.Sub(t.genesisTime) >= launchGracePeriod
+	if waitReason == "" || t.store.LatestHeight() > 0 || !isOverdue {
+		return waitReason
+	}
+	return waitReason + "; no peer has supplied the network's first round: if they all started at checkpoints, start from one too"
 }
 
 func (t *statusTracker) logChanges(previous, next *replica.Status) {
