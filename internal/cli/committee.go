@@ -152,7 +152,7 @@ func newApproveCommand() *cobra.Command {
 
 		addedPairs := slices.DeleteFunc(slices.Clone(document.Pairs), func(pair string) bool { return current.FindPair(pair) >= 0 })
 		if len(addedPairs) > 0 {
-			fmt.Fprintf(session.output, "The approval is in effect. Checking the sources of the added pairs, for up to %s.\n", defaultFeedTimeout)
+			fmt.Fprintf(session.output, "The approval is in effect. Checking the added pairs for up to %s.\n", defaultFeedTimeout)
 		}
 		if err := checkAddedPairs(command.Context(), session.homeDirectory, addedPairs); err != nil {
 			fmt.Fprintf(command.ErrOrStderr(), "oracle: warning: this validator may abstain on added pairs: %v; "+
