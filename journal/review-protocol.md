@@ -71,3 +71,57 @@ No limit is looser. For each default simulator and replica test, the highest vie
 | The test in `staletick_test.go` | Its round is no longer skipped, so it no longer reaches a pulse for an old round. `TestOldPulseIsNotSampledAtOnceAfterAnEarlierEcho` covers that rule |
 | `TestSafetyPackagesImportNoClockAndNoPolicy` | Allows `cmp`, `errors`, `sync` and two safety packages, and covers two more packages |
 | `slow-late-proposals.json` | Vacuous in both releases: no proposal is sent |
+
+# Second pass
+
+Another reviewer read the four fixes and the later changes, and attacked the larger target sizes. The pass was **not clean**: it found a missed deadline, an exclusion and
+a delay, all fixed. It found no fork, no wrong `no_price` and no early reveal. The first pass had run only 120 x 400, and all three faults need a larger size.
+The tests are in `internal/faulttest/sim/scale_test.go`, behind `-long`, with one seed each.
+
+## Faults
+
+| # | Fault | Size, faulty members | Before | After |
+|--:|---|---|---|---|
+| 5 | Faulty members reveal to one honest member only, and the quorum needs it | 120 x 4,000, 39 | 8.0 s; 7 honest leaders fail | 2.3 s; 1 fails |
+| | | 120 x 4,000, 99 light | **Deadline missed** | 2.9 s; 2 fail |
+| 6 | Faulty members withhold 30 reveals from one voter | 120 x 4,000, 39 or 99 | 5.8 s | 1.8 s |
+| 7 | Each faulty member requests the seal just before a reveal | 300 x 400, 250 light | **The reveal is uncounted** | Counted |
+
+**5.** The holder votes only for a block with all those reveals. An offer carries 4 of them, and since entries are charged by size, a leader can request 8 more and then 4 a second.
+The limit that protects the uplink thus also limited the one transfer that progress needs. A leader that was sent an offer now gets the rest of that set once outside the limit.
+The cost, argued: each faulty leader can draw one block from each member, 154 ms of its uplink at 4,000 pairs.
+
+| Attempt | 39 faulty | 99 faulty |
+|---|---|---|
+| Exempt the rest of the offer, and draw the attached entries at random | 3.5 s; 3 honest leaders fail | 3.5 s; 3 fail |
+| Also shuffle the order in which a relay sends. Dropped | 3.5 s | 3.5 s |
+| Instead, limit what a leader sends to relays to 1.5 MiB | 2.3 s; 1 fails | 2.9 s; 2 fail |
+
+The shuffle rested on a wrong guess, that the relays' uplinks were the bottleneck. It was the leader's: 8 copies of 39 reveals are 5 MB, ahead of the proposal.
+With the limit those reveals get 3 relays each, which are all faulty in 1 of 27 cases. The voters then fetch the reveal, or the next leader relays it.
+
+**6.** 30 reveals for one voter are below the threshold for relays, but a proposal holds 4, always the same. Each holder then answered the voter's request with the same 6.
+A leader now uses relays whenever a proposal cannot hold what its voter lacks, and a description that is too large carries a random part.
+
+**7.** This is fault 1 again. Its fix left one whole seal per peer, which grows with the square of the committee: 8 MB here. With 99 faulty members the reveal counted.
+A shared budget that drops requests, as for history, was rejected: faulty members could fill it just before each retry of an honest member. Requests of a seal height now
+wait in one queue, which holds two per peer. The cost, argued: an honest request can wait 1 s in this attack.
+
+## Attacks that failed
+
+| Attack | Result |
+|---|---|
+| A power loss of the writer or of all honest nodes, at three steps of each vote's write, in a handover round whose faulty members withhold and delay messages at random | 149 writes up to view 3, 894 runs with 7 members: no violation |
+| Random selective ticks, with each honest clock exact or 15 s off, and a bare quorum | 300 seeds of 8 rounds with 10 members: none skipped or unpriced. The test keeps 100 |
+| 99 reveals trickled to a member that lacks the decided block | Price age 2.1 s |
+| 38 empty announcements at 4,000 pairs | The first honest proposal is decided, in view 6 after 3.9 s |
+
+## Read without a finding
+
+| Subject | Conclusion |
+|---|---|
+| The queue of certificates | Only a needed certificate costs a pairing, and a forged one makes its sender an offender. So a valid certificate or quorum waits for one pairing per faulty member, and the queue grows only for that long |
+| Incumbents | Whoever fails view 2 evicts an honest incumbent, and a faulty one follows in a third of the cases. Either costs one view per height, because later views ignore incumbents |
+| Packages `signing` and `recovery` | A replayed own vote or commit cannot fake a loss: the log restores every vote of the window, and older ones are ignored |
+
+Open, argued: the timeouts of led views do not grow with the size of a reveal. Attacks at 4,000 pairs that combine faults 2 and 5 with faulty leaders were not run.

@@ -13,6 +13,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/timer"
 )
 
 // splitAttack fails views 0 and 1 of splitHeight. The faulty members withhold all their messages of that height. One of
@@ -52,7 +53,8 @@ func (a *splitAttack) startSplit(from int, message *wire.Message) {
 		return
 	}
 	a.hasStarted = true
-	a.Schedule(a.Now()+255*time.Millisecond, func() {
+	transferTime := timer.NewTiming(period, 0, cappedMemberCount).GetRevealTransferTime(cappedMemberCount, a.config.Committees[0].PairCount)
+	a.Schedule(a.Now()+transferTime+255*time.Millisecond, func() {
 		a.Send(a.findNearestFaulty(target), target, a.reveals[a.faulty[0]])
 		a.announce(a.faulty[0], append(a.listHonestNodes(), a.faulty[1]))
 	})

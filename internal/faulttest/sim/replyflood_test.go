@@ -17,17 +17,9 @@ const (
 	splitHeight = 4
 )
 
-// newCappedAttack has 120 members, 400 pairs and links of 100 Mbit/s. Faulty members have weight 1, and honest members
-// have the least weight that keeps the faulty weight below a third.
+// newCappedAttack has 120 members, 400 pairs and links of 100 Mbit/s.
 func newCappedAttack(faultyCount int) (*sim.Config, *script) {
-	config, s := newAttack(cappedMemberCount, faultyCount)
-	config.Rounds = 2
-	config.BandwidthMbit = sim.OrdinaryBandwidthMbit
-	config.Committees[0].PairCount = 400
-	for _, node := range s.listHonestNodes() {
-		config.Committees[0].Weights[node] = uint64(2*faultyCount/(cappedMemberCount-faultyCount) + 1)
-	}
-	return config, s
+	return networkSize{cappedMemberCount, 400, faultyCount}.newAttack()
 }
 
 func newMemberBitmap(members []int) chain.Bitmap {

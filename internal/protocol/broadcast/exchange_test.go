@@ -193,3 +193,19 @@ func TestRequestedRevealsAreLimitedByCountAndBySize(t *testing.T) {
 		require.Len(t, h.takeMessages()[1], expectedCount, "%d pairs", pairCount)
 	}
 }
+
+// The rate limit allows 10 reveals of this size.
+func TestLeaderGetsTheRestOfAnOfferOnceOutsideItsRateLimit(t *testing.T) {
+	const leader = 1
+	h := newPriceHeight(40, 8192)
+	h.deliverReveals(listMembers(40)...)
+	h.announceSet(listMembers(15))
+	h.OfferBlock(leader, h.pool.BuildAll())
+	h.takeMessages()
+
+	missing := h.members.NewBitmap(listMembers(40)[15:]...)
+	for _, expectedCount := range []int{25, 10, 0} {
+		h.AnswerEntryRequest(leader, missing)
+		require.Len(t, h.takeMessages()[leader], expectedCount)
+	}
+}

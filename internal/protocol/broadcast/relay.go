@@ -14,13 +14,15 @@ const (
 	maxDirectSize = 512 << 10
 	// relayCount relays of one reveal are all faulty in 1 of 6,500 cases, if a third of the weight is.
 	relayCount = 8
+	// maxRelayRequestsSize bounds the reveals that a leader sends to relays ahead of its proposal: 126 ms of that uplink.
+	maxRelayRequestsSize = 1536 << 10
 )
 
-// Spread has relays send the reveals of block that announcers lack, if they are too many for this member's uplink.
-// It reports whether it did. The relays are drawn in private, so faulty members cannot arrange to be chosen.
+// Spread has relays send the reveals of block that announcers lack, if they are too many for this member's uplink
+// or for one proposal. It reports whether it did. The relays are drawn in private, so faulty members cannot arrange to be chosen.
 func (e *Exchange) Spread(block *pool.Block) (isRelayed bool) {
 	missing, missingSize := e.findMissingReveals(block)
-	if missingSize <= maxDirectSize {
+	if missingSize <= maxDirectSize && e.fitsProposals(block) {
 		return false
 	}
 
@@ -32,21 +34,47 @@ func (e *Exchange) Spread(block *pool.Block) (isRelayed bool) {
 	return true
 }
 
+// fitsProposals reports whether each announcer's proposal can hold the reveals of block that it lacks.
+func (e *Exchange) fitsProposals(block *pool.Block) bool {
+	if e.pool.IsSeal() {
+		return true
+	}
+	for member := range e.Announcers.All() {
+		missing := e.listMissingEntries(block, e.senders[member].announcement.Description)
+		if sumEntrySizes(missing) > e.getAttachedSizeLimit() {
+			return false
+		}
+	}
+	return true
+}
+
 // assignRelays returns the authors that each member relays, at most relayCount. Every reveal gets a relay before any gets
-// its next, so that many missing reveals get fewer relays each.
+// its next, so that many or large missing reveals get fewer relays each.
 func (e *Exchange) assignRelays(missing []int) (assignments [][]int) {
 	assignments = make([][]int, len(e.senders))
-	random := rand.New(rand.NewPCG(e.drawSalt(), 0))
-	for _, author := range slices.Repeat(missing, relayCount) {
+	random := e.newRandom()
+	attachedSize := 0
+	for index, author := range slices.Repeat(missing, relayCount) {
+		if index >= len(missing) && attachedSize > maxRelayRequestsSize {
+			break
+		}
+
 		relay := e.drawRelay(random, func(announcer int) bool {
 			return len(assignments[announcer]) < relayCount && !slices.Contains(assignments[announcer], author)
 		})
-		if relay >= 0 {
-			assignments[relay] = append(assignments[relay], author)
+		if relay < 0 {
+			continue
+		}
+
+		assignments[relay] = append(assignments[relay], author)
+		if !e.getAnnouncedSet(relay).Has(author) {
+			attachedSize += len(e.pool.GetEntry(author).Encoded)
 		}
 	}
 	return assignments
 }
+
+func (e *Exchange) newRandom() *rand.Rand { return rand.New(rand.NewPCG(e.drawSalt(), 0)) }
 
 // drawRelay returns an announcer that isEligible accepts, or -1. The draw is by weight, because faulty members can be the majority.
 func (e *Exchange) drawRelay(random *rand.Rand, isEligible func(announcer int) bool) (relay int) {

@@ -3,8 +3,6 @@ package peers
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -29,9 +27,6 @@ func (t *Table) AnswerFromHistory(answer func()) {
 		t.reportDrop(wire.DropRateLimited)
 		return
 	}
-	queuedCount := len(t.outbox)
-	answer()
-	for _, envelope := range t.outbox[queuedCount:] {
-		t.ChargeHistory(proto.Size(envelope.Message))
-	}
+	size := t.measureAnswer(answer)
+	t.ChargeHistory(size)
 }

@@ -88,6 +88,9 @@ type Table struct {
 	// memberCount scales the limit on entries.
 	memberCount   int
 	historySentAt time.Duration
+	// pacedRequests wait until the earlier paced replies have left, at pacedSentAt.
+	pacedRequests []pacedRequest
+	pacedSentAt   time.Duration
 }
 
 // NewTable returns an empty table. reportDrop counts the messages that are not acted on.

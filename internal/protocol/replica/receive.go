@@ -86,6 +86,8 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 		r.reportDrop(wire.DropNonMember)
 	case isHistory:
 		r.peers.AnswerFromHistory(func() { h.receive(member, message) })
+	case isEntriesRequest(message) && h.pool.IsSeal():
+		r.peers.AnswerPaced(p, message, func() { h.receive(member, message) })
 	default:
 		h.receive(member, message)
 	}
