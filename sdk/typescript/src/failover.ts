@@ -81,6 +81,14 @@ export class EndpointPool {
     return this.endpoints.indexOf(first) < this.endpoints.indexOf(endpoint);
   }
 
+  /** Runs `read` on all endpoints at once, for at most the hedge delay of a lookup, and ignores its failures. */
+  async askEveryEndpoint(read: (source: Source) => Promise<unknown>): Promise<void> {
+    const timeoutMs = this.options.hedgeDelaysMs.lookup;
+    await Promise.allSettled(
+      this.endpoints.map((endpoint) => runWithTimeout(undefined, timeoutMs, (signal) => read({ endpoint, signal }))),
+    );
+  }
+
   recordSuccess(endpoint: Endpoint): void {
     this.#backoffs.delete(endpoint);
   }

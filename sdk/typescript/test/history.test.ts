@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { GapError, StaleError } from "../src/index.js";
 import type { Round } from "../src/schema.js";
 import * as chain from "./support/chain.js";
-import { createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const { firstCommittee, secondCommittee, thirdCommittee, genesis, signRound, validChain } = chain;
@@ -177,6 +177,22 @@ test("the list of pairs is readable in a halt, and comes from the newest round",
   const endpoints = [await startMockNode(context, [round1]), await startMockNode(context, validChain)];
   const expected = await createClient(endpoints.slice(1)).client.getPairs();
   assert.deepEqual(await createClient(endpoints, { now: () => getTimeMs(1000) }).client.getPairs(), expected);
+});
+
+test("an endpoint cannot deny a delisting", async (context) => {
+  const lastCommittee = chain.createCommittee(31, ["NIL-USD", "NEW-USD"], secondCommittee.hash);
+  const handover = signRound(round3, 6, secondCommittee, { next: lastCommittee });
+  const rounds = [round1, round2, round3, handover, ...chain.extendChain(handover, lastCommittee, [[7], [8]])];
+  const committees = [firstCommittee, secondCommittee, lastCommittee];
+  const checkpoint = await createCheckpoint(context, rounds, { committees });
+  const listings = [{ pair: "BTC-USD", status: "delisted", last_listed_round: 6 }];
+  const endpoints = [
+    await startMockNode(context, rounds, { committees }),
+    await startMockNode(context, rounds, { committees, listings }),
+  ];
+  const { client } = createClient(endpoints, { checkpoint });
+  await assert.rejects(client.getPrice("BTC-USD"), { code: "delisted" });
+  await assert.rejects(client.getPrice("ZZZ-USD"), { code: "unknown_pair" });
 });
 
 test("a short page ends a window, and the next endpoint is asked", async (context) => {
