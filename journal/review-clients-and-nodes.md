@@ -41,7 +41,7 @@ SDK clients still refuse them, but plain HTTP readers would not.
 
 Checking the age before each append closed that, and failed `TestStartsAfterACheckpoint`, which requires a running gateway to resume after a
 halt of 14 days. That is the Recovery invariant, and a node cannot tell such a halt from a retirement that it missed. The check was withdrawn,
-and docs/sdk.md states the limit.
+and the [second pass](#second-pass) restored it.
 
 ## Limits that remain
 
@@ -71,3 +71,59 @@ earlier review with its original. None of the latter lost a limit or an assertio
 
 `go test ./internal/gateway` took 102 s, because a test that sleeps for 60 s ran after two sequential ones of 20 s. The two connection tests now start
 their waits first, and it takes 61 s with the same limits. A new test covers a validator's repair from several answers.
+
+## Second pass
+
+Another reviewer read the seven fixes, the transport's admission, the store's repair and the history slots. This pass was not clean. It found no fault
+in those parts, but it confirmed the faults below. None lets an endpoint without a quorum's keys forge a price.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A running gateway extended a tip of any age | It applies the check of its start before each subscription and batch. Its log, status and doctor name the cause | `TestRunningGatewayDoesNotExtendAnExpiredChain` |
+| After a refused or timed-out check of a longer branch, no fork alarm followed: the checkpoint had moved to that branch, so nothing was compared again | Both SDKs repeat that check in the background with each new round | `TestRefusedBranchCheckIsRepeated`, `isolation.test.ts` |
+| One endpoint turned `delisted` into `unknown_pair`, in Go for a whole term | For an unlisted pair, both SDKs ask every endpoint once per term, for at most the hedge delay | `TestEndpointCannotDenyADelisting`, `history.test.ts` |
+| TypeScript's `getPairs` threw `stale` in a halt | It returns the list of the newest stale answer, as Go does | `history.test.ts` |
+| A gateway's `OraclePairsUnpriced` fired for FX each weekend | It skips a pair that was unpriced a week ago, but priced half a week ago | `alerts_test.yml` |
+| An empty validator did not say which round it lacks | Its `wait_reason` names the first round and the remedy | `TestEmptyValidatorNamesTheMissingRoundAfterTheLaunch` |
+
+**The gateway.** `TestStartsAfterACheckpoint` required the very behavior that is now refused, 14 days and about 90 s after the tip. A grace period
+would have passed it, and only moved the limit. Storing the round without serving it would have let a restart trust it. So the test now
+requires the refusal, restarts once with `--trust-expired-checkpoint`, and keeps all its later assertions. The cost is an exception to Recovery:
+after a halt of over 14 days a gateway needs its operator, as every SDK client does.
+
+**The short wait for a branch check** gives an endpoint nothing unless a quorum has signed two branches, because every price still needs a certificate
+of the checkpoint's term. In a real fork the alarm follows if the endpoint eventually answers honestly. A lying endpoint can send the client's own round,
+or claim that it is pruned, and no wait changes that. The client then needs a header from an endpoint on the other branch, or a node's fork report.
+
+**The alert.** A plain comparison with last week would silence a pair that stays unpriced, so the rule has the second term.
+
+**`committee approve`** still takes 10 s for a pair that no vendor lists. One vendor ignores an unknown symbol, which looks like a quiet market.
+The approval precedes that wait, and the command now says so.
+
+### Suspicions without a finding
+
+| Suspicion | Result |
+|---|---|
+| The TLS budget closes an honest connection whose frames end near a record's end | No: `TestRecordBudgetAdmitsHonestFramesAtRecordBoundaries`, which fails with one record less |
+| The 14-day check stops a gateway after shorter halts, or during a catch-up from a recent checkpoint | No: both tests in `expiry_test.go` |
+| A replayed duplicate refusal suspends a validator; an eviction or a reset of the limiters locks a member out | Read only. A suspension needs over a third of the weight, and outbound dials bypass admission |
+| Staged forged rounds block a repair; the scrub rejects a genuine round | Read only. A failed repair discards them, and a forged round links to its genuine parent |
+| Retired keys forge an earlier handover | Read only. The checkpoint's terms fix its round. Without a checkpoint, only a reader with an expired root needs that handover |
+
+### On a devnet
+
+Four validators, 40 pairs and a 2 s period.
+
+| Case | Result |
+|---|---|
+| A full tmpfs under the checkpoints of the Go liquidator and the TypeScript README's engine, beside a hung endpoint and one with 4 MB replies | Both processed every round after their first, and logged the failed writes. `oracle price` took 0.55 s |
+| A gateway from a checkpoint after two handovers, with those two endpoints as upstreams | It followed with a peak of 65 MB. Its bundle passed an audit from genesis |
+| 150 stalled history downloads | The latest price took at most 5 ms on a validator with every slot taken, and a restarted client 30 ms. On the gateway it took 12 ms, but the history was too small to fill its slots |
+| A halt of 26 s | `oracle price`, `--at` and `time_ms` all gave `stale` |
+
+### Limits that remain
+
+- A running validator applies no 14-day rule.
+- A node that started at a checkpoint does not list earlier delistings. A TypeScript client still believes an unsigned `delisted` for an unlisted pair, and a view's snapshot makes no search.
+- The alert still fires in a gateway's first weekend, on holidays, and for the hour that daylight saving time shifts.
+- On a full disk a client cannot save the proof of a fork, so its alarm does not survive a restart.
