@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -139,4 +140,36 @@ func TestEmptyAnnouncementsCannotDisplaceRevealsOf4000Pairs(t *testing.T) {
 	a.config.Committees[0].PairCount = 4000
 	a.emptyAnnouncerCount = 38
 	a.requireFirstHonestLeader(t)
+}
+
+// This adds empty announcements to TestRevealsOfOneHolderCannotDelayARound. More than 2 honest leaders fail, so the simulator's
+// check of progress would fail too. The round must still leave half a period for slow clocks.
+func TestOneHolderAndEmptyAnnouncementsCannotCauseAMissedDeadline(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	const holder = 1
+	config, s := networkSize{cappedMemberCount, 4000, 99}.newAttack()
+	config.Liveness = sim.LivenessNone
+	config.ForgeRoundTrip = forgeZeroRoundTrip
+	s.isDelivered = func(from, to int, message *wire.Message) bool {
+		isEarlier := message.Height < splitHeight && message.GetSyncResponse() == nil
+		return isEarlier || message.Height == splitHeight && to == holder && isRevealOf(from, message)
+	}
+
+	announceEmptySets := sync.OnceFunc(func() {
+		frozen := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newMemberBitmap(nil)}
+		for _, node := range s.faulty {
+			s.sendToHonest(node, &wire.Message{Height: splitHeight, Body: &wire.Message_Frozen{Frozen: frozen}})
+		}
+	})
+	s.observeMessage = func(_ int, message *wire.Message) {
+		if message.Height == splitHeight && message.GetFrozen() != nil {
+			announceEmptySets()
+		}
+	}
+
+	published := runAttack(t, config).FindRound(2)
+	require.NotNil(t, published, "round 2 is unpublished at its deadline")
+	t.Logf("price age %v", getPriceAge(published))
+	require.Less(t, getPriceAge(published), period/2)
 }
