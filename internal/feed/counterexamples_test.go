@@ -277,3 +277,16 @@ func TestFailedVendorDoesNotDisputeAJumpThatItFollowed(t *testing.T) {
 			collectPricesAfterEvent(t, 2, newFallingExchange("binance", 70), newFallingExchange("kraken", 70), failing))
 	})
 }
+
+// The true price is 80. One vendor froze X-USD at 100 before the start, and the other wrongly holds 100 while its sizes grow.
+func TestQuoteFrozenBeforeARestartIsNoSecondVendorAfterFourMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := feed.ParseConfig(t, feed.FormatSources("frozen"+polledBookKeys, "wrong"+polledBookKeys))
+		f := feed.StartMockFeed(t, mockPeriod, config, feed.MockVendors{
+			"frozen": servePolledBook(0, func(time.Duration) mockBook { return newBook(100, 0, time.Second) }),
+			"wrong":  servePolledBook(0, func(elapsed time.Duration) mockBook { return newBook(100, elapsed, time.Millisecond) }),
+		})
+		collectPrices(f, int(4*time.Minute/mockPeriod), "X-USD")
+		requireCorrectOrUnpriced(t, 80, collectPrices(f, 10, "X-USD"))
+	})
+}

@@ -78,7 +78,7 @@ func (b *Ballot) confirmSmallMove(tolerance float64) Decision {
 	voter := &b.voters[0]
 	for index := range b.Votes {
 		v := &b.Votes[index]
-		if v.State != StateSuperseded || v.Vendors&voter.Vendors != 0 || !v.isNarrow(tolerance) || !voter.isNarrow(tolerance) {
+		if v.State != StateSuperseded || v.isUnproven || v.Vendors&voter.Vendors != 0 || !v.isNarrow(tolerance) || !voter.isNarrow(tolerance) {
 			continue
 		}
 		price := min(max(voter.Value, v.low), v.high)
@@ -149,6 +149,7 @@ func (b *Ballot) decideMergedVotes(limits PairLimits) Decision {
 	}
 
 	b.addConfirmations(price, limits.Tolerance)
+	b.removeUnprovenSupporters()
 	if b.supporters.countVotes() < limits.MinSources {
 		return Decision{Outcome: OutcomeTooFewVendors}
 	}
@@ -233,6 +234,15 @@ func (b *Ballot) removeUndecidedSupporters(price float64) {
 			if v.getGap(stopped, v.Value, stopped.Value, 0) <= 0 {
 				b.supporters &^= 1 << voterIndex
 			}
+		}
+	}
+}
+
+// removeUnprovenSupporters keeps a restart from making a frozen quote the second vendor for long. Such a quote can still dissent.
+func (b *Ballot) removeUnprovenSupporters() {
+	for index := range b.merged {
+		if b.merged[index].isUnproven {
+			b.supporters &^= 1 << index
 		}
 	}
 }
