@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,16 +70,33 @@ func TestCancellationsKeepAPolledBookCurrentForOneRoundAtMost(t *testing.T) {
 
 // The books freeze 20 s before the sample. The stream moves before the last refresh of their caches.
 func TestRefreshOfACacheDoesNotDateAChange(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		frozen := servePolledBook(time.Second*3/2, func(elapsed time.Duration) mockBook {
-			return newBook(100, min(elapsed, eventAt-15*time.Second), time.Millisecond)
+	for _, stallDuration := range []time.Duration{0, time.Minute} {
+		t.Run("earlier_stall="+stallDuration.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				frozen := addStall(time.Minute, stallDuration, servePolledBook(time.Second*3/2, func(elapsed time.Duration) mockBook {
+					return newBook(100, min(elapsed, eventAt-15*time.Second), time.Millisecond)
+				}))
+				moving := newMovingExchange("binance", 80)
+				moving.startedAt = time.Now()
+				keys := polledBookKeys + "\ntimestamp_path = 'time'"
+				f := startMixedFeed(t, feed.FormatSources("a"+keys, "b"+keys), feed.MockVendors{"a": frozen, "b": frozen}, moving)
+				require.NotZero(t, collectPrices(f, historyRoundCount, "X-USD")[historyRoundCount-1], "price before the event")
+				requireCorrectOrUnpriced(t, 80, collectPrices(f, 5, "X-USD"))
+			})
 		})
-		moving := newMovingExchange("binance", 80)
-		moving.startedAt = time.Now()
-		keys := polledBookKeys + "\ntimestamp_path = 'time'"
-		f := startMixedFeed(t, feed.FormatSources("a"+keys, "b"+keys), feed.MockVendors{"a": frozen, "b": frozen}, moving)
-		require.NotZero(t, collectPrices(f, historyRoundCount, "X-USD")[historyRoundCount-1], "price before the event")
-		requireCorrectOrUnpriced(t, 80, collectPrices(f, 5, "X-USD"))
+	}
+}
+
+// addStall repeats the last response of handler for duration, once delay has passed.
+func addStall(delay, duration time.Duration, handler http.HandlerFunc) http.HandlerFunc {
+	stallsAt := time.Now().Add(delay)
+	var recorder *httptest.ResponseRecorder
+	return feed.Serialize(func(writer http.ResponseWriter, request *http.Request) {
+		if elapsed := time.Since(stallsAt); elapsed < 0 || elapsed >= duration {
+			recorder = httptest.NewRecorder()
+			handler(recorder, request)
+		}
+		_, _ = writer.Write(recorder.Body.Bytes())
 	})
 }
 
