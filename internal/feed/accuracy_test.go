@@ -83,14 +83,11 @@ func (b *bookTest) measureRounds(count int) *accuracy {
 }
 
 // Changed requirement: last trades had a floor of 99.9%, while an old trade could outvote a move and stayed live for 10 minutes.
-func getMinPricedShare(isLastTrade bool, period time.Duration) float64 {
-	switch {
-	case !isLastTrade:
-		return 0.999
-	case period == 30*time.Second:
+func getMinPricedShare(isLastTrade bool) float64 {
+	if isLastTrade {
 		return 0.9913
 	}
-	return 0.985
+	return 0.999
 }
 
 // TestHealthyPairsArePricedAtRealUpdateRates asserts no error bound for last trades, which are too old for one.
@@ -113,7 +110,7 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					start := test.measureRounds(int(5 * time.Minute / period))
 					steady := test.measureRounds(map[bool]int{true: 1200, false: 40}[*isLong])
 					t.Logf("%s: first 5 minutes: %s; then: %s", t.Name(), start, steady)
-					require.GreaterOrEqual(t, steady.getPricedShare(), getMinPricedShare(isLastTrade, period))
+					require.GreaterOrEqual(t, steady.getPricedShare(), getMinPricedShare(isLastTrade))
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
 					}
