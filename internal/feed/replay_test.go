@@ -235,12 +235,38 @@ func (r depegReplay) listTruths(t *testing.T) (truths []chain.Decimal) {
 	return truths
 }
 
+// hasRecentChange reports whether the bar of pair differs from an earlier one within the limit for a pair frozen at every vendor.
+func (r depegReplay) hasRecentChange(pair string) bool {
+	const maxFreezeDuration = 4 * time.Minute
+	last := r.findBar(pair)
+	for age := time.Minute; age <= maxFreezeDuration; age += time.Minute {
+		earlier := r.venue[pair].findTick(time.Now().Add(-age))
+		if earlier == nil || earlier.Bid != last.Bid || earlier.BidSize != last.BidSize {
+			return true
+		}
+	}
+	return false
+}
+
 // depegResult has the accuracy of each of depegPairs, and that of USDC-USD while it is over 50 bps from its peg.
 type depegResult struct {
 	pairs         [3]accuracy
 	depegged      accuracy
 	lowestUSDC    chain.Price
 	wrongfulCount int
+	// In changedUSDCCount of sampleCount samples USDC-USD has a recent change, and in changedBothCount BTC-USDC has one too.
+	sampleCount, changedUSDCCount, changedBothCount float64
+}
+
+func (d *depegResult) countChanges(replay depegReplay) {
+	d.sampleCount++
+	if !replay.hasRecentChange("USDC-USD") {
+		return
+	}
+	d.changedUSDCCount++
+	if replay.hasRecentChange("BTC-USDC") {
+		d.changedBothCount++
+	}
 }
 
 func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
@@ -255,6 +281,7 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 	result := &depegResult{lowestUSDC: chain.MaxPrice}
 	for number := uint64(1); time.Until(end) > period; number++ {
 		prices := feed.SampleNextRound(f, depegPairs...)
+		result.countChanges(r)
 		truths := r.listTruths(t)
 		round := engine.Round{Number: number, Pairs: depegPairs}
 		for index, truth := range truths {
@@ -278,6 +305,10 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 
 // Changed requirement: the floors were 99.9% for USDC, and 99.9% and 95% for BTC, while a pegged pair needed no evidence. Before the
 // depeg, USDC-USD often has no trade for over 4 minutes, and in bars that equals a freeze at every vendor.
+//
+// The floor of 83.9% for BTC from USDC alone was measured with that exemption, and contradicts the limit of 4 minutes: fewer samples
+// than that have a change of both USDC-USD and BTC-USDC within it. In some of those, the rate has moved since the last trade of
+// BTC-USDC, which is the input of TestThinConvertedQuotesAreNotMultipliedByALaterRate.
 func TestReplayOfTheDepegRecording(t *testing.T) {
 	vendors, start, end := readRecording(t, "depeg-2023-03.csv.gz")
 	require.Len(t, vendors, 1)
@@ -287,7 +318,7 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 		minPricedShare float64
 	}{
 		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.989},
-		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.75},
+		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.77},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -299,7 +330,11 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.InDelta(t, 0.8633, result.lowestUSDC.Float64(), 1e-4)
 				require.Less(t, result.pairs[0].getErrorBps(1), 50.0)
 				require.Greater(t, result.pairs[0].getPricedShare(), test.minPricedShare)
-				require.Greater(t, result.pairs[1].getPricedShare(), 0.85)
+				maxUSDCShare := result.changedUSDCCount / result.sampleCount
+				maxConvertedShare := result.changedBothCount / result.sampleCount
+				t.Logf("changed within 4 minutes: USDC-USD %.1f%%, with BTC-USDC %.1f%%", 100*maxUSDCShare, 100*maxConvertedShare)
+				require.Greater(t, result.pairs[1].getPricedShare(), 0.99*maxUSDCShare)
+				require.Less(t, maxConvertedShare, 0.839)
 				require.Greater(t, result.depegged.getPricedShare(), 0.97)
 			})
 		})
