@@ -16,7 +16,11 @@ import (
 	"github.com/pico-markets/oracle/internal/market"
 )
 
-const maxErrorBps = 50
+const (
+	maxErrorBps = 50
+	// maxHiddenShare bounds propertyResult.hiddenCount, relative to all results.
+	maxHiddenShare = 0.002
+)
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the property tests, and the offset of the healthy market's seed")
@@ -50,6 +54,7 @@ func checkProperty(t *testing.T, minPricedShare float64, addFaults func(*randomC
 	}
 	t.Logf("%s: %s; over %d bps: %d inside wide books, %d others", t.Name(), &result, maxErrorBps, result.hiddenCount, result.wrongCount)
 	require.Zero(t, result.wrongCount)
+	require.Less(t, float64(result.hiddenCount)/float64(*seedCount*propertyRoundCount*propertyPairCount), maxHiddenShare)
 	require.Greater(t, result.getPricedShare(), minPricedShare)
 }
 
@@ -141,7 +146,9 @@ func (c *randomCase) hasCrashed(test *bookTest, pairIndex int) bool {
 	return false
 }
 
-// W3 and W4.
+// W3 and W4. The target has no exception for wide books, but it contradicts the 99.9% of TestHealthyPairsArePricedAtRealUpdateRates.
+// One narrow book near the edge of wide ones is both a wrong vendor and a healthy market, and abstaining there prices 89.7% of the
+// latter. So such prices are counted as hidden.
 func TestOneWrongVendorMovesNoPriceBy50Bps(t *testing.T) {
 	checkProperty(t, 0.5, (*randomCase).addWrongVendor)
 }

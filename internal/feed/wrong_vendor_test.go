@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -14,11 +15,13 @@ import (
 	"github.com/pico-markets/oracle/internal/feed"
 )
 
-// vendorMove is what one of five vendors quotes from eventAt on. Every price is 100 until then.
+// vendorMove is what one vendor quotes from eventAt on. Every price is 100 until then.
 type vendorMove struct {
 	// busyPrice applies to the first movedCount busy pairs, and quietPrice to X-USD. Zero means 100.
 	busyPrice, quietPrice float64
 	movedCount            int
+	// quietBid, unless it is zero, is the bid of X-USD from the start.
+	quietBid float64
 	// isFrozen stops all books 15 s before eventAt.
 	isFrozen bool
 }
@@ -43,6 +46,7 @@ func (m vendorMove) serveBooks(pairs []string) http.HandlerFunc {
 				book = newBook(selectPrice(elapsed, 100, m.quietPrice), elapsed, time.Millisecond)
 			case index == 0:
 				book = newBook(100, elapsed+quietInterval-lastChangeAt%quietInterval, quietInterval)
+				book.bid = cmp.Or(m.quietBid, book.bid)
 			case index <= m.movedCount:
 				book = newBook(selectPrice(elapsed, 100, m.busyPrice), elapsed, time.Millisecond)
 			}
@@ -50,6 +54,29 @@ func (m vendorMove) serveBooks(pairs []string) http.HandlerFunc {
 		}
 		_ = json.NewEncoder(writer).Encode(entries)
 	}
+}
+
+// sampleQuietPairAfterEvent returns the first price of X-USD after eventAt.
+func sampleQuietPairAfterEvent(t *testing.T, vendors ...vendorMove) chain.Price {
+	pairs := []string{"X-USD"}
+	for index := range busyPairCount {
+		pairs = append(pairs, fmt.Sprintf("BUSY%d-USD", index))
+	}
+
+	var sources string
+	handlers := feed.MockVendors{}
+	for index, vendor := range vendors {
+		sources += feed.FormatSources(fmt.Sprint("v", index, polledBookKeys))
+		handlers[fmt.Sprint("v", index)] = vendor.serveBooks(pairs)
+	}
+
+	f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, sources), handlers)
+	for range historyRoundCount {
+		feed.SampleNextRound(f, pairs...)
+	}
+	price := feed.SampleNextRound(f, pairs...)[0]
+	require.Equal(t, price, f.Inspect().Pairs[0].Price)
+	return price
 }
 
 // In every case the first vendor moves X-USD, and the four others have not changed it since. Only the busy pairs differ.
@@ -71,23 +98,7 @@ func TestBusyPairsTellAWrongVendorFromACrash(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				pairs := []string{"X-USD"}
-				for index := range busyPairCount {
-					pairs = append(pairs, fmt.Sprintf("BUSY%d-USD", index))
-				}
-				var sources string
-				handlers := feed.MockVendors{}
-				for index, vendor := range test.vendors {
-					sources += feed.FormatSources(fmt.Sprint("v", index, polledBookKeys))
-					handlers[fmt.Sprint("v", index)] = vendor.serveBooks(pairs)
-				}
-
-				f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, sources), handlers)
-				for range historyRoundCount {
-					feed.SampleNextRound(f, pairs...)
-				}
-				price := feed.SampleNextRound(f, pairs...)[0]
-				require.Equal(t, price, f.Inspect().Pairs[0].Price)
+				price := sampleQuietPairAfterEvent(t, test.vendors[:]...)
 				if test.isPriced {
 					require.InDelta(t, 100, price.Float64(), 0.01)
 				} else {
@@ -96,4 +107,13 @@ func TestBusyPairsTellAWrongVendorFromACrash(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Both right books are 98.1/100.01. The wrong vendor is 1.5% low on every pair, which is inside them.
+func TestWrongVendorDoesNotChooseThePriceInsideWideBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wide := vendorMove{quietBid: 98.1}
+		wrong := vendorMove{busyPrice: 98.5, quietPrice: 98.5, movedCount: busyPairCount}
+		require.Equal(t, chain.NoPrice, sampleQuietPairAfterEvent(t, wrong, wide, wide))
+	})
 }

@@ -38,7 +38,7 @@ type Decision struct {
 type Ballot struct {
 	// Votes has one element for each source of the pair, at most 32. Decide updates their states.
 	Votes []Vote
-	// WrongVendor supersedes no quote within its error.
+	// WrongVendor supersedes no quote within its error, and can confirm a price but not set it.
 	WrongVendor WrongVendor
 
 	// merged has one vote per vendor, of which voters is the prefix that can vote. supporters is a subset of merged.
@@ -164,8 +164,9 @@ func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
 		return b.findDispersedPrice(limits.Tolerance)
 	}
 
-	central := findCentralRange(b.voters, b.supporters, &b.sides)
-	price, isAccepted := central.findPrice(b.voters, b.supporters)
+	selected := b.WrongVendor.removeVote(b.voters, b.supporters)
+	central := findCentralRange(b.voters, selected, &b.sides)
+	price, isAccepted := central.findPrice(b.voters, selected)
 	switch {
 	case isAccepted && central.getRelativeWidth(b.voters) <= limits.MaxWidth:
 		return price, OutcomePriced

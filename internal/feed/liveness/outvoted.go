@@ -24,6 +24,16 @@ func (w WrongVendor) explainsGap(v, other *Vote, tolerance float64) bool {
 	return other.Vendors == w.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= w.maxError
 }
 
+// removeVote returns selected without the vendor's vote, unless no other would be left. It could choose any price inside wide books.
+func (w WrongVendor) removeVote(votes []Vote, selected voteSet) voteSet {
+	for index := range votes {
+		if votes[index].Vendors == w.vendor && selected != 1<<index {
+			return selected &^ (1 << index)
+		}
+	}
+	return selected
+}
+
 // ErrorTally finds the WrongVendor of one sample. Its arrays are indexed by the bit of a vendor.
 type ErrorTally struct {
 	liveCounts [maxVoteCount]int

@@ -95,7 +95,7 @@ func (b *Ballot) newRate(decision Decision, tolerance float64) Rate {
 	return rate
 }
 
-// selectLastMover sorts supporters. It skips the vote that moved last if two others are narrow: that vote cannot move their median.
+// selectLastMover sorts supporters. It skips the vote that moved last if two others are narrow: the median stays between those two.
 func selectLastMover(supporters []Vote, tolerance float64) Vote {
 	slices.SortStableFunc(supporters, func(first, second Vote) int { return cmp.Compare(second.moves.movedAt, first.moves.movedAt) })
 	if len(supporters) > 2 && supporters[1].isNarrow(tolerance) && supporters[2].isNarrow(tolerance) {
