@@ -211,3 +211,40 @@ In the simulator (8 of 31 members, 30 seeds) the seal took up to 8 views on 0fe8
 | The short schedule, on the new feed | `coverage` failed too. One vendor that turned 300 bps wrong left 201 of 400 pairs without a price, and 20 after 24 s |
 | The same run, at 3 s | The chain halted for good at 352 s, by an error of the schedule. The Byzantine third withheld certificates while another member lost its disk. Back on honest code, those members learned of votes that their logs lacked, and rightly refused to vote. That phase now omits this behavior |
 | The short schedule again | The chain recovered. `warm-up` and `coverage` still failed, with 191 of 400 pairs unpriced after the wrong vendor. At 3 s one round missed its deadline, between the two lost disks beside the Byzantine third. Every other row with a case held, `isolation` included |
+
+## Run on 168 machines with the restored rows
+
+Commit `3d5831f`, run once with the short schedule and the upgrade from 0fe89c5: 120 validators, 40 standbys, 5 gateways and 3 clients in five regions.
+Each host had one virtual core for both networks and its market, and processor speeds differ. No machine was lost, and no log held a panic.
+**Neither network passed:** 33 of 38 rows held at 30 s, and 26 at 3 s. Agreement, validity, order, durability and accuracy held in both, with a largest error of 34.5 bps.
+
+| Row | Violations, 30 s | 3 s | Cause |
+|---|--:|--:|---|
+| `deadline` | 0 | 91 | 55 in the halt below. 31 under Byzantine members, the known miss: 23 late rounds, 5 skipped and 3 late nodes. 5 in rounds 10 and 11, during the upgrade, when both networks sampled on one core |
+| `coverage` | 3 | 97 | One vendor that turned 300 bps wrong left 133 of 400 pairs unpriced at 30 s. At 3 s it left up to 110, and three rounds had no price at all. Quiet pairs also lack a quorum while the Byzantine 25% are uncounted |
+| `warm-up` | 10 | 81 | A new process abstains on a pair until its quotes change: 2.7% and 4.3% of the results |
+| `inclusion` | 1 | 2 | One pair each, for which the quorum needed an uncounted healthy member. Twice that was `validator-43`, the slowest host: it committed 0.5 s late while it ran both rounds and a probe |
+| `sampling` | 1 | 3 | Single members sampled 1.3 to 2.3 s late under 2% loss and floods, when the median host used 77% of its core. Not traced further |
+| `slow-subscriber` | 1 | 2 | The checker: it read a clock that was stepped 15 s forward, and probed a Byzantine member that was restarting |
+| `recovery` | 0 | 1 | A wiped member answered with round 2 just after its 11 s of excuse. Its catch-up of 115 rounds took 10 s beside 32% of Byzantine weight |
+| `rotation`, `clock-step`, `retired-keys`, `bundle`, `isolation` | 0 | 40, 1, 41, 19, 2,569 | The halt. They need a current round, and a read of a stale round took over 2 s |
+
+**The 3 s chain halted after round 115, and did not resume.** Byzantine members with 32% of the weight signed votes outside their logs at the height where the chain waited.
+Answers to the restart handshake then proved lost votes to 23.8% of the weight, which outlasted the return to honest code. With 12.8% wiped, that is
+the stated limit of a third. No other member was marked. Omitting `withhold_certificates` had only made this rarer: the first guess of its cause was too narrow.
+
+The three rounds without a price also needed the heaviest member, with 14.9%, to abstain on all 400 pairs. Its five vendors alone do not explain that: replayed on one machine,
+they give 247 abstentions, and 2 after `25b73a4`. Stream heartbeats that are over 3 s old on a saturated core would explain it, but that is not shown.
+
+| Slowest rounds | First client, last healthy node | Faults |
+|---|---|---|
+| 8, at 30 s | 3,071 and 4,075 ms | 20% Byzantine, 12% paused or starved, 2% loss. Rounds 9 to 11 took up to 2.8 and 3.6 s |
+| 1, at 30 s | 3,336 and 4,003 ms | The upgrade |
+| 74, 76, 99 and 80, at 3 s | 7,563, 6,307, 5,862 and 5,776 ms; up to 8,225 ms | Those of round 8. One member counted 96 failed views in rounds 69 to 99. The first round of a backlog also delays the next, by up to 2.7 s |
+
+A review of the rows found these gaps, which remain:
+
+- `inclusion` requires a price, not that each timely member counts. Healthy members were uncounted in 5 of 14 due rounds of 30 s, at most three in a round, and no row failed for it.
+- No fault leaves a validator with one vendor, or freezes all vendors, so no row can fail for the need of two independent vendors.
+- No row bounds memory or CPU, probes a gateway's limits, or runs the TypeScript SDK. The longest freeze lasts 50 s, not an hour.
+- `coverage` and `warm-up` each allow a pair two unpriced rounds, where the single row allowed two in all.
