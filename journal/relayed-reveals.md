@@ -34,3 +34,7 @@ The leader fixes its block when it nullifies the previous view, so the relays wo
   the fault budget. Without that burst it took 1.4 s.
 - At 4,000 pairs on machines capped at 100 Mbit/s, honest reveals took 300 to 630 ms, every set differed, and a round took 5 s. The grace interval now starts after three times their transfer time.
   Extending it while reveals arrive was rejected: TCP's slow start leaves gaps of a round trip.
+
+At 120 x 4,000, one holder and empty announcements failed more than 2 honest leaders in 6 of 8 runs, at 3.3 to 10.6 s. Adding the transfer time to the unit of a price height left 2 of 8,
+at 4.1 to 7.6 s, but delayed every first leader and failed another test. Adding it only to the voters' timeouts also leaves 2 of 8, at 3.2 to 6.7 s, and is built.
+Both remaining runs have 99 light faulty members, whose reveals are 1.6 MB for each voter.

@@ -39,5 +39,5 @@ func (p *Pacemaker) ChooseIncumbents(decidedView uint32) Incumbents {
 }
 
 func (p *Pacemaker) isDecisionLate(view uint32, startAt time.Duration) bool {
-	return p.Members.Clock.HasReached(startAt + p.Members.Timing.ForView(view).Length)
+	return p.Members.Clock.HasReached(startAt + p.getViewTiming(view).Length)
 }

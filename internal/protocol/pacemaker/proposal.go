@@ -55,7 +55,7 @@ func (p *Pacemaker) prepareNextView() {
 	if !isLeaving || p.Pool.IsSeal() || p.findLeader(p.view+1) != p.Members.Self {
 		return
 	}
-	collectedAt := p.slowAt + p.Members.Timing.ForView(p.view+1).Collection
+	collectedAt := p.slowAt + p.getViewTiming(p.view+1).Collection
 	p.Members.Clock.ScheduleAt(collectedAt)
 	if p.Members.Clock.HasReached(collectedAt) {
 		p.prepareBlock(p.view + 1)
