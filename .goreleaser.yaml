@@ -21,7 +21,7 @@ builds:
     tags: [netgo, osusergo]
     ldflags:
       - -s -w -linkmode=external -extldflags=-static
-      - -X github.com/pico-markets/oracle/internal/version.release=v{{ .Version }}
+      - -X github.com/pico-markets/oracle/internal/support/version.release=v{{ .Version }}
     mod_timestamp: "{{ .CommitTimestamp }}"
   - <<: *oracle
     id: linux-arm64

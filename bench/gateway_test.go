@@ -25,8 +25,8 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // BenchmarkLatestUnderHistoryLoad times what a restarted client requests for the latest price, while downloads

@@ -21,7 +21,7 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/devnet"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 const (

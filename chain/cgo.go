@@ -1,3 +1,3 @@
 package chain
 
-import _ "github.com/pico-markets/oracle/internal/requirecgo" // It explains a build failure without cgo.
+import _ "github.com/pico-markets/oracle/internal/support/requirecgo" // It explains a build failure without cgo.

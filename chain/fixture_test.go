@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 const genesisTimeMs = 1_800_000_000_000

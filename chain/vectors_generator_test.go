@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // generateVectors builds the content of vectors.json. Prices, medians and verdicts are literals,

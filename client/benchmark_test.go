@@ -17,7 +17,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // BenchmarkVerifyRound decodes and verifies rounds of 120 members and 400 pairs. A new client

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/httpclient"
+	"github.com/pico-markets/oracle/internal/support/httpclient"
 )
 
 // Defaults of Options.

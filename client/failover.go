@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // noHedging is the hedge delay under which attempts never overlap.

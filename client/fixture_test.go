@@ -15,7 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 var genesisTime = time.UnixMilli(1_800_000_000_000)

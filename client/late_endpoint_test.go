@@ -10,7 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestRunningViewDoesNotWaitForTheTimeoutOfItsEndpoint(t *testing.T) {

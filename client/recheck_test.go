@@ -13,7 +13,7 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestRefusedBranchCheckIsRepeated(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestSubscriptionReturnsToThePreferredEndpoint(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // maxHaltReportInterval bounds the time for which WaitForRound blocks during a halt.

@@ -17,8 +17,8 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/market"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 const (

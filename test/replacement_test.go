@@ -9,8 +9,8 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/admin"
 )
 
 // handOver has the approvers replace previous by the members, and waits until all of those are counted.

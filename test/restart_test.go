@@ -14,9 +14,9 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/admin"
 )
 
 func TestKilledNodesRejoinWithIntactAndWipedDisks(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestReadFrameDistinguishesEndTruncationAndMalformedInput(t *testing.T) {

@@ -20,8 +20,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/load"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 type config struct {

@@ -15,8 +15,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/load"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const socketSampleInterval = 250 * time.Millisecond

@@ -16,8 +16,8 @@ import (
 
 	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
-	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 // Options configures Generate.

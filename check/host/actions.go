@@ -16,8 +16,8 @@ import (
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/verify"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // A starved node answers after up to starvationPause.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/verify"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // scrapeInterval divides no period, so the scrapes hit every phase of a round.

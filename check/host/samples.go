@@ -10,7 +10,7 @@ import (
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/proof"
 	"github.com/pico-markets/oracle/check/verify"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // commitPattern matches the sum and the count of the times from a scheduled sample time to the node's commit.

@@ -21,7 +21,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/plot"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
-	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 const (

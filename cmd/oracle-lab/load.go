@@ -12,8 +12,8 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/record"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 type loadLine struct {

@@ -15,13 +15,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/check"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // mainVariable makes the test binary act as oracle-lab, also as its own children.

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/internal/faulttest/lab/harness"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 const suiteHeader = `| Scenario | Result | Published | Skipped | Misses | Violations | Age p50 / p99 ms | Recovery ms | CPU wait ms |

@@ -14,7 +14,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/examples/liquidator/engine"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestCrashLiquidatesOnlyInAFreshPricedRound(t *testing.T) {

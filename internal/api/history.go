@@ -10,7 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/httpserver"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/httpserver"
-	"github.com/pico-markets/oracle/internal/telemetry"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
+	"github.com/pico-markets/oracle/internal/api/telemetry"
 )
 
 // Limits that do not depend on the role.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/pico-markets/oracle/internal/httpserver"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
 )
 
 // unmatchedRoute labels the requests that reach no route, which keeps the label set bounded.

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/httpserver"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
 )
 
 // request parses parameters. It keeps the first error in err, which a handler checks once.

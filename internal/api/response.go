@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/internal/httpserver"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
 

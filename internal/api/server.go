@@ -15,10 +15,10 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/dashboard"
-	"github.com/pico-markets/oracle/internal/httpserver"
+	"github.com/pico-markets/oracle/internal/api/dashboard"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
+	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/telemetry"
 )
 
 // Options configure a Server. Genesis, Store and Status are required.

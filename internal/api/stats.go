@@ -8,8 +8,8 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/internal/httpserver"
+	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 type eventStream struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // formatTime returns the time offsetMs after genesis. Round r has the offset 1000 * r.

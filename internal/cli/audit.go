@@ -10,7 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 func newAuditCommand() *cobra.Command {

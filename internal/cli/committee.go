@@ -15,10 +15,10 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/membership"
+	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 // defaultProposalLifetime gives independent operators time to review a proposal.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/pico-markets/oracle/internal/doctor"
+	"github.com/pico-markets/oracle/internal/cli/doctor"
 )
 
 func newDoctorCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 func newExportCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/membership"
+	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 func newGenesisCommand() *cobra.Command {

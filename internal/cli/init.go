@@ -18,7 +18,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 const checkpointFileName = "checkpoint.json"

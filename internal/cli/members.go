@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/risk"
+	"github.com/pico-markets/oracle/internal/cli/risk"
 )
 
 func newMembersCommand() *cobra.Command {

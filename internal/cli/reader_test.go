@@ -17,8 +17,8 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/cli"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // readerFixture serves rounds 1 to 4 and 7. The handover in round 4 delists T2-USD. In round 7,

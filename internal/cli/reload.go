@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 func newLogger(command *cobra.Command, level slog.Leveler) *slog.Logger {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/restore"
+	"github.com/pico-markets/oracle/internal/home/restore"
 )
 
 const overrideWarning = `THIS CAN FORK THE CHAIN. A validator that has lost its votes waits, because it may have helped to

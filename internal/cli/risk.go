@@ -10,7 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/risk"
+	"github.com/pico-markets/oracle/internal/cli/risk"
 )
 
 const (

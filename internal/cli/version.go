@@ -8,7 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/version"
+	"github.com/pico-markets/oracle/internal/support/version"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"runtime"
 
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 // loadMarketConfig returns the market of the directory, or of Options.MarketFile, or else a

@@ -12,8 +12,8 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/market/markettest"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 // dispersedCrash falls by 20% in 2 minutes. Three busy venues are rangeBps apart from its start.

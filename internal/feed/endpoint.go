@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/httpclient"
+	"github.com/pico-markets/oracle/internal/support/httpclient"
 )
 
 const (

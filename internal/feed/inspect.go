@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/feed/liveness"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const maxProbeInterval = 500 * time.Millisecond

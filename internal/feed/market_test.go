@@ -12,7 +12,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 var allVendors = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 const policyVersion = 1

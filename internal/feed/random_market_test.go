@@ -13,7 +13,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 const (

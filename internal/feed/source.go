@@ -6,7 +6,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 // source is one configured endpoint or stream, and its quotes.

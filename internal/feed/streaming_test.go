@@ -15,7 +15,7 @@ import (
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/market/markettest"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 const streamPeriod = 4 * time.Second

@@ -13,7 +13,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 var catchUpLength = flag.Int("catch-up-rounds", 4000, "number of rounds in BenchmarkCatchUp; signing one takes 15 ms of CPU")

@@ -8,10 +8,10 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/checkpoint"
-	"github.com/pico-markets/oracle/internal/ctxtime"
-	"github.com/pico-markets/oracle/internal/ingest"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/store/checkpoint"
+	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

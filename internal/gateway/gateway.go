@@ -21,11 +21,11 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/checkpoint"
+	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/telemetry"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/store/checkpoint"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 // Options configure Run. The zero value is the production gateway.

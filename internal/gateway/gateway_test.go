@@ -16,8 +16,8 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestFollowsHandoversAndSkippedRoundsThroughATree(t *testing.T) {

@@ -23,10 +23,10 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/telemetry"
 )
 
 type metrics struct {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/ingest"
+	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // damageRound flips one bit of the round with the given position among roundCount rounds in the only segment.

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/httpclient"
-	"github.com/pico-markets/oracle/internal/ingest"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/internal/support/httpclient"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/feed"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 const configFormatVersion = 1

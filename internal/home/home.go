@@ -17,9 +17,9 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/membership"
-	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/store/wal"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 // Names inside a home directory.

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/store/wal"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 const minimalConfig = "[peer]\nadvertised_address = \"alice.example.com:7400\"\n"

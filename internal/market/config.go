@@ -13,7 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 const (

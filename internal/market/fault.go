@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 // The values of Fault.Kind. docs/market.md describes them.

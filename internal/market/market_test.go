@@ -15,7 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 var testTime = time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)

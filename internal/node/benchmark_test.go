@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 var (

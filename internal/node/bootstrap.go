@@ -13,10 +13,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const bootstrapRetryInterval = 200 * time.Millisecond

@@ -9,10 +9,10 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/chaintest"
-	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func newResponse(round *chain.Round, committees []*chain.Committee) *verification.Response {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/version"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/version"
 )
 
 // connectivityInterval collects the connections of a start-up into few scans of the committee.

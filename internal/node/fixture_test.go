@@ -19,14 +19,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/store/wal"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 const testTimeout = 30 * time.Second

@@ -16,18 +16,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/admin"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/checkpoint"
+	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/telemetry"
-	"github.com/pico-markets/oracle/internal/version"
-	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/store/checkpoint"
+	"github.com/pico-markets/oracle/internal/store/wal"
+	"github.com/pico-markets/oracle/internal/support/version"
 )
 
 // Run runs the validator of h. It returns nil once ctx has ended and everything is closed, and an

@@ -16,14 +16,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/admin"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/store/wal"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestRestartRestoresTheLogAndTheRounds(t *testing.T) {

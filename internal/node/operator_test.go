@@ -10,10 +10,10 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
-	"github.com/pico-markets/oracle/internal/restore"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestExpiredGenesisNeedsTheOptOut(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestEmptyValidatorNamesTheMissingRoundAfterTheLaunch(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // Address gossip is pull-only. A node's own record travels in its hello. For the peers of the mesh

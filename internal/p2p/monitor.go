@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

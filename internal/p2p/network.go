@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 // Handler receives a network's events. Calls for one peer never overlap. Receive may block, which

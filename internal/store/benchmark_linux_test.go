@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 var historyLength = flag.Int("history-rounds", 20_000, "number of rounds in BenchmarkHistory; one year is 1050000 (9 GB)")

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/disk"
+	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 // checkpoint is the first round of a store that does not start at genesis, or else zero.

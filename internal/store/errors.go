@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/pico-markets/oracle/internal/disk"
+	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 // The errors that the store's methods wrap.

@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
-	"github.com/pico-markets/oracle/internal/disk"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 var _ replica.History = (*Store)(nil)

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
-	"github.com/pico-markets/oracle/internal/disk"
+	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/disk"
+	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 // record is a round as stored. Its index is Height/2, which counts the published rounds from 1.

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/pico-markets/oracle/internal/disk"
+	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 const (

@@ -19,9 +19,9 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
-	"github.com/pico-markets/oracle/internal/disk"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 // The entries of a data directory.

@@ -21,7 +21,7 @@ import (
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/store/wal"
 )
 
 var previousBinary = flag.String("previous-binary", "", "absolute path of an oracle binary of an earlier release, for the upgrade tests")

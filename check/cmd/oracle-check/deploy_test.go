@@ -17,7 +17,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/verify"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 func runCommand(ctx context.Context, arguments ...string) (string, error) {

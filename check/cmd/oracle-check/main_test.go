@@ -17,7 +17,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/check/verify"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 const (

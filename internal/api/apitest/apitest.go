@@ -19,8 +19,8 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // Test is the part of testing.TB that this package uses.

@@ -11,9 +11,9 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/faulttest/liar"
 	"github.com/pico-markets/oracle/internal/faulttest/liar/testcase"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 const (

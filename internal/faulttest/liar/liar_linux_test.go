@@ -23,7 +23,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/faulttest/liar"
 	"github.com/pico-markets/oracle/internal/faulttest/liar/testcase"
-	"github.com/pico-markets/oracle/internal/testbuild"
+	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
 var (

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // fakeKeys implements chain.Signer and chain.Verifier with 64-bit tags, which are a function of key

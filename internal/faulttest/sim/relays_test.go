@@ -12,8 +12,8 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/timer"
 )
 
 // splitAttack fails views 0 and 1 of splitHeight. The faulty members withhold all their messages of that height. One of

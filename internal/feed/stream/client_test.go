@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 	"github.com/pico-markets/oracle/internal/market"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 // vendorTest connects a client to a simulated vendor, whose quotes change every 25 ms by default.

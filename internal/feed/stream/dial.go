@@ -9,7 +9,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/pico-markets/oracle/internal/httpclient"
+	"github.com/pico-markets/oracle/internal/support/httpclient"
 )
 
 const (

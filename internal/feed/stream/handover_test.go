@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/market/markettest"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 // messageFilter returns the message to forward, or nil. It may sleep. Connections are numbered from 1.

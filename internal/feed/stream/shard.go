@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
-	"github.com/pico-markets/oracle/internal/wakeup"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 const (

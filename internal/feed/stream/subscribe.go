@@ -9,7 +9,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"golang.org/x/time/rate"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/timer"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // newMembers returns the view of member 0, connected to all others.

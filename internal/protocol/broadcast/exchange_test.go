@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/timer"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // priceHeight is a price height of member 0, whose peers are farther away the higher their index is.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 var isLong = flag.Bool("long", false, "also run the deep searches, and check that the explorer finds known defects")

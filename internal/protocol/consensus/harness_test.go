@@ -2,9 +2,9 @@ package consensus
 
 import (
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // Member 0 freezes blockA. blockB has its members and one more, and smallBlock lacks one of them.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
-	"github.com/pico-markets/oracle/internal/timer"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestIncumbentsAfterADecision(t *testing.T) {

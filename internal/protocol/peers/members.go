@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/timer"
 )
 
 // Members is the table as one committee indexes it.

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/timer"
 )
 
 // Envelope addresses a message. To may be shared between envelopes, and may list disconnected peers.

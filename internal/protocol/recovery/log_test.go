@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestBlockRecordHoldsExactlyTheEntriesThatTheFrozenRecordLacks(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
-	"github.com/pico-markets/oracle/internal/timer"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 )
 
 const (

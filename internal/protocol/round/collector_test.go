@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // waitForFreeze returns why and how long after its start the collector freezes, if no entry arrives.

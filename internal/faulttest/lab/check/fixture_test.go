@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/gateway"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
 	"github.com/pico-markets/oracle/internal/node"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 // Names inside the directory that holds the homes.

@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // usagePhase places the usage sample of each period after its round and before the next one's polls.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
-	"github.com/pico-markets/oracle/internal/wal"
+	"github.com/pico-markets/oracle/internal/store/wal"
 )
 
 const tornTailBytes = 777

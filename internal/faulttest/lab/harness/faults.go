@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/internal/admin"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/jsonfile"
-	"github.com/pico-markets/oracle/internal/membership"
+	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 const (

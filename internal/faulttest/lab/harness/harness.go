@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/faulttest/inject"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/child"
@@ -22,6 +21,7 @@ import (
 	"github.com/pico-markets/oracle/internal/faulttest/lab/record"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 	"github.com/pico-markets/oracle/internal/market"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

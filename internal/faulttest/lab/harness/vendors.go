@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

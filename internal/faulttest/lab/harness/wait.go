@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // recordCPUWait records, late in each period, how long validator id waited for a core. That tells

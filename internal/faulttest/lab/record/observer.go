@@ -9,9 +9,9 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/history"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/market"
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 // The fault kinds.

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/pico-markets/oracle/internal/tomlfile"
+	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
 
 // Selector picks nodes. Exactly one of IDs, Count, Weight, Region, All, Gateways and Union is set.

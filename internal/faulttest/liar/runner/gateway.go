@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/ctxtime"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/gateway"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/chaintest"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func newChain(builder *chaintest.Builder) Chain {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { decodeFrames, formatPriceCode } from "../../../../internal/dashboard/assets/decode.js";
+import { decodeFrames, formatPriceCode } from "../../../../internal/api/dashboard/assets/decode.js";
 import { encodeU32, encodeU8 } from "../../src/encoding.js";
 import { vectors } from "../support/vectors.js";
 

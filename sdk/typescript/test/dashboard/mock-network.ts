@@ -139,7 +139,7 @@ export class MockNetwork {
       return JSON.stringify({ members: this.names.map((memberName) => ({ name: memberName, weight: 1 })), pairs: this.pairs });
     const path = pathname === "/" ? "/index.html" : pathname;
     response.setHeader("Content-Type", CONTENT_TYPES[extname(path)] ?? "");
-    return readFile(new URL(`../../../../internal/dashboard${path}`, import.meta.url));
+    return readFile(new URL(`../../../../internal/api/dashboard${path}`, import.meta.url));
   }
 
   /** Opens the dashboard at `fragment`. The test fails on any uncaught error of the page. */

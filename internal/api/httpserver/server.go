@@ -1,0 +1,204 @@
+// Package httpserver runs net/http for untrusted clients. It bounds their connections, their CPU
+// time, and the memory of the responses that they do not read.
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+)
+
+const (
+	// maxHeadBytes bounds the request line and the header fields together. net/http reads
+	// headSlackBytes more than it is configured to.
+	maxHeadBytes   = 32 << 10
+	headSlackBytes = 4096
+
+	readTimeout  = 10 * time.Second
+	writeTimeout = time.Minute
+	idleTimeout  = 2 * time.Minute
+
+	refusalTimeout = 10 * time.Millisecond
+	// acceptRetryDelay follows a failed accept, such as at the system's open-file limit.
+	acceptRetryDelay = 100 * time.Millisecond
+
+	// Beyond maxBlockedWrites, a connection is reset once its client has read nothing for maxOverloadWriteTime.
+	maxBlockedWrites     = 1024
+	maxOverloadWriteTime = 300 * time.Millisecond
+	sweepInterval        = 100 * time.Millisecond
+)
+
+// Event is a change in the connections, for metrics.
+type Event int
+
+// The events.
+const (
+	ConnectionOpened Event = iota
+	ConnectionClosed
+	ConnectionRefused
+	// ConnectionAborted precedes the ConnectionClosed of a client that did not read.
+	ConnectionAborted
+)
+
+// Options configure Serve. Only RequestsPerSecond and OnEvent are optional.
+type Options struct {
+	Handler        http.Handler
+	MaxConnections int
+	// RefusalBody is the JSON body of the 503 that connections beyond MaxConnections get.
+	RefusalBody []byte
+	// RequestsPerSecond delays requests, and separately new connections, beyond that rate, because
+	// a refusal would cost as much CPU as an answer. 0 is unlimited.
+	RequestsPerSecond int
+	// Workers are charged for the I/O of large requests and responses.
+	Workers *Workers
+	OnEvent func(Event)
+	Logger  *slog.Logger
+}
+
+// Server is the net.Listener and the http.Handler that net/http sees.
+type Server struct {
+	net.Listener
+	options Options
+	origin  time.Time
+	// The limiters are separate, because accepts are sequential and would each wait behind all requests.
+	requestLimiter, acceptLimiter *rate.Limiter
+
+	mutex       sync.Mutex
+	connections map[*Connection]struct{}
+}
+
+// GetOpenFileLimit returns how many files the process may have open.
+func GetOpenFileLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Fails only for invalid arguments.
+	return int(min(limit.Cur, 1<<30))
+}
+
+// Serve answers the connections of listener. When ctx ends it closes listener and all connections, and returns nil.
+func Serve(ctx context.Context, listener net.Listener, options Options) error {
+	if options.OnEvent == nil {
+		options.OnEvent = func(Event) {}
+	}
+	s := &Server{Listener: listener, options: options, origin: time.Now(), connections: map[*Connection]struct{}{}}
+	if limit := options.RequestsPerSecond; limit > 0 {
+		s.requestLimiter, s.acceptLimiter = rate.NewLimiter(rate.Limit(limit), 1+limit/100), rate.NewLimiter(rate.Limit(limit), 1+limit/100)
+	}
+	server := &http.Server{
+		Handler: s, MaxHeaderBytes: maxHeadBytes - headSlackBytes, ReadTimeout: readTimeout,
+		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn), ConnState: s.trackConnection,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
+		// Its answer to "OPTIONS *" would bypass the limit on requests.
+		DisableGeneralOptionsHandler: true,
+	}
+	defer server.Close()
+	serveCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(serveCtx, func() { listener.Close() })
+	if options.MaxConnections > maxBlockedWrites {
+		go s.sweepBlockedWrites(serveCtx)
+	}
+	if err := server.Serve(s); ctx.Err() == nil {
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	}
+	return nil
+}
+
+// getUptime is never 0, which Connection.writeStart reserves.
+func (s *Server) getUptime() time.Duration { return time.Since(s.origin) + 1 }
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.requestLimiter != nil && s.requestLimiter.Wait(r.Context()) != nil {
+		panic(http.ErrAbortHandler)
+	}
+	GetConnection(r.Context()).unchargedCPUTime.Store(0)
+	s.options.Handler.ServeHTTP(w, r)
+}
+
+// Accept refuses connections beyond MaxConnections at once, so that clients fail over instead of
+// waiting in the accept queue. It fails only when the listener is closed.
+func (s *Server) Accept() (net.Conn, error) {
+	for {
+		if s.acceptLimiter != nil {
+			time.Sleep(s.acceptLimiter.Reserve().Delay())
+		}
+		socket, err := s.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil, err
+		} else if err != nil {
+			s.options.Logger.Warn("cannot accept an HTTP connection", "address", s.Addr(), "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		if connection := (&Connection{Conn: socket, server: s}); s.admitConnection(connection) {
+			limitUnsentData(socket)
+			return connection, nil
+		}
+		s.refuseConnection(socket)
+	}
+}
+
+func (s *Server) admitConnection(connection *Connection) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.connections) >= s.options.MaxConnections {
+		return false
+	}
+	s.connections[connection] = struct{}{}
+	s.options.OnEvent(ConnectionOpened)
+	return true
+}
+
+func (s *Server) trackConnection(connection net.Conn, state http.ConnState) {
+	if state == http.StateClosed || state == http.StateHijacked {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, connection.(*Connection))
+		s.options.OnEvent(ConnectionClosed)
+	}
+}
+
+func (s *Server) refuseConnection(socket net.Conn) {
+	defer socket.Close()
+	s.options.OnEvent(ConnectionRefused)
+	_ = socket.SetWriteDeadline(time.Now().Add(refusalTimeout))
+	fmt.Fprintf(socket, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
+		"Cache-Control: no-store\r\nRetry-After: 1\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n%s",
+		len(s.options.RefusalBody), s.options.RefusalBody)
+}
+
+// sweepBlockedWrites bounds the buffers, here and in the kernel, of clients that do not read. It
+// spares those behind a congested link, which block for as long when a round goes to all subscribers.
+func (s *Server) sweepBlockedWrites(ctx context.Context) {
+	for ctxtime.Sleep(ctx, sweepInterval) {
+		s.mutex.Lock()
+		var blocked []*Connection
+		if len(s.connections) > maxBlockedWrites {
+			blocked = slices.Collect(maps.Keys(s.connections))
+		}
+		s.mutex.Unlock()
+		blocked = slices.DeleteFunc(blocked, func(c *Connection) bool { return !c.isBlocked(0) })
+		excessCount := len(blocked) - maxBlockedWrites
+		for _, connection := range blocked {
+			if excessCount > 0 && connection.isBlocked(maxOverloadWriteTime) && !hasDataInFlight(connection.Conn) {
+				connection.abort()
+				excessCount--
+			}
+		}
+	}
+}

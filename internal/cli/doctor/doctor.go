@@ -1,0 +1,135 @@
+// Package doctor checks a home directory and its surroundings, whether or not its node is running.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/admin"
+)
+
+// Severity grades a finding.
+type Severity string
+
+// The severities. SeverityFailure means that the node cannot do its job.
+const (
+	SeverityOK      Severity = "ok"
+	SeverityWarning Severity = "warn"
+	SeverityFailure Severity = "FAIL"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check    string   `json:"check"`
+	Severity Severity `json:"severity"`
+	Detail   string   `json:"detail"`
+}
+
+func newFinding(severity Severity, format string, args ...any) Finding {
+	return Finding{Severity: severity, Detail: fmt.Sprintf(format, args...)}
+}
+
+// examination is the state that the checks share.
+type examination struct {
+	home    *home.Home
+	timeout time.Duration
+	// status is nil unless the node is running.
+	status *client.Status
+	// committee is the running validator's current one, or the genesis committee.
+	committee *chain.Committee
+	// duplicateAddress is that of a second process with the running validator's key.
+	duplicateAddress string
+}
+
+type check struct {
+	name string
+	run  func(ctx context.Context) Finding
+}
+
+// RunChecks examines the home at directory. timeout bounds each request.
+func RunChecks(ctx context.Context, directory string, timeout time.Duration) []Finding {
+	loaded, err := home.Load(directory)
+	if err != nil {
+		return []Finding{{"home", SeverityFailure, err.Error()}}
+	}
+	e := &examination{home: loaded, timeout: timeout, committee: loaded.Genesis.Committee}
+	e.status, _ = e.fetchStatus(ctx, "http://"+formatLocalAddress(loaded.Config.API.Listen))
+	checks := []check{{"home", e.checkHome}, {"node", e.checkNode}, {"disk", e.checkDisk}, {"clock", e.checkClock}}
+	if loaded.Config.Role == home.RoleGateway {
+		checks = append(checks, check{"upstreams", e.checkUpstreams})
+	} else {
+		adminCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if status, err := admin.NewClient(loaded.Directory).GetStatus(adminCtx); err == nil {
+			e.committee = status.Committee
+			e.duplicateAddress = status.DuplicateAddress
+		} else {
+			e.status = nil // Whatever answers on api.listen is not this home's node.
+		}
+		checks = append(checks, check{"key", e.checkKey}, check{"sources", e.checkSources}, check{"peers", e.checkPeers})
+		if e.status != nil {
+			checks = append(checks, check{"releases", e.checkReleases})
+		}
+	}
+	findings := make([]Finding, len(checks))
+	var running sync.WaitGroup
+	for index, check := range checks {
+		running.Go(func() {
+			findings[index] = check.run(ctx)
+			findings[index].Check = check.name
+		})
+	}
+	running.Wait()
+	return findings
+}
+
+// formatLocalAddress returns the address at which this machine reaches a valid listen address.
+func formatLocalAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, port)
+}
+
+func (e *examination) fetchStatus(ctx context.Context, url string) (*client.Status, error) {
+	oracle, err := client.New(client.Options{Genesis: e.home.Genesis, Endpoints: []string{url}, RequestTimeout: e.timeout})
+	if err != nil {
+		return nil, err
+	}
+	defer oracle.Close()
+	return oracle.GetStatus(ctx)
+}
+
+func (e *examination) nameCommittee() string {
+	if e.status == nil {
+		return "the genesis committee"
+	}
+	return "the current committee"
+}
+
+func (e *examination) checkKey(context.Context) Finding {
+	publicKey := e.home.Key.PublicKey()
+	index := e.committee.FindMember(publicKey)
+	switch {
+	case e.duplicateAddress != "":
+		return newFinding(SeverityFailure, "the peers have seen a second process with %s, at %s, in the last 10 minutes",
+			publicKey, e.duplicateAddress)
+	case index < 0 && e.status != nil:
+		return newFinding(SeverityFailure, "%s is not in the current committee, so this node is not counted", publicKey)
+	case index < 0:
+		return newFinding(SeverityWarning, "%s is not in %s", publicKey, e.nameCommittee())
+	}
+	member := e.committee.Members[index]
+	if member != e.home.Key.NewMember(member.Name, member.Weight) {
+		return newFinding(SeverityFailure, "%s lists %s with another bls_public_key", e.nameCommittee(), publicKey)
+	}
+	return newFinding(SeverityOK, "member %s of %s, weight %d of %d",
+		member.Name, e.nameCommittee(), member.Weight, e.committee.TotalWeight())
+}

@@ -1,0 +1,221 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/store/checkpoint"
+	"github.com/pico-markets/oracle/internal/store/ingest"
+	"github.com/pico-markets/oracle/internal/support/httpclient"
+)
+
+// restorer fills the store of a stopped validator from one node at a time.
+type restorer struct {
+	store   *store.Store
+	genesis *chain.Genesis
+	// trusted is the home's checkpoint, or nil.
+	trusted    *client.Checkpoint
+	httpClient *http.Client
+	logger     *slog.Logger
+}
+
+// FetchRounds repairs the stored rounds from urls, stores the verified rounds that follow them, and returns the
+// newest header. It returns both the header and an error if some of urls fail, or if damage remains.
+// isExpiredTrusted lifts the age limit of the root of trust.
+func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrusted bool, logger *slog.Logger) (*chain.Header, error) {
+	rounds, err := openStore(h, logger)
+	if err != nil {
+		return nil, err
+	}
+	transport := httpclient.NewTransport(httpclient.Options{Timeout: client.DefaultRequestTimeout, MaxIdleConnections: 1})
+	defer transport.CloseIdleConnections()
+	r := &restorer{store: rounds, genesis: h.Genesis, httpClient: httpclient.NewClient(transport), logger: logger}
+	if r.trusted, err = checkpoint.LoadRoot(h.CheckpointFile, h.Genesis, rounds, time.Now(), isExpiredTrusted); err != nil {
+		return nil, errors.Join(err, rounds.Close())
+	}
+
+	err = r.repairRounds(ctx, urls)
+	for _, url := range urls {
+		if fetchErr := r.fetchNewRounds(ctx, url); fetchErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", url, cmp.Or(ingest.RecordProvenFork(rounds, fetchErr), fetchErr)))
+		}
+	}
+	return rounds.LatestHeader(), errors.Join(err, rounds.Close())
+}
+
+func (r *restorer) connectNode(url string, onError func(endpoint string, err error)) (ingest.Source, *client.Client, error) {
+	// The root of trust is the stored chain or the checkpoint, whose age FetchRounds has checked.
+	reader, err := client.New(client.Options{
+		Genesis: r.genesis, Endpoints: []string{url}, HTTPClient: r.httpClient, TrustExpiredCheckpoint: true, OnEndpointError: onError,
+	})
+	return ingest.Source{BaseURL: url, HTTPClient: r.httpClient}, reader, err
+}
+
+// repairRounds searches again after each pass that has repaired a run, because the store lists a bounded number of them.
+func (r *restorer) repairRounds(ctx context.Context, urls []string) error {
+	for {
+		if err := r.store.FindDamage(ctx); err != nil {
+			return err
+		}
+		heights := r.store.DamagedHeights()
+		var failures []error
+		for _, height := range heights {
+			if err := r.repairRun(ctx, urls, height); err != nil {
+				failures = append(failures, fmt.Errorf("the round at height %d stays damaged: %w", height, err))
+			}
+		}
+		if len(failures) == len(heights) {
+			return errors.Join(failures...)
+		}
+	}
+}
+
+func (r *restorer) repairRun(ctx context.Context, urls []string, height uint64) (failures error) {
+	for _, url := range urls {
+		source, reader, err := r.connectNode(url, nil)
+		if err == nil {
+			err = errors.Join(ingest.RepairRun(ctx, source, reader, r.store, height), reader.Close())
+		}
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", url, err))
+	}
+	return failures
+}
+
+func (r *restorer) fetchNewRounds(ctx context.Context, url string) error {
+	// A subscription would retry forever, so the first failure ends it.
+	streamCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	source, reader, err := r.connectNode(url, func(_ string, err error) { cancel(err) })
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	status, err := reader.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.compareChains(ctx, source, status); err != nil {
+		return err
+	}
+	if err := r.startAtCheckpoint(ctx, source, reader); err != nil {
+		return err
+	}
+	if err := r.followRounds(streamCtx, reader, status.LatestRound); err != nil {
+		return cmp.Or(context.Cause(streamCtx), err)
+	}
+
+	if r.store.LatestHeight() == 0 {
+		return nil
+	}
+	// The validator runs without them.
+	if err := ingest.FetchEarlierHandovers(ctx, source, reader, r.store, r.trusted); err != nil {
+		r.logger.Warn("cannot fetch the handovers before the checkpoint", "url", url, "error", err)
+	}
+	return nil
+}
+
+// compareChains records a fork between the stored chain and the newest round that a node has in
+// common with it, or one that the node holds. The stream shows neither if the node is not ahead.
+func (r *restorer) compareChains(ctx context.Context, source ingest.Source, status *client.Status) error {
+	number := min(status.LatestRound, r.store.LatestHeader().Round)
+	if number < r.store.FirstRound() {
+		return nil
+	}
+	if status.ForkRound != 0 {
+		if alarm := ingest.ImportForks(ctx, source, r.store); alarm != nil {
+			return alarm
+		}
+	}
+
+	rounds, err := source.FetchRounds(ctx, number, 1)
+	if err == nil {
+		err = r.store.RecordFork(rounds[0])
+	}
+	// Damage that hides the stored round must not prevent a restore.
+	if isPruned(err) || errors.Is(err, store.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+func isPruned(err error) bool {
+	refusal, ok := errors.AsType[*schema.Error](err)
+	return ok && refusal.Code == schema.CodePruned
+}
+
+// startAtCheckpoint gives an empty store the checkpoint's round, or its successor if the node starts there.
+func (r *restorer) startAtCheckpoint(ctx context.Context, source ingest.Source, reader *client.Client) error {
+	if r.store.LatestHeight() > 0 || r.trusted == nil || r.trusted.Header.Height == 0 {
+		return nil
+	}
+	trusted := &r.trusted.Header
+	rounds, err := source.FetchRounds(ctx, trusted.Round, 1)
+	if isPruned(err) {
+		rounds, err = source.FetchRounds(ctx, trusted.Round+1, 1)
+	}
+	if err != nil {
+		return fmt.Errorf("round %d of the checkpoint: %w", trusted.Round, err)
+	}
+
+	first := rounds[0]
+	if first.Header.Hash() != trusted.Hash() && first.Header.CheckParent(trusted) != nil {
+		return fmt.Errorf("round %d is neither the checkpoint's round %d nor its successor", first.Header.Round, trusted.Round)
+	}
+	committee, err := reader.GetCommittee(ctx, first.Header.CommitteeHash)
+	if err != nil {
+		return err
+	}
+	if err := first.Verify(trusted.NetworkID, committee); err != nil {
+		return err
+	}
+	if err := r.storeCommittees(ctx, reader, rounds); err != nil {
+		return err
+	}
+	return r.store.StartAt(first)
+}
+
+func (r *restorer) followRounds(ctx context.Context, reader *client.Client, lastRound uint64) error {
+	if lastRound <= r.store.LatestHeader().Round {
+		return nil
+	}
+	subscription := reader.SubscribeAfter(ctx, r.store.LatestHeader())
+	defer subscription.Close()
+	for r.store.LatestHeader().Round < lastRound {
+		snapshots, err := subscription.NextBatch(ctx)
+		if err != nil {
+			return err
+		}
+		rounds := ingest.ExtractRounds(snapshots)
+		if err := checkpoint.CheckRounds(r.trusted, rounds...); err != nil {
+			return err
+		}
+		if err := r.storeCommittees(ctx, reader, rounds); err != nil {
+			return err
+		}
+		if err := r.store.Append(rounds...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *restorer) storeCommittees(ctx context.Context, reader *client.Client, rounds []*chain.Round) error {
+	committees, err := ingest.FetchMissingCommittees(ctx, reader, r.store, rounds)
+	if err != nil {
+		return err
+	}
+	return ingest.StoreCommittees(r.store, committees)
+}

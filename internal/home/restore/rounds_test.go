@@ -1,0 +1,140 @@
+package restore_test
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/restore"
+	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+func TestRestoreComparesEveryURLWithTheStoredChain(t *testing.T) {
+	genesisTime, logger := time.Now().Add(-time.Minute), slog.New(slog.DiscardHandler)
+	newBranch := func(rounds ...uint64) *apitest.Network {
+		branch := apitest.NewNetwork(4, 3, genesisTime)
+		for _, round := range rounds {
+			branch.AddRound(chaintest.Options{Round: round})
+		}
+		return branch
+	}
+	network := newBranch(1, 2, 3, 5, 6)
+	alarmed := network.StartNode(t, apitest.NodeOptions{})
+	require.ErrorIs(t, alarmed.Store.RecordFork(newBranch(1, 2, 4).Rounds[4]), store.ErrFork)
+	for name, test := range map[string]struct {
+		node   *apitest.Node
+		isFork bool
+	}{
+		"same chain, behind":           {newBranch(1, 2).StartNode(t, apitest.NodeOptions{}), false},
+		"same chain, empty":            {newBranch().StartNode(t, apitest.NodeOptions{}), false},
+		"same chain, later checkpoint": {network.StartNode(t, apitest.NodeOptions{FirstRound: 6}), false},
+		"other branch, behind":         {newBranch(1, 2, 4).StartNode(t, apitest.NodeOptions{}), true},
+		"other branch, same round":     {newBranch(1, 2, 4, 5, 6).StartNode(t, apitest.NodeOptions{}), true},
+		"other branch, ahead":          {newBranch(1, 2, 4, 7, 8).StartNode(t, apitest.NodeOptions{}), true},
+		"node that holds a fork":       {alarmed, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &home.Home{DataDirectory: t.TempDir(), Config: home.NewConfig(home.RoleValidator), Genesis: network.Genesis}
+			header, err := restore.FetchRounds(t.Context(), h,
+				[]string{network.StartNode(t, apitest.NodeOptions{}).URL, test.node.URL}, false, logger)
+			require.Equal(t, network.Tip.Header, header)
+			rounds, openErr := store.Open(h.DataDirectory, store.Options{Genesis: h.Genesis, Logger: logger})
+			require.NoError(t, openErr)
+			defer rounds.Close()
+			require.Equal(t, test.isFork, len(rounds.Forks()) > 0, "error: %v", err)
+			if test.isFork {
+				require.ErrorIs(t, err, store.ErrFork)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func newHome(t *testing.T, network *apitest.Network) *home.Home {
+	return &home.Home{DataDirectory: t.TempDir(), Config: home.NewConfig(home.RoleValidator), Genesis: network.Genesis}
+}
+
+func restoreFrom(t *testing.T, h *home.Home, nodes ...*apitest.Node) error {
+	var urls []string
+	for _, node := range nodes {
+		urls = append(urls, node.URL)
+	}
+	_, err := restore.FetchRounds(t.Context(), h, urls, false, slog.New(slog.DiscardHandler))
+	return err
+}
+
+func requireStoredRounds(t *testing.T, h *home.Home, network *apitest.Network, firstRound uint64) {
+	rounds, err := store.Open(h.DataDirectory, store.Options{Genesis: h.Genesis})
+	require.NoError(t, err)
+	defer rounds.Close()
+	require.Equal(t, firstRound, rounds.FirstRound())
+	for number, expected := range network.Rounds {
+		if number >= firstRound {
+			stored, err := rounds.Round(number)
+			require.NoError(t, err)
+			require.Equal(t, expected, stored)
+		}
+	}
+	require.NoError(t, rounds.FindDamage(t.Context()))
+	require.Empty(t, rounds.DamagedHeights())
+	incomplete, err := rounds.FindCommitteeWithoutHandover()
+	require.NoError(t, err)
+	require.Nil(t, incomplete)
+}
+
+func TestRestoreRepairsOlderRoundsAndLostCommittees(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(4)
+	network.HandOver(1, chaintest.NewPairs(3))
+	network.AddRounds(4)
+	h, complete := newHome(t, network), network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, restoreFrom(t, h, complete))
+
+	paths, err := filepath.Glob(filepath.Join(h.DataDirectory, "rounds", "*.rounds"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[2*len(content)/len(network.Rounds)+100] ^= 1
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	require.NoError(t, os.RemoveAll(filepath.Join(h.DataDirectory, "committees")))
+
+	pruned := network.StartNode(t, apitest.NodeOptions{FirstRound: 5})
+	require.ErrorContains(t, restoreFrom(t, h, pruned), "the round at height 6 stays damaged")
+	require.NoError(t, restoreFrom(t, h, pruned, complete))
+	requireStoredRounds(t, h, network, 1)
+}
+
+func TestEmptyNodeOfAnOldNetworkIsRestoredFromItsCheckpoint(t *testing.T) {
+	const networkAge = 20 * 24 * time.Hour
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-networkAge))
+	network.HandOver(1, chaintest.NewPairs(3))
+	trustedRound := network.AddRound(chaintest.Options{Round: uint64(networkAge/time.Second) - 60}).Header.Round
+	checkpointFile := filepath.Join(t.TempDir(), "checkpoint.json")
+	reader, err := client.New(client.Options{
+		Genesis: network.Genesis, Endpoints: []string{network.StartNode(t, apitest.NodeOptions{}).URL},
+		Now: network.Now, TrustExpiredCheckpoint: true, CheckpointFile: checkpointFile,
+	})
+	require.NoError(t, err)
+	_, err = reader.GetLatestRound(t.Context())
+	require.NoError(t, errors.Join(err, reader.Close()))
+	network.AddRounds(3)
+
+	complete := network.StartNode(t, apitest.NodeOptions{})
+	require.ErrorIs(t, restoreFrom(t, newHome(t, network), complete), client.ErrCheckpointExpired)
+	for _, firstRound := range []uint64{trustedRound, trustedRound + 1} {
+		h := newHome(t, network)
+		h.CheckpointFile = checkpointFile
+		require.NoError(t, restoreFrom(t, h, network.StartNode(t, apitest.NodeOptions{FirstRound: firstRound}), complete))
+		requireStoredRounds(t, h, network, firstRound)
+	}
+}

@@ -1,0 +1,94 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/store/checkpoint"
+)
+
+// RepairBatchSize is the number of rounds in one request of RepairRun.
+const RepairBatchSize = 256
+
+// RepairRun replaces the run of damaged rounds that begins at height. It takes the whole run from one
+// node, so that another's forged rounds cannot prevent the link. committees reads from that node.
+func RepairRun(ctx context.Context, source Source, committees *client.Client, destination *store.Store, height uint64) error {
+	repair, err := destination.StartRepair(height)
+	if err != nil {
+		return err
+	}
+	defer repair.Close()
+	for {
+		rounds, err := source.FetchRounds(ctx, repair.GetNextRound(), RepairBatchSize)
+		if err != nil {
+			return err
+		}
+		rounds = TakeFirstTerm(rounds)
+		documents, err := FetchMissingCommittees(ctx, committees, destination, rounds)
+		if err != nil {
+			return err
+		}
+		isComplete, err := repair.AddRounds(rounds, documents...)
+		if isComplete || err != nil {
+			return err
+		}
+	}
+}
+
+// FetchEarlierHandovers stores the handovers before the first round of destination, newest first, so
+// that a node with only some of them is still useful. trusted may be nil.
+func FetchEarlierHandovers(
+	ctx context.Context, source Source, committees *client.Client, destination *store.Store, trusted *client.Checkpoint,
+) error {
+	next, err := destination.FindCommitteeWithoutHandover()
+	if next == nil {
+		return err
+	}
+	for !next.PreviousHash.IsZero() {
+		handover, err := source.fetchHandover(ctx, next.PreviousHash)
+		if err != nil {
+			return err
+		}
+		if err := checkpoint.CheckRounds(trusted, &chain.Round{Header: handover.Header}); err != nil {
+			return err
+		}
+		previous, err := committees.GetCommittee(ctx, next.PreviousHash)
+		if err != nil {
+			return err
+		}
+		if err := destination.PutHandover(handover, previous, next); err != nil {
+			return err
+		}
+		next = previous
+	}
+	return nil
+}
+
+func (s Source) fetchHandover(ctx context.Context, committeeHash chain.Hash) (*chain.CertifiedHeader, error) {
+	var list schema.HandoverList
+	if err := s.FetchJSON(ctx, "/v1/handovers?committee="+committeeHash.String(), &list, schema.MaxHandoverElements); err != nil {
+		return nil, err
+	}
+	if len(list.Handovers) == 0 {
+		return nil, fmt.Errorf("the handover of committee %s is %w", committeeHash, client.ErrNotPublished)
+	}
+	return new(list.Handovers[0]), nil
+}
+
+// ImportForks passes a node's alarm on, because that node no longer streams either branch.
+// It returns the store's *ForkError, or nil.
+func ImportForks(ctx context.Context, source Source, destination *store.Store) (alarm error) {
+	var list schema.ForkList
+	if source.FetchJSON(ctx, "/v1/forks", &list, schema.MaxForkElements) != nil {
+		return nil //nolint:nilerr // An unproven claim raises no alarm.
+	}
+	for _, fork := range list.Forks {
+		alarm = cmp.Or(alarm, RecordForks(destination, fork.Stored, fork.Conflicting))
+	}
+	return alarm
+}

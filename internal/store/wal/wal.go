@@ -1,0 +1,203 @@
+// Package wal is a write-ahead log of opaque records. Append and Reset are atomic, and each costs
+// one write and one fdatasync on blocks that are already allocated.
+//
+// The log alternates between two slot files: Reset starts the next generation in the other one.
+// A third file holds the watermark, the end of the synced batches. It is written after each sync
+// and left to the kernel's writeback, so it may lag but never leads.
+package wal
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/pico-markets/oracle/internal/store/disk"
+)
+
+const (
+	directoryName = "wal"
+	watermarkName = "watermark"
+	// preallocatedSize holds one round of 120 members and 400 pairs. A slot that grows keeps its blocks.
+	preallocatedSize = 512 << 10
+)
+
+var slotNames = [2]string{"slot-0", "slot-1"}
+
+// ErrLost is returned by Append on a lost log, which only Reset may write.
+var ErrLost = errors.New("write-ahead log is lost and must be reset before an append")
+
+// Recovery is what Open found.
+type Recovery struct {
+	// Records are those since the last Reset, in order. They are empty if the log is lost.
+	Records [][]byte
+	// IsLost is true if the log is missing or synced records are damaged. Every Open reports that
+	// until a Reset succeeds.
+	IsLost bool
+	// Reason says why the log is lost.
+	Reason string
+}
+
+// Log is an open write-ahead log. It is not safe for concurrent use.
+type Log struct {
+	dataDirectory string
+	// files are the two slots and the watermark, or nil while the log is lost.
+	files []*os.File
+	// end is the position of the next batch.
+	end position
+	// err is the first failed write, after which the state of the files is unknown.
+	err error
+}
+
+// Create makes an empty, intact log in dataDirectory. It fails if there is a log already.
+func Create(dataDirectory string) error {
+	directory := filepath.Join(dataDirectory, directoryName)
+	if _, err := os.Stat(directory); err == nil {
+		return fmt.Errorf("create write-ahead log %s: %w", directory, fs.ErrExist)
+	}
+	_, err := replaceDirectory(dataDirectory, nil)
+	return err
+}
+
+// Open reads the log in dataDirectory and drops a torn tail. The caller holds the directory's lock.
+// A missing or corrupt log is no error: see Recovery.
+func Open(dataDirectory string) (*Log, Recovery, error) {
+	log := &Log{dataDirectory: dataDirectory}
+	records, end, err := readDirectory(filepath.Join(dataDirectory, directoryName))
+	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		return log, Recovery{IsLost: true, Reason: err.Error()}, nil
+	}
+	if err == nil {
+		err = log.openFiles(end)
+	}
+	if err != nil {
+		return nil, Recovery{}, fmt.Errorf("open write-ahead log in %s: %w", dataDirectory, err)
+	}
+	return log, Recovery{Records: records}, nil
+}
+
+// Append adds records as one atomic batch, and returns once it is durable.
+func (l *Log) Append(records [][]byte) error {
+	switch {
+	case l.err != nil:
+		return l.err
+	case l.files == nil:
+		return ErrLost
+	case len(records) == 0:
+		return nil
+	}
+	return l.keepError(l.writeBatch(l.end, records))
+}
+
+// Reset atomically replaces the log's content with records, and returns once that is durable.
+func (l *Log) Reset(records [][]byte) error {
+	if l.err != nil {
+		return l.err
+	}
+	if l.files != nil {
+		return l.keepError(l.writeBatch(position{logID: l.end.logID, generation: l.end.generation + 1}, records))
+	}
+	end, err := replaceDirectory(l.dataDirectory, records)
+	if err == nil {
+		err = l.openFiles(end)
+	}
+	return l.keepError(err)
+}
+
+// Close releases the files. Later writes fail.
+func (l *Log) Close() (err error) {
+	for _, file := range l.files {
+		err = errors.Join(err, file.Close())
+	}
+	l.files, l.err = nil, fs.ErrClosed
+	return err
+}
+
+// WriteTornTail writes data after the last synced batch of a closed log, as a power loss during
+// Append can. It exists for fault injection.
+func WriteTornTail(dataDirectory string, data []byte) error {
+	log, recovery, err := Open(dataDirectory)
+	if err != nil {
+		return err
+	}
+	if recovery.IsLost {
+		return fmt.Errorf("%w: %s", ErrLost, recovery.Reason)
+	}
+	return errors.Join(disk.WriteSynced(log.files[log.end.slot()], data, log.end.offset), log.Close())
+}
+
+func (l *Log) keepError(err error) error {
+	if err != nil {
+		l.err = fmt.Errorf("write the write-ahead log in %s: %w", l.dataDirectory, err)
+	}
+	return l.err
+}
+
+func (l *Log) writeBatch(start position, records [][]byte) error {
+	batch, err := encodeBatch(start, records)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteSynced(l.files[start.slot()], batch, start.offset); err != nil {
+		return err
+	}
+	return l.setEnd(start.advance(len(batch)))
+}
+
+func (l *Log) setEnd(end position) error {
+	l.end = end
+	_, err := l.files[len(slotNames)].WriteAt(disk.AppendFrame(nil, end.encode()), 0)
+	return err
+}
+
+func (l *Log) openFiles(end position) error {
+	for _, name := range append(slotNames[:], watermarkName) {
+		file, err := os.OpenFile(filepath.Join(l.dataDirectory, directoryName, name), os.O_WRONLY|os.O_CREATE, disk.FileMode)
+		if err != nil {
+			return errors.Join(err, l.Close())
+		}
+		l.files = append(l.files, file)
+	}
+	// A killed process can leave its last batch, or its rename, in the page cache only.
+	if err := errors.Join(l.files[end.slot()].Sync(), disk.SyncPath(l.dataDirectory)); err != nil {
+		return errors.Join(err, l.Close())
+	}
+	return l.setEnd(end)
+}
+
+// replaceDirectory installs a new log with one rename, so that a crash leaves the log lost or
+// complete. The previous directory is kept as wal.lost.
+func replaceDirectory(dataDirectory string, records [][]byte) (position, error) {
+	var start position
+	rand.Read(start.logID[:])
+	batch, err := encodeBatch(start, records)
+	if err != nil {
+		return position{}, err
+	}
+	directory := filepath.Join(dataDirectory, directoryName)
+	newDirectory, lostDirectory := directory+".new", directory+".lost"
+	if err := errors.Join(os.RemoveAll(newDirectory), os.RemoveAll(lostDirectory), disk.MakeDirectory(newDirectory)); err != nil {
+		return position{}, err
+	}
+	for slot, content := range [][]byte{batch, nil} {
+		// Zeros are written because fallocate leaves extents whose first write needs a journal commit.
+		padded := make([]byte, max(len(content), preallocatedSize))
+		copy(padded, content)
+		path := filepath.Join(newDirectory, slotNames[slot])
+		if err := errors.Join(os.WriteFile(path, padded, disk.FileMode), disk.SyncPath(path)); err != nil {
+			return position{}, err
+		}
+	}
+	if err := disk.SyncPath(newDirectory); err != nil {
+		return position{}, err
+	}
+	if err := os.Rename(directory, lostDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return position{}, err
+	}
+	if err := os.Rename(newDirectory, directory); err != nil {
+		return position{}, err
+	}
+	return start.advance(len(batch)), disk.SyncPath(dataDirectory)
+}
