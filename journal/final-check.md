@@ -248,3 +248,8 @@ A review of the rows found these gaps, which remain:
 - No fault leaves a validator with one vendor, or freezes all vendors, so no row can fail for the need of two independent vendors.
 - No row bounds memory or CPU, probes a gateway's limits, or runs the TypeScript SDK. The longest freeze lasts 50 s, not an hour.
 - `coverage` and `warm-up` each allow a pair two unpriced rounds, where the single row allowed two in all.
+
+| Change to the checker | Options | Choice and reason |
+|---|---|---|
+| Unlogged votes of former Byzantine members | Drop `equivocate` from that phase; lower its weight; or override | The host runs `oracle override-lost-votes` when a member returns to honest code. The others weaken the test for forks, and that member is faulty at those heights anyway. With 16 validators on loopback, 5 Byzantine and 5 wiped, 2 of 3 runs halted before and 0 of 6 after. The override also resumed one of the halted networks |
+| The slow subscriber | Correct for the clock; or move it | Moved to 508 s, clear of clock steps and Byzantine members. On a clock 15 s behind, its bound of 5 s had been 20 s. The nodes were active again by 504 s |

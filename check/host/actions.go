@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -47,7 +48,7 @@ func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) err
 		}, func() error { return nil }
 	}
 	byzantineActions := [2]nodeAction{r.restartWith(func(current *node) error { return r.setByzantineCommand(current, fault) }),
-		r.restartWith(func(current *node) error { current.byzantineCommand = nil; return nil })}
+		r.restartWith(r.restoreHonestCommand)}
 	actions, isInjected := map[deploy.Kind][2]nodeAction{
 		deploy.Pause:     {(*node).Pause, (*node).Resume},
 		deploy.Crash:     {crashWith(nil), (*node).Start},
@@ -152,6 +153,23 @@ func (r *runner) setByzantineCommand(current *node, fault deploy.Fault) error {
 	}
 	current.byzantineCommand = command
 	return nil
+}
+
+var newestRoundPattern = regexp.MustCompile(`Newest round: (\d+)`)
+
+// restoreHonestCommand also runs the operator's override. A Byzantine member signs votes that its log lacks, and would count
+// as having lost them. It is faulty at those heights anyway, so the override adds no faulty weight.
+func (r *runner) restoreHonestCommand(current *node) error {
+	current.byzantineCommand = nil
+
+	// Without a round, the command prints the newest one and fails.
+	arguments := []string{"override-lost-votes", "--home", current.home}
+	err := r.runOracle(context.Background(), arguments...)
+	match := newestRoundPattern.FindStringSubmatch(fmt.Sprint(err))
+	if match == nil {
+		return errors.Join(errors.New("oracle override-lost-votes printed no newest round"), err)
+	}
+	return r.runOracle(context.Background(), append(arguments, "--accept-fork-after-round", match[1])...)
 }
 
 // approveRotation needs no file from another host: the same change and expiry give the same proposal everywhere.
