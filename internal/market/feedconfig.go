@@ -41,11 +41,6 @@ func (c Config) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 // FeedConfig returns the sources of a validator that reads the simulator at marketURL.
 func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 	var config feed.Config
-	for index, pair := range m.pairs {
-		if m.isPegged[index] {
-			config.PeggedPairs = append(config.PeggedPairs, pair)
-		}
-	}
 	for _, index := range m.ValidatorVendors(validatorIndex) {
 		described := &m.vendors[index]
 		vendorURL := fmt.Sprintf("%s/vendors/%d", strings.TrimSuffix(marketURL, "/"), index)
