@@ -71,3 +71,69 @@ Bitstamp's fields match a ticker entry of 2026 that a public repository quotes. 
 
 The other changes are formatting, stricter limits, or inputs that the new requirements forbid (one source, a constant peg, a spread of 100 bps as a bound).
 The tests of the earlier review keep their inputs and limits. No existing scenario changed an expectation.
+
+## Second review
+
+### One wrong vendor unpriced half of the pairs
+
+In the deployment check, the busiest of five vendors turned 300 bps wrong. It superseded every quiet book of the four others: 191 of 400 pairs had no price,
+and 21 after 24 s. Within one pair that is the input of thin books that outvote a crash, so no count of vendors, width or activity can separate the two.
+The previous design tried a count (three books overrule a dissent), and published 100 for 80.
+
+The other pairs do separate them. In a crash, the other vendors' busy books follow, or are superseded if they are frozen. Under a wrong vendor they go on at the old price,
+and outvote it. So a sample is evaluated once, and again if exactly one vendor was outvoted on at least 8 and 5% of its live quotes. That vendor then supersedes
+nothing within the error that it reaches on that many pairs. Within that error, the result is no worse than under its outage.
+
+| Condition | Without it |
+|---|---|
+| 5% of its quotes | A few tickers that mean other assets would disable the busiest vendor for good |
+| Within its error | A vendor with a premium of 1% could not show a crash of 20% |
+| Exactly one vendor | In a dispersed crash every outer venue is outvoted |
+| Two other vendors outvote it | One vendor that holds the old price would silence the right one |
+
+These were argued, and each has a case in `TestBusyPairsTellAWrongVendorFromACrash`.
+
+| Measurement | Before | After |
+|---|--:|--:|
+| The check's market, most pairs unpriced in a round by the bias (before: 16 processes; after: 12 feeds in virtual time) | 191 | 0 |
+| The manual's six sources, one of three exchanges 3% off in half of its quotes (seed 7771) | 66 to 83% | 92.7 to 100% |
+| One random wrong vendor, seeds 50,000 to 50,299: priced | 71.7% | 72.9% |
+| The same: over 50 bps off, inside wide books / others | 373 / 1 | 375 / 1 |
+| Stopped vendors, the same seeds | 31 / 1 | 31 / 1 |
+
+The 92.7% is one round in which the wrong vendor superseded a quiet book of the rate. The converted quotes then cannot outvote it.
+
+The same evidence removes wrong prices. Excluding that vendor's vote cut the 375 to 222, and priced 71.8%. Leaving it out of the median only, so that it still
+counts as a vendor, also gives 222, and prices 72.8%. That was kept.
+
+The check's other gap is no fault. With three vendors frozen, a validator whose other two are thin has only books over 100 bps wide for about 44 pairs.
+
+### A restart and a frozen quote
+
+With a freeze before the start at one vendor, and crashes, 230,400 results had no wrong price outside wide books. With a wrong vendor as well they had 306,
+up to 4,501 bps: the wrong vendor holds the old price, and the frozen quote confirms it. A thin book does the same without a restart, so that remains a listed limit.
+
+But a quote that never changed was better off than one that changed once, which is overdue and then frozen within minutes. Such a book now confirms
+nothing after 4 minutes. It keeps its vote, so it can still dissent: removing the vote is what failed `TestOneTradeDoesNotOutvoteQuietVenues` before.
+The first 5 minutes fall from 99.25 to 99.15%. Applied to last trades too, it cost 0.4% at 1 s, because a thin venue trades the quietest pair every 25 minutes. They are exempt.
+
+### The first review's changes
+
+One had a counterexample. A cache that had once stalled for 30 s passed as a source of event times, and two frozen vendors again gave 100 for 80.
+Other quotes must now change while one keeps its timestamp, at no measured cost. Keeping that flag per quote is stricter, since one halted symbol still sets it
+for a cached source. It was rejected: BTC from bars fell from 99.4 to 97.2%.
+
+By argument, two limits were stated too narrowly. A change of unit at two vendors is undisputed if the third fails within a minute. And the allowance for
+clock drift forgets a stream's constant lag of 25 s after 12 hours.
+
+### The looser tests
+
+| Test | Result |
+|---|---|
+| Onset of a bias | Skips no round again, and also runs with real spreads and a flapping vendor |
+| Last trades at 1 s | 98.72 to 99.30%, so every period has the floor of 99.13% |
+| Bars | USDC-USD has a change within 4 minutes in 86.9% of the samples, and 86.7% are priced. BTC-USDC has one too in 79.6%, so 83.9% contradicts the limit on a freeze. The test asserts both bounds |
+| One wrong vendor and wide books | Abstaining whenever the other books leave over 50 bps open cut such prices to 12 in 115,200. It priced 89.7% of the healthy market, whose target is 99.9%. The exception stays, with a limit on its share |
+
+The loss at 1 s was nine rounds in which a thin vendor had no trade for a second. Its source counted as frozen, and made the other vendors suspect
+for up to 364 pairs. That suspicion now takes 3 s. Wrong guesses: the shorter history of that test, and false partial freezes.

@@ -78,7 +78,8 @@ func (b *Ballot) confirmSmallMove(tolerance float64) Decision {
 	voter := &b.voters[0]
 	for index := range b.Votes {
 		v := &b.Votes[index]
-		if v.State != StateSuperseded || v.isUnproven || v.Vendors&voter.Vendors != 0 || !v.isNarrow(tolerance) || !voter.isNarrow(tolerance) {
+		canConfirm := v.State == StateSuperseded && !v.isUnproven && v.Vendors&voter.Vendors == 0
+		if !canConfirm || !v.isNarrow(tolerance) || !voter.isNarrow(tolerance) {
 			continue
 		}
 		price := min(max(voter.Value, v.low), v.high)
