@@ -253,3 +253,6 @@ A review of the rows found these gaps, which remain:
 |---|---|---|
 | Unlogged votes of former Byzantine members | Drop `equivocate` from that phase; lower its weight; or override | The host runs `oracle override-lost-votes` when a member returns to honest code. The others weaken the test for forks, and that member is faulty at those heights anyway. With 16 validators on loopback, 5 Byzantine and 5 wiped, 2 of 3 runs halted before and 0 of 6 after. The override also resumed one of the halted networks |
 | The slow subscriber | Correct for the clock; or move it | Moved to 508 s, clear of clock steps and Byzantine members. On a clock 15 s behind, its bound of 5 s had been 20 s. The nodes were active again by 504 s |
+
+Reading the override for that change showed a fault of the product: an answer that arrived after the quorum's proved the same lost votes again, and undid the override.
+With 120 members nearly every handshake has such an answer. The override now covers the height at which its handshake ends.

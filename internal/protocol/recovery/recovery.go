@@ -17,8 +17,10 @@ type Recovery struct {
 	Log
 	nonce        uint64
 	isOverridden bool
-	isDone       bool
-	answers      map[chain.MemberKey]*wire.Message
+	// overriddenHeight is the height at which an overridden handshake ended, or 0.
+	overriddenHeight uint64
+	isDone           bool
+	answers          map[chain.MemberKey]*wire.Message
 }
 
 // New loads the log. height follows the stored rounds, and nonce must be unpredictable. isOverridden is the operator's decision to
@@ -89,9 +91,10 @@ func (r *Recovery) ReceiveAnswer(peer chain.MemberKey, message *wire.Message) bo
 	return isRequested
 }
 
-// GetAnswer returns peer's answer if it is for height, or nil.
+// GetAnswer returns peer's answer if it is for height, or nil. An answer that arrives after a quorum's holds the same
+// lost votes, and must not undo an override.
 func (r *Recovery) GetAnswer(peer chain.MemberKey, height uint64) *wire.RecoveryResponse {
-	if answer := r.answers[peer]; answer.GetHeight() == height {
+	if answer := r.answers[peer]; answer.GetHeight() == height && height != r.overriddenHeight {
 		return answer.GetRecoveryResponse()
 	}
 	return nil
@@ -121,6 +124,9 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64) 
 	}
 	r.isDone = committee.IsQuorum(weight)
 
+	if r.isDone && r.isOverridden {
+		r.overriddenHeight = height
+	}
 	if r.isDone && r.lostBelowHeight == unknownHeight {
 		highestLostHeight := height + 1
 		r.lostBelowHeight = highestLostHeight + 1

@@ -97,6 +97,18 @@ func TestOverrideCoversOnlyTheLossesOfThisHandshake(t *testing.T) {
 	require.Len(t, records, 1)
 }
 
+func TestLateAnswerUndoesNoOverrideAtItsHeight(t *testing.T) {
+	late := committee.Members[3].PublicKey
+	for answerHeight, isChecked := range map[uint64]bool{height: false, height + 1: true} {
+		r := New(nil, true, true, height, nonce)
+		deliverAnswers(r, newAnswer(height, nonce, false), 1)
+		require.NotNil(t, r.GetAnswer(committee.Members[1].PublicKey, height))
+		deliverAnswers(r, newAnswer(height, nonce, false), 2)
+		require.True(t, r.ReceiveAnswer(late, newAnswer(answerHeight, nonce, false)))
+		require.Equal(t, isChecked, r.GetAnswer(late, answerHeight) != nil, "height %d", answerHeight)
+	}
+}
+
 func TestOneLateAnswerPerPeerIsKept(t *testing.T) {
 	r := New(nil, false, false, height, nonce)
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
