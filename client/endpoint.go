@@ -96,7 +96,7 @@ func (e *endpoint) open(ctx context.Context, httpClient *http.Client, path, enti
 	var body schema.ErrorResponse
 	err = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body)
 	if err != nil || body.Error == nil {
-		return nil, fmt.Errorf("%w: HTTP status %d", ErrUnavailable, response.StatusCode)
+		return nil, fmt.Errorf("%w: HTTP status %d without the oracle API's error body", ErrUnavailable, response.StatusCode)
 	}
 	switch body.Error.Code {
 	case schema.CodeNotPublished:

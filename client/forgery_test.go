@@ -188,7 +188,7 @@ func TestOversizedAndRedirectedAnswersAreRefused(t *testing.T) {
 		http.Redirect(w, r, honest+r.URL.String(), http.StatusFound)
 	})
 	_, err = newClient(t, network, client.Options{}, redirecting).GetLatestRound(ctx)
-	require.ErrorContains(t, err, "HTTP status 302")
+	require.ErrorContains(t, err, "HTTP status 302 without the oracle API's error body")
 }
 
 func TestForgedTranscriptIsRejected(t *testing.T) {

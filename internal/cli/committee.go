@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -95,7 +97,11 @@ func newProposeCommand() *cobra.Command {
 		if err := session.status.CheckDocument(session.genesis, document); err != nil {
 			return err
 		}
-		if err := jsonfile.Create(outputFile, document, 0o644); err != nil {
+		err = jsonfile.Create(outputFile, document, 0o644)
+		if errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%w: remove it, or pass another --out", err)
+		}
+		if err != nil {
 			return err
 		}
 		session.printDiff(document)
@@ -149,6 +155,9 @@ func newApproveCommand() *cobra.Command {
 		}
 		fmt.Fprintf(session.output, "Approved %s\n", document.Hash())
 		session.printStatus()
+		if err := session.checkMembership(); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "oracle: warning: %v\n", err)
+		}
 
 		addedPairs := slices.DeleteFunc(slices.Clone(document.Pairs), func(pair string) bool { return current.FindPair(pair) >= 0 })
 		if len(addedPairs) > 0 {
@@ -160,6 +169,18 @@ func newApproveCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// checkMembership returns an error unless the validator is in the committee whose approvals count.
+func (s *adminSession) checkMembership() error {
+	key, err := home.ReadKey(filepath.Join(s.homeDirectory, home.KeyFileName))
+	if err != nil {
+		return err
+	}
+	if s.status.Committee.FindMember(key.PublicKey()) < 0 {
+		return fmt.Errorf("key %s is not in the current committee, so its approval has no weight", key.PublicKey())
+	}
+	return nil
 }
 
 func checkAddedPairs(ctx context.Context, homeDirectory string, pairs []string) error {

@@ -85,6 +85,10 @@ func followManual(t *testing.T, n *network) {
 	erin.joinNetwork(bob)
 	erin.waitForDoctorFailure(`FAIL +key .* is not in the current committee`)
 	hash := bob.proposeChange("Join", 1)
+	bob.expectFailure(getBlock(t, "Join", "sh", 1), "proposal.json: file already exists: remove it, or pass another --out")
+	approveScript := "oracle committee approve proposal.json --home "
+	require.Contains(t, bob.runScript(approveScript+"'"+erin.homeDirectory+"'"), "its approval has no weight")
+	require.NotContains(t, bob.runScript(approveScript+`"$ORACLE_HOME"`), "warning")
 	bob.collectApprovals(hash, alice, bob)
 	alice.stopNode()
 	alice.startNode()

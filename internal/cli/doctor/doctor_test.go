@@ -87,7 +87,7 @@ func TestRunningNodeFailsWheneverItIsNotCounted(t *testing.T) {
 		"^ok running":                      {MemberName: "alice", Counted: new(true)},
 		"^FAIL .*FORK at round 7":          {MemberName: "alice", Counted: new(true), ForkRound: 7},
 		"^FAIL .*does not vote: lost":      {MemberName: "alice", Counted: new(true), WaitReason: "lost"},
-		"^FAIL .*report was not counted":   {MemberName: "alice", Counted: new(false)},
+		"^FAIL .*not counted: .*restart":   {MemberName: "alice", Counted: new(false)},
 		"^FAIL .*stale: expired$":          {Stale: true, WaitReason: "expired"},
 		"^FAIL .*stale$":                   {Stale: true},
 		"^FAIL .*7 more; missing: a, b, c": {Stale: true, NeededWeight: 7, MissingMembers: []string{"a", "b", "c"}},

@@ -36,7 +36,8 @@ func (e *examination) checkNode(context.Context) Finding {
 	case status.Stale:
 		return newFinding(SeverityFailure, "%s, which is stale", summary)
 	case status.Counted != nil && !*status.Counted:
-		return newFinding(SeverityFailure, "%s, in which its report was not counted", summary)
+		return newFinding(SeverityFailure, "%s, in which its report was not counted: this is expected in the round of a restart; "+
+			"if it persists, see the checks clock and peers", summary)
 	}
 	return newFinding(SeverityOK, "%s", summary)
 }
