@@ -1,4 +1,4 @@
-.PHONY: build test long accuracy liar operations baseline race lab upgrade lint model mutate typescript generate clean
+.PHONY: build test long accuracy liar operations baseline race race-feed lab upgrade lint model mutate typescript generate clean
 
 build:
 	go build -o bin/ ./cmd/... ./examples/liquidator ./check/cmd/oracle-check
@@ -17,7 +17,11 @@ accuracy:
 
 # A simulation runs on one goroutine, and the two packages of simulator tests take 6 minutes under the race detector.
 race:
-	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$)
+	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$ -e /internal/feed$$)
+
+# The feed's tests take as long as all others together, mostly in virtual time.
+race-feed:
+	go test -race ./internal/feed -timeout 30m
 
 # The Go SDK and a gateway beside a lying endpoint.
 liar:

@@ -36,6 +36,12 @@ func (f *replyFixture) sendFrame(peerIndex int, kind frameKind, size int) (sizes
 	peer, previousCount := f.peers[peerIndex], len(f.server.getReceived())
 	if c := peer.getConnection(f.server.self); c != nil {
 		c.send(frame{kind, make([]byte, size)})
+		// The marker is urgent, and would overtake a bulk frame that is still queued.
+		waitUntil(f.server.t, "an empty send queue", func() bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			return c.queue.bytes == 0
+		})
 	}
 	peer.sendTo(f.server, []byte("marker"))
 	waitUntil(f.server.t, "marker", func() bool {

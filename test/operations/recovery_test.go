@@ -77,7 +77,10 @@ func launchWithGateway(t *testing.T) (n *network, members []*operator, gateway *
 // stopNetwork stops the members once the gateway has their last round, and returns that round.
 func stopNetwork(members []*operator, gateway *operator) (latestRound uint64) {
 	stopNodes(members[1:]...)
-	latestRound = members[0].waitForStatus(func(status *client.Status) bool { return status.ConnectedWeight == 10 }).LatestRound
+	members[0].waitForStatus(func(status *client.Status) bool { return status.ConnectedWeight == 10 })
+	// The last votes of the others can still complete a round, which the gateway must get too.
+	time.Sleep(haltRoundCount * members[0].network.genesis.Period())
+	latestRound = members[0].waitForStatus(func(*client.Status) bool { return true }).LatestRound
 	gateway.waitForStatus(func(status *client.Status) bool { return status.LatestRound >= latestRound })
 	members[0].stopNode()
 	return gateway.waitForStatus(func(*client.Status) bool { return true }).LatestRound
