@@ -247,7 +247,7 @@ A review of the rows found these gaps, which remain:
 - `inclusion` requires a price, not that each timely member counts. Healthy members were uncounted in 5 of 14 due rounds of 30 s, at most three in a round, and no row failed for it.
 - No fault leaves a validator with one vendor, or freezes all vendors, so no row can fail for the need of two independent vendors.
 - No row bounds memory or CPU, probes a gateway's limits, or runs the TypeScript SDK. The longest freeze lasts 50 s, not an hour.
-- `coverage` and `warm-up` each allow a pair two unpriced rounds, where the single row allowed two in all.
+- `coverage` and `warm-up` each allow a pair two unpriced rounds, where the single row allowed two in all. Closed since: `warm-up` also applies the limit to the rounds of both.
 
 | Change to the checker | Options | Choice and reason |
 |---|---|---|

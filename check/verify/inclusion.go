@@ -58,6 +58,7 @@ func (v *verifier) checkCoverage(promise *Promise) {
 func (v *verifier) checkWarmUp(promise *Promise) {
 	rounds := slices.DeleteFunc(v.listPriceableRounds(), func(round *publishedRound) bool { return !v.isWarmingUp(round) })
 	v.addFigure("results without a price, in such rounds after a restart", checkUnpricedResults(promise, rounds))
+	checkCombinedPairCoverage(promise, rounds, v.listPriceableRounds())
 }
 
 // checkUnpricedResults applies the bounds of each round, each pair and the run, and describes the count.
@@ -79,20 +80,50 @@ func checkUnpricedResults(promise *Promise, rounds []*publishedRound) string {
 	return description
 }
 
-// checkPairCoverage keeps the allowance of each round from hiding a pair that is rarely or never priced.
-func checkPairCoverage(promise *Promise, rounds []*publishedRound) {
-	roundCounts, unpricedCounts := map[string]int{}, map[string]int{}
+// pairCoverage counts the rounds that list a pair, and those in which it has no price.
+type pairCoverage struct{ roundCount, unpricedCount int }
+
+func (c pairCoverage) isWithinLimit() bool {
+	return float64(c.unpricedCount) <= max(minUnpricedRoundLimit, maxUnpricedRoundFraction*float64(c.roundCount))
+}
+
+func countPairCoverage(rounds []*publishedRound) map[string]pairCoverage {
+	coverages := map[string]pairCoverage{}
 	for _, round := range rounds {
 		for _, result := range round.Prices {
-			roundCounts[result.Pair]++
+			coverage := coverages[result.Pair]
+			coverage.roundCount++
 			if result.Price == 0 {
-				unpricedCounts[result.Pair]++
+				coverage.unpricedCount++
 			}
+			coverages[result.Pair] = coverage
 		}
 	}
-	for _, pair := range slices.Sorted(maps.Keys(unpricedCounts)) {
-		promise.expect(float64(unpricedCounts[pair]) <= max(minUnpricedRoundLimit, maxUnpricedRoundFraction*float64(roundCounts[pair])),
-			"%s has no price in %d of %d rounds", pair, unpricedCounts[pair], roundCounts[pair])
+	return coverages
+}
+
+// checkPairCoverage keeps the allowance of each round from hiding a pair that is rarely or never priced.
+func checkPairCoverage(promise *Promise, rounds []*publishedRound) {
+	coverages := countPairCoverage(rounds)
+	for _, pair := range slices.Sorted(maps.Keys(coverages)) {
+		if coverage := coverages[pair]; coverage.unpricedCount > 0 {
+			promise.expect(coverage.isWithinLimit(), "%s has no price in %d of %d rounds",
+				pair, coverage.unpricedCount, coverage.roundCount)
+		}
+	}
+}
+
+// checkCombinedPairCoverage keeps the rows coverage and warm-up from each granting a pair minUnpricedRoundLimit.
+// It skips the pairs that one of them decides alone: those always priced in warmUpRounds, or over the limit there.
+func checkCombinedPairCoverage(promise *Promise, warmUpRounds, allRounds []*publishedRound) {
+	coverages := countPairCoverage(warmUpRounds)
+	totals := countPairCoverage(allRounds)
+	for _, pair := range slices.Sorted(maps.Keys(coverages)) {
+		if coverage := coverages[pair]; coverage.unpricedCount > 0 && coverage.isWithinLimit() {
+			total := totals[pair]
+			promise.expect(total.isWithinLimit(), "%s has no price in %d of %d rounds, including those of the row coverage",
+				pair, total.unpricedCount, total.roundCount)
+		}
 	}
 }
 

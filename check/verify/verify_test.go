@@ -432,3 +432,18 @@ func TestCoverageFailsOnOnePairThatIsOftenUnpriced(t *testing.T) {
 		require.Equal(t, expectedViolationCount, promise.ViolationCount, unpricedRoundCount)
 	}
 }
+
+// P0-USD is unpriced in the last two warm-up rounds and in the next laterCount rounds. Each row alone allows that.
+func TestCoverageAndWarmUpShareThePairLimit(t *testing.T) {
+	const roundCount, warmUpCount = 20, 10
+	for laterCount, expectedViolationCount := range map[int]int{0: 0, 1: 1, 2: 1} {
+		rounds := buildRounds(roundCount, 1, func(round, _ int) bool { return round < warmUpCount-2 || round >= warmUpCount+laterCount })
+		var promise Promise
+		checkPairCoverage(&promise, rounds[:warmUpCount])
+		checkPairCoverage(&promise, rounds[warmUpCount:])
+		require.Zero(t, promise.ViolationCount, laterCount)
+
+		checkCombinedPairCoverage(&promise, rounds[:warmUpCount], rounds)
+		require.Equal(t, expectedViolationCount, promise.ViolationCount, laterCount)
+	}
+}
