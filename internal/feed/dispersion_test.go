@@ -43,6 +43,49 @@ func TestBusyVenuesThatDisperseInACrashArePricedWithinTheirRange(t *testing.T) {
 	}
 }
 
+// The crash of scenarios/market-manual.toml. The five exchanges are 75 bps apart, and the third is at the true price.
+// An account's health is a ratio of two prices, and a liquidation is wrongful if that ratio is 200 bps off.
+func TestFiveDispersedVenuesGiveACentralPrice(t *testing.T) {
+	for _, isStream := range []bool{false, true} {
+		t.Run(fmt.Sprintf("stream=%t", isStream), func(t *testing.T) {
+			if isStream && !*isLong {
+				t.Skip("needs -long")
+			}
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				start := time.Now().Add(100 * time.Second)
+				duration := tomlfile.Duration{Duration: 90 * time.Second}
+				config := market.NewStreamingConfig()
+				config.Seed = 49 + int64(*firstSeed)
+				config.Streams = isStream
+				config.Vendors = 6
+				config.SourcesPerValidator = 6
+				config.USDTVendors = []int{0, 1, 4}
+				config.RateVendors = []int{5}
+				config.Faults = []market.Fault{
+					{Kind: market.KindPriceJump, Start: start, Duration: duration, Factor: 0.7},
+					{Kind: market.KindVendorDispersion, Start: start, Duration: duration, Vendors: []int{0, 1, 2, 3, 4}, SpreadBps: 300},
+				}
+
+				test := newBookTest(t, config)
+				test.startSimulatedSources(t, config, 30*time.Second)
+				test.measureRounds(3)
+				result := test.measureRounds(3)
+				t.Logf("%s: %s", t.Name(), result)
+				require.GreaterOrEqual(t, result.getPricedShare(), 0.98)
+				require.Less(t, result.getErrorBps(1), 100.0)
+			})
+		})
+	}
+}
+
+// startSimulatedSources reads the simulator's own endpoints, with the sources that config gives the first validator.
+func (b *bookTest) startSimulatedSources(t *testing.T, config market.Config, period time.Duration) {
+	b.feed = feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", 0),
+		feed.Options{Period: period, Transport: markettest.NewTransport(t, b.market.NewHandler())})
+	b.feed.SetPairs(b.pairs)
+}
+
 // measure takes errors from the range of the venues' books, between the final poll and the sample.
 func (c dispersedCrash) measure(t *testing.T) *accuracy {
 	const period, vendorCount = 30 * time.Second, 3
@@ -60,9 +103,7 @@ func (c dispersedCrash) measure(t *testing.T) *accuracy {
 
 	test := newBookTest(t, config)
 	if c.isStream {
-		test.feed = feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", 0),
-			feed.Options{Period: period, Transport: markettest.NewTransport(t, test.market.NewHandler())})
-		test.feed.SetPairs(test.pairs)
+		test.startSimulatedSources(t, config, period)
 	} else {
 		test.startFeed(t, period, vendorCount, false)
 	}

@@ -15,20 +15,20 @@ type snapshot struct {
 	readings   []liveness.Reading
 	sources    []SourceStatus
 	agreements []liveness.Agreement
-	// wrongVendor is set by decidePairs.
-	wrongVendor liveness.WrongVendor
+	// dissent is set by decidePairs.
+	dissent liveness.Dissent
 }
 
 // clone returns a copy that the next sample does not overwrite.
 func (s *snapshot) clone() *snapshot {
-	return &snapshot{s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements), s.wrongVendor}
+	return &snapshot{s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements), s.dissent}
 }
 
 // takeSnapshot overwrites taken, and requires f.mutex. Only a sample updates the statistics that assume one snapshot per round.
 func (f *Feed) takeSnapshot(taken *snapshot, now time.Time, isSample bool) {
 	taken.plan = f.plan
 	taken.takenAt = now
-	taken.wrongVendor = liveness.WrongVendor{}
+	taken.dissent = liveness.Dissent{}
 	taken.readings = slices.Grow(taken.readings[:0], f.plan.inputCount)[:f.plan.inputCount]
 
 	taken.agreements = taken.agreements[:0]

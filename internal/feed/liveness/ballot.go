@@ -6,10 +6,6 @@ import (
 )
 
 const (
-	// Among minDispersedCount or more live votes, the median lies between two that are right even if one is wrong.
-	// They may therefore be dispersionFactor times as far apart as two.
-	minDispersedCount = 3
-	dispersionFactor  = 6
 	// maxConfirmationShift is the part of the tolerance by which a superseded quote may move a price: 15 bps by default.
 	maxConfirmationShift = 0.375
 )
@@ -37,9 +33,8 @@ type Decision struct {
 // Ballot decides one pair at a time, and reuses its memory.
 type Ballot struct {
 	// Votes has one element for each source of the pair, at most 32. Decide updates their states.
-	Votes []Vote
-	// WrongVendor supersedes no quote within its error, and can confirm a price but not set it.
-	WrongVendor WrongVendor
+	Votes   []Vote
+	Dissent Dissent
 
 	// merged has one vote per vendor, of which voters is the prefix that can vote. supporters is a subset of merged.
 	merged, voters []Vote
@@ -121,7 +116,7 @@ func (b *Ballot) markSupersededVotes(tolerance float64) (hasSuperseded bool) {
 func (b *Ballot) isSuperseded(v *Vote, price, tolerance float64) bool {
 	for index := range b.Votes {
 		other := &b.Votes[index]
-		if other.Value == 0 || other.acceptsPrice(price) || b.WrongVendor.explainsGap(v, other, tolerance) {
+		if other.Value == 0 || other.acceptsPrice(price) || b.Dissent.explainsGap(v, other, tolerance) {
 			continue
 		}
 		if v.isSupersededBy(other, tolerance) {
@@ -159,13 +154,19 @@ func (b *Ballot) decideMergedVotes(limits PairLimits) Decision {
 
 // findPrice sets b.supporters.
 func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
+	if b.Dissent.isDispersed {
+		if price, outcome := b.findMedianOfAllVenues(limits.Tolerance); outcome != OutcomeTooFewVendors {
+			return price, outcome
+		}
+	}
+
 	var count int
 	b.supporters, count = findAgreement(b.voters)
 	if 2*count <= len(b.voters) {
 		return b.findDispersedPrice(limits.Tolerance)
 	}
 
-	selected := b.WrongVendor.removeVote(b.voters, b.supporters)
+	selected := b.Dissent.removeVote(b.voters, b.supporters)
 	central := findCentralRange(b.voters, selected, &b.sides)
 	price, isAccepted := central.findPrice(b.voters, selected)
 	switch {
@@ -178,37 +179,6 @@ func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
 		return 0, OutcomeWideSpread
 	}
 	return 0, OutcomeDisagreement
-}
-
-func (b *Ballot) isInCrash() bool {
-	crashCount := 0
-	for index := range b.voters {
-		if v := &b.voters[index]; v.ObservedAt.Sub(v.moves.crashedAt) < crashDuration {
-			crashCount++
-		}
-	}
-	return crashCount >= minDispersedCount
-}
-
-// findDispersedPrice sets b.supporters, and widens the ranges that b.voters accept.
-func (b *Ballot) findDispersedPrice(tolerance float64) (float64, Outcome) {
-	for index := range b.voters {
-		b.voters[index].setAcceptedRange(b.voters[index].halfSpread + dispersionFactor*tolerance)
-	}
-	var count int
-	b.supporters, count = findAgreement(b.voters)
-
-	liveCount := 0
-	for index := range b.voters {
-		// The error of a disputed rate is common to all that it converts, so a median does not remove it.
-		if v := &b.voters[index]; b.supporters.contains(index) && v.State == StateLive && v.getRateWidth() <= tolerance {
-			liveCount++
-		}
-	}
-	if 2*count <= len(b.voters) || min(count, liveCount) < minDispersedCount {
-		return 0, OutcomeDisagreement
-	}
-	return findCentralRange(b.voters, b.supporters, &b.sides).getCenter(), OutcomePriced
 }
 
 func (b *Ballot) removeDisputedSupporters() {

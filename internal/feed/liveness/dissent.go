@@ -9,32 +9,35 @@ import (
 // minOutvotedShare of a vendor's live quotes exceeds those whose ticker means another asset there, or that trade at a premium.
 const minOutvotedShare = 0.05
 
-// WrongVendor is a vendor that the others outvote on many pairs at once. Its zero value means none.
+// Dissent describes the vendors that the others outvote on many pairs at once. Its zero value means none.
 //
 // In one pair, a jump at one vendor looks like a crash that the quiet books have not followed yet. The busy pairs tell the two apart:
 // in a crash their other books follow or are superseded, and otherwise they go on at the old price.
-type WrongVendor struct {
+type Dissent struct {
+	// isDispersed means that minDispersedCount or more vendors are outvoted, which no fault of one or two can cause.
+	isDispersed bool
+	// vendor is the only one that is outvoted, or 0. It supersedes no quote within maxError, and can confirm a price but not set it.
 	vendor VendorSet
 	// maxError is a relative error that the vendor reaches on many pairs. A larger move still supersedes.
 	maxError float64
 }
 
 // explainsGap reports whether the vendor's error accounts for the distance between other, if it is that vendor's, and v.
-func (w WrongVendor) explainsGap(v, other *Vote, tolerance float64) bool {
-	return other.Vendors == w.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= w.maxError
+func (d Dissent) explainsGap(v, other *Vote, tolerance float64) bool {
+	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= d.maxError
 }
 
 // removeVote returns selected without the vendor's vote, unless no other would be left. It could choose any price inside wide books.
-func (w WrongVendor) removeVote(votes []Vote, selected voteSet) voteSet {
+func (d Dissent) removeVote(votes []Vote, selected voteSet) voteSet {
 	for index := range votes {
-		if votes[index].Vendors == w.vendor && selected != 1<<index {
+		if votes[index].Vendors == d.vendor && selected != 1<<index {
 			return selected &^ (1 << index)
 		}
 	}
 	return selected
 }
 
-// ErrorTally finds the WrongVendor of one sample. Its arrays are indexed by the bit of a vendor.
+// ErrorTally finds the Dissent of one sample. Its arrays are indexed by the bit of a vendor.
 type ErrorTally struct {
 	liveCounts [maxVoteCount]int
 	errors     [maxVoteCount][]float64
@@ -58,20 +61,21 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision) {
 	}
 }
 
-// FindWrongVendor returns false unless exactly one vendor is outvoted on many pairs. Several are when venues disperse in a crash.
-func (t *ErrorTally) FindWrongVendor() (wrong WrongVendor, isFound bool) {
+// FindDissent returns the zero value if no vendor is outvoted on many pairs, or if exactly two are.
+func (t *ErrorTally) FindDissent() (dissent Dissent) {
+	outvotedCount := 0
 	for vendorIndex, errors := range &t.errors {
 		minCount := max(minGroupSize, int(minOutvotedShare*float64(t.liveCounts[vendorIndex])))
 		if len(errors) < minCount {
 			continue
 		}
-		if isFound {
-			return WrongVendor{}, false
-		}
 
+		outvotedCount++
 		slices.Sort(errors)
-		wrong = WrongVendor{vendor: 1 << vendorIndex, maxError: errors[len(errors)-minCount]}
-		isFound = true
+		dissent = Dissent{vendor: 1 << vendorIndex, maxError: errors[len(errors)-minCount]}
 	}
-	return wrong, isFound
+	if outvotedCount == 1 {
+		return dissent
+	}
+	return Dissent{isDispersed: outvotedCount >= minDispersedCount}
 }
