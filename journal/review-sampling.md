@@ -137,3 +137,57 @@ clock drift forgets a stream's constant lag of 25 s after 12 hours.
 
 The loss at 1 s was nine rounds in which a thin vendor had no trade for a second. Its source counted as frozen, and made the other vendors suspect
 for up to 364 pairs. That suspicion now takes 3 s. Wrong guesses: the shorter history of that test, and false partial freezes.
+
+## Third review
+
+### Five dispersed venues gave a price at the edge of their range
+
+`scenarios/market-manual.toml` had one wrongful liquidation on 120 machines, with prices up to 146 bps off. Its venues are 75 bps apart. One feed in virtual time showed two causes:
+
+- Two wide books overlapped a narrow one at the edge. That is an ordinary majority, so the two other venues were dropped, and the narrow book set the price.
+- At 40 bps a second, some neighbor has always just moved away from a quote. Converted quotes are as old as their rate, so they were superseded most often.
+  The median of the remaining three was one or two venues off the center.
+
+Each variant evaluated the same 3,600 results (seeds 49 to 51, streams):
+
+| Variant | Over 75 bps | Over 100 | Max | Unpriced |
+|---|--:|--:|--:|--:|
+| Before | 105 | 43 | 149 | 8 |
+| In a crash, the median of all voters if two dissent | 51 | 20 | 149 | 8 |
+| In a crash, always the median of all voters | 25 | 1 | 101 | 8 |
+| A rate's age supersedes only beyond 240 bps | 82 | 34 | 141 | 0 |
+| The last two together | 10 | 0 | 96 | 0 |
+| The same, with midpoints in place of bids and asks | 10 | 0 | 96 | 0 |
+| The median of all voters, and nothing supersedes within 240 bps | 1 | 0 | 87 | 0 |
+| The median of all voters and superseded quotes | 0 | 0 | 74 | 8 |
+
+The last was kept, with superseded quotes as a minority, so the price stays among the voters' books. The one before it would let frozen vendors outvote a move of 240 bps.
+A crash of the pair is too weak a condition: for 10 minutes after one, a wrong vendor would shift the median inside wide books. So the rule applies only while three vendors
+are outvoted on many pairs, which the tally of the second review already counts. Seeds 49 to 52 then give at most 81 bps, and 99.4 to 100% priced.
+The property tests at seeds 50,000 to 50,129 gave the same figures with and without it. Venues that disperse on a few pairs only can still give an edge.
+
+### An abstention on all pairs left no log entry
+
+In the deployment check, a validator that shared a saturated core with its simulator abstained on 400 pairs in three rounds. On a devnet with a period of 3 s:
+
+| Fault | Result |
+|---|---|
+| The validator stops for 0.5 s in every 0.55 s, or for 2.2 s in every 4.1 s; it shares a core with 16 busy loops | No abstention on most pairs |
+| The validator stops for 2.5 s in every 2.51 s | Pings time out after 10 s, which is logged; 266 abstentions in one round |
+| The simulator stops for 1 s in every 1.05 s | No abstention on most pairs |
+| The simulator stops for 2.2 s in every 2.25 s | 400 abstentions at every validator, with its streams `expired` |
+
+So batched reads are not the cause. One ping is outstanding, and a heartbeat is dated when its ping was sent, so answers that take over 1.5 s can expire a stream.
+Those quotes are late too, and the limit stays. The check's own run kept no states, so the cause there is inferred. An abstention on most pairs is now logged at once,
+with each source's quotes by state.
+
+### Wrong prices
+
+| Input | Result | Cause | Change |
+|---|---|---|---|
+| Seed 50123: one wrong vendor, and a rate with one vendor | 91 bps off, outside both right books | Two books merged into one vote, with the center of their intersection and the spread of the wider | The vote is their intersection |
+| A vendor is 3% low on many pairs, and alone shows a rise of 3% | The old price, which can be twice its error off | Its error had no direction | Each direction has its own bound |
+| One vendor holds a price; a book with only cancellations since the start becomes overdue | Priced again after the limit of 4 minutes | Only a quiet book was unproven | Any state is |
+
+Under one wrong vendor (seeds 50,000 to 50,129) they cost 0.3% (72.8 to 72.5% priced), and prices over 50 bps off fell from 137 and 1 to 133 and 0.
+Seed 50250 remains: it is the listed freeze within one poll before the sample. A rule against it would let one vendor unprice any pair by jumping before each sample.

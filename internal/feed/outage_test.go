@@ -177,14 +177,27 @@ func TestFirstSampleAfterAnOutageIsPriced(t *testing.T) {
 func TestLongAbstentionIsLoggedWithoutThePair(t *testing.T) {
 	var logs bytes.Buffer
 	synctest.Test(t, func(t *testing.T) {
-		vendor := serveBetween(time.Minute, 6*time.Minute, serveBitcoin(100), serveConstant("ETH-USD", 1))
+		vendor := serveBetween(time.Minute, 6*time.Minute, serveMoving(map[string]float64{"BTC-USD": 100, "ETH-USD": 1}),
+			serveMoving(map[string]float64{"ETH-USD": 1}))
 		f := StartFeed(t, ParseConfig(t, FormatSources("a", "b")),
 			Options{Period: 30 * time.Second, Logger: slog.New(slog.NewTextHandler(&logs, nil)), Transport: HandlerTransport{vendor}})
 		for range 16 {
-			SampleNextRound(f, "BTC-USD")
+			SampleNextRound(f, "BTC-USD", "ETH-USD")
 		}
 	})
 	for text, expectedCount := range map[string]int{"abstains on some pairs": 2, "has a price again": 1, "BTC": 0} {
 		require.Equal(t, expectedCount, strings.Count(logs.String(), text), text)
 	}
+}
+
+func TestAbstentionOnMostPairsIsLoggedAtOnceWithItsCause(t *testing.T) {
+	var logs bytes.Buffer
+	synctest.Test(t, func(t *testing.T) {
+		vendors := MockVendors{"a": serveBitcoin(100), "b": switchAfter(40*time.Second, serveBitcoin(100), serveConstant("ETH-USD", 1))}
+		f := StartFeed(t, ParseConfig(t, FormatSources("a", "b")),
+			Options{Period: 30 * time.Second, Logger: slog.New(slog.NewTextHandler(&logs, nil)), Transport: HandlerTransport{vendors}})
+		requireRounds(t, f, "BTC-USD", 100, 0, 0)
+	})
+	require.Equal(t, 1, strings.Count(logs.String(), `pair_count=1 duration=0s quotes="a: 1 live; b: 1 unlisted"`), logs.String())
+	require.Equal(t, 1, strings.Count(logs.String(), "abstains on some pairs"))
 }

@@ -215,8 +215,17 @@ func TestPairFrozenAtEveryVendorHasNoPriceAfterFourMinutesOrARestart(t *testing.
 
 // In this case one of the two vendors of the rate is 76 bps low, and biases the pairs too.
 func TestDisputedRateConvertsNoDispersedPrice(t *testing.T) {
+	requireNoWrongPriceAtSeed(t, 50433)
+}
+
+// In this case a rate has one vendor, so its book and a wider converted one are one vote. The third vendor is 108 bps high.
+func TestMergedVoteAcceptsNoPriceOutsideItsBooks(t *testing.T) {
+	requireNoWrongPriceAtSeed(t, 50123)
+}
+
+func requireNoWrongPriceAtSeed(t *testing.T, seed uint64) {
 	synctest.Test(t, func(t *testing.T) {
-		c := drawCase(50433)
+		c := drawCase(seed)
 		c.addWrongVendor()
 		var result propertyResult
 		c.runRounds(t, func(test *bookTest, round int, prices []chain.Price) {

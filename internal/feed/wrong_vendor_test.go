@@ -94,6 +94,7 @@ func TestBusyPairsTellAWrongVendorFromACrash(t *testing.T) {
 		"only one other goes on":             {[5]vendorMove{lowVendor, frozen, frozen, frozen}, false},
 		"two vendors are outvoted":           {[5]vendorMove{lowVendor, {busyPrice: 103, movedCount: busyPairCount}}, false},
 		"the move exceeds the error":         {[5]vendorMove{{busyPrice: 97, quietPrice: 95, movedCount: busyPairCount}}, false},
+		"the move opposes the error":         {[5]vendorMove{{busyPrice: 97, quietPrice: 103, movedCount: busyPairCount}}, false},
 		"few pairs are outvoted":             {[5]vendorMove{{busyPrice: 97, quietPrice: 97, movedCount: 9}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -115,5 +116,31 @@ func TestWrongVendorDoesNotChooseThePriceInsideWideBooks(t *testing.T) {
 		wide := vendorMove{quietBid: 98.1}
 		wrong := vendorMove{busyPrice: 98.5, quietPrice: 98.5, movedCount: busyPairCount}
 		require.Equal(t, chain.NoPrice, sampleQuietPairAfterEvent(t, wrong, wide, wide))
+	})
+}
+
+// Vendor a holds 100. The book of b has had only cancellations since the start, and is overdue once they end.
+func TestBookWithoutANewOrderConfirmsNothingWhenItIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		serveSize := func(getSize func(elapsed time.Duration) float64) http.HandlerFunc {
+			return func(writer http.ResponseWriter, _ *http.Request) {
+				elapsed := time.Since(startedAt)
+				fmt.Fprintf(writer, `{"X-USD":{"bid":99.99,"ask":100.01,"size":%v},"BUSY-USD":{"bid":5,"ask":5.001,"size":%v}}`,
+					getSize(elapsed), 1+elapsed.Seconds())
+			}
+		}
+		f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, feed.FormatSources("a"+polledBookKeys, "b"+polledBookKeys)),
+			feed.MockVendors{
+				"a": serveSize(func(elapsed time.Duration) float64 { return 1 + elapsed.Seconds() }),
+				"b": serveSize(func(elapsed time.Duration) float64 { return 1000 - min(elapsed, 5*time.Minute).Seconds() }),
+			})
+
+		for time.Since(startedAt) < 10*time.Minute {
+			price := feed.SampleNextRound(f, "X-USD", "BUSY-USD")[0]
+			if elapsed := time.Since(startedAt); elapsed > 4*time.Minute+mockPeriod {
+				require.Equal(t, chain.NoPrice, price, "after %s", elapsed)
+			}
+		}
 	})
 }

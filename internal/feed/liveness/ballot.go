@@ -155,7 +155,8 @@ func (b *Ballot) decideMergedVotes(limits PairLimits) Decision {
 // findPrice sets b.supporters.
 func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
 	if b.Dissent.isDispersed {
-		if price, outcome := b.findMedianOfAllVenues(limits.Tolerance); outcome != OutcomeTooFewVendors {
+		price, outcome := b.findMedianOfAllVenues(limits.Tolerance)
+		if outcome != OutcomeTooFewVendors {
 			return price, outcome
 		}
 	}

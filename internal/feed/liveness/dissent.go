@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 )
@@ -16,15 +15,20 @@ const minOutvotedShare = 0.05
 type Dissent struct {
 	// isDispersed means that minDispersedCount or more vendors are outvoted, which no fault of one or two can cause.
 	isDispersed bool
-	// vendor is the only one that is outvoted, or 0. It supersedes no quote within maxError, and can confirm a price but not set it.
+	// vendor is the only one that is outvoted, or 0. It supersedes no quote within its error, and can confirm a price but not set it.
 	vendor VendorSet
-	// maxError is a relative error that the vendor reaches on many pairs. A larger move still supersedes.
-	maxError float64
+	// maxExcess and maxShortfall are the relative errors, upward and downward, that the vendor reaches on many pairs.
+	// A larger move in that direction still supersedes.
+	maxExcess, maxShortfall float64
 }
 
 // explainsGap reports whether the vendor's error accounts for the distance between other, if it is that vendor's, and v.
 func (d Dissent) explainsGap(v, other *Vote, tolerance float64) bool {
-	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= d.maxError
+	maxError := d.maxShortfall
+	if other.Value > v.Value {
+		maxError = d.maxExcess
+	}
+	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= maxError
 }
 
 // removeVote returns selected without the vendor's vote, unless no other would be left. It could choose any price inside wide books.
@@ -56,7 +60,7 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision) {
 		vendorIndex := bits.TrailingZeros32(uint32(v.Vendors))
 		t.liveCounts[vendorIndex]++
 		if decision.SupportCount >= 2 && !v.acceptsPrice(decision.Value) {
-			t.errors[vendorIndex] = append(t.errors[vendorIndex], math.Abs(decision.Value/v.Value-1))
+			t.errors[vendorIndex] = append(t.errors[vendorIndex], 1-decision.Value/v.Value)
 		}
 	}
 }
@@ -72,7 +76,7 @@ func (t *ErrorTally) FindDissent() (dissent Dissent) {
 
 		outvotedCount++
 		slices.Sort(errors)
-		dissent = Dissent{vendor: 1 << vendorIndex, maxError: errors[len(errors)-minCount]}
+		dissent = Dissent{vendor: 1 << vendorIndex, maxExcess: errors[len(errors)-minCount], maxShortfall: -errors[minCount-1]}
 	}
 	if outvotedCount == 1 {
 		return dissent

@@ -79,6 +79,14 @@ func (b *Ballot) combineGroup(group []Vote) (Vote, bool) {
 			combined = v
 		}
 	}
-	combined.Value = findCentralRange(best, agreeing, &b.sides).getCenter()
+	central := findCentralRange(best, agreeing, &b.sides)
+	combined.Value = central.getCenter()
+
+	// Around the center of an intersection, the spread of a wider book would accept prices outside every book.
+	if halfWidth := central.upper.price/combined.Value - 1; count > 1 && halfWidth < combined.halfSpread {
+		narrowed := *combined.Reading
+		narrowed.halfSpread = halfWidth
+		combined.Reading = &narrowed
+	}
 	return combined, 2*count > len(best)
 }
