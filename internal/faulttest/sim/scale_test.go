@@ -147,6 +147,12 @@ func TestEmptyAnnouncementsCannotDisplaceRevealsOf4000Pairs(t *testing.T) {
 func TestOneHolderAndEmptyAnnouncementsCannotCauseAMissedDeadline(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
+	config, _ := newOneHolderAttack()
+	requireHalfPeriodLeft(t, runAttack(t, config))
+}
+
+// newOneHolderAttack has 99 faulty members send their reveals of 4,000 pairs to one honest member, and announce empty sets.
+func newOneHolderAttack() (*sim.Config, *script) {
 	const holder = 1
 	config, s := networkSize{cappedMemberCount, 4000, 99}.newAttack()
 	config.Liveness = sim.LivenessNone
@@ -167,8 +173,13 @@ func TestOneHolderAndEmptyAnnouncementsCannotCauseAMissedDeadline(t *testing.T) 
 			announceEmptySets()
 		}
 	}
+	return config, s
+}
 
-	published := runAttack(t, config).FindRound(2)
+// requireHalfPeriodLeft expects round 2 to meet its deadline even if the clocks were half a period behind.
+func requireHalfPeriodLeft(t *testing.T, result *sim.Result) {
+	t.Helper()
+	published := result.FindRound(2)
 	require.NotNil(t, published, "round 2 is unpublished at its deadline")
 	t.Logf("price age %v", getPriceAge(published))
 	require.Less(t, getPriceAge(published), period/2)

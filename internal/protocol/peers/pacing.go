@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -14,18 +15,18 @@ const maxPacedBacklog = 20 * time.Millisecond
 
 // pacedRequest is a request that waits for the uplink.
 type pacedRequest struct {
-	peer    *Peer
-	isBlock bool
-	answer  func()
+	peer     *Peer
+	bodyType reflect.Type
+	answer   func()
 }
 
 // AnswerPaced calls answer once the earlier paced replies have left at entryByteRate. The bursts of many light members would
 // otherwise queue ahead of the own reveal. Requests wait in order, because faulty members could fill a budget that drops
 // them just before each honest one. A waiting request is replaced by p's next one of the same kind.
 func (t *Table) AnswerPaced(p *Peer, request *wire.Message, answer func()) {
-	paced := pacedRequest{peer: p, isBlock: request.GetBlockRequest() != nil, answer: answer}
+	paced := pacedRequest{peer: p, bodyType: reflect.TypeOf(request.GetBody()), answer: answer}
 	index := slices.IndexFunc(t.pacedRequests, func(queued pacedRequest) bool {
-		return queued.peer == p && queued.isBlock == paced.isBlock
+		return queued.peer == p && queued.bodyType == paced.bodyType
 	})
 	if index >= 0 {
 		t.pacedRequests[index] = paced

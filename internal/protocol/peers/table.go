@@ -57,6 +57,9 @@ const (
 // slowest supported uplink to this member's own messages.
 const entryByteRate = 8 << 20
 
+// maxEntryCostFactor leaves the lightest member a third of an equal share of entryByteRate, because a quorum may need its vote.
+const maxEntryCostFactor = 3
+
 // getEntryRate returns one peer's entries per second. The entries of a faulty third may have reached only one honest member.
 func getEntryRate(memberCount int) int { return max(memberCount/3, 16) }
 
@@ -156,14 +159,17 @@ func (t *Table) removeUnused() {
 func (t *Table) Admit(p *Peer, kind ReplyKind) bool { return t.admitCount(p, kind, 1) }
 
 // AdmitEntries is Admit for encoded entries that must be sent together. An entry that exceeds its share of entryByteRate
-// counts as several.
-func (t *Table) AdmitEntries(p *Peer, entries ...[]byte) bool {
-	unitSize := entryByteRate / (t.memberCount * getEntryRate(t.memberCount))
+// counts as several. A member below the mean weight has a smaller share, because most members can be light and faulty.
+func (m *Members) AdmitEntries(member int, entries ...[]byte) bool {
+	unitSize := entryByteRate / (m.memberCount * getEntryRate(m.memberCount))
+	meanWeight := float64(m.Committee.TotalWeight()) / float64(m.memberCount)
+	costFactor := min(max(meanWeight/float64(m.GetWeight(member)), 1), maxEntryCostFactor)
+
 	count := 0
 	for _, encoded := range entries {
-		count += 1 + len(encoded)/unitSize
+		count += 1 + int(costFactor*float64(len(encoded)/unitSize))
 	}
-	return t.admitCount(p, replyEntry, count)
+	return m.admitCount(m.Peers[member], replyEntry, count)
 }
 
 // admitCount charges count replies. A count above the burst takes the whole burst.

@@ -44,7 +44,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case *wire.Message_Committee:
 		r.receiveDocument(body.Committee)
 	case *wire.Message_RecoveryRequest:
-		r.answerRecoveryRequest(p, body.RecoveryRequest)
+		r.answerRecoveryRequest(p, message)
 	default:
 		// These messages name a height that the sender has reached.
 		p.Height = max(p.Height, message.GetHeight())

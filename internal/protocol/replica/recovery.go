@@ -28,10 +28,12 @@ func (r *Replica) repeatRecoveryRequests() {
 	r.clock.ScheduleAt(r.recoveryRequestedAt + r.members.Timing.Retransmission)
 }
 
-func (r *Replica) answerRecoveryRequest(p *peers.Peer, nonce uint64) {
+func (r *Replica) answerRecoveryRequest(p *peers.Peer, request *wire.Message) {
 	isAdmitted := r.peers.Admit(p, peers.ReplyState)
 	if isAdmitted {
-		r.peers.Send(p, r.current.signing.NewRecoveryAnswer(p.Key, nonce))
+		r.answerPacedAtSealHeight(p, request, func() {
+			r.peers.Send(p, r.current.signing.NewRecoveryAnswer(p.Key, request.GetRecoveryRequest()))
+		})
 	}
 }
 

@@ -1,0 +1,156 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/consensus"
+	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// A peer's limit on state requests is stateRate per second, with a burst of stateBurst.
+const stateRate, stateBurst = 2, 8
+
+func newStateRequests(height uint64, count int) []*wire.Message {
+	return slices.Repeat([]*wire.Message{{Height: height, Body: &wire.Message_StateRequest{}}}, count)
+}
+
+// distantRevealRound follows enough stored rounds to fill a sync response.
+const distantRevealRound = 7
+
+// Each faulty member sends one kind of request, within its own limits, just before the target reveals.
+func TestRequestsCannotExcludeADistantReveal(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	const sealHeight = 2*distantRevealRound - 1
+	recoveryRequest := &wire.Message{Height: sealHeight, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
+	syncRequest := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}
+	for name, requests := range map[string][]*wire.Message{
+		"state":    newStateRequests(sealHeight, stateBurst),
+		"recovery": slices.Repeat([]*wire.Message{recoveryRequest}, stateBurst),
+		"sync":     {syncRequest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireDistantRevealCounted(t, requests)
+		})
+	}
+}
+
+// The target is targetDelay from the other honest members, and the faulty members are near all. An equivocated commit fails
+// views 0 and 1 of the seal height, which enlarges each state reply. requests arrive just before the seal's finalization.
+// The faulty members then vote for the first honest member's frozen set.
+func requireDistantRevealCounted(t *testing.T, requests []*wire.Message) {
+	const sealHeight, priceHeight = 2*distantRevealRound - 1, 2 * distantRevealRound
+	const target, targetDelay = 17, 160 * time.Millisecond
+	config, s := newCappedAttack(99)
+	config.Rounds = distantRevealRound
+	config.Liveness = sim.LivenessNone
+	config.GetDelay = func(from, to int) time.Duration {
+		if (from == target || to == target) && !s.isFaulty(from) && !s.isFaulty(to) {
+			return targetDelay
+		}
+		return time.Millisecond
+	}
+
+	s.isDelivered = func(from, to int, message *wire.Message) bool {
+		switch {
+		case message.Height < sealHeight || message.GetStatus() != nil:
+			return true
+		case to == target:
+			return false
+		case message.Height > sealHeight:
+			return isRevealOf(from, message)
+		case from == s.faulty[0] && to%2 == 1 && isCommitOf(from, message):
+			s.Send(from, to, s.signSecondCommit(message))
+			return false
+		default:
+			return isCommitOf(from, message) || message.GetVote().GetView() >= pacemaker.FirstLedView
+		}
+	}
+
+	var requestsOnce, votesOnce sync.Once
+	s.observeMessage = func(from int, message *wire.Message) {
+		switch {
+		case message.Height != priceHeight:
+		case isRevealOf(from, message):
+			arrivalAt := s.Now() + targetDelay - 8*time.Millisecond
+			requestsOnce.Do(func() {
+				s.sendUselessVotes(target, sealHeight)
+				s.sendFromAllFaulty(config, target, arrivalAt, requests)
+			})
+		case message.GetVote() != nil:
+			votesOnce.Do(func() { s.voteFromAllFaulty(priceHeight, chain.Hash(message.GetVote().GetBlockHash())) })
+		}
+	}
+
+	result := runAttack(t, config)
+	require.NotNil(t, result.FindRound(distantRevealRound), "the last round is unpublished at its deadline")
+	requireHonestMembersCounted(t, s, result)
+}
+
+// sendUselessVotes has each faulty member send target votes for an unknown block, in each view of the window.
+// The answer to its recovery request repeats them.
+func (s *script) sendUselessVotes(target int, height uint64) {
+	for _, node := range s.faulty {
+		for view := range uint32(pacemaker.FirstLedView + consensus.ViewWindow + 1) {
+			for _, vote := range []chain.Vote{
+				{Kind: chain.Notarize, View: view, BlockHash: chain.Hash{1}},
+				{Kind: chain.Finalize, View: view, BlockHash: chain.Hash{1}},
+			} {
+				s.Send(node, target, s.signVote(node, height, vote))
+			}
+		}
+	}
+}
+
+// voteFromAllFaulty has each faulty member notarize and finalize blockHash in view 0 of height.
+func (s *script) voteFromAllFaulty(height uint64, blockHash chain.Hash) {
+	for _, node := range s.faulty {
+		for _, kind := range []chain.VoteKind{chain.Notarize, chain.Finalize} {
+			s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: kind, BlockHash: blockHash}))
+		}
+	}
+}
+
+// This adds requests for reveals and for the state, at each faulty member's rate limits, to the attack of newOneHolderAttack.
+func TestRequestsForLargeRevealsCannotCauseAMissedDeadline(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			config, s := newOneHolderAttack()
+			config.Seed += seed
+			var sendRequests func(stateRequestCount int)
+			sendRequests = func(stateRequestCount int) {
+				if s.Result().FindRound(2) != nil {
+					return
+				}
+				requests := append(newEntryRequests(splitHeight, s.listHonestNodes()), newStateRequests(splitHeight, stateRequestCount)...)
+				for _, node := range s.faulty {
+					s.sendToHonest(node, requests...)
+				}
+				s.Schedule(s.Now()+time.Second, func() { sendRequests(stateRate) })
+			}
+
+			startRequests := sync.OnceFunc(func() { sendRequests(stateBurst) })
+			announceEmptySets := s.observeMessage
+			s.observeMessage = func(from int, message *wire.Message) {
+				announceEmptySets(from, message)
+				if message.Height == splitHeight && message.GetFrozen() != nil {
+					startRequests()
+				}
+			}
+			requireHalfPeriodLeft(t, runAttack(t, config))
+		})
+	}
+}
