@@ -137,3 +137,57 @@ At 120 x 4,000, every faulty member also announces an empty set, and faulty lead
 A longer run of faulty leaders could miss it with clocks 15 s behind. The cause, by calculation: a relay sends 8 reveals to each empty announcer, up to 1 s of its uplink,
 and the timeouts of led views do not grow with the size of a reveal. Longer timeouts were not tried, because each faulty leader would cost as much more.
 Serving announcers in proportion to their weight is the next thing to try.
+
+# Third pass
+
+A third reviewer attacked the fixes of the second pass. The pass was **not clean**: it found an exclusion at 120 x 400 and a missed deadline at 120 x 4,000, both within budget.
+The exclusion is fixed, and the missed deadline is reduced without a bound. It found no fork, halt, wrong `no_price` or early reveal. Neither fault was caused by those fixes:
+they had limited only one kind of reply. The tests are in `internal/faulttest/sim/staterequests_test.go`, behind `-long`. Nobody has reviewed these changes.
+
+## Faults
+
+| # | Fault | Size, faulty members | Before | After |
+|--:|---|---|---|---|
+| 8 | State, recovery or sync replies queue ahead of the reveal of a member that is 160 ms from the others | 120 x 400, 99 light | **The reveal is uncounted**, with each of the three | Counted |
+| 9 | The open attack of the second pass, with requests for reveals and for the state at the rate limits | 120 x 4,000, 99 light | 15.3, 23.0, 26.9 s, and **over 30 s** | 6.0, 6.9, 15.0, 6.8 s |
+
+**8.** This is fault 1 a third time. The grace interval of a distant member leaves only `Timing.Margin`, 50 ms, for its uplink. 792 state replies delayed the reveal by 61 ms.
+A recovery answer repeats the requester's own votes, so the requester chooses its size. One sync response is 1 MiB, or 84 ms, and needs only one faulty member.
+State and recovery replies of a seal height now use the paced queue, and bulk sync waits from the own commit to the reveal, for half a period at most.
+The cost, argued: if a seal stalls for lack of a member that is far behind, that member gets only single rounds for up to half a period.
+Smaller responses were not tried: one round with its reveals still takes 16 ms, and catching up would slow down throughout a halt.
+The simulator has one queue per uplink, so a real link with fair queueing probably suffers less, above all from the single sync response.
+
+The first scripts missed it, also at 300 x 400. Their target was in an ordinary region, and their faulty members ran the honest code, which did not vote for the block without the reveal.
+The test now signs those votes itself. The older tests of faults 1 and 7 still rely on the honest code.
+
+**9.** Each member had an equal share of 8 MiB/s, so 99 light members drew 6.9 MB/s from every uplink, and 3.2 MB/s more through the own reveal in each state reply.
+Without the state requests the first seed took 16.9 s, and with 39 faulty members of equal weight 6.8 s. The reveal in a state reply is now charged,
+and a member below the mean weight has a share in proportion, but at least a third. That changes nothing at 120 x 400, where a reveal is one unit.
+
+| Weights, after the fix | Seeds | Price age |
+|---|--:|---|
+| 99 light faulty members | 10 | 4.7 to 9.5 s, and once 14.99 s |
+| 38 faulty members near the mean weight, and 61 of almost none | 6 | 6.2 to 8.7 s |
+| The quorum needs honest members of almost no weight | 3 | 8.4 to 14.1 s |
+
+**Still open:** these runs reach view 12, and 15 s is all that clocks 15 s behind leave. Another seed probably misses that deadline.
+By calculation, 99 reveals get one or two relays each per view, so about four honest leaders are needed until each has had an honest relay.
+Sending to heavy announcers first was rejected: it would help only in the simulator's single queue.
+
+## Attacks that failed
+
+| Attack | Result |
+|---|---|
+| Fault 9 at 120 x 400, before the fix | View 7, 4.5 s |
+| `oracle-sim search` before the fixes, 4 to 13 members, 43,609 runs | No violation |
+| The same with 120 members, 201 runs | One `progress` violation: 3 honest leaders fail, 2.5 s. Oversized relay requests flood every downlink, which is beyond the budget. Without them view 1 decides |
+
+## Read without a finding
+
+| Subject | Conclusion |
+|---|---|
+| The paced queue | It holds one request per member and kind, and a newer request covers the one that it replaces |
+| The unsent offer | It is set once per leader and height. Fault 9's faulty leaders draw it |
+| Random descriptions; the transfer time in timeouts | Neither affects what is signed. A faulty leader costs 410 ms more at 4,000 pairs |
+| The override | It ignores late answers only at the height where the handshake ended. A lost vote at a later height still makes the member wait, which is safe |
