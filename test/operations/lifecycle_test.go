@@ -78,7 +78,8 @@ func followManual(t *testing.T, n *network) {
 	bob.waitForDoctorSuccess(`(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4.*ok +releases +\S+ has weight 40`)
 	bob.createCheckpoint("Get a checkpoint", carol)
 	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +-?\d+.*No members abstain`, bob.runBlock("Choose vendors", 0))
-	require.Contains(t, bob.runBlock("Upgrade", 0), fmt.Sprint("protocol ", p2p.ProtocolVersion))
+	// Like doctor, the probe in this block fails while the simulated vendors wait for a core.
+	bob.waitForScriptOutput(getBlock(t, "Upgrade", "sh", 0), fmt.Sprint("protocol ", p2p.ProtocolVersion))
 
 	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")
 	erin := n.newOperator("erin")
