@@ -1,0 +1,104 @@
+# Price age on machines: the targets, measured
+
+The problem: the union view, the relays and the cheaper transport had been tuned in simulation and in runs of 10 to 30 rounds. The targets ask for
+p99 over 300 rounds, real packet loss, and alternating comparisons with 0fe89c5.
+
+## Method
+
+Commit ca31667 ran on 360 single-core AMD EPYC VMs for 30 minutes: first as one network of 300, then as three networks of 120 side by side, each with its own
+packet loss and bandwidth cap. The round trips were `wan5`'s and the MTU 60,000. Five VMs of 8 cores ran `market-manual`, the read benchmarks and the vendors of `streams`.
+Each scenario ran once, and every run is listed. Later commits changed the timers for large reveals, the limits on replies and the vendors' vote, and are not measured here.
+
+- The copies of the scenarios differ in `rounds` and in `gateways = 0`, which keeps a gateway off the heaviest validator's core. `healthy` also has a 1 s period, to fit 300 rounds per release.
+- `attack-100mbit` had the network's cap as well as the one that the scenario emulates.
+- 0fe89c5 was built with the lab's clock tracing, and checked by the new checker.
+- Histories were copied from the hosts while `stalls-any-step`, `mixed-2s` and `4000-pairs` on 100 Mbit/s ran, which cost each core some time in a few rounds.
+
+The machine time did not allow 300 rounds everywhere. `mixed` at an MTU of 1,500 was not run.
+
+## Results
+
+| Scenario | Rounds x period | p50 / p99 / maximum, ms | CPU, and wait for the core, per round, ms | Target | Violations |
+|---|---|---|---|---|---|
+| `stalls` | 300 x 2 s | 1,018 / 1,229 / 1,473 | 120, 227 | 1,200: missed | |
+| `stalls`, 0fe89c5 | 30 x 2 s | 1,174 / 1,439 / 1,489 | 129, 244 | | |
+| `stalls-any-step` | 40 x 2 s | 676 / 1,026 / 1,119 | 87, 126 | 1,200: met | |
+| `streams`, price age | 50 x 2 s | 553 / 813 / 871 | 107, 113 | | |
+| `streams`, from a move | | 560 / 826 | | 650: missed | |
+| `mixed`, 1% loss | 300 x 4 s | 1,131 / 1,818 / 2,771 | 169, 214 | 1,500: missed | |
+| `mixed-2s`, 1% loss | 50 x 2 s | 2,000 / 3,041 / 3,086 | 182, 319 | 1,500: missed. No skipped round: met | 29 `deadline` |
+| `attack`, 1% loss | 30 x 6 s | 2,382 / 2,500 / 2,580 | 297, 449 | 3,000 and no skipped round: met | |
+| `attack-100mbit`, 1% loss | 300 x 4 s | 2,468 / 3,298 / 3,624 | 273, 605 | 2,500: missed | |
+| `4000-pairs` | 30 x 2 s | 610 / 720 / 801 | 156, 149 | 800: met. 90 of CPU: missed | |
+| `4000-pairs`, 100 Mbit/s | 20 x 2 s | 951 / 1,030 / 1,057 | 151, 161 | | |
+| `300` | 25 x 2 s | 714 / 1,439 / 1,747 | 135, 326 | 800: missed | |
+| `300-mixed`, 1% loss | 16 x 4 s | 2,346 / 3,061 / 3,262 | 390, 1,257 | 1,900: missed | |
+| `catch-up` | 330 x 1 s | 655 / 1,330 / 3,690 | 69, 64 | No skipped round: met | 6 `deadline`, 1 `recovery` |
+
+`healthy`, 100 rounds of 1 s each, in the order run on the same 120 machines:
+
+| Release | p50 / p99 / maximum, ms | CPU, ms | Rounds with a median over 650 ms | `deadline` violations |
+|---|---|--:|--:|--:|
+| ca31667 | 544 / 737 / 1,029 | 66 | 1 | 0 |
+| 0fe89c5 | 554 / 691 / 875 | 77 | 2 | 0 |
+| ca31667 | 550 / 813 / 1,143 | 67 | 3 | 1 |
+| 0fe89c5 | 567 / 1,261 / 1,326 | 82 | 10 | 3 |
+| ca31667 | 560 / 896 / 1,169 | 69 | 7 | 1 |
+| 0fe89c5 | 563 / 656 / 869 | 81 | 1 | 0 |
+
+CPU time fell by 16%, and misses the target of 40 ms. p50 is 3 to 17 ms lower. p99 is worse in two pairs and better in one: it depends on whether a VM stalled
+in that run, so these runs show neither a gain nor a loss. A split round costs about 1,020 ms now and 1,250 ms before.
+
+CometBFT (`bench/baseline`, `tuned`, 4 s, no loss) ran for 26 rounds on the machines of `mixed`. Rounds 1 to 12 were healthy: 1,299 / 2,312 ms. From round 13, another 20 members
+got SIGSTOP for 2.4 s in each round, half 200 ms before the tick and half 200 ms after it: 1,341 / 3,288 ms at the others. Its healthy p99 was 1,370 ms on other VMs, so 12 rounds say little about its tail.
+
+## Causes, from the breakdown of the slowest rounds
+
+- **Healthy and streams.** One VM sends its entry 60 to 280 ms late. Some members freeze with it and the others at the grace interval without it. The same few VMs recur.
+  Both late rounds at 1 s were late at one node only, by 138 and 163 ms.
+- **Stalls.** The stalled entry arrives at the end of the grace interval, and the sets split about 40 to 60. View 0 is nullified, and the union view decides. A split costs 170 to 200 ms
+  at each height, and a round with two takes about 1,190 ms at the median node.
+- **Mixed.** 295 of 300 rounds have a median below 1,500 ms. In the slowest, an entry reaches only part of the members, the union view fails too, and a leader's view follows: about 1,150 ms per height.
+  In some, 430 to 770 ms pass between a notarization and the decision. The runs without loss had a p99 of 1,179 ms over 22 rounds, so loss or the length of the run explains the difference.
+- **Mixed at 2 s.** With shorter slow links, entries arrive near the freeze and most heights are disputed. A late round delays the next, and some late rounds still wait 240 ms from the pulse to the entry.
+  The delay stays bounded at about 3 s; an earlier commit reached 4.3 s and skipped a round.
+- **Attack.** Selective sending fails view 0 and the union view at both heights in most rounds, which is the p50 of 2.4 s. Each faulty leader after that adds about 0.5 s; 36 rounds took over 2,600 ms.
+  The target leaves no time for even one. Floods also keep each validator waiting for its core for 605 ms per round.
+- **300 members.** The core is the limit. In a healthy round it delays entries until the sets split. In `300-mixed`, validators wait for it for 1.3 s per round.
+- **4,000 pairs.** CPU time was not profiled again. The collapse to 5 s on 100 Mbit/s is gone: every member of the slowest rounds froze a complete set.
+- **Catch-up.** The 39 members restart at round 305, and the others miss no deadline while those fetch 300 rounds. They rejoin at round 315, while some are still behind: node 64 had round 283 at 312.6 s,
+  286 two seconds later, and the tip at 319.6 s. Their late entries split the sets, and rounds 315 to 320 are late. Why the last rounds arrive so slowly was not traced.
+  The run also failed for two other reasons. Four rounds had 1 to 6 pairs without a price while exactly a quorum of 81 ran, so that one abstention was enough.
+  Five rounds are unaudited, because none of their three auditors served the reveals.
+
+## The manual's sources
+
+`market-manual` ran with 24 validators on each 8-core VM. It published all 16 rounds and violated no invariant. 1.9% of the results were `no_price`, 104 of 120 in the round after the depeg.
+**It failed with one wrongful liquidation** among 2,000,000 accounts, in round 5, while the venues were 3% apart. The largest error was 146 bps, within the venues' 150, and 22 bps outside the dispersion.
+An account's health is a ratio of two prices, so prices within the range can move it by 300 bps, and the checker allows 200. The checker was left as it is.
+
+The lab's quote lead was -1,838 ms in this run, which is impossible. The likely cause is the conversion from USDT, which alters the probe's price.
+
+## Simulation
+
+docs/performance.md has the table. Its rows with `slow-entries-and-announcements` and `slow-downlink-burst`, and the shorter periods below, ran at 88868a2, and the others at 23b602c.
+
+| `--byzantine 39 --loss 0.01`, with | Rounds | p50 / p99 / maximum, ms | Deadlines missed at a node; rounds skipped |
+|---|--:|---|---|
+| `slow-late-proposals`, 4,718 ms at 0fe89c5 | 300 | 2,453 / 2,792 / 3,065 | 0; 0 |
+| `slow-entries-and-announcements`, 3 s period | 100 | 2,495 / 2,937 / 3,011 | 18; 0 |
+| `slow-downlink-burst`, 4 s period | 60 | 3,729 / 7,786 / 7,814 | 1,831; 2 |
+| `slow-downlink-burst`, 6 s period | 60 | 3,381 / 4,299 / 4,674 | 0; 0 |
+
+The maximum of 7,993 ms with rotating faults is round 25 of seed 2, and repeats at 88868a2 with 7,688 ms. 97 nodes decide within 3.8 s, and 7 take up to 4 s longer. It was not traced further.
+
+## Reads
+
+On the shared 32-core machine, at a load average of 20 to 30, the benchmarks were up to four times slower than on idle VMs, so most were repeated on the 8-core VMs. `PairReads` and `Subscribers` need more cores
+and ran only under that load: a capacity of 80,000 reads/s at 47 µs of server CPU each, which is 170,000/s on 8 free cores, and 131 ms for the last subscriber. The manual keeps their idle figures from 0fe89c5.
+`HistoryQueries` and `LoadedValidator` ran under load too. The API's `History` benchmark did not finish in the 215 s that it had, so its row is deleted.
+
+`BenchmarkStreamLoad/flood` failed in one of three runs: a sample had a pair without a price while one stream was sending as fast as it could. It was not traced.
+
+One measurement of 0fe89c5 was not repeated, and left the manual.
+`go run ./bench/load -rate 20000`, 170 ms from two 4-core gateways, had a p99 of 277 to 298 ms; 10,000 subscribers of whole rounds beside it had a p99 of 8.6 s, because a round is then a burst of 84 MB.
