@@ -80,3 +80,8 @@ Mixed, 320 rounds, unless stated. p99 is the fourth slowest round, and moves by 
 Per height: 380 ms of grace, because a faulty member can claim to be at the antipodes; 305 until the leader has the sets; then nullification, proposal, notarization and finalization,
 which take 150, 90, 170 and 130 ms when every honest vote is needed and 1% of the packets are lost. With the 85 ms before the seal's grace interval that is 2,535 ms,
 before any faulty leader. A p99 of 2,500 ms needs a design without the second agreement.
+
+## On machines
+
+[measurements.md](measurements.md) has the runs. Stalls gave a p99 of 1,229 ms and mixed faults 1,818, both over 300 rounds and both above their targets. At a 2 s period under mixed faults no round
+is skipped, but lateness accumulates: a disputed round that starts late takes about as long as the period. The tick rule of 0fe89c5 would have skipped rounds there instead.
