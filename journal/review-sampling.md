@@ -166,6 +166,9 @@ A crash of the pair is too weak a condition: for 10 minutes after one, a wrong v
 are outvoted on many pairs, which the tally of the second review already counts. Seeds 49 to 52 then give at most 81 bps, and 99.4 to 100% priced.
 The property tests at seeds 50,000 to 50,129 gave the same figures with and without it. Venues that disperse on a few pairs only can still give an edge.
 
+With 120 validators on one machine the scenario passes: no wrongful liquidation, at most 64 bps, and 2.3% unpriced. An earlier run at a load of 94 on 32 cores had
+no wrongful liquidation either, and 77 bps. It failed the inclusion check for one pair, in a round that took 10 s and did not count four members.
+
 ### An abstention on all pairs left no log entry
 
 In the deployment check, a validator that shared a saturated core with its simulator abstained on 400 pairs in three rounds. On a devnet with a period of 3 s:
