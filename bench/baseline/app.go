@@ -113,7 +113,8 @@ func (a *oracleApp) admitMessages(data []byte) (openCount int, err error) {
 
 func (a *oracleApp) CheckTx(_ context.Context, request *abci.CheckTxRequest) (*abci.CheckTxResponse, error) {
 	if openCount, err := a.admitMessages(request.Tx); err != nil || openCount != 1 {
-		return &abci.CheckTxResponse{Code: 1}, nil //nolint:nilerr // ABCI reports a rejection in the response.
+		//nolint:nilerr // ABCI reports a rejection in the response.
+		return &abci.CheckTxResponse{Code: 1}, nil
 	}
 	return &abci.CheckTxResponse{}, nil
 }
@@ -139,7 +140,8 @@ func (a *oracleApp) ExtendVote(context.Context, *abci.ExtendVoteRequest) (*abci.
 func (a *oracleApp) VerifyVoteExtension(_ context.Context,
 	request *abci.VerifyVoteExtensionRequest) (*abci.VerifyVoteExtensionResponse, error) {
 	if _, err := a.admitMessages(request.VoteExtension); err != nil {
-		return &abci.VerifyVoteExtensionResponse{Status: abci.VERIFY_VOTE_EXTENSION_STATUS_REJECT}, nil //nolint:nilerr // ABCI reports a rejection in the response.
+		//nolint:nilerr // ABCI reports a rejection in the response.
+		return &abci.VerifyVoteExtensionResponse{Status: abci.VERIFY_VOTE_EXTENSION_STATUS_REJECT}, nil
 	}
 	return &abci.VerifyVoteExtensionResponse{Status: abci.VERIFY_VOTE_EXTENSION_STATUS_ACCEPT}, nil
 }
@@ -199,7 +201,8 @@ func (a *oracleApp) PrepareProposal(_ context.Context, request *abci.PrepareProp
 func (a *oracleApp) ProcessProposal(_ context.Context, request *abci.ProcessProposalRequest) (*abci.ProcessProposalResponse, error) {
 	for _, transaction := range request.Txs {
 		if _, err := a.admitMessages(transaction); err != nil {
-			return &abci.ProcessProposalResponse{Status: abci.PROCESS_PROPOSAL_STATUS_REJECT}, nil //nolint:nilerr // ABCI reports a rejection in the response.
+			//nolint:nilerr // ABCI reports a rejection in the response.
+			return &abci.ProcessProposalResponse{Status: abci.PROCESS_PROPOSAL_STATUS_REJECT}, nil
 		}
 	}
 	return &abci.ProcessProposalResponse{Status: abci.PROCESS_PROPOSAL_STATUS_ACCEPT}, nil
