@@ -73,6 +73,7 @@ func TestRequestsOfManyLightMembersCannotExcludeAReveal(t *testing.T) {
 				requests = append(requests, newEntryRequests(sealHeight, s.listHonestNodes())...)
 				s.sendFromAllFaulty(config, target, 2*period+250*time.Millisecond, requests)
 			}
+			s.voteForFirstFrozenSet(splitHeight)
 			result := runAttack(t, config)
 			t.Logf("price age %v", getPriceAge(result.FindRound(2)))
 			requireHonestMembersCounted(t, s, result)

@@ -106,6 +106,7 @@ func TestSealRequestsCannotExcludeARevealOf300Members(t *testing.T) {
 		request := &wire.Message{Height: sealHeight, Body: &wire.Message_BlockRequest{BlockRequest: holdings}}
 		s.sendFromAllFaulty(config, target, s.Now()+120*time.Millisecond, slices.Repeat([]*wire.Message{request}, 3))
 	}
+	s.voteForFirstFrozenSet(splitHeight)
 	requireHonestMembersCounted(t, s, runAttack(t, config))
 }
 

@@ -26,17 +26,21 @@ func newStateRequests(height uint64, count int) []*wire.Message {
 // distantRevealRound follows enough stored rounds to fill a sync response.
 const distantRevealRound = 7
 
-// Each faulty member sends one kind of request, within its own limits, just before the target reveals.
+// Each faulty member sends requests, within its own limits, just before the target reveals.
 func TestRequestsCannotExcludeADistantReveal(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
 	const sealHeight = 2*distantRevealRound - 1
 	recoveryRequest := &wire.Message{Height: sealHeight, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
 	syncRequest := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}
+	probe := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{IsProbe: true}}}
+	entryRequests := newEntryRequests(sealHeight, sim.ListNodes(0, cappedMemberCount))
 	for name, requests := range map[string][]*wire.Message{
 		"state":    newStateRequests(sealHeight, stateBurst),
 		"recovery": slices.Repeat([]*wire.Message{recoveryRequest}, stateBurst),
 		"sync":     {syncRequest},
+		"entries":  entryRequests,
+		"combined": slices.Concat([]*wire.Message{probe, recoveryRequest}, entryRequests, newStateRequests(sealHeight, 1)),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,20 +81,17 @@ func requireDistantRevealCounted(t *testing.T, requests []*wire.Message) {
 		}
 	}
 
-	var requestsOnce, votesOnce sync.Once
+	var requestsOnce sync.Once
 	s.observeMessage = func(from int, message *wire.Message) {
-		switch {
-		case message.Height != priceHeight:
-		case isRevealOf(from, message):
+		if message.Height == priceHeight && isRevealOf(from, message) {
 			arrivalAt := s.Now() + targetDelay - 8*time.Millisecond
 			requestsOnce.Do(func() {
 				s.sendUselessVotes(target, sealHeight)
 				s.sendFromAllFaulty(config, target, arrivalAt, requests)
 			})
-		case message.GetVote() != nil:
-			votesOnce.Do(func() { s.voteFromAllFaulty(priceHeight, chain.Hash(message.GetVote().GetBlockHash())) })
 		}
 	}
+	s.voteForFirstFrozenSet(priceHeight)
 
 	result := runAttack(t, config)
 	require.NotNil(t, result.FindRound(distantRevealRound), "the last round is unpublished at its deadline")
@@ -112,11 +113,31 @@ func (s *script) sendUselessVotes(target int, height uint64) {
 	}
 }
 
-// voteFromAllFaulty has each faulty member notarize and finalize blockHash in view 0 of height.
-func (s *script) voteFromAllFaulty(height uint64, blockHash chain.Hash) {
+// voteForFirstFrozenSet replaces the faulty members' votes at height with votes for the first honest member's frozen set.
+// Their replicas would vote only for a block with every reveal that they hold, which hides an exclusion.
+// It wraps observeMessage and isDelivered, so the caller sets those first.
+func (s *script) voteForFirstFrozenSet(height uint64) {
+	observeMessage, isDelivered := s.observeMessage, s.isDelivered
+	var votesOnce sync.Once
+	s.observeMessage = func(from int, message *wire.Message) {
+		observeMessage(from, message)
+		if message.Height == height && message.GetVote() != nil {
+			votesOnce.Do(func() { s.voteFromAllFaulty(height, 0, chain.Hash(message.GetVote().GetBlockHash())) })
+		}
+	}
+	s.isDelivered = func(from, to int, message *wire.Message) bool {
+		if message.Height == height && message.GetVote() != nil {
+			return false
+		}
+		return isDelivered == nil || isDelivered(from, to, message)
+	}
+}
+
+// voteFromAllFaulty has each faulty member notarize and finalize blockHash in view of height.
+func (s *script) voteFromAllFaulty(height uint64, view uint32, blockHash chain.Hash) {
 	for _, node := range s.faulty {
 		for _, kind := range []chain.VoteKind{chain.Notarize, chain.Finalize} {
-			s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: kind, BlockHash: blockHash}))
+			s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: kind, View: view, BlockHash: blockHash}))
 		}
 	}
 }
