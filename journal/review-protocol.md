@@ -191,3 +191,55 @@ Sending to heavy announcers first was rejected: it would help only in the simula
 | The unsent offer | It is set once per leader and height. Fault 9's faulty leaders draw it |
 | Random descriptions; the transfer time in timeouts | Neither affects what is signed. A faulty leader costs 410 ms more at 4,000 pairs |
 | The override | It ignores late answers only at the height where the handshake ended. A lost vote at a later height still makes the member wait, which is safe |
+
+# Fourth pass
+
+A fourth reviewer attacked the fixes of the third pass. The pass was **not clean**: it found an exclusion at 300 x 400, and a stall of up to four periods at 120 x 400, both within budget.
+It found no permanent halt. Those fixes cause neither fault, but the hold on bulk sync lengthens the stall. Each figure has one seed unless stated.
+The code was frozen, so each fix is a patch in `variants/`, with its test behind `-long`. With both, the default tests of `sim`, `replica` and `blocksync` pass, and
+so do the long tests of sync requests. The other long tests were not run with them, and nobody has reviewed them.
+
+## Faults
+
+| # | Fault | Size, faulty members | Now | With the patch |
+|--:|---|---|---|---|
+| 10 | The proposals of a seal height queue ahead of their leader's reveal | 300 x 400, 250 light | **The reveal is uncounted** | Counted (`seal-proposal-size.patch`) |
+| 11 | The quorum needs a member that is 20 rounds behind, and faulty members starve its bulk sync | 120 x 400, 39 | **82 s** | 4.7 s (`probes-after-miss.patch`) |
+| | | 120 x 400, 99 light | **106 to 114 s** | 4.7 s |
+
+**10.** This is fault 1 a fourth time, now without a request. An equivocated commit forces a led view, and each faulty member announces an empty set. The leader attaches 27 KB
+of commits to each of their proposals: 7 MB, or 560 ms. A late commit puts the honest members' proposals first, so the seal is final while that queue drains.
+The reveal counted at 120 x 400 with 39 or 99 faulty members, and at 300 x 400 with 99. By calculation the attack needs about 200 members, most of them faulty.
+The patch divides 2 MiB among the proposals by weight. The cost, argued: a light honest voter that lacks many commits must request the seal, through the paced queue.
+
+**11.** A missed bulk request is followed by probes, which yield one round, and the next bulk request has a longer timeout, up to 8 s. So each round takes 8 s while all bulk requests miss.
+39 faulty members achieve that with one queued request each at every honest member, which serves 1 MiB/s during a round. 99 light ones need only ignore bulk requests,
+because the source is drawn by count. They must answer probes, or they are not asked again. The first script missed that.
+With the patch, each further round is probed at once for 8 s after a miss. The cost, argued: those rounds arrive without reveals, and from a third of the weight each, which loads a slow link.
+
+| Stall with a member 64 rounds behind, no queued requests | Without the hold | Now | With the patch |
+|---|---|---|---|
+| 39 faulty members | 8.3 s | 24.5 s | 5.4 s |
+| 99 light faulty members | 79 s | 121 s | 5.4 s |
+| 99 that answer no probe | Not run | 25.9 s | Not run |
+
+The stall still grows with the number of rounds, so no fix can keep it within one period for every distance.
+
+## Attacks that failed
+
+| Attack | Result |
+|---|---|
+| Faults 1 and 7, with faulty members that vote for the first honest frozen set | Counted. The tests now do so. Without pacing that of 7 fails, and that of 1 still passes |
+| Fault 8 with requests for commits, alone or with a probe, a recovery request and a state request | Counted. Both cases fail without pacing |
+| 99 light members fill the paced queues while the seal needs a restarting member | 4.0 s from the restart, as without requests. 3.2 s of it are `Timing.CatchUp` |
+| 39 members restart 300 rounds behind at a 1 s period, without faulty members | All count again within 10 s, and within 7 s with the patches |
+| Fault 9 at 300 x 400 with 250 light members | 2.7 and 5.2 s on 2 seeds |
+
+No run of this pass had clock offsets. The slow clocks' deadline was checked as a price age below 15 s.
+
+## Read without a finding
+
+| Subject | Conclusion |
+|---|---|
+| Retransmission | The paced queue is first in, first out, with one request per member and kind, so a state reply is delayed but not starved. An own entry that the limit drops is in a later reply |
+| A sync response just before the own commit | Commits overtake bulk messages, and the response ends within the grace interval of the reveal |
