@@ -34,6 +34,9 @@ type Client struct {
 	dueAt        time.Duration
 	// missCount lengthens the timeout while large responses are late, as on a slow link.
 	missCount int
+	// probesUntil ends the interval after a miss in which each further round is probed at once. Faulty members
+	// can ignore or delay every bulk request, and each round would otherwise wait for a timeout.
+	probesUntil time.Duration
 }
 
 // source is a peer's newest request.
@@ -91,7 +94,8 @@ func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, a
 // sendAttempt asks one random candidate for many rounds, and after a miss probes candidates of more than W/3.
 func (c *Client) sendAttempt(m *peers.Members, candidatePeers []*peers.Peer) {
 	first := int(c.drawRandom() % uint64(len(candidatePeers)))
-	if c.attemptCount == 0 {
+	isProbing := !m.Clock.HasReached(c.probesUntil) && m.IsHonestMemberAbove(c.height+2)
+	if c.attemptCount == 0 && !isProbing {
 		c.sendRequest(m, candidatePeers[first], c.height, false)
 		return
 	}
@@ -115,6 +119,7 @@ func (c *Client) startTimeout(m *peers.Members) {
 	if m.IsHonestMemberAbove(c.height + 2) {
 		if c.attemptCount > 0 {
 			c.missCount++
+			c.probesUntil = m.Clock.Now + requestLifetime
 		}
 		timeout = min(timeout<<(1+min(c.missCount, maxTimeoutShift)), requestLifetime)
 	}
@@ -175,6 +180,9 @@ func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncRes
 	isForkProbe := s.allowedAt > s.requestedAt+requestLifetime
 	if !isForkProbe {
 		s.allowedAt = 0
+	}
+	if len(result.Rounds) > 1 {
+		c.probesUntil = 0
 	}
 	isAnsweredInTime := !s.isProbe && c.height == s.height && c.attemptCount == 1
 	if isAnsweredInTime {
