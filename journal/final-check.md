@@ -256,3 +256,55 @@ A review of the rows found these gaps, which remain:
 
 Reading the override for that change showed a fault of the product: an answer that arrived after the quorum's proved the same lost votes again, and undid the override.
 With 120 members nearly every handshake has such an answer. The override now covers the height at which its handshake ends.
+
+## Final run on 168 machines
+
+Commit `b81b78c`, run once, with the setup of the previous run. No machine was lost, no log held a panic, and no chain halted for good.
+**Neither network passed:** 34 of 38 rows held at 30 s, and 33 at 3 s. Every row had a case. Agreement, validity, order, durability, recovery, `isolation`, `slow-subscriber`
+and accuracy held in both, with a largest error of 40.4 bps, and so did `deadline` at 30 s. The changes to catch-up and seal proposals of `019d7e8` came after this run.
+
+| Row | Violations, 30 s | 3 s | Cause |
+|---|--:|--:|---|
+| `deadline` | 0 | 99 | 44 under Byzantine members, the known miss: 38 late rounds and 6 skipped. All 41 rounds with 2% loss missed it. **53 had no Byzantine member, and are the backlog after a halt:** rounds 130, 131, 155 and 168, and 49 late nodes in rounds 132 and 156. 2 in rounds 10 and 11, during the upgrade |
+| `coverage` | 1 | 13 | At 30 s, 7 of 2,400 results against a limit of 2: abstentions in three rounds with 20 to 26% of the weight uncounted. At 3 s, four rounds had no price at all (below). The other rounds lacked 32 of 20,000, which also exceeds 0.1% |
+| `warm-up` | 11 | 76 | A new process abstains on a pair until its quotes change: 2.3% and 3.3% of the results. Two violations at 30 s come from the pair limit across both rows |
+| `rotation` | 2 | 0 | 2 of 40 new members were uncounted in their first round. They sampled 1.4 and 0.7 s late, under 2% loss and floods |
+| `sampling` | 1 | 12 | At 30 s, the first of those two. At 3 s, spreads of 1.0 to 1.9 s: 5 under loss and floods, 3 just after restarts, and 4 at three slow hosts after a halt |
+| `inclusion` | 0 | 2 | One pair each, in rounds 44 and 169, whose quorum needed an uncounted member. In each round such a member had sampled over 1 s late |
+
+Each host has one core for two networks and a market. With few faults, three of the late members (151, 159 and 156) were among the six slowest of 120 to commit.
+The later of the two new members was not slow then, and closed a flooding connection at its sample time. Whether CPU or retransmissions delayed it is not shown.
+
+**The backlog.** After a halt, members start a round about 3 s late, and the next ones follow at once. Each takes about 1.7 s, so the lag falls by only
+1.3 s per round: after the power loss, rounds 166 to 168 took 6.1, 4.2 and 3.4 s. The row excuses 5 s. The previous run had halted before most of these faults. **Open.**
+
+**The rounds without a price** (72, 73, 75 and 77) are those of the previous run, and its guess of late heartbeats was wrong. The new log line shows that the two heaviest members
+abstained on all 400 pairs, as the biased vendor superseded every vendor that has timestamps. Their hosts' clocks had been 15 s ahead from 83 to 125 s, and each host runs its own market,
+so those vendors' timestamps were ahead too. `Source.minOffset` keeps such a minimum, and rises by only 500 ppm. Every later update then looks 15 s old, and cannot answer a jump for 15 s.
+
+| Input to one `Source`: 15 s ahead for 42 s | Apparent delay at 216 s | After 1 hour | After 8 hours |
+|---|--:|--:|--:|
+| The local clock and the vendor's timestamps | 14.95 s | 13.26 s | 0.66 s |
+| The local clock alone | 0 | 0 | 0 |
+
+So the checker made the input: a validator's clock does not move its vendors' clocks. But the product does distrust a vendor for hours after timestamps that were ahead, which cost only missing prices here.
+Neither was changed, because no run could have followed. The market could keep its own clock, and `minOffset` could expire while the absolute delay is near zero.
+
+| Slowest due rounds | First client, last healthy node | Faults |
+|---|---|---|
+| 1, at 30 s | 3,832 and 4,350 ms | The upgrade |
+| 8, 11, 9 and 10, at 30 s | 3,532, 3,163, 2,700 and 2,675 ms; up to 4,295 ms | 20% Byzantine and 2% loss; in three of them 12% paused or starved |
+| 116, at 3 s | 44,010 and 44,579 ms | Late under 32% Byzantine. One second after its deadline, wiped members left no honest quorum until that fault ended |
+| 73, 100, 75 and 84, at 3 s | 6,825, 6,248, 5,941 and 5,811 ms; up to 7,642 ms | Those of round 8. In that phase, most rounds started 1 to 3 s late behind their parent |
+
+Round 12 of 30 s was not due, and took 46 s. It came 21 s after the Byzantine third ended, as in the previous run. That is within one period, and was not traced.
+
+### Review of the last changes to checks
+
+| Change | As strict as before? |
+|---|---|
+| The override after a Byzantine phase | No row changed, but the run no longer requires that such members recover by themselves. That is now a stated halt |
+| The slow subscriber at 508 s | Its bound is right again, but it no longer runs beside Byzantine members or clock steps |
+| Waits for an empty send queue, and for a stopped network's last round | Yes: no assertion changed |
+| `TestStartsAfterACheckpoint` | Yes for its purpose. It now requires a refusal where a running gateway crossed a gap of 14 days, and still requires the restart without the option |
+| The feed's tests in its second review | Stricter: no skipped rounds at an onset, 99.13% at every period, 77% from USDC alone, 86.0% of USDC, and a bound on prices inside wide books. The last three remain looser than at 0fe89c5 |
