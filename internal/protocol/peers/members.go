@@ -62,6 +62,11 @@ func (m *Members) Measure() {
 	slices.SortStableFunc(m.ByDistance, func(a, b int) int { return cmp.Compare(m.Peers[a].MinRoundTrip, m.Peers[b].MinRoundTrip) })
 }
 
+// GetRevealTransferTime returns Timing.GetRevealTransferTime for this committee.
+func (m *Members) GetRevealTransferTime() time.Duration {
+	return m.Timing.GetRevealTransferTime(len(m.Peers), len(m.Committee.Pairs))
+}
+
 // GetWeight returns a member's weight.
 func (m *Members) GetWeight(member int) uint64 { return m.Committee.Members[member].Weight }
 
