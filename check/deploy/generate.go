@@ -46,9 +46,10 @@ func Generate(ctx context.Context, options Options, directory string) (*Deployme
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return nil, err
 	}
+	marketConfig := plan.NewMarketConfig(options.GenesisTime.UTC())
+	marketConfig.MonotonicClock = true
 	simulator, err := plan.NewMarket(options.GenesisTime)
-	if err := errors.Join(err,
-		plan.NewMarketConfig(options.GenesisTime.UTC()).WriteFile(filepath.Join(directory, "market.toml"))); err != nil {
+	if err := errors.Join(err, marketConfig.WriteFile(filepath.Join(directory, "market.toml"))); err != nil {
 		return nil, err
 	}
 	for index, name := range deployment.Networks {

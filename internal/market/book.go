@@ -103,39 +103,53 @@ func computeDailyTrades(rank float64) float64 {
 	return medianDailyTrades * math.Pow(extreme/medianDailyTrades, math.Abs(rank)/maxRank)
 }
 
-// computePrice returns the true price of a pair without jumps, and an instant before which it is constant.
-func (b *bookModel) computePrice(index int, atMs int64) (price float64, untilMs int64) {
-	moveMs, untilMs := b.pairs[index].moves.findLastEvent(atMs)
+// computePrice returns the true price of a pair without jumps.
+func (b *bookModel) computePrice(index int, atMs int64) float64 {
+	moveMs := b.pairs[index].moves.findLastEvent(atMs)
 	var prices [1]float64
 	b.walk.computePrices(prices[:], index, uint64(moveMs/tickMs))
-	return prices[0], untilMs
+	return prices[0]
 }
 
 func (b *bookModel) computeTruePrices(prices, factors []float64, at time.Time) {
 	for index := range prices {
-		price, _ := b.computePrice(index, at.UnixMilli())
-		prices[index] = price * factors[index]
+		prices[index] = b.computePrice(index, at.UnixMilli()) * factors[index]
 	}
 }
 
-// bookState is a quote that holds from fromMs until untilMs, while the jump factor is constant.
+// bookState caches one vendor's quote of one pair. While the jump factor is constant, each part holds throughout its interval.
 type bookState struct {
-	fromMs, untilMs int64
-	factor          float64
-	quote           Quote
+	priceInterval, tradeInterval, sizeInterval eventInterval
+	factor                                     float64
+	quote                                      Quote
+
+	random          key
+	geometry        bookGeometry
+	tradesPerSecond float64
+}
+
+func (b *bookModel) newBookStates(vendor int) []bookState {
+	quoting := venues[vendor%len(venues)]
+	states := make([]bookState, len(b.pairs))
+	for index := range states {
+		random := b.seed.derive(streamBooks).derive(uint64(vendor)).derive(uint64(index))
+		states[index] = bookState{
+			random:          random,
+			geometry:        newBookGeometry(random, quoting, &b.pairs[index]),
+			tradesPerSecond: quoting.rate * b.pairs[index].tradesPerSecond,
+		}
+	}
+	return states
 }
 
 func (b *bookModel) computeQuotes(view *View, at time.Time) {
 	if view.books == nil {
-		view.books = make([]bookState, len(b.pairs))
+		view.books = b.newBookStates(view.vendor)
 	}
 	atMs := at.UnixMilli()
 	for index := range view.books {
 		state := &view.books[index]
-		factor := view.factors[index]
-		if atMs < state.fromMs || atMs >= state.untilMs || factor != state.factor {
-			*state = b.computeState(view.vendor, index, factor, atMs)
-		}
+		b.updateState(state, index, view.factors[index], atMs)
 		view.quotes[index] = state.quote
 		view.quotes[index].TimestampMs = atMs
 	}
@@ -167,37 +181,46 @@ func (g bookGeometry) computeBook(price float64) (bid, ask float64) {
 	return bid, ask
 }
 
-// findSizeChange is like eventClock.findLastEvent, with a further event every maxQuietMs.
-func (b *bookModel) findSizeChange(random key, tradesPerSecond float64, atMs int64) (changeMs, untilMs int64) {
-	changeMs, untilMs = newEventClock(random.derive(1), sizeChangesPerTrade*tradesPerSecond).findLastEvent(atMs)
+// findSizeInterval returns the interval of constant sizes around atMs. There is a further change every maxQuietMs.
+func (b *bookModel) findSizeInterval(state *bookState, atMs int64) eventInterval {
+	interval := newEventClock(state.random.derive(1), sizeChangesPerTrade*state.tradesPerSecond).findInterval(atMs)
 	if b.maxQuietMs == 0 {
-		return changeMs, untilMs
+		return interval
 	}
-	forcedMs := atMs - (atMs+int64(random.derive(4)>>32))%b.maxQuietMs
-	return max(changeMs, forcedMs), min(untilMs, forcedMs+b.maxQuietMs)
+	forcedMs := atMs - (atMs+int64(state.random.derive(4)>>32))%b.maxQuietMs
+	return eventInterval{max(interval.fromMs, forcedMs), min(interval.untilMs, forcedMs+b.maxQuietMs)}
 }
 
-func (b *bookModel) computeState(vendor, index int, factor float64, atMs int64) bookState {
-	quoting := venues[vendor%len(venues)]
-	random := b.seed.derive(streamBooks).derive(uint64(vendor)).derive(uint64(index))
-	geometry := newBookGeometry(random, quoting, &b.pairs[index])
-	tradesPerSecond := quoting.rate * b.pairs[index].tradesPerSecond
+// updateState recomputes the parts of the quote of the pair at index that do not hold at atMs.
+func (b *bookModel) updateState(state *bookState, index int, factor float64, atMs int64) {
+	hasJumped := factor != state.factor
+	state.factor = factor
+	quote := &state.quote
 
-	var quote Quote
-	price, priceUntilMs := b.computePrice(index, atMs)
-	quote.Bid, quote.Ask = geometry.computeBook(price * factor)
-
-	tradeMs, tradeUntilMs := newEventClock(random.derive(2), tradesPerSecond).findLastEvent(atMs)
-	tradePrice, _ := b.computePrice(index, tradeMs)
-	tradeBid, tradeAsk := geometry.computeBook(tradePrice * factor)
-	quote.Last = tradeBid
-	if random.derive(3).derive(uint64(tradeMs))%2 == 0 {
-		quote.Last = tradeAsk
+	hasMoved := hasJumped || !state.priceInterval.contains(atMs)
+	if hasMoved {
+		state.priceInterval = b.pairs[index].moves.findInterval(atMs)
+		quote.Bid, quote.Ask = state.geometry.computeBook(b.computePrice(index, state.priceInterval.fromMs) * factor)
 	}
 
-	sizeMs, sizeUntilMs := b.findSizeChange(random, tradesPerSecond, atMs)
-	revision := random.derive(uint64(sizeMs)).derive(math.Float64bits(quote.Bid)).derive(math.Float64bits(quote.Ask))
-	quote.revision = uint64(revision)
-	quote.drawSizes(revision)
-	return bookState{fromMs: atMs, untilMs: min(priceUntilMs, sizeUntilMs, tradeUntilMs), factor: factor, quote: quote}
+	if hasJumped || !state.tradeInterval.contains(atMs) {
+		state.tradeInterval = newEventClock(state.random.derive(2), state.tradesPerSecond).findInterval(atMs)
+		tradeMs := state.tradeInterval.fromMs
+		tradeBid, tradeAsk := state.geometry.computeBook(b.computePrice(index, tradeMs) * factor)
+		quote.Last = tradeBid
+		if state.random.derive(3).derive(uint64(tradeMs))%2 == 0 {
+			quote.Last = tradeAsk
+		}
+	}
+
+	hasResized := !state.sizeInterval.contains(atMs)
+	if hasResized {
+		state.sizeInterval = b.findSizeInterval(state, atMs)
+	}
+	if hasMoved || hasResized {
+		sizeMs := state.sizeInterval.fromMs
+		revision := state.random.derive(uint64(sizeMs)).derive(math.Float64bits(quote.Bid)).derive(math.Float64bits(quote.Ask))
+		quote.revision = uint64(revision)
+		quote.drawSizes(revision)
+	}
 }

@@ -24,12 +24,22 @@ func TestEventClockHasItsMeanRate(t *testing.T) {
 	clock := newEventClock(key(1), 2)
 	eventCount := 0
 	for atMs := testTime.UnixMilli(); atMs > testTime.Add(-10*time.Hour).UnixMilli(); eventCount++ {
-		eventMs, untilMs := clock.findLastEvent(atMs)
-		lastMs, _ := clock.findLastEvent(untilMs - 1)
-		require.True(t, eventMs <= atMs && atMs < untilMs && lastMs == eventMs)
-		atMs = eventMs - 1
+		interval := clock.findInterval(atMs)
+		require.True(t, interval.contains(atMs))
+		require.Equal(t, interval.fromMs, clock.findLastEvent(interval.untilMs-1))
+		require.Equal(t, interval.untilMs, clock.findLastEvent(interval.untilMs))
+		atMs = interval.fromMs - 1
 	}
 	assert.InEpsilon(t, 2*36_000, eventCount, 0.1)
+}
+
+func TestCachedQuotesEqualThoseOfANewView(t *testing.T) {
+	m := newBookMarket(t, Fault{Kind: KindPriceJump, Start: testTime.Add(time.Second), Factor: 0.9})
+	view := m.NewView(0, 0)
+	for _, offsetMs := range []int{0, 10, 20, 500, 999, 1000, 1010, 400, 60_000, 60_010} {
+		at := testTime.Add(time.Duration(offsetMs) * time.Millisecond)
+		require.Equal(t, m.NewView(0, 0).ComputeQuotes(at), view.ComputeQuotes(at), "offsetMs is %d", offsetMs)
+	}
 }
 
 func TestBooksAreOftenUnchangedAndEncloseTheTruth(t *testing.T) {

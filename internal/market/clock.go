@@ -29,24 +29,36 @@ func drawIntensity(random key) float64 {
 	return 2.76
 }
 
-// findLastEvent returns the last event at or before atMs, and an instant before which there is no other.
-func (c eventClock) findLastEvent(atMs int64) (eventMs, untilMs int64) {
-	untilMs = (atMs/c.slotMs + 1) * c.slotMs
+// computeIntensity returns the expected number of events in slotsPerEvent slots like slot.
+func (c eventClock) computeIntensity(slot int64) float64 {
+	burstIntensity := drawIntensity(c.random.derive(1).derive(uint64(slot / burstSlots)))
+	regimeIntensity := drawIntensity(c.random.derive(2).derive(uint64(slot * c.slotMs / regimeMs)))
+	return burstIntensity * regimeIntensity
+}
+
+// findEvent returns the last event at or before atMs if direction is -1, and the first one after it if direction is 1.
+func (c eventClock) findEvent(atMs, direction int64) int64 {
 	slots := c.random.derive(0)
-	bursts := c.random.derive(1)
-	regimes := c.random.derive(2)
-	for slot := atMs / c.slotMs; ; slot-- {
+	for slot := atMs / c.slotMs; ; slot += direction {
 		draw := slots.derive(uint64(slot))
-		burstIntensity := drawIntensity(bursts.derive(uint64(slot / burstSlots)))
-		regimeIntensity := drawIntensity(regimes.derive(uint64(slot * c.slotMs / regimeMs)))
-		if draw.toUniform()*slotsPerEvent >= burstIntensity*regimeIntensity {
+		if draw.toUniform()*slotsPerEvent >= c.computeIntensity(slot) {
 			continue
 		}
 
-		eventMs = slot*c.slotMs + int64(uint64(draw.derive(0))%uint64(c.slotMs))
-		if eventMs <= atMs {
-			return eventMs, untilMs
+		eventMs := slot*c.slotMs + int64(uint64(draw.derive(0))%uint64(c.slotMs))
+		if (eventMs > atMs) == (direction > 0) {
+			return eventMs
 		}
-		untilMs = eventMs
 	}
+}
+
+func (c eventClock) findLastEvent(atMs int64) int64 { return c.findEvent(atMs, -1) }
+
+// eventInterval lasts from one event until, and excluding, the next.
+type eventInterval struct{ fromMs, untilMs int64 }
+
+func (i eventInterval) contains(atMs int64) bool { return i.fromMs <= atMs && atMs < i.untilMs }
+
+func (c eventClock) findInterval(atMs int64) eventInterval {
+	return eventInterval{c.findLastEvent(atMs), c.findEvent(atMs, 1)}
 }

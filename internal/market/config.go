@@ -73,6 +73,9 @@ type Config struct {
 	MaxQuietMs int `toml:"max_quiet_ms,omitempty"`
 	// Probe makes the price of one pair encode the time, for Market.FindProbeTime.
 	Probe bool `toml:"probe,omitempty"`
+	// MonotonicClock makes the vendors ignore steps of the host's clock after New, as real ones do. Set it for tests that step
+	// the clock (journal/final-check.md). It is off by default, because a suspended host would leave the vendors behind.
+	MonotonicClock bool `toml:"monotonic_clock,omitempty"`
 	// Recordings replace the generated pairs and vendors.
 	Recordings []Recording `toml:"recording,omitempty"`
 	// ReplayStart is when the recordings start. The default is the call of New.

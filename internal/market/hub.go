@@ -75,7 +75,7 @@ func (h *hub) addSubscriber(added *subscriber) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.stop == nil {
-		now := time.Now()
+		now := h.market.readClock()
 		h.stop = make(chan struct{})
 		h.view = h.market.NewView(h.vendor, 0)
 		h.sent = slices.Clone(h.view.ComputeQuotes(now))
@@ -117,7 +117,7 @@ func (h *hub) run(stop <-chan struct{}) {
 func (h *hub) publishStep() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	now := time.Now()
+	now := h.market.readClock()
 	outage := h.market.findOutage(h.vendor, now)
 	var variant uint64
 	if outage != nil {
@@ -179,7 +179,9 @@ func (h *hub) selectPriceAppender(now time.Time) priceAppender {
 func (h *hub) formatUpdates(now time.Time) (updates []update) {
 	var buffer []byte
 	appendPrice := h.selectPriceAppender(now)
-	for index, quote := range h.view.ComputeQuotes(now) {
+	quotes := h.view.ComputeQuotes(now)
+	for index := range quotes {
+		quote := &quotes[index]
 		sent := &h.sent[index]
 		format := &h.dialect.update
 		switch isChanged := quote.revision != sent.revision || quote.Bid != sent.Bid || quote.Ask != sent.Ask; {
@@ -195,9 +197,9 @@ func (h *hub) formatUpdates(now time.Time) (updates []update) {
 			continue
 		}
 		start := len(buffer)
-		buffer = format.appendEntry(buffer, entry{symbol: h.symbols[index], quote: &quote, previous: sent, appendPrice: appendPrice})
+		buffer = format.appendEntry(buffer, entry{symbol: h.symbols[index], quote: quote, previous: sent, appendPrice: appendPrice})
 		updates = append(updates, update{index, buffer[start:]})
-		*sent = quote
+		*sent = *quote
 		h.sentAt[index] = now
 	}
 	return updates

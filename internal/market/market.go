@@ -44,6 +44,14 @@ type Market struct {
 	// probeIndex is -1 without a probe.
 	probeIndex int
 	faults     []*scheduledFault
+	// readClock returns the vendors' time.
+	readClock func() time.Time
+}
+
+// newMonotonicClock returns a clock that starts at origin, and ignores later steps of the wall clock.
+func newMonotonicClock(origin time.Time) func() time.Time {
+	startedAt := time.Now()
+	return func() time.Time { return origin.Round(0).Add(time.Since(startedAt)) }
 }
 
 // New validates config and reads its recordings.
@@ -51,7 +59,11 @@ func New(config Config) (*Market, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	m := &Market{config: config, seed: key(config.Seed).derive(0), probeIndex: -1}
+	m := &Market{config: config, seed: key(config.Seed).derive(0), probeIndex: -1, readClock: time.Now}
+	if config.MonotonicClock {
+		m.readClock = newMonotonicClock(time.Now())
+	}
+
 	if len(config.Recordings) == 0 {
 		m.generate()
 	} else if err := m.loadRecordings(); err != nil {

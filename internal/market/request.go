@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tidwall/gjson"
 )
@@ -76,7 +75,7 @@ func (h *hub) formatSnapshot(pairIndex int) [][]byte {
 	}
 
 	current.TimestampMs = max(current.TimestampMs, h.view.quotes[pairIndex].TimestampMs)
-	values := entry{symbol: h.symbols[pairIndex], quote: &current, appendPrice: h.selectPriceAppender(time.Now())}
+	values := entry{symbol: h.symbols[pairIndex], quote: &current, appendPrice: h.selectPriceAppender(h.market.readClock())}
 	return [][]byte{h.dialect.snapshot.appendEntry(nil, values)}
 }
 

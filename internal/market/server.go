@@ -107,7 +107,7 @@ func (m *Market) FaultStatuses() []FaultStatus {
 }
 
 func (m *Market) serveTruth(writer http.ResponseWriter, request *http.Request) {
-	at := time.Now()
+	at := m.readClock()
 	if query := request.URL.Query(); query.Has("time_ms") {
 		timeMs, err := strconv.ParseUint(query.Get("time_ms"), 10, 53)
 		if err != nil {
@@ -142,7 +142,7 @@ func (m *Market) serveQuotes(writer http.ResponseWriter, request *http.Request, 
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	now := time.Now()
+	now := m.readClock()
 	appendPrice := appendDecimal
 	isTruncated := false
 	if outage := m.findOutage(buffers.view.vendor, now); outage != nil && outage.Mode != ModeRestart {

@@ -8,14 +8,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/market/markettest"
 )
 
 func serveRequest(ctx context.Context, handler http.Handler, target string) *httptest.ResponseRecorder {
@@ -50,6 +54,35 @@ func TestPeggedPairsHaveChangingSizesOnEveryEndpoint(t *testing.T) {
 			first := getBody()
 			assert.NotEqual(t, first, getBody(), path)
 		}
+	})
+}
+
+// A monotonic clock that starts an hour behind is what a step of the host's clock by one hour leaves.
+func TestVendorsFollowTheMonotonicClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newTestMarket(t)
+		m.readClock = newMonotonicClock(time.Now().Add(-time.Hour))
+		time.Sleep(time.Minute)
+		expectedMs := strconv.FormatInt(time.Now().Add(-time.Hour).UnixMilli(), 10)
+
+		handler := m.NewHandler()
+		assert.Contains(t, serveRequest(t.Context(), handler, "/vendors/0/quotes").Body.String(), expectedMs)
+		assert.JSONEq(t, serveRequest(t.Context(), handler, "/truth?time_ms="+expectedMs).Body.String(),
+			serveRequest(t.Context(), handler, "/truth").Body.String())
+
+		client := &http.Client{Transport: markettest.NewTransport(t, handler)}
+		socket, _, err := websocket.Dial(t.Context(), "ws://market/vendors/0/ws/bybit", &websocket.DialOptions{HTTPClient: client})
+		require.NoError(t, err)
+		defer func() { _ = socket.CloseNow() }()
+		require.NoError(t, socket.Write(t.Context(), websocket.MessageText, []byte(`{"op":"subscribe","args":["orderbook.1.BTCUSD"]}`)))
+
+		// The acknowledgment and the snapshot precede the first update.
+		var message []byte
+		for range 3 {
+			_, message, err = socket.Read(t.Context())
+			require.NoError(t, err)
+		}
+		assert.InDelta(t, time.Now().Add(-time.Hour).UnixMilli(), gjson.GetBytes(message, "ts").Int(), tickMs)
 	})
 }
 

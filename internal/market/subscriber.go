@@ -65,7 +65,7 @@ func (s *subscriber) sendUpdates(updates []update) {
 
 // serveStream serves one WebSocket until the client leaves or the request's context ends.
 func (h *hub) serveStream(writer http.ResponseWriter, request *http.Request) {
-	if outage := h.market.findOutage(h.vendor, time.Now()); outage != nil {
+	if outage := h.market.findOutage(h.vendor, h.market.readClock()); outage != nil {
 		switch outage.Mode {
 		case ModeError, ModeErrorBody, ModeBan, ModeHang:
 			writeOutage(writer, request, outage.Mode, outage.responseCount.Add(1), shapes[0].rateLimitError)
@@ -74,7 +74,7 @@ func (h *hub) serveStream(writer http.ResponseWriter, request *http.Request) {
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	s := &subscriber{close: cancel, openedAt: time.Now(), isSubscribed: make([]bool, len(h.symbols)), hasQueue: wakeup.New()}
+	s := &subscriber{close: cancel, openedAt: h.market.readClock(), isSubscribed: make([]bool, len(h.symbols)), hasQueue: wakeup.New()}
 	limiter := rate.NewLimiter(rate.Inf, 0)
 	if limit := h.dialect.maxRequestsPerSecond; limit > 0 {
 		limiter = rate.NewLimiter(rate.Limit(limit), limit)
