@@ -45,7 +45,12 @@ func (r *recorder) auditRound(ctx context.Context, round int64) {
 	if answer.StatusCode != http.StatusOK || json.Unmarshal([]byte(answer.Body), &header) != nil {
 		return
 	}
-	for _, timeMs := range []int64{header.TimestampMs - quoteAgeMs, header.TimestampMs} {
+	// After a quorum's clocks have stepped forward, the timestamp is in the vendors' future.
+	sampledMs := header.TimestampMs
+	if receivedMs, isReceived := r.firstReceivedMs.Load(round); isReceived {
+		sampledMs = min(sampledMs, receivedMs.(int64))
+	}
+	for _, timeMs := range []int64{sampledMs - quoteAgeMs, sampledMs} {
 		truth := record.Event{Kind: record.Truth, Path: fmt.Sprintf("/truth?time_ms=%d", timeMs), Round: round}
 		r.get(ctx, bulkTimeout, record.Node{Name: "market", URL: r.MarketURL}, truth)
 	}

@@ -114,6 +114,9 @@ func (r *recorder) readStream(ctx context.Context, node record.Node, position *r
 			event.SetBody(data)
 			r.writer.Append(&event)
 			position.Round = eventID
+			if node.IsGateway {
+				r.firstReceivedMs.LoadOrStore(eventID, event.ReceivedMs)
+			}
 		}
 	}
 }

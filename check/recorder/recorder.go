@@ -41,6 +41,8 @@ type recorder struct {
 	ownNodes, gateways []record.Node
 	nextAuditRound     int64
 	tasks              sync.WaitGroup
+	// firstReceivedMs maps a round to the time of its first event on a gateway's stream.
+	firstReceivedMs sync.Map
 }
 
 // Run records the load until ctx is canceled, and then the whole history of each of its nodes.
