@@ -169,7 +169,7 @@ func (c *connection) readFrame(buffers *readBuffers, kind frameKind, size int) (
 		return failureOversized.wrap("message has at least %d bytes, the limit is %d", totalSize, limit)
 	}
 
-	if !isBulk {
+	if isWholeMessage := !isBulk || kind == frameBulkEnd && len(buffers.bulk) == 0; isWholeMessage {
 		payload := payloadPool.Get().(*[]byte)
 		defer payloadPool.Put(payload)
 		if *payload, err = c.readPayload((*payload)[:0], size); err != nil {
