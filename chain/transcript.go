@@ -13,8 +13,11 @@ type Transcript struct {
 }
 
 // Encode returns the versioned canonical encoding.
-func (t *Transcript) Encode() []byte {
-	e := t.Seal.encode(encoder(nil).uint16(FormatVersion)).uint16(len(t.Reveals))
+func (t *Transcript) Encode() []byte { return t.AppendEncoding(nil) }
+
+// AppendEncoding appends the output of Encode to buffer.
+func (t *Transcript) AppendEncoding(buffer []byte) []byte {
+	e := t.Seal.encode(encoder(buffer).uint16(FormatVersion)).uint16(len(t.Reveals))
 	if len(t.Reveals) > 0 {
 		e = slices.Grow(e, len(t.Reveals)*(64+4*len(t.Reveals[0].Prices)))
 	}

@@ -46,6 +46,8 @@ type driver struct {
 	transcriptMutex sync.Mutex
 	// feedCommittees are the next and pending committees whose pairs the feed has.
 	feedCommittees [2]chain.Hash
+	// recordBuffer is reused by writeLog, because the record of a frozen set holds every reveal.
+	recordBuffer []byte
 }
 
 func (d *driver) readClocks() replica.Instant {
@@ -241,11 +243,16 @@ func (d *driver) writeLog(output *replica.Output) (err error) {
 		return nil
 	}
 	records := make([][]byte, len(output.Records))
+	d.recordBuffer = d.recordBuffer[:0]
 	for index, record := range output.Records {
-		if records[index], err = proto.Marshal(record); err != nil {
+		start := len(d.recordBuffer)
+		d.recordBuffer, err = proto.MarshalOptions{}.MarshalAppend(d.recordBuffer, record)
+		if err != nil {
 			return err
 		}
+		records[index] = d.recordBuffer[start:]
 	}
+
 	defer d.metrics.observeLogSync(time.Now())
 	if output.ResetLog {
 		return d.log.Reset(records)

@@ -85,8 +85,7 @@ func (w *fileWriter) replaceFile(path string, payload []byte, syncFile func(*os.
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(disk.AppendFrame(nil, payload))
-	err = errors.Join(err, syncFile(file), file.Close())
+	err = errors.Join(disk.WriteFrame(file, payload), syncFile(file), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 )
 
 const (
@@ -27,16 +28,37 @@ var (
 
 // AppendFrame appends a frame whose payload is the concatenation of parts, which must be below 4 GiB.
 func AppendFrame(buffer []byte, parts ...[]byte) []byte {
-	start := len(buffer)
-	buffer = append(buffer, make([]byte, FrameHeaderSize)...)
+	buffer = append(buffer, encodeFrameHeader(parts...)...)
 	for _, part := range parts {
 		buffer = append(buffer, part...)
 	}
-	frame := buffer[start:]
-	binary.BigEndian.PutUint16(frame[4:], FormatVersion)
-	binary.BigEndian.PutUint32(frame[6:], uint32(len(frame)-FrameHeaderSize))
-	binary.BigEndian.PutUint32(frame, crc32.Checksum(frame[4:], castagnoliTable))
 	return buffer
+}
+
+// WriteFrame writes the frame of payload without copying it.
+func WriteFrame(writer io.Writer, payload []byte) error {
+	if _, err := writer.Write(encodeFrameHeader(payload)); err != nil {
+		return err
+	}
+	_, err := writer.Write(payload)
+	return err
+}
+
+func encodeFrameHeader(parts ...[]byte) []byte {
+	payloadSize := 0
+	for _, part := range parts {
+		payloadSize += len(part)
+	}
+	header := make([]byte, FrameHeaderSize)
+	binary.BigEndian.PutUint16(header[4:], FormatVersion)
+	binary.BigEndian.PutUint32(header[6:], uint32(payloadSize))
+
+	checksum := crc32.Checksum(header[4:], castagnoliTable)
+	for _, part := range parts {
+		checksum = crc32.Update(checksum, castagnoliTable, part)
+	}
+	binary.BigEndian.PutUint32(header, checksum)
+	return header
 }
 
 // ParseFrame returns the payload of the frame at the start of data, without copying.

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
@@ -42,8 +43,8 @@ func (p position) encode() []byte {
 
 func alignToBlock(size int) int { return (size + blockSize - 1) / blockSize * blockSize }
 
-// encodeBatch returns one frame, padded with zeros to whole blocks.
-func encodeBatch(start position, records [][]byte) ([]byte, error) {
+// encodeBatch returns one frame, padded with zeros to whole blocks. It overwrites buffer, which may be nil.
+func encodeBatch(buffer []byte, start position, records [][]byte) ([]byte, error) {
 	parts, size := [][]byte{start.encode()}, disk.FrameHeaderSize+positionSize
 	for _, record := range records {
 		parts = append(parts, binary.BigEndian.AppendUint32(nil, uint32(len(record))), record)
@@ -52,9 +53,8 @@ func encodeBatch(start position, records [][]byte) ([]byte, error) {
 	if size > maxBatchSize {
 		return nil, fmt.Errorf("batch has %d bytes, the limit is %d", size, maxBatchSize)
 	}
-	batch := make([]byte, alignToBlock(size))
-	disk.AppendFrame(batch[:0], parts...)
-	return batch, nil
+	batch := disk.AppendFrame(slices.Grow(buffer[:0], alignToBlock(size)), parts...)
+	return append(batch, make([]byte, alignToBlock(size)-size)...), nil
 }
 
 // parsePosition returns the position that starts the frame at the start of data, and the rest of the payload.

@@ -47,6 +47,8 @@ type Log struct {
 	files []*os.File
 	// end is the position of the next batch.
 	end position
+	// buffer is reused, because a batch with a frozen set has 2 MB at 4,000 pairs.
+	buffer []byte
 	// err is the first failed write, after which the state of the files is unknown.
 	err error
 }
@@ -136,10 +138,12 @@ func (l *Log) keepError(err error) error {
 }
 
 func (l *Log) writeBatch(start position, records [][]byte) error {
-	batch, err := encodeBatch(start, records)
+	batch, err := encodeBatch(l.buffer, start, records)
 	if err != nil {
 		return err
 	}
+	l.buffer = batch
+
 	if err := disk.WriteSynced(l.files[start.slot()], batch, start.offset); err != nil {
 		return err
 	}
@@ -172,7 +176,7 @@ func (l *Log) openFiles(end position) error {
 func replaceDirectory(dataDirectory string, records [][]byte) (position, error) {
 	var start position
 	rand.Read(start.logID[:])
-	batch, err := encodeBatch(start, records)
+	batch, err := encodeBatch(nil, start, records)
 	if err != nil {
 		return position{}, err
 	}

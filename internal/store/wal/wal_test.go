@@ -110,7 +110,7 @@ func TestTornTailIsOverwritten(t *testing.T) {
 
 func TestRecordThatImitatesABatchIsIgnored(t *testing.T) {
 	log, dataDirectory := createLog(t)
-	forged, err := encodeBatch(position{generation: 2, offset: 2 * blockSize}, makeRecords("forged"))
+	forged, err := encodeBatch(nil, position{generation: 2, offset: 2 * blockSize}, makeRecords("forged"))
 	require.NoError(t, err)
 	padding := make([]byte, blockSize-disk.FrameHeaderSize-positionSize-recordHeaderSize)
 	require.NoError(t, log.Append([][]byte{append(padding, forged...)}))
@@ -240,7 +240,7 @@ func FuzzRecoverRecords(f *testing.F) {
 		slot := disk.AppendFrame(nil, position{}.encode(), body)
 		records, _, err := recoverRecords([2][]byte{slot, tail}, watermark)
 		if err == nil && len(tail) < disk.FrameHeaderSize+positionSize {
-			batch, err := encodeBatch(position{}, records)
+			batch, err := encodeBatch(nil, position{}, records)
 			require.NoError(t, err)
 			require.Equal(t, slot, batch[:len(slot)])
 		}
