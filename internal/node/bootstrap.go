@@ -83,8 +83,11 @@ func (d *driver) fetchTrustedRound(ctx context.Context, h *home.Home, trusted *c
 	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, bootstrapRetryInterval) {
 		peers := tracker.listPeers()
 		progress.Do(func() {
-			d.logger.Info("fetching the checkpoint's round or lost committees from the genesis members and peer.seeds",
-				"round", trusted.Round, "peer_count", len(peers), "last_error", err)
+			attributes := []any{"round", trusted.Round, "peer_count", len(peers)}
+			if err != nil {
+				attributes = append(attributes, "last_error", err)
+			}
+			d.logger.Info("fetching the checkpoint's round or lost committees from the genesis members and peer.seeds", attributes...)
 		})
 		if len(peers) == 0 {
 			continue

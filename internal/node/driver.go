@@ -29,6 +29,7 @@ import (
 // driver is the protocol loop: the only goroutine that touches the machine and the log.
 type driver struct {
 	options  Options
+	genesis  *chain.Genesis
 	logger   *slog.Logger
 	origin   time.Time
 	machine  replica.Machine
@@ -224,6 +225,9 @@ func (d *driver) storeRounds(output *replica.Output) error {
 	for index, published := range output.Rounds {
 		rounds[index] = published.Round
 	}
+	if err := d.checkRootAge(); err != nil {
+		return fmt.Errorf("round %d is not stored, because retired keys could have certified it: %w", rounds[0].Header.Round, err)
+	}
 	if err := checkpoint.CheckRounds(d.checkpoint, rounds...); err != nil {
 		return fmt.Errorf("a certified round contradicts checkpoint file %s; remove the data directory to start at the checkpoint: %w",
 			d.options.CheckpointFile, err)
@@ -236,6 +240,14 @@ func (d *driver) storeRounds(output *replica.Output) error {
 	runtime.Gosched()
 	d.metrics.observeRounds(rounds, publishedAt)
 	return nil
+}
+
+// checkRootAge repeats the check of Run. During a long suspension or partition, the committee of the tip may have retired.
+func (d *driver) checkRootAge() error {
+	if d.options.TrustExpiredCheckpoint {
+		return nil
+	}
+	return checkpoint.CheckAge(d.genesis, d.store.LatestHeader(), d.checkpoint, d.options.Now())
 }
 
 func (d *driver) writeLog(output *replica.Output) (err error) {

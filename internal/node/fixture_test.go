@@ -115,8 +115,10 @@ type fixture struct {
 	home    *home.Home
 	machine *scriptedMachine
 	peer    *testPeer
-	// checkpointFile is passed to the next start.
-	checkpointFile string
+	// checkpointFile, now and isExpiredTrusted are passed to the next start.
+	checkpointFile   string
+	now              func() time.Time
+	isExpiredTrusted bool
 	// stop ends the node, and exited receives the result of Run.
 	stop   context.CancelFunc
 	exited chan error
@@ -160,7 +162,7 @@ func (f *fixture) start() {
 	go func() {
 		defer close(finished)
 		exited <- Run(ctx, f.home, Options{
-			Logger: slog.New(slog.DiscardHandler), CheckpointFile: f.checkpointFile,
+			Logger: slog.New(slog.DiscardHandler), CheckpointFile: f.checkpointFile, Now: f.now, TrustExpiredCheckpoint: f.isExpiredTrusted,
 			NewMachine: func(config replica.Config, _ replica.Instant) (replica.Machine, error) {
 				machine.config = config
 				return machine, nil

@@ -31,7 +31,7 @@ import (
 )
 
 // Run runs the validator of h. It returns nil once ctx has ended and everything is closed, and an
-// error if the node cannot start or a write that the protocol depends on fails.
+// error if the node cannot start, a write that the protocol depends on fails, or a round extends an expired root of trust.
 func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err := h.RequireRole(home.RoleValidator); err != nil {
 		return err
@@ -54,7 +54,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 
 	registry := telemetry.NewRegistry()
 	d := &driver{
-		options: options, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
+		options: options, genesis: h.Genesis, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
 		inbox: newInbox(), syncJobs: make(chan blocksync.Job, maxSyncJobs),
 		metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
 	}

@@ -21,6 +21,8 @@ const (
 	segmentNameFormat = "%012d-%d.rounds"
 	// maxRecordSize exceeds the record of chain.MaxPairs pairs and chain.MaxMembers members.
 	maxRecordSize = 1 << 20
+	// evictedTailSize exceeds one append, which comes from one response of at most 32 MiB.
+	evictedTailSize = 64 << 20
 )
 
 // segment is a file of consecutive records of one size. Its name holds all the metadata, so a
@@ -68,7 +70,7 @@ func (s *segmentSet) getPath(target segment) string {
 	return filepath.Join(s.directory, target.getName())
 }
 
-// syncAndFindLastIndex returns the index of the last whole record, valid or not. It syncs first,
+// syncAndFindLastIndex returns the index of the last whole record, valid or not. It syncs and evicts first,
 // because a killed process can leave records in the page cache only.
 func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
 	sorted := *s.sorted.Load()
@@ -81,7 +83,7 @@ func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
 		return 0, err
 	}
 	return last.firstIndex + uint64(info.Size()/last.recordSize) - 1,
-		errors.Join(disk.SyncPath(s.getPath(last)), disk.SyncPath(s.directory))
+		errors.Join(disk.SyncAndEvict(s.getPath(last), max(0, info.Size()-evictedTailSize)), disk.SyncPath(s.directory))
 }
 
 func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {

@@ -22,6 +22,16 @@ func SyncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+// SyncAndEvict makes later reads of path, from offset on, return only durable data. A sync alone does not: Linux marks
+// the pages of a failed sync clean and reports the error once, so a restarted process would read them from the page cache.
+func SyncAndEvict(path string, offset int64) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), evictCleanPages(file, offset), file.Close())
+}
+
 // MakeDirectory durably creates path and its missing parents.
 func MakeDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -42,8 +52,8 @@ func WriteSynced(file *os.File, data []byte, offset int64) error {
 	return writeAndSync(file, data, offset, syncData)
 }
 
-// writeAndSync erases data if syncFile fails. Linux then marks the unwritten pages clean, so a
-// restarted process would read data from the page cache, and its own sync would succeed.
+// writeAndSync erases data if syncFile fails, so that no reader finds it in the page cache. SyncAndEvict covers a
+// process that is killed before that.
 func writeAndSync(file *os.File, data []byte, offset int64, syncFile func(*os.File) error) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return err

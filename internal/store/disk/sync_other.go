@@ -5,3 +5,5 @@ package disk
 import "os"
 
 func syncData(file *os.File) error { return file.Sync() }
+
+func evictCleanPages(*os.File, int64) error { return nil }

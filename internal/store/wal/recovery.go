@@ -15,7 +15,13 @@ import (
 func readDirectory(directory string) (records [][]byte, end position, err error) {
 	var slots [2][]byte
 	for slot, name := range slotNames {
-		slots[slot], err = os.ReadFile(filepath.Join(directory, name))
+		path := filepath.Join(directory, name)
+		// A killed process can leave its last batch in the page cache only.
+		if err := disk.SyncAndEvict(path, 0); err != nil {
+			return nil, position{}, err
+		}
+
+		slots[slot], err = os.ReadFile(path)
 		if errors.Is(err, syscall.EIO) {
 			return nil, position{}, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 		} else if err != nil {

@@ -164,8 +164,8 @@ func (l *Log) openFiles(end position) error {
 		}
 		l.files = append(l.files, file)
 	}
-	// A killed process can leave its last batch, or its rename, in the page cache only.
-	if err := errors.Join(l.files[end.slot()].Sync(), disk.SyncPath(l.dataDirectory)); err != nil {
+	// A killed process can leave its rename in the page cache only.
+	if err := disk.SyncPath(l.dataDirectory); err != nil {
 		return errors.Join(err, l.Close())
 	}
 	return l.setEnd(end)

@@ -1,0 +1,2 @@
+// Package disktest observes the page cache in tests, on Linux.
+package disktest
