@@ -16,8 +16,7 @@ const sampleEstimateTolerance = 10 * time.Millisecond
 func (r *Replica) advancePacer() {
 	h := r.current
 	previousPulse := r.pacer.Pulse()
-	commitRound := h.collector.GetCommitRound()
-	r.pacer.Advance(r.wall, round.Progress{ParentRound: r.tip.Header.Round, IsSealed: !h.pool.IsSeal(), CommitRound: commitRound})
+	r.pacer.Advance(r.wall, r.getProgress())
 
 	pulse := r.pacer.Pulse()
 	if pulse > previousPulse {
@@ -28,8 +27,19 @@ func (r *Replica) advancePacer() {
 	}
 }
 
-// hasPulsed reports whether a round after the tip has a quorum of ticks.
-func (r *Replica) hasPulsed() bool { return r.pacer.Pulse() > r.tip.Header.Round }
+func (r *Replica) getProgress() round.Progress {
+	h := r.current
+	parent := r.tip.Header
+	return round.Progress{
+		ParentRound:  parent.Round,
+		IsSealed:     !h.pool.IsSeal(),
+		FollowsGap:   parent.Round > parent.PreviousRound+1,
+		HasCommitted: h.signing.HasCommitted(),
+		CommitRound:  h.collector.GetCommitRound(),
+	}
+}
+
+func (r *Replica) hasPulsed() bool { return r.pacer.HasPulsed(r.getProgress()) }
 
 // estimateSampleTime tells the driver when to have fresh quotes.
 func (r *Replica) estimateSampleTime() {

@@ -30,6 +30,8 @@ type Pacer struct {
 	echoAt    time.Duration
 	// usesWholeLead is true if the sample must not be taken earlier than that.
 	usesWholeLead bool
+	// resumeRound is the lowest round to tick by the own clock after resumeParent was published.
+	resumeParent, resumeRound uint64
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
@@ -49,6 +51,10 @@ type Progress struct {
 	// ParentRound is the newest published round. IsSealed means that the next one has a final seal.
 	ParentRound uint64
 	IsSealed    bool
+	// FollowsGap means that rounds were skipped before ParentRound.
+	FollowsGap bool
+	// HasCommitted means that this member has committed for a round after ParentRound.
+	HasCommitted bool
 	// CommitRound has commits of more than W/3, or is 0. An honest member commits only after the
 	// pulse, so they replace ticks that were lost.
 	CommitRound uint64
@@ -81,6 +87,14 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	} else {
 		p.recordEcho(echoRound)
 	}
+}
+
+// HasPulsed reports whether there is a round to commit for. A pulse expires if this member could not commit for a whole
+// period, usually because the parent had stalled. Its round is past its deadline, and would delay the current one.
+func (p *Pacer) HasPulsed(progress Progress) bool {
+	isInUse := progress.HasCommitted || progress.CommitRound == p.pulse
+	isExpired := !isInUse && p.members.Clock.HasReached(p.pulseAt+p.genesis.Period())
+	return p.pulse > progress.ParentRound && !isExpired
 }
 
 // isStale refuses a quorum for an old round, which faulty ticks can complete after an outage. Faulty ticks and one fast
@@ -121,19 +135,37 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 
 	// Members that missed the pulse move on to later rounds, and a stalled seal needs their commits.
 	stalledAt := p.pulseAt + p.genesis.Period() + stalledUnitCount*timing.Unit
-	isCollectingCommits := p.pulse > progress.ParentRound && !clock.HasReached(stalledAt)
+	isCollectingCommits := p.HasPulsed(progress) && !clock.HasReached(stalledAt)
 	if progress.IsSealed || isCollectingCommits {
 		return 0
 	}
 
 	// A clock that is a period ahead of the slowest must not overtake the round that those are ticking.
 	offset := timing.Lead
-	if p.ownTick > progress.ParentRound {
+	if p.ownTick > max(progress.ParentRound, p.pulse) || p.HasPulsed(progress) {
 		offset = -timing.Lead
 	}
 	round := min(p.getRoundAt(wall.Add(offset)), chain.MaxRound)
 	clock.ScheduleAt(p.toMonotonic(max(round, p.ownTick)+1, wall) - offset)
+	if round < p.findResumeRound(wall, progress) {
+		return 0
+	}
 	return round
+}
+
+// findResumeRound returns the first round that can still meet its deadline if the chain is leaving an outage, and otherwise 0.
+// A later start would make the following rounds late too. It is fixed once per parent, so a clock step skips nothing.
+func (p *Pacer) findResumeRound(wall time.Time, progress Progress) uint64 {
+	if p.resumeParent == progress.ParentRound {
+		return p.resumeRound
+	}
+	p.resumeParent = progress.ParentRound
+	p.resumeRound = 0
+
+	if progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
+		p.resumeRound = p.getRoundAt(wall.Add(p.members.Timing.LateRound))
+	}
+	return p.resumeRound
 }
 
 // countTicks returns the highest rounds that more than W/3, and a quorum, have ticked; or 0 if neither is above the pulse.

@@ -106,3 +106,39 @@ func TestSampleTimeIsClampedToTheLeadAfterTheEcho(t *testing.T) {
 	require.Equal(t, now+lead/2, pacer.GetSampleTime(getWall(1).Add(-lead/2)))
 	require.Equal(t, now+lead, pacer.GetSampleTime(getWall(-9)))
 }
+
+func TestPulseExpiresAfterAPeriodWithoutTheOwnCommit(t *testing.T) {
+	pacer := newTestPacer()
+	deliverTicks(pacer, getWall(2), 2, 1, 2, 3, 4)
+	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1}))
+
+	pacer.members.Clock.Now += time.Second
+	require.False(t, pacer.HasPulsed(Progress{ParentRound: 1}))
+	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1, HasCommitted: true}))
+	require.True(t, pacer.HasPulsed(Progress{ParentRound: 1, CommitRound: 2}), "the quorum may need this member's commit")
+	pacer.Advance(getWall(3), Progress{ParentRound: 1})
+	require.EqualValues(t, 3, pacer.OwnTick())
+}
+
+func TestRoundThatWouldMissItsDeadlineIsSkippedOnlyAfterAnOutage(t *testing.T) {
+	lateWall := getWall(5).Add(600 * time.Millisecond)
+	for name, test := range map[string]struct {
+		progress     Progress
+		expectedTick uint64
+	}{
+		"slow parent":        {Progress{ParentRound: 4}, 5},
+		"stalled parent":     {Progress{ParentRound: 2}, 2},
+		"parent after a gap": {Progress{ParentRound: 4, FollowsGap: true}, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pacer := newTestPacer()
+			pacer.Advance(lateWall, test.progress)
+			require.Equal(t, test.expectedTick, pacer.OwnTick())
+		})
+	}
+
+	pacer := newTestPacer()
+	pacer.Advance(getWall(4), Progress{ParentRound: 4, FollowsGap: true})
+	pacer.Advance(lateWall, Progress{ParentRound: 4, FollowsGap: true})
+	require.EqualValues(t, 5, pacer.OwnTick(), "a clock step must skip nothing")
+}

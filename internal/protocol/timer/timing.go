@@ -35,6 +35,8 @@ type Timing struct {
 	// CatchUp is the least time from the previous round to the start of a seal height. A timely member may
 	// need sync for that round: two timeouts, its round trips, and another peer's response of one second.
 	CatchUp time.Duration
+	// LateRound is how long a round usually takes after an outage, from its first tick.
+	LateRound time.Duration
 	// Grace runs from the start of a height. Timely members start within one delay of each other,
 	// and their entries take another.
 	Grace time.Duration
@@ -72,6 +74,7 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		Unit:           unit,
 		Lead:           min(max(baseLead, leadPerMember*members), period/3),
 		CatchUp:        min(12*unit, period/8),
+		LateRound:      min(8*unit, period/2),
 		Grace:          unit,
 		MaxGrace:       max(unit, longestRoundTrip+margin),
 		Margin:         margin,
