@@ -65,7 +65,7 @@ func (p *Pacemaker) findNominee(view uint32) int {
 	if e.candidates == nil {
 		e.candidates = drawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
 		if view == FirstLedView {
-			e.candidates = slices.Concat(p.Incumbents, e.candidates)
+			e.candidates = slices.Concat(p.History.incumbents.members, e.candidates)
 		}
 	}
 	for _, candidate := range e.candidates {

@@ -1,43 +1,67 @@
 package pacemaker
 
-import (
-	"slices"
-	"time"
+import "slices"
+
+const (
+	// maxIncumbentCount incumbents are rarely all absent.
+	maxIncumbentCount = 4
+	// latePenalty timely views cancel one late view. On loaded machines 3% of an honest leader's views are late, each at only
+	// some members. If those replaced the leader at once, the nominations would split and the next view would fail.
+	latePenalty = 4
 )
 
-// maxIncumbentCount incumbents are rarely all absent.
-const maxIncumbentCount = 4
-
-// Incumbents lists leaders whose views were decided in time, the most recent first. They precede the drawn candidates of
+// incumbents lists leaders whose views were decided, the most recent first. They precede the drawn candidates of
 // FirstLedView. A draw at every height would give the faulty members a third of those views.
-type Incumbents []int
-
-func (i Incumbents) remove(leader int) Incumbents {
-	return slices.DeleteFunc(slices.Clone(i), func(member int) bool { return member == leader })
+type incumbents struct {
+	members []int
+	// lateViews counts those of the first member.
+	lateViews leakyBucket
 }
 
-func (i Incumbents) moveToFront(leader int) Incumbents {
-	incumbents := slices.Insert(i.remove(leader), 0, leader)
-	return incumbents[:min(len(incumbents), maxIncumbentCount)]
+func (i incumbents) isFirst(leader int) bool { return slices.Index(i.members, leader) == 0 }
+
+func (i incumbents) remove(leader int) incumbents {
+	if i.isFirst(leader) {
+		i.lateViews = 0
+	}
+	i.members = slices.DeleteFunc(slices.Clone(i.members), func(member int) bool { return member == leader })
+	return i
 }
 
-// ChooseIncumbents returns the incumbents of the next height, once this one is decided in decidedView. A leader keeps the
-// role only if its view took no longer than an honest leader needs, so a faulty incumbent cannot be much slower than an
-// honest one. All members see the decision within one delay. An incumbent that was absent keeps its rank.
-func (p *Pacemaker) ChooseIncumbents(decidedView uint32) Incumbents {
-	incumbents := p.Incumbents
-	hasFirstLeaderFailed := decidedView > FirstLedView || p.isDecisionLate(FirstLedView, p.firstLedAt)
-	if p.firstLedAt != 0 && hasFirstLeaderFailed {
-		incumbents = incumbents.remove(p.firstLeader)
+func (i incumbents) moveToFront(leader int) incumbents {
+	if i.isFirst(leader) {
+		return i
+	}
+	members := slices.Insert(i.remove(leader).members, 0, leader)
+	return incumbents{members: members[:min(len(members), maxIncumbentCount)]}
+}
+
+// recordDecision lets the first incumbent keep the role unless its views keep being late. Another leader needs a timely view.
+func (i incumbents) recordDecision(leader int, isLate bool) incumbents {
+	if isLate && !i.isFirst(leader) {
+		return i.remove(leader)
+	}
+
+	i = i.moveToFront(leader)
+	i.lateViews = i.lateViews.record(isLate, latePenalty)
+	if i.lateViews.isFull(latePenalty) {
+		return i.remove(leader)
+	}
+	return i
+}
+
+// chooseIncumbents returns the incumbents after a decision in decidedView. A view is late if it took longer than an honest
+// leader needs. All members see the decision within one delay. An incumbent that was absent keeps its rank.
+func (p *Pacemaker) chooseIncumbents(decidedView uint32) incumbents {
+	next := p.History.incumbents
+	if p.firstLedAt != 0 && decidedView > FirstLedView {
+		next = next.remove(p.firstLeader)
 	}
 
 	state := p.views[decidedView]
-	if state != nil && state.startAt != 0 && !p.isDecisionLate(decidedView, state.startAt) {
-		incumbents = incumbents.moveToFront(p.findLeader(decidedView))
+	if state == nil || state.startAt == 0 {
+		return next
 	}
-	return incumbents
-}
-
-func (p *Pacemaker) isDecisionLate(view uint32, startAt time.Duration) bool {
-	return p.Members.Clock.HasReached(startAt + p.getViewTiming(view).Length)
+	isLate := p.Members.Clock.HasReached(state.startAt + p.getViewTiming(decidedView).Length)
+	return next.recordDecision(p.findLeader(decidedView), isLate)
 }

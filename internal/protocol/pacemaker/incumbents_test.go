@@ -11,39 +11,72 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
+// newTestPacemaker returns a pacemaker that has just entered one view for each of leaders, from FirstLedView on.
+func newTestPacemaker(history History, height uint64, leaders ...int) *Pacemaker {
+	tip := chaintest.NewBuilder(7, 1, 1000).Tip
+	clock := &timer.Clock{Now: time.Second}
+	members := peers.NewTable(clock, nil).NewMembers(tip.Committee, tip.Committee.Members[0].PublicKey, 30*time.Second)
+	p := New(Config{Height: height, Members: members, History: history})
+	for offset, leader := range leaders {
+		p.views[uint32(FirstLedView+offset)] = &viewState{election: election{winner: leader}, startAt: clock.Now}
+	}
+	if len(leaders) > 0 {
+		p.firstLeader = leaders[0]
+		p.firstLedAt = clock.Now
+	}
+	return p
+}
+
+func newFullHistory() History { return History{incumbents: incumbents{members: []int{1, 2, 3, 4}}} }
+
 func TestIncumbentsAfterADecision(t *testing.T) {
 	for name, test := range map[string]struct {
-		// leaders are those of FirstLedView and the views after it.
 		leaders     []int
 		decidedView uint32
-		isLate      bool
-		expected    Incumbents
+		expected    []int
 	}{
-		"no view had a leader":                  {nil, unionView, false, Incumbents{1, 2, 3, 4}},
-		"the first incumbent succeeds":          {[]int{1}, 2, false, Incumbents{1, 2, 3, 4}},
-		"absent incumbents keep their order":    {[]int{3}, 2, false, Incumbents{3, 1, 2, 4}},
-		"a drawn leader displaces the last":     {[]int{5}, 2, false, Incumbents{5, 1, 2, 3}},
-		"a late leader is removed":              {[]int{1}, 2, true, Incumbents{2, 3, 4}},
-		"a failed leader is replaced":           {[]int{1, 5}, 3, false, Incumbents{5, 2, 3, 4}},
-		"a late drawn leader is not kept":       {[]int{1, 5}, 3, true, Incumbents{2, 3, 4}},
-		"the union view ends in the first view": {[]int{1}, unionView, false, Incumbents{1, 2, 3, 4}},
+		"no view had a leader":                  {nil, unionView, []int{1, 2, 3, 4}},
+		"the first incumbent succeeds":          {[]int{1}, 2, []int{1, 2, 3, 4}},
+		"absent incumbents keep their order":    {[]int{3}, 2, []int{3, 1, 2, 4}},
+		"a drawn leader displaces the last":     {[]int{5}, 2, []int{5, 1, 2, 3}},
+		"a failed leader is replaced":           {[]int{1, 5}, 3, []int{5, 2, 3, 4}},
+		"the union view ends in the first view": {[]int{1}, unionView, []int{1, 2, 3, 4}},
 	} {
-		tip := chaintest.NewBuilder(7, 1, 1000).Tip
-		clock := &timer.Clock{Now: time.Second}
-		members := peers.NewTable(clock, nil).NewMembers(tip.Committee, tip.Committee.Members[0].PublicKey, 30*time.Second)
-		p := New(Config{Members: members, Incumbents: Incumbents{1, 2, 3, 4}})
-		for offset, leader := range test.leaders {
-			p.views[uint32(FirstLedView+offset)] = &viewState{election: election{winner: leader}, startAt: clock.Now}
-		}
-		if len(test.leaders) > 0 {
-			p.firstLeader = test.leaders[0]
-			p.firstLedAt = clock.Now
-		}
-		if test.isLate {
-			clock.Now += members.Timing.ForView(test.decidedView).Length
-		}
+		p := newTestPacemaker(newFullHistory(), 1, test.leaders...)
+		require.Equal(t, test.expected, p.GetNextHistory(test.decidedView).incumbents.members, name)
+		require.Equal(t, newFullHistory(), p.History, name)
+	}
+}
 
-		require.Equal(t, test.expected, p.ChooseIncumbents(test.decidedView), name)
-		require.Equal(t, Incumbents{1, 2, 3, 4}, p.Incumbents, name)
+func TestLateLeaderDoesNotBecomeTheFirstIncumbent(t *testing.T) {
+	for leader, expected := range map[int][]int{3: {1, 2, 4}, 5: {1, 2, 3, 4}} {
+		p := newTestPacemaker(newFullHistory(), 1, leader)
+		p.Members.Clock.Now += p.Members.Timing.ForView(FirstLedView).Length
+		require.Equal(t, expected, p.GetNextHistory(FirstLedView).incumbents.members, "leader %d", leader)
+	}
+}
+
+func TestIncumbentLosesTheRoleOnlyIfLateViewsRecur(t *testing.T) {
+	// Each character is one height: the first incumbent's view is late (L) or timely (.).
+	for views, expected := range map[string][]int{
+		"L":                       {1, 2, 3, 4},
+		"LL":                      {1, 2, 3, 4},
+		"L....L....L....L....":    {1, 2, 3, 4},
+		"LLL":                     {2, 3, 4},
+		"L.L.L":                   {2, 3, 4},
+		"....................LLL": {2, 3, 4},
+		"L...L...L...L...L...L":   {2, 3, 4},
+		"LLLLL":                   {2, 3, 4},
+		"LLLLLL":                  {3, 4},
+	} {
+		history := newFullHistory()
+		for _, view := range views {
+			p := newTestPacemaker(history, 1, history.incumbents.members[0])
+			if view == 'L' {
+				p.Members.Clock.Now += p.Members.Timing.ForView(FirstLedView).Length
+			}
+			history = p.GetNextHistory(FirstLedView)
+		}
+		require.Equal(t, expected, history.incumbents.members, views)
 	}
 }
