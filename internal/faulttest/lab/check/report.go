@@ -199,8 +199,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if offsets := r.HostClockOffsetMs; offsets.Count > 0 {
 		printRow("host clocks", "corrected by %.0f to %.0f ms on %d hosts", offsets.Min, offsets.Max, offsets.Count)
 	}
-	printRow("market move", "p50 %.0f ms before the sample, p99 %.0f ms; p50 %.0f ms until a verified round, p99 %.0f ms",
-		r.QuoteLeadMs.P50, r.QuoteLeadMs.P99, r.MoveToRoundMs.P50, r.MoveToRoundMs.P99)
+	if r.QuoteLeadMs.Count > 0 {
+		printRow("market move", "p50 %.0f ms before the sample, p99 %.0f ms; p50 %.0f ms until a verified round, p99 %.0f ms",
+			r.QuoteLeadMs.P50, r.QuoteLeadMs.P99, r.MoveToRoundMs.P50, r.MoveToRoundMs.P99)
+	}
 	printRow("prices", "error p99 %.1f bps, max %.1f bps; no_price %.2f%%, avoidable %.2f%%", r.PriceErrorBps.P99, r.PriceErrorBps.Max,
 		100*r.NoPriceFraction, 100*r.AvoidableNoPriceFraction)
 	printRow("honest members", "counted weight p50 %.1f%%, min %.1f%%; sampling spread max %.0f ms",

@@ -58,7 +58,11 @@ var marketKeysByKind = map[string]KeySet{
 // NewMarketConfig returns the simulator's configuration. Its faults are those of ListMarketOccurrences, in order.
 func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 	config, table := market.DefaultConfig(), &p.Market
-	config.Seed, config.Pairs, config.Probe, config.ReplayStart = p.Seed, p.Network.Pairs, true, genesisTime
+	config.Seed = p.Seed
+	config.Pairs = p.Network.Pairs
+	config.ReplayStart = genesisTime
+	// A conversion multiplies the probe by the measured USDT rate, and 0.1 bps of error in that rate reads as a second.
+	config.Probe = len(table.USDTVendors) == 0
 	config.Model, config.Streams, config.Vendors, config.SourcesPerValidator = table.Model, table.Streams, table.Vendors,
 		table.SourcesPerValidator
 	config.NoiseBps, config.VolatilityBps, config.PeggedFraction = table.NoiseBps, table.VolatilityBps, table.PeggedFraction

@@ -178,3 +178,17 @@ func TestEachRepetitionDrawsItsTimes(t *testing.T) {
 	_, err = Parse([]byte(text + "max_duration = '50ms'\n"))
 	require.ErrorContains(t, err, "must be at least")
 }
+
+// In market-manual, the error of the USDT rate gave a quote lead of -1,838 ms.
+func TestConvertedMarketHasNoProbe(t *testing.T) {
+	sampledAt := time.UnixMilli(1_000_000)
+	hasProbe := func(text string) bool {
+		simulator, err := mustParse(t, text).NewMarket(sampledAt)
+		require.NoError(t, err)
+		_, isDated := simulator.FindProbeTime(simulator.TruePrices(sampledAt), sampledAt)
+		return isDated
+	}
+
+	require.True(t, hasProbe(""))
+	require.False(t, hasProbe("[market]\nusdt_vendors = [0]"))
+}
