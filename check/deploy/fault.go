@@ -30,6 +30,12 @@ const (
 	TrustProbe     Kind = "trust_probe"     // A node of another network dials, and a client is offered a round of retired keys.
 )
 
+// Kinds of the market's faults that leave no validator two live vendors. Its other faults are tolerated.
+const (
+	TotalOutage Kind = "total_outage" // At most one vendor answers.
+	TotalFreeze Kind = "total_freeze" // Every vendor freezes every pair.
+)
+
 type traits struct {
 	// keys are those of the kind in a schedule. Without any, a schedule cannot name it, unless it is the market's.
 	keys   scenario.KeySet
@@ -62,7 +68,8 @@ var kinds = map[Kind]traits{
 	Overload:       {keys: selectorKeys, affectsClients: true},
 	TrustProbe:     {keys: selectorKeys},
 
-	scenario.VendorOutage: {effect: verify.NoSources},
+	TotalOutage: {effect: verify.NoSources},
+	TotalFreeze: {effect: verify.NoSources},
 
 	// Whoever controls the machines must inject and log these.
 	"power_loss":        {keys: regionKeys, effect: verify.Down},

@@ -75,6 +75,14 @@ func (d *Deployment) addOccurrence(plan *scenario.Plan, o *scenario.Occurrence) 
 		fault.Hosts = []int{plan.Network.Validators}
 	case Rotation:
 		fault.Hosts = slices.Sorted(slices.Values(plan.Committees[0].Members))
+	case scenario.VendorOutage:
+		if len(o.Vendors) >= plan.Market.Vendors-1 {
+			fault.Kind = TotalOutage
+		}
+	case scenario.VendorFreeze:
+		if len(o.Vendors) == plan.Market.Vendors && o.PairFraction == 1 {
+			fault.Kind = TotalFreeze
+		}
 	case scenario.PriceJump:
 		fault.EndMs = fault.BeginMs + o.Duration.Milliseconds()
 	case Restart, Upgrade:

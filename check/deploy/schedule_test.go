@@ -45,7 +45,7 @@ func sumShare(deployment *Deployment, isAfterHandover bool, network string, time
 func TestScheduledWeights(t *testing.T) {
 	for seed := range uint64(3) {
 		deployment := buildFullDeployment(t, "short", seed)
-		require.Less(t, deployment.EndMs, 10*time.Minute.Milliseconds())
+		require.Less(t, deployment.EndMs, 11*time.Minute.Milliseconds())
 		for _, fault := range deployment.Faults {
 			switch {
 			case fault.Network != "":

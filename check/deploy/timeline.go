@@ -15,7 +15,7 @@ const (
 	clockToleranceMs = 100
 )
 
-// LogEntry is one line of an injector's log: the interval in which a fault began or ended, a probe's result, or a node's output or sample.
+// LogEntry is one line of an injector's log: the interval in which a fault began or ended, a probe's result, or an observation of a node.
 type LogEntry struct {
 	Fault string          `json:"fault,omitzero"`
 	Begin verify.Interval `json:"begin_ms,omitzero"`
@@ -25,6 +25,8 @@ type LogEntry struct {
 	Probe   *verify.Probe  `json:"probe,omitzero"`
 	Output  *verify.Output `json:"output,omitzero"`
 	Sample  *verify.Sample `json:"sample,omitzero"`
+	Reveal  *verify.Sample `json:"reveal,omitzero"`
+	Memory  *verify.Memory `json:"memory,omitzero"`
 }
 
 // BuildTimeline returns a network's timeline, and the names of the scheduled faults that nobody injected.
@@ -74,6 +76,10 @@ func (e *LogEntry) addObservation(timeline *verify.Timeline) {
 		timeline.Outputs = append(timeline.Outputs, *e.Output)
 	case e.Sample != nil:
 		timeline.Samples = append(timeline.Samples, *e.Sample)
+	case e.Reveal != nil:
+		timeline.Reveals = append(timeline.Reveals, *e.Reveal)
+	case e.Memory != nil:
+		timeline.Memory = append(timeline.Memory, *e.Memory)
 	}
 }
 
@@ -91,6 +97,7 @@ func (d *Deployment) addFault(timeline *verify.Timeline, fault Fault, begin, end
 			verify.Tolerated), ClockOffsetMs: fault.ClockOffsetMs, AffectsClients: kinds[fault.Kind].affectsClients,
 		Possible: verify.Interval{begin[0] - clockToleranceMs, end[1] + clockToleranceMs},
 	}
+	result.StartsCold = fault.Kind == Upgrade
 	// A short pause leaves the connections open, and the node has only its backlog to process.
 	result.KeepsProcess = fault.Kind == Pause || fault.Kind == Starvation
 	if result.KeepsProcess {

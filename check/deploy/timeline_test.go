@@ -13,7 +13,7 @@ var smallDeployment = Deployment{
 	Faults: []Fault{
 		{Name: "pause", Kind: Pause, Hosts: []int{0, 1}},
 		{Name: "partition", Kind: "partition", Hosts: []int{0}},
-		{Name: "outage", Kind: "vendor_outage", BeginMs: 20_000, EndMs: 30_000, IsUnlogged: true},
+		{Name: "outage", Kind: TotalOutage, BeginMs: 20_000, EndMs: 30_000, IsUnlogged: true},
 	},
 }
 

@@ -51,6 +51,8 @@ type node struct {
 	// byzantineCommand, if set, replaces the node's program. It and runsOldRelease change only while the node is stopped.
 	byzantineCommand []string
 	runsOldRelease   bool
+	// honestProcess is the node's newest process that is not Byzantine.
+	honestProcess atomic.Pointer[devnet.Process]
 }
 
 type runner struct {
@@ -99,6 +101,7 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	r.addError(errors.Join(market.Start(), r.applyToNodes(nil, (*node).Start)))
 	for _, current := range r.nodes {
 		r.scheduler.Go(func(ctx context.Context) error { r.collectOutput(ctx, current); return nil })
+		r.scheduler.Go(func(ctx context.Context) error { r.collectMemory(ctx, current); return nil })
 		if r.host.Role != deploy.Gateway {
 			r.scheduler.Go(func(ctx context.Context) error { r.collectSamples(ctx, current); return nil })
 		}
@@ -126,6 +129,21 @@ func (r *runner) newService(logPath string, onExit func(error), getCommand func(
 	}}
 }
 
+func (r *runner) newNodeService(current *node) *inject.Service {
+	logExit := func(err error) {
+		if !r.isDiskFull.Load() {
+			r.logProbe(current, verify.ExitProbe, err)
+		}
+	}
+	return &inject.Service{RestartDelay: restartDelay, OnExit: logExit, Launch: func() (*devnet.Process, error) {
+		process, err := r.supervisor.Start(r.getCommand(current), current.logPath)
+		if current.byzantineCommand == nil {
+			current.honestProcess.Store(process)
+		}
+		return process, err
+	}}
+}
+
 // installNodes copies the files that an operator backs up into each home.
 func (r *runner) installNodes() error {
 	for index, network := range r.deployment.Networks {
@@ -133,11 +151,7 @@ func (r *runner) installNodes() error {
 		current.url = r.host.GetURL(index)
 		current.metricsURL = "http://" + r.host.GetLoopbackAddress(index, deploy.MetricsListener) + "/metrics"
 		current.logPath = r.getOutputPath(network + ".log")
-		current.Service = r.newService(current.logPath, func(err error) {
-			if !r.isDiskFull.Load() {
-				r.logProbe(current, verify.ExitProbe, err)
-			}
-		}, func() []string { return r.getCommand(current) })
+		current.Service = r.newNodeService(current)
 		r.nodes = append(r.nodes, current)
 		sources, err := filepath.Glob(filepath.Join(r.DeploymentDirectory, network, r.host.Name, "*.*"))
 		err = errors.Join(err, os.MkdirAll(current.home, 0o700), readJSON(r.getGenesisFile(current), &current.genesis))

@@ -11,13 +11,13 @@ import (
 
 func TestSampleIsFoundOnlyIfOneRoundFits(t *testing.T) {
 	genesis := &proof.Genesis{GenesisTimeMs: 1000, PeriodMs: 3000}
-	newScrape := func(timeMs int64, count, sum float64) commitScrape {
-		return commitScrape{interval: verify.Interval{timeMs, timeMs + 5}, isValid: true, count: count, sum: sum}
+	newScrape := func(timeMs int64, count, sum float64) entryScrape {
+		return entryScrape{interval: verify.Interval{timeMs, timeMs + 5}, isValid: true, count: count, sum: sum}
 	}
 	previous := newScrape(32_000, 9, 0.5)
 
 	for name, test := range map[string]struct {
-		current  commitScrape
+		current  entryScrape
 		expected *verify.Sample
 	}{
 		"late":              {newScrape(33_200, 10, 2.051), &verify.Sample{Round: 10, TimeMs: 32_551}},
@@ -26,7 +26,7 @@ func TestSampleIsFoundOnlyIfOneRoundFits(t *testing.T) {
 		"two commits":       {newScrape(33_200, 11, 2.051), nil},
 		"no round fits":     {newScrape(33_200, 10, 0.6), nil},
 		"two rounds fit":    {newScrape(36_000, 10, 2.051), nil},
-		"node is not there": {commitScrape{}, nil},
+		"node is not there": {entryScrape{}, nil},
 	} {
 		require.Equal(t, test.expected, findSample(genesis, previous, test.current), name)
 	}

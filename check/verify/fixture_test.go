@@ -80,6 +80,8 @@ type defects struct {
 	editHeader  func(header *proof.Header)
 	// withholder names a member that never reveals.
 	withholder string
+	// unsealed names, by round, a member whose commit is left out.
+	unsealed map[int64]string
 }
 
 // fixture is the record of a small correct run, with a partition, a vendor outage, a handover and a step of all clocks.
@@ -112,13 +114,15 @@ func buildFixture(defects defects) *fixture {
 		timeline: Timeline{FormatVersion: 1, WarmUpMs: periodMs + 1, Departing: []string{"d"}, Joining: []string{"e"}}}
 	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
 	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}, {Name: "gateway", IsGateway: true}}
-	partition, outage, crash := Interval{getTime(3, 400), getTime(7, 900)}, Interval{getTime(13, 0),
-		getTime(14, 900)}, Interval{getTime(8, 500), getTime(8, 900)}
+	partition := Interval{getTime(3, 400), getTime(7, 900)}
+	outage := Interval{getTime(13, -clockStepMs), getTime(14, 900)}
+	crash := Interval{getTime(8, 500), getTime(8, 900)}
 	step := Interval{getTime(roundCount-1, 300), getTime(roundCount+2, 0)}
 	f.timeline.Faults = []Fault{
 		{Name: "partition", Effect: Partition, Nodes: []string{"a", "b"}, Possible: partition, Certain: partition},
 		{Name: "outage", Effect: NoSources, Possible: outage, Certain: outage},
 		{Name: "crash", Effect: Down, Nodes: []string{"c"}, Possible: crash, Certain: crash},
+		{Name: "restart", Effect: Down, Nodes: []string{"b", "c"}, Possible: Interval{getTime(1, 1200), getTime(1, 1300)}},
 		{Name: "step", Effect: Clock, Nodes: []string{"a", "b", "c", "d", "e"}, Possible: step, Certain: step, ClockOffsetMs: clockStepMs},
 	}
 	for _, promise := range probedPromises {
@@ -128,6 +132,8 @@ func buildFixture(defects defects) *fixture {
 		f.timeline.Outputs = append(f.timeline.Outputs, Output{Node: "b", Source: source, Tokens: []string{"started", "0.012345678"}})
 	}
 	f.timeline.Samples = []Sample{{"a", 1, getTime(1, 2)}, {"b", 1, getTime(1, 30)}}
+	f.timeline.Reveals = []Sample{{"a", 1, getTime(1, 40)}, {"b", 1, getTime(1, 90)}}
+	f.timeline.Memory = []Memory{{"a", maxValidatorBytes}, {"gateway", maxGatewayBytes}}
 	f.add(record.Event{Kind: record.Lie})
 	f.add(record.Event{Kind: record.Committee, Body: encode(nextCommittee)})
 	parent := f.Genesis.BuildHeader()
@@ -140,6 +146,9 @@ func buildFixture(defects defects) *fixture {
 		}
 		transcript := &proof.Transcript{Seal: proof.Seal{Height: parent.Height + 1, ParentHash: parent.ComputeHash(), Round: round}}
 		for index, member := range committee.Members {
+			if defects.unsealed[round] == member.Name {
+				continue
+			}
 			reveal := proof.Reveal{MemberIndex: index, Salt: deriveSalt(member.Name, round),
 				SampledAtMs: getTime(round, 0), Prices: []proof.Price{truePrice + proof.Price(index)}}
 			switch round {

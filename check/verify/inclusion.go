@@ -54,10 +54,21 @@ func (v *verifier) checkCoverage(promise *Promise) {
 	v.addFigure("results without a price, in due rounds with live sources", checkUnpricedResults(promise, rounds))
 }
 
-// checkWarmUp applies the same bounds to the other rounds. A new process abstains on a pair until it has seen its quotes change.
+// checkWarmUp applies the same bounds to the rounds that need a newer process, which may have restored its history of quotes.
 func (v *verifier) checkWarmUp(promise *Promise) {
-	rounds := slices.DeleteFunc(v.listPriceableRounds(), func(round *publishedRound) bool { return !v.isWarmingUp(round) })
+	warmRounds := slices.DeleteFunc(v.listPriceableRounds(), v.isCold)
+	rounds := slices.DeleteFunc(slices.Clone(warmRounds), func(round *publishedRound) bool { return !v.isWarmingUp(round) })
 	v.addFigure("results without a price, in such rounds after a restart", checkUnpricedResults(promise, rounds))
+	checkCombinedPairCoverage(promise, rounds, warmRounds)
+}
+
+// checkColdStart applies the same bounds to the other rounds. Without history a member abstains on a pair until its quotes change.
+func (v *verifier) checkColdStart(promise *Promise) {
+	rounds := slices.DeleteFunc(v.listPriceableRounds(), func(round *publishedRound) bool { return !v.isCold(round) })
+	v.addFigure("results without a price, in such rounds after a start without history", checkUnpricedResults(promise, rounds))
+
+	newRounds := slices.DeleteFunc(v.listPriceableRounds(), func(round *publishedRound) bool { return !v.isWarmingUp(round) })
+	checkCombinedPairCoverage(promise, rounds, newRounds)
 	checkCombinedPairCoverage(promise, rounds, v.listPriceableRounds())
 }
 
@@ -113,7 +124,7 @@ func checkPairCoverage(promise *Promise, rounds []*publishedRound) {
 	}
 }
 
-// checkCombinedPairCoverage keeps the rows coverage and warm-up from each granting a pair minUnpricedRoundLimit.
+// checkCombinedPairCoverage keeps the rows coverage, warm-up and cold-start from each granting a pair minUnpricedRoundLimit.
 // It skips the pairs that one of them decides alone: those always priced in warmUpRounds, or over the limit there.
 func checkCombinedPairCoverage(promise *Promise, warmUpRounds, allRounds []*publishedRound) {
 	coverages := countPairCoverage(warmUpRounds)
@@ -121,7 +132,7 @@ func checkCombinedPairCoverage(promise *Promise, warmUpRounds, allRounds []*publ
 	for _, pair := range slices.Sorted(maps.Keys(coverages)) {
 		if coverage := coverages[pair]; coverage.unpricedCount > 0 && coverage.isWithinLimit() {
 			total := totals[pair]
-			promise.expect(total.isWithinLimit(), "%s has no price in %d of %d rounds, including those of the row coverage",
+			promise.expect(total.isWithinLimit(), "%s has no price in %d of %d rounds, including those of other rows",
 				pair, total.unpricedCount, total.roundCount)
 		}
 	}
@@ -129,13 +140,22 @@ func checkCombinedPairCoverage(promise *Promise, warmUpRounds, allRounds []*publ
 
 // isWarmingUp reports whether the round's healthy quorum needs a process or a source that started less than WarmUpMs before.
 func (v *verifier) isWarmingUp(round *publishedRound) bool {
+	return v.needsRecentStart(round, (*Fault).restartsProcess)
+}
+
+// isCold is like isWarmingUp, but disregards the restarts that keep the history of quotes.
+func (v *verifier) isCold(round *publishedRound) bool {
+	return v.needsRecentStart(round, func(fault *Fault) bool { return fault.Effect == Wiped || fault.StartsCold })
+}
+
+func (v *verifier) needsRecentStart(round *publishedRound, isStart func(*Fault) bool) bool {
 	lifetime := v.getLifetime(round)
 	window := Interval{lifetime[0] - v.timeline.WarmUpMs, lifetime[1]}
 	if window[0] < v.genesis.GenesisTimeMs || v.isAffected("", window, NoSources) {
 		return true
 	}
 
-	restarts := slices.DeleteFunc(v.listFaults(window), func(fault *Fault) bool { return !fault.restartsProcess() })
+	restarts := slices.DeleteFunc(v.listFaults(window), func(fault *Fault) bool { return !isStart(fault) })
 	return !round.committee.IsQuorum(round.committee.SumWeight(func(index int) bool {
 		name := round.committee.Members[index].Name
 		hasRestarted := slices.ContainsFunc(restarts, func(fault *Fault) bool { return slices.Contains(fault.Nodes, name) })

@@ -2,13 +2,14 @@ package verify
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
 // maxSamplingSpreadMs is the most by which honest members that "sample together" may differ.
 const maxSamplingSpreadMs = 1000
 
-// Sample is the time, on its own clock, at which a member sampled and committed.
+// Sample is the time, on its own clock, at which a member sampled and committed, or revealed. A node's samples are in order.
 type Sample struct {
 	Node   string `json:"node"`
 	Round  int64  `json:"round"`
@@ -21,14 +22,23 @@ type sampleBounds struct {
 	bounds Interval
 }
 
+// indexSamples returns each node's last time for each round. A member that commits for a round while an older one is
+// being sealed commits again at the next height, and only that sample can count.
+func indexSamples(samples []Sample) map[int64]map[string]int64 {
+	timesMs := map[int64]map[string]int64{}
+	for _, sample := range samples {
+		if timesMs[sample.Round] == nil {
+			timesMs[sample.Round] = map[string]int64{}
+		}
+		timesMs[sample.Round][sample.Node] = sample.TimeMs
+	}
+	return timesMs
+}
+
 // checkSampling compares the sampling times of the healthy members of each due round. A round is a case only with
 // two measured samples, because the capped times in reveals cannot show a late one on a correct clock.
 func (v *verifier) checkSampling(promise *Promise) {
-	measuredByRound := map[int64][]Sample{}
-	for _, sample := range v.timeline.Samples {
-		measuredByRound[sample.Round] = append(measuredByRound[sample.Round], sample)
-	}
-
+	measuredByRound := indexSamples(v.timeline.Samples)
 	var spreads []float64
 	for _, round := range v.chain {
 		if !v.isDue(round.Round) {
@@ -59,11 +69,21 @@ func (v *verifier) getHealthyClockOffset(name string, round *publishedRound) (of
 	return offsetMs, isKnown && v.isHealthy(name, lifetime)
 }
 
-func (v *verifier) listMeasuredSamples(round *publishedRound, measured []Sample) (samples []sampleBounds) {
-	for _, sample := range measured {
-		if offsetMs, ok := v.getHealthyClockOffset(sample.Node, round); ok {
-			samples = append(samples, sampleBounds{sample.Node, Interval{sample.TimeMs - offsetMs, sample.TimeMs - offsetMs}})
+// getHealthyTimes converts the times of the members that are healthy in round to a correct clock, and omits the others.
+func (v *verifier) getHealthyTimes(round *publishedRound, localTimesMs map[string]int64) map[string]int64 {
+	timesMs := map[string]int64{}
+	for name, localMs := range localTimesMs {
+		if offsetMs, ok := v.getHealthyClockOffset(name, round); ok {
+			timesMs[name] = localMs - offsetMs
 		}
+	}
+	return timesMs
+}
+
+func (v *verifier) listMeasuredSamples(round *publishedRound, localTimesMs map[string]int64) (samples []sampleBounds) {
+	timesMs := v.getHealthyTimes(round, localTimesMs)
+	for _, name := range slices.Sorted(maps.Keys(timesMs)) {
+		samples = append(samples, sampleBounds{name, Interval{timesMs[name], timesMs[name]}})
 	}
 	return samples
 }

@@ -20,7 +20,7 @@ const (
 	Byzantine Effect = "byzantine"  // The nodes lie to peers and clients.
 	Partition Effect = "partition"  // No traffic passes between the nodes and all others.
 	Clock     Effect = "clock"      // The nodes' wall clocks are wrong.
-	NoSources Effect = "no_sources" // Every vendor fails.
+	NoSources Effect = "no_sources" // At most one vendor is live.
 	Tolerated Effect = "tolerated"  // Every promise holds unchanged.
 )
 
@@ -47,6 +47,8 @@ type Fault struct {
 	SettleMs int64 `json:"settle_ms,omitzero"`
 	// KeepsProcess marks a fault that restarts no process, such as a pause.
 	KeepsProcess bool `json:"keeps_process,omitzero"`
+	// StartsCold marks a restart after which the nodes have no history of quotes, as after a Wiped fault.
+	StartsCold bool `json:"starts_cold,omitzero"`
 	// AffectsClients marks a fault that can delay or drop a recorder's requests to any node.
 	AffectsClients bool `json:"affects_clients,omitzero"`
 }
@@ -57,7 +59,7 @@ type Timeline struct {
 	// SettleMs is the time that a node gets to reconnect after a fault. A wiped node gets two periods more.
 	SettleMs int64   `json:"settle_ms"`
 	Faults   []Fault `json:"faults"`
-	// WarmUpMs is how long a process counts as new. It excuses nothing, and only selects the row warm-up instead of coverage.
+	// WarmUpMs is how long a process counts as new. It excuses nothing, and only selects warm-up or cold-start instead of coverage.
 	WarmUpMs int64 `json:"warm_up_ms,omitzero"`
 	// Departing and Joining name the members of the one approved committee change, if any.
 	Departing []string `json:"departing"`
@@ -65,6 +67,9 @@ type Timeline struct {
 	Probes    []Probe  `json:"probes"`
 	Outputs   []Output `json:"outputs"`
 	Samples   []Sample `json:"samples"`
+	// Reveals holds the times at which members revealed.
+	Reveals []Sample `json:"reveals,omitzero"`
+	Memory  []Memory `json:"memory,omitzero"`
 }
 
 func (t *Timeline) validate(nodes []record.Node) error {

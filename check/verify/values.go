@@ -115,15 +115,38 @@ func (v *verifier) checkTimestamps(promise *Promise) {
 	}
 }
 
-// checkNoGuess requires no_price without a quorum of reports, and while every vendor fails.
+// checkNoGuess requires no_price without a quorum of reports, and without two live vendors.
 func (v *verifier) checkNoGuess(promise *Promise) {
 	for _, round := range v.chain {
-		hasNoSources := slices.ContainsFunc(v.timeline.Faults, func(fault Fault) bool {
-			return fault.Effect == NoSources && fault.Certain.contains(Interval{round.TimestampMs - finalPollMs, round.firstReceivedMs})
-		})
+		hasNoSources := v.hasNoSources(round)
 		for pairIndex, result := range round.Prices {
 			if hasNoSources || round.transcript != nil && !round.committee.IsQuorum(sumReportedWeight(round, pairIndex)) {
 				promise.expect(result.Price == 0, "round %d prices %s without a quorum of live reports", round.Round, result.Pair)
+			}
+		}
+	}
+}
+
+// hasNoSources reports whether at most one vendor was live when any member may have sampled the round.
+func (v *verifier) hasNoSources(round *publishedRound) bool {
+	// A quorum's fast clocks date a round after its samples.
+	sampledMs := min(round.TimestampMs, v.getLifetime(round)[0])
+	return slices.ContainsFunc(v.timeline.Faults, func(fault Fault) bool {
+		return fault.Effect == NoSources && fault.Certain.contains(Interval{sampledMs - finalPollMs, round.firstReceivedMs})
+	})
+}
+
+// checkAbstention requires that no honest member reports a price without two live vendors. A minority that does leaves no_price too.
+func (v *verifier) checkAbstention(promise *Promise) {
+	for _, round := range v.chain {
+		if round.transcript == nil || !v.hasNoSources(round) {
+			continue
+		}
+		for _, reveal := range round.transcript.Reveals {
+			name := round.committee.Members[reveal.MemberIndex].Name
+			if !v.isAffected(name, v.getLifetime(round), Byzantine) {
+				prices := slices.DeleteFunc(slices.Clone(reveal.Prices), func(price proof.Price) bool { return price == 0 })
+				promise.expect(len(prices) == 0, "round %d: %s reports %d prices without two live vendors", round.Round, name, len(prices))
 			}
 		}
 	}

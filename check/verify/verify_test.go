@@ -231,7 +231,22 @@ var mutatedRecords = []struct {
 	{promise: "sdk", name: "regression", mutate: func(f *fixture) { f.find(record.SDKRead, 3).Body = f.find(record.SDKRead, 1).Body }},
 	{promise: "inclusion", name: "no price although members report one", defects: editResult(2, proof.Result{})},
 	{promise: "coverage", name: "abstentions with live sources", defects: editReports(9, 0)},
-	{promise: "warm-up", name: "abstentions after the start", defects: editReports(1, 0)},
+	{promise: "cold-start", name: "abstentions after the start", defects: editReports(1, 0)},
+	{promise: "cold-start", name: "abstentions after an upgrade", defects: editReports(9, 0), mutate: func(f *fixture) {
+		for _, name := range []string{"a", "b"} {
+			addFault(f, Down, Interval{getTime(8, 500), getTime(8, 600)}, name)
+			f.timeline.Faults[len(f.timeline.Faults)-1].StartsCold = true
+		}
+	}},
+	{promise: "counting", name: "timely commit is not sealed", defects: defects{unsealed: map[int64]string{1: "b"}}},
+	{promise: "counting", name: "timely reveal is not counted", defects: defects{withholder: "b"}},
+	{promise: "abstention", name: "one member reports without sources", defects: defects{editReveal: func(_ int64, reveal *proof.Reveal) {
+		if reveal.MemberIndex == 0 {
+			reveal.Prices[0] = truePrice
+		}
+	}}},
+	{promise: "memory", name: "validator above its limit", mutate: func(f *fixture) { f.timeline.Memory[0].PeakBytes++ }},
+	{promise: "memory", name: "gateway above its limit", mutate: func(f *fixture) { f.timeline.Memory[1].PeakBytes++ }},
 	{promise: "warm-up", name: "abstentions after a restart", defects: editReports(9, 0), mutate: func(f *fixture) {
 		addFault(f, Down, Interval{getTime(8, 500), getTime(8, 600)}, "d")
 	}},
@@ -340,6 +355,24 @@ func TestSamplingTimesThatMembersCapAreValid(t *testing.T) {
 	f := buildFixture(defects{})
 	stepClock(15_000)(f)
 	require.NotContains(t, verifyFixture(t, f).ListViolated(), "sampling")
+}
+
+func TestLateEntryNeedNotCount(t *testing.T) {
+	f := buildFixture(defects{withholder: "b"})
+	f.timeline.Reveals[1].TimeMs++
+	require.NotContains(t, verifyFixture(t, f).ListViolated(), "counting")
+}
+
+func TestCommitAtAnEarlierHeightIsNoSample(t *testing.T) {
+	f := buildFixture(defects{})
+	f.timeline.Samples = slices.Insert(f.timeline.Samples, 0, Sample{"a", 1, getTime(1, -1500)})
+	require.Empty(t, verifyFixture(t, f).ListViolated())
+}
+
+func TestOutageAfterARoundWithAFutureTimestampDoesNotForbidItsPrice(t *testing.T) {
+	f := buildFixture(defects{editHeader: shiftTimestamp(2, 15_000)})
+	addFault(f, NoSources, Interval{getTime(2, 600), getTime(2, 900)})
+	require.NotContains(t, verifyFixture(t, f).ListViolated(), "no-guess")
 }
 
 func TestLateNodeWithAFaultIsExcused(t *testing.T) {

@@ -71,6 +71,7 @@ func TestVendorsFollowTheMonotonicClock(t *testing.T) {
 			serveRequest(t.Context(), handler, "/truth").Body.String())
 
 		client := &http.Client{Transport: markettest.NewTransport(t, handler)}
+		//nolint:bodyclose // Dial takes over the body.
 		socket, _, err := websocket.Dial(t.Context(), "ws://market/vendors/0/ws/bybit", &websocket.DialOptions{HTTPClient: client})
 		require.NoError(t, err)
 		defer func() { _ = socket.CloseNow() }()

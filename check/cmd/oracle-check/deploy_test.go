@@ -106,6 +106,8 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 		require.Contains(t, timeline.Probes, verify.Probe{Promise: promise, Node: "validator-0"})
 	}
 	require.NotEmpty(t, timeline.Samples)
+	require.NotEmpty(t, timeline.Reveals)
+	require.NotEmpty(t, timeline.Memory)
 	for _, source := range []string{verify.LogSource, verify.MetricsSource} {
 		require.True(t, slices.ContainsFunc(timeline.Outputs, func(output verify.Output) bool { return output.Source == source }),
 			"no output of source %s", source)

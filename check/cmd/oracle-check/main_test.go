@@ -149,7 +149,8 @@ func TestRehearsalOnADevnet(t *testing.T) {
 	verifyCommand := newRootCommand()
 	verifyCommand.SetOut(&report)
 	verifyCommand.SetArgs([]string{"verify", writeJSON(t, filepath.Join(directory, "timeline.json"), timeline), recordFile})
-	require.ErrorContains(t, verifyCommand.Execute(), "deadline inclusion coverage warm-up staleness rotation", "%s", &report)
+	const rowsWithoutCases = "deadline inclusion counting coverage warm-up cold-start staleness rotation"
+	require.ErrorContains(t, verifyCommand.Execute(), rowsWithoutCases, "%s", &report)
 	require.Regexp(t, `requests to the lying endpoint: [1-9]`, report.String())
 	for _, promise := range []string{"certificate", "agreement", "order", "eligibility", "median", "validity",
 		"durability", "recovery", "halt", "last-value", "accuracy", "consumers", "sdk", "timestamp", "injection"} {
