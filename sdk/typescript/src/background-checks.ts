@@ -2,8 +2,8 @@ import { raceSignal, runWithTimeout, sleep } from "./cancellation.js";
 import type { Endpoint, Source } from "./endpoint.js";
 
 /**
- * Runs at most one search for a fork per endpoint, under one deadline. A search records a fork in TrustState, and its
- * other failures prove nothing, so no read depends on its outcome.
+ * Runs at most one search per endpoint, under one deadline. A search records what it proves, such as a fork, and its
+ * failures prove nothing, so no read depends on its outcome.
  */
 export class BackgroundChecks {
   readonly #checks = new Map<Endpoint, Promise<void>>();

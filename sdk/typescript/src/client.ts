@@ -1,4 +1,5 @@
 import type { Average } from "./average.js";
+import { DelistingSearch } from "./delistings.js";
 import { Endpoint } from "./endpoint.js";
 import { BeforeFirstRoundError, GapError, StaleError, UnverifiableError } from "./errors.js";
 import { EndpointPool } from "./failover.js";
@@ -54,6 +55,7 @@ export class OracleClient {
   readonly #verifier: Verifier;
   readonly #pool: EndpointPool;
   readonly #reader: Reader;
+  readonly #delistings: DelistingSearch;
   readonly #requestTimeoutMs: number;
 
   /** Throws UnverifiableError for an invalid genesis file or checkpoint, and CheckpointExpiredError if the newer of them is too old. */
@@ -79,6 +81,7 @@ export class OracleClient {
       verifyForks: (source) => verifier.checkForkReport(source),
     });
     this.#reader = new Reader(verifier, this.#pool);
+    this.#delistings = new DelistingSearch(verifier, this.#pool, this.#reader);
   }
 
   get networkId(): string {
@@ -140,18 +143,24 @@ export class OracleClient {
 
   /** Returns one pair of the newest round. Throws StaleError, NoPriceError, DelistedError or NotListedError. */
   async getPrice(pair: string, options: ReadOptions = {}): Promise<Price> {
-    return (await this.#reader.getRound("latest", [parsePair(pair)], options.signal)).getPrice(pair);
+    const snapshot = await this.#reader.getRound("latest", [parsePair(pair)], options.signal);
+    await this.#delistings.findDelisting(snapshot, pair, options.signal);
+    return snapshot.getPrice(pair);
   }
 
   /** Returns one pair of a past round. Throws SkippedError, NoPriceError, DelistedError or NotListedError. */
   async getPriceAt(pair: string, round: number, options: ReadOptions = {}): Promise<Price> {
     checkInteger("round", round, MAX_ROUND);
-    return (await this.#reader.getRound(round, [parsePair(pair)], options.signal)).getHistoricalPrice(pair);
+    const snapshot = await this.#reader.getRound(round, [parsePair(pair)], options.signal);
+    await this.#delistings.findDelisting(snapshot, pair, options.signal);
+    return snapshot.getHistoricalPrice(pair);
   }
 
   /** Returns one pair of `getRoundAtTime(time)`. */
   async getPriceAtTime(pair: string, time: Date | number, options: ReadOptions = {}): Promise<Price> {
-    return (await this.getRoundAtTime(time, { ...options, pairs: [pair] })).getHistoricalPrice(pair);
+    const snapshot = await this.getRoundAtTime(time, { ...options, pairs: [pair] });
+    await this.#delistings.findDelisting(snapshot, pair, options.signal);
+    return snapshot.getHistoricalPrice(pair);
   }
 
   /** Returns the newest priced result under its own round, also of a delisted pair. If it is stale, a StaleError carries its round. */
@@ -164,6 +173,7 @@ export class OracleClient {
     });
     if (snapshot.findHistoricalPrice(pair) === undefined)
       snapshot = await this.#reader.getLastPricedRound(pair, snapshot, signal);
+    await this.#delistings.findDelisting(snapshot, pair, signal);
     return snapshot.getPrice(pair);
   }
 
@@ -202,10 +212,14 @@ export class OracleClient {
   }
 
   /** Returns the pairs of the newest round whatever its age, with pending listings and delistings, and the delisted pairs. */
-  async getPairs(options: ReadOptions = {}): Promise<PairListing[]> {
+  async getPairs({ signal }: ReadOptions = {}): Promise<PairListing[]> {
+    return this.#delistings.addDelistings(await this.#readLatestListings(signal), signal);
+  }
+
+  async #readLatestListings(signal: AbortSignal | undefined): Promise<PairListing[]> {
     const listingsBySnapshot = new Map<Snapshot, PairListing[]>();
     try {
-      return await this.#reader.runRead("latest", options.signal, async (source) => {
+      return await this.#reader.runRead("latest", signal, async (source) => {
         const { snapshot, listings } = await readPairs(this.#verifier, source);
         listingsBySnapshot.set(snapshot, listings);
         // After a stale answer the other endpoints are asked too.

@@ -81,12 +81,16 @@ export class EndpointPool {
     return this.endpoints.indexOf(first) < this.endpoints.indexOf(endpoint);
   }
 
-  /** Runs `read` on all endpoints at once, for at most the hedge delay of a lookup, and ignores its failures. */
-  async askEveryEndpoint(read: (source: Source) => Promise<unknown>): Promise<void> {
-    const timeoutMs = this.options.hedgeDelaysMs.lookup;
-    await Promise.allSettled(
-      this.endpoints.map((endpoint) => runWithTimeout(undefined, timeoutMs, (signal) => read({ endpoint, signal }))),
-    );
+  /** Runs `read` on all endpoints at once, and returns the values that arrive within a hedge delay of the first, if any. */
+  async askEveryEndpoint<Value>(read: (source: Source) => Promise<Value>): Promise<Value[]> {
+    const { requestTimeoutMs, hedgeDelaysMs } = this.options;
+    const values: Value[] = [];
+    const attempts = this.endpoints.map(async (endpoint) => {
+      values.push(await runWithTimeout(undefined, requestTimeoutMs, (signal) => read({ endpoint, signal })));
+    });
+    await Promise.any(attempts).catch(() => undefined);
+    await sleep(hedgeDelaysMs.lookup, undefined, Promise.allSettled(attempts));
+    return values;
   }
 
   recordSuccess(endpoint: Endpoint): void {

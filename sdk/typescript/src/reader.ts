@@ -4,7 +4,6 @@ import { raceSignal } from "./cancellation.js";
 import type { Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, SkippedError, StaleError } from "./errors.js";
 import type { EndpointPool, ReadKind } from "./failover.js";
-import { readPairs } from "./pairs.js";
 import { readLastPricedRound, readLatestRound, readRound } from "./reads.js";
 import { SharedRequests } from "./shared-requests.js";
 import type { Snapshot } from "./snapshot.js";
@@ -27,8 +26,6 @@ export class Reader {
   /** Whole rounds, by number. */
   readonly #cachedRounds = new Map<number, Snapshot>();
   #nextRefreshTimeMs = 0;
-  /** The genesis committee has delisted nothing. */
-  #delistingSearch = { termCount: 1, done: Promise.resolve() };
 
   constructor(
     private readonly verifier: Verifier,
@@ -60,19 +57,8 @@ export class Reader {
     for (;;) {
       // A request that was in flight before the call can return an older round.
       const snapshot = await this.#getSharedRound(round, pairs, signal);
-      if (snapshot.round < minRound) continue;
-
-      if (pairs?.some((pair) => !snapshot.isListed(pair))) await raceSignal(this.#searchDelistings(), signal);
-      return snapshot;
+      if (snapshot.round >= minRound) return snapshot;
     }
-  }
-
-  /** Loads the committees that prove any endpoint's delistings, once per term, because `unknown_pair` is unsigned. */
-  #searchDelistings(): Promise<void> {
-    const termCount = this.verifier.trust.terms.length;
-    if (termCount > this.#delistingSearch.termCount)
-      this.#delistingSearch = { termCount, done: this.pool.askEveryEndpoint((source) => readPairs(this.verifier, source)) };
-    return this.#delistingSearch.done;
   }
 
   /** Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if no endpoint knows one. */

@@ -100,12 +100,9 @@ export class Snapshot {
     const price = this.findHistoricalPrice(pairText);
     if (price !== undefined) return price;
     const pair = parsePair(pairText);
-    const result = this.#results.get(pair);
-    if (!this.isListed(pair)) {
-      const isDelisted = result?.status === "delisted" || this.#context.wasListed(pair);
-      throw isDelisted ? new DelistedError(pair, this.round) : new NotListedError(pair, this.round);
-    }
-    if (result === undefined) throw new RangeError(`pair ${pair} is not among the pairs requested for this snapshot`);
+    if (!this.isListed(pair))
+      throw this.#context.wasListed(pair) ? new DelistedError(pair, this.round) : new NotListedError(pair, this.round);
+    if (!this.#results.has(pair)) throw new RangeError(`pair ${pair} is not among the pairs requested for this snapshot`);
     throw new NoPriceError(pair, this.round, this.timestampMs);
   }
 

@@ -34,14 +34,16 @@ export class Verifier {
   /** For each endpoint, a verified round whose branch check it has refused, or not answered in time. */
   readonly #uncheckedRounds = new Map<Endpoint, number>();
   readonly #forkReportChecks: BackgroundChecks;
+  readonly #delistingChecks: BackgroundChecks;
 
-  /** A read waits at most `maxCheckWaitMs` for a search for a fork. */
+  /** A read waits at most `maxCheckWaitMs` for a search for a fork, or for the proof of a delisting. */
   constructor(
     readonly trust: TrustState,
     maxCheckWaitMs: number,
   ) {
     this.#branchChecks = new BackgroundChecks(maxCheckWaitMs);
     this.#forkReportChecks = new BackgroundChecks(maxCheckWaitMs);
+    this.#delistingChecks = new BackgroundChecks(maxCheckWaitMs);
     this.genesis = trust.genesis;
     this.#committees.set(this.genesis.committee.hash, this.genesis.committee);
   }
@@ -73,7 +75,9 @@ export class Verifier {
   }
 
   async verifyRound(round: Round, requestedPairs: string[] | undefined, source: Source): Promise<Snapshot> {
-    return this.#verifyResults(round, await this.verifyHeader(round, source), requestedPairs);
+    const snapshot = this.#verifyResults(round, await this.verifyHeader(round, source), requestedPairs);
+    await this.#checkDelistings(round, source);
+    return snapshot;
   }
 
   /** Verifies consecutive rounds with one certificate per term: the hash links prove the rounds before it. */
@@ -98,6 +102,8 @@ export class Verifier {
       const committee = await this.#getActiveCommittee(round, source);
       snapshots.push(this.#verifyResults(round, committee, requestedPairs));
     }
+    // The later rounds can claim only delistings whose committees this range has loaded.
+    if (rounds[0] !== undefined) await this.#checkDelistings(rounds[0], source);
     return snapshots;
   }
 
@@ -149,17 +155,38 @@ export class Verifier {
     return committee;
   }
 
+  /** Reports whether a loaded committee lists `pair` in `round` or earlier. */
+  wasListed(pair: string, round: number): boolean {
+    return this.trust.terms.some(
+      (term) => term.first_round <= round && this.#committees.get(term.committee_hash)?.pairIndexes.has(pair),
+    );
+  }
+
+  /** Loads the committees from that of `round` backwards, until each of `pairs` is in one. */
+  async loadEarlierListings(pairs: string[], round: number, source: Source): Promise<void> {
+    for (const term of this.trust.terms.filter((candidate) => candidate.first_round <= round).reverse()) {
+      if (this.#committees.has(term.committee_hash)) continue;
+      if (pairs.every((pair) => this.wasListed(pair, round))) return;
+      await this.getCommittee(term.committee_hash, source);
+    }
+  }
+
+  /** The status `delisted` is unsigned, so it only starts the search for a committee that proves it. */
+  async #checkDelistings({ round, prices }: Round, source: Source): Promise<void> {
+    const pairs = prices
+      .filter(({ pair, status }) => status === "delisted" && !this.wasListed(pair, round))
+      .map(({ pair }) => pair);
+    if (pairs.length > 0)
+      await this.#delistingChecks.runCheck(source, (checkSource) => this.loadEarlierListings(pairs, round, checkSource));
+  }
+
   /** Takes a verified header and verified results. */
   createSnapshot(header: CertifiedHeader, committee: Committee, results: Result[] = []): Snapshot {
-    const wasListed = (pair: string) =>
-      this.trust.terms.some(
-        (term) => term.first_round <= header.round && this.#committees.get(term.committee_hash)?.pairIndexes.has(pair),
-      );
     // The certificate is dropped, because that of a known or linked header was not verified.
     return new Snapshot({ ...v.parse(headerSchema, header), hash: header.hash }, results, {
       committee,
       trust: this.trust,
-      wasListed,
+      wasListed: (pair) => this.wasListed(pair, header.round),
     });
   }
 
