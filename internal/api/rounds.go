@@ -44,8 +44,15 @@ func (s *Server) isStaleAt(header *chain.Header, timeMs int64) bool {
 	return s.options.Genesis.IsStale(s.options.Genesis.QuoteTimeMs(header), timeMs)
 }
 
+// isStaleNow also holds for a round that is dated further ahead than two honest clocks can differ. Its age is unknown,
+// and the chain halts until that date.
+func (s *Server) isStaleNow(header *chain.Header, nowMs int64) bool {
+	genesis := s.options.Genesis
+	return s.isStaleAt(header, nowMs) || genesis.SampleTimeMs(header.Round)-nowMs > genesis.PeriodMs+2*genesis.MaxClockSkewMs
+}
+
 func (s *Server) computeStaleness(round *encodedRound, isRecovered bool) staleness {
-	if !isRecovered || s.isStaleAt(&round.Header, s.options.Now().UnixMilli()) {
+	if !isRecovered || s.isStaleNow(&round.Header, s.options.Now().UnixMilli()) {
 		return stale
 	}
 	return fresh

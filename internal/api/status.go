@@ -84,7 +84,7 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 	description := s.options.Describe()
 	body := schema.Status{
 		State: status.State, LatestRound: latest.Round, LatestTimestampMs: latest.TimestampMs,
-		Stale:       !status.IsRecovered || s.isStaleAt(latest, nowMs),
+		Stale:       !status.IsRecovered || s.isStaleNow(latest, nowMs),
 		TotalWeight: committee.TotalWeight(), ClockOffsetMs: status.ClockOffset.Milliseconds(),
 		TimeMs: nowMs, CommitteeHash: committee.Hash(), NetworkID: s.networkID, NetworkName: genesis.NetworkName,
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MaxClockSkewMs: genesis.MaxClockSkewMs,
