@@ -144,9 +144,13 @@ func followManual(t *testing.T, n *network) {
 	erin.waitForDoctorSuccess(`ok +peers +4 of 4 members of the current committee`)
 
 	t.Log("Run a gateway, which follows or backfills all four handovers.")
-	gateway := n.createGateway(bob, movedCarol, newAlice)
+	upstreams := []*operator{bob}
+	if n.isOld {
+		upstreams = append(upstreams, movedCarol, newAlice)
+	}
+	gateway := n.createGateway(upstreams...)
 	gateway.waitForFullRound(hash)
-	gateway.waitForDoctorSuccess(`ok +upstreams +3 of 3`)
+	gateway.waitForDoctorSuccess(fmt.Sprintf(`ok +upstreams +%d of %[1]d`, len(upstreams)))
 	_, err := gateway.newClient().GetPrice(t.Context(), "ETH-USD")
 	require.ErrorIs(t, err, client.ErrDelisted)
 	delisted, err := gateway.newClient().GetPriceAt(t.Context(), "ETH-USD", firstRound.Header.Round)
