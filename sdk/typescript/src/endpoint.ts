@@ -3,11 +3,10 @@ import pLimit, { type LimitFunction } from "p-limit";
 import type * as v from "valibot";
 import { raceSignal, RequestScope, yieldToEventLoop } from "./cancellation.js";
 import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
-import { MAX_JSON_LENGTH, quoteText, ResponseBuffer } from "./json.js";
+import { MAX_JSON_LENGTH, MAX_SMALL_LENGTH, quoteText, ResponseBuffer } from "./json.js";
 import { apiErrorSchema } from "./schema.js";
 
-/** A longer response is read only while it holds a slot, so that concurrent reads do not multiply MAX_JSON_LENGTH. */
-const MAX_SMALL_LENGTH = 128 * 1024;
+/** A response above MAX_SMALL_LENGTH is read only while it holds a slot, so that concurrent reads do not multiply MAX_JSON_LENGTH. */
 const LARGE_RESPONSE_SLOT_COUNT = 2;
 const HISTORY_PATH_PATTERN = /^rounds(\/\d+)?$/;
 

@@ -7,6 +7,9 @@ import { MAX_MEMBER_COUNT } from "./schema.js";
 export const MAX_JSON_LENGTH = 4 * 1024 * 1024;
 /** Bounds the memory and the time of JSON.parse, which the length alone does not. A round of 16,384 pairs has 115,000 values. */
 const MAX_JSON_VALUE_COUNT = 200_000;
+/** A longer document must have the form of an honest one: ASCII without escapes, and few distinct field names. */
+export const MAX_SMALL_LENGTH = 128 * 1024;
+const MAX_FIELD_NAME_COUNT = 256;
 const MAX_MESSAGE_LENGTH = 300;
 // The greatest lengths of the parts of an answer. A header has one more character per member, in its four bitmaps.
 const MAX_HEADER_LENGTH = 1300;
@@ -58,10 +61,23 @@ export function parseFile<Schema extends v.GenericSchema>(schema: Schema, text: 
   return decodeJson(schema, subject, () => parseLosslessJson(text.replace(/^\uFEFF/, ""), null, parseNumber));
 }
 
+/** Takes JSON without escapes. The engine interns each distinct field name, and allocates an array for a numeric one. */
+function checkFieldNames(text: string, subject: string): void {
+  const names = new Set<string>();
+  for (const [, name = "", colon] of text.matchAll(/"([^"]*)"\s*(:)?/g)) {
+    if (colon === undefined || names.has(name)) continue;
+    if (/^\d/.test(name)) throw new UnverifiableError(`${subject} has a field name that starts with a digit`);
+    names.add(name);
+    if (names.size > MAX_FIELD_NAME_COUNT)
+      throw new UnverifiableError(`${subject} exceeds ${MAX_FIELD_NAME_COUNT} distinct field names`);
+  }
+}
+
 /** Collects one JSON document of an endpoint, and rejects it as soon as parsing it would take too much time or memory. */
 export class ResponseBuffer {
   #text = "";
   #valueCount = 0;
+  #isPlainAscii = true;
 
   /** `subject` names the document in each UnverifiableError. */
   constructor(
@@ -77,6 +93,13 @@ export class ResponseBuffer {
     this.#text += chunk;
     if (this.length > this.maxLength) throw new ResponseTooLargeError(`${this.subject} exceeds ${this.maxLength} characters`);
 
+    // One other character doubles the memory of the text, and of the strings that are parsed from it.
+    this.#isPlainAscii &&= !/[\\\u0080-\uffff]/.test(chunk);
+    if (!this.#isPlainAscii && this.length > MAX_SMALL_LENGTH)
+      throw new UnverifiableError(
+        `${this.subject} exceeds ${MAX_SMALL_LENGTH} characters, and has an escape or a non-ASCII character`,
+      );
+
     // Every value but the root follows a comma or an opening bracket. Those inside strings count too, and are rare.
     const separatorPattern = /[,[{]/g;
     while (separatorPattern.test(chunk)) this.#valueCount++;
@@ -91,6 +114,7 @@ export class ResponseBuffer {
 
   /** lossless-json would allocate an object for each character of a string. */
   parse<Schema extends v.GenericSchema>(schema: Schema): v.InferOutput<Schema> {
+    if (this.length > MAX_SMALL_LENGTH) checkFieldNames(this.#text, this.subject);
     return decodeJson(schema, this.subject, () => JSON.parse(quoteExpiryRound(this.#text)));
   }
 }

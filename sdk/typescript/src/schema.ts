@@ -6,6 +6,8 @@ const MAX_COMMITTEE_PAIR_COUNT = 16_384;
 const MAX_MERKLE_PATH_LENGTH = Math.log2(MAX_COMMITTEE_PAIR_COUNT);
 export const MAX_MEMBER_COUNT = 4096;
 export const MAX_HANDOVER_PAGE_LENGTH = 256;
+/** That of 1.2345678e-18 as a plain decimal. */
+const MAX_PRICE_LENGTH = 27;
 const PAIR_PATTERN = /^[A-Z0-9]{1,20}-[A-Z0-9]{1,20}$/;
 
 const canonicalizePair = (text: string) => text.trim().toUpperCase().replace("/", "-");
@@ -25,7 +27,7 @@ const uint64Schema = v.pipe(v.bigint(), v.minValue(0n), v.maxValue(2n ** 64n - 1
 const hashSchema = defineHex(32);
 const bitmapSchema = v.pipe(v.string(), v.maxLength(1024), v.regex(/^(?:[0-9a-f]{2})*$/));
 const nameSchema = v.pipe(v.string(), v.regex(/^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/));
-const priceSchema = v.optional(v.pipe(v.string(), v.maxLength(128)));
+const priceSchema = v.optional(v.pipe(v.string(), v.maxLength(MAX_PRICE_LENGTH)));
 
 const memberFields = {
   name: nameSchema,

@@ -33,6 +33,30 @@ for (const [name, list] of inflatedLists) {
   });
 }
 
+const expensiveValues: [string, string, RegExp][] = [
+  ["distinct field names", `{${Array.from({ length: 20_000 }, (_, index) => `"a${index}":0`).join()}}`, /256 distinct field/],
+  ["numeric field names", `[${'{"1000":0},'.repeat(20_000)}0]`, /starts with a digit/],
+  ["two-byte characters", `"${"ж".repeat(200_000)}"`, /non-ASCII/],
+  ["escapes", `"${"\\u0436".repeat(30_000)}"`, /an escape/],
+];
+
+for (const [name, value, expectedError] of expensiveValues) {
+  test(`a large response that is expensive to parse is rejected: ${name}`, async (context) => {
+    const endpoint = await startMockNode(context, validChain, {
+      intercept: (_, response) => Boolean(response.end(`{"rounds":[${JSON.stringify(round1)}],"a":${value}}`)),
+    });
+    await assert.rejects(createClient([endpoint], setClock(1)).client.getRounds(1, 2), expectedError);
+  });
+}
+
+test("a large response can have new fields in each of its objects", async (context) => {
+  const extensions = Array.from({ length: 10_000 }, (_, index) => ({ new_field: `value: ${index}` }));
+  const endpoint = await startMockNode(context, validChain, {
+    intercept: (_, response) => sendJson(response, { rounds: [round1], extensions }),
+  });
+  assert.equal((await createClient([endpoint], setClock(1)).client.getRounds(1, 2)).length, 1);
+});
+
 test("the length limit of a response follows from its request", async (context) => {
   const endpoint = await startMockNode(context, validChain, {
     intercept: ({ pathname }, response) => {
