@@ -12,10 +12,11 @@ groups:
 
       - alert: OracleRoundStale
         # Two periods plus the tolerated clock skew: the age at which clients reject a price.
-        expr: oracle_latest_round_age_seconds > 75
+        # A round that is dated in the future halts the chain too.
+        expr: abs(oracle_latest_round_age_seconds) > 75
         labels: {severity: critical}
         annotations:
-          summary: The newest round is stale. Either this node is cut off, or the network has no quorum. Run oracle doctor.
+          summary: The newest round is stale. Either this node is cut off, the network has no quorum, or clocks are wrong. Run oracle doctor.
 
       - alert: OracleQuorumLost
         expr: oracle_quorum_margin_ratio < 0

@@ -7,6 +7,7 @@ tests:
       - {series: 'up{job="oracle", instance="bad"}', values: 0x30}
       - {series: 'oracle_latest_round_age_seconds{instance="good"}', values: 31x30}
       - {series: 'oracle_latest_round_age_seconds{instance="bad"}', values: 0+60x30}
+      - {series: 'oracle_latest_round_age_seconds{instance="future"}', values: -3600+60x30}
       - {series: 'oracle_quorum_margin_ratio{instance="good"}', values: 0.325x30}
       - {series: 'oracle_quorum_margin_ratio{instance="bad"}', values: -0.01x30}
       - {series: 'oracle_quorum_margin_ratio{instance="bare-quorum"}', values: 0x30}
@@ -77,6 +78,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="OracleNodeDown", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleRoundStale", instance="bad"}', value: 1}
+          - {labels: '{alertname="OracleRoundStale", instance="future"}', value: 1}
           - {labels: '{alertname="OracleQuorumLost", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleQuorumMarginLow", instance="bare-quorum"}', value: 1}
           - {labels: '{alertname="OracleOwnRevealNotCounted", instance="bad"}', value: 1}
