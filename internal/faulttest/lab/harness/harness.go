@@ -224,24 +224,31 @@ func (h *harness) listTruthfulNodes() []int {
 	})
 }
 
-// selectOwnRounds divides the audits among the hosts of the members that end the run honest, connected
-// and with all their data. If there is no such host, every host audits every round.
+// selectOwnRounds divides the audits among the hosts of listAuditHosts. If a round has no such host, every host audits it.
 func (h *harness) selectOwnRounds(rounds []uint64) []uint64 {
+	return slices.DeleteFunc(rounds, func(round uint64) bool {
+		hosts := h.listAuditHosts(int(round))
+		index := slices.Index(hosts, h.HostIndex)
+		// A node that has caught up on a round may lack its reveals, so each round has several auditors.
+		return len(hosts) > 0 && (index < 0 || (int(round)+index)%len(hosts) >= auditorCount)
+	})
+}
+
+// listAuditHosts returns the hosts of the members that run in round, and end the run honest, connected and with all their data.
+func (h *harness) listAuditHosts(round int) (hosts []int) {
 	faults := h.Plan.FilterOccurrences(scenario.Crash, scenario.Pause, scenario.Partition, scenario.Byzantine, scenario.Rotate)
-	var hosts []int
+	faults = slices.DeleteFunc(faults, func(o *scenario.Occurrence) bool {
+		isLasting := o.End > h.Plan.GetSampleTime(h.Plan.Rounds)-restartTimeout || o.LosesDisk() || o.Kind == scenario.Byzantine ||
+			o.Kind == scenario.Rotate
+		missesRound := o.Kind == scenario.Crash && o.IsActive(h.Plan.GetSampleTime(round))
+		return !isLasting && !missesRound
+	})
+
 	for _, id := range h.Plan.Committees[0].Members {
-		isUnfit := slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool {
-			isLasting := o.End > h.Plan.GetSampleTime(h.Plan.Rounds)-restartTimeout || o.LosesDisk() || o.Kind == scenario.Byzantine ||
-				o.Kind == scenario.Rotate
-			return isLasting && (o.Kind == scenario.Partition || o.Selects(id))
-		})
+		isUnfit := slices.ContainsFunc(faults, func(o *scenario.Occurrence) bool { return o.Kind == scenario.Partition || o.Selects(id) })
 		if !isUnfit && !slices.Contains(hosts, h.getHost(id)) {
 			hosts = append(hosts, h.getHost(id))
 		}
 	}
-	// A node that has caught up on a round may lack its reveals, so each round has several auditors.
-	index := slices.Index(hosts, h.HostIndex)
-	return slices.DeleteFunc(rounds, func(round uint64) bool {
-		return len(hosts) > 0 && (index < 0 || (int(round)+index)%len(hosts) >= auditorCount)
-	})
+	return hosts
 }
