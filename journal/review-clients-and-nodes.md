@@ -127,3 +127,89 @@ Four validators, 40 pairs and a 2 s period.
 - A node that started at a checkpoint does not list earlier delistings. A TypeScript client still believes an unsigned `delisted` for an unlisted pair, and a view's snapshot makes no search.
 - The alert still fires in a gateway's first weekend, on holidays, and for the hour that daylight saving time shifts.
 - On a full disk a client cannot save the proof of a fork, so its alarm does not survive a restart.
+
+## Third pass
+
+A third reviewer read the fixes of the second pass, both SDKs, the API's freshness, the gateway, the store's recovery and the transport, and then the
+stated limits. **This pass was not clean.** Two faults gave a plain HTTP reader a wrong or outdated price. None affected a price that an SDK returns.
+Each fault has a test that failed before its fix, except the log line. The fixes of this pass are unreviewed.
+
+| Severity | Fault | Fix | Test |
+|---|---|---|---|
+| High, rare | A running validator stored and served rounds on a tip of any age | It checks the age before each append, and exits | `TestRunningValidatorDoesNotExtendAnExpiredChain` |
+| Medium | A round that a quorum's fast clocks had dated an hour ahead was served with `stale: false` for that whole hour of halt. `/readyz` passed, and `OracleRoundStale` did not fire | It is stale while it is over a period plus twice the skew ahead. The alert uses the absolute age | `TestRoundThatIsDatedInTheFutureIsStale`, `alerts_test.yml` |
+| Medium, rare | A start took the clean pages of a failed sync for durable votes and rounds | It evicts them before it reads | `TestOpenReads…FromTheDisk` (two) |
+| Low | TypeScript believed an unsigned `delisted`. Reads by time and `getPairs` asked one endpoint, a failed search counted for a whole term, and a relisted pair was unknown in between | The status only starts a search for the committee that proves it. The other rules are Go's | `delistings.test.ts` |
+| Low | 32 concurrent ranges took TypeScript to 384 MB | A large response must have the form of an honest one | `isolation.test.ts` |
+| Cosmetic | The bootstrap logged `last_error=<nil>` | The attribute is omitted | None |
+
+### The validator's root of trust
+
+A validator cannot tell a halt of 14 days from a retirement that it missed: only a quorum at its own height would show that, and then there would be no halt.
+
+| Option | Outcome |
+|---|---|
+| Keep voting and storing, and refuse latest values until an operator confirms | Not built. It needs a durable marker, or a restart would trust the stored rounds, and nobody could read the rounds that it certifies |
+| Exit as soon as the tip expires | Not built. The last round must stay readable in a halt |
+| Exit before the first append after that | Built. It equals a crash before the write, and the restart names the remedy |
+
+The cost is an exception to Recovery: after a halt of over 14 days, validators need their operators, as gateways and clients already do.
+`--trust-expired-checkpoint` lifts the rule for the life of a process. A wall clock that steps 14 days ahead also stops the validator until it is corrected.
+
+### The future round
+
+The SDKs refuse a round that is over a period plus the skew ahead. The API's bound has the skew twice, because a quorum at +15 s and a node at −15 s are
+within the assumptions, and at a period of 3 s the SDK's bound would flag that healthy node. A limit remains: once the round's time approaches, its
+old prices look fresh until the next round, to every reader. Nothing certified says when they were sampled.
+
+### The failed sync
+
+The stated limit was too narrow. No precise kill was needed: if the sync of a start failed, nothing erased the pages, and the next start's sync succeeded.
+Rewriting the tail would also work, but it writes over synced records. Eviction writes nothing, and a lost tail is then an ordinary torn one.
+The tests count the bytes that `Open` reads from the device: 0 before, the whole log or segment after. No failing device was tested.
+Eviction is advisory, and does not reach the cache of ZFS, or systems other than Linux.
+
+### Memory in TypeScript
+
+Peak resident MB of 32 concurrent `getRounds(1, 1000)` against one endpoint, on Node.js 20.20 at a load average of 70, one run each. Each body but the last has one valid round and padding.
+
+| Padding | Before | After |
+|---|--:|--:|
+| None | 107 | 104 |
+| 199,000 distinct field names; 99,000 objects with one each | 384; 324 | 161; 169 |
+| 99,000 objects with the field `1000` | 276 | 155 |
+| One, 4,000 or 199,000 two-byte strings | 285; 285; 322 | 115; 116; 115 |
+| Strings with one escape each | 261 | 106 |
+| Permutations of 60 field names | 215 | 192 |
+| Long or short ASCII strings | 209; 207 | 193; 219 |
+| 16,384 results with the longest accepted prices | 258 | 209 |
+
+- **Wrong guess** of the first attempt: that permuted names cost as much as distinct ones.
+- Dropping an endpoint's queued responses after one is rejected was not built, because the costly bodies pass verification.
+- The scan of the names takes 16 of the 50 ms that decode a round of 16,384 pairs.
+- **Not a hard bound.** Four such batches in a row reached 263 MB with short strings. That is garbage: under a heap limit of 64 MB they took 168 MB.
+
+### Read without a finding
+
+The gateway's age check against checkpoints and clock steps; the repeated branch checks, whose requests stay bounded; Go's merged delistings; last prices, averages
+and reads by time; `oracle restore`; repair and scrub; the handshake, gossip, large replies and the pooled buffers of the transport and the log.
+
+Two small limits remain. A branch check that an endpoint refuses for 1,024 rounds can lose its trusted header, and then raises no alarm.
+A Go snapshot makes no search for a delisting, whereas a TypeScript one verifies the endpoint's claim.
+
+### Strictness of the remaining tests
+
+Compared with 0fe89c5: `internal/home`, `internal/cli/doctor`, the lab's checkers and their tests, and `test/`.
+
+| Test or checker | Change | Judgment |
+|---|---|---|
+| `TestOperatorsFollowTheManual` | Its gateway had three upstreams instead of one | Looser. Restored on young networks |
+| The same | The block "Upgrade" is retried | Only its new feed probe can pass on a retry |
+| `TestChecksReportEachFault` | An old network now expects the expired root | The former message has its own test |
+| `TestAllDisksLost` and others | Branches for old networks | Young networks keep every assertion |
+| The lab's liquidation audit | The tolerance grows by half of an active dispersion | Only under that fault, which is new |
+| The lab's clock correction | Stamps move by the estimated host offsets | The tolerance is unchanged, and `freshness` adds the offset back |
+| The lab's frozen prices | Pegged pairs count too | Stricter |
+| Eight `bench-*` scenarios | Deleted | The lab no longer asserts a p99 of 850 ms with 39 crashed members, or a maximum of 650 ms at a 30 s period |
+
+Everything else differs in line breaks, names and added cases.
