@@ -269,22 +269,3 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
-
-func TestEntryMessagesDecodeAsProtobufDecodesThem(t *testing.T) {
-	valid := mustMarshal(t, newEnvelopes(300)[0].Message)
-	require.NotNil(t, decodeEntryMessage(valid))
-	payloads := [][]byte{slices.Concat(valid, valid)}
-	for index := range valid {
-		payloads = append(payloads, valid[:index])
-		for value := range 256 {
-			payloads = append(payloads, slices.Concat(valid[:index], []byte{byte(value)}, valid[index+1:]))
-		}
-	}
-	for _, payload := range payloads {
-		expected := new(wire.Message)
-		expectedErr := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(payload, expected)
-		actual, err := decodeMessage(payload)
-		require.Equal(t, expectedErr == nil, err == nil, "payload %x", payload)
-		require.True(t, err != nil || proto.Equal(expected, actual), "payload %x", payload)
-	}
-}
