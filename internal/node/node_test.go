@@ -135,7 +135,7 @@ func TestSyncJobIsAnswered(t *testing.T) {
 	f.start()
 	rounds := f.publishRounds(3)
 	request := &wire.Message{Height: 4, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{}}}
-	f.machine.emit(&replica.Output{SyncJobs: []replica.SyncJob{{Peer: peerKey, Message: request}}})
+	f.machine.emit(&replica.Output{SyncJobs: []replica.SyncJob{{Peer: peerKey, Message: request, TargetSize: blocksync.ResponseSize}}})
 	synced := receiveFrom(t, f.peer.received).GetSyncResponse().GetRounds()
 	require.Len(t, synced, 2)
 	assert.Equal(t, rounds[1].Encode(), synced[0].GetRound())

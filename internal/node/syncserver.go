@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxSyncJobs covers a stall of the disk, since blocksync.Server paces the jobs. A dropped one is requested again.
+	// maxSyncJobs covers a stall of the disk, since the scheduler of the uplink paces the jobs. A dropped one is requested again.
 	maxSyncJobs = 256
 	// maxSyncPause keeps a job that was slow for another reason, such as a pause of the process, from stopping the service.
 	maxSyncPause = 100 * time.Millisecond
@@ -28,7 +28,8 @@ func serveSyncJobs(ctx context.Context, jobs <-chan blocksync.Job, history block
 		case <-ctx.Done():
 			return nil
 		case job := <-jobs:
-			startedAt, targetSize := time.Now(), chooseSyncResponseSize(network.GetBacklog(job.Peer))
+			startedAt := time.Now()
+			targetSize := min(job.TargetSize, chooseSyncResponseSize(network.GetBacklog(job.Peer)))
 			if targetSize == 0 {
 				continue
 			}

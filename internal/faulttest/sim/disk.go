@@ -78,17 +78,19 @@ func (d *disk) hasRecord(height uint64, isMatch func(record *wire.Record) bool) 
 
 // syncAnswer is a response, with the request and the stored data that it came from.
 type syncAnswer struct {
-	request, response *wire.Message
-	rounds            []replica.Published
-	committeeCount    int
+	job            blocksync.Job
+	response       *wire.Message
+	rounds         []replica.Published
+	committeeCount int
 }
 
 // answerSyncJob reuses the previous response if it can. Encoding 1 MiB for each of many equal requests would dominate a run.
-func (n *node) answerSyncJob(request *wire.Message) *wire.Message {
+func (n *node) answerSyncJob(job blocksync.Job) *wire.Message {
 	last := &n.lastAnswer
-	if !proto.Equal(last.request, request) || !slices.Equal(last.rounds, n.disk.rounds) || last.committeeCount != len(n.disk.committees) {
-		response := blocksync.Answer(&n.disk, request, blocksync.ResponseSize)
-		*last = syncAnswer{request, response, slices.Clone(n.disk.rounds), len(n.disk.committees)}
+	isSameJob := proto.Equal(last.job.Message, job.Message) && last.job.TargetSize == job.TargetSize
+	if !isSameJob || !slices.Equal(last.rounds, n.disk.rounds) || last.committeeCount != len(n.disk.committees) {
+		response := blocksync.Answer(&n.disk, job.Message, job.TargetSize)
+		*last = syncAnswer{job, response, slices.Clone(n.disk.rounds), len(n.disk.committees)}
 	}
 	return last.response
 }

@@ -264,7 +264,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 		return
 	}
 	for _, job := range output.SyncJobs {
-		s.sendMessage(n, []chain.MemberKey{job.Peer}, n.answerSyncJob(job.Message))
+		s.sendMessage(n, []chain.MemberKey{job.Peer}, n.answerSyncJob(job))
 	}
 	for _, evidence := range output.Evidence {
 		s.checkEvidence(n, evidence)

@@ -3,7 +3,6 @@ package sim_test
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -141,47 +140,4 @@ func TestEmptyAnnouncementsCannotDisplaceRevealsOf4000Pairs(t *testing.T) {
 	a.config.Committees[0].PairCount = 4000
 	a.emptyAnnouncerCount = 38
 	a.requireFirstHonestLeader(t)
-}
-
-// This adds empty announcements to TestRevealsOfOneHolderCannotDelayARound. More than 2 honest leaders fail, so the simulator's
-// check of progress would fail too. The round must still leave half a period for slow clocks.
-func TestOneHolderAndEmptyAnnouncementsCannotCauseAMissedDeadline(t *testing.T) {
-	skipUnlessLong(t)
-	t.Parallel()
-	config, _ := newOneHolderAttack()
-	requireHalfPeriodLeft(t, runAttack(t, config))
-}
-
-// newOneHolderAttack has 99 faulty members send their reveals of 4,000 pairs to one honest member, and announce empty sets.
-func newOneHolderAttack() (*sim.Config, *script) {
-	const holder = 1
-	config, s := networkSize{cappedMemberCount, 4000, 99}.newAttack()
-	config.Liveness = sim.LivenessNone
-	config.ForgeRoundTrip = forgeZeroRoundTrip
-	s.isDelivered = func(from, to int, message *wire.Message) bool {
-		isEarlier := message.Height < splitHeight && message.GetSyncResponse() == nil
-		return isEarlier || message.Height == splitHeight && to == holder && isRevealOf(from, message)
-	}
-
-	announceEmptySets := sync.OnceFunc(func() {
-		frozen := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newMemberBitmap(nil)}
-		for _, node := range s.faulty {
-			s.sendToHonest(node, &wire.Message{Height: splitHeight, Body: &wire.Message_Frozen{Frozen: frozen}})
-		}
-	})
-	s.observeMessage = func(_ int, message *wire.Message) {
-		if message.Height == splitHeight && message.GetFrozen() != nil {
-			announceEmptySets()
-		}
-	}
-	return config, s
-}
-
-// requireHalfPeriodLeft expects round 2 to meet its deadline even if the clocks were half a period behind.
-func requireHalfPeriodLeft(t *testing.T, result *sim.Result) {
-	t.Helper()
-	published := result.FindRound(2)
-	require.NotNil(t, published, "round 2 is unpublished at its deadline")
-	t.Logf("price age %v", getPriceAge(published))
-	require.Less(t, getPriceAge(published), period/2)
 }

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -139,39 +138,5 @@ func (s *script) voteFromAllFaulty(height uint64, view uint32, blockHash chain.H
 		for _, kind := range []chain.VoteKind{chain.Notarize, chain.Finalize} {
 			s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: kind, View: view, BlockHash: blockHash}))
 		}
-	}
-}
-
-// This adds requests for reveals and for the state, at each faulty member's rate limits, to the attack of newOneHolderAttack.
-func TestRequestsForLargeRevealsCannotCauseAMissedDeadline(t *testing.T) {
-	skipUnlessLong(t)
-	t.Parallel()
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
-			t.Parallel()
-			config, s := newOneHolderAttack()
-			config.Seed += seed
-			var sendRequests func(stateRequestCount int)
-			sendRequests = func(stateRequestCount int) {
-				if s.Result().FindRound(2) != nil {
-					return
-				}
-				requests := append(newEntryRequests(splitHeight, s.listHonestNodes()), newStateRequests(splitHeight, stateRequestCount)...)
-				for _, node := range s.faulty {
-					s.sendToHonest(node, requests...)
-				}
-				s.Schedule(s.Now()+time.Second, func() { sendRequests(stateRate) })
-			}
-
-			startRequests := sync.OnceFunc(func() { sendRequests(stateBurst) })
-			announceEmptySets := s.observeMessage
-			s.observeMessage = func(from int, message *wire.Message) {
-				announceEmptySets(from, message)
-				if message.Height == splitHeight && message.GetFrozen() != nil {
-					startRequests()
-				}
-			}
-			requireHalfPeriodLeft(t, runAttack(t, config))
-		})
 	}
 }

@@ -10,7 +10,8 @@ const (
 	bytesPerPrice = 4
 	// ResponseSize is the usual and largest targetSize of Answer. With a transcript and two
 	// committees, a response then stays within 6 MiB.
-	ResponseSize = 1 << 20
+	ResponseSize      = 1 << 20
+	maxTranscriptSize = 2 * ResponseSize
 )
 
 // History is read access to the durable round store.
@@ -60,11 +61,11 @@ type responseBuilder struct {
 	knownCommittees map[chain.Hash]bool
 }
 
-// addRound leaves out a transcript above twice ResponseSize.
+// addRound leaves out a transcript of maxTranscriptSize or more.
 func (b *responseBuilder) addRound(round *chain.Round, withTranscript bool) {
 	synced := &wire.SyncedRound{Round: round.Encode()}
 	transcriptSize := bytesPerPrice * len(round.Results) * round.Header.Counted.Count()
-	if withTranscript && transcriptSize < 2*ResponseSize {
+	if withTranscript && transcriptSize < maxTranscriptSize {
 		if transcript, err := b.history.Transcript(round.Header.Round); err == nil {
 			synced.Transcript = transcript.Encode()
 		}

@@ -1,6 +1,7 @@
 package blocksync
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,21 +39,26 @@ func TestOneMissAsksMoreThanAThirdAtOnce(t *testing.T) {
 	}
 }
 
+func releaseJobs(m *peers.Members, server *Server) []Job {
+	m.ReleaseTransfers()
+	return server.TakeJobs()
+}
+
 func TestMemberIsServedBeforeOutsidersWithNewKeys(t *testing.T) {
-	m, server := newMembers(chaintest.NewBuilder(4, 1, 1000).Tip.Committee), Server{}
+	m, server := newMembers(chaintest.NewBuilder(4, 1, 1000).Tip.Committee), Server{StoredHeight: 2}
 	request := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{}}}
 	for key := range byte(3) {
 		server.Enqueue(m, m.Connect(chain.MemberKey{key}), request)
 		server.Enqueue(m, m.Peers[1], request)
 		m.Clock.Now += time.Second
-		require.Equal(t, []Job{{m.Peers[1].Key, request}}, server.Release(m, 2, true))
+		require.Equal(t, m.Peers[1].Key, releaseJobs(m, &server)[0].Peer)
 	}
 }
 
 // The bulk requests have waited for minutes and the prober has used the most, so no ranking by age or use would let it pass.
 func TestProbeWaitsOnlyForOneProbeOfEachOtherMember(t *testing.T) {
 	const storedHeight, memberCount = 10_000, 31
-	m, server := newMembers(chaintest.NewBuilder(memberCount, 400, 1000).Tip.Committee), Server{}
+	m, server := newMembers(chaintest.NewBuilder(memberCount, 400, 1000).Tip.Committee), Server{StoredHeight: storedHeight}
 	newRequest := func(height uint64, request *wire.SyncRequest) *wire.Message {
 		return &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}}
 	}
@@ -60,8 +66,9 @@ func TestProbeWaitsOnlyForOneProbeOfEachOtherMember(t *testing.T) {
 	for height := uint64(2); height < 1000; height += 100 {
 		server.Enqueue(m, prober, newRequest(height, &wire.SyncRequest{}))
 		m.Clock.Now += 150 * time.Millisecond
-		require.Len(t, server.Release(m, storedHeight, false), 1)
+		require.Len(t, releaseJobs(m, &server), 1)
 	}
+	server.IsRoundInProgress = true
 	for _, p := range m.Peers[2:10] {
 		server.Enqueue(m, p, newRequest(2, &wire.SyncRequest{WithTranscripts: true}))
 	}
@@ -71,17 +78,18 @@ func TestProbeWaitsOnlyForOneProbeOfEachOtherMember(t *testing.T) {
 	m.Clock.Now += 10 * time.Minute
 
 	probe, rivals := newRequest(storedHeight, &wire.SyncRequest{IsProbe: true}), m.Peers[20:]
-	_, probeSize := estimateResponse(m.Committee, storedHeight, probe)
-	for _, p := range rivals {
+	for _, p := range append(slices.Clone(rivals), prober) {
 		server.Enqueue(m, p, probe)
 	}
-	server.Enqueue(m, prober, probe)
-	for range rivals {
-		released := server.Release(m, storedHeight, true)[0]
-		server.Enqueue(m, m.Get(released.Peer), probe)
-		m.Clock.Now += getTransferTime(probeSize)
+	var served []chain.MemberKey
+	for len(served) <= len(rivals) {
+		m.Clock.Now += time.Millisecond
+		for _, job := range releaseJobs(m, &server) {
+			served = append(served, job.Peer)
+			server.Enqueue(m, m.Get(job.Peer), probe)
+		}
 	}
-	require.Equal(t, []Job{{prober.Key, probe}}, server.Release(m, storedHeight, true))
+	require.Equal(t, len(rivals), slices.Index(served, prober.Key))
 }
 
 // Without the backoff a slow link never delivers a large response in time. With it on any claim, faulty members could delay a real round.

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -34,6 +35,7 @@ func newPriceHeight(memberCount, pairCount int) *priceHeight {
 	}
 
 	table := peers.NewTable(&timer.Clock{Now: time.Second}, func(reason string) { h.drops = append(h.drops, reason) })
+	table.SetMesh([]*chain.Committee{tip.Committee})
 	members := table.NewMembers(tip.Committee, tip.Committee.Members[0].PublicKey, 30*time.Second)
 	for member := range members.Others.All() {
 		peer := table.Connect(members.Peers[member].Key)
@@ -52,8 +54,20 @@ func (h *priceHeight) deliverReveals(authors ...int) {
 	h.NoteArrivals()
 }
 
-// takeMessages returns the queued messages by recipient.
+// releaseAllTransfers advances the clock until no transfer waits.
+func (h *priceHeight) releaseAllTransfers() {
+	for clock := h.members.Clock; ; clock.Now = clock.WakeAt {
+		clock.WakeAt = math.MaxInt64
+		h.members.ReleaseTransfers()
+		if clock.WakeAt == math.MaxInt64 {
+			return
+		}
+	}
+}
+
+// takeMessages returns the queued messages and transfers by recipient.
 func (h *priceHeight) takeMessages() map[int][]*wire.Message {
+	h.releaseAllTransfers()
 	messages := map[int][]*wire.Message{}
 	for _, envelope := range h.members.TakeMessages() {
 		for _, key := range envelope.To {
@@ -184,28 +198,46 @@ func TestNullificationGoesToTheLeaderAndTheNeighborsAtOnce(t *testing.T) {
 	require.ElementsMatch(t, []int{1, 2, 3, 9}, slices.Collect(maps.Keys(h.takeMessages())))
 }
 
-// One peer of 40 gets two seconds of its share of 8 MiB/s, and at most 32 entries.
-func TestRequestedRevealsAreLimitedByCountAndBySize(t *testing.T) {
-	for pairCount, expectedCount := range map[int]int{400: 32, 8192: 10} {
-		h := newPriceHeight(40, pairCount)
-		h.deliverReveals(listMembers(40)...)
-		h.AnswerEntryRequest(1, h.pool.Possible)
-		require.Len(t, h.takeMessages()[1], expectedCount, "%d pairs", pairCount)
+func TestEntryIsSentOncePerConnectionAndRetransmissionInterval(t *testing.T) {
+	const requester = 1
+	h := newPriceHeight(40, 400)
+	h.deliverReveals(listMembers(40)...)
+	countReplies := func() int {
+		h.members.Clock.Now += time.Millisecond
+		h.AnswerEntryRequest(requester, h.pool.Possible)
+		return len(h.takeMessages()[requester])
 	}
+
+	require.Equal(t, 40, countReplies())
+	require.Zero(t, countReplies())
+	h.members.Clock.Now += h.members.Timing.Retransmission
+	require.Equal(t, 40, countReplies())
+	h.members.Connect(h.members.Peers[requester].Key)
+	require.Equal(t, 40, countReplies())
 }
 
-// The rate limit allows 10 reveals of this size.
-func TestLeaderGetsTheRestOfAnOfferOnceOutsideItsRateLimit(t *testing.T) {
-	const leader = 1
+// Every member requests 25 reveals of 32 kB. The second request of the leader has no more than its share.
+func TestLeaderGetsTheRestOfAnOfferOnceAheadOfOtherRequests(t *testing.T) {
+	const leader = 39
 	h := newPriceHeight(40, 8192)
 	h.deliverReveals(listMembers(40)...)
 	h.announceSet(listMembers(15))
 	h.OfferBlock(leader, h.pool.BuildAll())
 	h.takeMessages()
 
-	missing := h.members.NewBitmap(listMembers(40)[15:]...)
-	for _, expectedCount := range []int{25, 10, 0} {
-		h.AnswerEntryRequest(leader, missing)
-		require.Len(t, h.takeMessages()[leader], expectedCount)
+	for _, expectedCount := range []int{25, 1} {
+		h.members.Clock.Now += h.members.Timing.Retransmission
+		for member := range h.members.Others.All() {
+			h.AnswerEntryRequest(member, h.members.NewBitmap(listMembers(40)[15:]...))
+		}
+		h.releaseAllTransfers()
+
+		leaderCount := 0
+		for _, envelope := range h.members.TakeMessages()[:h.members.Others.Count()] {
+			if envelope.To[0] == h.members.Peers[leader].Key {
+				leaderCount++
+			}
+		}
+		require.Equal(t, expectedCount, leaderCount)
 	}
 }

@@ -1,10 +1,10 @@
 package broadcast
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -52,14 +52,13 @@ func (e *Exchange) fitsProposals(block *pool.Block) bool {
 // its next, so that many or large missing reveals get fewer relays each.
 func (e *Exchange) assignRelays(missing []int) (assignments [][]int) {
 	assignments = make([][]int, len(e.senders))
-	random := e.newRandom()
 	attachedSize := 0
 	for index, author := range slices.Repeat(missing, relayCount) {
 		if index >= len(missing) && attachedSize > maxRelayRequestsSize {
 			break
 		}
 
-		relay := e.drawRelay(random, func(announcer int) bool {
+		relay := e.drawRelay(func(announcer int) bool {
 			return len(assignments[announcer]) < relayCount && !slices.Contains(assignments[announcer], author)
 		})
 		if relay < 0 {
@@ -74,10 +73,8 @@ func (e *Exchange) assignRelays(missing []int) (assignments [][]int) {
 	return assignments
 }
 
-func (e *Exchange) newRandom() *rand.Rand { return rand.New(rand.NewPCG(e.drawSalt(), 0)) }
-
 // drawRelay returns an announcer that isEligible accepts, or -1. The draw is by weight, because faulty members can be the majority.
-func (e *Exchange) drawRelay(random *rand.Rand, isEligible func(announcer int) bool) (relay int) {
+func (e *Exchange) drawRelay(isEligible func(announcer int) bool) (relay int) {
 	relay = -1
 	var totalWeight uint64
 	for announcer := range e.Announcers.All() {
@@ -86,7 +83,7 @@ func (e *Exchange) drawRelay(random *rand.Rand, isEligible func(announcer int) b
 		}
 		weight := e.members.GetWeight(announcer)
 		totalWeight += weight
-		if random.Uint64N(totalWeight) < weight {
+		if e.getRandom().Uint64N(totalWeight) < weight {
 			relay = announcer
 		}
 	}
@@ -131,7 +128,8 @@ func (e *Exchange) sendRelayRequest(relay int, authors chain.Bitmap) {
 			request.Entries = append(request.Entries, encoded)
 		}
 	}
-	e.members.Send(e.members.Peers[relay], &wire.Message{Height: e.height, Body: &wire.Message_RelayRequest{RelayRequest: request}})
+	message := &wire.Message{Height: e.height, Body: &wire.Message_RelayRequest{RelayRequest: request}}
+	e.members.ScheduleMessage(e.members.Peers[relay], peers.Transfer{Kind: peers.TransferRelayRequest, IsUrgent: true}, message)
 }
 
 // ReceiveRelayRequest keeps member's newest request until member is known to lead.
@@ -158,7 +156,7 @@ func (e *Exchange) RelayFor(leader int, view uint32) {
 
 	authors := e.pool.Members.Intersect(request.GetMembers()).Subtract(e.relayed)
 	e.relayed = e.relayed.Union(authors)
-	for author := range authors.All() {
-		e.members.SendToMembers(e.findAnnouncersWithout(author), wire.NewEntryMessage(e.height, e.pool.GetEntry(author).Encoded))
+	for member := range e.Announcers.All() {
+		e.streamEntries(member, authors.Subtract(e.getAnnouncedSet(member)))
 	}
 }

@@ -31,7 +31,6 @@ type Members struct {
 // NewMembers returns committee as the node with key sees it.
 func (t *Table) NewMembers(committee *chain.Committee, key chain.MemberKey, period time.Duration) *Members {
 	count := len(committee.Members)
-	t.memberCount = count
 	m := &Members{
 		Table: t, Committee: committee, Self: committee.FindMember(key),
 		Clock: t.clock, Timing: timer.NewTiming(period, 0, count), period: period,
@@ -43,6 +42,7 @@ func (t *Table) NewMembers(committee *chain.Committee, key chain.MemberKey, peri
 			m.ByDistance = append(m.ByDistance, index)
 		}
 	}
+	t.setShares(committee)
 	m.Others = m.Select(func(*Peer) bool { return true })
 	return m
 }

@@ -1,4 +1,4 @@
-// Package peers holds the one table of what is known about other nodes, with their rate limiters.
+// Package peers holds the one table of what is known about other nodes, with their rate limiters, and schedules the uplink.
 package peers
 
 import (
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/timer"
@@ -39,6 +40,7 @@ type Peer struct {
 	// address is Key as an Envelope.To.
 	address  []chain.MemberKey
 	limiters [replyKindCount]*rate.Limiter
+	flow
 }
 
 // ReplyKind names a class of replies. Each has its own limit, so large replies block no small ones.
@@ -48,26 +50,12 @@ type ReplyKind int
 const (
 	ReplyState ReplyKind = iota
 	ReplyBlock
-	replyEntry
 	ReplyDocument
 	replyKindCount
 )
 
-// entryByteRate is what all peers together can request of entries, in bytes per second. A third of it leaves most of the
-// slowest supported uplink to this member's own messages.
-const entryByteRate = 8 << 20
-
-// maxEntryCostFactor leaves the lightest member a third of an equal share of entryByteRate, because a quorum may need its vote.
-const maxEntryCostFactor = 3
-
-// getEntryRate returns one peer's entries per second. The entries of a faulty third may have reached only one honest member.
-func getEntryRate(memberCount int) int { return max(memberCount/3, 16) }
-
-func newLimiter(kind ReplyKind, memberCount int) *rate.Limiter {
+func newLimiter(kind ReplyKind) *rate.Limiter {
 	switch kind {
-	case replyEntry:
-		count := getEntryRate(memberCount)
-		return rate.NewLimiter(rate.Limit(count), 2*count)
 	case ReplyDocument:
 		// A peer needs one or two documents per committee change.
 		return rate.NewLimiter(rate.Every(10*time.Second), 3)
@@ -75,7 +63,7 @@ func newLimiter(kind ReplyKind, memberCount int) *rate.Limiter {
 		// A reply has up to 25 frames, and the receiver reads 48 a second.
 		return rate.NewLimiter(2, 8)
 	default:
-		// A third of the members can ask for a whole seal just before this one reveals.
+		// A view needs three blocks at most.
 		return rate.NewLimiter(2, 3)
 	}
 }
@@ -88,17 +76,12 @@ type Table struct {
 	reportDrop func(reason string)
 	byKey      map[chain.MemberKey]*Peer
 	outbox     []Envelope
-	// memberCount scales the limit on entries.
-	memberCount   int
-	historySentAt time.Duration
-	// pacedRequests wait until the earlier paced replies have left, at pacedSentAt.
-	pacedRequests []pacedRequest
-	pacedSentAt   time.Duration
+	scheduler
 }
 
 // NewTable returns an empty table. reportDrop counts the messages that are not acted on.
 func NewTable(clock *timer.Clock, reportDrop func(reason string)) *Table {
-	return &Table{clock: clock, reportDrop: reportDrop, byKey: map[chain.MemberKey]*Peer{}}
+	return &Table{clock: clock, reportDrop: reportDrop, byKey: map[chain.MemberKey]*Peer{}, scheduler: scheduler{minShare: 1}}
 }
 
 // Get returns the peer with key, or nil.
@@ -125,6 +108,7 @@ func (t *Table) Connect(key chain.MemberKey) *Peer {
 // Disconnect ends a connection, and forgets a peer outside the mesh.
 func (t *Table) Disconnect(p *Peer) {
 	p.IsConnected = false
+	t.cancelTransfers(p)
 	if !p.IsInMesh {
 		t.removeUnused()
 	}
@@ -152,32 +136,16 @@ func (t *Table) SetMesh(committees []*chain.Committee) []chain.MemberKey {
 func (t *Table) removeUnused() {
 	isUnused := func(p *Peer) bool { return !p.IsConnected && !p.IsInMesh }
 	t.List = slices.DeleteFunc(t.List, isUnused)
+	t.backlogged = slices.DeleteFunc(t.backlogged, isUnused)
 	maps.DeleteFunc(t.byKey, func(_ chain.MemberKey, p *Peer) bool { return isUnused(p) })
 }
 
 // Admit charges one reply to p's limit, or counts a drop and returns false.
-func (t *Table) Admit(p *Peer, kind ReplyKind) bool { return t.admitCount(p, kind, 1) }
-
-// AdmitEntries is Admit for encoded entries that must be sent together. An entry that exceeds its share of entryByteRate
-// counts as several. A member below the mean weight has a smaller share, because most members can be light and faulty.
-func (m *Members) AdmitEntries(member int, entries ...[]byte) bool {
-	unitSize := entryByteRate / (m.memberCount * getEntryRate(m.memberCount))
-	meanWeight := float64(m.Committee.TotalWeight()) / float64(m.memberCount)
-	costFactor := min(max(meanWeight/float64(m.GetWeight(member)), 1), maxEntryCostFactor)
-
-	count := 0
-	for _, encoded := range entries {
-		count += 1 + int(costFactor*float64(len(encoded)/unitSize))
-	}
-	return m.admitCount(m.Peers[member], replyEntry, count)
-}
-
-// admitCount charges count replies. A count above the burst takes the whole burst.
-func (t *Table) admitCount(p *Peer, kind ReplyKind, count int) bool {
+func (t *Table) Admit(p *Peer, kind ReplyKind) bool {
 	if p.limiters[kind] == nil {
-		p.limiters[kind] = newLimiter(kind, t.memberCount)
+		p.limiters[kind] = newLimiter(kind)
 	}
-	isAdmitted := p.limiters[kind].AllowN(t.clock.GetTime(), min(count, p.limiters[kind].Burst()))
+	isAdmitted := p.limiters[kind].AllowN(t.clock.GetTime(), 1)
 	if !isAdmitted {
 		t.reportDrop(wire.DropRateLimited)
 	}
@@ -205,6 +173,7 @@ func (t *Table) enqueue(keys []chain.MemberKey, messages []*wire.Message) {
 	for _, message := range messages {
 		if len(keys) > 0 {
 			t.outbox = append(t.outbox, Envelope{keys, message})
+			t.Charge(len(keys) * proto.Size(message))
 		}
 	}
 }

@@ -97,11 +97,6 @@ func (r *Replica) answerDocumentRequest(p *peers.Peer, hash []byte) {
 		r.reportDrop(wire.DropMalformed)
 		return
 	}
-	// Documents would queue ahead of the own reveal. The round of a handover brings its document by sync.
-	if !r.isBetweenRounds() {
-		r.reportDrop(wire.DropRateLimited)
-		return
-	}
 	committee := r.documents.byHash[chain.Hash(hash)]
 	if committee == nil {
 		return
@@ -109,7 +104,8 @@ func (r *Replica) answerDocumentRequest(p *peers.Peer, hash []byte) {
 
 	isAdmitted := r.peers.Admit(p, peers.ReplyDocument)
 	if isAdmitted {
-		r.peers.Send(p, &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}})
+		message := &wire.Message{Height: r.current.number, Body: &wire.Message_Committee{Committee: committee.Encode()}}
+		r.peers.ScheduleMessage(p, peers.Transfer{Kind: peers.TransferDocument}, message)
 	}
 }
 

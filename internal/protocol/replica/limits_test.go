@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -45,7 +46,7 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 		"one request is answered at once, and only the newest of the others waits",
 	)
 
-	require.Equal(t, 32, countReplies(t, sim.ClassReveal, entryRequests...), "the burst")
+	require.Equal(t, 4, countReplies(t, sim.ClassReveal, entryRequests...), "each entry is sent once")
 
 	recoveryRequest := &wire.Message{Height: 3, Body: &wire.Message_RecoveryRequest{RecoveryRequest: 1}}
 	require.Equal(t, 1, countReplies(t, sim.ClassRecovery, slices.Concat(syncRequests, entryRequests, []*wire.Message{recoveryRequest})...),
@@ -53,10 +54,10 @@ func TestRepliesAreLimitedByKind(t *testing.T) {
 }
 
 // A member asks for a round of 288 kB every 2 ms: between rounds, and between a pulse and its sample time.
-func TestSyncRepliesArePacedBySizeAndYieldToARoundInProgress(t *testing.T) {
+func TestSyncRepliesArePacedBySize(t *testing.T) {
 	const window = 200 * time.Millisecond
 	request := []*wire.Message{{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{WithTranscripts: true}}}}
-	for offset, bytesPerSecond := range map[time.Duration]float64{-5 * time.Second: 8 << 20, -250 * time.Millisecond: 1 << 20} {
+	for _, offset := range []time.Duration{-5 * time.Second, -250 * time.Millisecond} {
 		config := newInjectionConfig(faultyMember, offset, func() []*wire.Message { return request })
 		config.Committees[0].PairCount = 8000
 		for fault := config.Faults[0]; fault.At < 2*period+offset+window; config.Faults = append(config.Faults, fault) {
@@ -73,7 +74,7 @@ func TestSyncRepliesArePacedBySizeAndYieldToARoundInProgress(t *testing.T) {
 		}
 		require.Less(t, getPriceAge(runScenario(t, config).FindRound(2)), time.Second)
 		require.NotEmpty(t, sizes)
-		require.InDelta(t, bytesPerSecond*window.Seconds()/float64(sizes[0]), len(sizes), 1.5, "offset %v", offset)
+		require.InDelta(t, peers.UplinkRate*window.Seconds()/float64(sizes[0]), len(sizes), 1.5, "offset %v", offset)
 	}
 }
 

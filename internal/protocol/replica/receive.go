@@ -40,7 +40,7 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 	case *wire.Message_SyncResponse:
 		r.receiveSyncResponse(p, body.SyncResponse)
 	case *wire.Message_CommitteeRequest:
-		r.peers.AnswerFromHistory(func() { r.answerDocumentRequest(p, body.CommitteeRequest) })
+		r.answerDocumentRequest(p, body.CommitteeRequest)
 	case *wire.Message_Committee:
 		r.receiveDocument(body.Committee)
 	case *wire.Message_RecoveryRequest:
@@ -73,24 +73,17 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 	}
 
 	h := r.findHeight(message.GetHeight())
-	// Replies with the reveals of a published round would queue ahead of the next round's entries.
-	isHistory := isEntriesRequest(message) && message.GetHeight() <= r.tip.Header.Height
-	if h == nil || isHistory && !r.isBetweenRounds() {
+	if h == nil {
 		r.reportDrop(wire.DropOld)
 		return
 	}
 
 	member := h.members.Committee.FindMember(p.Key)
-	switch {
-	case member < 0:
+	if member < 0 {
 		r.reportDrop(wire.DropNonMember)
-	case isHistory:
-		r.peers.AnswerFromHistory(func() { h.receive(member, message) })
-	case isEntriesRequest(message) && h.pool.IsSeal():
-		r.peers.AnswerPaced(p, message, func() { h.receive(member, message) })
-	default:
-		h.receive(member, message)
+		return
 	}
+	h.receive(member, message)
 }
 
 func isEntriesRequest(message *wire.Message) bool {

@@ -31,9 +31,9 @@ func (r *Replica) repeatRecoveryRequests() {
 func (r *Replica) answerRecoveryRequest(p *peers.Peer, request *wire.Message) {
 	isAdmitted := r.peers.Admit(p, peers.ReplyState)
 	if isAdmitted {
-		r.answerPacedAtSealHeight(p, request, func() {
+		r.peers.Schedule(p, peers.Transfer{Kind: peers.TransferRecovery, Send: func() {
 			r.peers.Send(p, r.current.signing.NewRecoveryAnswer(p.Key, request.GetRecoveryRequest()))
-		})
+		}})
 	}
 }
 

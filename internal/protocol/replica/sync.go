@@ -28,20 +28,8 @@ func (r *Replica) advanceSync() {
 	})
 	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsOutsiders)
 
-	r.syncServer.BulkHeldUntil = r.getBulkHoldEnd()
-	isRoundInProgress := r.members.Self >= 0 && r.hasPulsed()
-	r.output.SyncJobs = r.syncServer.Release(r.members, r.storedHeight, isRoundInProgress)
-}
-
-// getBulkHoldEnd keeps bulk responses from queueing ahead of the own reveal, which can be due at any time after the own
-// commit. One response takes longer than Timing.Margin. The hold ends, because a stalled seal may need a member that is far behind.
-func (r *Replica) getBulkHoldEnd() time.Duration {
-	h := r.current
-	isRevealPending := h.signing.HasCommitted() && h.dueAt != 0 && h.decidedAt == 0
-	if !isRevealPending {
-		return 0
-	}
-	return h.dueAt + r.members.Timing.Cutoff
+	r.syncServer.StoredHeight = r.storedHeight
+	r.syncServer.IsRoundInProgress = r.current.signing.HasCommitted() || !r.current.pool.IsSeal()
 }
 
 // hasResponsiveQuorum reports whether members of quorum weight have ticked the round before the pulse.

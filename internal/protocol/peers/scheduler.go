@@ -1,0 +1,192 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Whatever a peer can cause by a request or a claim is a Transfer. Transfers share the uplink by weighted fair
+// queueing, because the faulty members can be most members, but have less than a third of the weight.
+const (
+	// UplinkRate, in bytes per second, is the slowest supported uplink of 100 Mbit/s without the packet headers.
+	UplinkRate = 11_000_000
+	// maxBacklog is how long transfers can delay an own entry or vote, apart from the last transfer.
+	maxBacklog = 10 * time.Millisecond
+	// minTransferSize is the least charge of a transfer, which bounds the transfers per second and so their CPU time.
+	minTransferSize = 1 << 10
+	// urgentShareFactor multiplies the share of a Transfer with IsUrgent.
+	urgentShareFactor = 128
+	// minShareDivisor gives every mesh peer an eighth of the mean share: a quorum or a handover may need the lightest.
+	minShareDivisor = 8
+)
+
+// TransferKind orders the transfers to one peer: the lowest kind is sent first.
+type TransferKind int
+
+// The kinds.
+const (
+	TransferProposal TransferKind = iota
+	TransferRelayRequest
+	TransferOffer
+	TransferRecovery
+	TransferState
+	TransferSeal
+	TransferCommits
+	TransferPriceBlock
+	TransferReveals
+	TransferDocument
+	TransferRounds
+)
+
+// Transfer is a reply, or a push that depends on a peer's claims.
+type Transfer struct {
+	Kind TransferKind
+	// Size is the expected size in bytes. The peer is charged the actual size.
+	Size int
+	// IsUrgent marks what a view's leader sends or collects. The caller bounds its size per view.
+	IsUrgent bool
+	// Send queues the messages for the peer. It may call Schedule with the next part.
+	Send func()
+}
+
+// flow is the scheduler's state of one peer.
+type flow struct {
+	// transfers are sorted by kind, and hold at most one of each.
+	transfers []Transfer
+	// share is the peer's part of the committee's weight, or 0.
+	share float64
+	// virtualStart is the virtual time at which the peer has paid for its earlier transfers.
+	virtualStart float64
+}
+
+type scheduler struct {
+	// backlogged lists the peers with transfers, in order of arrival.
+	backlogged []*Peer
+	// virtualTime is the cost that a peer with a share of 1 would have been served.
+	virtualTime float64
+	minShare    float64
+	// chargedSize counts every byte that was queued. Those bytes have left at idleAt.
+	chargedSize int
+	idleAt      time.Duration
+}
+
+func (transfer *Transfer) getCost(size int) float64 {
+	cost := float64(max(size, minTransferSize))
+	if transfer.IsUrgent {
+		return cost / urgentShareFactor
+	}
+	return cost
+}
+
+// setShares gives the members of committee their shares, and takes those of earlier members.
+func (t *Table) setShares(committee *chain.Committee) {
+	t.minShare = 1 / float64(minShareDivisor*len(committee.Members))
+	for _, p := range t.List {
+		p.share = 0
+	}
+	for _, member := range committee.Members {
+		t.getOrAdd(member.PublicKey).share = float64(member.Weight) / float64(committee.TotalWeight())
+	}
+}
+
+// Schedule queues transfer for p. It replaces a waiting transfer of the same kind, which bounds the queue without
+// dropping the request of one peer for that of another.
+func (t *Table) Schedule(p *Peer, transfer Transfer) {
+	if !slices.Contains(t.backlogged, p) {
+		t.backlogged = append(t.backlogged, p)
+		p.virtualStart = max(p.virtualStart, t.virtualTime)
+	}
+
+	index, isWaiting := slices.BinarySearchFunc(p.transfers, transfer.Kind, func(waiting Transfer, kind TransferKind) int {
+		return cmp.Compare(waiting.Kind, kind)
+	})
+	if isWaiting {
+		p.transfers[index] = transfer
+	} else {
+		p.transfers = slices.Insert(p.transfers, index, transfer)
+	}
+}
+
+// ScheduleMessage is Schedule for a transfer of one message. It sets Size and Send of transfer.
+func (t *Table) ScheduleMessage(p *Peer, transfer Transfer, message *wire.Message) {
+	transfer.Size = proto.Size(message)
+	transfer.Send = func() { t.Send(p, message) }
+	t.Schedule(p, transfer)
+}
+
+// Charge adds size bytes to the backlog of the uplink. Messages that are sent through t are charged already.
+func (t *Table) Charge(size int) {
+	t.chargedSize += size
+	t.idleAt = max(t.idleAt, t.clock.Now) + time.Duration(size)*time.Second/UplinkRate
+}
+
+// ReleaseTransfers sends transfers until the backlog reaches maxBacklog, and schedules a step for the rest.
+// It follows the own messages of a step.
+func (t *Table) ReleaseTransfers() {
+	for len(t.backlogged) > 0 {
+		if t.idleAt > t.clock.Now+maxBacklog {
+			t.clock.ScheduleAt(t.idleAt - maxBacklog/2)
+			return
+		}
+		t.sendNextTransfer()
+	}
+}
+
+// sendNextTransfer sends the transfer that would end first if the peers were served at once, each at its share.
+func (t *Table) sendNextTransfer() {
+	getShare := t.newShareFunction()
+	p := slices.MinFunc(t.backlogged, func(a, b *Peer) int {
+		return cmp.Compare(a.getVirtualEnd(getShare(a)), b.getVirtualEnd(getShare(b)))
+	})
+	var activeShare float64
+	for _, other := range t.List {
+		if len(other.transfers) > 0 || other.virtualStart > t.virtualTime {
+			activeShare += getShare(other)
+		}
+	}
+
+	transfer := p.transfers[0]
+	p.transfers = slices.Delete(p.transfers, 0, 1)
+	previousSize := t.chargedSize
+	transfer.Send()
+	size := t.chargedSize - previousSize
+	t.Charge(max(minTransferSize-size, 0))
+
+	p.virtualStart += transfer.getCost(size) / getShare(p)
+	t.virtualTime += transfer.getCost(size) / activeShare
+	if len(p.transfers) == 0 {
+		t.cancelTransfers(p)
+	}
+}
+
+// newShareFunction returns the share of each peer. Outsiders divide one minShare, because they can connect under any number of keys.
+func (t *Table) newShareFunction() func(*Peer) float64 {
+	outsiderCount := 0
+	for _, p := range t.backlogged {
+		if !p.IsInMesh {
+			outsiderCount++
+		}
+	}
+	return func(p *Peer) float64 {
+		if !p.IsInMesh {
+			return t.minShare / float64(max(outsiderCount, 1))
+		}
+		return max(p.share, t.minShare)
+	}
+}
+
+func (f *flow) getVirtualEnd(share float64) float64 {
+	next := &f.transfers[0]
+	return f.virtualStart + next.getCost(next.Size)/share
+}
+
+func (t *Table) cancelTransfers(p *Peer) {
+	p.transfers = nil
+	t.backlogged = slices.DeleteFunc(t.backlogged, func(other *Peer) bool { return other == p })
+}
