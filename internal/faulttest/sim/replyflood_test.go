@@ -47,7 +47,7 @@ func (s *script) sendFromAllFaulty(config *sim.Config, target int, arrivalAt tim
 	}
 }
 
-// Just before the target reveals in round 2, each faulty member requests the seal and the commits, within its own limits.
+// Just before the target reveals in round 2, each faulty member requests the seal, the commits and the reveals of round 1.
 // The limits are per peer, so the replies grow with the number of faulty members, which the weight budget does not bound.
 func TestRequestsOfManyLightMembersCannotExcludeAReveal(t *testing.T) {
 	t.Parallel()
@@ -71,6 +71,7 @@ func TestRequestsOfManyLightMembersCannotExcludeAReveal(t *testing.T) {
 				blockRequest := &wire.Message{Height: sealHeight, Body: &wire.Message_BlockRequest{BlockRequest: holdings}}
 				requests := slices.Repeat([]*wire.Message{blockRequest}, 3)
 				requests = append(requests, newEntryRequests(sealHeight, s.listHonestNodes())...)
+				requests = append(requests, newEntryRequests(sealHeight-1, s.listHonestNodes())...)
 				s.sendFromAllFaulty(config, target, 2*period+250*time.Millisecond, requests)
 			}
 			s.voteForFirstFrozenSet(splitHeight)

@@ -10,9 +10,32 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
+// maxRejoinRetransmissions bounds how long a member stays passive after it was behind: the last round to fetch, and the one in progress.
+const maxRejoinRetransmissions = 2
+
 // isBehind reports whether an honest member is more than a round ahead.
 func (r *Replica) isBehind() bool {
 	return r.members.IsHonestMemberAbove(r.current.number + maxBufferedHeights)
+}
+
+// advanceRejoin keeps a member that was behind passive until it is between rounds. Its late commit would split the frozen sets,
+// and the delayed round would make it late again. It rejoins earlier if the round in progress needs it, or may.
+func (r *Replica) advanceRejoin() {
+	switch {
+	case r.isBehind():
+		r.rejoinAt = r.clock.Now + maxRejoinRetransmissions*r.members.Timing.Retransmission
+	case r.rejoinAt == 0:
+	case !r.hasPulsed() || r.clock.HasReached(r.rejoinAt) || r.isNeededForQuorum():
+		r.rejoinAt = 0
+	default:
+		r.clock.ScheduleAt(r.rejoinAt)
+	}
+}
+
+// isNeededForQuorum reports whether the other voting members are no quorum. Faulty members can hide that until rejoinAt.
+func (r *Replica) isNeededForQuorum() bool {
+	others := r.members.FindResponsive(r.tip.Header.Round).Intersect(r.members.Others)
+	return !r.members.Committee.IsQuorum(r.members.Committee.SumWeights(others))
 }
 
 func (r *Replica) advanceSync() {
