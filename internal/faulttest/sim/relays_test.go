@@ -97,8 +97,9 @@ type relayAttack struct {
 	emptyAnnouncerCount, viewCount, revealsPerView int
 
 	hasAnnounced bool
-	attackedView uint32
-	targets      []int
+	// firstView and attackedView are the lowest and the highest view with an honest proposal.
+	firstView, attackedView uint32
+	targets                 []int
 }
 
 func newRelayAttack(faultyCount int, seed uint64) *relayAttack {
@@ -116,6 +117,7 @@ func newRelayAttack(faultyCount int, seed uint64) *relayAttack {
 			a.supplyLeader(from)
 		}
 		if view := message.GetProposal().GetView(); view > a.attackedView {
+			a.firstView = cmp.Or(a.firstView, view)
 			a.attackedView = view
 			a.delayFetch(from)
 		}
@@ -163,7 +165,7 @@ func (a *relayAttack) requireFirstHonestLeader(t *testing.T) {
 	published := runAttack(t, a.config).FindRound(2)
 	require.NotNil(t, published, "round 2 is unpublished at its deadline")
 	t.Logf("view %d, price age %v", published.Round.Certificate.View, getPriceAge(published))
-	require.Len(t, a.targets, 1, "views with an honest proposal")
+	require.Equal(t, a.firstView, published.Round.Certificate.View)
 }
 
 // With 4 empty announcements, 87 reveals count as missing and there are 85 relays.

@@ -152,7 +152,7 @@ func TestEachOfManyMissingRevealsHasEightRelays(t *testing.T) {
 	for _, messages := range h.takeMessages() {
 		request := messages[0].GetRelayRequest()
 		authors := slices.Collect(chain.Bitmap(request.GetMembers()).All())
-		require.Len(t, request.GetEntries(), len(authors))
+		require.Len(t, messages[1:], len(authors), "the reveals follow the request")
 		for _, author := range authors {
 			relayCounts[author]++
 		}
@@ -166,10 +166,8 @@ func TestRelayServesOneBoundedRequestOfTheLeaderPerView(t *testing.T) {
 	h.announceSet(listMembers(10))
 	request := func(sender int, authors ...int) {
 		description := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: h.members.NewBitmap(authors...)}
-		for _, author := range authors {
-			description.Entries = append(description.Entries, h.reveals[author])
-		}
 		h.ReceiveRelayRequest(sender, description)
+		h.deliverReveals(slices.DeleteFunc(authors, h.pool.Members.Has)...)
 	}
 	countRelayed := func(view uint32) int {
 		h.RelayFor(leader, view)

@@ -102,6 +102,7 @@ func (e *Exchange) NoteArrivals() {
 		e.arrivalCount = count
 		e.lastArrivalAt = e.members.Clock.Now
 	}
+	e.announceHoldings()
 }
 
 func (e *Exchange) findIdleTime() time.Duration { return e.lastArrivalAt + e.members.Timing.Idle }

@@ -1,10 +1,10 @@
 package broadcast
 
 import (
+	"math"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -14,8 +14,6 @@ const (
 	maxDirectSize = 512 << 10
 	// relayCount relays of one reveal are all faulty in 1 of 6,500 cases, if a third of the weight is.
 	relayCount = 8
-	// maxRelayRequestsSize bounds the reveals that a leader sends to relays ahead of its proposal: 126 ms of that uplink.
-	maxRelayRequestsSize = 1536 << 10
 )
 
 // Spread has relays send the reveals of block that announcers lack, if they are too many for this member's uplink
@@ -28,7 +26,7 @@ func (e *Exchange) Spread(block *pool.Block) (isRelayed bool) {
 
 	for relay, authors := range e.assignRelays(missing) {
 		if authors != nil {
-			e.sendRelayRequest(relay, e.members.NewBitmap(authors...))
+			e.sendRelayRequest(relay, authors)
 		}
 	}
 	return true
@@ -40,7 +38,7 @@ func (e *Exchange) fitsProposals(block *pool.Block) bool {
 		return true
 	}
 	for member := range e.Announcers.All() {
-		missing := e.listMissingEntries(block, e.senders[member].announcement.Description)
+		missing := e.listMissingEntries(block, e.senders[member].holdings)
 		if sumEntrySizes(missing) > e.getAttachedSizeLimit() {
 			return false
 		}
@@ -48,29 +46,26 @@ func (e *Exchange) fitsProposals(block *pool.Block) bool {
 	return true
 }
 
-// assignRelays returns the authors that each member relays, at most relayCount. Every reveal gets a relay before any gets
-// its next, so that many or large missing reveals get fewer relays each.
+// assignRelays returns the authors that each member relays. Every reveal gets a relay before any gets its next, and the
+// leader sends them in that order, so the reveals have spread long before it has sent every copy.
 func (e *Exchange) assignRelays(missing []int) (assignments [][]int) {
 	assignments = make([][]int, len(e.senders))
-	attachedSize := 0
-	for index, author := range slices.Repeat(missing, relayCount) {
-		if index >= len(missing) && attachedSize > maxRelayRequestsSize {
-			break
-		}
-
+	for _, author := range slices.Repeat(missing, relayCount) {
 		relay := e.drawRelay(func(announcer int) bool {
-			return len(assignments[announcer]) < relayCount && !slices.Contains(assignments[announcer], author)
+			return len(assignments[announcer]) < e.getRelayCapacity(announcer) && !slices.Contains(assignments[announcer], author)
 		})
-		if relay < 0 {
-			continue
-		}
-
-		assignments[relay] = append(assignments[relay], author)
-		if !e.getAnnouncedSet(relay).Has(author) {
-			attachedSize += len(e.pool.GetEntry(author).Encoded)
+		if relay >= 0 {
+			assignments[relay] = append(assignments[relay], author)
 		}
 	}
 	return assignments
+}
+
+// getRelayCapacity returns how many reveals member relays per view: relayCount at the mean weight. It bounds the copies
+// that a faulty leader can have sent to one member. With equal capacities, light faulty members would get most reveals.
+func (e *Exchange) getRelayCapacity(member int) int {
+	share := float64(e.members.GetWeight(member)) / float64(e.members.Committee.TotalWeight())
+	return max(int(math.Round(share*float64(relayCount*len(e.senders)))), 1)
 }
 
 // drawRelay returns an announcer that isEligible accepts, or -1. The draw is by weight, because faulty members can be the majority.
@@ -107,56 +102,45 @@ func (e *Exchange) findMissingReveals(block *pool.Block) (authors []int, size in
 func (e *Exchange) findAnnouncersWithout(author int) chain.Bitmap {
 	announcers := e.members.NewBitmap()
 	for member := range e.Announcers.All() {
-		if !e.getAnnouncedSet(member).Has(author) {
+		if !e.getHeldSet(member).Has(author) {
 			announcers.Set(member)
 		}
 	}
 	return announcers
 }
 
-func (e *Exchange) getAnnouncedSet(member int) chain.Bitmap {
-	return e.senders[member].announcement.Description.GetMembers()
-}
-
-func (e *Exchange) sendRelayRequest(relay int, authors chain.Bitmap) {
-	request := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: authors}
-	size := 0
-	for author := range authors.Subtract(e.getAnnouncedSet(relay)).All() {
-		encoded := e.pool.GetEntry(author).Encoded
-		size += len(encoded)
-		if size <= maxAttachedSize {
-			request.Entries = append(request.Entries, encoded)
-		}
-	}
-	message := &wire.Message{Height: e.height, Body: &wire.Message_RelayRequest{RelayRequest: request}}
-	e.members.ScheduleMessage(e.members.Peers[relay], peers.Transfer{Kind: peers.TransferRelayRequest, IsUrgent: true}, message)
+// sendRelayRequest names the reveals that relay is to send, and streams it those that it lacks.
+func (e *Exchange) sendRelayRequest(relay int, authors []int) {
+	request := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: e.members.NewBitmap(authors...)}
+	e.members.Send(e.members.Peers[relay], &wire.Message{Height: e.height, Body: &wire.Message_RelayRequest{RelayRequest: request}})
+	e.streamEntries(relay, slices.DeleteFunc(authors, e.getHeldSet(relay).Has))
 }
 
 // ReceiveRelayRequest keeps member's newest request until member is known to lead.
 func (e *Exchange) ReceiveRelayRequest(member int, request *wire.Block) {
-	if e.pool.IsSeal() || !request.IsWellFormed(len(e.members.Peers)) || chain.Bitmap(request.GetMembers()).Count() > relayCount {
+	authors := chain.Bitmap(request.GetMembers())
+	isMalformed := e.pool.IsSeal() || e.members.Self < 0 || !request.IsWellFormed(len(e.members.Peers))
+	if isMalformed || authors.Count() > e.getRelayCapacity(e.members.Self) {
 		e.members.ReportDrop(wire.DropMalformed)
 		return
 	}
-	e.senders[member].relayRequest = request
+	e.senders[member].relayRequest = authors
 }
 
-// RelayFor serves one request of the leader of view. Each reveal is relayed once per height.
+// RelayFor accepts one request of the leader of view, and relays the assigned reveals that have arrived, each once per height.
 func (e *Exchange) RelayFor(leader int, view uint32) {
-	from := &e.senders[leader]
-	if from.relayRequest == nil || from.relayedView >= view {
-		return
-	}
-	request := from.relayRequest
-	from.relayRequest = nil
-	from.relayedView = view
-	if err := e.pool.AddMissing(request.GetEntries()); err != nil {
-		e.members.ReportDrop(wire.DropInvalid)
+	if from := &e.senders[leader]; from.relayRequest != nil && from.relayedView < view {
+		e.assigned = e.assigned.Union(from.relayRequest)
+		from.relayRequest = nil
+		from.relayedView = view
 	}
 
-	authors := e.pool.Members.Intersect(request.GetMembers()).Subtract(e.relayed)
+	authors := e.assigned.Intersect(e.pool.Members).Subtract(e.relayed)
+	if authors.Count() == 0 {
+		return
+	}
 	e.relayed = e.relayed.Union(authors)
 	for member := range e.Announcers.All() {
-		e.streamEntries(member, authors.Subtract(e.getAnnouncedSet(member)))
+		e.streamEntries(member, e.shuffleAuthors(authors.Subtract(e.getHeldSet(member))))
 	}
 }

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -11,54 +12,71 @@ import (
 
 // entryStream holds the entries that wait for the uplink to one member, whether it has requested them or they are relayed.
 type entryStream struct {
-	pending chain.Bitmap
+	// pending lists their authors, in the order of sending.
+	pending []int
 	// sent entries have left since sentSince, and are probably in transit.
 	sent      chain.Bitmap
 	sentSince time.Duration
 }
 
 // streamEntries sends member the held entries of authors, each at most once per connection and Timing.Retransmission.
-func (e *Exchange) streamEntries(member int, authors chain.Bitmap) {
+func (e *Exchange) streamEntries(member int, authors []int) {
 	m := e.members
 	stream := &e.senders[member].stream
-	if stream.pending == nil {
-		stream.pending = m.NewBitmap()
-	}
 	mayBeLost := m.Peers[member].ConnectedAt >= stream.sentSince || m.Clock.HasReached(stream.sentSince+m.Timing.Retransmission)
 	if mayBeLost {
 		stream.sent = m.NewBitmap()
 		stream.sentSince = m.Clock.Now
 	}
 
-	stream.pending = stream.pending.Union(authors.Intersect(e.pool.Members).Subtract(stream.sent))
+	skipped := stream.sent.Union(m.NewBitmap(stream.pending...))
+	for _, author := range authors {
+		if !skipped.Has(author) {
+			stream.pending = append(stream.pending, author)
+		}
+	}
 	e.scheduleNextEntry(member)
 }
 
-// scheduleNextEntry draws the entry at random, so that the streams of several holders complement each other.
+// shuffleAuthors lists authors in random order, so that the streams of several holders complement each other.
+func (e *Exchange) shuffleAuthors(authors chain.Bitmap) []int {
+	list := slices.Collect(authors.All())
+	if len(list) > 1 {
+		e.getRandom().Shuffle(len(list), reflect.Swapper(list))
+	}
+	return list
+}
+
 func (e *Exchange) scheduleNextEntry(member int) {
 	to := &e.senders[member]
-	authors := slices.Collect(to.stream.pending.All())
-	if len(authors) == 0 {
+	if len(to.stream.pending) == 0 {
 		return
 	}
-	author := authors[e.getRandom().IntN(len(authors))]
-	encoded := e.pool.GetEntry(author).Encoded
-
-	peer := e.members.Peers[member]
-	e.members.Schedule(peer, peers.Transfer{
+	author := to.stream.pending[0]
+	e.members.Schedule(e.members.Peers[member], peers.Transfer{
 		Kind:     e.chooseKind(peers.TransferCommits, peers.TransferReveals),
-		Size:     len(encoded),
+		Size:     len(e.pool.GetEntry(author).Encoded),
 		IsUrgent: to.unsentOffer.Has(author),
-		Send: func() {
-			e.members.Send(peer, wire.NewEntryMessage(e.height, encoded))
-			to.stream.pending.Clear(author)
-			to.stream.sent.Set(author)
-			if to.unsentOffer.Has(author) {
-				to.unsentOffer.Clear(author)
-			}
-			e.scheduleNextEntry(member)
-		},
+		Send:     func() { e.sendNextEntry(member) },
 	})
+}
+
+func (e *Exchange) sendNextEntry(member int) {
+	to := &e.senders[member]
+	// updateHoldings may have emptied the stream.
+	if len(to.stream.pending) == 0 {
+		return
+	}
+
+	author := to.stream.pending[0]
+	to.stream.pending = to.stream.pending[1:]
+	to.stream.sent.Set(author)
+	if to.unsentOffer.Has(author) {
+		to.unsentOffer.Clear(author)
+	}
+
+	e.members.Send(e.members.Peers[member], wire.NewEntryMessage(e.height, e.pool.GetEntry(author).Encoded))
+	e.scheduleNextEntry(member)
 }
 
 // chooseKind keeps the transfers of a round's two heights from replacing each other.

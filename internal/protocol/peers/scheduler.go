@@ -32,7 +32,6 @@ type TransferKind int
 // The kinds.
 const (
 	TransferProposal TransferKind = iota
-	TransferRelayRequest
 	TransferOffer
 	TransferRecovery
 	TransferState
