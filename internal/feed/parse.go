@@ -3,7 +3,7 @@ package feed
 import (
 	"cmp"
 	"fmt"
-	"hash/maphash"
+	"hash/crc32"
 	"math"
 	"regexp"
 	"slices"
@@ -29,10 +29,7 @@ const (
 	maxUnixSeconds = 1e11
 )
 
-var (
-	rateLimitPattern = regexp.MustCompile(`(?i)\b429\b|too many requests|rate.?limit`)
-	fingerprintSeed  = maphash.MakeSeed()
-)
+var rateLimitPattern = regexp.MustCompile(`(?i)\b429\b|too many requests|rate.?limit`)
 
 // entry is one quote of a response or a stream.
 type entry struct {
@@ -179,14 +176,14 @@ func (p *entryParser) parseEntry(key, value string) entry {
 	return parsed
 }
 
-// parseSize returns a hash of a value that is not a finite number, so that its changes still count.
+// parseSize returns a hash of a value that is not a finite number, so that its changes still count. A restart must not change it.
 func parseSize(value string) float64 {
 	if value == "" {
 		return 0
 	}
 	size, err := strconv.ParseFloat(getText(value), 64)
 	if err != nil || !(math.Abs(size) < maxValue*maxValue) {
-		return float64(uint32(maphash.String(fingerprintSeed, value)))
+		return float64(crc32.ChecksumIEEE([]byte(value)))
 	}
 	return size
 }

@@ -85,6 +85,7 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 		observation.Book = received.Book
 		observation.Timestamp = received.timestamp
 		observation.After = current.ObservedAt
+		observation.FollowsGap = current.dropReason == liveness.StateNoMessage
 		t.applyObservation(current, &observation)
 	}
 

@@ -55,6 +55,7 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 	// The first message after a gap is a snapshot, whose content may be as old as the gap.
 	if q.dropReason != liveness.StateNone {
 		observation.After = q.ObservedAt
+		observation.FollowsGap = true
 	}
 	t.applyObservation(q, &observation)
 }
@@ -67,9 +68,7 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 	if q == nil {
 		return
 	}
-	if q.dropReason == liveness.StateNone {
-		q.ObservedAt = max(q.ObservedAt, t.ObservedAt)
-	}
+	t.applyHeartbeat(q)
 	switch reason {
 	case stream.ReasonRejected:
 		q.dropReason = liveness.StateUnlisted
@@ -79,6 +78,13 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 		q.dropReason = liveness.StateInvalidBook
 	default:
 		q.dropReason = StateFailed
+	}
+}
+
+// applyHeartbeat records in q that the last heartbeat has confirmed it, unless it is withdrawn.
+func (t *quoteTable) applyHeartbeat(q *quote) {
+	if q.dropReason == liveness.StateNone {
+		q.ObservedAt = max(q.ObservedAt, t.ObservedAt)
 	}
 }
 

@@ -71,7 +71,9 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	if d.feed,
-		err = feed.New(h.Config.Feed, feed.Options{Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry}); err != nil {
+		err = feed.New(h.Config.Feed, feed.Options{
+		Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry, StateDirectory: h.DataDirectory,
+	}); err != nil {
 		return err
 	}
 	if err := d.restoreMachine(h, recovery); err != nil {

@@ -25,7 +25,7 @@ var groupWindowFactors = [...]time.Duration{1, 4, 16}
 // regularity is a moving average of whether a quote changed within a window. It starts with one silent window.
 type regularity struct {
 	activeShare float32
-	windowCount int32
+	windowCount int
 }
 
 func (r *regularity) isRegular() bool { return r.activeShare >= 1-maxRegularSilentShare }
@@ -58,12 +58,17 @@ func (r *Reader) DetectPartialFreeze(quotes []*Quote) {
 	}
 }
 
-// getActivity is 1 if q was updated within window, and otherwise 0.
+func (r *Reader) isSilent(q *Quote, window time.Duration) bool {
+	return q.update.getSilence(&r.Timing, r.getObservedAt(q)) > window
+}
+
+// getActivity is 0 if q is known to have been silent for window, and otherwise 1. The updates in a gap are all dated at its start,
+// which would look like a common freeze.
 func (r *Reader) getActivity(q *Quote, window time.Duration) float32 {
-	if q.update.getSilence(&r.Timing, r.getObservedAt(q)) > window {
-		return 0
+	if !r.isSilent(q, window) || q.isUpdateInGap && r.Now.Sub(q.update.seenAt) <= window {
+		return 1
 	}
-	return 1
+	return 0
 }
 
 // isGroupSilent reports whether many more regular quotes are silent than expected.
@@ -84,7 +89,7 @@ func (r *Reader) isGroupSilent(quotes []*Quote, scale int, window time.Duration)
 
 func (r *Reader) markSilentQuotes(quotes []*Quote, scale int, window time.Duration) {
 	for _, q := range quotes {
-		if q.frozenBy == 0 && r.getActivity(q, window) == 0 {
+		if q.frozenBy == 0 && r.isSilent(q, window) {
 			q.frozenBy = r.Now.Add(-window)
 			q.showsFreeze = q.regularity[scale].isRegular()
 		}

@@ -14,6 +14,8 @@ const (
 	maxBusySilence = 7 * time.Second
 	// minRobustBucketCount is the history from which the longest silence, which may have been a freeze, is ignored.
 	minRobustBucketCount = 4
+	// maxProvisionalTimeout bounds the extension of a timeout that rests on a short history.
+	maxProvisionalTimeout = 170 * time.Second
 )
 
 // event is something that happened between two observations.
@@ -72,12 +74,20 @@ func (h *silenceHistory) computeQuoteTimeout() time.Duration {
 
 	switch {
 	case h.bucketCount < minRobustBucketCount:
-		return timeoutFactor * all.first
+		return h.extendTimeout(timeoutFactor * all.first)
 	case freezeCount > 1 && 3*freezeCount <= min(h.bucketCount, silenceBucketCount) && short.second <= maxBusySilence:
 		// Rare long silences of a busy quote were freezes. If they were learned, its next freeze would stay priced.
 		return timeoutFactor * short.second
 	}
-	return timeoutFactor * all.second
+	return h.extendTimeout(timeoutFactor * all.second)
+}
+
+// extendTimeout scales timeout by the unused part of the history, which may cover only one burst. It does not extend that of a busy quote.
+func (h *silenceHistory) extendTimeout(timeout time.Duration) time.Duration {
+	if timeout <= timeoutFactor*maxBusySilence || timeout >= maxProvisionalTimeout {
+		return timeout
+	}
+	return min(maxProvisionalTimeout, timeout*silenceBucketCount/time.Duration(min(h.bucketCount, silenceBucketCount)))
 }
 
 type longestTwo struct{ first, second time.Duration }

@@ -1,0 +1,149 @@
+package feed_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed"
+	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/market"
+)
+
+const committeeStep = 200 * time.Millisecond
+
+// committeeTest passes the simulator's books to the stream handlers of several feeds, without the cost of sockets and JSON.
+type committeeTest struct {
+	market  *market.Market
+	period  time.Duration
+	views   []*market.View
+	sent    [][]market.Quote
+	members []*member
+}
+
+type member struct {
+	feed    *feed.Feed
+	vendors []int
+	// isSubscribed is false until the member has received its snapshots.
+	isSubscribed   bool
+	stateDirectory string
+}
+
+func newCommitteeTest(t *testing.T, config market.Config, period time.Duration) *committeeTest {
+	simulator, err := market.New(config)
+	require.NoError(t, err)
+	c := &committeeTest{market: simulator, period: period, sent: make([][]market.Quote, config.Vendors)}
+	for vendor := range config.Vendors {
+		c.views = append(c.views, simulator.NewView(vendor, 0))
+		c.sent[vendor] = slices.Clone(c.views[vendor].ComputeQuotes(time.Now()))
+	}
+	return c
+}
+
+func (c *committeeTest) startMember(t *testing.T, validatorIndex int, stateDirectory string) *member {
+	options := feed.Options{Period: c.period, StateDirectory: stateDirectory}
+	started, err := feed.New(c.market.FeedConfig("http://127.0.0.1", validatorIndex), options)
+	require.NoError(t, err)
+	started.SetPairs(c.market.Pairs())
+	return &member{feed: started, stateDirectory: stateDirectory, vendors: c.market.ValidatorVendors(validatorIndex)}
+}
+
+func (c *committeeTest) runUntil(end time.Time) {
+	for time.Now().Before(end) {
+		time.Sleep(committeeStep)
+		for vendor := range c.views {
+			c.publishQuotes(vendor)
+		}
+		for _, receiver := range c.members {
+			receiver.isSubscribed = true
+		}
+	}
+}
+
+func (c *committeeTest) publishQuotes(vendor int) {
+	now := time.Now()
+	quotes := c.views[vendor].ComputeQuotes(now)
+	var allIndexes, changedIndexes []int
+	for index, quote := range quotes {
+		allIndexes = append(allIndexes, index)
+		if sent := c.sent[vendor][index]; quote.Bid != sent.Bid || quote.Ask != sent.Ask || quote.BidSize != sent.BidSize {
+			changedIndexes = append(changedIndexes, index)
+		}
+	}
+	copy(c.sent[vendor], quotes)
+
+	for _, receiver := range c.members {
+		sourceIndex := slices.Index(receiver.vendors, vendor)
+		if sourceIndex < 0 {
+			continue
+		}
+		handler, protocol, getSymbol := feed.GetStream(receiver.feed, sourceIndex)
+		indexes := changedIndexes
+		if !receiver.isSubscribed && protocol != "binance" {
+			indexes = allIndexes
+		}
+		for _, index := range indexes {
+			quote := &quotes[index]
+			message := stream.Quote{
+				Symbol: getSymbol(index), Bid: quote.Bid, Ask: quote.Ask, BidSize: quote.BidSize, AskSize: quote.AskSize, ReceivedAt: now,
+			}
+			if protocol != "binance" {
+				message.Timestamp = time.UnixMilli(quote.TimestampMs)
+			}
+			handler.HandleQuote(message)
+		}
+		handler.HandleHeartbeat(now)
+	}
+}
+
+// countAbstentions samples every member in each of roundCount rounds.
+func (c *committeeTest) countAbstentions(roundCount int) (abstentionCount int) {
+	for range roundCount {
+		c.runUntil(time.Now().Add(c.period))
+		for _, sampled := range c.members {
+			prices := sampled.feed.Sample(c.market.Pairs())
+			abstentionCount += len(slices.DeleteFunc(prices, func(price chain.Price) bool { return price != chain.NoPrice }))
+		}
+	}
+	return abstentionCount
+}
+
+// startCommitteeTest starts four members on the market of oracle-check, at a period of 3 s. A round has 1,600 reports.
+func startCommitteeTest(t *testing.T) *committeeTest {
+	config := market.NewStreamingConfig()
+	config.Vendors = 10
+	config.SourcesPerValidator = 5
+	c := newCommitteeTest(t, config, 3*time.Second)
+	for index := range 4 {
+		c.members = append(c.members, c.startMember(t, index, t.TempDir()))
+	}
+	return c
+}
+
+// The last save precedes the restart by a whole save interval and 12 s of downtime.
+func TestQuietPairsStayPricedAcrossAPowerLoss(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startCommitteeTest(t)
+		require.Greater(t, c.countAbstentions(5), 200, "abstentions in the first five rounds without history")
+		c.countAbstentions(15)
+		abstentionCount := c.countAbstentions(60)
+		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4", abstentionCount)
+		require.Less(t, abstentionCount, 96)
+
+		for _, saved := range c.members {
+			feed.SaveState(saved.feed)
+		}
+		c.runUntil(time.Now().Add(27 * time.Second))
+		for index, stopped := range c.members {
+			c.members[index] = c.startMember(t, index, stopped.stateDirectory)
+		}
+		abstentionCount = c.countAbstentions(5)
+		t.Logf("%d of 8,000 reports were abstentions in the first five rounds after the restart", abstentionCount)
+		require.Less(t, abstentionCount, 40)
+	})
+}

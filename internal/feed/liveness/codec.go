@@ -1,0 +1,196 @@
+package liveness
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+// Codec encodes or decodes histories. One function lists the fields of a type for both directions, so the two cannot differ.
+// An instant is stored as its age in milliseconds, rounded up, because the monotonic clock does not outlive the process.
+type Codec struct {
+	// Data is the output of an encoder, or the remaining input of a decoder.
+	Data []byte
+	// SavedAt is the instant of the encoding, on the clock of the present process.
+	SavedAt Instant
+	// IsDecoder selects the direction. A decoder sets IsInvalid if Data is too short or has a value out of range.
+	IsDecoder, IsInvalid bool
+}
+
+func (c *Codec) codeInteger(value *int64) {
+	if !c.IsDecoder {
+		c.Data = binary.AppendVarint(c.Data, *value)
+		return
+	}
+	var length int
+	*value, length = binary.Varint(c.Data)
+	c.IsInvalid = c.IsInvalid || length <= 0
+	c.Data = c.Data[max(0, length):]
+}
+
+// CodeCount codes a value in [0, maxCount].
+func (c *Codec) CodeCount(count *int, maxCount int) {
+	value := int64(min(*count, maxCount))
+	c.codeInteger(&value)
+	if value < 0 || value > int64(maxCount) {
+		c.IsInvalid = true
+	} else if c.IsDecoder {
+		*count = int(value)
+	}
+}
+
+// CodeString codes a string of any length.
+func (c *Codec) CodeString(text *string) {
+	length := len(*text)
+	if !c.IsDecoder {
+		c.CodeCount(&length, math.MaxInt)
+		c.Data = append(c.Data, *text...)
+		return
+	}
+	c.CodeCount(&length, len(c.Data))
+	*text = string(c.takeBytes(length))
+}
+
+// takeBytes returns zeros if Data is too short.
+func (c *Codec) takeBytes(length int) []byte {
+	if length > len(c.Data) {
+		c.IsInvalid = true
+		return make([]byte, length)
+	}
+	taken := c.Data[:length]
+	c.Data = c.Data[length:]
+	return taken
+}
+
+func (c *Codec) codeWord(value *uint32) {
+	if c.IsDecoder {
+		*value = binary.LittleEndian.Uint32(c.takeBytes(4))
+	} else {
+		c.Data = binary.LittleEndian.AppendUint32(c.Data, *value)
+	}
+}
+
+func (c *Codec) codeFloats(values ...*float64) {
+	for _, value := range values {
+		if c.IsDecoder {
+			*value = math.Float64frombits(binary.LittleEndian.Uint64(c.takeBytes(8)))
+		} else {
+			c.Data = binary.LittleEndian.AppendUint64(c.Data, math.Float64bits(*value))
+		}
+	}
+}
+
+func (c *Codec) codeFlags(flags ...*bool) {
+	bitmap := 0
+	for index, flag := range flags {
+		if *flag {
+			bitmap |= 1 << index
+		}
+	}
+	c.CodeCount(&bitmap, 1<<len(flags)-1)
+	for index, flag := range flags {
+		*flag = bitmap&(1<<index) != 0
+	}
+}
+
+func (c *Codec) codeDurations(durations ...*time.Duration) {
+	for _, duration := range durations {
+		milliseconds := duration.Milliseconds()
+		c.codeInteger(&milliseconds)
+		if c.IsDecoder {
+			*duration = time.Duration(milliseconds) * time.Millisecond
+		}
+	}
+}
+
+// codeInstants stores 0 for the zero instant, and otherwise 1 more than the age.
+func (c *Codec) codeInstants(instants ...*Instant) {
+	for _, instant := range instants {
+		var stored int64
+		if *instant != 0 {
+			stored = 1 + (max(0, c.SavedAt.Sub(*instant)) + time.Millisecond - 1).Milliseconds()
+		}
+		c.codeInteger(&stored)
+		if c.IsDecoder && stored > 0 {
+			*instant = max(1, c.SavedAt.Add(-time.Duration(stored-1)*time.Millisecond))
+		}
+	}
+}
+
+func (c *Codec) codeTimestamp(timestamp *time.Time) {
+	seconds, nanoseconds := timestamp.Unix(), int64(timestamp.Nanosecond())
+	c.codeInteger(&seconds)
+	c.codeInteger(&nanoseconds)
+	if c.IsDecoder {
+		*timestamp = time.Unix(seconds, nanoseconds)
+	}
+}
+
+// CodeSource omits the delays, which a step of the wall clock between two processes would falsify. A decoder requires a zero value.
+func (c *Codec) CodeSource(s *Source) {
+	c.codeInstants(&s.change.after, &s.change.seenAt, &s.stalledUntil, &s.refutedAt)
+	for scale := range s.measuredAt {
+		c.codeInstants(&s.measuredAt[scale])
+	}
+	c.codeDurations(&s.timeout)
+	c.codeFlags(&s.keepsTimestamps)
+	c.codeSilences(&s.silences)
+}
+
+// CodeQuote encodes a quote that has an observation, or decodes into a zero value.
+func (c *Codec) CodeQuote(q *Quote) {
+	c.codeFloats(&q.book.Bid, &q.book.Ask, &q.book.Sizes[0], &q.book.Sizes[1])
+	c.codeInstants(&q.ObservedAt, &q.update.after, &q.update.seenAt, &q.change.after, &q.change.seenAt,
+		&q.newOrderAfter, &q.validAt, &q.frozenBy, &q.constantSince)
+	c.codeDurations(&q.timeout, &q.delay.absolute, &q.delay.lag, &q.delay.clockLead)
+	c.codeFlags(&q.showsFreeze, &q.hasEventTimes, &q.isUpdateInGap)
+	c.CodeCount(&q.passiveUpdateCount, math.MaxInt32)
+	c.codeTimestamp(&q.timestamp)
+
+	for scale := range q.regularity {
+		share := math.Float32bits(q.regularity[scale].activeShare)
+		c.codeWord(&share)
+		q.regularity[scale].activeShare = math.Float32frombits(share)
+		c.CodeCount(&q.regularity[scale].windowCount, regularityWindowCount)
+	}
+	c.CodeCount(&q.fingerprintIndex, fingerprintCount-1)
+	for index := range q.fingerprints {
+		c.codeWord(&q.fingerprints[index])
+	}
+	c.codeSilences(&q.silences)
+
+	if c.IsDecoder {
+		q.moves = &moveHistory{}
+	}
+	c.codeMoves(q.moves)
+}
+
+func (c *Codec) codeSilences(h *silenceHistory) {
+	c.codeInstants(&h.bucketStart)
+	c.CodeCount(&h.bucketCount, math.MaxInt32)
+	for index := range h.buckets {
+		c.codeDurations(&h.buckets[index])
+	}
+}
+
+// codeMoves does not write to h in an encoder, because readings share it.
+func (c *Codec) codeMoves(h *moveHistory) {
+	c.codeInstants(&h.movedAt, &h.crashedAt, &h.jumpedAt, &h.crashOrigin.at)
+	c.codeFloats(&h.crashOrigin.midpoint, &h.logJumpSum)
+
+	lastIndex := max(0, len(h.moves)-1)
+	c.CodeCount(&lastIndex, maxMoveCount-1)
+	if c.IsDecoder {
+		h.moves = make([]move, lastIndex+1)
+	}
+	for index := range h.moves {
+		c.codeInstants(&h.moves[index].at)
+		c.codeFloats(&h.moves[index].midpoint)
+	}
+}
+
+// CodeAgreement encodes a, or decodes into a zero value.
+func (c *Codec) CodeAgreement(a *Agreement) {
+	c.codeFloats(&a.value, &a.margin)
+	c.codeInstants(&a.at)
+}

@@ -1,0 +1,69 @@
+package liveness
+
+import (
+	"reflect"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fillFields gives every field a valid non-zero value, so that a field which the codec omits fails the comparison.
+func fillFields(value reflect.Value, counter *int64) {
+	value = reflect.NewAt(value.Type(), unsafe.Pointer(value.UnsafeAddr())).Elem()
+	*counter++
+	switch kind := value.Kind(); {
+	case value.Type() == reflect.TypeFor[time.Time]():
+		value.Set(reflect.ValueOf(time.Unix(*counter, *counter)))
+	case kind == reflect.Struct:
+		for index := range value.NumField() {
+			fillFields(value.Field(index), counter)
+		}
+	case kind == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillFields(value.Elem(), counter)
+	case kind == reflect.Slice || kind == reflect.Array:
+		if kind == reflect.Slice {
+			value.Set(reflect.MakeSlice(value.Type(), maxMoveCount, maxMoveCount))
+		}
+		for index := range value.Len() {
+			fillFields(value.Index(index), counter)
+		}
+	case kind == reflect.Bool:
+		value.SetBool(true)
+	case kind == reflect.Int64:
+		value.SetInt(*counter * int64(time.Millisecond))
+	default:
+		value.Set(reflect.ValueOf(1 + *counter%(fingerprintCount-1)).Convert(value.Type()))
+	}
+}
+
+func TestCodecRestoresEveryField(t *testing.T) {
+	type histories struct {
+		source    Source
+		quote     Quote
+		agreement Agreement
+	}
+	codeHistories := func(c *Codec, h *histories) {
+		c.CodeSource(&h.source)
+		c.CodeQuote(&h.quote)
+		c.CodeAgreement(&h.agreement)
+	}
+	var saved, restored histories
+	fillFields(reflect.ValueOf(&saved).Elem(), new(int64))
+
+	encoder := &Codec{SavedAt: Instant(time.Hour)}
+	codeHistories(encoder, &saved)
+	decoder := &Codec{Data: encoder.Data, SavedAt: encoder.SavedAt, IsDecoder: true}
+	codeHistories(decoder, &restored)
+	require.False(t, decoder.IsInvalid)
+	require.Empty(t, decoder.Data)
+
+	// The next response or heartbeat sets these.
+	saved.source.ObservedAt = 0
+	saved.source.SymbolCount = 0
+	saved.source.delay = delay{}
+	saved.source.delayMeter = delayMeter{}
+	require.Equal(t, saved, restored)
+}

@@ -1,0 +1,81 @@
+package liveness
+
+import "time"
+
+const (
+	// MaxTimestampOffset is how far a new timestamp may be from the local clock, which may be 15 s off.
+	MaxTimestampOffset = 30 * time.Second
+	// maxStreamLag is how much later than its fastest message a stream may deliver an update.
+	maxStreamLag = 3 * time.Second
+	// The local clock and a vendor's agree if an update's timestamp is within maxAgreedAge of its arrival.
+	maxAgreedAge = time.Second
+	// clockDriftDivisor allows two clocks to drift apart by 500 ppm, which is then no lag.
+	clockDriftDivisor = 2000
+	// agreedDriftDivisor replaces it while the clocks agree. A lag would then have to equal the error of the local clock.
+	agreedDriftDivisor = 2
+)
+
+// delay holds two lower bounds on the age that an update had on arrival, by its timestamp.
+type delay struct {
+	// absolute compares the timestamp with the local wall clock, which may be skewed. lag compares it with the source's fastest
+	// update, which may have had a wrong timestamp.
+	absolute, lag time.Duration
+	// clockLead is the part of absolute by which the local wall clock has stepped forward since it agreed with the vendor's.
+	clockLead time.Duration
+}
+
+func (d delay) getMax() time.Duration { return max(0, d.absolute-d.clockLead, d.lag) }
+
+// delayMeter measures the delays of one source's updates, across steps of either clock.
+type delayMeter struct {
+	// minOffset is the least difference between the monotonic time of an update and its timestamp, plus the drift until offsetAt.
+	minOffset time.Duration
+	offsetAt  Instant
+	// agreedWallOffset is the wall clock minus the monotonic clock at the last update on which the clocks agreed, if hasAgreed.
+	agreedWallOffset time.Duration
+	hasAgreed        bool
+}
+
+// measureDelay requires an observation with a Timestamp.
+func (m *delayMeter) measureDelay(observation *Observation) delay {
+	age := observation.WallTime.Sub(observation.Timestamp)
+	uncertainty := observation.At.Sub(observation.After)
+	measured := delay{absolute: age - uncertainty}
+	if measured.absolute > 2*MaxTimestampOffset {
+		// The arithmetic below could overflow.
+		measured.lag = measured.absolute
+		return measured
+	}
+
+	offset := time.Duration(observation.At) - time.Duration(observation.Timestamp.UnixNano())
+	m.updateMinOffset(observation.At, offset, age)
+	measured.lag = offset - m.minOffset - uncertainty
+
+	wallOffset := age - offset
+	if age.Abs() < maxAgreedAge {
+		m.agreedWallOffset = wallOffset
+		m.hasAgreed = true
+	}
+	if m.hasAgreed {
+		measured.clockLead = max(0, wallOffset-m.agreedWallOffset)
+	}
+	return measured
+}
+
+func (m *delayMeter) updateMinOffset(at Instant, offset, age time.Duration) {
+	switch elapsed := at.Sub(m.offsetAt); {
+	case m.offsetAt == 0:
+		m.minOffset = offset
+	case age.Abs() < maxAgreedAge:
+		m.minOffset += elapsed / agreedDriftDivisor
+	default:
+		m.minOffset += elapsed / clockDriftDivisor
+	}
+	m.offsetAt = at
+
+	if offset < m.minOffset-maxAgreedAge {
+		// A step of the timestamps counts only up to the local clock. Beyond it, their return would look like a lag.
+		offset -= min(0, age)
+	}
+	m.minOffset = min(m.minOffset, offset)
+}

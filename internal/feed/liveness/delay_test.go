@@ -1,0 +1,56 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// clockPhase lasts for 42 s. local and vendor are the errors of the two clocks, and lag is the true delay, all in seconds.
+type clockPhase struct{ local, vendor, lag time.Duration }
+
+// measureLastDelay returns the delay of the last of ten updates a second.
+func measureLastDelay(phases ...clockPhase) (measured delay) {
+	var meter delayMeter
+	at := testNow
+	for _, phase := range phases {
+		for range 420 {
+			at = at.Add(100 * time.Millisecond)
+			trueTime := time.Unix(1_800_000_000, 0).Add(at.Sub(testNow))
+			measured = meter.measureDelay(&Observation{
+				After: at, At: at, WallTime: trueTime.Add(phase.local * time.Second),
+				Timestamp: trueTime.Add((phase.vendor - phase.lag) * time.Second),
+			})
+		}
+	}
+	return measured
+}
+
+func TestStepsOfEitherClockLeaveNoDelay(t *testing.T) {
+	for _, local := range []time.Duration{-15, 0, 15} {
+		for _, vendor := range []time.Duration{-15, 0, 15} {
+			stepped := clockPhase{local: local, vendor: vendor}
+			require.Zero(t, measureLastDelay(clockPhase{}, stepped, clockPhase{}).getMax(), "after %+v", stepped)
+			require.Zero(t, measureLastDelay(stepped, clockPhase{}).getMax(), "after a start with %+v", stepped)
+			if vendor >= 0 {
+				require.Zero(t, measureLastDelay(clockPhase{}, stepped).getMax(), "during %+v", stepped)
+			}
+		}
+	}
+}
+
+func TestStepOfTheVendorLeavesNoDelayBesideASlowLocalClock(t *testing.T) {
+	slow := clockPhase{local: -5}
+	require.Less(t, measureLastDelay(slow, clockPhase{local: -5, vendor: 15}, slow).getMax(), 100*time.Millisecond)
+}
+
+func TestLagIsMeasuredWhateverTheLocalClock(t *testing.T) {
+	for _, before := range []time.Duration{-15, 0, 15} {
+		for _, after := range []time.Duration{-15, 0, 15} {
+			lagging := clockPhase{local: after, lag: 10}
+			measured := measureLastDelay(clockPhase{local: before}, clockPhase{local: after}, lagging, lagging)
+			require.Greater(t, measured.getMax(), 9900*time.Millisecond, "local clock errors %d and %d", before, after)
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
+	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+)
+
+// The state file holds the histories of the planned quotes. To the rules of package liveness, a restart is then a gap in the
+// observations since the last save: it neither renews a frozen quote nor discards a recent change.
+//
+// The file is one disk frame with stateMagic, the wall time in Unix nanoseconds, the sources, and the agreements of the rates.
+const (
+	stateFileName  = "quotes.bin"
+	stateMagic     = "oracle quotes 1\n"
+	stateHeadBytes = len(stateMagic) + 8
+	// minSaveInterval bounds the cost at short periods. After a crash, a change is dated up to one interval too early.
+	minSaveInterval = 15 * time.Second
+	// unknownDowntime exceeds every default timeout. It applies if the file is dated further ahead than a skewed clock explains.
+	unknownDowntime = 24 * time.Hour
+)
+
+var errInvalidState = errors.New("the file has a valid checksum and an unknown format")
+
+// computeStateKey changes with every setting that could make an unchanged market look changed.
+func (c *SourceConfig) computeStateKey() string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %#v", c.Name, c.Stream, c.URL, c.ResponseFormat))
+	return string(digest[:])
+}
+
+// runSaver returns when ctx ends.
+func (f *Feed) runSaver(ctx context.Context) {
+	for ctxtime.Sleep(ctx, max(minSaveInterval, f.schedule.period)) {
+		f.saveState()
+	}
+}
+
+// saveState logs the first of consecutive failures. The previous file then stays, which is only a longer gap.
+func (f *Feed) saveState() {
+	if f.stateDirectory == "" {
+		return
+	}
+	f.stateBuffer = f.encodeState(f.stateBuffer[:0], time.Now())
+	err := replaceFile(filepath.Join(f.stateDirectory, stateFileName), disk.AppendFrame(nil, f.stateBuffer))
+	if err != nil && !f.hasSaveFailed {
+		f.logger.Warn("the history of the quotes was not saved; a restart would leave quiet pairs unpriced for longer", "error", err)
+	}
+	f.hasSaveFailed = err != nil
+}
+
+// replaceFile uses a constant temporary name, so that crashes leave at most one such file.
+func replaceFile(path string, data []byte) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, disk.FileMode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(disk.WriteSynced(file, data, 0), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return disk.SyncPath(filepath.Dir(path))
+}
+
+func (f *Feed) encodeState(buffer []byte, now time.Time) []byte {
+	encoder := &liveness.Codec{
+		Data: binary.LittleEndian.AppendUint64(append(buffer, stateMagic...), uint64(now.UnixNano())), SavedAt: toInstant(now),
+	}
+	encoder.CodeCount(new(len(f.sources)), maxSourceCount)
+	for _, saved := range f.sources {
+		encoder.CodeString(new(saved.config.computeStateKey()))
+		saved.encodeTable(encoder)
+	}
+
+	f.mutex.Lock()
+	agreements := maps.Clone(f.agreements)
+	f.mutex.Unlock()
+	encoder.CodeCount(new(len(agreements)), math.MaxInt32)
+	for pair, agreement := range agreements {
+		encoder.CodeString(&pair)
+		encoder.CodeAgreement(&agreement)
+	}
+	return encoder.Data
+}
+
+func (s *source) encodeTable(encoder *liveness.Codec) {
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	encoder.CodeSource(&s.table.Source)
+
+	observed := slices.DeleteFunc(slices.Clone(s.plannedQuotes), func(q *quote) bool { return q.ObservedAt == 0 })
+	encoder.CodeCount(new(len(observed)), math.MaxInt32)
+	for _, q := range observed {
+		if s.client != nil {
+			s.table.applyHeartbeat(q)
+		}
+		encoder.CodeString(&q.symbol)
+		encoder.CodeQuote(&q.Quote)
+	}
+}
+
+// restoreState must precede Run and SetPairs. Without a usable file, the feed starts without history.
+func (f *Feed) restoreState() {
+	if f.stateDirectory == "" {
+		return
+	}
+	path := filepath.Join(f.stateDirectory, stateFileName)
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = f.decodeState(data, time.Now())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.logger.Warn("the history of the quotes is lost; each pair is unpriced until a quote changes", "path", path, "error", err)
+	}
+}
+
+// decodeState changes nothing if it returns an error.
+func (f *Feed) decodeState(frame []byte, now time.Time) error {
+	data, err := disk.ParseFrame(frame)
+	if err != nil {
+		return err
+	}
+	if len(data) < stateHeadBytes || !bytes.HasPrefix(data, []byte(stateMagic)) {
+		return errInvalidState
+	}
+	downtime := now.Sub(time.Unix(0, int64(binary.LittleEndian.Uint64(data[len(stateMagic):]))))
+	if downtime < -liveness.MaxTimestampOffset {
+		downtime = unknownDowntime
+	}
+
+	decoder := &liveness.Codec{Data: data[stateHeadBytes:], SavedAt: toInstant(now).Add(-max(0, downtime)), IsDecoder: true}
+	tables := decodeMap(decoder, decodeTable)
+	agreements := decodeMap(decoder, func(decoder *liveness.Codec, _ string) (agreement liveness.Agreement) {
+		decoder.CodeAgreement(&agreement)
+		return agreement
+	})
+	if decoder.IsInvalid || len(decoder.Data) > 0 {
+		return errInvalidState
+	}
+
+	f.agreements = agreements
+	for _, restored := range f.sources {
+		if table := tables[restored.config.computeStateKey()]; table != nil {
+			restored.table.Source = table.Source
+			restored.table.quotes = table.quotes
+		}
+	}
+	return nil
+}
+
+// decodeMap reads a count, and that many keys and values.
+func decodeMap[Value any](decoder *liveness.Codec, decodeValue func(decoder *liveness.Codec, key string) Value) map[string]Value {
+	var count int
+	decoder.CodeCount(&count, len(decoder.Data))
+	values := map[string]Value{}
+	for ; count > 0 && !decoder.IsInvalid; count-- {
+		var key string
+		decoder.CodeString(&key)
+		values[key] = decodeValue(decoder, key)
+	}
+	return values
+}
+
+// decodeTable returns quotes that do not vote before their next observation.
+func decodeTable(decoder *liveness.Codec, _ string) *quoteTable {
+	table := &quoteTable{}
+	decoder.CodeSource(&table.Source)
+	table.quotes = decodeMap(decoder, func(decoder *liveness.Codec, symbol string) *quote {
+		q := &quote{symbol: symbol, dropReason: liveness.StateNoMessage}
+		decoder.CodeQuote(&q.Quote)
+		return q
+	})
+	return table
+}

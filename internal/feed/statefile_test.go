@@ -1,0 +1,186 @@
+package feed
+
+import (
+	"bytes"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/store/disk"
+)
+
+const restartPeriod = 4 * time.Second
+
+// restartTest runs successive feeds of the vendors a and b on one state directory.
+type restartTest struct {
+	t       *testing.T
+	config  Config
+	options Options
+	feed    *Feed
+	stop    func()
+	log     bytes.Buffer
+}
+
+func startRestartTest(t *testing.T, a, b http.HandlerFunc) *restartTest {
+	r := &restartTest{t: t, config: Config{Sources: []SourceConfig{newMockSource("a"), newMockSource("b")}}}
+	r.options = Options{
+		Period: restartPeriod, Transport: HandlerTransport{MockVendors{"a": a, "b": b}}, StateDirectory: t.TempDir(),
+		Logger: slog.New(slog.NewTextHandler(&r.log, nil)),
+	}
+	r.startFeed()
+	return r
+}
+
+func (r *restartTest) getPath() string { return filepath.Join(r.options.StateDirectory, stateFileName) }
+
+func (r *restartTest) startFeed() {
+	r.feed, r.stop = StartStoppableFeed(r.t, r.config, r.options)
+	r.feed.SetPairs([]string{"BTC-USD"})
+}
+
+func (r *restartTest) restartFeed(downtime time.Duration) {
+	r.stop()
+	time.Sleep(downtime)
+	r.startFeed()
+}
+
+func (r *restartTest) sampleUntil(elapsed time.Duration) {
+	for time.Since(virtualStart) < elapsed {
+		SampleNextRound(r.feed, "BTC-USD")
+	}
+}
+
+// serveEachMinute changes BTC-USD once a minute, for the last time at freezeAfter.
+func serveEachMinute(freezeAfter time.Duration) http.HandlerFunc {
+	return serveWithMovingPair(func() map[string]any {
+		return map[string]any{"BTC-USD": 100 + min(time.Since(virtualStart), freezeAfter).Truncate(time.Minute).Minutes()/1000}
+	})
+}
+
+// startQuietPair returns 8 s after the third change of a pair that would change again 52 s later.
+func startQuietPair(t *testing.T) *restartTest {
+	r := startRestartTest(t, serveEachMinute(time.Hour), serveEachMinute(time.Hour))
+	r.sampleUntil(3*time.Minute + 2*restartPeriod)
+	return r
+}
+
+func TestQuietPairIsPricedInTheFirstRoundAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startQuietPair(t)
+		r.restartFeed(10 * time.Second)
+		requireRounds(t, r.feed, "BTC-USD", 100, 100)
+	})
+}
+
+func TestPeriodicSaveSurvivesACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startQuietPair(t)
+		saved, err := os.ReadFile(r.getPath())
+		require.NoError(t, err)
+		r.stop()
+		require.NoError(t, os.WriteFile(r.getPath(), saved, disk.FileMode))
+		r.startFeed()
+		requireRounds(t, r.feed, "BTC-USD", 100, 100)
+	})
+}
+
+func TestRestartsDoNotProlongAFrozenPair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRestartTest(t, serveEachMinute(3*time.Minute), serveEachMinute(3*time.Minute))
+		r.sampleUntil(3 * time.Minute)
+		for time.Since(virtualStart) < 12*time.Minute {
+			r.restartFeed(time.Second)
+			if price := SampleNextRound(r.feed, "BTC-USD")[0]; time.Since(virtualStart) > 7*time.Minute {
+				requirePrice(t, 0, price)
+			}
+		}
+	})
+}
+
+// Vendor b wrongly holds 100, and is active. Without the history, each restart would make a's frozen quote the second vendor again.
+func TestFrozenQuoteConfirmsNothingAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRestartTest(t, switchAfter(time.Minute, serveBitcoin(100), serveConstant("BTC-USD", 100)), serveBitcoin(100))
+		r.sampleUntil(4 * time.Minute)
+		requireRounds(t, r.feed, "BTC-USD", 0)
+		for _, downtime := range []time.Duration{0, time.Minute, 48 * time.Hour} {
+			r.restartFeed(downtime)
+			requireRounds(t, r.feed, "BTC-USD", 0, 0, 0)
+		}
+	})
+}
+
+// Both vendors change once more while the validator is down, and then freeze.
+func TestChangeDuringADowntimeIsDatedAtItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRestartTest(t, serveEachMinute(4*time.Minute), serveEachMinute(4*time.Minute))
+		r.sampleUntil(3*time.Minute + 2*restartPeriod)
+		r.restartFeed(5 * time.Minute)
+		requireRounds(t, r.feed, "BTC-USD", 0, 0, 0)
+	})
+}
+
+func TestStateOfAnotherEndpointIsNoEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startQuietPair(t)
+		for index := range r.config.Sources {
+			r.config.Sources[index].URL += "?version=2"
+		}
+		r.restartFeed(0)
+		requireRounds(t, r.feed, "BTC-USD", 0, 0)
+	})
+}
+
+func TestStateFromTheFutureIsNoEvidence(t *testing.T) {
+	for clockStep, expected := range map[time.Duration]float64{15 * time.Second: 100, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startQuietPair(t)
+			r.stop()
+			data := r.feed.encodeState(nil, time.Now())
+			copy(data, r.feed.encodeState(nil, time.Now().Add(clockStep))[:stateHeadBytes])
+			require.NoError(t, os.WriteFile(r.getPath(), disk.AppendFrame(nil, data), disk.FileMode))
+			r.startFeed()
+			requireRounds(t, r.feed, "BTC-USD", expected)
+		})
+	}
+}
+
+func TestDamagedStateIsLoggedAndReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startQuietPair(t)
+		r.stop()
+		data := r.feed.encodeState(nil, time.Now())
+		for length := range data {
+			require.ErrorIs(t, r.feed.decodeState(disk.AppendFrame(nil, data[:length]), time.Now()), errInvalidState)
+		}
+
+		frame := disk.AppendFrame(nil, data)
+		frame[len(frame)/2]++
+		require.NoError(t, os.WriteFile(r.getPath(), frame, disk.FileMode))
+		r.startFeed()
+		requireRounds(t, r.feed, "BTC-USD", 0)
+		r.sampleUntil(4*time.Minute + 2*restartPeriod)
+		r.restartFeed(0)
+		requireRounds(t, r.feed, "BTC-USD", 100)
+
+		r.stop()
+		require.Equal(t, 1, bytes.Count(r.log.Bytes(), []byte("the history of the quotes is lost")))
+	})
+}
+
+func TestFailedSaveIsLoggedOnceAndCostsNoPrice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRestartTest(t, serveBitcoin(100), serveBitcoin(100))
+		require.NoError(t, os.Remove(r.options.StateDirectory))
+		r.sampleUntil(time.Minute)
+		requireRounds(t, r.feed, "BTC-USD", 100)
+		r.stop()
+		require.Equal(t, 1, bytes.Count(r.log.Bytes(), []byte("was not saved")))
+	})
+}
