@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/broadcast"
 	"github.com/pico-markets/oracle/internal/protocol/consensus"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -37,18 +38,10 @@ func drawCandidates(committee *chain.Committee, networkID chain.Hash, height uin
 	seed = binary.BigEndian.AppendUint32(seed, view)
 	for draw := range byte(drawCount) {
 		digest := sha256.Sum256(append(seed, draw))
-		candidates = append(candidates, findMemberAtWeight(committee, binary.BigEndian.Uint64(digest[:])%committee.TotalWeight()))
+		offset := binary.BigEndian.Uint64(digest[:]) % committee.TotalWeight()
+		candidates = append(candidates, broadcast.FindMemberAtWeight(committee, offset))
 	}
 	return candidates
-}
-
-// findMemberAtWeight returns the first member at which the running sum of the weights exceeds offset.
-func findMemberAtWeight(committee *chain.Committee, offset uint64) (member int) {
-	for offset >= committee.Members[member].Weight {
-		offset -= committee.Members[member].Weight
-		member++
-	}
-	return member
 }
 
 // updateTimelyAnnouncers stops at the deadline, for the first two leaders. After a stall only faulty members may have
@@ -59,8 +52,7 @@ func (p *Pacemaker) updateTimelyAnnouncers() {
 	}
 }
 
-// findNominee returns the first candidate that has announced its frozen set in time.
-func (p *Pacemaker) findNominee(view uint32) int {
+func (p *Pacemaker) listCandidates(view uint32) []int {
 	e := &p.getView(view).election
 	if e.candidates == nil {
 		e.candidates = drawCandidates(p.Members.Committee, p.NetworkID, p.Height, view)
@@ -68,12 +60,17 @@ func (p *Pacemaker) findNominee(view uint32) int {
 			e.candidates = slices.Concat(p.History.incumbents.members, e.candidates)
 		}
 	}
-	for _, candidate := range e.candidates {
-		if candidate == p.Members.Self || p.timelyAnnouncers.Has(candidate) {
-			return candidate
-		}
-	}
-	return e.candidates[0]
+	return e.candidates
+}
+
+func (p *Pacemaker) hasAnnounced(candidate int) bool {
+	return candidate == p.Members.Self || p.timelyAnnouncers.Has(candidate)
+}
+
+// findNominee returns the first candidate that has announced its frozen set in time, or else the first.
+func (p *Pacemaker) findNominee(view uint32) int {
+	candidates := p.listCandidates(view)
+	return candidates[max(slices.IndexFunc(candidates, p.hasAnnounced), 0)]
 }
 
 // getAnnouncementDeadline allows for a candidate that has waited longer for a distant member than this one.

@@ -40,6 +40,7 @@ func (p *Pacemaker) supplyLeaders() {
 		}
 	}
 
+	p.forwardToFirstLeader()
 	if p.view >= FirstLedView {
 		p.Exchange.RelayFor(p.findLeader(p.view), p.view)
 	}
@@ -47,6 +48,17 @@ func (p *Pacemaker) supplyLeaders() {
 		p.Exchange.RelayFor(p.findLeader(p.view+1), p.view+1)
 		p.prepareNextView()
 	}
+}
+
+// forwardToFirstLeader leaves out later leaders, whose views start after the retransmission of a lost offer.
+func (p *Pacemaker) forwardToFirstLeader() {
+	if p.view > FirstLedView {
+		return
+	}
+	if p.forwarding == nil {
+		p.forwarding = p.Exchange.NewForwarding(p.Agreement.Frozen())
+	}
+	p.forwarding.Advance(p.findLeader(FirstLedView))
 }
 
 // prepareNextView lets the next leader spread its block's reveals while the nullification is on its way.
