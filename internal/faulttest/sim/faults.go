@@ -120,11 +120,11 @@ type SlowLinks struct {
 }
 
 func (l SlowLinks) apply(s *simulation, nodes []*node, duration time.Duration) {
-	setConditions := func(delayChange time.Duration, bandwidthMbit float64) {
+	setConditions := func(delayChange time.Duration, limit bandwidth) {
 		for _, n := range nodes {
 			n.extraDelay += delayChange
 			if l.BandwidthMbit != 0 {
-				n.bandwidthMbit = bandwidthMbit
+				n.bandwidth = limit
 			}
 			for _, peer := range s.nodes {
 				s.reportRoundTrip(n, peer)
@@ -132,9 +132,14 @@ func (l SlowLinks) apply(s *simulation, nodes []*node, duration time.Duration) {
 			}
 		}
 	}
-	setConditions(l.Delay, l.BandwidthMbit)
+	limit := bandwidth{mbit: l.BandwidthMbit}
+	if duration > 0 {
+		limit.endAt = s.now + duration
+		limit.nextMbit = s.config.BandwidthMbit
+	}
+	setConditions(l.Delay, limit)
 	s.undoAfter(duration, func() {
-		setConditions(-l.Delay, s.config.BandwidthMbit)
+		setConditions(-l.Delay, bandwidth{mbit: s.config.BandwidthMbit})
 		// A handshake over two slow ends may be in progress.
 		s.lastDisturbance = max(s.lastDisturbance, s.now+6*l.Delay)
 	})

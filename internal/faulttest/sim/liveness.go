@@ -167,7 +167,7 @@ func (s *simulation) areLinksTimely(nodes []*node) bool {
 	for _, from := range nodes {
 		for _, to := range nodes {
 			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > cmp.Or(s.config.TimelyDelay, defaultTimelyDelay) ||
-				from.bandwidthMbit != 0 && from.bandwidthMbit < OrdinaryBandwidthMbit {
+				from.bandwidth.mbit != 0 && from.bandwidth.mbit < OrdinaryBandwidthMbit {
 				return false
 			}
 		}

@@ -40,23 +40,6 @@ type link struct {
 	isClosing bool
 }
 
-// shaper serializes one direction of a node's traffic. Urgent messages overtake bulk ones.
-type shaper struct{ urgentIdleAt, idleAt time.Duration }
-
-// reserveBandwidth returns the time at which byteCount bytes that are ready at start have passed.
-func (s *shaper) reserveBandwidth(start time.Duration, byteCount int, mbit float64, isBulk bool) time.Duration {
-	if mbit == 0 {
-		return start
-	}
-	duration := time.Duration(float64(byteCount) * 8000 / mbit)
-	s.idleAt = max(s.idleAt, start) + duration
-	if isBulk {
-		return s.idleAt
-	}
-	s.urgentIdleAt = max(s.urgentIdleAt, start) + duration
-	return s.urgentIdleAt
-}
-
 func (s *simulation) getDelay(from, to *node) time.Duration {
 	return s.config.GetDelay(from.id, to.id) + from.extraDelay + to.extraDelay
 }
@@ -196,7 +179,7 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 		return
 	}
 	isBulk := packet.Message.IsBulk()
-	arrival := from.egress.reserveBandwidth(packet.SentAt, byteCount, from.bandwidthMbit, isBulk) +
+	arrival := from.egress.reserveBandwidth(packet.SentAt, byteCount, from.bandwidth, isBulk) +
 		s.getDelay(from, to) + s.drawDuration(s.config.Jitter)
 	if startsPacket && s.config.LossProbability > 0 {
 		if delay := s.drawRetransmissionDelay(from, to); delay > 0 {
@@ -247,13 +230,13 @@ func (s *simulation) drawRetransmissionDelay(from, to *node) (delay time.Duratio
 func (s *simulation) deliverAt(arrival time.Duration, from, to *node, message *wire.Message, byteCount int, startsPacket bool) {
 	delivery := event{startsPacket: startsPacket, at: arrival, message: message, byteCount: int32(byteCount),
 		from: int16(from.index), to: int16(to.index), connection: from.links[to.index].connection}
-	if to.bandwidthMbit == 0 {
+	if to.bandwidth.mbit == 0 {
 		s.queue.insertEvent(delivery)
 		return
 	}
 	s.schedule(arrival, func() {
 		queued := delivery
-		queued.at = to.ingress.reserveBandwidth(s.now, byteCount, to.bandwidthMbit, message.IsBulk())
+		queued.at = to.ingress.reserveBandwidth(s.now, byteCount, to.bandwidth, message.IsBulk())
 		s.queue.insertEvent(queued)
 	})
 }

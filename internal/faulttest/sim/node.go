@@ -47,7 +47,7 @@ type node struct {
 	routes          []*node
 	mesh            []bool
 	extraDelay      time.Duration
-	bandwidthMbit   float64
+	bandwidth       bandwidth
 	egress, ingress shaper
 
 	downCount, pauseCount, diskFullCount int

@@ -115,7 +115,7 @@ func (s *simulation) createNodes() {
 			wallOffset:  s.drawDuration(2*s.config.MaxClockOffset) - s.config.MaxClockOffset,
 			driftPPM:    s.random.Int64N(2*s.config.MaxDriftPPM+1) - s.config.MaxDriftPPM,
 			links:       make([]link, len(ids)), mesh: make([]bool, s.idCount),
-			bandwidthMbit: s.config.BandwidthMbit, abstentionCounts: map[int]int{}}
+			bandwidth: bandwidth{mbit: s.config.BandwidthMbit}, abstentionCounts: map[int]int{}}
 		if s.config.ClockOffsets != nil {
 			n.wallOffset = s.config.ClockOffsets[id]
 		}
