@@ -28,6 +28,7 @@ var tactics = []tactic{
 	{drawRules: (*generator).drawEntriesForLeaders, needsFaultyLeader: true},
 	{drawRules: (*generator).drawSplitAnnouncements, needsFaultyLeader: true},
 	{drawRules: (*generator).drawRelayLoad, needsFaultyLeader: true},
+	{drawRules: (*generator).drawSingleHolders},
 }
 
 // drawTacticAttack draws a network and the rules of a tactic. Most such networks have no fault, so that every round is within budget.
@@ -224,6 +225,18 @@ func (g *generator) drawSplitAnnouncements() []Rule {
 
 	return []Rule{g.drawSingleEntryRule(heights, drawOne(g, targets, targets[:1])), announcement, lateEntry,
 		newSilenceRule(heights, drawOne(g, "", "", "block", "vote"))}
+}
+
+// drawSingleHolders shows each faulty entry to another honest member around its freeze, so that a leader needs all of their offers.
+func (g *generator) drawSingleHolders() (rules []Rule) {
+	heights := drawOne(g, "seal", "price", "")
+	delay := g.drawDuration(200*time.Millisecond, 350*time.Millisecond)
+	honestNodes := slices.DeleteFunc(sim.ListNodes(0, g.getNodeCount()), func(node int) bool { return slices.Contains(g.Faulty, node) })
+	for sender := range min(len(g.Faulty), len(honestNodes)) {
+		rules = append(rules, Rule{On: SourceOwn, Types: []string{"entry"}, Heights: heights, Action: ActionReplace,
+			Senders: []int{sender}, Recipients: []int{honestNodes[sender]}, Delay: delay})
+	}
+	return append(rules, newSilenceRule(heights))
 }
 
 // drawRelayLoad shows all faulty reveals to a few members, so that the leaders need relays. The faulty members relay
