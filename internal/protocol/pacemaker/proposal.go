@@ -105,7 +105,7 @@ func (p *Pacemaker) proposeIfDue() {
 	}
 	startAt := p.getView(p.view).startAt
 	p.Members.Clock.ScheduleAt(startAt)
-	if !p.Members.Clock.HasReached(startAt) {
+	if !p.Members.Clock.HasReached(startAt) && !p.isNotarizationLate() {
 		return
 	}
 
@@ -121,6 +121,14 @@ func (p *Pacemaker) proposeIfDue() {
 		state := p.prepareBlock(p.view)
 		p.propose(state.prepared, state.isRelayed)
 	}
+}
+
+// isNotarizationLate reports whether the previous view was notarized after this member had nullified it. The others have
+// probably done so too, so no finalization is on its way, and repeating a notarized block needs no frozen sets.
+func (p *Pacemaker) isNotarizationLate() bool {
+	notarization := p.Agreement.Notarization()
+	isHeld := notarization != nil && notarization.View == p.view-1 && p.Pool.GetBlock(notarization.BlockHash) != nil
+	return isHeld && p.Agreement.HasVoted(p.view-1, chain.Nullify)
 }
 
 func (p *Pacemaker) propose(block *pool.Block, isRelayed bool) {
