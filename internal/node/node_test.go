@@ -113,6 +113,8 @@ func TestMalformedMessagesAreDroppedAndCounted(t *testing.T) {
 
 func TestLatestRoundWaitsForRecovery(t *testing.T) {
 	f := newFixture(t)
+	// With a constant wall clock, rounds 1 and 2 are fresh however slowly the test runs.
+	f.now = func() time.Time { return time.UnixMilli(f.home.Genesis.SampleTimeMs(1)) }
 	f.start()
 	address := f.home.Config.API.Listen
 	f.machine.update(func() { f.machine.status.IsFetching = true })
@@ -123,8 +125,7 @@ func TestLatestRoundWaitsForRecovery(t *testing.T) {
 	}, recoveryTimeout+200*time.Millisecond, 50*time.Millisecond)
 	f.machine.update(func() { f.machine.status.IsFetching = false })
 	f.waitForResponse(address, "/v1/rounds/latest", http.StatusOK, `"stale":true`)
-	// A round far ahead stays fresh however slowly the test runs.
-	round, _ := f.builder.Extend(chaintest.Options{Round: 3600})
+	round, _ := f.builder.Extend(chaintest.Options{})
 	f.machine.update(func() { f.machine.status.IsRecovered = true })
 	f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: round}}})
 	f.waitForResponse(address, "/v1/rounds/latest", http.StatusOK, `"stale":false`)
