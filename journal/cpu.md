@@ -206,3 +206,54 @@ Alternately on one set of VMs, 10 rounds each, with the protocol and the feed of
 | a3c386c, 4,000 pairs; 114 hosts' histories | 659 / 805 | 155 |
 
 Both CPU targets are missed. At 4,000 pairs I expected the cheaper parsing of sources to add to the 27 ms above, and have no profile of that run.
+
+## Copies, decoding, and what is left
+
+Profiles of a0a1f7a on single-core VMs gave 70 ms per healthy round, 141 ms at 4,000 pairs and 327 ms under `attack-100mbit`. Two costs were avoidable:
+
+- At 4,000 pairs a round's reveals, 1.9 MB, were allocated seven times: the frame, the entry, the prices, the log's record and batch, and the transcript and its frame.
+  Garbage collection took 17 ms, and 5 ms of that were assists while the frozen set was logged, directly before the vote.
+- Under attack, decoding took 22 ms, because `proto.Unmarshal` decodes the oneof through reflection.
+
+Variants ran side by side in one `oracle-lab run` on the shared 32-core VM, at a load average of 30 to 75: 25 validators each, GOMAXPROCS=1, 8 to 12 rounds.
+CPU is a group's mean from `schedstat`, with a standard error of 0.3 to 1.6 ms. Identical binaries differed by at most 1.3 ms. The load moves the baseline between runs, so compare only within a cell.
+
+| Change, by itself | Scenario | CPU per round before and after, ms | Kept |
+|---|---|---|---|
+| A bulk message of one frame uses the pooled buffer | 4,000 pairs | 215.9, 214.1 | Yes, one line |
+| The log and the transcript are written from reused buffers | 4,000 pairs | 214.1, 202.4 | Yes |
+| Both | healthy | 92.5, 90.3 | |
+| Votes and certificates are decoded without reflection | `stalls` | 139.5, 136.5; 101.3, 99.7 | Yes |
+| **All three** | 4,000 pairs | **143.9, 134.9; 170.4, 156.2** | |
+| 40 MiB of heap headroom in place of 16 | 4,000 pairs | 134.9, 130.1; 156.2, 153.8 | No: 20 MB more RSS, and floods fill the same headroom |
+| The protocol loop waits on one channel, without `select` | `stalls`; 4,000 pairs | 139.5, 139.4; 101.3, 101.2; 202.4, 202.7 | No |
+
+The reused buffers raise the peak RSS at 4,000 pairs from 77 to 80 MB. At 400 pairs it is unchanged.
+The profile charged 2.5% to `select` and the channel, and removing `select` gained nothing. My explanation is that the first code after a wake-up pays for the cold caches, whichever it is.
+
+Microbenchmarks that gained too little, under the same load:
+
+| Variant | Before and after | Why it was dropped |
+|---|---|---|
+| The median reads tiles of 16 pairs, because reveals of 16 KiB share cache sets | 7.7 to 11.1 ms, 6.9 to 11.5 ms | The time is in the buckets' dependent additions, not in the reads |
+| Ed25519 from cloudflare/circl 1.7.0 | 129 µs, 99 to 114 µs | 2 ms a round, for a second implementation of a rule on which all must agree |
+| BLS with one Miller loop for both pairings | Medians of 2.44 and 2.45 ms | No gain |
+| The same without the aggregate key's subgroup check | 2.44 and 2.20 ms | Under 1 ms in a healthy round, for a verification that is assembled from raw pairings |
+
+**Latency.** I expected work in front of the own entry or behind the decision to matter. On the VMs it is small, in ms at p50 / p99:
+
+| | Healthy | 4,000 pairs | Attack |
+|---|---|---|---|
+| Sample time to the own commit, before its sync | 1.7 / 4.6 | 7.1 / 19 | 1.8 / 53 |
+| Decision to the client's receipt | 3.2 / 13 | 4.0 / 26 | 4.3 / 37 |
+
+So these were not built. Their gains are estimates:
+
+- Forwarding a decision before the round is stored and the log is reset: about 3 ms. The certificate can hold an own vote of the same step, which must be durable first.
+- Keeping the Merkle tree of `BuildRound` for the API: 3 ms for the first read of one pair at 4,000 pairs. Binary streams need no tree.
+- Collecting garbage between rounds: at 4,000 pairs a collection now falls in about one round of three.
+- Committing before the inbox is verified: 12 ms, and only for a member that has stalled for longer.
+- Per-key tables for Ed25519, the largest item left at 13 ms. No maintained library has them with the standard library's verdicts.
+
+**What is left is packets.** The VMs' tunnel takes 97 ms per healthy round on the validator's core, and 47% of the segments that a validator sends are bare acknowledgements.
+An acknowledgement could ride on the next message only if it waited about 200 ms, and every retransmission would then wait as long. Both CPU targets remain missed.

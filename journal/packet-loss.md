@@ -38,3 +38,12 @@ retransmissions were 1.07% of the machines' TCP segments without the options and
 
 They do not help where the protocol is the cause. Before view 1 took the union of the sets, `production-mixed-2s` gave 2,285 / 4,497 ms without and 2,448 / 4,517 with them, and skipped 4 of 35 rounds:
 a round that overruns starts the next one inside that one's pauses. And those 4,000 pairs took 5 s a round, because the grace interval ended while reveals were still arriving.
+
+## What a lost tail packet costs
+
+`production-mixed` at an MTU of 1,500 with 1% loss gave 1,129 / 1,351 ms over 62 rounds. Of 20 retransmissions per node and round, 15 were tail loss probes, and the slowest rounds had lost a vote.
+A probe nominally waits two round trips, but Linux caps that at the retransmission timeout. On 136 sockets with a round trip above 50 ms, that timeout exceeded the round trip by 43 ms at p50, 105 at p90 and 210 at p99.
+No retransmission can save the round trip itself, so the transport was left alone. Only a second path, such as a forwarded certificate, is faster.
+
+- A trailing packet would turn the probe into a fast retransmission. It saves at most those 43 ms, and doubles the packets.
+- A reveal of 400 pairs would fit in one packet as differences from the sender's previous one. That needs a negotiated format, and votes are single packets already.
