@@ -68,13 +68,24 @@ func (v *verifier) checkMedians(promise *Promise) {
 	}
 }
 
+// getCommitInterval returns when the round's reports may have been chosen. An honest member reveals only once all are fixed.
+func (v *verifier) getCommitInterval(round *publishedRound, revealTimesMs map[string]int64) Interval {
+	interval := v.getLifetime(round)
+	for _, revealMs := range v.getHealthyTimes(round, revealTimesMs) {
+		interval[1] = max(interval[0], min(interval[1], revealMs+clockMarginMs))
+	}
+	return interval
+}
+
 func (v *verifier) checkHonestRange(promise *Promise) {
+	revealTimes := indexSamples(v.timeline.Reveals)
 	for _, round := range v.chain {
 		if round.transcript == nil {
 			continue
 		}
+		commitInterval := v.getCommitInterval(round, revealTimes[round.Round])
 		honestReveals := slices.DeleteFunc(slices.Clone(round.transcript.Reveals), func(reveal proof.Reveal) bool {
-			return v.isAffected(round.committee.Members[reveal.MemberIndex].Name, v.getLifetime(round), Byzantine)
+			return v.isAffected(round.committee.Members[reveal.MemberIndex].Name, commitInterval, Byzantine)
 		})
 		for pairIndex, result := range round.Prices {
 			if result.Price == 0 {
