@@ -376,11 +376,11 @@ func TestOutageAfterARoundWithAFutureTimestampDoesNotForbidItsPrice(t *testing.T
 }
 
 func TestReportIsHonestIfItsMemberTurnsByzantineAfterTheSeal(t *testing.T) {
-	for revealMs, isViolated := range map[int64]bool{getTime(2, 50): false, getTime(2, 1000): true} {
-		f := buildFixture(editResult(2, buildResult(truePrice+3)))
-		delayRound(f, 2)
-		addFault(f, Byzantine, Interval{getTime(2, 1000), getTime(2, 1500)}, "d")
-		f.timeline.Reveals = append(f.timeline.Reveals, Sample{"a", 2, revealMs})
+	for revealMs, isViolated := range map[int64]bool{getTime(9, 50): false, getTime(9, 1000): true} {
+		f := buildFixture(editResult(9, buildResult(truePrice+3)))
+		delayRound(f, 9)
+		addFault(f, Byzantine, Interval{getTime(9, 1000), getTime(9, 1500)}, "d")
+		f.timeline.Reveals = append(f.timeline.Reveals, Sample{"a", 9, revealMs})
 		require.Equal(t, isViolated, slices.Contains(verifyFixture(t, f).ListViolated(), "validity"), revealMs)
 	}
 }
