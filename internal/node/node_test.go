@@ -32,7 +32,7 @@ func TestRestartRestoresTheLogAndTheRounds(t *testing.T) {
 	assert.False(t, f.machine.config.IsLogLost)
 	f.machine.emit(&replica.Output{Records: []*wire.Record{{Height: 1}}})
 	f.machine.emit(&replica.Output{Records: []*wire.Record{{Height: 2}}, ResetLog: true})
-	f.machine.emit(&replica.Output{Records: []*wire.Record{{Height: 3}}})
+	f.machine.emit(&replica.Output{Records: []*wire.Record{{Height: 3}, {Height: 400}, {Height: 5}}})
 	f.publishRounds(2)
 	f.shutDown()
 
@@ -41,7 +41,7 @@ func TestRestartRestoresTheLogAndTheRounds(t *testing.T) {
 	for _, record := range f.machine.config.Log {
 		heights = append(heights, record.GetHeight())
 	}
-	assert.Equal(t, []uint64{2, 3}, heights)
+	assert.Equal(t, []uint64{2, 3, 400, 5}, heights)
 	assert.Equal(t, uint64(4), f.machine.config.History.LatestHeight())
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/rounds/2/reveals", http.StatusOK, "salt")
 }

@@ -271,3 +271,14 @@ func BenchmarkWrite(b *testing.B) {
 		}
 	}
 }
+
+func TestReusedBufferLeavesNoOldBytesInThePadding(t *testing.T) {
+	large, err := encodeBatch(nil, position{}, [][]byte{bytes.Repeat([]byte{0xff}, 2*blockSize)})
+	require.NoError(t, err)
+	expected, err := encodeBatch(nil, position{}, makeRecords("small"))
+	require.NoError(t, err)
+
+	actual, err := encodeBatch(large, position{}, makeRecords("small"))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
