@@ -21,6 +21,7 @@ const (
 type Pacer struct {
 	genesis *chain.Genesis
 	members *peers.Members
+	clocks  peerClocks
 	ownTick uint64
 	// pulse is the highest round that has pulsed, at pulseAt.
 	pulse   uint64
@@ -30,15 +31,19 @@ type Pacer struct {
 	echoAt    time.Duration
 	// usesWholeLead is true if the sample must not be taken earlier than that.
 	usesWholeLead bool
-	// resumeRound is the lowest round to tick by the own clock after resumeParent was published.
+	// resumeRound is the lowest round to tick by the own clock after resumeParent was published, until resumeEndAt.
 	resumeParent, resumeRound uint64
+	resumeEndAt               time.Duration
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
 func NewPacer(genesis *chain.Genesis) *Pacer { return &Pacer{genesis: genesis} }
 
 // SetMembers selects the committee whose ticks count.
-func (p *Pacer) SetMembers(members *peers.Members) { p.members = members }
+func (p *Pacer) SetMembers(members *peers.Members) {
+	p.members = members
+	p.clocks = newPeerClocks(members)
+}
 
 // OwnTick returns the round that this node has ticked.
 func (p *Pacer) OwnTick() uint64 { return p.ownTick }
@@ -62,6 +67,8 @@ type Progress struct {
 
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time, progress Progress) {
+	p.clocks.readStatuses(wall)
+
 	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
 	// The ticks that wrong clocks have left behind at many members would add up to a pulse in the future.
 	if p.ownTick > plausibleRound {
@@ -145,6 +152,7 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	if p.ownTick > max(progress.ParentRound, p.pulse) || p.HasPulsed(progress) {
 		offset = -timing.Lead
 	}
+	wall = p.limitToQuorum(wall.Add(offset), progress.ParentRound+1).Add(-offset)
 	round := min(p.getRoundAt(wall.Add(offset)), chain.MaxRound)
 	clock.ScheduleAt(p.toMonotonic(max(round, p.ownTick)+1, wall) - offset)
 	if round < p.findResumeRound(wall, progress) {
@@ -153,18 +161,35 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	return round
 }
 
+// limitToQuorum returns wall, but in a round after nextRound only as far as the clocks of a quorum have come. Otherwise faulty
+// members could echo one fast clock's tick to skip rounds, or echo it to some members only and split the commits.
+func (p *Pacer) limitToQuorum(wall time.Time, nextRound uint64) time.Time {
+	if p.getRoundAt(wall) <= nextRound {
+		return wall
+	}
+	quorumWall := wall.Add(-p.clocks.findQuorumLag(p.getClockSpread()))
+	return time.UnixMilli(max(quorumWall.UnixMilli(), p.genesis.SampleTimeMs(nextRound)))
+}
+
 // findResumeRound returns the first round that can still meet its deadline if the chain is leaving an outage, and otherwise 0.
 // A later start would make the following rounds late too. It is fixed once per parent, so a clock step skips nothing.
 func (p *Pacer) findResumeRound(wall time.Time, progress Progress) uint64 {
-	if p.resumeParent == progress.ParentRound {
-		return p.resumeRound
+	clock := p.members.Clock
+	timing := p.members.Timing
+	if p.resumeParent != progress.ParentRound {
+		p.resumeParent = progress.ParentRound
+		p.resumeRound = 0
+		// A clock that was ahead at this moment must not withhold the ticks after its correction.
+		p.resumeEndAt = clock.Now + timing.LateRound + timing.Lead
+		if progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
+			p.resumeRound = p.getRoundAt(wall.Add(timing.LateRound))
+		}
 	}
-	p.resumeParent = progress.ParentRound
-	p.resumeRound = 0
 
-	if progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
-		p.resumeRound = p.getRoundAt(wall.Add(p.members.Timing.LateRound))
+	if p.resumeRound == 0 || clock.HasReached(p.resumeEndAt) {
+		return 0
 	}
+	clock.ScheduleAt(p.resumeEndAt)
 	return p.resumeRound
 }
 

@@ -31,7 +31,7 @@ func getWall(round int64) time.Time { return time.UnixMilli(1000 + 1000*round) }
 
 func deliverTicks(pacer *Pacer, wall time.Time, round uint64, members ...int) {
 	for _, member := range members {
-		pacer.members.Peers[member].Status = &wire.Status{Tick: round}
+		pacer.members.Peers[member].Status = &wire.Status{Tick: round, WallTimeMs: wall.UnixMilli()}
 	}
 	pacer.Advance(wall, Progress{})
 }
@@ -141,4 +141,33 @@ func TestRoundThatWouldMissItsDeadlineIsSkippedOnlyAfterAnOutage(t *testing.T) {
 	pacer.Advance(getWall(4), Progress{ParentRound: 4, FollowsGap: true})
 	pacer.Advance(lateWall, Progress{ParentRound: 4, FollowsGap: true})
 	require.EqualValues(t, 5, pacer.OwnTick(), "a clock step must skip nothing")
+}
+
+func TestRoundAfterTheNextIsTickedOnlyByTheClocksOfAQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		// peerRounds has the round that the clock of each of members 1 to 5 is in.
+		peerRounds   []int64
+		expectedTick uint64
+	}{
+		"own clock is ahead":           {[]int64{90, 90, 90, 90, 90}, 91},
+		"two thirds claim to be ahead": {[]int64{100, 100, 100, 95, 90}, 95},
+		"one clock is behind":          {[]int64{100, 100, 100, 100, 0}, 100},
+		"own clock is behind":          {[]int64{110, 110, 110, 110, 110}, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pacer := newTestPacer()
+			for index, round := range test.peerRounds {
+				pacer.members.Peers[index+1].Status = &wire.Status{WallTimeMs: getWall(round).UnixMilli()}
+			}
+			pacer.Advance(getWall(100), Progress{ParentRound: 90})
+			require.Equal(t, test.expectedTick, pacer.OwnTick())
+		})
+	}
+
+	pacer := newTestPacer()
+	for _, peer := range pacer.members.Peers[1:] {
+		peer.Status = &wire.Status{}
+	}
+	pacer.Advance(getWall(100), Progress{ParentRound: 1})
+	require.EqualValues(t, 70, pacer.OwnTick(), "claims must hold the tick back by twice max_clock_skew at most")
 }
