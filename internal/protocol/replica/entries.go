@@ -119,9 +119,9 @@ func (r *Replica) findAwaitedMembers() (awaited chain.Bitmap, extraGrace time.Du
 
 	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
 	awaited = r.members.FindResponsive(r.tip.Header.Round)
-	// An honest member has frozen. Waiting longer would let those that have frozen raise the view, and so the timeouts.
-	committee := r.members.Committee
-	if committee.ReachesThird(committee.SumWeights(h.exchange.Announcers)) {
+	// Only a certificate starts a view before the own freeze. Honest members of more than W/3 have then frozen, and the inclusion
+	// rule protects every commit that all of them awaited. Waiting longer would let them raise the view, and so the timeouts.
+	if h.agreement.View() > 0 {
 		return awaited, 0
 	}
 	missing := awaited.Subtract(h.pool.Members)

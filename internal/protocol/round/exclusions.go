@@ -15,7 +15,7 @@ const (
 )
 
 // ExclusionHistory lists the recent rounds that lost their prices because faulty members committed promptly, so that a
-// slow honest member stayed unsealed, and then abstained. It follows from the published rounds.
+// slow honest member stayed unsealed, and then abstained or equivocated. It follows from the published rounds.
 // Within budget it stays empty, because the timely honest quorum prices the round.
 type ExclusionHistory []exclusion
 
@@ -30,22 +30,23 @@ func (h *ExclusionHistory) ObserveRound(round *chain.Round, committee *chain.Com
 	header := &round.Header
 	*h = slices.DeleteFunc(*h, func(e exclusion) bool { return e.height+ExclusionHeights <= header.Height })
 
-	// Below a quorum the members committed for different rounds, which no wait prevents.
-	sealedWeight := committee.SumWeights(header.Sealed)
-	hasUnsealedMember := committee.IsQuorum(sealedWeight) && sealedWeight < committee.TotalWeight()
+	// A commit for another round makes its member a suspect, and no wait would have sealed that one. It may still be what
+	// left a slow member out: a faulty leader can replace the commits that the honest members froze with such ones.
+	absentWeight := committee.TotalWeight() - committee.SumWeights(header.Sealed.Union(header.Suspected))
+	couldWaitHelp := absentWeight > 0 && committee.IsQuorum(committee.SumWeights(header.Sealed)+absentWeight)
 	needsSuspects := !committee.IsQuorum(committee.SumWeights(header.Sealed.Subtract(header.Suspected)))
-	if !hasUnsealedMember || !needsSuspects {
+	if !couldWaitHelp || !needsSuspects {
 		return
 	}
 
-	if needsUnsealedWeight(round, committee, loadTranscript()) {
+	if needsAbsentWeight(round, committee, loadTranscript(), absentWeight) {
 		*h = append(*h, exclusion{height: header.Height, committeeHash: committee.Hash(), sealed: header.Sealed})
 	}
 }
 
-// needsUnsealedWeight reports whether the unsealed members could have priced more pairs than have a price. Only the
+// needsAbsentWeight reports whether the members without a commit could have priced more pairs than have a price. Only the
 // transcript tells a closed market from such a pair. A member without it counts both, so that no member misses an exclusion.
-func needsUnsealedWeight(round *chain.Round, committee *chain.Committee, transcript *chain.Transcript) bool {
+func needsAbsentWeight(round *chain.Round, committee *chain.Committee, transcript *chain.Transcript, absentWeight uint64) bool {
 	if transcript == nil {
 		unpriced := slices.DeleteFunc(slices.Clone(round.Results), chain.Result.IsPriced)
 		return 2*len(unpriced) > len(round.Results)
@@ -55,7 +56,7 @@ func needsUnsealedWeight(round *chain.Round, committee *chain.Committee, transcr
 	for _, reveal := range transcript.Reveals {
 		pairs.addReveal(reveal)
 	}
-	return pairs.isMostlyPending(committee.TotalWeight() - committee.SumWeights(round.Header.Sealed))
+	return pairs.isMostlyPending(absentWeight)
 }
 
 // GetExtraGrace returns how much longer the commits of the missing members of committee are awaited. Every member gets

@@ -40,6 +40,7 @@ func TestOnlyACrowdedOutRoundLengthensTheGraceAndNotForever(t *testing.T) {
 	require.Equal(t, time.Minute/4, getUnsealedGrace())
 	require.Zero(t, observeRound(12+ExclusionHeights, 0b1111, 0, 0b1111))
 	require.Zero(t, getUnsealedGrace())
+	require.Equal(t, time.Second, observeRound(14+ExclusionHeights, 0b0110, 0b0001, 0b0110), "member 0 committed for another round")
 }
 
 // Faulty members can make one member fetch a round without its transcript. It must wait as long as the others.
