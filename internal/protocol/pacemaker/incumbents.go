@@ -62,6 +62,11 @@ func (p *Pacemaker) chooseIncumbents(decidedView uint32) incumbents {
 	if state == nil || state.startAt == 0 {
 		return next
 	}
+	leader := p.findLeader(decidedView)
+	// A view can be decided without its leader's proposal.
+	if p.proposals[leader].view < decidedView && !next.isFirst(leader) {
+		return next
+	}
 	isLate := p.Members.Clock.HasReached(state.startAt + p.getViewTiming(decidedView).Length)
-	return next.recordDecision(p.findLeader(decidedView), isLate)
+	return next.recordDecision(leader, isLate)
 }

@@ -19,6 +19,7 @@ func newTestPacemaker(history History, height uint64, leaders ...int) *Pacemaker
 	p := New(Config{Height: height, Members: members, History: history})
 	for offset, leader := range leaders {
 		p.views[uint32(FirstLedView+offset)] = &viewState{election: election{winner: leader}, startAt: clock.Now}
+		p.proposals[leader].view = uint32(FirstLedView + offset)
 	}
 	if len(leaders) > 0 {
 		p.firstLeader = leaders[0]
@@ -54,6 +55,12 @@ func TestLateLeaderDoesNotBecomeTheFirstIncumbent(t *testing.T) {
 		p.Members.Clock.Now += p.Members.Timing.ForView(FirstLedView).Length
 		require.Equal(t, expected, p.GetNextHistory(FirstLedView).incumbents.members, "leader %d", leader)
 	}
+}
+
+func TestLeaderWithoutAProposalDoesNotBecomeAnIncumbent(t *testing.T) {
+	p := newTestPacemaker(newFullHistory(), 1, 5)
+	p.proposals[5] = proposal{}
+	require.Equal(t, newFullHistory(), p.GetNextHistory(FirstLedView))
 }
 
 func TestIncumbentLosesTheRoleOnlyIfLateViewsRecur(t *testing.T) {

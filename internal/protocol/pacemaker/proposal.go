@@ -91,11 +91,28 @@ func (p *Pacemaker) notarizeProposal() (hasVoted bool) {
 	if leader == p.Members.Self {
 		p.proposeIfDue()
 	}
-	proposed := p.proposals[leader]
-	if proposed.view != p.view {
+	if proposed := p.proposals[leader]; proposed.view == p.view {
+		hasVoted = p.notarizeBlock(proposed.blockHash, p.Members.NewBitmap(leader))
+	}
+	if hasVoted {
+		return true
+	}
+	return p.notarizeAgainIfDue()
+}
+
+// notarizeAgainIfDue votes without a proposal for the block that the previous view has notarized. By then an honest leader
+// has had this member's notarization, and a different proposal that it made earlier has arrived with its nullification.
+func (p *Pacemaker) notarizeAgainIfDue() (hasVoted bool) {
+	notarization := p.Agreement.Notarization()
+	if notarization == nil || notarization.View != p.view-1 || p.Agreement.IsNullified(p.view-1) {
 		return false
 	}
-	return p.notarizeBlock(proposed.blockHash, p.Members.NewBitmap(leader))
+	dueAt := p.getView(p.view).startAt + p.getViewTiming(p.view).Proposal/2
+	p.Members.Clock.ScheduleAt(dueAt)
+	if !p.Members.Clock.HasReached(dueAt) {
+		return false
+	}
+	return p.notarizeBlock(notarization.BlockHash, notarization.Signers)
 }
 
 // proposeIfDue sends this member's proposal, once per view.
