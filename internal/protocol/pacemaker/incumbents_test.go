@@ -12,11 +12,11 @@ import (
 )
 
 // newTestPacemaker returns a pacemaker that has just entered one view for each of leaders, from FirstLedView on.
-func newTestPacemaker(history History, height uint64, leaders ...int) *Pacemaker {
+func newTestPacemaker(history History, leaders ...int) *Pacemaker {
 	tip := chaintest.NewBuilder(7, 1, 1000).Tip
 	clock := &timer.Clock{Now: time.Second}
 	members := peers.NewTable(clock, nil).NewMembers(tip.Committee, tip.Committee.Members[0].PublicKey, 30*time.Second)
-	p := New(Config{Height: height, Members: members, History: history})
+	p := New(Config{Members: members, History: history})
 	for offset, leader := range leaders {
 		p.views[uint32(FirstLedView+offset)] = &viewState{election: election{winner: leader}, startAt: clock.Now}
 		p.proposals[leader].view = uint32(FirstLedView + offset)
@@ -43,7 +43,7 @@ func TestIncumbentsAfterADecision(t *testing.T) {
 		"a failed leader is replaced":           {[]int{1, 5}, 3, []int{5, 2, 3, 4}},
 		"the union view ends in the first view": {[]int{1}, unionView, []int{1, 2, 3, 4}},
 	} {
-		p := newTestPacemaker(newFullHistory(), 1, test.leaders...)
+		p := newTestPacemaker(newFullHistory(), test.leaders...)
 		require.Equal(t, test.expected, p.GetNextHistory(test.decidedView).incumbents.members, name)
 		require.Equal(t, newFullHistory(), p.History, name)
 	}
@@ -51,14 +51,14 @@ func TestIncumbentsAfterADecision(t *testing.T) {
 
 func TestLateLeaderDoesNotBecomeTheFirstIncumbent(t *testing.T) {
 	for leader, expected := range map[int][]int{3: {1, 2, 4}, 5: {1, 2, 3, 4}} {
-		p := newTestPacemaker(newFullHistory(), 1, leader)
+		p := newTestPacemaker(newFullHistory(), leader)
 		p.Members.Clock.Now += p.Members.Timing.ForView(FirstLedView).Length
 		require.Equal(t, expected, p.GetNextHistory(FirstLedView).incumbents.members, "leader %d", leader)
 	}
 }
 
 func TestLeaderWithoutAProposalDoesNotBecomeAnIncumbent(t *testing.T) {
-	p := newTestPacemaker(newFullHistory(), 1, 5)
+	p := newTestPacemaker(newFullHistory(), 5)
 	p.proposals[5] = proposal{}
 	require.Equal(t, newFullHistory(), p.GetNextHistory(FirstLedView))
 }
@@ -78,7 +78,7 @@ func TestIncumbentLosesTheRoleOnlyIfLateViewsRecur(t *testing.T) {
 	} {
 		history := newFullHistory()
 		for _, view := range views {
-			p := newTestPacemaker(history, 1, history.incumbents.members[0])
+			p := newTestPacemaker(history, history.incumbents.members[0])
 			if view == 'L' {
 				p.Members.Clock.Now += p.Members.Timing.ForView(FirstLedView).Length
 			}
