@@ -240,6 +240,9 @@ Microbenchmarks that gained too little, under the same load:
 | BLS with one Miller loop for both pairings | Medians of 2.44 and 2.45 ms | No gain |
 | The same without the aggregate key's subgroup check | 2.44 and 2.20 ms | Under 1 ms in a healthy round, for a verification that is assembled from raw pairings |
 
+Each step loops over all peers several times, which is quadratic per round. In a profile of the simulator at 300 members, `isBehind` was the largest such loop.
+A cached bound on the peers' heights skipped it and the sync client's loop. The simulator's CPU time went from 19.3 to 18.6 s at 120 members, and from 98 to 118 s at 300, in one run each. That shows no gain, so it was dropped.
+
 **Latency.** I expected work in front of the own entry or behind the decision to matter. On the VMs it is small, in ms at p50 / p99:
 
 | | Healthy | 4,000 pairs | Attack |
