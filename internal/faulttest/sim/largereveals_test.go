@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -25,9 +26,16 @@ type revealAttack struct {
 	announcesHonestSet bool
 	// requestInterval, if not 0, separates each faulty member's requests for all reveals, the state and stored rounds.
 	requestInterval time.Duration
+	// hasLightVoter gives lightVoter almost no weight, although the quorum needs it. It needs 39 faulty members of 120.
+	hasLightVoter bool
+	// requestsRelays has each faulty leader ask each honest member to relay as many reveals as its weight allows.
+	requestsRelays bool
 }
 
-const clockLag = 15 * time.Second
+const (
+	clockLag   = 15 * time.Second
+	lightVoter = 2
+)
 
 func isForOneHolder(_, to int) bool { return to == 1 }
 
@@ -37,6 +45,12 @@ func (a revealAttack) newConfig() *sim.Config {
 	config.ForgeRoundTrip = forgeZeroRoundTrip
 	config.MaxClockOffset = clockLag
 	config.ClockOffsets = slices.Repeat([]time.Duration{-clockLag}, a.size.memberCount)
+	if a.hasLightVoter {
+		weights := slices.Concat(slices.Repeat([]uint64{78}, 81), slices.Repeat([]uint64{80}, 39))
+		weights[lightVoter] = 1
+		config.Committees[0].Weights = weights
+	}
+
 	s.isDelivered = func(from, to int, message *wire.Message) bool {
 		isEarlier := message.Height < splitHeight && message.GetSyncResponse() == nil
 		return isEarlier || message.Height == splitHeight && a.isRevealDelivered(from, to) && isRevealOf(from, message)
@@ -48,12 +62,29 @@ func (a revealAttack) newConfig() *sim.Config {
 			a.repeatRequests(s, stateBurst)
 		}
 	})
-	s.observeMessage = func(_ int, message *wire.Message) {
-		if message.Height == splitHeight && message.GetFrozen() != nil {
+	s.observeMessage = func(from int, message *wire.Message) {
+		switch nomination := message.GetNomination(); {
+		case message.Height != splitHeight:
+		case message.GetFrozen() != nil:
 			startAttack()
+		case a.requestsRelays && nomination != nil && s.isFaulty(int(nomination.GetMember())):
+			s.Send(int(nomination.GetMember()), from, newLargestRelayRequest(s, from, nomination.GetView()))
 		}
 	}
 	return config
+}
+
+// newLargestRelayRequest names other reveals in each view, starting with those of the faulty members.
+func newLargestRelayRequest(s *script, relay int, view uint32) *wire.Message {
+	const relayCount = 8
+	committee := s.Result().Genesis.Committee
+	count := int(relayCount * cappedMemberCount * committee.Members[relay].Weight / committee.TotalWeight())
+	var authors []int
+	for offset := range count {
+		authors = append(authors, cappedMemberCount-1-(int(view-pacemaker.FirstLedView)*count+offset)%cappedMemberCount)
+	}
+	request := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: newMemberBitmap(authors)}
+	return &wire.Message{Height: splitHeight, Body: &wire.Message_RelayRequest{RelayRequest: request}}
 }
 
 func (a revealAttack) announceFalseSets(s *script) {
@@ -105,4 +136,14 @@ func TestRequestsForLargeRevealsCannotCauseAMissedDeadline(t *testing.T) {
 			revealAttack{size: size, seed: seed, isRevealDelivered: isForOneHolder, requestInterval: time.Second}.requireTimelyRound(t)
 		})
 	}
+}
+
+// The light voter has the least share of each uplink. The faulty leaders have the relays send what nobody needs.
+func TestLargeRevealsReachALightVoterBesideFalseRelayRequests(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	revealAttack{
+		size: networkSize{cappedMemberCount, 4000, 39}, isRevealDelivered: isForOneHolder, announcesHonestSet: true,
+		requestInterval: time.Second, hasLightVoter: true, requestsRelays: true,
+	}.requireTimelyRound(t)
 }

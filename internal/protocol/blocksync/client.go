@@ -60,18 +60,14 @@ func (c *Client) IsFetching() bool { return c.attemptCount == 1 }
 // Advance requests the round of height once a peer has claimed it for delay. Anyone can connect
 // from outside the mesh and serve large forgeries, so outsiders are asked only if acceptsOutsiders.
 func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, acceptsOutsiders func() bool) {
-	var candidatePeers []*peers.Peer
-	for _, p := range m.List {
-		if p.Height > height && p.IsConnected && (p.IsInMesh || acceptsOutsiders()) {
-			candidatePeers = append(candidatePeers, p)
-		}
-	}
-	if c.height != height || len(candidatePeers) == 0 {
+	isCandidate := func(p *peers.Peer) bool { return p.Height > height && p.IsConnected && (p.IsInMesh || acceptsOutsiders()) }
+	isClaimed := slices.ContainsFunc(m.List, isCandidate)
+	if c.height != height || !isClaimed {
 		c.height = height
 		c.attemptCount = 0
 		c.dueAt = 0
 	}
-	if len(candidatePeers) == 0 {
+	if !isClaimed {
 		return
 	}
 
@@ -83,7 +79,12 @@ func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, a
 		return
 	}
 
-	candidatePeers = slices.DeleteFunc(candidatePeers, func(p *peers.Peer) bool { return !c.canAsk(m, p) })
+	var candidatePeers []*peers.Peer
+	for _, p := range m.List {
+		if isCandidate(p) && c.canAsk(m, p) {
+			candidatePeers = append(candidatePeers, p)
+		}
+	}
 	if len(candidatePeers) == 0 {
 		return
 	}

@@ -135,6 +135,9 @@ func (e *Exchange) RelayFor(leader int, view uint32) {
 		from.relayedView = view
 	}
 
+	if e.relayed.Contains(e.assigned) {
+		return
+	}
 	authors := e.assigned.Intersect(e.pool.Members).Subtract(e.relayed)
 	if authors.Count() == 0 {
 		return

@@ -18,6 +18,8 @@ const (
 	UplinkRate = 11_000_000
 	// maxBacklog is how long transfers can delay an own entry or vote, apart from the last transfer.
 	maxBacklog = 10 * time.Millisecond
+	// maxStall exceeds the time of the largest transfer. On a faster link, own messages can exceed UplinkRate for good.
+	maxStall = 500 * time.Millisecond
 	// minTransferSize is the least charge of a transfer, which bounds the transfers per second and so their CPU time.
 	minTransferSize = 1 << 10
 	// urgentShareFactor multiplies the share of a Transfer with IsUrgent.
@@ -73,6 +75,8 @@ type scheduler struct {
 	// chargedSize counts every byte that was queued. Those bytes have left at idleAt.
 	chargedSize int
 	idleAt      time.Duration
+	// stalledSince is when the waiting transfers first found the backlog full, or 0.
+	stalledSince time.Duration
 }
 
 func (transfer *Transfer) getCost(size int) float64 {
@@ -128,13 +132,20 @@ func (t *Table) Charge(size int) {
 // ReleaseTransfers sends transfers until the backlog reaches maxBacklog, and schedules a step for the rest.
 // It follows the own messages of a step.
 func (t *Table) ReleaseTransfers() {
-	for len(t.backlogged) > 0 {
-		if t.idleAt > t.clock.Now+maxBacklog {
-			t.clock.ScheduleAt(t.idleAt - maxBacklog/2)
-			return
-		}
+	if t.stalledSince != 0 && t.clock.HasReached(t.stalledSince+maxStall) {
+		t.idleAt = t.clock.Now
+	}
+	for len(t.backlogged) > 0 && t.idleAt <= t.clock.Now+maxBacklog {
+		t.stalledSince = 0
 		t.sendNextTransfer()
 	}
+
+	if len(t.backlogged) == 0 {
+		t.stalledSince = 0
+		return
+	}
+	t.clock.SetOnce(&t.stalledSince)
+	t.clock.ScheduleAt(t.idleAt-maxBacklog/2, t.stalledSince+maxStall)
 }
 
 // sendNextTransfer sends the transfer that would end first if the peers were served at once, each at its share.

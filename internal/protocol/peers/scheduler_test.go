@@ -123,6 +123,16 @@ func TestTransfersWaitForOwnMessages(t *testing.T) {
 	require.Len(t, u.served, 1)
 }
 
+func TestOwnMessagesAboveTheRateCannotStarveTransfers(t *testing.T) {
+	u := newUplink(1)
+	u.scheduleStream(u.members[0], math.MaxInt)
+	for range 20 {
+		u.Charge(UplinkRate / 5)
+		u.releaseFor(100 * time.Millisecond)
+	}
+	require.NotEmpty(t, u.served)
+}
+
 func TestPeerKeepsItsNewestTransferOfEachKindUntilItDisconnects(t *testing.T) {
 	u := newUplink(1, 1)
 	var sent []string
