@@ -17,7 +17,7 @@ const (
 	// UplinkRate, in bytes per second, is the slowest supported uplink of 100 Mbit/s without the packet headers.
 	UplinkRate = 11_000_000
 	// maxBacklog is how long transfers can delay an own entry or vote, apart from the last transfer.
-	maxBacklog = 10 * time.Millisecond
+	maxBacklog = 5 * time.Millisecond
 	// maxStall exceeds the time of the largest transfer. On a faster link, own messages can exceed UplinkRate for good.
 	maxStall = 500 * time.Millisecond
 	// minTransferSize is the least charge of a transfer, which bounds the transfers per second and so their CPU time.
