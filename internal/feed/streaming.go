@@ -52,9 +52,14 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 		Book:  liveness.Book{Bid: received.Bid, Ask: received.Ask, Sizes: [2]float64{received.BidSize, received.AskSize}},
 		After: receivedAt, At: receivedAt, Timestamp: received.Timestamp, WallTime: received.ReceivedAt,
 	}
-	// The first message after a gap is a snapshot, whose content may be as old as the gap.
-	if q.dropReason != liveness.StateNone {
+	switch {
+	case q.dropReason != liveness.StateNone:
+		// The first message after a gap is a snapshot, whose content may be as old as the gap.
 		observation.After = q.ObservedAt
+		observation.FollowsGap = true
+	case t.ObservedAt != 0 && receivedAt.Sub(t.ObservedAt) > maxHeartbeatAge && !received.Timestamp.IsZero():
+		// The message has waited in a backlog, as after a pause of this process. The next heartbeat shows that the backlog has ended.
+		observation.After = max(t.ObservedAt, observation.GetEventTime())
 		observation.FollowsGap = true
 	}
 	t.applyObservation(q, &observation)

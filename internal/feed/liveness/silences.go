@@ -13,7 +13,7 @@ const (
 	// maxBusySilence is the usual silence of a quote that changes about once a second.
 	maxBusySilence = 7 * time.Second
 	// minRobustBucketCount is the history from which the longest silence, which may have been a freeze, is ignored.
-	minRobustBucketCount = 4
+	minRobustBucketCount = 8
 	// maxProvisionalTimeout bounds the extension of a timeout that rests on a short history.
 	maxProvisionalTimeout = 170 * time.Second
 )
@@ -72,21 +72,19 @@ func (h *silenceHistory) computeQuoteTimeout() time.Duration {
 		}
 	}
 
+	timeout := timeoutFactor * all.second
 	switch {
 	case h.bucketCount < minRobustBucketCount:
-		return h.extendTimeout(timeoutFactor * all.first)
+		timeout = timeoutFactor * all.first
 	case freezeCount > 1 && 3*freezeCount <= min(h.bucketCount, silenceBucketCount) && short.second <= maxBusySilence:
 		// Rare long silences of a busy quote were freezes. If they were learned, its next freeze would stay priced.
 		return timeoutFactor * short.second
 	}
-	return h.extendTimeout(timeoutFactor * all.second)
-}
-
-// extendTimeout scales timeout by the unused part of the history, which may cover only one burst. It does not extend that of a busy quote.
-func (h *silenceHistory) extendTimeout(timeout time.Duration) time.Duration {
-	if timeout <= timeoutFactor*maxBusySilence || timeout >= maxProvisionalTimeout {
+	isBusy := all.first <= maxBusySilence || all.second <= maxBusySilence && h.bucketCount >= minRobustBucketCount/2
+	if isBusy || timeout >= maxProvisionalTimeout {
 		return timeout
 	}
+	// A short history may cover only one burst.
 	return min(maxProvisionalTimeout, timeout*silenceBucketCount/time.Duration(min(h.bucketCount, silenceBucketCount)))
 }
 

@@ -47,6 +47,7 @@ func TestMain(m *testing.M) {
 		routes := http.NewServeMux()
 		routes.HandleFunc("/", serveBookTickers)
 		routes.Handle("/vendors/", newRoundMarket().NewHandler())
+		routes.Handle(polledPrefix+"/", http.StripPrefix(polledPrefix, newPolledMarket().NewHandler()))
 		server := httptest.NewTLSServer(routes)
 		if err := os.WriteFile(
 			path,

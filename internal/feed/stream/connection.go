@@ -217,7 +217,12 @@ func (c *connection) isSilent() bool {
 }
 
 func (c *connection) exchangePing() error {
-	defer time.AfterFunc(pongTimeout, func() { c.fail(errPongTimeout) }).Stop()
+	answered := make(chan struct{})
+	defer close(answered)
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	go c.watchPing(answered, ticker.C)
+
 	if c.client.protocol.ping == "" {
 		return c.socket.Ping(c.ctx)
 	}
@@ -235,6 +240,19 @@ func (c *connection) exchangePing() error {
 	case <-c.pong:
 		return nil
 	}
+}
+
+// watchPing fails the connection after pongTimeout. It counts ticks, of which a pause of this process adds only one,
+// because the pong may then wait in the socket.
+func (c *connection) watchPing(answered <-chan struct{}, ticks <-chan time.Time) {
+	for range pongTimeout / pingInterval {
+		select {
+		case <-answered:
+			return
+		case <-ticks:
+		}
+	}
+	c.fail(errPongTimeout)
 }
 
 func (c *connection) handlePong()                      { c.pong.Notify() }

@@ -14,8 +14,10 @@ import (
 // in batches on a timer, instead of on each packet (journal/streams.md).
 const (
 	idleReadInterval = 200 * time.Millisecond
-	// promptReadInterval applies from sampleLead before a sample until the next one is announced.
+	// promptReadInterval applies from sampleLead before a sample until catchUpTime after its announced time.
 	promptReadInterval = 2 * time.Millisecond
+	// overdueReadInterval then applies until the next announcement, and before the first. A halt or a start can last for minutes.
+	overdueReadInterval = 25 * time.Millisecond
 	// sampleLead covers the time to decode one batch, and the error of an announcement.
 	sampleLead = 20 * time.Millisecond
 	// promptReadInterval also applies for catchUpTime after a dial, and after a timer that was over catchUpTime
@@ -58,10 +60,15 @@ func (p *pacer) setDeadline(socket *pacedConn) error {
 // findNextRead aligns the reads of all clients, so that they share one wake-up.
 func findNextRead(now, sampleAt, promptUntil time.Time) time.Time {
 	untilLead := sampleAt.Sub(now.Add(sampleLead))
-	if untilLead <= 0 || now.Before(promptUntil) {
-		return now.Add(promptReadInterval - time.Duration(now.UnixNano())%promptReadInterval)
+	interval := promptReadInterval
+	switch {
+	case now.Before(promptUntil):
+	case untilLead > 0:
+		return now.Add(1 + (untilLead-1)%idleReadInterval)
+	case now.Sub(sampleAt) > catchUpTime:
+		interval = overdueReadInterval
 	}
-	return now.Add(1 + (untilLead-1)%idleReadInterval)
+	return now.Add(interval - time.Duration(now.UnixNano())%interval)
 }
 
 func (p *pacer) dial(ctx context.Context, network, address string) (net.Conn, error) {

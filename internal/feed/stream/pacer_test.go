@@ -56,5 +56,12 @@ func TestReadsAreBatchedExceptBeforeASample(t *testing.T) {
 			reads.setSampleTime(time.Now().Add(time.Minute))
 			time.Sleep(time.Second)
 		}
+
+		reads.setSampleTime(time.Now())
+		time.Sleep(time.Second)
+		socket.takeReadCount()
+		time.Sleep(10 * time.Second)
+		count, _ = socket.takeReadCount()
+		assert.Equal(t, int(10*time.Second/overdueReadInterval), count)
 	})
 }

@@ -1,7 +1,6 @@
 package stream_test
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +15,7 @@ import (
 const (
 	roundPeriod      = 2 * time.Second
 	warmUpRoundCount = 3
+	polledPrefix     = "/polled"
 )
 
 // newRoundMarket returns the market of scenarios/production-streams.toml, with one vendor of each protocol.
@@ -25,6 +25,17 @@ func newRoundMarket() *market.Market {
 	config.SourcesPerValidator = 5
 	config.MaxQuietMs = 1000
 	config.LagMs = 0
+	return newProbedMarket(config)
+}
+
+// newPolledMarket returns the market of scenarios/production-4000-pairs.toml.
+func newPolledMarket() *market.Market {
+	config := market.DefaultConfig()
+	config.Pairs = 4000
+	return newProbedMarket(config)
+}
+
+func newProbedMarket(config market.Config) *market.Market {
 	config.Probe = true
 	simulator, err := market.New(config)
 	if err != nil {
@@ -36,8 +47,16 @@ func newRoundMarket() *market.Market {
 // BenchmarkRound measures a feed of five simulated exchanges over TLS, at a period of 2 s. Run it with -cpu 1 -benchtime 10x.
 // The age of a quote includes a mean wait of 5 ms for the simulator's next step.
 func BenchmarkRound(b *testing.B) {
-	simulator := newRoundMarket()
-	sampled, err := feed.New(simulator.FeedConfig(fmt.Sprint("https://", startVendorProcess(b)), 0), feed.Options{Period: roundPeriod})
+	measureRounds(b, newRoundMarket(), "")
+}
+
+// BenchmarkPolledRound is BenchmarkRound for three polled vendors of 4,000 pairs.
+func BenchmarkPolledRound(b *testing.B) {
+	measureRounds(b, newPolledMarket(), polledPrefix)
+}
+
+func measureRounds(b *testing.B, simulator *market.Market, pathPrefix string) {
+	sampled, err := feed.New(simulator.FeedConfig("https://"+startVendorProcess(b)+pathPrefix, 0), feed.Options{Period: roundPeriod})
 	require.NoError(b, err)
 	var running sync.WaitGroup
 	running.Go(func() { sampled.Run(b.Context()) })
@@ -48,7 +67,7 @@ func BenchmarkRound(b *testing.B) {
 		sampled.ExpectSample(time.Now().Add(roundPeriod))
 		time.Sleep(roundPeriod)
 		now := time.Now()
-		if quotedAt, ok := simulator.FindProbeTime(sampled.Sample(benchmarkPairs), now); ok {
+		if quotedAt, ok := simulator.FindProbeTime(sampled.Sample(simulator.Pairs()), now); ok {
 			agesMs = append(agesMs, now.Sub(quotedAt).Seconds()*1e3)
 		}
 	}
