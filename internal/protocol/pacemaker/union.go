@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/broadcast"
 )
 
 // The first views have no leader. In frozenView a member votes for its frozen set. If the sets differ, usually by an
@@ -13,7 +14,7 @@ const (
 	frozenView = 0
 	unionView  = 1
 	// FirstLedView is the first view with a leader.
-	FirstLedView = 2
+	FirstLedView = broadcast.FirstLedView
 )
 
 // findFrozenViewEnd returns when to nullify frozenView, which starts unionView.
@@ -40,13 +41,9 @@ func (p *Pacemaker) getUnion() chain.Bitmap {
 }
 
 // notarizeUnion votes for the union, or for the notarized block of frozenView, on which members may be locked.
+// That vote shares the packets of the finalize vote. It is needed if others have nullified frozenView, which only aggregators see.
 func (p *Pacemaker) notarizeUnion() (hasVoted bool) {
 	if notarization := p.Agreement.Notarization(); notarization != nil {
-		// Unless a member has left frozenView without the notarization, the finalization is on its way.
-		isNeeded := p.Agreement.GetTally().NotarizeWeight > 0 || p.Agreement.HasVoted(frozenView, chain.Nullify)
-		if !isNeeded {
-			return false
-		}
 		return p.notarizeBlock(notarization.BlockHash, notarization.Signers)
 	}
 

@@ -391,9 +391,9 @@ type Status struct {
 	// The sender will not commit for now: it is recovering, catching up or has lost votes.
 	IsPassive  bool  `protobuf:"varint,2,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
 	WallTimeMs int64 `protobuf:"varint,3,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
-	// The sender asks for every vote of the fast path.
+	// The sender asks for every vote of the leaderless views.
 	IsAggregator bool `protobuf:"varint,4,opt,name=is_aggregator,json=isAggregator,proto3" json:"is_aggregator,omitempty"`
-	// A bitmap of the members that should forward the fast path's certificates to the sender.
+	// A bitmap of up to 8 members. The heaviest live ones get every vote of those views, and forward the certificates to the sender.
 	Subscriptions []byte `protobuf:"bytes,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	// The sender's newest published round.
 	TipRound      uint64 `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
