@@ -20,7 +20,7 @@ const (
 // findFrozenViewEnd returns when to nullify frozenView, which starts unionView.
 func (p *Pacemaker) findFrozenViewEnd() (endAt time.Duration, isKnown bool) {
 	tally := p.Agreement.GetTally()
-	if tally.LeadingWeight == tally.VotedWeight {
+	if tally.LeadingWeight == tally.VotedWeight && tally.NullifyWeight == 0 {
 		return p.findPostQuorumEnd()
 	}
 

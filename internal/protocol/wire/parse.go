@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -49,6 +50,21 @@ func (c *Certificate) Parse() (certificate *chain.Certificate, blockHash chain.H
 	}
 	signature := chain.BLSSignature(c.GetSignature())
 	return &chain.Certificate{Kind: vote.Kind, View: vote.View, Signature: signature, Signers: c.GetSigners()}, vote.BlockHash, true
+}
+
+// Parse returns the statement and the share of each signer. ok is false if a field is malformed for a committee of memberCount.
+func (p *PartialQuorum) Parse(memberCount int) (vote chain.Vote, shares []chain.Share, ok bool) {
+	const shareSize = len(chain.Share{})
+	signers := chain.Bitmap(p.GetSigners())
+	vote, ok = parseStatement(p.GetKind(), p.GetView(), p.GetBlockHash())
+	if !ok || !signers.Fits(memberCount) || len(p.GetShares()) != shareSize*signers.Count() {
+		return vote, nil, false
+	}
+
+	for share := range slices.Chunk(p.GetShares(), shareSize) {
+		shares = append(shares, chain.Share(share))
+	}
+	return vote, shares, true
 }
 
 // IsWellFormed reports whether the hash and the bitmap have the right sizes for a committee of memberCount.

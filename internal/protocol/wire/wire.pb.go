@@ -49,6 +49,7 @@ type Message struct {
 	//	*Message_StateRequest
 	//	*Message_Nomination
 	//	*Message_RelayRequest
+	//	*Message_PartialQuorum
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -260,6 +261,15 @@ func (x *Message) GetRelayRequest() *Block {
 	return nil
 }
 
+func (x *Message) GetPartialQuorum() *PartialQuorum {
+	if x != nil {
+		if x, ok := x.Body.(*Message_PartialQuorum); ok {
+			return x.PartialQuorum
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -348,6 +358,10 @@ type Message_RelayRequest struct {
 	RelayRequest *Block `protobuf:"bytes,22,opt,name=relay_request,json=relayRequest,proto3,oneof"`
 }
 
+type Message_PartialQuorum struct {
+	PartialQuorum *PartialQuorum `protobuf:"bytes,23,opt,name=partial_quorum,json=partialQuorum,proto3,oneof"`
+}
+
 func (*Message_Status) isMessage_Body() {}
 
 func (*Message_Entry) isMessage_Body() {}
@@ -383,6 +397,8 @@ func (*Message_StateRequest) isMessage_Body() {}
 func (*Message_Nomination) isMessage_Body() {}
 
 func (*Message_RelayRequest) isMessage_Body() {}
+
+func (*Message_PartialQuorum) isMessage_Body() {}
 
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -796,6 +812,84 @@ func (x *Certificate) GetSigners() []byte {
 	return nil
 }
 
+// PartialQuorum has the votes that an aggregator holds for one statement, which are no quorum. It has not verified them.
+type PartialQuorum struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Kind      uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	View      uint32                 `protobuf:"varint,2,opt,name=view,proto3" json:"view,omitempty"`
+	BlockHash []byte                 `protobuf:"bytes,3,opt,name=block_hash,json=blockHash,proto3" json:"block_hash,omitempty"`
+	Signers   []byte                 `protobuf:"bytes,4,opt,name=signers,proto3" json:"signers,omitempty"`
+	// The chain.Share of each signer, concatenated in member order.
+	Shares        []byte `protobuf:"bytes,5,opt,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialQuorum) Reset() {
+	*x = PartialQuorum{}
+	mi := &file_wire_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialQuorum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialQuorum) ProtoMessage() {}
+
+func (x *PartialQuorum) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialQuorum.ProtoReflect.Descriptor instead.
+func (*PartialQuorum) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PartialQuorum) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *PartialQuorum) GetView() uint32 {
+	if x != nil {
+		return x.View
+	}
+	return 0
+}
+
+func (x *PartialQuorum) GetBlockHash() []byte {
+	if x != nil {
+		return x.BlockHash
+	}
+	return nil
+}
+
+func (x *PartialQuorum) GetSigners() []byte {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
+}
+
+func (x *PartialQuorum) GetShares() []byte {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
 // SyncRequest asks for the published rounds whose height is at least the message's height.
 type SyncRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +904,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +916,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[7]
+	mi := &file_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +929,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{7}
+	return file_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SyncRequest) GetWithTranscripts() bool {
@@ -871,7 +965,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +977,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[8]
+	mi := &file_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +990,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{8}
+	return file_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncResponse) GetRounds() []*SyncedRound {
@@ -931,7 +1025,7 @@ type SyncedRound struct {
 
 func (x *SyncedRound) Reset() {
 	*x = SyncedRound{}
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1037,7 @@ func (x *SyncedRound) String() string {
 func (*SyncedRound) ProtoMessage() {}
 
 func (x *SyncedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[9]
+	mi := &file_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1050,7 @@ func (x *SyncedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncedRound.ProtoReflect.Descriptor instead.
 func (*SyncedRound) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{9}
+	return file_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncedRound) GetRound() []byte {
@@ -987,7 +1081,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1093,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[10]
+	mi := &file_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1106,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{10}
+	return file_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryResponse) GetNonce() uint64 {
@@ -1062,7 +1156,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1168,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[11]
+	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1181,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{11}
+	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetHeight() uint64 {
@@ -1211,7 +1305,7 @@ type LogStart struct {
 
 func (x *LogStart) Reset() {
 	*x = LogStart{}
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1317,7 @@ func (x *LogStart) String() string {
 func (*LogStart) ProtoMessage() {}
 
 func (x *LogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[12]
+	mi := &file_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1330,7 @@ func (x *LogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
 func (*LogStart) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{12}
+	return file_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogStart) GetLostBelowHeight() uint64 {
@@ -1257,7 +1351,7 @@ type OwnCommit struct {
 
 func (x *OwnCommit) Reset() {
 	*x = OwnCommit{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1363,7 @@ func (x *OwnCommit) String() string {
 func (*OwnCommit) ProtoMessage() {}
 
 func (x *OwnCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1376,7 @@ func (x *OwnCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnCommit.ProtoReflect.Descriptor instead.
 func (*OwnCommit) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OwnCommit) GetCommit() []byte {
@@ -1304,7 +1398,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\x0eoracle.wire.v2\"\xe6\a\n" +
+	"wire.proto\x12\x0eoracle.wire.v2\"\xae\b\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x16.oracle.wire.v2.StatusH\x00R\x06status\x12\x16\n" +
@@ -1327,7 +1421,8 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"nomination\x18\x15 \x01(\v2\x1a.oracle.wire.v2.NominationH\x00R\n" +
 	"nomination\x12<\n" +
-	"\rrelay_request\x18\x16 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\frelayRequestB\x06\n" +
+	"\rrelay_request\x18\x16 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\frelayRequest\x12F\n" +
+	"\x0epartial_quorum\x18\x17 \x01(\v2\x1d.oracle.wire.v2.PartialQuorumH\x00R\rpartialQuorumB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
 	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xd1\x01\n" +
 	"\x06Status\x12\x12\n" +
@@ -1363,7 +1458,14 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x18\n" +
-	"\asigners\x18\x05 \x01(\fR\asigners\"p\n" +
+	"\asigners\x18\x05 \x01(\fR\asigners\"\x88\x01\n" +
+	"\rPartialQuorum\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04view\x18\x02 \x01(\rR\x04view\x12\x1d\n" +
+	"\n" +
+	"block_hash\x18\x03 \x01(\fR\tblockHash\x12\x18\n" +
+	"\asigners\x18\x04 \x01(\fR\asigners\x12\x16\n" +
+	"\x06shares\x18\x05 \x01(\fR\x06shares\"p\n" +
 	"\vSyncRequest\x12)\n" +
 	"\x10with_transcripts\x18\x01 \x01(\bR\x0fwithTranscripts\x12\x1b\n" +
 	"\tis_repair\x18\x02 \x01(\bR\bisRepair\x12\x19\n" +
@@ -1412,7 +1514,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 	return file_wire_proto_rawDescData
 }
 
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_proto_goTypes = []any{
 	(*Message)(nil),          // 0: oracle.wire.v2.Message
 	(*Status)(nil),           // 1: oracle.wire.v2.Status
@@ -1421,13 +1523,14 @@ var file_wire_proto_goTypes = []any{
 	(*Proposal)(nil),         // 4: oracle.wire.v2.Proposal
 	(*Vote)(nil),             // 5: oracle.wire.v2.Vote
 	(*Certificate)(nil),      // 6: oracle.wire.v2.Certificate
-	(*SyncRequest)(nil),      // 7: oracle.wire.v2.SyncRequest
-	(*SyncResponse)(nil),     // 8: oracle.wire.v2.SyncResponse
-	(*SyncedRound)(nil),      // 9: oracle.wire.v2.SyncedRound
-	(*RecoveryResponse)(nil), // 10: oracle.wire.v2.RecoveryResponse
-	(*Record)(nil),           // 11: oracle.wire.v2.Record
-	(*LogStart)(nil),         // 12: oracle.wire.v2.LogStart
-	(*OwnCommit)(nil),        // 13: oracle.wire.v2.OwnCommit
+	(*PartialQuorum)(nil),    // 7: oracle.wire.v2.PartialQuorum
+	(*SyncRequest)(nil),      // 8: oracle.wire.v2.SyncRequest
+	(*SyncResponse)(nil),     // 9: oracle.wire.v2.SyncResponse
+	(*SyncedRound)(nil),      // 10: oracle.wire.v2.SyncedRound
+	(*RecoveryResponse)(nil), // 11: oracle.wire.v2.RecoveryResponse
+	(*Record)(nil),           // 12: oracle.wire.v2.Record
+	(*LogStart)(nil),         // 13: oracle.wire.v2.LogStart
+	(*OwnCommit)(nil),        // 14: oracle.wire.v2.OwnCommit
 }
 var file_wire_proto_depIdxs = []int32{
 	1,  // 0: oracle.wire.v2.Message.status:type_name -> oracle.wire.v2.Status
@@ -1437,25 +1540,26 @@ var file_wire_proto_depIdxs = []int32{
 	6,  // 4: oracle.wire.v2.Message.certificate:type_name -> oracle.wire.v2.Certificate
 	2,  // 5: oracle.wire.v2.Message.block_request:type_name -> oracle.wire.v2.Block
 	2,  // 6: oracle.wire.v2.Message.block:type_name -> oracle.wire.v2.Block
-	7,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
-	8,  // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
-	10, // 9: oracle.wire.v2.Message.recovery_response:type_name -> oracle.wire.v2.RecoveryResponse
+	8,  // 7: oracle.wire.v2.Message.sync_request:type_name -> oracle.wire.v2.SyncRequest
+	9,  // 8: oracle.wire.v2.Message.sync_response:type_name -> oracle.wire.v2.SyncResponse
+	11, // 9: oracle.wire.v2.Message.recovery_response:type_name -> oracle.wire.v2.RecoveryResponse
 	3,  // 10: oracle.wire.v2.Message.nomination:type_name -> oracle.wire.v2.Nomination
 	2,  // 11: oracle.wire.v2.Message.relay_request:type_name -> oracle.wire.v2.Block
-	2,  // 12: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
-	9,  // 13: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
-	5,  // 14: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
-	12, // 15: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
-	13, // 16: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
-	2,  // 17: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
-	2,  // 18: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
-	5,  // 19: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
-	6,  // 20: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 12: oracle.wire.v2.Message.partial_quorum:type_name -> oracle.wire.v2.PartialQuorum
+	2,  // 13: oracle.wire.v2.Proposal.block:type_name -> oracle.wire.v2.Block
+	10, // 14: oracle.wire.v2.SyncResponse.rounds:type_name -> oracle.wire.v2.SyncedRound
+	5,  // 15: oracle.wire.v2.RecoveryResponse.votes:type_name -> oracle.wire.v2.Vote
+	13, // 16: oracle.wire.v2.Record.start:type_name -> oracle.wire.v2.LogStart
+	14, // 17: oracle.wire.v2.Record.own_commit:type_name -> oracle.wire.v2.OwnCommit
+	2,  // 18: oracle.wire.v2.Record.frozen:type_name -> oracle.wire.v2.Block
+	2,  // 19: oracle.wire.v2.Record.block:type_name -> oracle.wire.v2.Block
+	5,  // 20: oracle.wire.v2.Record.vote:type_name -> oracle.wire.v2.Vote
+	6,  // 21: oracle.wire.v2.Record.certificate:type_name -> oracle.wire.v2.Certificate
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1482,8 +1586,9 @@ func file_wire_proto_init() {
 		(*Message_StateRequest)(nil),
 		(*Message_Nomination)(nil),
 		(*Message_RelayRequest)(nil),
+		(*Message_PartialQuorum)(nil),
 	}
-	file_wire_proto_msgTypes[11].OneofWrappers = []any{
+	file_wire_proto_msgTypes[12].OneofWrappers = []any{
 		(*Record_Start)(nil),
 		(*Record_OwnCommit)(nil),
 		(*Record_Frozen)(nil),
@@ -1497,7 +1602,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
