@@ -105,7 +105,7 @@ var byteRoles = map[string]role{
 	"entry": entryRole, "commit": entryRole, "entries": entriesRole, "fingerprints": fingerprintsRole, "subscriptions": subscriptionsRole,
 	"hash": hashRole, "block_hash": hashRole,
 	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole,
-	"share": shareRole, "signers": signersRole, "signature": signatureRole,
+	"share": shareRole, "shares": sharesRole, "signers": signersRole, "signature": signatureRole,
 	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole,
 	"round": publishedRoundRole, "transcript": transcriptRole,
 }

@@ -189,8 +189,8 @@ func TestRelayServesOneBoundedRequestOfTheLeaderPerView(t *testing.T) {
 // The others get it with the next vote. A neighbor that has lost one nullify vote would start its timers a TCP timeout late.
 func TestNullificationGoesToTheLeaderAndTheNeighborsAtOnce(t *testing.T) {
 	h := newPriceHeight(10, 4)
-	router := NewRouter(h.members, 2)
-	router.EnterSlowPath(nil)
+	router := NewRouter(h.members, 2, new(Roles))
+	router.EnterSlowPath(nil, h.members.NewBitmap())
 	router.AddCertificate(&wire.Certificate{Kind: uint32(chain.Nullify), View: 1})
 	router.InformLeader(9)
 	require.ElementsMatch(t, []int{1, 2, 3, 9}, slices.Collect(maps.Keys(h.takeMessages())))
