@@ -16,9 +16,10 @@ const maxVoteRepairCount = 6
 type VoteRepair struct {
 	router    *Router
 	agreement *consensus.Instance
-	// The partial quorums have had weight since changedAt, and had sentWeight at the last repair.
-	weight, sentWeight uint64
-	changedAt          time.Duration
+	// The partial quorums have had weight since changedAt. isSent means that they were sent since then.
+	weight    uint64
+	changedAt time.Duration
+	isSent    bool
 	// sentCounts is indexed by view.
 	sentCounts [FirstLedView + 1]int
 	// hasFailed limits the cost of invalid shares to one pairing per height.
@@ -37,9 +38,11 @@ func (v *VoteRepair) Advance() {
 	if weight != v.weight {
 		v.weight = weight
 		v.changedAt = m.Clock.Now
+		v.isSent = false
 	}
+
 	view := min(v.agreement.View(), FirstLedView)
-	if len(votes) == 0 || weight == v.sentWeight || v.sentCounts[view] == maxVoteRepairCount || v.router.isDirect {
+	if len(votes) == 0 || v.isSent || v.sentCounts[view] == maxVoteRepairCount || v.router.isDirect {
 		return
 	}
 
@@ -53,7 +56,7 @@ func (v *VoteRepair) Advance() {
 		return
 	}
 
-	v.sentWeight = weight
+	v.isSent = true
 	v.sentCounts[view]++
 	for _, vote := range votes {
 		body := &wire.Message_PartialQuorum{PartialQuorum: v.agreement.DescribePartialQuorum(vote)}

@@ -108,7 +108,7 @@ func TestAggregatorsThatWithholdDelayNoRoundByASecond(t *testing.T) {
 	require.NotContains(t, log.listAggregators(1), 9, "the faulty members have displaced the honest aggregators")
 }
 
-func TestDisputeSwitchesOneHeightToAllToAll(t *testing.T) {
+func TestDisputeSendsTheFirstVoteOfOneHeightToEveryMember(t *testing.T) {
 	config := newNeighborhoodConfig()
 	// In round 4, half of the members freeze without the commit of node 8.
 	config.Intercept = newInterceptor(sim.Drop, func(p sim.Packet) bool {

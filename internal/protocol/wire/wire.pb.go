@@ -308,6 +308,7 @@ type Message_EntryRequest struct {
 
 type Message_BlockRequest struct {
 	// The hash of a block, with the members and fingerprints of the entries that the sender holds.
+	// With a zero hash it only reports the sender's reveals.
 	BlockRequest *Block `protobuf:"bytes,20,opt,name=block_request,json=blockRequest,proto3,oneof"`
 }
 
@@ -354,7 +355,8 @@ type Message_Nomination struct {
 }
 
 type Message_RelayRequest struct {
-	// A leader asks the receiver to send the reveals of these members to each announcer that lacks them. The hash is zero.
+	// A leader asks the receiver to send the reveals of these members to each announcer that lacks them. The hash is zero,
+	// and the reveals follow as entries.
 	RelayRequest *Block `protobuf:"bytes,22,opt,name=relay_request,json=relayRequest,proto3,oneof"`
 }
 
