@@ -107,7 +107,7 @@ func (p *Pacer) HasPulsed(progress Progress) bool {
 // isStale refuses a quorum for an old round, which faulty ticks can complete after an outage. Faulty ticks and one fast
 // clock can keep echoRound ahead of every pulse, so a round that the slowest honest clock may be at is never stale.
 func (p *Pacer) isStale(pulse, echoRound uint64, wall time.Time) bool {
-	return pulse+1 < echoRound && pulse < p.getRoundAt(wall.Add(-p.getClockSpread()))
+	return pulse+1 < max(echoRound, p.ownTick) && pulse < p.getRoundAt(wall.Add(-p.getClockSpread()))
 }
 
 func (p *Pacer) recordEcho(round uint64) {
