@@ -327,7 +327,7 @@ Method: each member's commit times from its metrics, each node's serving times f
 | Rounds 72 to 112 | From the first commit to the first client a round took 1.8 to 5.0 s, with a median of 3.1. That is the period, so the backlog never drained |
 
 **The market took 18% of a core** beside each validator, against 0.6% for the host's agent and 4 to 9% for a node of a small committee. It recomputed a whole quote in each slot of three event clocks, eight times per event.
-Each part is now cached until its next event. A step of the busiest vendor takes 16 µs instead of 430, and a hash over 90 s of five vendors' quotes is unchanged. A longer step would have lowered the load on the feed.
+Each part is now cached until its next event. A step of the busiest vendor takes 16 µs instead of 430, and a hash over 90 s of five vendors' quotes is unchanged. The market now takes 7 to 9%, spread over writes, wake-ups and formatting. A longer step would have lowered the load on the feed.
 
 | Change to the check | Options | Choice and reason |
 |---|---|---|
