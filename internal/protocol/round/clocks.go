@@ -25,13 +25,15 @@ func newPeerClocks(members *peers.Members) peerClocks {
 	return peerClocks{members: members, readings: make([]clockReading, len(members.Peers))}
 }
 
-// readStatuses takes in the statuses that have arrived since the previous call.
-func (c *peerClocks) readStatuses(wall time.Time) {
+// readStatuses takes in the statuses that have arrived since the previous call, and reports whether there was one.
+func (c *peerClocks) readStatuses(wall time.Time) (hasChanged bool) {
 	for member, peer := range c.members.Peers {
 		if status := peer.Status; status != c.readings[member].status {
 			c.readings[member] = clockReading{status: status, lag: wall.Sub(time.UnixMilli(status.GetWallTimeMs()))}
+			hasChanged = true
 		}
 	}
+	return hasChanged
 }
 
 // findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached, up to limit.

@@ -23,6 +23,8 @@ type Pacer struct {
 	members *peers.Members
 	clocks  peerClocks
 	ownTick uint64
+	// count is nil if a status has arrived since countTicks.
+	count *tickCount
 	// pulse is the highest round that has pulsed, at pulseAt.
 	pulse   uint64
 	pulseAt time.Duration
@@ -36,6 +38,12 @@ type Pacer struct {
 	resumeEndAt               time.Duration
 }
 
+// tickCount is a result of countTicks with its inputs, other than the statuses.
+type tickCount struct {
+	ownTick, pulse         uint64
+	echoRound, quorumRound uint64
+}
+
 // NewPacer returns a pacer that needs SetMembers before any other call.
 func NewPacer(genesis *chain.Genesis) *Pacer { return &Pacer{genesis: genesis} }
 
@@ -43,6 +51,7 @@ func NewPacer(genesis *chain.Genesis) *Pacer { return &Pacer{genesis: genesis} }
 func (p *Pacer) SetMembers(members *peers.Members) {
 	p.members = members
 	p.clocks = newPeerClocks(members)
+	p.count = nil
 }
 
 // OwnTick returns the round that this node has ticked.
@@ -67,7 +76,10 @@ type Progress struct {
 
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time, progress Progress) {
-	p.clocks.readStatuses(wall)
+	hasNewStatus := p.clocks.readStatuses(wall)
+	if hasNewStatus {
+		p.count = nil
+	}
 
 	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
 	// The ticks that wrong clocks have left behind at many members would add up to a pulse in the future.
@@ -78,10 +90,10 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	p.ownTick = max(p.ownTick, progress.ParentRound, p.pulse)
 	p.ownTick = max(p.ownTick, p.readClock(wall, progress))
 
-	echoRound, quorumRound := p.countTicks()
+	echoRound, quorumRound := p.getTickCount()
 	if echoRound > p.ownTick && echoRound <= plausibleRound {
 		p.ownTick = echoRound
-		_, quorumRound = p.countTicks()
+		_, quorumRound = p.getTickCount()
 	}
 	echoRound = min(echoRound, p.ownTick)
 
@@ -191,6 +203,15 @@ func (p *Pacer) findResumeRound(wall time.Time, progress Progress) uint64 {
 	}
 	clock.ScheduleAt(p.resumeEndAt)
 	return p.resumeRound
+}
+
+// getTickCount returns the result of countTicks, which sorts all ticks, and so runs only after a change.
+func (p *Pacer) getTickCount() (echoRound, quorumRound uint64) {
+	if p.count == nil || p.count.ownTick != p.ownTick || p.count.pulse != p.pulse {
+		p.count = &tickCount{ownTick: p.ownTick, pulse: p.pulse}
+		p.count.echoRound, p.count.quorumRound = p.countTicks()
+	}
+	return p.count.echoRound, p.count.quorumRound
 }
 
 // countTicks returns the highest rounds that more than W/3, and a quorum, have ticked; or 0 if neither is above the pulse.
