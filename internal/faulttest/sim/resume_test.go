@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 // Half of the members pause during round 2 of 3 s. One silent member and a delay of 200 ms make each round take over half a period,
@@ -50,4 +52,55 @@ func TestOutageLeavesNoBacklog(t *testing.T) {
 			require.LessOrEqual(t, len(lateRounds)+len(skippedRounds), 2, "late: %v, skipped: %v", lateRounds, skippedRounds)
 		})
 	}
+}
+
+// A random outage of a third or more falls around a handover. Each clock is 15 s ahead or behind, or exact.
+// The faulty members send only random ticks, so the quorum needs every honest member.
+func TestOutageAroundAHandoverEndsWithClocks15SecondsOff(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			config := newRandomOutage(seed)
+			result := runAttack(t, config)
+			require.Equal(t, result.Committees[1].Hash(), result.Rounds[len(result.Rounds)-1].Round.Header.CommitteeHash)
+		})
+	}
+}
+
+func newRandomOutage(seed uint64) *sim.Config {
+	const nodeCount, faultyCount, skew = 11, 3, 15 * time.Second
+	config, s := newAttack(nodeCount, faultyCount)
+	random := rand.New(rand.NewPCG(seed, 0))
+	drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) + 1 }
+
+	// Node 0 replaces node 1. With one-round epochs, round 3 hands over unless the outage comes first.
+	config.Committees = []sim.Committee{
+		sim.NewCommittee(nodeCount, sim.ListNodes(1, nodeCount)),
+		sim.NewCommittee(nodeCount, append(sim.ListNodes(2, nodeCount), 0)),
+	}
+	config.Seed = seed
+	config.EpochRounds = 1
+	config.Rounds = 16
+	config.MaxClockOffset = skew
+	for range nodeCount {
+		config.ClockOffsets = append(config.ClockOffsets, time.Duration(random.IntN(3)-1)*skew)
+	}
+
+	// Rounds start by one of the three clock offsets, and every second outage interrupts one.
+	outage := sim.Fault{At: period + drawDuration(3*period), Duration: drawDuration(4 * period)}
+	if random.IntN(2) == 0 {
+		outage.At = outage.At.Truncate(skew) + drawDuration(2*time.Second)
+	}
+	outage.Nodes = sim.ListNodes(random.IntN(5), nodeCount-faultyCount)
+	outage.Effect = []sim.Effect{sim.Pause{}, sim.Partition{}, sim.Crash{}}[random.IntN(3)]
+	config.Faults = []sim.Fault{outage, {Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: 1}}}
+
+	s.isDelivered = func(int, int, *wire.Message) bool { return false }
+	s.onStart = func() {
+		for at := time.Duration(0); at < config.GetSampleTime(config.Rounds); at += 2 * time.Second {
+			s.Schedule(at+drawDuration(2*time.Second), func() { s.sendRandomTicks(random) })
+		}
+	}
+	return config
 }
