@@ -47,11 +47,15 @@ type tickCount struct {
 // NewPacer returns a pacer that needs SetMembers before any other call.
 func NewPacer(genesis *chain.Genesis) *Pacer { return &Pacer{genesis: genesis} }
 
-// SetMembers selects the committee whose ticks count.
-func (p *Pacer) SetMembers(members *peers.Members) {
+// SetMembers selects the committee whose ticks count after parentRound.
+func (p *Pacer) SetMembers(members *peers.Members, parentRound uint64) {
 	p.members = members
 	p.clocks = newPeerClocks(members)
 	p.count = nil
+
+	// The previous committee must not choose a later round: a node that catches up may have heard its leaked keys.
+	p.pulse = min(p.pulse, parentRound)
+	p.echoRound = min(p.echoRound, parentRound)
 }
 
 // OwnTick returns the round that this node has ticked.

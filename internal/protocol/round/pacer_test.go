@@ -23,7 +23,7 @@ func newTestPacer() *Pacer {
 	tip := chaintest.NewBuilder(6, 1, 1000).Tip
 	tip.Genesis.MaxClockSkewMs = 15_000
 	pacer := NewPacer(tip.Genesis)
-	pacer.SetMembers(newMembers(tip))
+	pacer.SetMembers(newMembers(tip), 0)
 	return pacer
 }
 
@@ -170,4 +170,16 @@ func TestRoundAfterTheNextIsTickedOnlyByTheClocksOfAQuorum(t *testing.T) {
 	}
 	pacer.Advance(getWall(100), Progress{ParentRound: 1})
 	require.EqualValues(t, 70, pacer.OwnTick(), "claims must hold the tick back by twice max_clock_skew at most")
+}
+
+// A node that catches up counts the ticks of committees that have retired, whose keys may have leaked.
+func TestPulseOfARetiredCommitteeEndsWithItsTerm(t *testing.T) {
+	pacer := newTestPacer()
+	deliverTicks(pacer, getWall(100), 1_000_000, 1, 2, 3, 4, 5)
+	require.EqualValues(t, 1_000_000, pacer.Pulse())
+
+	pacer.SetMembers(newTestPacer().members, 99)
+	deliverTicks(pacer, getWall(100), 100, 1, 2, 3, 4)
+	require.EqualValues(t, 100, pacer.Pulse())
+	require.EqualValues(t, 100, pacer.OwnTick())
 }
