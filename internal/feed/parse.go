@@ -21,7 +21,7 @@ import (
 const (
 	maxEntryCount  = 2 * chain.MaxPairs
 	maxSymbolBytes = 128
-	// maxContainerCount bounds the recursion of gjson.Valid, which has no depth limit.
+	// maxContainerCount bounds the recursion of measureValue, which has no depth limit.
 	maxContainerCount = 200_000
 	// maxErrorBytes spares large responses the search for the conventional error keys.
 	maxErrorBytes = 4 << 10
@@ -49,11 +49,12 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 	if strings.Count(text, "[")+strings.Count(text, "{") > maxContainerCount {
 		return nil, &pollError{reason: "too_large", message: fmt.Sprintf("response has more than %d arrays and objects", maxContainerCount)}
 	}
-	if !gjson.Valid(text) {
+	root := gjson.Parse(text)
+	parser := f.newEntryParser(root, entries)
+	if measureDocument(text, parser.scanResponse) == 0 {
 		return nil, &pollError{reason: "malformed", message: "response is not valid JSON"}
 	}
-	root := gjson.Parse(text)
-	entries = f.newEntryParser(root).appendEntries(entries, root)
+	entries = parser.entries
 
 	switch isError := f.isErrorBody(root, entries); {
 	case isError && rateLimitPattern.MatchString(text[:min(len(text), maxErrorBytes)]):
@@ -102,14 +103,16 @@ const (
 type entryParser struct {
 	selector
 	format *ResponseFormat
+	// entries stops growing after maxEntryCount + 1.
+	entries []entry
 	// timestamp is the value of timestampText, which consecutive entries often share.
 	timestampText string
 	timestamp     time.Time
 }
 
-func (f *ResponseFormat) newEntryParser(root gjson.Result) *entryParser {
+func (f *ResponseFormat) newEntryParser(root gjson.Result, entries []entry) *entryParser {
 	paths := append([]string{f.SymbolPath, f.BidPath, f.AskPath, f.TimestampPath, f.PricePath}, f.ActivityPaths...)
-	parser := &entryParser{selector: newSelector(paths), format: f}
+	parser := &entryParser{selector: newSelector(paths), format: f, entries: entries}
 	if f.ResponseTimestampPath != "" {
 		parser.timestamp = parseTimestamp(getText(root.Get(f.ResponseTimestampPath).Raw))
 	}
@@ -118,27 +121,43 @@ func (f *ResponseFormat) newEntryParser(root gjson.Result) *entryParser {
 
 func (p *entryParser) getFieldText(index int) string { return getText(p.fields[index].value) }
 
-// appendEntries stops appending after maxEntryCount + 1 entries.
-func (p *entryParser) appendEntries(entries []entry, root gjson.Result) []entry {
-	container := root
-	if p.format.QuotesPath != "" {
-		container = root.Get(p.format.QuotesPath)
-	}
-	// The result of a GJSON query or literal need not be a part of the validated response.
-	isValid := p.format.QuotesPath == "" || plainPathPattern.MatchString(p.format.QuotesPath) || gjson.Valid(container.Raw)
-	if root.Type != gjson.JSON || container.Type != gjson.JSON || !isValid {
-		return entries
+// scanResponse measures the value at the start of text, and appends the entries at QuotesPath.
+func (p *entryParser) scanResponse(text string) int {
+	path := p.format.QuotesPath
+	switch {
+	case path == "":
+		return p.scanEntries(text)
+	case getByte(text, 0) == '{' && plainPathPattern.MatchString(path) && !strings.Contains(path, "."):
+		isFound := false
+		return scanMembers(text, func(key, text string) int {
+			if key != path || isFound {
+				return measureValue(text)
+			}
+			isFound = true
+			return p.scanEntries(text)
+		})
 	}
 
-	scanMembers(container.Raw, func(key, text string) int {
+	length := measureValue(text)
+	// The result of a GJSON query or literal need not be valid.
+	if root := gjson.Parse(text[:length]); root.Type == gjson.JSON && measureDocument(root.Get(path).Raw, p.scanEntries) == 0 {
+		p.entries = p.entries[:0]
+	}
+	return length
+}
+
+func (p *entryParser) scanEntries(text string) int {
+	if first := getByte(text, 0); first != '{' && first != '[' {
+		return measureValue(text)
+	}
+	return scanMembers(text, func(key, text string) int {
 		length := p.selectFields(text)
 		parsed := p.parseEntry(key, text[:length])
-		if parsed.symbol != "" && len(parsed.symbol) <= maxSymbolBytes && len(entries) <= maxEntryCount {
-			entries = append(entries, parsed)
+		if parsed.symbol != "" && len(parsed.symbol) <= maxSymbolBytes && len(p.entries) <= maxEntryCount {
+			p.entries = append(p.entries, parsed)
 		}
 		return length
 	})
-	return entries
 }
 
 // parseEntry requires the fields of value.

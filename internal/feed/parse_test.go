@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"bytes"
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -93,6 +95,7 @@ func FuzzParseEntries(f *testing.F) {
 		for _, format := range []ResponseFormat{presets["binance"].format, presets["kraken"].format, presets["okx"].format, {}} {
 			entries, failure := format.parseEntries(nil, body)
 			require.Equal(t, failure != nil, len(entries) == 0)
+			require.True(t, failure != nil || json.Valid(bytes.TrimPrefix(body, []byte("\ufeff"))))
 			table, now := quoteTable{quotes: map[string]*quote{}}, time.Now()
 			table.applyResponse(entries, now)
 			table.applyResponse(entries, now.Add(time.Second))
@@ -103,6 +106,19 @@ func FuzzParseEntries(f *testing.F) {
 			reader := table.NewReader(liveness.Timing{Now: toInstant(now)})
 			require.Equal(t, liveness.StateUnchanged, reader.SourceState(), "a repeated response counted as a change")
 		}
+	})
+}
+
+func FuzzScanAgreesWithGJSON(f *testing.F) {
+	for _, text := range []string{
+		` {"a" : [1, -0.5e+3, true, false, null, "\u00e9\n"], "b": {}} `, `[]`, ``, `[1,]`,
+		`[,1]`, `[1 2]`, `{"a" 1}`, `{a:1}`, `{"a":}`, `{"a":1,}`,
+		`[01]`, `[1.]`, `[-]`, `[1e]`, `[tru]`, `["\x"]`, "[\"\n\"]", `["a`, `[1}`, `[1]]`, "[1\x00]",
+	} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		require.Equal(t, gjson.Valid(text), measureDocument(text, measureValue) != 0)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 var plainPathPattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*$`)
 
 // selector evaluates several GJSON paths on each entry of a response. gjson scans an entry once to find its end and once per path,
-// which was most of a poll's cost. Here the plain paths share the first scan. All text must be valid JSON.
+// which was most of a poll's cost. Here the plain paths share the first scan.
 type selector struct{ fields []field }
 
 // field is one path of a selector.
@@ -34,12 +34,12 @@ func newSelector(paths []string) selector {
 	return selector{fields}
 }
 
-// selectFields sets the value of every field from the entry at the start of text, and returns the entry's length.
+// selectFields sets the value of every field from the entry at the start of text, and returns the entry's length, or 0 if it is invalid.
 func (s selector) selectFields(text string) (length int) {
 	for index := range s.fields {
 		s.fields[index].value = ""
 	}
-	isObject := text[0] == '{'
+	isObject := getByte(text, 0) == '{'
 	if isObject {
 		length = scanMembers(text, s.selectMember)
 	} else {
@@ -56,10 +56,14 @@ func (s selector) selectFields(text string) (length int) {
 
 func (s selector) selectMember(key, text string) (length int) {
 	length = measureValue(text)
+	if length == 0 || key == "" {
+		return length
+	}
 	for index := range s.fields {
 		current := &s.fields[index]
 		switch {
-		case current.key != key || key == "" || current.value != "":
+		case len(current.key) != len(key) || current.key[0] != key[0] || current.key != key || current.value != "":
+			// The first two conditions save most calls of the string comparison.
 		case current.rest == "":
 			current.value = text[:length]
 		case text[0] == '{' || text[0] == '[':
@@ -67,66 +71,6 @@ func (s selector) selectMember(key, text string) (length int) {
 		}
 	}
 	return length
-}
-
-// scanMembers calls visit for each member of the object or array at the start of text, and returns the container's length.
-// visit takes the member's key, which is empty in an array, and text from its value on. It returns the value's length.
-func scanMembers(text string, visit func(key, text string) int) int {
-	position := skipSeparators(text, 1)
-	for text[position] != '}' && text[position] != ']' {
-		var key string
-		if text[0] == '{' {
-			keyEnd := position + measureString(text[position:])
-			key = getText(text[position:keyEnd])
-			position = skipSeparators(text, keyEnd)
-		}
-		position = skipSeparators(text, position+visit(key, text[position:]))
-	}
-	return position + 1
-}
-
-func skipSeparators(text string, position int) int {
-	for text[position] <= ' ' || text[position] == ',' || text[position] == ':' {
-		position++
-	}
-	return position
-}
-
-// measureValue returns the length of the value at the start of text.
-func measureValue(text string) int {
-	if text[0] == '"' {
-		return measureString(text)
-	}
-	depth := 0
-	for position := 0; position < len(text); position++ {
-		switch text[position] {
-		case '"':
-			position += measureString(text[position:]) - 1
-		case '{', '[':
-			depth++
-		case '}', ']':
-			if depth <= 1 {
-				return position + depth
-			}
-			depth--
-		case ',', ' ', '\t', '\r', '\n':
-			if depth == 0 {
-				return position
-			}
-		}
-	}
-	return len(text)
-}
-
-func measureString(text string) int {
-	position := 1
-	for text[position] != '"' {
-		if text[position] == '\\' {
-			position++
-		}
-		position++
-	}
-	return position + 1
 }
 
 // getText returns a JSON string's content or a number's exact digits, and "" for other types.

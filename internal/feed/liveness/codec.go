@@ -163,6 +163,7 @@ func (c *Codec) CodeQuote(q *Quote) {
 		q.moves = &moveHistory{}
 	}
 	c.codeMoves(q.moves)
+	q.moveMidpoint = q.moves.moves[len(q.moves.moves)-1].midpoint
 }
 
 func (c *Codec) codeSilences(h *silenceHistory) {

@@ -52,6 +52,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	}
 	var saved, restored histories
 	fillFields(reflect.ValueOf(&saved).Elem(), new(int64))
+	saved.quote.moveMidpoint = saved.quote.moves.moves[maxMoveCount-1].midpoint
 
 	encoder := &Codec{SavedAt: Instant(time.Hour)}
 	codeHistories(encoder, &saved)

@@ -172,7 +172,9 @@ func measureLoad(b *testing.B, config feed.Config) {
 		now := time.Now()
 		prices := sampled.Sample(benchmarkPairs)
 		durationsMs = append(durationsMs, time.Since(now).Seconds()*1e3)
-		require.NotContains(b, prices, chain.NoPrice)
+		if index := slices.Index(prices, chain.NoPrice); index >= 0 {
+			b.Fatalf("a pair has no price: %+v", sampled.Inspect().Pairs[index])
+		}
 		agesMs = append(
 			agesMs,
 			math.Remainder(float64(now.UnixMicro()%(1000*clockPeriodMs))/1e3-(prices[0].Float64()-clockBase)/clockStep, clockPeriodMs),
