@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
 func generatePairs(count int) []string {
@@ -41,6 +42,36 @@ func BenchmarkSample(b *testing.B) {
 					b.Fatal("the first pair has no price")
 				}
 			}
+		})
+	}
+}
+
+// BenchmarkSaveState includes the two syncs. The quotes have a history of ten minutes.
+func BenchmarkSaveState(b *testing.B) {
+	for _, pairCount := range []int{400, 4000} {
+		b.Run(fmt.Sprintf("pairs=%d/sources=3", pairCount), func(b *testing.B) {
+			config := Config{Sources: []SourceConfig{newMockSource("a"), newMockSource("b"), newMockSource("c")}}
+			f, err := New(config, Options{Period: time.Second, StateDirectory: b.TempDir()})
+			require.NoError(b, err)
+			pairs := generatePairs(pairCount)
+			f.SetPairs(pairs)
+
+			entries := make([]entry, pairCount)
+			for age := 10 * time.Minute; age > 0; age -= 5 * time.Second {
+				for index, pair := range pairs {
+					price := 100 + age.Minutes()
+					entries[index] = entry{symbol: pair, Book: liveness.Book{Bid: price, Ask: price}}
+				}
+				for _, polled := range f.sources {
+					polled.table.applyResponse(entries, time.Now().Add(-age))
+				}
+			}
+
+			for b.Loop() {
+				f.saveState()
+			}
+			require.False(b, f.hasSaveFailed)
+			b.ReportMetric(float64(len(f.stateBuffer))/1e6, "MB")
 		})
 	}
 }

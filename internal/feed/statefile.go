@@ -42,10 +42,16 @@ func (c *SourceConfig) computeStateKey() string {
 	return string(digest[:])
 }
 
-// runSaver returns when ctx ends.
+// runSaver returns when ctx ends. It saves midway between two samples, so that it delays no agreement.
 func (f *Feed) runSaver(ctx context.Context) {
-	for ctxtime.Sleep(ctx, max(minSaveInterval, f.schedule.period)) {
-		f.saveState()
+	period := f.schedule.period
+	for ctxtime.Sleep(ctx, max(minSaveInterval, period)-period/2) {
+		f.mutex.Lock()
+		phase := time.Until(f.schedule.expectedAt.Add(period/2)) % period
+		f.mutex.Unlock()
+		if ctxtime.Sleep(ctx, (phase+period)%period) {
+			f.saveState()
+		}
 	}
 }
 
