@@ -24,9 +24,10 @@ func (e *Exchange) Spread(block *pool.Block) (isRelayed bool) {
 		return false
 	}
 
-	for relay, authors := range e.assignRelays(missing) {
-		if authors != nil {
-			e.sendRelayRequest(relay, authors)
+	assignments := e.assignRelays(missing)
+	for _, relay := range e.listAnnouncersFarthestFirst() {
+		if assignments[relay] != nil {
+			e.sendRelayRequest(relay, assignments[relay])
 		}
 	}
 	return true
@@ -143,7 +144,9 @@ func (e *Exchange) RelayFor(leader int, view uint32) {
 		return
 	}
 	e.relayed = e.relayed.Union(authors)
-	for member := range e.Announcers.All() {
-		e.streamEntries(member, e.shuffleAuthors(authors.Subtract(e.getHeldSet(member))))
+	for _, member := range e.listAnnouncersFarthestFirst() {
+		missing := authors.Subtract(e.getHeldSet(member))
+		e.markUrgent(member, missing)
+		e.streamEntries(member, e.shuffleAuthors(missing))
 	}
 }

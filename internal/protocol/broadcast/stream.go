@@ -14,6 +14,8 @@ import (
 type entryStream struct {
 	// pending lists their authors, in the order of sending.
 	pending []int
+	// urgent entries are sent once as an urgent transfer.
+	urgent chain.Bitmap
 	// sent entries have left since sentSince, and are probably in transit.
 	sent      chain.Bitmap
 	sentSince time.Duration
@@ -38,6 +40,14 @@ func (e *Exchange) streamEntries(member int, authors []int) {
 	e.scheduleNextEntry(member)
 }
 
+func (e *Exchange) markUrgent(member int, authors chain.Bitmap) {
+	stream := &e.senders[member].stream
+	if stream.urgent != nil {
+		authors = authors.Union(stream.urgent)
+	}
+	stream.urgent = slices.Clone(authors)
+}
+
 // shuffleAuthors lists authors in random order, so that the streams of several holders complement each other.
 func (e *Exchange) shuffleAuthors(authors chain.Bitmap) []int {
 	list := slices.Collect(authors.All())
@@ -56,7 +66,7 @@ func (e *Exchange) scheduleNextEntry(member int) {
 	e.members.Schedule(e.members.Peers[member], peers.Transfer{
 		Kind:     e.chooseKind(peers.TransferCommits, peers.TransferReveals),
 		Size:     len(e.pool.GetEntry(author).Encoded),
-		IsUrgent: to.unsentOffer.Has(author),
+		IsUrgent: to.stream.urgent.Has(author),
 		Send:     func() { e.sendNextEntry(member) },
 	})
 }
@@ -71,8 +81,8 @@ func (e *Exchange) sendNextEntry(member int) {
 	author := to.stream.pending[0]
 	to.stream.pending = to.stream.pending[1:]
 	to.stream.sent.Set(author)
-	if to.unsentOffer.Has(author) {
-		to.unsentOffer.Clear(author)
+	if to.stream.urgent.Has(author) {
+		to.stream.urgent.Clear(author)
 	}
 
 	e.members.Send(e.members.Peers[member], wire.NewEntryMessage(e.height, e.pool.GetEntry(author).Encoded))

@@ -50,7 +50,7 @@ type Transfer struct {
 	Kind TransferKind
 	// Size is the expected size in bytes. The peer is charged the actual size.
 	Size int
-	// IsUrgent marks what a view's leader sends or collects. The caller bounds its size per view.
+	// IsUrgent marks what a view's leader proposes, collects or has relayed. The caller bounds its size per view.
 	IsUrgent bool
 	// Send queues the messages for the peer. It may call Schedule with the next part.
 	Send func()
