@@ -60,7 +60,9 @@ func (c *Client) IsFetching() bool { return c.attemptCount == 1 }
 // Advance requests the round of height once a peer has claimed it for delay. Anyone can connect
 // from outside the mesh and serve large forgeries, so outsiders are asked only if acceptsOutsiders.
 func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, acceptsOutsiders func() bool) {
-	isCandidate := func(p *peers.Peer) bool { return p.Height > height && p.IsConnected && (p.IsInMesh || acceptsOutsiders()) }
+	isCandidate := func(p *peers.Peer) bool {
+		return p.Height > height && p.IsConnected && (p.IsInMesh || acceptsOutsiders())
+	}
 	isClaimed := slices.ContainsFunc(m.List, isCandidate)
 	if c.height != height || !isClaimed {
 		c.height = height

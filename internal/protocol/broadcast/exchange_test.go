@@ -239,3 +239,27 @@ func TestLeaderGetsTheRestOfAnOfferOnceAheadOfOtherRequests(t *testing.T) {
 		require.Equal(t, expectedCount, leaderCount)
 	}
 }
+
+// 96 KiB are 6 reveals of 4,000 pairs.
+func TestHoldingsAreReportedOnceManyRevealsFollowTheFreeze(t *testing.T) {
+	h := newPriceHeight(20, 4000)
+	h.deliverReveals(listMembers(10)...)
+	h.NewAnnouncement(h.pool.BuildAll())
+	h.deliverReveals(listMembers(16)[10:]...)
+	require.Empty(t, h.takeMessages())
+
+	h.deliverReveals(16)
+	require.EqualValues(t, h.pool.Members, h.takeMessages()[1][0].GetBlockRequest().GetMembers())
+	h.deliverReveals(17)
+	require.Empty(t, h.takeMessages(), "the next report is not due")
+}
+
+func TestReportedRevealsLeaveTheStream(t *testing.T) {
+	const requester = 1
+	h := newPriceHeight(20, 4)
+	h.deliverReveals(listMembers(20)...)
+	h.announceSet(nil)
+	h.AnswerEntryRequest(requester, h.pool.Possible)
+	h.AnswerBlockRequest(requester, h.describeHoldings(chain.Hash{}, h.members.NewBitmap(listMembers(15)...)))
+	require.Len(t, h.takeMessages()[requester], 5)
+}
