@@ -1,14 +1,46 @@
 package pacemaker
 
+import "github.com/pico-markets/oracle/internal/protocol/wire"
+
+const (
+	// ledRoundPenalty other rounds cancel one in which both heights needed a leader. Benign faults cause 1% of such rounds.
+	ledRoundPenalty = 8
+	// skipWindow heights end the skipping of unionView at all members at once. No member can tell earlier whether it would succeed.
+	skipWindow = 1024
+)
+
 // History is what a member has learned from the earlier heights of its committee. The zero value is valid.
 // Members whose histories differ lose one view per height at most.
 type History struct {
 	incumbents incumbents
+	// wasLed means that the previous height needed a leader. ledRounds counts the rounds in which both did.
+	wasLed    bool
+	ledRounds leakyBucket
 }
+
+// skipsUnion reports whether unionView has failed so often that members leave it without a vote.
+func (h History) skipsUnion() bool { return h.ledRounds.isFull(ledRoundPenalty) }
 
 // GetNextHistory returns the History of the next height, at the moment when this one is decided in decidedView.
 func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
-	return History{incumbents: p.chooseIncumbents(decidedView)}
+	next := History{incumbents: p.chooseIncumbents(decidedView), wasLed: p.wasLed(decidedView), ledRounds: p.History.ledRounds}
+	switch {
+	case p.Height%skipWindow == 0:
+		next.ledRounds = 0
+	case !wire.IsSealHeight(p.Height) && !p.History.skipsUnion():
+		next.ledRounds = next.ledRounds.record(p.History.wasLed && next.wasLed, ledRoundPenalty)
+	}
+	return next
+}
+
+// wasLed also counts an earlier view's finalization that faulty members have withheld during FirstLedView.
+func (p *Pacemaker) wasLed(decidedView uint32) bool {
+	return decidedView >= FirstLedView || p.firstLedAt != 0 && p.Members.Clock.HasReached(p.firstLedAt+p.Members.Timing.Overdue)
+}
+
+// isUnionSkipped reports whether to nullify unionView now. The nomination travels with that vote, so it waits for the first candidate.
+func (p *Pacemaker) isUnionSkipped() bool {
+	return p.History.skipsUnion() && p.hasAnnounced(p.listCandidates(FirstLedView)[0])
 }
 
 // toleratedFailureCount failures in a row do not fill a leakyBucket.
