@@ -1,6 +1,8 @@
 package pacemaker
 
 import (
+	"time"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/consensus"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
@@ -98,6 +100,17 @@ func (p *Pacemaker) notarizeProposal() (hasVoted bool) {
 		return true
 	}
 	return p.notarizeAgainIfDue()
+}
+
+// getProposalDeadline returns when a member that has not voted nullifies. Once an honest member has voted, this one may only
+// have lost the proposal, and gets the rest of the view to fetch the block. The quorum may need its vote.
+func (p *Pacemaker) getProposalDeadline() time.Duration {
+	startAt := p.getView(p.view).startAt
+	timing := p.getViewTiming(p.view)
+	if p.Members.Committee.ReachesThird(p.Agreement.GetTally().LeadingWeight) {
+		return startAt + timing.Length
+	}
+	return startAt + timing.Proposal
 }
 
 // notarizeAgainIfDue votes without a proposal for the block that the previous view has notarized. By then an honest leader
