@@ -28,20 +28,17 @@ func (i incumbents) remove(leader int) incumbents {
 	return i
 }
 
+// moveToFront charges a new first incumbent one late view, so that slow leaders in turn keep the role for less time.
 func (i incumbents) moveToFront(leader int) incumbents {
 	if i.isFirst(leader) {
 		return i
 	}
 	members := slices.Insert(i.remove(leader).members, 0, leader)
-	return incumbents{members: members[:min(len(members), maxIncumbentCount)]}
+	return incumbents{members: members[:min(len(members), maxIncumbentCount)], lateViews: latePenalty}
 }
 
-// recordDecision lets the first incumbent keep the role unless its views keep being late. Another leader needs a timely view.
+// recordDecision makes leader the first incumbent, unless its views keep being late.
 func (i incumbents) recordDecision(leader int, isLate bool) incumbents {
-	if isLate && !i.isFirst(leader) {
-		return i.remove(leader)
-	}
-
 	i = i.moveToFront(leader)
 	i.lateViews = i.lateViews.record(isLate, latePenalty)
 	if i.lateViews.isFull(latePenalty) {

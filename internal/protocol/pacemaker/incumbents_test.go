@@ -49,11 +49,13 @@ func TestIncumbentsAfterADecision(t *testing.T) {
 	}
 }
 
-func TestLateLeaderDoesNotBecomeTheFirstIncumbent(t *testing.T) {
-	for leader, expected := range map[int][]int{3: {1, 2, 4}, 5: {1, 2, 3, 4}} {
-		p := newTestPacemaker(newFullHistory(), leader)
+func TestNewIncumbentLosesTheRoleAfterTwoLateViews(t *testing.T) {
+	history := newFullHistory()
+	for _, expected := range [][]int{{5, 1, 2, 3}, {1, 2, 3}} {
+		p := newTestPacemaker(history, 5)
 		p.Members.Clock.Now += p.Members.Timing.ForView(FirstLedView).Length
-		require.Equal(t, expected, p.GetNextHistory(FirstLedView).incumbents.members, "leader %d", leader)
+		history = p.GetNextHistory(FirstLedView)
+		require.Equal(t, expected, history.incumbents.members)
 	}
 }
 
