@@ -3,7 +3,7 @@ package pacemaker
 import "github.com/pico-markets/oracle/internal/protocol/wire"
 
 const (
-	// ledRoundPenalty other rounds cancel one in which both heights needed a leader. Benign faults cause 1% of such rounds.
+	// ledRoundPenalty other rounds cancel one in which both heights needed a leader. Benign faults make 1% of the rounds do so.
 	ledRoundPenalty = 8
 	// skipWindow heights end the skipping of unionView at all members at once. No member can tell earlier whether it would succeed.
 	skipWindow = 1024

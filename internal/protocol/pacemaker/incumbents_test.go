@@ -1,21 +1,25 @@
 package pacemaker
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/timer"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
+var getTestCommittee = sync.OnceValue(func() *chain.Committee { return chaintest.NewBuilder(7, 1, 1000).Tip.Committee })
+
 // newTestPacemaker returns a pacemaker that has just entered one view for each of leaders, from FirstLedView on.
 func newTestPacemaker(history History, leaders ...int) *Pacemaker {
-	tip := chaintest.NewBuilder(7, 1, 1000).Tip
+	committee := getTestCommittee()
 	clock := &timer.Clock{Now: time.Second}
-	members := peers.NewTable(clock, nil).NewMembers(tip.Committee, tip.Committee.Members[0].PublicKey, 30*time.Second)
+	members := peers.NewTable(clock, nil).NewMembers(committee, committee.Members[0].PublicKey, 30*time.Second)
 	p := New(Config{Members: members, History: history})
 	for offset, leader := range leaders {
 		p.views[uint32(FirstLedView+offset)] = &viewState{election: election{winner: leader}, startAt: clock.Now}
@@ -62,7 +66,7 @@ func TestNewIncumbentLosesTheRoleAfterTwoLateViews(t *testing.T) {
 func TestLeaderWithoutAProposalDoesNotBecomeAnIncumbent(t *testing.T) {
 	p := newTestPacemaker(newFullHistory(), 5)
 	p.proposals[5] = proposal{}
-	require.Equal(t, newFullHistory(), p.GetNextHistory(FirstLedView))
+	require.Equal(t, newFullHistory().incumbents, p.GetNextHistory(FirstLedView).incumbents)
 }
 
 func TestIncumbentLosesTheRoleOnlyIfLateViewsRecur(t *testing.T) {

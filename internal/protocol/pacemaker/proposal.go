@@ -69,7 +69,7 @@ func (p *Pacemaker) prepareNextView() {
 	if !isLeaving || p.Pool.IsSeal() || p.findLeader(p.view+1) != p.Members.Self {
 		return
 	}
-	collectedAt := p.slowAt + p.getViewTiming(p.view+1).Collection
+	collectedAt := p.latestFreezeAt + p.getViewTiming(p.view+1).Collection
 	p.Members.Clock.ScheduleAt(collectedAt)
 	if p.Members.Clock.HasReached(collectedAt) {
 		p.prepareBlock(p.view + 1)

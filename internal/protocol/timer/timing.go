@@ -97,7 +97,7 @@ func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration 
 
 // ViewTiming holds the intervals of one view.
 type ViewTiming struct {
-	// Collection runs from the start of the slow path: a leader's announcement and the answers to it.
+	// Collection runs from the latest possible freeze: a leader's announcement and the answers to it.
 	Collection time.Duration
 	// Proposal runs from the start of the view: the leader starts one delay later at most, and its proposal takes another.
 	Proposal time.Duration

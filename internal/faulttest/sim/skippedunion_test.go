@@ -1,0 +1,85 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/pacemaker"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// lateFreezerCount honest members are 110 ms from the other honest ones.
+const lateFreezerCount = 5
+
+// newLateFreezeAttack lets the faulty members claim to be distant from some honest members, which therefore freeze later.
+func newLateFreezeAttack() (*sim.Config, *script) {
+	config, s := newAttack(31, 10)
+	config.GetDelay = func(from, to int) time.Duration {
+		if s.isFaulty(from) || s.isFaulty(to) || (from < lateFreezerCount) == (to < lateFreezerCount) {
+			return time.Millisecond
+		}
+		return 110 * time.Millisecond
+	}
+	config.ForgeRoundTrip = func(node, _ int, roundTrip time.Duration) time.Duration {
+		if node < lateFreezerCount {
+			return time.Second
+		}
+		return roundTrip
+	}
+
+	withheldEntries := map[int]*wire.Message{}
+	s.isDelivered = func(from, _ int, message *wire.Message) bool {
+		if isCommitOf(from, message) || isRevealOf(from, message) {
+			withheldEntries[from] = message
+		}
+		return message.GetStatus() != nil || message.GetRecoveryResponse() != nil || message.GetRecoveryRequest() != 0
+	}
+	var attackedHeight uint64
+	s.observeMessage = func(_ int, message *wire.Message) {
+		if message.GetVote() != nil && message.Height > attackedHeight {
+			attackedHeight = message.Height
+			s.failLeaderlessViews(message.Height, withheldEntries)
+		}
+	}
+	return config, s
+}
+
+// failLeaderlessViews shows every second faulty entry to one late freezer, and nullifies the views without a leader at once.
+func (s *script) failLeaderlessViews(height uint64, withheldEntries map[int]*wire.Message) {
+	for _, node := range s.faulty {
+		if entry := withheldEntries[node]; entry != nil && node%2 == 0 {
+			s.Schedule(s.Now()+60*time.Millisecond, func() { s.Send(node, node%lateFreezerCount, entry) })
+		}
+		s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: chain.Notarize, BlockHash: chain.Hash{1}}))
+		for view := range uint32(pacemaker.FirstLedView) {
+			s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: chain.Nullify, View: view}))
+		}
+	}
+}
+
+// The quorum of a led view needs every honest member, so the leader must wait for the sets of the late freezers.
+func TestLateFreezesCannotFailAnHonestIncumbent(t *testing.T) {
+	t.Parallel()
+	const lastRound = 10
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			t.Parallel()
+			config, _ := newLateFreezeAttack()
+			config.Seed += seed
+			config.Rounds = lastRound
+			result := runAttack(t, config)
+			require.Zero(t, result.Peaks[sim.PeakFailedHonestViews])
+
+			var slowestAge time.Duration
+			for _, published := range result.Rounds {
+				slowestAge = max(slowestAge, getPriceAge(&published))
+			}
+			require.Less(t, getPriceAge(result.FindRound(lastRound)), slowestAge-50*time.Millisecond, "the union view must be skipped")
+		})
+	}
+}

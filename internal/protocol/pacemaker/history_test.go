@@ -1,0 +1,48 @@
+package pacemaker
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// decideHeights returns the History after one height per character of heights, from firstHeight on.
+// A height is decided in FirstLedView (L), in unionView (u), or in unionView long after FirstLedView has started (w).
+func decideHeights(firstHeight uint64, heights string) (history History) {
+	for offset, outcome := range strings.ReplaceAll(heights, " ", "") {
+		p := newTestPacemaker(history, 1)
+		p.Height = firstHeight + uint64(offset)
+		decidedView := uint32(unionView)
+		switch outcome {
+		case 'L':
+			decidedView = FirstLedView
+		case 'w':
+			p.Members.Clock.Now += p.Members.Timing.Unit
+		}
+		history = p.GetNextHistory(decidedView)
+	}
+	return history
+}
+
+func TestUnionIsSkippedOnlyIfRoundsKeepNeedingTwoLeaders(t *testing.T) {
+	for heights, isSkipped := range map[string]bool{
+		"LL LL":                      false,
+		"LL LL LL":                   true,
+		"ww Lw wL":                   true,
+		"LL uu uu uu LL uu uu uu LL": true,
+		strings.Repeat("Lu uL ", 20): false,
+		strings.Repeat("LL uu uu uu uu uu uu uu uu ", 20): false,
+		"LL LL LL" + strings.Repeat(" uu", 100):           true,
+	} {
+		require.Equal(t, isSkipped, decideHeights(1, heights).skipsUnion(), heights)
+	}
+}
+
+func TestSkippingEndsAtTheSameHeightForAllMembers(t *testing.T) {
+	for _, roundCount := range []uint64{4, 100} {
+		firstHeight := skipWindow + 1 - 2*roundCount
+		require.True(t, decideHeights(firstHeight, strings.Repeat("LL", int(roundCount-1))).skipsUnion())
+		require.False(t, decideHeights(firstHeight, strings.Repeat("LL", int(roundCount))).skipsUnion())
+	}
+}
