@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +40,14 @@ func TestThirdFailedViewOfAnHonestLeaderIsAViolation(t *testing.T) {
 
 	state.noteLeader(6, 2, true)
 	require.Panics(t, check)
+}
+
+func TestOnlyAQuorumOfFastClocksExcusesLaterRounds(t *testing.T) {
+	const step = 24 * time.Hour
+	s := newIdleSimulation(t)
+	s.config.Faults = []Fault{{Nodes: ListNodes(0, 2), Effect: ClockStep{Min: step, Max: step}}}
+	require.Equal(t, time.Minute, s.findLatestPulseTime())
+
+	s.nodes[3].isByzantine = true
+	require.Equal(t, step+time.Minute, s.findLatestPulseTime())
 }

@@ -31,7 +31,7 @@ func (s *simulation) waitForStability() {
 	}
 	s.tracef(nil, "the network has been stable since %v", s.lastDisturbance)
 	s.result.StableAt = s.lastDisturbance
-	fastestClock := s.fastestClock
+	fastestClock := min(s.fastestClock, s.findLatestPulseTime())
 	for _, n := range s.nodes {
 		fastestClock = max(fastestClock, n.readElapsed(s.lastDisturbance)+n.wallOffset)
 	}
@@ -55,6 +55,42 @@ func (s *simulation) waitForStability() {
 		round := max(s.config.Rounds, firstRound)
 		s.waitForRound(round, s.config.GetSampleTime(round)+progressTimeout)
 	}
+}
+
+// findLatestPulseTime bounds the sample time of any round that stepped clocks can have started. A pulse needs the ticks of
+// a quorum, and an honest member ticks at most a period and twice max_clock_skew ahead of its own clock.
+func (s *simulation) findLatestPulseTime() time.Duration {
+	leads := make([]time.Duration, s.idCount)
+	for _, fault := range s.config.Faults {
+		step, _ := fault.Effect.(ClockStep)
+		for _, id := range fault.Nodes {
+			leads[id] += max(step.Max, 0)
+		}
+	}
+
+	var quorumLead time.Duration
+	for _, committee := range s.committees {
+		quorumLead = max(quorumLead, s.findQuorumLead(committee, leads))
+	}
+	clockSpread := 2 * time.Duration(s.genesis.MaxClockSkewMs) * time.Millisecond
+	return s.lastDisturbance + s.config.MaxClockOffset + quorumLead + s.config.Period + clockSpread
+}
+
+// findQuorumLead returns the highest of leads, which is indexed by node, that a quorum of committee reaches with the faulty members.
+func (s *simulation) findQuorumLead(committee *chain.Committee, leads []time.Duration) (quorumLead time.Duration) {
+	for _, lead := range leads {
+		var weight uint64
+		for _, n := range s.nodes[:s.idCount] {
+			member := committee.FindMember(n.keys.key)
+			if member >= 0 && (n.isByzantine || leads[n.id] >= lead) {
+				weight += committee.Members[member].Weight
+			}
+		}
+		if committee.IsQuorum(weight) {
+			quorumLead = max(quorumLead, lead)
+		}
+	}
+	return quorumLead
 }
 
 func (n *node) isHealthy() bool { return !n.isByzantine && n.machine != nil && n.pauseCount == 0 }
