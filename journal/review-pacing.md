@@ -75,3 +75,48 @@ The cost, argued: an honest split beside absent members counts too, so a missing
 | A replayed or altered own commit in a recovery answer | The signature covers the height, and the logged commit is compared first |
 | A description that marks an honest seal as invalid | The hash covers the signatures, and is compared first |
 | A committee document is refused during a round | A member that needs it to finish a handover gets it with that round, by sync |
+
+# Second pass: the fixes above
+
+Another reviewer, who had written none of them, attacked fixes 1 to 5 and the resume rule in the simulator. It found **no fork, wrong price or halt, and nothing that breaks a promise
+at a period of 30 s**. The product is unchanged. Two limits at short periods were stated too narrowly, and the checker was too lenient. The tests are in `clockreadings_test.go`.
+
+## The outages of the independent check
+
+20 members. Pauses of 40, 70 and 100% for 12 s, three kinds of partition, power loss everywhere, and clock steps of ±15 s at 15% and +15 s at 70%, each at 9 phases of a round.
+The table counts rounds that are late, skipped, unpriced or have under 19 members, from 4 s after an outage and 5 s after the quorum's step. A minority's step excuses no round. Each cell has 252 runs.
+
+| Network | 3 s, a0a1f7a | 3 s, now | 30 s, a0a1f7a | 30 s, now |
+|---|--:|--:|--:|--:|
+| `wan5` | 0 | 0 | 0 | 0 |
+| 160 to 200 ms one way, and one member 1 s late | 4 | **1** | 0 | 0 |
+
+The second network is beyond the budget, and all its misses follow a one-way partition. The one that is left is 21 ms late. The stalled round took 3.5 s more, and the next pulse was then 2.9 s old,
+so it had not expired although its deadline had passed. An expiry by the wall clock would catch that, and was not built: it would let wrong clocks split the commits.
+
+Then 10 members, with an outage (pause, partition, one-way partition, crash, or delays of up to 8 s) of up to all honest ones. Three faulty members send only random ticks and clock claims. Runs of 40 with a round that is skipped, unpriced or late at one observed member, from 5 s after:
+
+| Honest clocks | 3 s, a0a1f7a | 3 s, now | 30 s, both |
+|---|--:|--:|--:|
+| Exact | 0 | 0 | 0 |
+| Exact or 15 s off (at 3 s a round gets 15 s more) | 33 | 4, each from a skip: the stated limit | 0 |
+| The same, with no faulty member and no more time | 0 | 0 | 0 |
+| No outage or faulty member: 80% step 15 s forward within 500 ms of each other | 0 | 0 | 0 |
+
+## Findings
+
+| Finding | Evidence | Decision |
+|---|---|---|
+| Fix 2 does not cover a step of the own clock. The readings predate it, so the member takes all clocks for stepped | One clock steps 15 s, and faulty members echo its tick: 4 rounds are skipped at 3 s, none at 30 s | A limit. The same reading lets a step of all clocks be noticed without a status |
+| A new member can miss a round that starts as the handover is published, with no faulty member. It needs three delays to fetch that round | A quorum pauses during the handover. With 160 ms one way: 5 rounds in 20 runs at 3 s, also at a0a1f7a, and none at 30 s. With 80 ms: none at either | A limit, with the same cause as the stated one: `Timing.CatchUp` is an eighth of the period |
+| A handover reads old statuses anew, so after an outage members first tick a round that has passed | The same runs at 160 ms. Late rounds at a0a1f7a / now / with the readings carried over: 3 / 8 / 5 at 3 s, and 0 / 1 / 0 at 30 s. None was due later than 2 s after the outage | Left. It is the stated late first round. The root fix is to store the reading with the peer when its status arrives |
+| The checker awaited no round after clocks of over a third had been far ahead | With fix 1 reverted, it now reports `recovery` by itself | Tightened: only a quorum can pulse, and an honest member ticks at most a period and twice the skew ahead of its clock. Steps at different times still count together |
+
+## Read without a finding
+
+| Subject | Conclusion |
+|---|---|
+| Delayed statuses | They only lower a tick, by twice the skew at most and never below the successor. Each tick is a new status, so the error lasts one round |
+| The extra grace ends at the first certificate | Members that have frozen forward it. Under a third of them cannot raise the view, and more protect the awaited commit |
+| The resume rule perpetuates a gap | Only if a round that starts on time takes over one and a half periods |
+| The tests of package `round` | No assertion was removed or relaxed since a0a1f7a. `deliverTicks` now sends a wall time, as every real status does. Since 0fe89c5 one expectation was reversed on purpose: a round that is a quarter period old is ticked |

@@ -1,0 +1,132 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// One honest clock steps 15 s forward between two rounds, when no status is due. The faulty members echo each of its ticks.
+func TestStepOfOneClockSkipsRoundsOnlyAtShortPeriods(t *testing.T) {
+	const skew = 15 * time.Second
+	for testPeriod, expectedSkipCount := range map[time.Duration]int{3 * time.Second: 4, period: 0} {
+		config, s := newAttack(10, 3)
+		config.Period = testPeriod
+		config.Rounds = 12
+		config.Liveness = sim.LivenessNone
+		config.Faults = []sim.Fault{{At: 2*testPeriod + testPeriod/2, Nodes: []int{0}, Effect: sim.ClockStep{Min: skew, Max: skew}}}
+		s.isDelivered = func(int, int, *wire.Message) bool { return false }
+		s.observeMessage = func(from int, message *wire.Message) {
+			if from != 0 || message.GetStatus() == nil {
+				return
+			}
+			for _, node := range s.faulty {
+				s.sendToHonest(node, message)
+			}
+		}
+
+		result := runAttack(t, config)
+		skipCount := int(result.Rounds[len(result.Rounds)-1].Round.Header.Round) - len(result.Rounds)
+		require.Equal(t, expectedSkipCount, skipCount, "period %v; docs/guarantees.md states this limit", testPeriod)
+		require.Empty(t, listUnpricedRounds(result), "period %v", testPeriod)
+	}
+}
+
+// A quorum pauses during the handover, so the next round is due when that is published. The handover drops that round's
+// pulse, and reads the clocks from statuses that are as old as the pause.
+func TestNewMembersCountInARoundThatFollowsTheHandoverAtOnce(t *testing.T) {
+	t.Parallel()
+	const nodeCount, memberCount = 14, 12
+	for testPeriod, delay := range map[time.Duration]time.Duration{3 * time.Second: 80 * time.Millisecond, period: 160 * time.Millisecond} {
+		config := sim.NewConfig(nodeCount)
+		config.Committees = []sim.Committee{
+			sim.NewCommittee(nodeCount, sim.ListNodes(0, memberCount)),
+			sim.NewCommittee(nodeCount, sim.ListNodes(nodeCount-memberCount, nodeCount)),
+		}
+		config.Period = testPeriod
+		config.Rounds = 11
+		config.Liveness = sim.LivenessNone
+		config.GetDelay = sim.NewUniformDelay(delay)
+		approval := sim.Fault{Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: 1}}
+		config.Faults = []sim.Fault{approval}
+		pausedAt := findHandover(t, runAttack(t, &config)).SampledAt + 3*delay
+
+		for _, duration := range []time.Duration{testPeriod, 4 * testPeriod} {
+			t.Run(fmt.Sprintf("period %v pause %v", testPeriod, duration), func(t *testing.T) {
+				config.Faults = []sim.Fault{approval, {At: pausedAt, Duration: duration, Nodes: sim.ListNodes(0, 9), Effect: sim.Pause{}}}
+				result := runAttack(t, &config)
+
+				handoverRound := findHandover(t, result).Round.Header.Round
+				require.Greater(t, result.Rounds[len(result.Rounds)-1].Round.Header.Round, handoverRound)
+				for _, published := range result.Rounds {
+					if header := published.Round.Header; header.Round > handoverRound {
+						require.Equal(t, memberCount, header.Counted.Count(), "counted members of round %d", header.Round)
+					}
+				}
+			})
+		}
+	}
+}
+
+func findHandover(t *testing.T, result *sim.Result) *sim.RoundResult {
+	t.Helper()
+	for index := range result.Rounds {
+		if result.Rounds[index].Round.Header.IsHandover() {
+			return &result.Rounds[index]
+		}
+	}
+	t.Fatal("no round is a handover")
+	return nil
+}
+
+// These are the outages of oracle-check. Each begins while the ticks, the commits or the reveals of round 2 are in flight,
+// so some statuses are read 12 s after they were sent.
+func TestRoundsMeetTheirDeadlinesFromFiveSecondsAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	const memberCount, duration = 10, 12 * time.Second
+	phases := []time.Duration{-280 * time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond}
+	for name, outage := range map[string]sim.Fault{
+		"pause of half":     {Nodes: sim.ListNodes(0, 5), Effect: sim.Pause{}},
+		"pause of a quorum": {Nodes: sim.ListNodes(0, 7), Effect: sim.Pause{}},
+		"partition":         {Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{}},
+		"one-way partition": {Nodes: sim.ListNodes(0, 4), Effect: sim.Partition{IsOneWay: true}},
+		"power loss":        {Nodes: sim.ListNodes(0, memberCount), Effect: sim.Crash{IsSilent: true}},
+	} {
+		for _, testPeriod := range []time.Duration{3 * time.Second, period} {
+			for _, phase := range phases {
+				t.Run(fmt.Sprintf("%s period %v phase %v", name, testPeriod, phase), func(t *testing.T) {
+					outage.At = 2*testPeriod + phase
+					outage.Duration = duration
+					requireDeadlinesAfterOutage(t, memberCount, testPeriod, outage)
+				})
+			}
+		}
+	}
+}
+
+func requireDeadlinesAfterOutage(t *testing.T, memberCount int, testPeriod time.Duration, outage sim.Fault) {
+	t.Helper()
+	const excusedTime = 5 * time.Second
+	firstRound := uint64((outage.At+outage.Duration+excusedTime)/testPeriod) + 1
+	config := sim.NewConfig(memberCount)
+	config.Period = testPeriod
+	config.Rounds = firstRound + 1
+	config.Liveness = sim.LivenessNone
+	config.Faults = []sim.Fault{outage}
+	result := runAttack(t, &config)
+
+	for round := firstRound; round <= config.Rounds; round++ {
+		published := result.FindRound(round)
+		require.NotNil(t, published, "round %d is unpublished", round)
+		require.Equal(t, memberCount, published.Round.Header.Counted.Count(), "counted members of round %d", round)
+		require.Len(t, published.StoredAt, memberCount, "nodes with round %d", round)
+		for node, storedAt := range published.StoredAt {
+			require.Less(t, storedAt, config.GetSampleTime(round+1), "round %d at node %d", round, node)
+		}
+	}
+}
