@@ -113,7 +113,7 @@ const (
 	EventPulse EventKind = "pulse"
 	// EventEntry is this member's commit or reveal.
 	EventEntry EventKind = "entry"
-	// EventSlowPath means that the height outlasted its grace interval, and every vote now goes to every member.
+	// EventSlowPath means that the height outlasted its grace interval, and the frozen set is announced.
 	EventSlowPath EventKind = "slow_path"
 	// EventFreeze has the Detail "complete", "grace" or "cutoff".
 	EventFreeze       EventKind = "freeze"
