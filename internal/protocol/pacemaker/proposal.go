@@ -63,13 +63,20 @@ func (p *Pacemaker) forwardToFirstLeader() {
 	p.forwarding.Advance(p.findLeader(FirstLedView))
 }
 
+// getCollectionEnd returns when the leader of view can have the set of the last member to freeze. A member whose own grace
+// interval started late, as after a lost tick, has followed an honest one to the slow path, and counts from there.
+func (p *Pacemaker) getCollectionEnd(view uint32) time.Duration {
+	timing := p.Members.Timing
+	return min(p.latestFreezeAt, p.slowAt+timing.MaxGrace-timing.Grace) + p.getViewTiming(view).Collection
+}
+
 // prepareNextView lets the next leader spread its block's reveals while the nullification is on its way.
 func (p *Pacemaker) prepareNextView() {
 	isLeaving := p.Agreement.HasVoted(p.view, chain.Nullify) && p.Agreement.Notarization() == nil
 	if !isLeaving || p.Pool.IsSeal() || p.findLeader(p.view+1) != p.Members.Self {
 		return
 	}
-	collectedAt := p.latestFreezeAt + p.getViewTiming(p.view+1).Collection
+	collectedAt := p.getCollectionEnd(p.view + 1)
 	p.Members.Clock.ScheduleAt(collectedAt)
 	if p.Members.Clock.HasReached(collectedAt) {
 		p.prepareBlock(p.view + 1)
