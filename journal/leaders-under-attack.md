@@ -96,7 +96,7 @@ That takes back about 120 ms per round in the scripted attack, and nothing where
 Bounded by the start of the slow path, it gave 7 in 360.
 
 **The threshold cannot keep an adversary below 1% of the rounds.** On machines, benign mixed faults needed two leaders in 3 of 300 rounds (in simulation, in none of 2,200). A threshold that low would keep that network skipping,
-at about 200 ms per split height. So an adversary that attacks every ninth round gets the old price age in those. What it loses is the coincidence of that with a failure.
+at an estimated 200 ms per split height. So an adversary that attacks every ninth round gets the old price age in those. What it loses is the coincidence of that with a failure.
 
 ## Progress and inclusion
 
