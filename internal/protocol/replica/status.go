@@ -38,6 +38,7 @@ func (r *Replica) announceStatus() {
 
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
+	p.ClockLag = r.wall.Sub(time.UnixMilli(p.Status.GetWallTimeMs()))
 	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
 	p.WallOrigin = time.UnixMilli(p.Status.GetWallTimeMs()).Add(oneWayDelay - r.clock.Now - r.clockOrigin)
 	r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)

@@ -21,10 +21,7 @@ const (
 type Pacer struct {
 	genesis *chain.Genesis
 	members *peers.Members
-	clocks  peerClocks
 	ownTick uint64
-	// count is nil if a status has arrived since countTicks.
-	count *tickCount
 	// pulse is the highest round that has pulsed, at pulseAt.
 	pulse   uint64
 	pulseAt time.Duration
@@ -38,20 +35,12 @@ type Pacer struct {
 	resumeEndAt               time.Duration
 }
 
-// tickCount is a result of countTicks with its inputs, other than the statuses.
-type tickCount struct {
-	ownTick, pulse         uint64
-	echoRound, quorumRound uint64
-}
-
 // NewPacer returns a pacer that needs SetMembers before any other call.
 func NewPacer(genesis *chain.Genesis) *Pacer { return &Pacer{genesis: genesis} }
 
 // SetMembers selects the committee whose ticks count after parentRound.
 func (p *Pacer) SetMembers(members *peers.Members, parentRound uint64) {
 	p.members = members
-	p.clocks = newPeerClocks(members)
-	p.count = nil
 
 	// The previous committee must not choose a later round: a node that catches up may have heard its leaked keys.
 	p.pulse = min(p.pulse, parentRound)
@@ -80,11 +69,6 @@ type Progress struct {
 
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time, progress Progress) {
-	hasNewStatus := p.clocks.readStatuses(wall)
-	if hasNewStatus {
-		p.count = nil
-	}
-
 	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
 	// The ticks that wrong clocks have left behind at many members would add up to a pulse in the future.
 	if p.ownTick > plausibleRound {
@@ -94,10 +78,10 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	p.ownTick = max(p.ownTick, progress.ParentRound, p.pulse)
 	p.ownTick = max(p.ownTick, p.readClock(wall, progress))
 
-	echoRound, quorumRound := p.getTickCount()
+	echoRound, quorumRound := p.countTicks()
 	if echoRound > p.ownTick && echoRound <= plausibleRound {
 		p.ownTick = echoRound
-		_, quorumRound = p.getTickCount()
+		_, quorumRound = p.countTicks()
 	}
 	echoRound = min(echoRound, p.ownTick)
 
@@ -183,7 +167,7 @@ func (p *Pacer) limitToQuorum(wall time.Time, nextRound uint64) time.Time {
 	if p.getRoundAt(wall) <= nextRound {
 		return wall
 	}
-	quorumWall := wall.Add(-p.clocks.findQuorumLag(p.getClockSpread()))
+	quorumWall := wall.Add(-p.findQuorumLag())
 	return time.UnixMilli(max(quorumWall.UnixMilli(), p.genesis.SampleTimeMs(nextRound)))
 }
 
@@ -209,13 +193,22 @@ func (p *Pacer) findResumeRound(wall time.Time, progress Progress) uint64 {
 	return p.resumeRound
 }
 
-// getTickCount returns the result of countTicks, which sorts all ticks, and so runs only after a change.
-func (p *Pacer) getTickCount() (echoRound, quorumRound uint64) {
-	if p.count == nil || p.count.ownTick != p.ownTick || p.count.pulse != p.pulse {
-		p.count = &tickCount{ownTick: p.ownTick, pulse: p.pulse}
-		p.count.echoRound, p.count.quorumRound = p.countTicks()
+// findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached. Honest
+// clocks of more than W/3 have reached that time, and faulty claims can lower it only to the slowest honest clock.
+// A member without a status counts with the own clock.
+func (p *Pacer) findQuorumLag() time.Duration {
+	lags := make([]chain.Weighted[time.Duration], len(p.members.Peers))
+	for member, peer := range p.members.Peers {
+		lags[member].Weight = p.members.GetWeight(member)
+		if peer.Status != nil {
+			lags[member].Value = peer.ClockLag
+		}
 	}
-	return p.count.echoRound, p.count.quorumRound
+	lag, _ := chain.FindWeightedQuantile(lags, p.members.Committee.IsQuorum)
+
+	// ClockLag includes the delay of its status, which one unit covers.
+	unit := p.members.Timing.Unit
+	return min(max(lag, unit)-unit, p.getClockSpread())
 }
 
 // countTicks returns the highest rounds that more than W/3, and a quorum, have ticked; or 0 if neither is above the pulse.

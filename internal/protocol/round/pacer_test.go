@@ -31,7 +31,7 @@ func getWall(round int64) time.Time { return time.UnixMilli(1000 + 1000*round) }
 
 func deliverTicks(pacer *Pacer, wall time.Time, round uint64, members ...int) {
 	for _, member := range members {
-		pacer.members.Peers[member].Status = &wire.Status{Tick: round, WallTimeMs: wall.UnixMilli()}
+		pacer.members.Peers[member].Status = &wire.Status{Tick: round}
 	}
 	pacer.Advance(wall, Progress{})
 }
@@ -157,7 +157,8 @@ func TestRoundAfterTheNextIsTickedOnlyByTheClocksOfAQuorum(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			pacer := newTestPacer()
 			for index, round := range test.peerRounds {
-				pacer.members.Peers[index+1].Status = &wire.Status{WallTimeMs: getWall(round).UnixMilli()}
+				pacer.members.Peers[index+1].Status = &wire.Status{}
+				pacer.members.Peers[index+1].ClockLag = getWall(100).Sub(getWall(round))
 			}
 			pacer.Advance(getWall(100), Progress{ParentRound: 90})
 			require.Equal(t, test.expectedTick, pacer.OwnTick())
@@ -167,6 +168,7 @@ func TestRoundAfterTheNextIsTickedOnlyByTheClocksOfAQuorum(t *testing.T) {
 	pacer := newTestPacer()
 	for _, peer := range pacer.members.Peers[1:] {
 		peer.Status = &wire.Status{}
+		peer.ClockLag = getWall(100).Sub(time.UnixMilli(0))
 	}
 	pacer.Advance(getWall(100), Progress{ParentRound: 1})
 	require.EqualValues(t, 70, pacer.OwnTick(), "claims must hold the tick back by twice max_clock_skew at most")
