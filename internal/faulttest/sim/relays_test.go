@@ -165,6 +165,7 @@ func (a *relayAttack) requireFirstHonestLeader(t *testing.T) {
 	published := runAttack(t, a.config).FindRound(2)
 	require.NotNil(t, published, "round 2 is unpublished at its deadline")
 	t.Logf("view %d, price age %v", published.Round.Certificate.View, getPriceAge(published))
+	require.NotZero(t, a.firstView, "no honest member has proposed")
 	require.Equal(t, a.firstView, published.Round.Certificate.View)
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
+// maxBatchSize lets small entries share packets. Each further packet can be lost, which blocks the connection.
+const maxBatchSize = 16 << 10
+
 // entryStream holds the entries that wait for the uplink to one member, whether it has requested them or they are relayed.
 type entryStream struct {
 	// pending lists their authors, in the order of sending.
@@ -37,7 +40,7 @@ func (e *Exchange) streamEntries(member int, authors []int) {
 			stream.pending = append(stream.pending, author)
 		}
 	}
-	e.scheduleNextEntry(member)
+	e.scheduleNextBatch(member)
 }
 
 func (e *Exchange) markUrgent(member int, authors chain.Bitmap) {
@@ -57,36 +60,45 @@ func (e *Exchange) shuffleAuthors(authors chain.Bitmap) []int {
 	return list
 }
 
-func (e *Exchange) scheduleNextEntry(member int) {
-	to := &e.senders[member]
-	if len(to.stream.pending) == 0 {
+func (e *Exchange) scheduleNextBatch(member int) {
+	stream := &e.senders[member].stream
+	batch, size := e.getNextBatch(stream)
+	if len(batch) == 0 {
 		return
 	}
-	author := to.stream.pending[0]
 	e.members.Schedule(e.members.Peers[member], peers.Transfer{
 		Kind:     e.chooseKind(peers.TransferCommits, peers.TransferReveals),
-		Size:     len(e.pool.GetEntry(author).Encoded),
-		IsUrgent: to.stream.urgent.Has(author),
-		Send:     func() { e.sendNextEntry(member) },
+		Size:     size,
+		IsUrgent: stream.urgent.Has(batch[0]),
+		Send:     func() { e.sendNextBatch(member) },
 	})
 }
 
-func (e *Exchange) sendNextEntry(member int) {
-	to := &e.senders[member]
-	// updateHoldings may have emptied the stream.
-	if len(to.stream.pending) == 0 {
-		return
+// getNextBatch returns the first pending authors whose entries fit maxBatchSize, and at least one of any.
+func (e *Exchange) getNextBatch(stream *entryStream) (batch []int, size int) {
+	for index, author := range stream.pending {
+		entrySize := len(e.pool.GetEntry(author).Encoded)
+		if index > 0 && size+entrySize > maxBatchSize {
+			return stream.pending[:index], size
+		}
+		size += entrySize
+	}
+	return stream.pending, size
+}
+
+func (e *Exchange) sendNextBatch(member int) {
+	stream := &e.senders[member].stream
+	batch, _ := e.getNextBatch(stream)
+	for _, author := range batch {
+		stream.sent.Set(author)
+		if stream.urgent.Has(author) {
+			stream.urgent.Clear(author)
+		}
+		e.members.Send(e.members.Peers[member], wire.NewEntryMessage(e.height, e.pool.GetEntry(author).Encoded))
 	}
 
-	author := to.stream.pending[0]
-	to.stream.pending = to.stream.pending[1:]
-	to.stream.sent.Set(author)
-	if to.stream.urgent.Has(author) {
-		to.stream.urgent.Clear(author)
-	}
-
-	e.members.Send(e.members.Peers[member], wire.NewEntryMessage(e.height, e.pool.GetEntry(author).Encoded))
-	e.scheduleNextEntry(member)
+	stream.pending = stream.pending[len(batch):]
+	e.scheduleNextBatch(member)
 }
 
 // chooseKind keeps the transfers of a round's two heights from replacing each other.
