@@ -27,9 +27,14 @@ func (r *Replica) loadDocument(hash chain.Hash) (*chain.Committee, error) {
 	}
 	committee, err := r.config.History.Committee(hash)
 	if err == nil {
-		r.documents.byHash[hash] = committee
+		r.keepDocument(committee)
 	}
 	return committee, err
+}
+
+func (r *Replica) keepDocument(committee *chain.Committee) {
+	r.documents.byHash[committee.Hash()] = committee
+	r.syncServer.ObserveCommittee(committee)
 }
 
 // SetApprovals implements Machine.
@@ -126,7 +131,7 @@ func (r *Replica) receiveDocument(encoded []byte) {
 
 func (r *Replica) addDocument(committee *chain.Committee) {
 	if r.documents.byHash[committee.Hash()] == nil {
-		r.documents.byHash[committee.Hash()] = committee
+		r.keepDocument(committee)
 		r.output.Committees = append(r.output.Committees, committee)
 	}
 	if r.documents.missing == committee.Hash() {

@@ -52,6 +52,7 @@ func (r *Replica) advanceSync() {
 	r.syncClient.Advance(r.members, r.tip.Header.Height+heightsPerRound, delay, needsOutsiders)
 
 	r.syncServer.StoredHeight = r.storedHeight
+	r.syncServer.ObserveTip(&r.tip)
 	r.syncServer.IsRoundInProgress = r.current.signing.HasCommitted() || !r.current.pool.IsSeal()
 }
 
