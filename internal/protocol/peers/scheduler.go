@@ -101,6 +101,9 @@ func (t *Table) setShares(committee *chain.Committee) {
 // Schedule queues transfer for p. It replaces a waiting transfer of the same kind, which bounds the queue without
 // dropping the request of one peer for that of another.
 func (t *Table) Schedule(p *Peer, transfer Transfer) {
+	if len(t.backlogged) == 0 && t.clock.HasReached(t.idleAt) {
+		t.startBusyPeriod()
+	}
 	if !slices.Contains(t.backlogged, p) {
 		t.backlogged = append(t.backlogged, p)
 		p.virtualStart = max(p.virtualStart, t.virtualTime)
@@ -114,6 +117,15 @@ func (t *Table) Schedule(p *Peer, transfer Transfer) {
 	} else {
 		p.transfers = slices.Insert(p.transfers, index, transfer)
 	}
+}
+
+// startBusyPeriod cancels what the peers owe for earlier transfers. virtualTime stands still while the uplink is idle,
+// so a large response would otherwise delay its peer's transfers during a flood at any later time.
+func (t *Table) startBusyPeriod() {
+	for _, p := range t.List {
+		p.virtualStart = 0
+	}
+	t.virtualTime = 0
 }
 
 // ScheduleMessage is Schedule for a transfer of one message. It sets Size and Send of transfer.
