@@ -150,3 +150,11 @@ func (e *Exchange) RelayFor(leader int, view uint32) {
 		e.streamEntries(member, e.shuffleAuthors(missing))
 	}
 }
+
+// EndUrgency follows the decision. The copies for members that announce empty sets can take many more seconds,
+// and would keep a node that lacks the round from fetching it.
+func (e *Exchange) EndUrgency() {
+	for member := range e.senders {
+		e.senders[member].stream.urgent = nil
+	}
+}
