@@ -21,6 +21,8 @@ Everything that a request or a claim causes is a transfer in `peers/scheduler.go
 | Urgent transfers cost 1/128 | One leader has 1/41 of a flooded uplink, and would need 6 s for 99 reveals of 4,000 pairs |
 | One waiting transfer per peer and kind, and one copy of an entry per 4T | Bounds the memory, and the frames that the receiver must read |
 | A sync response ends after 64 KiB from the own commit to publication | The largest transfer is then one round with its reveals, which is as large as the own reveal's broadcast. The grace interval allows three of those |
+| A sync response is charged with its committee documents and commits | The driver builds it later, so the charge must be an upper bound ([review-uplink.md](review-uplink.md), fault 1) |
+| An idle uplink cancels the peers' debts, and a decision ends the urgency of relays | Faults 2 and 4 of that review |
 | Transfers resume after 500 ms in any case | On a faster link, own messages can exceed the rate for good |
 
 **Inclusion.** The own reveal is never scheduled, and waits as in the first and sixth row. A response of 1 MiB from just before the own commit ends within the seal height, as before.

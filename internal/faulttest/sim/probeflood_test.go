@@ -49,7 +49,9 @@ func TestProbesWithLargeResponsesCannotExcludeAReveal(t *testing.T) {
 
 			request := &wire.SyncRequest{IsProbe: true, WithTranscripts: !attack.changesCommittee}
 			probe := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: request}}
-			s.onStart = func() { s.repeatFromAllFaulty(target, 2*period-time.Second, 2*period+time.Second, 25*time.Millisecond, probe) }
+			s.onStart = func() {
+				s.repeatFromAllFaulty(target, 2*period-time.Second, 2*period+time.Second, 25*time.Millisecond, probe)
+			}
 			s.observeMessage = func(int, *wire.Message) {}
 			s.voteForFirstFrozenSet(splitHeight)
 
