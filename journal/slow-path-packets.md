@@ -33,14 +33,15 @@ About 1% of the rounds need a leader, so p99 jumps by 400 ms with one height mor
 | Mixed, 60, 960, seed 100 | 1,278 / 1,858; 195; 21 led | 1,268 / 1,735; 154; 15 led |
 | Mixed, 120, 160 | 1,343 / 2,029; 219; 3 led | 1,323 / 1,901; 148; 2 led |
 | Thin, 120, 160 | 1,222 / 1,865; 187; 3 led | 1,201 / 1,453; 139; 0 led |
-| Thin, 300, 20 | 1,577 / 2,327; 509; 2 led | 1,498 / 1,717; 352; 0 led |
+| Thin, 300, 20 | 1,577 / 2,327; 509; 2 led | 1,486 / 1,703; 352; 0 led |
 | Bare, 60, 160 | 892 / 1,005; 117 | 760 / 823; 97 |
 | Attack, 60, 80 before and 240 after | 2,466 / 3,089; 406 | 2,443 / 3,146; 363 |
 | A third withholds entries, votes and certificates, 60, 120 | 1,021 / 1,108; 169 | 1,006 / 1,065; 148 |
 | **Machines**, `production-mixed`, 120, 24; before is 0107ae7 | 1,131 / 1,366; 158; 1,793 packets | 1,130 / 1,209; 145; 1,461 packets |
+| **Machines**, `stalls` at a 1.5 s period, 120, 28 | 1,009 / 1,209; 116; 1,905 packets | 1,009 / 1,223; 96; 1,272 packets |
 
-The rows with 960 rounds, Healthy on `wan5`, Thin at 120, Stalls at 300, Bare and the withholding third also contain other changes that reached the main branch meanwhile. The attack was not retuned.
-Only the row on machines isolates the whole change, and 24 rounds give no p99.
+The rows with 960 rounds, Healthy on `wan5`, Thin, Stalls at 300, Bare and the withholding third also contain other changes that reached the main branch meanwhile. The attack was not retuned.
+Only the rows on machines isolate the whole change, and so few rounds give no p99.
 
 ## Designs, in order
 
@@ -100,6 +101,17 @@ The variants are in `union-view-tuning.patch` and, on top of it, `hold-late-comm
 
 **On machines at a 2 s period, 21 of 90 heights needed a leader** (1,706 / 2,507 ms), against 5 in 160 simulated rounds. In most of them 10 to 25 members froze 100 to 400 ms after the median,
 with up to 16 more entries than the others, and at seals only 54 to 67 members froze within 60 ms of it. The quorum then needs members whose sets the others have not seen when they vote for the union.
-Not tried: starting and ending view 1 relative to a quorum of announcements. The simulator does not reproduce that spread.
+A workload with many stalls comes closer: **Crowded** is Mixed on 60 members with `--paused 4 --slow 3 --crashed 1 --absent 4 --stalled 14 --fault-window 800ms`. Of its 240 rounds at seed 0, 45 heights were led before and 46 after.
+
+| Variant | Crowded, led | Mixed, 960 rounds, led |
+|---|---|---|
+| View 1 starts T/16 or T/4 after a quorum has announced, at the earliest (`union-after-quorum.patch`, on top of the two above) | 42 and 52 against 46 | |
+| `THR=5`; `THR=15` | 7 and 40 against 46 | 29 against 15, for 5% |
+| Entries of less than W/20 are left out only if the other announcers exceed a quorum by W/64 (`union-without-rare-entries.patch`, on 9b15fc9) | Seed 50: 12 against 34; p90 1,435 against 1,642 | Seed 200: 20 against 8. Its prototype at seed 100: 14 against 15 |
+| The same with a margin of W/20; with entries of less than W/32 | 22; 15 | Seed 200: 13; 16 |
+
+A rare entry usually comes from a member that froze late, and whose announcement arrives as the others vote. Leaving it out removes that boundary, and adds two: the threshold, and whether the quorum needs its holders.
+That wins where many members are late, and loses where few are, which is near the 1% that sets p99. Thin (0 led), Stalls and Attack are unchanged, and the simulator's tests pass.
+**Not adopted**, because of that loss, and because it has not run on machines. It is the first thing to try on `production-mixed-2s`.
 
 Also not tried: announcing only once an aggregator has seen differing votes. That would save two of the five all-to-all steps where a member is absent and the sets are equal, and cost each disputed height one delay.
