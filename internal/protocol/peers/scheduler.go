@@ -26,6 +26,8 @@ const (
 	urgentShareFactor = 128
 	// minShareDivisor gives every mesh peer an eighth of the mean share: a quorum or a handover may need the lightest.
 	minShareDivisor = 8
+	// outsidersShare lets each of 256 outsiders fetch a round of 400 pairs within 3 s, while the faulty third floods the uplink.
+	outsidersShare = 1.0 / 32
 )
 
 // TransferKind orders the transfers to one peer: the lowest kind is sent first.
@@ -187,7 +189,7 @@ func (t *Table) sendNextTransfer() {
 	}
 }
 
-// newShareFunction returns the share of each peer. Outsiders divide one minShare, because they can connect under any number of keys.
+// newShareFunction returns the share of each peer. Outsiders divide outsidersShare, because they can connect under any number of keys.
 func (t *Table) newShareFunction() func(*Peer) float64 {
 	outsiderCount := 0
 	for _, p := range t.backlogged {
@@ -197,7 +199,7 @@ func (t *Table) newShareFunction() func(*Peer) float64 {
 	}
 	return func(p *Peer) float64 {
 		if !p.IsInMesh {
-			return t.minShare / float64(max(outsiderCount, 1))
+			return min(t.minShare, max(outsidersShare, t.minShare)/float64(max(outsiderCount, 1)))
 		}
 		return max(p.share, t.minShare)
 	}
