@@ -17,7 +17,7 @@ Everything that a request or a claim causes is a transfer in `peers/scheduler.go
 |---|---|
 | Pace at 11 MB/s, with own messages counted and 5 ms of backlog | An own message waits for 5 ms and one transfer |
 | Weighted fair queueing, by virtual finish time | Faulty and lagging members have under a third of the weight, whatever their number and whatever they ask for |
-| A least share of an eighth of the mean, and one such share for all outsiders | A quorum or a handover can need a member without weight. The faulty part stays below (1/3 + 1/8) / (1 + 1/8) = 41%, outsiders aside |
+| A least share of an eighth of the mean, and at most 1/32 for all outsiders | A quorum or a handover can need a member without weight. The faulty part stays below (1/3 + 1/8) / (1 + 1/8) = 41%, outsiders aside |
 | Urgent transfers cost 1/128 | One leader has 1/41 of a flooded uplink, and would need 6 s for 99 reveals of 4,000 pairs |
 | One waiting transfer per peer and kind, and one copy of an entry per 4T | Bounds the memory, and the frames that the receiver must read |
 | A sync response ends after 64 KiB from the own commit to publication | The largest transfer is then one round with its reveals, which is as large as the own reveal's broadcast. The grace interval allows three of those |
