@@ -17,7 +17,7 @@ Everything that a request or a claim causes is a transfer in `peers/scheduler.go
 |---|---|
 | Pace at 11 MB/s, with own messages counted and 5 ms of backlog | An own message waits for 5 ms and one transfer |
 | Weighted fair queueing, by virtual finish time | Faulty and lagging members have under a third of the weight, whatever their number and whatever they ask for |
-| A least share of an eighth of the mean, and at most 1/32 for all outsiders | A quorum or a handover can need a member without weight. The faulty part stays below (1/3 + 1/8) / (1 + 1/8) = 41%, outsiders aside |
+| A least share of half the mean, and at most 1/32 for all outsiders | A quorum or a handover can need a member without weight. The faulty part stays below (1/3 + 1/2) / (1 + 1/2) = 56%, outsiders aside |
 | Urgent transfers cost 1/128 | One leader has 1/41 of a flooded uplink, and would need 6 s for 99 reveals of 4,000 pairs |
 | One waiting transfer per peer and kind, and one copy of an entry per 4T | Bounds the memory, and the frames that the receiver must read |
 | A sync response ends after 64 KiB from the own commit to publication | The largest transfer is then one round with its reveals, which is as large as the own reveal's broadcast. The grace interval allows three of those |
@@ -61,6 +61,8 @@ The three changes of the last row were not measured separately.
 - **Reports.** Announcements are stale after the first relay, so each leader spread every reveal again. The first attempt repeated the announcement, and the simulator
   rightly called that an equivocation. A block request already lists the holdings.
 - **Urgent relays.** With a needed voter of almost no weight, 1 honest leader failed on each of 3 seeds, and 2 did once with a backlog of 10 ms. With relayed reveals urgent, 1 fails on 1 of 3.
+- **Least share.** It was an eighth of the mean in all other figures of this file. A review then gave 18 of 21 honest members almost no weight, and 3 honest leaders failed at 4,000 pairs.
+  With half the mean, that round is decided in view 4 after 3.9 s.
 - **Backlog.** The first version had 10 ms and responses of 128 KiB. By calculation that exceeds the margin of 31 members with 1,000 pairs, 30 ms.
 - **Order.** The scheduler raised the p50 of `slow-entries-and-announcements` from 2,473 to 2,506 ms. I blamed the order, but sending to the farthest members first gave 2,502 ms.
   It is kept, and was not measured elsewhere.

@@ -147,3 +147,18 @@ func TestLargeRevealsReachALightVoterBesideFalseRelayRequests(t *testing.T) {
 		requestInterval: time.Second, hasLightVoter: true, requestsRelays: true,
 	}.requireTimelyRound(t)
 }
+
+// The quorum needs 18 voters that have only the least share of each uplink, and nearly all honest relays are the 3 heavy members.
+func TestLargeRevealsReachManyLightVoters(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	const heavyCount, lightCount, faultyCount, faultyWeight = 3, 18, 99, 600
+	size := networkSize{cappedMemberCount, 4000, faultyCount}
+	config := revealAttack{size: size, isRevealDelivered: isForOneHolder, requestInterval: time.Second}.newConfig()
+	config.Committees[0].Weights = slices.Concat(
+		slices.Repeat([]uint64{2 * faultyCount * faultyWeight / heavyCount}, heavyCount),
+		slices.Repeat([]uint64{1}, lightCount),
+		slices.Repeat([]uint64{faultyWeight}, faultyCount),
+	)
+	require.Less(t, getPriceAge(runAttack(t, config).FindRound(2)), period)
+}

@@ -24,8 +24,8 @@ const (
 	minTransferSize = 1 << 10
 	// urgentShareFactor multiplies the share of a Transfer with IsUrgent.
 	urgentShareFactor = 128
-	// minShareDivisor gives every mesh peer an eighth of the mean share: a quorum or a handover may need the lightest.
-	minShareDivisor = 8
+	// minShareDivisor gives every mesh peer half of the mean share: a quorum or a handover may need the lightest.
+	minShareDivisor = 2
 	// outsidersShare lets each of 256 outsiders fetch a round of 400 pairs within 3 s, while the faulty third floods the uplink.
 	outsidersShare = 1.0 / 32
 )
