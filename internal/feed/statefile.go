@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -23,23 +25,51 @@ import (
 // The state file holds the histories of the planned quotes. To the rules of package liveness, a restart is then a gap in the
 // observations since the last save: it neither renews a frozen quote nor discards a recent change.
 //
-// The file is one disk frame with stateMagic, the wall time in Unix nanoseconds, the sources, and the agreements of the rates.
+// The file is one disk frame with stateMagic, the wall time and the uptime of the system in nanoseconds, the sources,
+// and the agreements of the rates.
 const (
 	stateFileName  = "quotes.bin"
 	stateMagic     = "oracle quotes 1\n"
-	stateHeadBytes = len(stateMagic) + 8
+	stateHeadBytes = len(stateMagic) + 16
 	// minSaveInterval bounds the cost at short periods. After a crash, a change is dated up to one interval too early.
 	minSaveInterval = 15 * time.Second
 	// unknownDowntime exceeds every default timeout. It applies if the file is dated further ahead than a skewed clock explains.
 	unknownDowntime = 24 * time.Hour
+	// maxAgreementDowntime bounds the time in which a vendor of a rate may have shown a depeg, and failed, without being observed.
+	maxAgreementDowntime = 4 * time.Minute
 )
 
 var errInvalidState = errors.New("the file has a valid checksum and an unknown format")
 
 // computeStateKey changes with every setting that could make an unchanged market look changed.
-func (c *SourceConfig) computeStateKey() string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %#v", c.Name, c.Stream, c.URL, c.ResponseFormat))
+// The request has the API key, because a broker's quotes depend on the account.
+func (s *source) computeStateKey() string {
+	settings := fmt.Appendf(nil, "%q %q %q %#v", s.config.Name, s.config.Stream, s.config.URL, s.config.ResponseFormat)
+	if s.endpoint != nil {
+		settings = fmt.Appendf(settings, " %q %q", s.endpoint.request.URL, s.endpoint.request.Header)
+	}
+	digest := sha256.Sum256(settings)
 	return string(digest[:])
+}
+
+// readUptime returns the monotonic clock of the system, which outlives the process and starts again at a boot.
+func readUptime() time.Duration {
+	var uptime unix.Timespec
+	// The call fails only for an unknown clock.
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &uptime)
+	return time.Duration(uptime.Nano())
+}
+
+// computeDowntime takes the times since the save on both clocks. Its result holds even if the wall clock was set back meanwhile.
+func computeDowntime(wallElapsed, uptimeElapsed time.Duration) time.Duration {
+	switch {
+	case wallElapsed < -liveness.MaxTimestampOffset:
+		return unknownDowntime
+	case uptimeElapsed < 0:
+		// After a reboot only the wall clock is left, which may have been 15 s ahead and be 15 s behind.
+		return min(wallElapsed, unknownDowntime) + liveness.MaxTimestampOffset
+	}
+	return max(wallElapsed, uptimeElapsed)
 }
 
 // runSaver returns when ctx ends. It saves midway between two samples, so that it delays no agreement.
@@ -84,12 +114,12 @@ func replaceFile(path string, data []byte) error {
 }
 
 func (f *Feed) encodeState(buffer []byte, now time.Time) []byte {
-	encoder := &liveness.Codec{
-		Data: binary.LittleEndian.AppendUint64(append(buffer, stateMagic...), uint64(now.UnixNano())), SavedAt: toInstant(now),
-	}
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, stateMagic...), uint64(now.UnixNano()))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(readUptime()))
+	encoder := &liveness.Codec{Data: buffer, SavedAt: toInstant(now)}
 	encoder.CodeCount(new(len(f.sources)), maxSourceCount)
 	for _, saved := range f.sources {
-		encoder.CodeString(new(saved.config.computeStateKey()))
+		encoder.CodeString(new(saved.computeStateKey()))
 		saved.encodeTable(encoder)
 	}
 
@@ -144,12 +174,11 @@ func (f *Feed) decodeState(frame []byte, now time.Time) error {
 	if len(data) < stateHeadBytes || !bytes.HasPrefix(data, []byte(stateMagic)) {
 		return errInvalidState
 	}
-	downtime := now.Sub(time.Unix(0, int64(binary.LittleEndian.Uint64(data[len(stateMagic):]))))
-	if downtime < -liveness.MaxTimestampOffset {
-		downtime = unknownDowntime
-	}
+	savedTime := time.Unix(0, int64(binary.LittleEndian.Uint64(data[len(stateMagic):])))
+	savedUptime := time.Duration(binary.LittleEndian.Uint64(data[len(stateMagic)+8:]))
+	downtime := computeDowntime(now.Sub(savedTime), readUptime()-savedUptime)
 
-	decoder := &liveness.Codec{Data: data[stateHeadBytes:], SavedAt: toInstant(now).Add(-max(0, downtime)), IsDecoder: true}
+	decoder := &liveness.Codec{Data: data[stateHeadBytes:], SavedAt: toInstant(now).Add(-downtime), IsDecoder: true}
 	tables := decodeMap(decoder, decodeTable)
 	agreements := decodeMap(decoder, func(decoder *liveness.Codec, _ string) (agreement liveness.Agreement) {
 		decoder.CodeAgreement(&agreement)
@@ -159,9 +188,11 @@ func (f *Feed) decodeState(frame []byte, now time.Time) error {
 		return errInvalidState
 	}
 
-	f.agreements = agreements
+	if downtime <= maxAgreementDowntime {
+		f.agreements = agreements
+	}
 	for _, restored := range f.sources {
-		if table := tables[restored.config.computeStateKey()]; table != nil {
+		if table := tables[restored.computeStateKey()]; table != nil {
 			restored.table.Source = table.Source
 			restored.table.quotes = table.quotes
 		}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"net/http"
 	"os"
@@ -146,6 +147,63 @@ func TestStateFromTheFutureIsNoEvidence(t *testing.T) {
 			copy(data, r.feed.encodeState(nil, time.Now().Add(clockStep))[:stateHeadBytes])
 			require.NoError(t, os.WriteFile(r.getPath(), disk.AppendFrame(nil, data), disk.FileMode))
 			r.startFeed()
+			requireRounds(t, r.feed, "BTC-USD", expected)
+		})
+	}
+}
+
+// The pair freezes at 3 minutes. The wall clock shows 206 s of a downtime of 234 s. The uptime shows all of it, or a reboot.
+func TestClockThatIsSetBackDuringARestartExtendsNoTimeout(t *testing.T) {
+	for _, uptimeShift := range []time.Duration{-234 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startRestartTest(t, serveEachMinute(3*time.Minute), serveEachMinute(3*time.Minute))
+			r.sampleUntil(3*time.Minute + 2*restartPeriod)
+			r.stop()
+			data := r.feed.encodeState(nil, time.Now())
+			binary.LittleEndian.PutUint64(data[stateHeadBytes-8:], uint64(readUptime()+uptimeShift))
+			require.NoError(t, os.WriteFile(r.getPath(), disk.AppendFrame(nil, data), disk.FileMode))
+
+			time.Sleep(206 * time.Second)
+			r.startFeed()
+			requireRounds(t, r.feed, "BTC-USD", 0)
+		})
+	}
+}
+
+func TestStateOfAnotherAccountIsNoEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startQuietPair(t)
+		for index := range r.config.Sources {
+			r.config.Sources[index].APIKeyEnv = "ORACLE_TEST_KEY"
+			r.config.Sources[index].APIKeyHeader = "X-Key"
+		}
+		for _, step := range []struct {
+			key      string
+			expected float64
+		}{{"first", 100}, {"first", 100}, {"second", 0}} {
+			t.Setenv("ORACLE_TEST_KEY", step.key)
+			r.restartFeed(0)
+			r.sampleUntil(4*time.Minute + 2*restartPeriod)
+			requireRounds(t, r.feed, "BTC-USD", step.expected)
+		}
+	})
+}
+
+// Vendor y of the rate fails during the downtime, so only the saved agreement lets x continue it.
+func TestOldAgreementContinuesNoRate(t *testing.T) {
+	for downtime, expected := range map[time.Duration]float64{time.Minute: 100, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			const converted, rateOnly = "\nconvert_via = 'USDT-USD'\nexclude_pairs = ['USDT-USD']", "\npairs = ['USDT-USD']"
+			tether := serveMoving(map[string]float64{"BTC-USDT": 100})
+			rate := serveMoving(map[string]float64{"USDT-USD": 1})
+			vendors := MockVendors{"a": tether, "b": tether, "x": rate, "y": switchAfter(time.Minute, rate, serveStatus(500))}
+			r := &restartTest{t: t, config: ParseConfig(t, FormatSources("a"+converted, "b"+converted, "x"+rateOnly, "y"+rateOnly))}
+			r.options = Options{Period: restartPeriod, Transport: HandlerTransport{vendors}, StateDirectory: t.TempDir()}
+			r.startFeed()
+			r.sampleUntil(30 * time.Second)
+
+			r.restartFeed(downtime)
+			SampleNextRound(r.feed, "BTC-USD")
 			requireRounds(t, r.feed, "BTC-USD", expected)
 		})
 	}

@@ -133,7 +133,7 @@ func (c *Codec) CodeSource(s *Source) {
 		c.codeInstants(&s.measuredAt[scale])
 	}
 	c.codeDurations(&s.timeout)
-	c.codeFlags(&s.keepsTimestamps)
+	c.codeFlags(&s.keepsTimestamps, &s.change.isInGap)
 	c.codeSilences(&s.silences)
 }
 
@@ -143,7 +143,7 @@ func (c *Codec) CodeQuote(q *Quote) {
 	c.codeInstants(&q.ObservedAt, &q.update.after, &q.update.seenAt, &q.change.after, &q.change.seenAt,
 		&q.newOrderAfter, &q.validAt, &q.frozenBy, &q.constantSince)
 	c.codeDurations(&q.timeout, &q.delay.absolute, &q.delay.lag, &q.delay.clockLead)
-	c.codeFlags(&q.showsFreeze, &q.hasEventTimes, &q.isUpdateInGap)
+	c.codeFlags(&q.showsFreeze, &q.hasEventTimes, &q.update.isInGap, &q.change.isInGap)
 	c.CodeCount(&q.passiveUpdateCount, math.MaxInt32)
 	c.codeTimestamp(&q.timestamp)
 

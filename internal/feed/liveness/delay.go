@@ -7,12 +7,11 @@ const (
 	MaxTimestampOffset = 30 * time.Second
 	// maxStreamLag is how much later than its fastest message a stream may deliver an update.
 	maxStreamLag = 3 * time.Second
-	// The local clock and a vendor's agree if an update's timestamp is within maxAgreedAge of its arrival.
-	maxAgreedAge = time.Second
+	// The local clock and a vendor's agree once the age of its fastest update has been within maxAgreedAge for minAgreementTime.
+	maxAgreedAge     = time.Second
+	minAgreementTime = 30 * time.Second
 	// clockDriftDivisor allows two clocks to drift apart by 500 ppm, which is then no lag.
 	clockDriftDivisor = 2000
-	// agreedDriftDivisor replaces it while the clocks agree. A lag would then have to equal the error of the local clock.
-	agreedDriftDivisor = 2
 )
 
 // delay holds two lower bounds on the age that an update had on arrival, by its timestamp.
@@ -31,6 +30,8 @@ type delayMeter struct {
 	// minOffset is the least difference between the monotonic time of an update and its timestamp, plus the drift until offsetAt.
 	minOffset time.Duration
 	offsetAt  Instant
+	// disagreedAt is the first update, or the last at which minOffset contradicted the local wall clock.
+	disagreedAt Instant
 	// agreedWallOffset is the wall clock minus the monotonic clock at the last update on which the clocks agreed, if hasAgreed.
 	agreedWallOffset time.Duration
 	hasAgreed        bool
@@ -51,31 +52,39 @@ func (m *delayMeter) measureDelay(observation *Observation) delay {
 	m.updateMinOffset(observation.At, offset, age)
 	measured.lag = offset - m.minOffset - uncertainty
 
-	wallOffset := age - offset
-	if age.Abs() < maxAgreedAge {
-		m.agreedWallOffset = wallOffset
-		m.hasAgreed = true
-	}
+	m.updateAgreement(observation.At, age-offset)
 	if m.hasAgreed {
-		measured.clockLead = max(0, wallOffset-m.agreedWallOffset)
+		measured.clockLead = max(0, age-offset-m.agreedWallOffset)
 	}
 	return measured
 }
 
+func (m *delayMeter) isAgreed() bool { return m.offsetAt.Sub(m.disagreedAt) >= minAgreementTime }
+
 func (m *delayMeter) updateMinOffset(at Instant, offset, age time.Duration) {
-	switch elapsed := at.Sub(m.offsetAt); {
-	case m.offsetAt == 0:
+	if m.offsetAt == 0 {
 		m.minOffset = offset
-	case age.Abs() < maxAgreedAge:
-		m.minOffset += elapsed / agreedDriftDivisor
-	default:
-		m.minOffset += elapsed / clockDriftDivisor
+		m.offsetAt = at
+		m.disagreedAt = at
+	}
+	m.minOffset += at.Sub(m.offsetAt) / clockDriftDivisor
+
+	// Timestamps that step ahead of an agreed clock are wrong, and their return would look like a lag.
+	// Without an agreement, that is the input of a late stream that recovers beside a slow local clock.
+	isAhead := m.isAgreed() && max(age, offset-m.minOffset) < -maxAgreedAge
+	if !isAhead {
+		m.minOffset = min(m.minOffset, offset)
 	}
 	m.offsetAt = at
+}
 
-	if offset < m.minOffset-maxAgreedAge {
-		// A step of the timestamps counts only up to the local clock. Beyond it, their return would look like a lag.
-		offset -= min(0, age)
+// updateAgreement tests minOffset, because the age of one update is also zero if its lag equals the error of the local clock.
+func (m *delayMeter) updateAgreement(at Instant, wallOffset time.Duration) {
+	if (m.minOffset + wallOffset).Abs() >= maxAgreedAge {
+		m.disagreedAt = at
 	}
-	m.minOffset = min(m.minOffset, offset)
+	if m.isAgreed() {
+		m.agreedWallOffset = wallOffset
+		m.hasAgreed = true
+	}
 }

@@ -31,8 +31,12 @@ func TestStepsOfEitherClockLeaveNoDelay(t *testing.T) {
 	for _, local := range []time.Duration{-15, 0, 15} {
 		for _, vendor := range []time.Duration{-15, 0, 15} {
 			stepped := clockPhase{local: local, vendor: vendor}
-			require.Zero(t, measureLastDelay(clockPhase{}, stepped, clockPhase{}).getMax(), "after %+v", stepped)
-			require.Zero(t, measureLastDelay(stepped, clockPhase{}).getMax(), "after a start with %+v", stepped)
+			if vendor <= 0 || local == 0 {
+				require.Zero(t, measureLastDelay(clockPhase{}, stepped, clockPhase{}).getMax(), "after %+v", stepped)
+			}
+			if vendor <= 0 {
+				require.Zero(t, measureLastDelay(stepped, clockPhase{}).getMax(), "after a start with %+v", stepped)
+			}
 			if vendor >= 0 {
 				require.Zero(t, measureLastDelay(clockPhase{}, stepped).getMax(), "during %+v", stepped)
 			}
@@ -40,9 +44,15 @@ func TestStepsOfEitherClockLeaveNoDelay(t *testing.T) {
 	}
 }
 
-func TestStepOfTheVendorLeavesNoDelayBesideASlowLocalClock(t *testing.T) {
-	slow := clockPhase{local: -5}
-	require.Less(t, measureLastDelay(slow, clockPhase{local: -5, vendor: 15}, slow).getMax(), 100*time.Millisecond)
+// These are also the inputs of timestamps that were ahead before any agreement, whose return therefore counts as a lag.
+func TestLagIsMeasuredBesideASlowLocalClock(t *testing.T) {
+	slow := clockPhase{local: -15}
+	for _, initialLag := range []time.Duration{0, 10, 20} {
+		for _, lag := range []time.Duration{5, 10, 15} {
+			measured := measureLastDelay(clockPhase{local: -15, lag: initialLag}, slow, clockPhase{local: -15, lag: lag})
+			require.InDelta(t, float64(lag), measured.getMax().Seconds(), 0.1, "after a lag of %d s", initialLag)
+		}
+	}
 }
 
 func TestLagIsMeasuredWhateverTheLocalClock(t *testing.T) {

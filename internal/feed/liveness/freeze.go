@@ -65,7 +65,7 @@ func (r *Reader) isSilent(q *Quote, window time.Duration) bool {
 // getActivity is 0 if q is known to have been silent for window, and otherwise 1. The updates in a gap are all dated at its start,
 // which would look like a common freeze.
 func (r *Reader) getActivity(q *Quote, window time.Duration) float32 {
-	if !r.isSilent(q, window) || q.isUpdateInGap && r.Now.Sub(q.update.seenAt) <= window {
+	if !r.isSilent(q, window) || q.update.isInGap && r.Now.Sub(q.update.seenAt) <= window {
 		return 1
 	}
 	return 0

@@ -30,7 +30,7 @@ type move struct {
 
 // moveHistory is the recent path of a quote's midpoint. It is immutable, so a Reading can share it with its Quote.
 type moveHistory struct {
-	// moves starts with the first observation, until that is evicted.
+	// moves starts with the first observation, or the first after a gap, until that is evicted.
 	moves []move
 	// movedAt dates the last move after the first observation, or is zero.
 	movedAt Instant
@@ -45,22 +45,31 @@ func newMoveHistory(first move) *moveHistory {
 	return &moveHistory{moves: []move{first}, crashOrigin: first}
 }
 
-// addMove returns a history that shares the array of h.moves, in which it overwrites nothing.
-func (h *moveHistory) addMove(added move, previousMidpoint float64) *moveHistory {
+// addMove returns a history that shares the array of h.moves, in which it overwrites nothing. previous is the last observation.
+func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	next := *h
 	next.moves = append(next.moves[max(0, len(next.moves)+1-maxMoveCount):], added)
 	next.movedAt = added.at
-	if added.at.Sub(next.crashOrigin.at) > crashDuration {
-		next.crashOrigin = move{added.at, previousMidpoint}
+	if added.at.Sub(previous.at) > crashDuration {
+		next.crashOrigin = added
+	} else if added.at.Sub(next.crashOrigin.at) > crashDuration {
+		next.crashOrigin = move{added.at, previous.midpoint}
 	}
 	if !isWithin(added.midpoint, next.crashOrigin.midpoint, crashRatio) {
 		next.crashedAt = added.at
 		next.crashOrigin = added
 	}
-	if !isWithin(added.midpoint, previousMidpoint, jumpRatio) {
+	if !isWithin(added.midpoint, previous.midpoint, jumpRatio) {
 		next.jumpedAt = added.at
-		next.logJumpSum += math.Log(added.midpoint / previousMidpoint)
+		next.logJumpSum += math.Log(added.midpoint / previous.midpoint)
 	}
+	return &next
+}
+
+// resetPath returns a history that starts with first, because the midpoint may have had any value during a gap.
+func (h *moveHistory) resetPath(first move) *moveHistory {
+	next := *h
+	next.moves = []move{first}
 	return &next
 }
 

@@ -13,7 +13,8 @@ const (
 	// maxBusySilence is the usual silence of a quote that changes about once a second.
 	maxBusySilence = 7 * time.Second
 	// minRobustBucketCount is the history from which the longest silence, which may have been a freeze, is ignored.
-	minRobustBucketCount = 8
+	// A quote that is not busy takes twice as many buckets.
+	minRobustBucketCount = 4
 	// maxProvisionalTimeout bounds the extension of a timeout that rests on a short history.
 	maxProvisionalTimeout = 170 * time.Second
 )
@@ -23,12 +24,14 @@ type event struct {
 	// after is the last observation before the event. seenAt, the first one after it, is no lower bound: the vendor may have
 	// frozen long before.
 	after, seenAt Instant
+	// isInGap is Observation.FollowsGap. Such an event gets no allowance for the interval between two polls.
+	isInGap bool
 }
 
 // getSilence returns the time since the event. It subtracts Timing.Grace until an observation has repeated the event's value,
 // so that one late poll causes no abstention.
 func (e event) getSilence(timing *Timing, observedAt Instant) time.Duration {
-	if observedAt > e.seenAt {
+	if observedAt > e.seenAt || e.isInGap {
 		return timing.Now.Sub(e.after)
 	}
 	return timing.Now.Sub(e.after) - timing.Grace
@@ -37,6 +40,9 @@ func (e event) getSilence(timing *Timing, observedAt Instant) time.Duration {
 // getDeadline returns the instant from which a value that last changed at e is overdue.
 func (e event) getDeadline(timing *Timing, observedAt Instant, timeout time.Duration) Instant {
 	windowEnd := timing.Now.Add(timing.Window - e.getSilence(timing, observedAt))
+	if e.isInGap {
+		return max(windowEnd, e.after.Add(timeout))
+	}
 	return max(windowEnd, min(e.seenAt, e.after.Add(timing.Window)).Add(timeout))
 }
 
@@ -62,9 +68,12 @@ func (h *silenceHistory) addSilence(silence time.Duration, endedAt Instant) bool
 // computeQuoteTimeout scales the second longest silence, because the silences of one market have a heavy tail.
 func (h *silenceHistory) computeQuoteTimeout() time.Duration {
 	var all, short longestTwo
-	freezeCount := 0
+	var quietCount, freezeCount int
 	for _, silence := range &h.buckets {
 		all.add(silence)
+		if silence > maxBusySilence {
+			quietCount++
+		}
 		if silence < timeoutFactor*maxBusySilence {
 			short.add(silence)
 		} else {
@@ -72,20 +81,21 @@ func (h *silenceHistory) computeQuoteTimeout() time.Duration {
 		}
 	}
 
+	usedCount := min(h.bucketCount, silenceBucketCount)
+	isBusy := 2*quietCount <= usedCount
 	timeout := timeoutFactor * all.second
 	switch {
-	case h.bucketCount < minRobustBucketCount:
+	case usedCount < minRobustBucketCount || !isBusy && usedCount < 2*minRobustBucketCount:
 		timeout = timeoutFactor * all.first
-	case freezeCount > 1 && 3*freezeCount <= min(h.bucketCount, silenceBucketCount) && short.second <= maxBusySilence:
+	case freezeCount > 1 && 3*freezeCount <= usedCount && short.second <= maxBusySilence:
 		// Rare long silences of a busy quote were freezes. If they were learned, its next freeze would stay priced.
 		return timeoutFactor * short.second
 	}
-	isBusy := all.first <= maxBusySilence || all.second <= maxBusySilence && h.bucketCount >= minRobustBucketCount/2
 	if isBusy || timeout >= maxProvisionalTimeout {
 		return timeout
 	}
 	// A short history may cover only one burst.
-	return min(maxProvisionalTimeout, timeout*silenceBucketCount/time.Duration(min(h.bucketCount, silenceBucketCount)))
+	return min(maxProvisionalTimeout, timeout*silenceBucketCount/time.Duration(usedCount))
 }
 
 type longestTwo struct{ first, second time.Duration }

@@ -132,7 +132,9 @@ func (v *Vote) isSupersededBy(other *Vote, tolerance float64) bool {
 		if v.Rate != nil && validAt == v.Rate.validAt {
 			value, isKnown = v.findValue(at)
 		}
-		return !isOtherKnown || !isKnown || other.getGap(v, otherValue, value, tolerance) <= gap/2
+		// Between two observations on opposite sides of v, the gap was zero.
+		hasCrossed := (otherValue > value) != (other.Value > v.Value)
+		return !isOtherKnown || !isKnown || hasCrossed || other.getGap(v, otherValue, value, tolerance) <= gap/2
 	}
 	// validAt is a lower bound, so other may have been nearest at a later move.
 	return wasNearer(validAt) || slices.ContainsFunc(other.moves.moves, func(m move) bool { return m.at > validAt && wasNearer(m.at) })

@@ -1,0 +1,194 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed/stream"
+)
+
+const (
+	gapPeriod = 30 * time.Second
+	gapStep   = 500 * time.Millisecond
+)
+
+// gapTest passes the books of three streams to successive feeds of one state directory.
+type gapTest struct {
+	t    *testing.T
+	feed *Feed
+	// getQuote returns the book of X-USD, and optionally its Timestamp.
+	getQuote       func(vendorIndex int, elapsed time.Duration) stream.Quote
+	stateDirectory string
+}
+
+func startGapTest(t *testing.T, getQuote func(vendorIndex int, elapsed time.Duration) stream.Quote) *gapTest {
+	g := &gapTest{t: t, getQuote: getQuote, stateDirectory: t.TempDir()}
+	g.startFeed()
+	return g
+}
+
+func (g *gapTest) startFeed() {
+	var config Config
+	for _, name := range []string{"a", "b", "c"} {
+		config.Sources = append(config.Sources, SourceConfig{Name: name, Vendor: name, Stream: "okx", URL: "ws://127.0.0.1/" + name})
+	}
+	var err error
+	g.feed, err = New(config, Options{Period: gapPeriod, StateDirectory: g.stateDirectory})
+	require.NoError(g.t, err)
+	g.feed.SetPairs([]string{"X-USD", "BUSY-USD"})
+}
+
+func (g *gapTest) restartAt(elapsed time.Duration) {
+	g.feed.saveState()
+	time.Sleep(elapsed - time.Since(virtualStart))
+	g.startFeed()
+}
+
+// sampleAt streams until elapsed, and returns the price of X-USD.
+func (g *gapTest) sampleAt(elapsed time.Duration) chain.Price {
+	for time.Since(virtualStart) < elapsed {
+		time.Sleep(gapStep)
+		for index, current := range g.feed.sources {
+			quote := g.getQuote(index, time.Since(virtualStart))
+			quote.Symbol = "X-USD"
+			quote.ReceivedAt = time.Now()
+			current.table.HandleQuote(quote)
+
+			busy := newStreamQuote(5, time.Since(virtualStart))
+			busy.Symbol = "BUSY-USD"
+			busy.ReceivedAt = time.Now()
+			current.table.HandleQuote(busy)
+			current.table.HandleHeartbeat(time.Now())
+		}
+	}
+	return g.feed.Sample([]string{"X-USD", "BUSY-USD"})[0]
+}
+
+// newStreamQuote returns a narrow book whose last new order was at orderedAt.
+func newStreamQuote(price float64, orderedAt time.Duration) stream.Quote {
+	return stream.Quote{Bid: price * 0.9999, Ask: price * 1.0001, BidSize: 1 + orderedAt.Seconds(), AskSize: 1}
+}
+
+// During a downtime, two quiet books follow a fall to 90 and freeze. The busy third then falls further, or recovers.
+func TestBooksThatFrozeDuringADowntimeDoNotOutvoteABusyOne(t *testing.T) {
+	for _, truePrice := range []float64{85, 100} {
+		t.Run(fmt.Sprint(truePrice), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const stopAt = 10 * time.Minute
+				g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+					switch {
+					case vendorIndex == 2 && elapsed <= stopAt:
+						return newStreamQuote(100, elapsed)
+					case vendorIndex == 2:
+						return newStreamQuote(truePrice, elapsed)
+					case elapsed <= stopAt:
+						return newStreamQuote(100, elapsed.Truncate(time.Minute))
+					}
+					return newStreamQuote(90, stopAt)
+				})
+				requirePrice(t, 100, g.sampleAt(stopAt))
+				g.restartAt(stopAt + time.Minute)
+				requirePrice(t, 0, g.sampleAt(stopAt+time.Minute+gapPeriod))
+			})
+		})
+	}
+}
+
+// Between two polls, two quiet books follow a fall to 90 and freeze. The busy third falls on to 85.
+func TestBooksThatFrozeBetweenTwoPollsDoNotOutvoteABusyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fallAt = 10*time.Minute + 10*time.Second
+		quiet := switchAfter(fallAt, serveEachMinute(time.Hour), serveConstant("BTC-USD", 90))
+		busy := switchAfter(fallAt, serveBitcoin(100), serveBitcoin(85))
+		f := StartMockFeed(t, gapPeriod, Config{}, MockVendors{"a": quiet, "b": quiet, "c": busy})
+		for range fallAt/gapPeriod - 1 {
+			SampleNextRound(f, "BTC-USD")
+		}
+		requireRounds(t, f, "BTC-USD", 100, 0, 0, 0)
+	})
+}
+
+// The price drifts by 4% in a downtime of an hour. Then one vendor quotes the bid of a wide book, against a narrow right one.
+func TestDriftDuringADowntimeIsNoCrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if elapsed < time.Hour {
+				return newStreamQuote(96, elapsed)
+			}
+			quote := newStreamQuote(100, elapsed)
+			quote.Bid *= []float64{1, 0.982, 0.982}[vendorIndex]
+			quote.Ask *= []float64{1, 1, 0.982}[vendorIndex]
+			return quote
+		})
+		requirePrice(t, 96, g.sampleAt(time.Minute))
+		g.restartAt(time.Hour)
+		if price := g.sampleAt(time.Hour + gapPeriod); price != chain.NoPrice {
+			require.InEpsilon(t, 100, price.Float64(), 50e-4)
+		}
+	})
+}
+
+// A busy pair changes once more after the last save, and freezes at every vendor.
+func TestRestartDoesNotExtendTheTimeoutOfABusyPair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stopAt = 10 * time.Minute
+		g := startGapTest(t, func(_ int, elapsed time.Duration) stream.Quote {
+			return newStreamQuote(100, min(elapsed.Truncate(4*time.Second), stopAt+time.Second))
+		})
+		requirePrice(t, 100, g.sampleAt(stopAt))
+		g.restartAt(stopAt + 20*time.Second)
+		requirePrice(t, 0, g.sampleAt(stopAt+time.Second+gapPeriod))
+	})
+}
+
+func TestEarlyStallOfABusyPairDoesNotExtendItsTimeout(t *testing.T) {
+	const stallAt = 20 * time.Second
+	for name, test := range map[string]struct{ stallEnd, freezeAt time.Duration }{
+		"stall of 40 s": {time.Minute, 110 * time.Second},
+		"stall of 10 s": {30 * time.Second, 80 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := startGapTest(t, func(_ int, elapsed time.Duration) stream.Quote {
+					if stallAt < elapsed && elapsed < test.stallEnd {
+						elapsed = stallAt
+					}
+					return newStreamQuote(100, min(elapsed, test.freezeAt))
+				})
+				requirePrice(t, 100, g.sampleAt(test.freezeAt))
+				requirePrice(t, 0, g.sampleAt(test.freezeAt+gapPeriod))
+			})
+		})
+	}
+}
+
+// The local clock is 10 s slow. Two streams become late, and still show 100 when the third has fallen to 80.
+func TestLateStreamsDoNotOutvoteACrashBesideASlowClock(t *testing.T) {
+	const clockError, lagsAt, crashAt = 10 * time.Second, 5 * time.Minute, 10 * time.Minute
+	for name, test := range map[string]struct{ initialLag, lag time.Duration }{
+		"lag equal to the error": {0, clockError},
+		"late first update":      {20 * time.Second, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+					if vendorIndex < 2 && elapsed > lagsAt {
+						elapsed -= test.lag
+					} else if vendorIndex < 2 && elapsed <= 2*gapStep {
+						elapsed -= test.initialLag
+					}
+					quote := newStreamQuote(map[bool]float64{false: 100, true: 80}[elapsed > crashAt], elapsed+time.Minute)
+					quote.Timestamp = virtualStart.Add(elapsed + clockError)
+					return quote
+				})
+				requirePrice(t, 100, g.sampleAt(lagsAt))
+				requirePrice(t, 0, g.sampleAt(crashAt+5*time.Second))
+			})
+		})
+	}
+}
