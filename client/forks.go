@@ -15,6 +15,7 @@ type checkKind int
 
 const (
 	branchCheck checkKind = iota
+	repeatedBranchCheck
 	forkClaimCheck
 	handoverCheck
 )
@@ -25,17 +26,21 @@ type checkKey struct {
 	kind     checkKind
 }
 
-// runCheck runs check in the background under one request timeout, or joins the running one. It
-// returns the result if that comes soon, and else nil. A fork that check proves later still stops the client.
+// shareCheck runs check under one request timeout, or joins the running one.
+func (v *verifier) shareCheck(ctx context.Context, e *endpoint, kind checkKind, check func(context.Context) error) error {
+	_, err := v.checks.share(ctx, checkKey{e, kind}, func(ctx context.Context) (struct{}, error) {
+		ctx, cancel := context.WithTimeout(ctx, e.timeout)
+		defer cancel()
+		return struct{}{}, check(ctx)
+	})
+	return err
+}
+
+// runCheck calls shareCheck in the background. It returns the result if that comes soon, and else nil.
+// A fork that check proves later still stops the client.
 func (v *verifier) runCheck(ctx context.Context, e *endpoint, kind checkKind, check func(context.Context) error) error {
 	var err error
-	done := v.tasks.start(func(ctx context.Context) {
-		_, err = v.checks.share(ctx, checkKey{e, kind}, func(ctx context.Context) (struct{}, error) {
-			ctx, cancel := context.WithTimeout(ctx, e.timeout)
-			defer cancel()
-			return struct{}{}, check(ctx)
-		})
-	})
+	done := v.tasks.start(func(ctx context.Context) { err = v.shareCheck(ctx, e, kind, check) })
 	// The other half of the timeout remains for the caller's attempt.
 	if waitForTask(ctx, done, min(maxBackgroundWait, e.timeout/2)) {
 		return err
@@ -46,7 +51,7 @@ func (v *verifier) runCheck(ctx context.Context, e *endpoint, kind checkKind, ch
 // checkBranch returns an error if e shows another round in place of trusted. A branch that has outgrown
 // the checkpoint's does not contradict it by its newest header alone. A refusal is no error, because a
 // dishonest endpoint could as well send trusted.
-func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.Header) error {
+func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
 	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error { return v.compareOrPostpone(ctx, e, trusted) })
 	if errors.Is(err, ErrUnverifiable) {
 		return err
@@ -61,38 +66,44 @@ func (v *verifier) repeatBranchCheck(source proofSource) {
 	if !isOnline {
 		return
 	}
-	trusted := e.uncheckedHeader.Swap(nil)
+	trusted := e.uncheckedHeader.Load()
 	if trusted == nil {
 		return
 	}
 
 	v.tasks.start(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, e.timeout)
-		defer cancel()
-		_ = v.compareOrPostpone(ctx, e, trusted) // The trust store records a fork.
+		// The trust store records a fork.
+		_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.compareOrPostpone(ctx, e, trusted) })
 	})
 }
 
-// compareOrPostpone leaves trusted to repeatBranchCheck if e may answer later.
-func (v *verifier) compareOrPostpone(ctx context.Context, e *endpoint, trusted *chain.Header) error {
+// compareOrPostpone leaves trusted to repeatBranchCheck if e may answer later. A postponed header stays
+// until e answers for it, because a later one can already be on the branch of e.
+func (v *verifier) compareOrPostpone(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
 	err := v.compareRound(ctx, e, trusted)
-	if err != nil && !errors.Is(err, ErrUnverifiable) && !errors.Is(err, ErrPruned) {
+	if err == nil || errors.Is(err, ErrUnverifiable) || errors.Is(err, ErrPruned) {
+		e.uncheckedHeader.CompareAndSwap(trusted, nil)
+	} else {
 		e.uncheckedHeader.CompareAndSwap(nil, trusted)
 	}
 	return err
 }
 
-func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.Header) error {
+func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
 	round, err := e.getFirstRoundFrom(ctx, trusted.Round)
 	if err != nil || round.Header.Hash() == trusted.Hash() {
 		return err
 	}
 
 	header := chain.NewCertifiedHeader(round)
-	if chain.CheckSameChain(trusted, &header.Header) != nil {
+	if chain.CheckSameChain(&trusted.Header, &header.Header) != nil {
 		committee, err := v.followHandovers(ctx, e, &header.Header)
 		if err == nil {
 			err = v.verifyHeader(committee, &header)
+		}
+		if err == nil {
+			// The trust store has evicted trusted since the check was postponed.
+			err = v.trust.recordContradiction(trusted, &header)
 		}
 		if errors.Is(err, ErrUnverifiable) {
 			return err

@@ -109,7 +109,8 @@ func (v *verifier) wasListedBefore(pair string, round uint64) bool {
 
 // findCommittee returns the committee that must have certified header.
 func (v *verifier) findCommittee(ctx context.Context, source proofSource, header *chain.Header) (*chain.Committee, error) {
-	trusted := &v.trust.current.Load().Header
+	checkpoint := v.trust.current.Load()
+	trusted := &checkpoint.Header
 	if err := v.trust.checkRoot(trusted); err != nil {
 		return nil, err
 	}
@@ -118,7 +119,7 @@ func (v *verifier) findCommittee(ctx context.Context, source proofSource, header
 	}
 	e, isOnline := source.(*endpoint)
 	if isOnline && trusted.Height > 0 && header.Height > trusted.Height && header.CheckParent(trusted) != nil {
-		if err := v.checkBranch(ctx, e, trusted); err != nil {
+		if err := v.checkBranch(ctx, e, checkpoint.getCertifiedHeader()); err != nil {
 			return nil, err
 		}
 	}

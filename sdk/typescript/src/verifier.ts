@@ -6,11 +6,12 @@ import { Committee } from "./committee.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { PrunedError, UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
+import { checkExtends, checkHandoverSequence, checkHash, findContradiction, isHandover, verifyCertificate } from "./header.js";
 import { computeMaxLength } from "./json.js";
 import { verifyResults } from "./results.js";
 import {
   type CertifiedHeader,
+  certifiedHeaderSchema,
   committeeSchema,
   forksSchema,
   handoversSchema,
@@ -20,6 +21,7 @@ import {
   rangeSchema,
   type Result,
   type Round,
+  type TrustedHeader,
 } from "./schema.js";
 import { Snapshot } from "./snapshot.js";
 import type { TrustState } from "./trust.js";
@@ -31,8 +33,8 @@ export class Verifier {
   readonly #newestPricedRounds = new Map<string, number>();
   readonly #branchChecks: BackgroundChecks;
   readonly #repeatedBranchChecks = new BackgroundChecks(0);
-  /** For each endpoint, a verified round whose branch check it has refused, or not answered in time. */
-  readonly #uncheckedRounds = new Map<Endpoint, number>();
+  /** For each endpoint, the oldest verified header whose branch check it has refused, or not answered in time. */
+  readonly #uncheckedHeaders = new Map<Endpoint, TrustedHeader>();
   readonly #forkReportChecks: BackgroundChecks;
   readonly #delistingChecks: BackgroundChecks;
 
@@ -199,31 +201,44 @@ export class Verifier {
 
   /** A header far ahead of the newest verified one cannot show a fork by itself, so the endpoint's version of that round must. */
   async #checkBranch(header: Header, source: Source): Promise<void> {
-    const from = this.newestRound;
-    if (from === 0 || header.round <= from) return;
+    const trusted = this.trust.newestHeader;
+    if (trusted.round === 0 || header.round <= trusted.round) return;
 
     // The newest header has since advanced along this endpoint's branch, so no later check would expose that branch.
-    const uncheckedRound = this.#uncheckedRounds.get(source.endpoint);
-    if (uncheckedRound !== undefined)
-      await this.#repeatedBranchChecks.runCheck(source, (checkSource) => this.#compareRound(uncheckedRound, checkSource));
-    if (header.previous_round > from)
-      await this.#branchChecks.runCheck(source, (checkSource) => this.#compareRound(from, checkSource));
+    const unchecked = this.#uncheckedHeaders.get(source.endpoint);
+    if (unchecked !== undefined)
+      await this.#repeatedBranchChecks.runCheck(source, (checkSource) => this.#compareOrPostpone(unchecked, checkSource));
+    if (header.previous_round > trusted.round)
+      await this.#branchChecks.runCheck(source, (checkSource) => this.#compareOrPostpone(trusted, checkSource));
     this.trust.checkNotForked();
   }
 
-  /** Verifies the endpoint's version of the verified round `from`, and records it as unchecked if it may answer later. */
-  async #compareRound(from: number, source: Source): Promise<void> {
-    const { endpoint, signal } = source;
-    if (this.#uncheckedRounds.get(endpoint) === from) this.#uncheckedRounds.delete(endpoint);
+  /** Keeps `trusted` as unchecked until the endpoint answers for it, because a later header can already be on its branch. */
+  async #compareOrPostpone(trusted: TrustedHeader, source: Source): Promise<void> {
+    const { endpoint } = source;
     try {
-      const query = { from, limit: 1, pairs: this.probePairs };
-      const [round] = (await endpoint.getJson(rangeSchema, "rounds", query, signal, computeMaxLength(1, query.pairs))).rounds;
-      // A later round would advance the newest header without showing a fork.
-      if (round !== undefined && round.previous_round < from) await this.#verifyAcrossHandovers(round, source);
+      await this.#compareRound(trusted, source);
     } catch (error) {
-      const isFinal = error instanceof UnverifiableError || error instanceof PrunedError;
-      if (!isFinal && !this.#uncheckedRounds.has(endpoint)) this.#uncheckedRounds.set(endpoint, from);
+      if (!(error instanceof UnverifiableError || error instanceof PrunedError)) {
+        if (!this.#uncheckedHeaders.has(endpoint)) this.#uncheckedHeaders.set(endpoint, trusted);
+        return;
+      }
     }
+    if (this.#uncheckedHeaders.get(endpoint) === trusted) this.#uncheckedHeaders.delete(endpoint);
+  }
+
+  /** Verifies the endpoint's version of the round of `trusted`. */
+  async #compareRound(trusted: TrustedHeader, source: Source): Promise<void> {
+    const query = { from: trusted.round, limit: 1, pairs: this.probePairs };
+    const maxLength = computeMaxLength(1, query.pairs);
+    const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal, maxLength)).rounds;
+    // A later round would advance the newest header without showing a fork.
+    if (round === undefined || round.previous_round >= trusted.round) return;
+    await this.#verifyAcrossHandovers(round, source);
+
+    // TrustState may have evicted `trusted` since the check was postponed.
+    const reason = findContradiction(trusted, round);
+    if (reason !== undefined) this.trust.raiseFork(trusted, v.parse(certifiedHeaderSchema, round), reason);
   }
 
   async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {

@@ -1,0 +1,86 @@
+import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
+import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Endpoint } from "../src/endpoint.js";
+import { ForkError } from "../src/errors.js";
+import { hashHeader } from "../src/header.js";
+import type { Round } from "../src/schema.js";
+import { TrustState } from "../src/trust.js";
+import { Verifier } from "../src/verifier.js";
+import { extendChain, firstCommittee, genesis, round1, signRound } from "./support/chain.js";
+import { sendError, startMockNode } from "./support/mock-node.js";
+
+const TIMEOUT_MS = 20_000;
+const MAX_RECENT_HEADER_COUNT = 1024;
+const trustedRound = signRound(round1, 2, firstCommittee);
+const branch = extendChain(round1, firstCommittee, [[2, { price: "666" }], [3], [4], [5], [6], [7]]);
+
+function getBranchRound(number: number): Round {
+  const round = branch.find((candidate) => candidate.round === number);
+  assert.ok(round);
+  return round;
+}
+
+/** Returns a verifier that has advanced from `trustedRound` to round 4 of `branch`, whose endpoint has refused the check. */
+async function postponeBranchCheck(context: TestContext) {
+  const node = {
+    refuseCheck: (_from: string | null, response: ServerResponse) => sendError(response, 503, "overloaded") as boolean,
+  };
+  const url = await startMockNode(context, branch, {
+    intercept: ({ searchParams }, response) => node.refuseCheck(searchParams.get("from"), response),
+  });
+  const source = { endpoint: new Endpoint(url, TIMEOUT_MS), signal: undefined };
+  const now = () => genesis.getSampleTimeMs(8);
+  const trust = new TrustState(genesis, undefined, { maxCheckpointAgeMs: Infinity, trustExpiredCheckpoint: false, now });
+  const verifier = new Verifier(trust, TIMEOUT_MS);
+  const verifyHeader = (round: Round) => verifier.verifyHeader(round, source);
+  await verifyHeader(trustedRound);
+  await verifyHeader(getBranchRound(4));
+  return { node, trust, verifyHeader };
+}
+
+/** Repeats `read` until it throws a ForkError. */
+async function waitForFork(context: TestContext, read: () => Promise<unknown>): Promise<ForkError> {
+  for (;;) {
+    const outcome = await read().catch((error: unknown) => error);
+    if (outcome instanceof ForkError) return outcome;
+    await setTimeout(5, undefined, { signal: context.signal });
+  }
+}
+
+/** A header that is newer than the verified ones starts the postponed check, and its invalid certificate keeps it newer. */
+const unverifiableRound = { ...getBranchRound(7), certificate: round1.certificate };
+
+test("a later refusal does not replace a postponed branch check", { timeout: TIMEOUT_MS }, async (context) => {
+  const { node, verifyHeader } = await postponeBranchCheck(context);
+  const delayedResponse = new Promise<ServerResponse>((resolve) => {
+    node.refuseCheck = (from, response) => {
+      if (from !== "2") return sendError(response, 503, "overloaded");
+      resolve(response);
+      return true;
+    };
+  });
+
+  // The check of round 4, on the same branch, is refused before the repeated check of round 2.
+  await verifyHeader(getBranchRound(6));
+  sendError(await delayedResponse, 503, "overloaded");
+
+  node.refuseCheck = () => false;
+  assert.equal((await waitForFork(context, () => verifyHeader(unverifiableRound))).trusted.hash, trustedRound.hash);
+});
+
+test("a postponed branch check outlives the recent headers", { timeout: TIMEOUT_MS }, async (context) => {
+  const { node, trust, verifyHeader } = await postponeBranchCheck(context);
+  // addHeader checks no certificate, which saves 45 ms for each header.
+  let tip = getBranchRound(4);
+  for (let count = 0; count < MAX_RECENT_HEADER_COUNT; count++) {
+    const header = { ...tip, height: tip.height + 2, round: tip.round + 1, previous_round: tip.round, previous_hash: tip.hash };
+    tip = { ...header, hash: hashHeader(header) };
+    trust.addHeader(tip);
+  }
+
+  node.refuseCheck = () => false;
+  const newerRound = { ...signRound(tip, tip.round + 1, firstCommittee), certificate: round1.certificate };
+  assert.equal((await waitForFork(context, () => verifyHeader(newerRound))).trusted.hash, trustedRound.hash);
+});
