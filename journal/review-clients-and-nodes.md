@@ -213,3 +213,49 @@ Compared with 0fe89c5: `internal/home`, `internal/cli/doctor`, the lab's checker
 | Eight `bench-*` scenarios | Deleted | The lab no longer asserts a p99 of 850 ms with 39 crashed members, or a maximum of 650 ms at a 30 s period |
 
 Everything else differs in line breaks, names and added cases.
+
+## Review of the changes since a0a1f7a
+
+The pass was not clean: both SDKs could lose a fork alarm in two ways. It found no fault in the node, the transport, the store or the API.
+
+### A postponed branch check could be lost
+
+Both faults need a real fork, and an endpoint on the other branch that refuses the check for a while. The client then followed that branch without an alarm.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A second refusal replaced the postponed check | The repeated check cleared its header while it ran. A read that skipped a round postponed its own header, which was already on the endpoint's branch, and the first refusal to arrive won | The header stays until the endpoint answers for it |
+| No alarm after 1,024 further headers | The alarm depended on the kept headers, which had evicted the trusted one. In TypeScript, reads of history evict it too | The postponed header keeps its certificate, and is compared with the answer directly |
+
+The last pass had noted the second as a small limit. The first is far more likely: a client that polls less often than once a round runs that race on every read.
+Each of the four tests fails without its fix. **Wrong guess:** the first Go test of the race passed, because its next read emptied the slot before the delayed refusal arrived.
+
+One limit remains. An endpoint has one postponed check, the oldest. If that round precedes the fork, and the client has meanwhile followed the other branch
+on another endpoint, the later refused check is not repeated. A list would need a bound, and so have the same limit.
+
+### Tested without a finding
+
+| Suspicion | Test | Result |
+|---|---|---|
+| The hand-written decoder differs from protobuf's, or aliases its buffer | `FuzzDecodeAsProtobuf` | No difference in 739,000 inputs |
+| Pooled frame buffers mix messages | `TestConcurrentConnectionsDoNotShareBufferContents`: four senders, sizes at the frame boundaries, pings between parts | 20 runs with the race detector. It fails if the buffer returns to the pool early |
+| A truncated bulk message survives its connection | `TestTruncatedMessageIsNotCompletedAfterAReconnect` | It does not |
+| Pooled transcript buffers mix rounds | `TestConcurrentTranscriptsDoNotShareBufferContents` | They do not. With the race detector it fails if the buffer returns early |
+| The expiry rule stops a catch-up through old rounds | `TestValidatorWithExpiredRoundsCatchesUpToARecentCheckpoint`, and `test/operations -old-network` for the manual's recovery | Both pass |
+| A genesis 30 days before the launch | `TestLaunchWithAnExpiredGenesisNeedsTheOverrideOnce` | One start with the flag suffices |
+| TypeScript refuses an honest large response | One run against the Go API: 16,384 pairs of 41 characters that start with digits, member names of 64, prices of 27 | The latest round, pairs, committee, ranges and stream all verify |
+| Eviction slows a start | 64 MiB, three runs on the shared VM | 7 to 17 ms, and 25 to 38 ms more to read all of it again |
+
+No secret report can leave through a reused buffer: each is truncated before use, only the new length is written, and the log's padding is zeroed. That was read, and only the padding has a test.
+`oracle doctor` also evicts the last 64 MiB of a running node's rounds, which costs that node the reads above.
+
+### Strictness of the changed tests
+
+| Test | Change | Judgment |
+|---|---|---|
+| `TestEntryMessagesDecodeAsProtobufDecodesThem` | Became `TestFrequentMessagesDecodeAsProtobufDecodesThem` | Stricter: the same mutations, three more messages, and aliasing |
+| `TestLatestRoundWaitsForRecovery` | A constant wall clock replaces a future round | Stricter: `stale` can no longer come from the age. Its timeout still uses the real clock |
+| `TestRestartRestoresTheLogAndTheRounds` | Three records in one batch | Stricter |
+| `TestSyncJobIsAnswered`, `TestRecordThatImitatesABatchIsIgnored`, `FuzzRecoverRecords`, the node's fixture | New arguments | The same assertions |
+| `TestOperatorsFollowTheManual` | One upstream on young networks | Stricter |
+| `deploy/alerts_test.yml`, `isolation.test.ts` | Added cases | Stricter |
