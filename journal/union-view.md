@@ -85,3 +85,24 @@ before any faulty leader. A p99 of 2,500 ms needs a design without the second ag
 
 [measurements.md](measurements.md) has the runs. Stalls gave a p99 of 1,229 ms and mixed faults 1,818, both over 300 rounds and both above their targets. At a 2 s period under mixed faults no round
 is skipped, but lateness accumulates: a disputed round that starts late takes about as long as the period. The tick rule of 0fe89c5 would have skipped rounds there instead.
+
+## Members that freeze late
+
+At a 2 s period on machines, 21 of 90 heights needed a leader. In most, 10 to 25 members froze 100 to 400 ms late, with entries that nobody else had frozen, and their announcements arrived as the others voted.
+Leaving rare entries out of the union moved that boundary without removing it ([slow-path-packets.md](slow-path-packets.md), which also has the workloads).
+
+The cause is at the sender: a late member has no reason to freeze those entries. Once a third of the weight has announced, it now freezes exactly the union of their sets, as soon as it holds them.
+
+| 60 members; p50 / p90 / p99 in ms, and led heights | Before | After |
+|---|---|---|
+| Crowded, 240 rounds | 1,269 / 1,724 / 2,087; 52 | 1,252 / 1,436 / 1,770; **6** |
+| Mixed, 480 rounds | 1,243 / 1,407 / 1,559; 4 | 1,243 / 1,396 / 1,531; 2 |
+| Stalls, 160 rounds | 722 / 906 / 1,066; 0 | 721 / 899 / 1,068; 0 |
+| 19 Byzantine members, 80 rounds; with the stored attack | 2,057 / 2,240 / 2,857; 2,221 / 2,296 / 3,179 | 2,042 / 2,229 / 2,857; unchanged |
+
+No timely report was lost. In Crowded the median round counts 48 members instead of 49, because late entries are no longer added by chance.
+
+**Inclusion.** Within budget, members that are faulty or not timely have less than W/3, so one of those announcers is honest and timely. By induction its set has every timely entry, and so has the union.
+Beyond the budget the union still contains an honest member's set, which was frozen after that member's extra grace or cutoff.
+**Progress.** The member freezes no later than before, and no earlier than the first honest announcer, so the bounds on the spread of the freezes hold.
+A faulty member can announce an entry that nobody has. The member then waits for its own grace interval and freezes everything, as before.

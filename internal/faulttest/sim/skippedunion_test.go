@@ -50,9 +50,22 @@ func newLateFreezeAttack() (*sim.Config, *script) {
 }
 
 // failLeaderlessViews shows every second faulty entry to one late freezer, and nullifies the views without a leader at once.
+// The announcement of an entry that nobody has keeps the late freezers from taking the announced sets.
 func (s *script) failLeaderlessViews(height uint64, withheldEntries map[int]*wire.Message) {
+	// Only members with an even index are sealed.
+	absentAuthor := 30
+	announcement := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: chain.NewBitmap(absentAuthor + 1)}
+	if wire.IsSealHeight(height) {
+		absentAuthor = 29
+		announcement.Fingerprints = make([]byte, 8+2)
+	}
+	chain.Bitmap(announcement.Members).Set(absentAuthor)
+	for node := range lateFreezerCount {
+		s.Send(absentAuthor, node, &wire.Message{Height: height, Body: &wire.Message_Frozen{Frozen: announcement}})
+	}
+
 	for _, node := range s.faulty {
-		if entry := withheldEntries[node]; entry != nil && node%2 == 0 {
+		if entry := withheldEntries[node]; entry != nil && node%2 == 0 && node != absentAuthor {
 			s.Schedule(s.Now()+60*time.Millisecond, func() { s.Send(node, node%lateFreezerCount, entry) })
 		}
 		s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: chain.Notarize, BlockHash: chain.Hash{1}}))

@@ -94,8 +94,17 @@ func (r *Replica) freezeOrRepairEntries() {
 		return
 	}
 
-	awaited, extraGrace := r.findAwaitedMembers()
 	r.clock.SetOnce(&h.startAt)
+	// Announcers of a third include a timely honest member, whose set has every timely entry. The further entries of a
+	// member that freezes after them would reach the others as they vote for the union, and split that view.
+	if h.exchange.HasTimelyAnnouncer() {
+		isFrozen := h.freeze(h.exchange.Announced, round.FreezeAnnounced)
+		if isFrozen {
+			return
+		}
+	}
+
+	awaited, extraGrace := r.findAwaitedMembers()
 	reason := h.collector.FindFreezeReason(h.startAt, extraGrace, awaited)
 	if reason == "" {
 		r.clock.SetOnce(&h.dueAt)
@@ -103,10 +112,16 @@ func (r *Replica) freezeOrRepairEntries() {
 		return
 	}
 
-	isFrozen := h.signing.Freeze()
+	h.freeze(h.pool.Members, reason)
+}
+
+// freeze reports whether the rules allowed the entries of members as the frozen set.
+func (h *height) freeze(members chain.Bitmap, reason string) (isFrozen bool) {
+	isFrozen = h.signing.Freeze(members)
 	if isFrozen {
 		h.reportEvent(EventFreeze, reason)
 	}
+	return isFrozen
 }
 
 // findAwaitedMembers returns the members whose entries get the grace interval, and how much longer than that they get.

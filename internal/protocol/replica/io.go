@@ -115,7 +115,7 @@ const (
 	EventEntry EventKind = "entry"
 	// EventSlowPath means that the height outlasted its grace interval, and the frozen set is announced.
 	EventSlowPath EventKind = "slow_path"
-	// EventFreeze has the Detail "complete", "grace" or "cutoff".
+	// EventFreeze has the Detail "complete", "grace", "cutoff" or "announced".
 	EventFreeze       EventKind = "freeze"
 	EventNotarization EventKind = "notarization"
 	// EventNullification means that a view failed.

@@ -13,6 +13,8 @@ const (
 	FreezeComplete = "complete"
 	FreezeGrace    = "grace"
 	FreezeCutoff   = "cutoff"
+	// FreezeAnnounced takes the union of the announced sets, and needs no Collector.
+	FreezeAnnounced = "announced"
 )
 
 // Collector decides when to freeze a pool, from this height's entries alone. Closing at the bare

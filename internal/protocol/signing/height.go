@@ -97,12 +97,12 @@ func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 	return true
 }
 
-// Freeze fixes and logs this member's set as the entries of Pool, and reports whether the rules allowed it.
-func (h *Height) Freeze() bool {
-	if h.Agreement.Frozen() != nil || !h.canSign() {
+// Freeze fixes and logs this member's set as the entries of members, and reports whether the rules allowed it.
+func (h *Height) Freeze(members chain.Bitmap) bool {
+	if h.Agreement.Frozen() != nil || !h.canSign() || !h.Pool.Members.Contains(members) {
 		return false
 	}
-	block := h.Pool.BuildAll()
+	block := h.Pool.Build(members)
 	if block == nil {
 		return false
 	}

@@ -35,7 +35,7 @@ func TestNodeThatMayNotVoteNeitherCommitsNorFreezes(t *testing.T) {
 	} {
 		f.addCommits(1, 2, 3)
 		require.False(t, f.commitReport(1), name)
-		require.False(t, f.Freeze(), name)
+		require.False(t, f.Freeze(f.Pool.Members), name)
 		require.False(t, f.Agreement.Nullify(), name)
 	}
 }
@@ -56,14 +56,15 @@ func TestReportHasARandomSaltAndNoTimeAfterItsRound(t *testing.T) {
 func TestSealFreezesOnceAndOnlyWithAQuorum(t *testing.T) {
 	f := newFixture()
 	f.addCommits(1, 2)
-	require.False(t, f.Freeze())
+	require.False(t, f.Freeze(f.Pool.Members))
 	f.addCommits(3)
-	require.True(t, f.Freeze())
+	require.False(t, f.Freeze(chain.Bitmap{0b1111}), "member 0 has no entry")
+	require.True(t, f.Freeze(f.Pool.Members))
 	frozenHash := f.Agreement.Frozen().Hash
 
 	for _, f := range []*fixture{f, f.restart()} {
 		require.True(t, f.commitReport(1))
-		require.False(t, f.Freeze())
+		require.False(t, f.Freeze(f.Pool.Members))
 		require.Equal(t, frozenHash, f.Agreement.Frozen().Hash)
 	}
 }

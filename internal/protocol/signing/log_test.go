@@ -14,7 +14,7 @@ import (
 func newVotedFixture() *fixture {
 	f := newFixture()
 	f.addCommits(1, 2, 3)
-	f.Freeze()
+	f.Freeze(f.Pool.Members)
 	f.Agreement.Notarize(f.Agreement.Frozen().Hash)
 	return f
 }
@@ -50,7 +50,7 @@ func TestUnrestorableFrozenSetIsALossOfVotes(t *testing.T) {
 		restarted := f.restart()
 		restarted.addCommits(0, 1, 2, 3)
 		require.True(t, restarted.recovery.HasLostVotes(1), name)
-		require.False(t, restarted.Freeze(), name)
+		require.False(t, restarted.Freeze(restarted.Pool.Members), name)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestDecidedSealIsLoggedWithTheFirstRecordOfThePriceHeight(t *testing.T) {
 	f := newFixture()
 	f.decideSeal()
 	f.enterPriceHeight()
-	require.True(t, f.Freeze())
+	require.True(t, f.Freeze(f.Pool.Members))
 
 	restarted := f.restart()
 	require.NotNil(t, restarted.GetDecidedBlock())
