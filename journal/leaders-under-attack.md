@@ -98,6 +98,22 @@ Bounded by the start of the slow path, it gave 7 in 360.
 **The threshold cannot keep an adversary below 1% of the rounds.** On machines, benign mixed faults needed two leaders in 3 of 300 rounds (in simulation, in none of 2,200). A threshold that low would keep that network skipping,
 at an estimated 200 ms per split height. So an adversary that attacks every ninth round gets the old price age in those. What it loses is the coincidence of that with a failure.
 
+## Results
+
+120 members, 400 pairs and 100 Mbit/s, with the commands of docs/performance.md, at 64cebe0. No run missed a deadline, skipped a round or left out a timely report.
+
+| 300 rounds; p50 / p99 / maximum | Before | After | Failures |
+|---|---|---|--:|
+| `slow-entries-and-announcements` | 2,473 / 2,824 / 2,938 | 2,181 / 2,538 / 3,120 | 2 |
+| `slow-entries-with-one-holder`, 2 runs of 150 | 2,495 / 4,287 / 4,316, with 25 failures in 60 rounds | 2,180 / 2,903 / 2,985 | 8 |
+| Rotating faults | 2,428 / 3,715 / 7,993 | 2,262 / 3,090 / 3,655 | 4 |
+
+**Both targets are missed.** One failure adds 400 to 700 ms, so p99 needs them in under 1% of the rounds. Under the second attack, one or two honest members still do not vote in 5 of 300 price heights, which was not traced.
+Faulty leaders caused the other three failures, two of them in a run's first round. With rotating faults p99 is a failure, or a quorum that needs a slow link.
+
+On 120 machines, 30 rounds each, the version before the review gave 2,569 / 3,597 without the skip and 2,135 / 3,212 with it, with 1 and 2 failures. Both maxima were the attack's first round.
+Without the skip that is no faster than a0a1f7a on other machines (2,501 / 2,857 in 26 rounds), and so short a run cannot show a change in the rate of failures. The final version has not run on machines.
+
 ## Progress and inclusion
 
 No voting rule changed, so agreement and inclusion hold as before: every vote still passes the inclusion rule, and no freeze moved.
@@ -123,3 +139,6 @@ No voting rule changed, so agreement and inclusion hold as before: every vote st
 `slowest` ran for 6 minutes on 20 members, from five stored attacks, before the skip. Its result, on 60 members over 60 rounds, was no slower than its seeds: 2,461 / 2,908 at the first commit, and 2,143 / 2,884 with the skip.
 A faulty incumbent that behaves well for three rounds, and then delays its proposals by 70 to 150 ms, keeps the role before and after: 2,389 / 2,589 and 2,357 / 2,561, without the skip.
 It can add up to T/2 per height for as long as it likes, and every failure of an honest leader gives it a chance of a third to get the role. That is not solved.
+
+With the skip, `slowest` made 247 runs and found nothing slower (2,064 at p50, and a maximum of 2,683 on 20 members). `search` made 4,331 runs without a violation.
+Attacking every tenth round avoids the skip: 727 / 3,095 over 200 rounds on 60 members. Its two failures were the faulty leaders of the second and third attacked rounds.
