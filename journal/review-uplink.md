@@ -38,13 +38,20 @@ The first script missed it: a request for the new height replaced the stream of 
 | 5 | The quorum needs 18 honest members of almost no weight, beside 3 heavy ones. 99 faulty members reveal to one holder, announce empty sets and request everything | At 4,000 pairs, up to 6 honest leaders fail, against a limit of 2: 7.4 to 11.1 s on 13 runs. No deadline was missed |
 | 7 | The quorum needs a member of almost no weight that is 4 rounds behind, while 99 faulty members request the published reveals | 5.5 s at 400 pairs, and 14.3 s at 4,000, where each further round takes about 3 s |
 
-Both follow from the minimum share of an eighth of the mean. The runs of 5 predate fixes 1, 2, 4 and 6; one run after them still failed 3 leaders. Urgent relays ended it at 400 pairs, and with one light voter.
-One variant missed every deadline, but its faulty weight was exactly a third. The scripts of 5 and 7 are not kept: they add those weights to `largereveals_test.go` and `stalledcatchup_test.go`.
+Those figures have a minimum share of an eighth of the mean. The author then raised it to a half, and the reviewer ran every script again:
+
+| # | With half the mean share |
+|--:|---|
+| 5 | With 15 heavy and 84 light faulty members, 1, 1, 2 and 3 honest leaders fail on 4 seeds: 3.8 to 9.8 s. So the limit of 2 still fails. With equal honest weights none fails |
+| 7 | 4.6 s at 400 pairs, and 7.3 s at 4,000 |
+| 1, 3, 4, 6 | The tests pass. The observer of 6 needs 3.5 s |
+
+One variant missed every deadline, but its faulty weight was exactly a third. `lightvoters_test.go` keeps 5 with equal faulty weights, which passes now. The script of 7 is not kept.
 
 Argued, and not run:
 
 - Faulty members can now keep every uplink at 88 Mbit/s at all times, with requests for the last round. At a0a1f7a one budget limited that. It is bounded, but costs traffic.
-- With 256 outsiders and such a flood, an observer needs about 27 s for a round of 4,000 pairs. That many outsiders can also take its connection.
+- With 256 outsiders and such a flood, an observer needs about 30 s for a round of 4,000 pairs. That many outsiders can also take its connection.
 - A response of 1 MiB can start just before the own commit. The simulator lets the commit overtake it; a real link with one queue may not.
 
 ## Attacks that failed

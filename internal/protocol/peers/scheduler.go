@@ -26,7 +26,7 @@ const (
 	urgentShareFactor = 128
 	// minShareDivisor gives every mesh peer half of the mean share: a quorum or a handover may need the lightest.
 	minShareDivisor = 2
-	// outsidersShare lets each of 256 outsiders fetch a round of 400 pairs within 3 s, while the faulty third floods the uplink.
+	// outsidersShare lets each of 256 outsiders fetch a round of 400 pairs within 4 s, while the faulty third floods the uplink.
 	outsidersShare = 1.0 / 32
 )
 
