@@ -46,7 +46,7 @@ Those figures have a minimum share of an eighth of the mean. The author then rai
 | 7 | 4.6 s at 400 pairs, and 7.3 s at 4,000 |
 | 1, 3, 4, 6 | The tests pass. The observer of 6 needs 3.5 s |
 
-One variant missed every deadline, but its faulty weight was exactly a third. `lightvoters_test.go` keeps 5 with equal faulty weights, which passes now. The script of 7 is not kept.
+One variant missed every deadline, but its faulty weight was exactly a third. `TestLargeRevealsReachManyLightVoters` keeps 5 with equal faulty weights, which passes now. The script of 7 is not kept.
 
 Argued, and not run:
 
