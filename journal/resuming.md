@@ -40,6 +40,11 @@ so the variant subtracts each peer's least one-way delay (`variants/grace-from-s
 12 of the 15 failed union views were now seals. I blamed members that freeze late after repairing a loss, and the last row refuted that. The likely cause is that slow links deliver twice as many commits
 per millisecond before 310 ms as after. The variant also takes 75 ms of tolerance from a busy machine, and counted one member less at the median under stalls.
 
+On 120 machines, 28 rounds of `stalls` gave a p50 of 770 ms against 1,016. Most of that is no real gain: the scenario's one fixed stall now ends clearly too late, instead of at the freeze.
+Once late members took the announced sets ([union-view.md](union-view.md)), the loss at p99 was gone: Mixed 1,164 / 1,356 / 1,663 against 1,245 / 1,431 / 1,746, Stalls 666 / 884 / 1,074 against 735 / 966 / 1,150,
+and the stored attack 2,152 against 2,221 at p50. **It is not adopted.** The 75 ms come out of the time that a stalled member has, and the median round under stalls again counted 57 members instead of 58.
+The price age must not be bought with inclusion. The patch applies to ef8930c, and several tests of `replica` time their late commit for the present interval.
+
 ## Cheaper ticks
 
 Ticks are about 10 of 66 ms of CPU, and none of it delays a price.
