@@ -61,13 +61,19 @@ func checkProperty(t *testing.T, minPricedShare float64, addFaults func(*randomC
 func (c *randomCase) runRounds(t *testing.T, checkRound func(test *bookTest, round int, prices []chain.Price)) {
 	test := newBookTest(t, c.config)
 	config, handlers := c.serveVendors(t, test)
+	options := feed.Options{Period: c.period, Transport: feed.HandlerTransport{Handler: handlers}}
+	if c.downtime > 0 {
+		options.StateDirectory = t.TempDir()
+	}
+
 	stop := func() {}
 	for round := range propertyRoundCount {
-		if round == 0 || round == c.restartRound {
+		if round == c.restartRound {
 			stop()
-			test.feed, stop = feed.StartStoppableFeed(t, config, feed.Options{
-				Period: c.period, Transport: feed.HandlerTransport{Handler: handlers},
-			})
+			time.Sleep(c.downtime)
+		}
+		if round == 0 || round == c.restartRound {
+			test.feed, stop = feed.StartStoppableFeed(t, config, options)
 		}
 		checkRound(test, round, feed.SampleNextRound(test.feed, test.pairs...))
 	}
@@ -118,9 +124,15 @@ func (c *randomCase) isHiddenByWideBooks(test *bookTest, pairIndex int, price fl
 		states[quote.Source] = quote.State.String()
 	}
 
+	currentStates := []string{"live", "quiet", "superseded"}
+	if c.downtime > 0 {
+		// A change during the downtime is dated at its start.
+		currentStates = append(currentStates, "overdue")
+	}
+
 	var insideCount, outsideCount int
 	for index, vendor := range c.vendors {
-		if vendor.isFaulty || !slices.Contains([]string{"live", "quiet", "superseded"}, states[fmt.Sprint("v", index)]) {
+		if vendor.isFaulty || !slices.Contains(currentStates, states[fmt.Sprint("v", index)]) {
 			continue
 		}
 		// The margin covers the noise of a conversion rate.
@@ -161,6 +173,15 @@ func TestStoppedVendorsDoNotOutvoteOneThatShowsAMove(t *testing.T) {
 // W6.
 func TestChangeOfUnitAtMostVendorsSetsNoPrice(t *testing.T) {
 	checkProperty(t, 0.5, (*randomCase).addChangeOfUnit)
+}
+
+// The moves and the faults can begin before, during or after the downtime.
+func TestRestartWithHistoryCausesNoWrongPrice(t *testing.T) {
+	checkProperty(t, 0.5, func(c *randomCase) {
+		[]func(){c.addWrongVendor, c.addStoppedVendors}[c.random.IntN(2)]()
+		c.restartRound = 1 + c.random.IntN(propertyRoundCount/2)
+		c.downtime = 1 + time.Duration(c.random.Int64N(int64(propertyRoundCount/2*c.period)))
+	})
 }
 
 // M1 and M4. The unpriced results include the restarts during the outage of one of a rate's two vendors.

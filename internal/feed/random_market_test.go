@@ -45,6 +45,8 @@ type randomCase struct {
 	vendors []randomVendor
 	// restartRound is the round before which the validator restarts, or -1.
 	restartRound int
+	// downtime, if set, precedes the restart, which then keeps the history of the quotes.
+	downtime time.Duration
 }
 
 func drawCase(seed uint64) *randomCase {

@@ -60,7 +60,7 @@ func readUptime() time.Duration {
 	return time.Duration(uptime.Nano())
 }
 
-// computeDowntime takes the times since the save on both clocks. Its result holds even if the wall clock was set back meanwhile.
+// computeDowntime takes the times since the save on both clocks. It allows for a wall clock that was set back meanwhile.
 func computeDowntime(wallElapsed, uptimeElapsed time.Duration) time.Duration {
 	switch {
 	case wallElapsed < -liveness.MaxTimestampOffset:

@@ -137,6 +137,7 @@ func (b *Ballot) decideMergedVotes(limits PairLimits) Decision {
 
 	b.removeDisputedSupporters()
 	b.removeUndecidedSupporters(price)
+	b.removeCrossedSupporters(price, limits.Tolerance)
 	if b.supporters.countVotes() < min(limits.MinSources, len(b.voters)) {
 		return Decision{Outcome: OutcomeDisagreement}
 	}
@@ -205,6 +206,21 @@ func (b *Ballot) removeUndecidedSupporters(price float64) {
 		for voterIndex := range b.voters {
 			v := &b.voters[voterIndex]
 			if v.getGap(stopped, v.Value, stopped.Value, 0) <= 0 {
+				b.supporters &^= 1 << voterIndex
+			}
+		}
+	}
+}
+
+// removeCrossedSupporters leaves their votes in price. Without those, a wrong vendor could choose it inside wide books.
+func (b *Ballot) removeCrossedSupporters(price, tolerance float64) {
+	for index := range b.Votes {
+		other := &b.Votes[index]
+		if other.Value == 0 || other.acceptsPrice(price) {
+			continue
+		}
+		for voterIndex := range b.voters {
+			if v := &b.voters[voterIndex]; v.isCrossedBy(other, tolerance) && !b.Dissent.explainsGap(v, other, tolerance) {
 				b.supporters &^= 1 << voterIndex
 			}
 		}

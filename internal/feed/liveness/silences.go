@@ -82,7 +82,7 @@ func (h *silenceHistory) computeQuoteTimeout() time.Duration {
 	}
 
 	usedCount := min(h.bucketCount, silenceBucketCount)
-	isBusy := 2*quietCount <= usedCount
+	isBusy := quietCount <= (usedCount+1)/3
 	timeout := timeoutFactor * all.second
 	switch {
 	case usedCount < minRobustBucketCount || !isBusy && usedCount < 2*minRobustBucketCount:

@@ -132,12 +132,17 @@ func (v *Vote) isSupersededBy(other *Vote, tolerance float64) bool {
 		if v.Rate != nil && validAt == v.Rate.validAt {
 			value, isKnown = v.findValue(at)
 		}
-		// Between two observations on opposite sides of v, the gap was zero.
-		hasCrossed := (otherValue > value) != (other.Value > v.Value)
-		return !isOtherKnown || !isKnown || hasCrossed || other.getGap(v, otherValue, value, tolerance) <= gap/2
+		return !isOtherKnown || !isKnown || other.getGap(v, otherValue, value, tolerance) <= gap/2
 	}
 	// validAt is a lower bound, so other may have been nearest at a later move.
 	return wasNearer(validAt) || slices.ContainsFunc(other.moves.moves, func(m move) bool { return m.at > validAt && wasNearer(m.at) })
+}
+
+// isCrossedBy reports whether other rejects the whole book of v, and was on its opposite side when v was last valid.
+// v may then have frozen in the middle of a move that fell between two observations of other.
+func (v *Vote) isCrossedBy(other *Vote, tolerance float64) bool {
+	otherValue, isKnown := other.findValue(v.getValidAt(other))
+	return isKnown && (otherValue > v.Value) != (other.Value > v.Value) && other.getGap(v, other.Value, v.Value, tolerance) > 0
 }
 
 func (v *Vote) getLogJumpSum() float64 {
