@@ -1,5 +1,7 @@
 # The history of the quotes: restarts, short histories, clocks and pauses
 
+[The fourth review](review-sampling.md#fourth-review) changed the rules below for gaps, short histories and clock steps.
+
 ## Problem
 
 The [final check](final-check.md) failed `warm-up` (2.3 to 3.3% of results unpriced after starts) and `coverage`, and showed that timestamps which were once

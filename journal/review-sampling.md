@@ -194,3 +194,65 @@ with each source's quotes by state.
 
 Under one wrong vendor (seeds 50,000 to 50,129) they cost 0.3% (72.8 to 72.5% priced), and prices over 50 bps off fell from 137 and 1 to 133 and 0.
 Seed 50250 remains: it is the listed freeze within one poll before the sample. A rule against it would let one vendor unprice any pair by jumping before each sample.
+
+## Fourth review
+
+This pass read the third's fixes and [the saved history](quote-history.md). It was not clean. The inputs are in `gap_test.go` and `statefile_test.go`,
+and each failed before its fix. Those of `gap_test.go` also ran on a0a1f7a, which abstained except in the first row.
+
+### Wrong prices
+
+| Input | Result | Cause | Change |
+|---|---|---|---|
+| Between two polls, two quiet books follow a fall from 100 to 90 and freeze; the busy third falls to 85 | 90 for 85 | The gap to the busy book had shrunk, so nothing was superseded | A book that another vendor has crossed supports no price |
+| The same during a downtime of a minute, or the third returns to 100 | 90 for 85 or 100 | The restored moves passed as the whole path | A gap resets the path, also at a reconnection |
+| A drift of 4% in a downtime of an hour; then one wrong vendor and a wide book | 90 bps off | The drift was dated at the restart, so it was a crash | A move across over 10 minutes is no crash |
+| A busy pair changes once after the save, and freezes everywhere | Priced 30 s later | The allowance for the interval between polls applied to the gap | A change in a gap gets none |
+| A busy pair stalls for 10 or 40 s in its first minute, and freezes in its second | Priced 30 s later; the timeout was 40 or 160 s | The longest silence counted for 8 intervals | Reverted for busy quotes: those with silences over 7 s in at most a third of their intervals |
+| The local clock is 10 s slow; two streams lag by 10 s | 100 for 80 | One update with an age of 0 passed as an agreement of the clocks | Reverted: the least offset rises by 500 ppm only |
+| The same clock; a late first update, and later a lag of 8 s | 100 for 80 | The recovery passed as a step ahead, so every lag up to the clock's error was lost | A step is ignored only after 30 s in which the fastest update agreed with the local clock |
+| The wall clock is set back by 28 s during a restart | A quiet pair priced over 4 minutes after its freeze | The downtime came from the wall clock | The file has the system's uptime too. After a reboot, 30 s are added |
+| Another API key, so possibly another account's quotes | The history stayed | The key was no part of the source's identity | It is |
+| One of a rate's two vendors fails in a downtime of an hour | The other continued the rate alone | A saved agreement had no age limit | It is dropped after 4 minutes of downtime |
+
+### Attempts that failed
+
+Each alone, under one wrong vendor at 240 seeds (230,400 results):
+
+| A crossed book | Over 50 bps, inside wide books | Priced |
+|---|--:|--:|
+| Before this pass | 115 | 74.3% |
+| Is superseded | 156 | 73.0% |
+| Is superseded if it moved after the other vendor | 152 | 73.3% |
+| Keeps its vote, and is no supporter (kept) | 123 | 73.2% |
+
+Superseding the narrow right books left the wrong vendor among wide ones, and gave 59 bps at seed 70283. The rows after the first include the other changes.
+
+A quote was first busy with long silences in half of its intervals. The healthy market then missed 99.9% at two of the seeds 50,000 to 50,005.
+With a third, it misses at 50,005 (99.894%, or 17 abstentions against a limit of 16). A thin quote with one long silence in a short history is the input of a busy one with a freeze.
+
+### Costs
+
+- Timestamps that are ahead before the clocks have agreed, or while the local clock is off, again count as a lag for hours once they return. That is the input of a lag
+  beside a slow clock, so those cases of `delay_test.go` now require the lag. A vendor's step beside a correct clock still leaves no delay.
+- The check's market has 24 abstentions in 96,000 reports in minutes 2 to 4, against 7. After a restart it has 13 in 8,000, as before.
+
+### Accepted
+
+- **A quiet quote stays live for up to 170 s with a short history.** The limit is 4 minutes. The freeze that had risen to 60 s is at 30 s again.
+- **After a gap, a partial freeze is detected a window later.** A vendor that moves still supersedes, and each quote's own timeout runs from the start of the gap.
+- **The save.** It does no I/O under a lock. A sample that coincides with it waits for the encoding of one source. The whole save takes 4 ms at 400 pairs and 37 ms at 4,000.
+  Its syncs share the disk with the log, midway between two samples. Their effect on a vote was not measured.
+- **Secrecy.** The file has no salt. It has the books and the last sampled rates, with the mode of the log, which has the report itself. So a backup must omit both.
+- **Old, truncated and damaged files, and a failed save** are a longer gap or no history. Another validator's file is used only for a source with the same name, URL, key and format,
+  whose quotes this one would have read too. That last case is by argument.
+
+### What remains
+
+The property tests had never restarted with a history. One now does, with a random downtime, and has no wrong price outside wide books at seeds 0 to 239 and 70,000 to 70,399.
+It counts an overdue right book as current, because a downtime dates changes back: at seed 52 the only right book was overdue, 184 bps wide, and contained the price.
+
+The third review's fixes had no counterexample, by reading and at those seeds. Seeds 70106 and 70249 fail `TestStoppedVendorsDoNotOutvoteOneThatShowsAMove`, by 588 and 1,315 bps.
+The test derives a vendor's USDT books from its own frozen rate, so in a depeg two vendors are active and wrong together, which is the first listed limit.
+
+Between two polls, two quiet books can still freeze at a price that the market visits and leaves, if the busy vendor ends on the side where it began. That is the input of two vendors that move first.
