@@ -95,16 +95,18 @@ func (r *Replica) freezeOrRepairEntries() {
 	}
 
 	r.clock.SetOnce(&h.startAt)
+	awaited, extraGrace := r.findAwaitedMembers()
+
 	// Announcers of a third include a timely honest member, whose set has every timely entry. The further entries of a
 	// member that freezes after them would reach the others as they vote for the union, and split that view.
-	if h.exchange.HasTimelyAnnouncer() {
+	// extraGrace follows a round beyond the budget, where the only honest announcer may not await the slow member.
+	if extraGrace == 0 && h.exchange.HasTimelyAnnouncer() {
 		isFrozen := h.freeze(h.exchange.Announced, round.FreezeAnnounced)
 		if isFrozen {
 			return
 		}
 	}
 
-	awaited, extraGrace := r.findAwaitedMembers()
 	reason := h.collector.FindFreezeReason(h.startAt, extraGrace, awaited)
 	if reason == "" {
 		r.clock.SetOnce(&h.dueAt)

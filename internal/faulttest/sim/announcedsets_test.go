@@ -1,0 +1,84 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/round"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// Node 0 has no connection to neededMember, so it does not await that commit. With the faulty members it makes a third of announcers.
+func TestDisconnectedAnnouncerDoesNotEndTheExtraGraceOfTheOthers(t *testing.T) {
+	t.Parallel()
+	config, s := newSlowMemberAttack(func(int) bool { return true })
+	config.Faults = []sim.Fault{{Nodes: []int{0}, Effect: sim.Partition{Others: []int{neededMember}}}}
+	s.supportSealsWithout(neededMember)
+
+	result := runAttack(t, config)
+	require.EqualValues(t, config.Rounds, len(result.Rounds), "published rounds")
+	require.LessOrEqual(t, len(listUnpricedRounds(result)), maxUnpricedRounds, "no_price in rounds %v", listUnpricedRounds(result))
+}
+
+// newEarlyAnnouncerAttack makes node 0 the first honest announcer. The faulty members send their entries only to it, or
+// a second commit to the others, announce empty sets at once, and claim to be distant so that the others freeze late.
+func newEarlyAnnouncerAttack(faultyCount int, isEquivocating bool) (*sim.Config, *script) {
+	const memberCount = 13
+	config, s := newAttack(memberCount, faultyCount)
+	config.MaxClockOffset = period / 2
+	config.ForgeRoundTrip = func(node, _ int, roundTrip time.Duration) time.Duration {
+		if node == 0 {
+			return roundTrip
+		}
+		return time.Second
+	}
+
+	s.isDelivered = func(from, to int, message *wire.Message) bool {
+		if isEquivocating && to != 0 && from%2 == 0 && isCommitOf(from, message) {
+			s.Send(from, to, s.signSecondCommit(message))
+		}
+		return message.GetFrozen() == nil && (message.GetEntry() == nil || to == 0)
+	}
+	var announcedHeight uint64
+	s.observeMessage = func(_ int, message *wire.Message) {
+		if frozen := message.GetFrozen(); frozen != nil && message.Height > announcedHeight {
+			announcedHeight = message.Height
+			s.announceEmptySets(message.Height, len(frozen.GetMembers()))
+		}
+	}
+	return config, s
+}
+
+// The simulator requires every round on time, with the report of each timely honest member.
+func TestEarlyAnnouncerExcludesNoTimelyMember(t *testing.T) {
+	t.Parallel()
+	announcedFreezeCount := 0
+	for seed := range uint64(8) {
+		config, s := newEarlyAnnouncerAttack(4, seed%2 == 0)
+		config.Seed = seed
+		result := runAttack(t, config)
+		requireHonestMembersCounted(t, s, result)
+		announcedFreezeCount += result.Events["freeze "+round.FreezeAnnounced]
+	}
+	require.Positive(t, announcedFreezeCount)
+}
+
+// Node 0 counts against the budget here, and so there is one faulty member fewer.
+func TestRestartedAnnouncerExcludesNoTimelyMember(t *testing.T) {
+	t.Parallel()
+	for offset := -time.Second; offset <= 400*time.Millisecond; offset += 200 * time.Millisecond {
+		for _, effect := range []sim.Effect{sim.Crash{}, sim.Disconnect{}} {
+			config, s := newEarlyAnnouncerAttack(3, false)
+			config.MaxClockOffset = 0
+			config.Faults = []sim.Fault{{At: 2*period + offset, Duration: 100 * time.Millisecond, Nodes: []int{0}, Effect: effect}}
+
+			counted := runAttack(t, config).FindRound(2).Round.Header.Counted
+			for _, node := range s.listHonestNodes()[1:] {
+				require.True(t, counted.Has(node), "node %d after %T at %v", node, effect, offset)
+			}
+		}
+	}
+}
