@@ -35,8 +35,8 @@ type endpoint struct {
 	latest atomic.Pointer[latestAnswer]
 	// streamedRound is the newest round that the endpoint has delivered to a subscription.
 	streamedRound atomic.Uint64
-	// uncheckedHeader is a trusted header whose branch check the endpoint has refused, or not answered in time.
-	uncheckedHeader atomic.Pointer[chain.CertifiedHeader]
+	// matchedHeight is that of the last trusted header whose branch check the endpoint has passed.
+	matchedHeight atomic.Uint64
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
 	committeeReads sharedReads[chain.Hash, *chain.Committee]
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]

@@ -52,41 +52,48 @@ func (v *verifier) runCheck(ctx context.Context, e *endpoint, kind checkKind, ch
 // the checkpoint's does not contradict it by its newest header alone. A refusal is no error, because a
 // dishonest endpoint could as well send trusted.
 func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
-	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error { return v.compareOrPostpone(ctx, e, trusted) })
+	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error {
+		err := v.compareRound(ctx, e, trusted)
+		if err == nil {
+			e.matchedHeight.Store(trusted.Height)
+		}
+		return err
+	})
 	if errors.Is(err, ErrUnverifiable) {
 		return err
+	}
+
+	// err cannot show this: the check may still run, or runCheck has joined that of another header.
+	if e.matchedHeight.Load() != trusted.Height {
+		v.postponedChecks.addHeader(trusted)
 	}
 	return nil
 }
 
-// repeatBranchCheck starts the postponed check of source, if there is one. The checkpoint has since
-// advanced along the branch of source, so no later check would expose that branch.
-func (v *verifier) repeatBranchCheck(source proofSource) {
+// repeatBranchChecks starts the postponed checks that source has not answered. The checkpoint may have
+// advanced along another branch since, and no later check would expose that.
+func (v *verifier) repeatBranchChecks(source proofSource) {
 	e, isOnline := source.(*endpoint)
-	if !isOnline {
-		return
-	}
-	trusted := e.uncheckedHeader.Load()
-	if trusted == nil {
+	if !isOnline || v.postponedChecks.findUnanswered(e) == nil {
 		return
 	}
 
 	v.tasks.start(func(ctx context.Context) {
 		// The trust store records a fork.
-		_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.compareOrPostpone(ctx, e, trusted) })
+		_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
 	})
 }
 
-// compareOrPostpone leaves trusted to repeatBranchCheck if e may answer later. A postponed header stays
-// until e answers for it, because a later one can already be on the branch of e.
-func (v *verifier) compareOrPostpone(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
-	err := v.compareRound(ctx, e, trusted)
-	if err == nil || errors.Is(err, ErrUnverifiable) || errors.Is(err, ErrPruned) {
-		e.uncheckedHeader.CompareAndSwap(trusted, nil)
-	} else {
-		e.uncheckedHeader.CompareAndSwap(nil, trusted)
+// comparePostponedRounds stops at the first check that e may answer later.
+func (v *verifier) comparePostponedRounds(ctx context.Context, e *endpoint) error {
+	for check := v.postponedChecks.findUnanswered(e); check != nil; check = v.postponedChecks.findUnanswered(e) {
+		err := v.compareRound(ctx, e, check.trusted)
+		if err != nil && !errors.Is(err, ErrUnverifiable) && !errors.Is(err, ErrPruned) {
+			return err
+		}
+		v.postponedChecks.recordAnswer(check, e)
 	}
-	return err
+	return nil
 }
 
 func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {

@@ -155,7 +155,7 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 	case s.parent == nil:
 		return c.verifyRange(ctx, e, s.from, rounds)
 	}
-	c.repeatBranchCheck(e)
+	c.repeatBranchChecks(e)
 	return c.verifySuccessors(ctx, e, s.parent, rounds)
 }
 

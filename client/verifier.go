@@ -37,8 +37,9 @@ type verifier struct {
 	snapshots    *lru.Cache[uint64, *Snapshot]
 	roundMutexes [cachedRoundCount]sync.Mutex
 
-	tasks  *backgroundTasks
-	checks sharedReads[checkKey, struct{}]
+	tasks           *backgroundTasks
+	checks          sharedReads[checkKey, struct{}]
+	postponedChecks postponedChecks
 
 	// spellings maps spellings such as btc/usd to their pair.
 	spellings spellingCache[string]
@@ -115,7 +116,7 @@ func (v *verifier) findCommittee(ctx context.Context, source proofSource, header
 		return nil, err
 	}
 	if header.Height > trusted.Height {
-		v.repeatBranchCheck(source)
+		v.repeatBranchChecks(source)
 	}
 	e, isOnline := source.(*endpoint)
 	if isOnline && trusted.Height > 0 && header.Height > trusted.Height && header.CheckParent(trusted) != nil {

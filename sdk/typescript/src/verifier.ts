@@ -8,6 +8,7 @@ import { PrunedError, UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { checkExtends, checkHandoverSequence, checkHash, findContradiction, isHandover, verifyCertificate } from "./header.js";
 import { computeMaxLength } from "./json.js";
+import { PostponedChecks } from "./postponed-checks.js";
 import { verifyResults } from "./results.js";
 import {
   type CertifiedHeader,
@@ -33,8 +34,9 @@ export class Verifier {
   readonly #newestPricedRounds = new Map<string, number>();
   readonly #branchChecks: BackgroundChecks;
   readonly #repeatedBranchChecks = new BackgroundChecks(0);
-  /** For each endpoint, the oldest verified header whose branch check it has refused, or not answered in time. */
-  readonly #uncheckedHeaders = new Map<Endpoint, TrustedHeader>();
+  readonly #postponedChecks = new PostponedChecks();
+  /** For each endpoint, the height of the last verified header whose branch check it has passed. */
+  readonly #matchedHeights = new Map<Endpoint, number>();
   readonly #forkReportChecks: BackgroundChecks;
   readonly #delistingChecks: BackgroundChecks;
 
@@ -204,27 +206,33 @@ export class Verifier {
     const trusted = this.trust.newestHeader;
     if (trusted.round === 0 || header.round <= trusted.round) return;
 
-    // The newest header has since advanced along this endpoint's branch, so no later check would expose that branch.
-    const unchecked = this.#uncheckedHeaders.get(source.endpoint);
-    if (unchecked !== undefined)
-      await this.#repeatedBranchChecks.runCheck(source, (checkSource) => this.#compareOrPostpone(unchecked, checkSource));
-    if (header.previous_round > trusted.round)
-      await this.#branchChecks.runCheck(source, (checkSource) => this.#compareOrPostpone(trusted, checkSource));
+    // The newest header may have advanced along another branch since, and no later check would expose that.
+    if (this.#postponedChecks.findUnanswered(source.endpoint) !== undefined)
+      await this.#repeatedBranchChecks.runCheck(source, (checkSource) => this.#comparePostponedRounds(checkSource));
+    if (header.previous_round > trusted.round) await this.#compareOrPostpone(trusted, source);
     this.trust.checkNotForked();
   }
 
-  /** Keeps `trusted` as unchecked until the endpoint answers for it, because a later header can already be on its branch. */
   async #compareOrPostpone(trusted: TrustedHeader, source: Source): Promise<void> {
-    const { endpoint } = source;
-    try {
-      await this.#compareRound(trusted, source);
-    } catch (error) {
-      if (!(error instanceof UnverifiableError || error instanceof PrunedError)) {
-        if (!this.#uncheckedHeaders.has(endpoint)) this.#uncheckedHeaders.set(endpoint, trusted);
-        return;
-      }
+    await this.#branchChecks.runCheck(source, async (checkSource) => {
+      await this.#compareRound(trusted, checkSource);
+      this.#matchedHeights.set(source.endpoint, trusted.height);
+    });
+    // The check has failed or still runs, or runCheck has joined that of another header.
+    if (this.#matchedHeights.get(source.endpoint) !== trusted.height) this.#postponedChecks.addHeader(trusted);
+  }
+
+  /** Throws at the first check that the endpoint may answer later. */
+  async #comparePostponedRounds(source: Source): Promise<void> {
+    for (;;) {
+      const check = this.#postponedChecks.findUnanswered(source.endpoint);
+      if (check === undefined) return;
+
+      await this.#compareRound(check.trusted, source).catch((error: unknown) => {
+        if (!(error instanceof UnverifiableError || error instanceof PrunedError)) throw error;
+      });
+      check.answeredBy.add(source.endpoint);
     }
-    if (this.#uncheckedHeaders.get(endpoint) === trusted) this.#uncheckedHeaders.delete(endpoint);
   }
 
   /** Verifies the endpoint's version of the round of `trusted`. */
@@ -232,6 +240,8 @@ export class Verifier {
     const query = { from: trusted.round, limit: 1, pairs: this.probePairs };
     const maxLength = computeMaxLength(1, query.pairs);
     const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal, maxLength)).rounds;
+    // This needs no pairing check, because an endpoint that lies could as well send `trusted`.
+    if (round?.hash === trusted.hash) return;
     // A later round would advance the newest header without showing a fork.
     if (round === undefined || round.previous_round >= trusted.round) return;
     await this.#verifyAcrossHandovers(round, source);

@@ -3,8 +3,9 @@ import type { ServerResponse } from "node:http";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Endpoint } from "../src/endpoint.js";
-import { ForkError } from "../src/errors.js";
+import { ForkError, UnverifiableError } from "../src/errors.js";
 import { hashHeader } from "../src/header.js";
+import { PostponedChecks } from "../src/postponed-checks.js";
 import type { Round } from "../src/schema.js";
 import { TrustState } from "../src/trust.js";
 import { Verifier } from "../src/verifier.js";
@@ -22,8 +23,8 @@ function getBranchRound(number: number): Round {
   return round;
 }
 
-/** Returns a verifier that has advanced from `trustedRound` to round 4 of `branch`, whose endpoint has refused the check. */
-async function postponeBranchCheck(context: TestContext) {
+/** Returns a new verifier, whose endpoint is on `branch` and refuses each check. */
+async function startRefusingNode(context: TestContext, maxCheckWaitMs: number) {
   const node = {
     refuseCheck: (_from: string | null, response: ServerResponse) => sendError(response, 503, "overloaded") as boolean,
   };
@@ -33,11 +34,17 @@ async function postponeBranchCheck(context: TestContext) {
   const source = { endpoint: new Endpoint(url, TIMEOUT_MS), signal: undefined };
   const now = () => genesis.getSampleTimeMs(8);
   const trust = new TrustState(genesis, undefined, { maxCheckpointAgeMs: Infinity, trustExpiredCheckpoint: false, now });
-  const verifier = new Verifier(trust, TIMEOUT_MS);
+  const verifier = new Verifier(trust, maxCheckWaitMs);
   const verifyHeader = (round: Round) => verifier.verifyHeader(round, source);
-  await verifyHeader(trustedRound);
-  await verifyHeader(getBranchRound(4));
-  return { node, trust, verifyHeader };
+  return { node, trust, verifier, verifyHeader };
+}
+
+/** Returns a verifier that has advanced from `trustedRound` to round 4 of `branch`, whose endpoint has refused the check. */
+async function postponeBranchCheck(context: TestContext) {
+  const fixture = await startRefusingNode(context, TIMEOUT_MS);
+  await fixture.verifyHeader(trustedRound);
+  await fixture.verifyHeader(getBranchRound(4));
+  return fixture;
 }
 
 /** Repeats `read` until it throws a ForkError. */
@@ -83,4 +90,52 @@ test("a postponed branch check outlives the recent headers", { timeout: TIMEOUT_
   node.refuseCheck = () => false;
   const newerRound = { ...signRound(tip, tip.round + 1, firstCommittee), certificate: round1.certificate };
   assert.equal((await waitForFork(context, () => verifyHeader(newerRound))).trusted.hash, trustedRound.hash);
+});
+
+test("a failed branch check is repeated after a failover", { timeout: TIMEOUT_MS }, async (context) => {
+  const { verifier } = await postponeBranchCheck(context);
+  const source = { endpoint: new Endpoint(await startMockNode(context, branch), TIMEOUT_MS), signal: undefined };
+  const fork = await waitForFork(context, () => verifier.verifyHeader(unverifiableRound, source));
+  assert.equal(fork.trusted.hash, trustedRound.hash);
+});
+
+// The first failed check is of round 1, which both branches hold. The check of round 2 joins it if it is still running.
+for (const isDelayed of [false, true])
+  test(
+    `a branch check after a ${isDelayed ? "delayed" : "refused"} one is repeated`,
+    { timeout: TIMEOUT_MS },
+    async (context) => {
+      const { node, verifyHeader } = await startRefusingNode(context, isDelayed ? 0 : TIMEOUT_MS);
+      const delayedResponses: ServerResponse[] = [];
+      if (isDelayed) node.refuseCheck = (_from, response) => delayedResponses.push(response) > 0;
+      await verifyHeader(round1);
+      await assert.rejects(verifyHeader(unverifiableRound), UnverifiableError);
+      await verifyHeader(trustedRound);
+      await verifyHeader(getBranchRound(4));
+
+      node.refuseCheck = () => false;
+      for (const response of delayedResponses) sendError(response, 503, "overloaded");
+      assert.equal((await waitForFork(context, () => verifyHeader(unverifiableRound))).trusted.hash, trustedRound.hash);
+    },
+  );
+
+test("postponed checks are bounded, and only answered ones are evicted", () => {
+  const maxCheckCount = 1024;
+  const checks = new PostponedChecks();
+  const createEndpoint = () => new Endpoint("http://127.0.0.1", TIMEOUT_MS);
+  const answerChecks = () => {
+    const endpoint = createEndpoint();
+    const heights: number[] = [];
+    for (let check = checks.findUnanswered(endpoint); check !== undefined; check = checks.findUnanswered(endpoint)) {
+      check.answeredBy.add(endpoint);
+      heights.push(check.trusted.height);
+    }
+    return heights;
+  };
+  const heights = [...Array(maxCheckCount).keys()];
+  for (const height of [0, ...heights, maxCheckCount]) checks.addHeader({ ...round1, height });
+  assert.deepEqual(answerChecks(), heights);
+
+  checks.addHeader({ ...round1, height: 5000 });
+  assert.deepEqual(answerChecks(), [...heights.slice(1), 5000]);
 });
