@@ -112,9 +112,8 @@ func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain
 			// The trust store has evicted trusted since the check was postponed.
 			err = v.trust.recordContradiction(trusted, &header)
 		}
-		if errors.Is(err, ErrUnverifiable) {
-			return err
-		}
+		// A refused handover or committee must not count as an answer.
+		return err
 	}
 	return newUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, trusted.Round)
 }

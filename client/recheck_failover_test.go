@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // requireLatestRound reads the latest round, whatever its age.
@@ -132,4 +135,36 @@ func TestForgedAnswerToARepeatedBranchCheckRaisesNoAlarm(t *testing.T) {
 		readNextRound()
 	}
 	require.EqualValues(t, 2, checkCount.Load(), "an answered check was repeated")
+}
+
+// The checkpoint is a handover, so only the repeated check needs the committee that signed it.
+func TestBranchCheckIsRepeatedAfterARefusedCommittee(t *testing.T) {
+	t.Parallel()
+	network, branch := newNetwork(1), newNetwork(1)
+	network.HandOver(4, chaintest.NewPairs(3))
+	branch.HandOver(4, chaintest.NewPairs(3))
+	network.AddRounds(1)
+	branch.AddRound(newConstantPrices(chain.MinPrice))
+	handover := network.HandOver(8, chaintest.NewPairs(3)).Header
+	require.Equal(t, handover.NextCommitteeHash, branch.HandOver(8, chaintest.NewPairs(3)).Header.NextCommitteeHash)
+	branch.AddRounds(3)
+
+	refusalCounts := map[string]*atomic.Int32{
+		fmt.Sprintf("/v1/rounds/%d", handover.Round):        new(atomic.Int32),
+		"/v1/committees/" + handover.CommitteeHash.String(): new(atomic.Int32),
+	}
+	node := branch.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if count := refusalCounts[r.URL.Path]; count != nil && count.CompareAndSwap(0, 1) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	oracle := newClient(t, branch, newOptionsWithCheckpoint(t, network), node.URL)
+	require.Equal(t, handover, waitForFork(t, branch, node, oracle).Trusted.Header)
+	for path, count := range refusalCounts {
+		require.EqualValues(t, 1, count.Load(), path)
+	}
 }

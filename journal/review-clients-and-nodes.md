@@ -259,3 +259,40 @@ No secret report can leave through a reused buffer: each is truncated before use
 | `TestSyncJobIsAnswered`, `TestRecordThatImitatesABatchIsIgnored`, `FuzzRecoverRecords`, the node's fixture | New arguments | The same assertions |
 | `TestOperatorsFollowTheManual` | One upstream on young networks | Stricter |
 | `deploy/alerts_test.yml`, `isolation.test.ts` | Added cases | Stricter |
+
+## Review of the postponed branch checks
+
+Another reviewer read 9214651, and then both SDKs and the gateway. **The pass was not clean:** four more sequences lost a fork alarm. Each needs a real
+fork, a client that skips rounds across it, and a failed check. It found no wrong or outdated price without a fork, no false alarm, no stall and
+no unbounded memory. The fixes of this pass are unreviewed.
+
+| Severity | SDKs | Fault | Test |
+|---|---|---|---|
+| Medium | Both | Only the endpoint that had failed a check was asked again. After a failover, which an overloaded endpoint makes likely, nobody was. A pruned round was never asked for again | `TestFailedBranchCheckIsRepeatedAfterAFailover` |
+| Low | Both | The known limit: a failed check of a round before the fork displaced all later ones | `TestBranchCheckAfterAFailedOneIsRepeated/refused` |
+| Low | Both | A check that joined the running check of another header was neither made nor postponed | `TestBranchCheckAfterAFailedOneIsRepeated/delayed` |
+| Low | Go | A contradicting answer whose committee was refused counted as final. TypeScript repeated that check | `TestBranchCheckIsRepeatedAfterARefusedCommittee` |
+
+Each test fails without its fix. `branch-checks.test.ts` has the first three for TypeScript.
+
+The first three have one cause: the postponed check was state of an endpoint, but it describes the client, which has left a header behind unchecked.
+The rule is now that **a header whose check has not succeeded when the read continues is postponed, and each endpoint that delivers a newer round answers for it once.**
+
+| Option | Outcome |
+|---|---|
+| Keep the oldest and the newest failed check of each endpoint | Not built. The one that matters can lie between them, and a failover still loses both |
+| One list, from which any answer removes a header | Not built. An endpoint on the trusted branch, or a lying one, would suppress the request to the others |
+| One list of 1,024 headers, each with the endpoints that have answered | Built. When it is full, the oldest answered header is evicted, or else the new one is dropped |
+
+An endpoint has one repeated request in flight, and its first refusal ends the series until the next round. A faulty endpoint therefore costs each other one at most one
+background request per advance of the checkpoint. TypeScript now skips the pairing check of an answer that names the trusted hash, as Go does.
+After the fourth fix, a Go read continues when the committee of a contradicting answer is refused, as it does after any other refusal, and as in TypeScript.
+
+A forged answer to a repeated check raises no alarm, fails no read, and is not requested again (`TestForgedAnswerToARepeatedBranchCheckRaisesNoAlarm`, and in TypeScript).
+The gateway, subscriptions, views, last prices, reads by time, averages and the checkpoint file were read without a finding. No existing assertion changed.
+
+### Limits that remain
+
+- The list is not saved. A process that exits before a repeated check succeeds, such as `oracle price`, keeps the other branch's checkpoint without an alarm.
+- A header that an endpoint refuses for good blocks that endpoint's later postponed checks.
+- After 1,024 failed checks, a header can be evicted before every endpoint has answered for it.

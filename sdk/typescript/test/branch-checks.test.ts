@@ -139,3 +139,21 @@ test("postponed checks are bounded, and only answered ones are evicted", () => {
   checks.addHeader({ ...round1, height: 5000 });
   assert.deepEqual(answerChecks(), [...heights.slice(1), 5000]);
 });
+
+test("a forged answer to a repeated branch check raises no alarm", { timeout: TIMEOUT_MS }, async (context) => {
+  const { node, trust, verifyHeader } = await postponeBranchCheck(context);
+  let checkCount = 0;
+  node.refuseCheck = (from, response) => {
+    if (from !== "2") return false;
+    checkCount++;
+    const rounds = [{ ...getBranchRound(2), certificate: round1.certificate }];
+    response.writeHead(200, { "content-type": "application/json" }).end(JSON.stringify({ rounds }));
+    return true;
+  };
+  // This read skips no round, so it starts only the repeated check.
+  const unverifiableChild = { ...getBranchRound(5), certificate: round1.certificate };
+  for (let readCount = 0; readCount < 10 || checkCount === 0; readCount++)
+    await assert.rejects(verifyHeader(unverifiableChild), UnverifiableError);
+  trust.checkNotForked();
+  assert.equal(checkCount, 1);
+});
