@@ -104,5 +104,6 @@ No timely report was lost. In Crowded the median round counts 48 members instead
 
 **Inclusion.** Within budget, members that are faulty or not timely have less than W/3, so one of those announcers is honest and timely. By induction its set has every timely entry, and so has the union.
 Beyond the budget the union still contains an honest member's set, which was frozen after that member's extra grace or cutoff.
+That was not enough: the [review](review-votes.md#the-fault) turned the rule off during extra grace.
 **Progress.** The member freezes no later than before, and no earlier than the first honest announcer, so the bounds on the spread of the freezes hold.
 A faulty member can announce an entry that nobody has. The member then waits for its own grace interval and freezes everything, as before.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/round"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -81,4 +82,34 @@ func TestRestartedAnnouncerExcludesNoTimelyMember(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The faulty members have just below a third, and announce a bare quorum as soon as the first entry is sent.
+func TestFaultyAnnouncersAloneExcludeNobody(t *testing.T) {
+	t.Parallel()
+	const memberCount, faultyCount, omittedCount, saltSize, fingerprintSize = 13, 4, 4, 8, 2
+	config, s := newAttack(memberCount, faultyCount)
+	members := chain.NewBitmap(memberCount)
+	for member := omittedCount; member < memberCount; member++ {
+		members.Set(member)
+	}
+
+	var announcedHeight uint64
+	s.observeMessage = func(_ int, message *wire.Message) {
+		if message.GetEntry() == nil || message.Height <= announcedHeight {
+			return
+		}
+		announcedHeight = message.Height
+		frozen := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: members}
+		if wire.IsSealHeight(message.Height) {
+			frozen.Fingerprints = make([]byte, saltSize+fingerprintSize*members.Count())
+		}
+		for _, node := range s.faulty {
+			s.sendToHonest(node, &wire.Message{Height: message.Height, Body: &wire.Message_Frozen{Frozen: frozen}})
+		}
+	}
+
+	result := runAttack(t, config)
+	requireHonestMembersCounted(t, s, result)
+	require.Zero(t, result.Events["freeze "+round.FreezeAnnounced])
 }
