@@ -1,37 +1,36 @@
 package sim_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
-// A third of the members restart 45 rounds behind at a period of 1 s, while the others publish within 600 ms. A round with
-// its reveals has 200 kB, as with 120 members and 400 pairs. Late commits of the restarted members would split the frozen sets.
-func TestMembersThatCatchUpAtAShortPeriodDelayNoRound(t *testing.T) {
-	skipUnlessLong(t)
+// A member restarts three rounds behind, at any time around round 5. The faulty members keep ticking, so that they appear to vote,
+// but send nothing else from then on, and the quorum needs the member.
+func TestFaultyMembersCannotKeepARestartedMemberPassive(t *testing.T) {
 	t.Parallel()
-	const memberCount, runningCount, restartRound, lastRound = 60, 41, 50, 56
-	const crashAt, restartAt = 4900 * time.Millisecond, restartRound * time.Second
-	config := sim.NewConfig(memberCount)
-	config.Period = time.Second
-	config.Rounds = lastRound
-	config.Liveness = sim.LivenessNone
-	config.BandwidthMbit = sim.OrdinaryBandwidthMbit
-	config.Committees[0].PairCount = 800
-	restarted := sim.ListNodes(runningCount, memberCount)
-	config.Faults = []sim.Fault{{At: crashAt, Duration: restartAt - crashAt, Nodes: restarted, Effect: sim.Crash{}}}
+	const restarted, round = 1, 5
+	for offset := -1500 * time.Millisecond; offset <= time.Second; offset += 250 * time.Millisecond {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			config, s := newAttack(7, 2)
+			config.Rounds = round + 1
+			config.Liveness = sim.LivenessNone
+			crashAt := period + period/2
+			config.Faults = []sim.Fault{{At: crashAt, Duration: round*period + offset - crashAt, Nodes: []int{restarted}, Effect: sim.Crash{}}}
+			s.isDelivered = func(_, _ int, message *wire.Message) bool {
+				return s.Now() < round*period-period/2 || message.GetStatus() != nil || message.GetRecoveryResponse() != nil
+			}
 
-	result := runAttack(t, &config)
-	for round := uint64(restartRound); round <= lastRound; round++ {
-		published := result.FindRound(round)
-		require.NotNil(t, published, "round %d is skipped", round)
-		for node := range runningCount {
-			require.Less(t, published.StoredAt[node]-config.GetSampleTime(round), 650*time.Millisecond, "round %d at node %d", round, node)
-		}
+			result := runAttack(t, config)
+			t.Logf("price age %v", getPriceAge(result.FindRound(round)))
+			require.Less(t, getPriceAge(result.FindRound(round)), 7*time.Second)
+			require.True(t, result.FindRound(round+1).Round.Header.Counted.Has(restarted))
+		})
 	}
-	require.Equal(t, memberCount, result.FindRound(lastRound).Round.Header.Counted.Count())
 }

@@ -1,6 +1,9 @@
 package blocksync
 
-import "github.com/pico-markets/oracle/chain"
+import (
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
 
 // The driver builds a response after the scheduler has charged it. An estimate below the size lets a flood of requests
 // build a backlog that the scheduler does not see, and the own reveal queues behind it.
@@ -39,25 +42,52 @@ func (s *Server) ObserveCommittee(committee *chain.Committee) {
 	s.changes.documentSize = max(s.changes.documentSize, len(committee.Encode()))
 }
 
-func (s *Server) estimateResponse(committee *chain.Committee, job Job) (roundCount, size int) {
-	request := job.Message.GetSyncRequest()
+// estimate describes the response to a request.
+type estimate struct {
+	roundCount int
+	// size is an upper bound, provided that Answer gets targetSize.
+	size, targetSize int
+}
+
+// getFirstHeight returns the height of the first round that Answer returns for request, if that round is stored.
+func (s *Server) getFirstHeight(request *wire.Message) uint64 {
+	height := max(min(request.GetHeight(), s.StoredHeight+1), 2)
+	return height + height%2
+}
+
+func (s *Server) estimateResponse(committee *chain.Committee, request *wire.Message) estimate {
+	firstHeight := s.getFirstHeight(request)
+	if firstHeight > s.StoredHeight {
+		return estimate{size: bytesPerHeader, targetSize: 1}
+	}
+
 	memberCount := len(committee.Members)
 	pairCount := len(committee.Pairs)
-	size = bytesPerHeader
-	// Answer serves a lower height from the first round.
-	firstHeight := max(job.Message.GetHeight(), 2)
-	if firstHeight <= s.changes.height || request.GetIsRepair() {
+	documentsSize := 0
+	if firstHeight <= s.changes.height || request.GetSyncRequest().GetIsRepair() {
 		memberCount = max(memberCount, s.changes.memberCount)
 		pairCount = max(pairCount, s.changes.pairCount)
-		size += documentsPerRound * s.changes.documentSize
+		documentsSize = documentsPerRound * s.changes.documentSize
 	}
 
 	roundSize := bytesPerHeader + memberCount + bytesPerResult*pairCount
-	if request.GetWithTranscripts() {
+	if request.GetSyncRequest().GetWithTranscripts() {
 		roundSize += min(bytesPerPrice*pairCount*memberCount, maxTranscriptSize) + bytesPerMember*memberCount
 	}
 
-	storedCount := (s.StoredHeight + 2 - min(firstHeight, s.StoredHeight+2)) / 2
-	roundCount = min(int(min(storedCount, uint64(getRoundLimit(job.Message)))), job.TargetSize/roundSize+1)
-	return roundCount, size + roundCount*roundSize
+	// Answer adds one more round and its documents at any size below targetSize, also if the earlier rounds were small.
+	availableCount := int(min((s.StoredHeight-firstHeight)/2+1, uint64(getRoundLimit(request))))
+	targetSize := min((availableCount-1)*roundSize+1, s.getTargetSizeLimit())
+	return estimate{
+		roundCount: targetSize/roundSize + 1,
+		size:       bytesPerHeader + targetSize + roundSize + documentsSize,
+		targetSize: targetSize,
+	}
+}
+
+func (s *Server) getTargetSizeLimit() int {
+	if s.IsRoundInProgress {
+		return roundResponseSize
+	}
+	return ResponseSize
 }

@@ -202,7 +202,7 @@ func TestEntryIsSentOncePerConnectionAndRetransmissionInterval(t *testing.T) {
 	h.deliverReveals(listMembers(40)...)
 	countReplies := func() int {
 		h.members.Clock.Now += time.Millisecond
-		h.AnswerEntryRequest(requester, h.pool.Possible)
+		h.AnswerEntryRequest(requester, h.pool.Possible, false)
 		return len(h.takeMessages()[requester])
 	}
 
@@ -226,7 +226,7 @@ func TestLeaderGetsTheRestOfAnOfferOnceAheadOfOtherRequests(t *testing.T) {
 	for _, expectedCount := range []int{25, 1} {
 		h.members.Clock.Now += h.members.Timing.Retransmission
 		for member := range h.members.Others.All() {
-			h.AnswerEntryRequest(member, h.members.NewBitmap(listMembers(40)[15:]...))
+			h.AnswerEntryRequest(member, h.members.NewBitmap(listMembers(40)[15:]...), false)
 		}
 		h.releaseAllTransfers()
 
@@ -259,7 +259,7 @@ func TestReportedRevealsLeaveTheStream(t *testing.T) {
 	h := newPriceHeight(20, 4)
 	h.deliverReveals(listMembers(20)...)
 	h.announceSet(nil)
-	h.AnswerEntryRequest(requester, h.pool.Possible)
-	h.AnswerBlockRequest(requester, h.describeHoldings(chain.Hash{}, h.members.NewBitmap(listMembers(15)...)))
+	h.AnswerEntryRequest(requester, h.pool.Possible, false)
+	h.AnswerBlockRequest(requester, h.describeHoldings(chain.Hash{}, h.members.NewBitmap(listMembers(15)...)), false)
 	require.Len(t, h.takeMessages()[requester], 5)
 }

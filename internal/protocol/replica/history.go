@@ -53,17 +53,18 @@ func (r *Replica) loadRound(stored *chain.Round) {
 }
 
 // loadCommitteeHistory loads the pending document, and looks for this node in all earlier committees.
+// The sync server needs the size of each of them.
 func (r *Replica) loadCommitteeHistory() {
 	if pending := r.tip.Header.PendingCommitteeHash; !pending.IsZero() {
 		_, _ = r.loadDocument(pending) // A missing document is fetched from peers.
 	}
 
-	for hash := r.tip.Header.CommitteeHash; !hash.IsZero() && !r.documents.wasMember; {
+	for hash := r.tip.Header.CommitteeHash; !hash.IsZero(); {
 		committee, err := r.loadDocument(hash)
 		if err != nil {
 			return
 		}
-		r.documents.wasMember = committee.FindMember(r.key) >= 0
+		r.documents.wasMember = r.documents.wasMember || committee.FindMember(r.key) >= 0
 		hash = committee.PreviousHash
 	}
 }

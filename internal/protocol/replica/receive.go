@@ -83,7 +83,8 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 		r.reportDrop(wire.DropNonMember)
 		return
 	}
-	h.receive(member, message)
+	isLate := h.number <= r.tip.Header.Height || !r.isRoundInProgress()
+	h.receive(member, message, isLate)
 }
 
 func isEntriesRequest(message *wire.Message) bool {

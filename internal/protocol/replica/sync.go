@@ -53,7 +53,12 @@ func (r *Replica) advanceSync() {
 
 	r.syncServer.StoredHeight = r.storedHeight
 	r.syncServer.ObserveTip(&r.tip)
-	r.syncServer.IsRoundInProgress = r.current.signing.HasCommitted() || !r.current.pool.IsSeal()
+	r.syncServer.IsRoundInProgress = r.isRoundInProgress()
+}
+
+// isRoundInProgress is true from the own commit, or the decision of the seal, until publication.
+func (r *Replica) isRoundInProgress() bool {
+	return r.current.signing.HasCommitted() || !r.current.pool.IsSeal()
 }
 
 // hasResponsiveQuorum reports whether members of quorum weight have ticked the round before the pulse.
