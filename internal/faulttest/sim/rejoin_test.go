@@ -22,7 +22,8 @@ func TestFaultyMembersCannotKeepARestartedMemberPassive(t *testing.T) {
 			config.Rounds = round + 1
 			config.Liveness = sim.LivenessNone
 			crashAt := period + period/2
-			config.Faults = []sim.Fault{{At: crashAt, Duration: round*period + offset - crashAt, Nodes: []int{restarted}, Effect: sim.Crash{}}}
+			restartAt := round*period + offset
+			config.Faults = []sim.Fault{{At: crashAt, Duration: restartAt - crashAt, Nodes: []int{restarted}, Effect: sim.Crash{}}}
 			s.isDelivered = func(_, _ int, message *wire.Message) bool {
 				return s.Now() < round*period-period/2 || message.GetStatus() != nil || message.GetRecoveryResponse() != nil
 			}

@@ -29,12 +29,13 @@ func (i incumbents) remove(leader int) incumbents {
 }
 
 // moveToFront charges a new first incumbent one late view, so that slow leaders in turn keep the role for less time.
+// It inherits any higher count, or two incumbents could be late in every view by being absent in turn.
 func (i incumbents) moveToFront(leader int) incumbents {
 	if i.isFirst(leader) {
 		return i
 	}
 	members := slices.Insert(i.remove(leader).members, 0, leader)
-	return incumbents{members: members[:min(len(members), maxIncumbentCount)], lateViews: latePenalty}
+	return incumbents{members: members[:min(len(members), maxIncumbentCount)], lateViews: max(i.lateViews, latePenalty)}
 }
 
 // recordDecision makes leader the first incumbent, unless its views keep being late.

@@ -93,3 +93,14 @@ func TestIncumbentLosesTheRoleOnlyIfLateViewsRecur(t *testing.T) {
 		require.Equal(t, expected, history.incumbents.members, views)
 	}
 }
+
+// Members 1 and 2 are absent in turn, so each late view has a new first incumbent.
+func TestLateIncumbentsCannotKeepTheRoleByAlternating(t *testing.T) {
+	history := newFullHistory()
+	for _, leader := range []int{1, 2, 1} {
+		p := newTestPacemaker(history, leader)
+		p.Members.Clock.Now += p.Members.Timing.ForView(FirstLedView).Length
+		history = p.GetNextHistory(FirstLedView)
+	}
+	require.Equal(t, []int{2, 3, 4}, history.incumbents.members)
+}

@@ -49,7 +49,8 @@ func TestRestartedMemberChargesOldRoundsForTheLargestCommittee(t *testing.T) {
 
 	now := replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(1000)}
 	config := replica.Config{
-		Genesis: history.Tip.Genesis, Signer: chaintest.NewKey(0), Verifier: chain.StandardVerifier{}, Random: rand.Reader, History: history,
+		Genesis: history.Tip.Genesis, Signer: chaintest.NewKey(0), Verifier: chain.StandardVerifier{}, Random: rand.Reader,
+		History: history,
 	}
 	member, err := replica.New(config, now)
 	require.NoError(t, err)
