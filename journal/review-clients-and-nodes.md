@@ -290,6 +290,7 @@ After the fourth fix, a Go read continues when the committee of a contradicting 
 
 A forged answer to a repeated check raises no alarm, fails no read, and is not requested again (`TestForgedAnswerToARepeatedBranchCheckRaisesNoAlarm`, and in TypeScript).
 The gateway, subscriptions, views, last prices, reads by time, averages and the checkpoint file were read without a finding. No existing assertion changed.
+`internal/faulttest/liar` passed with new seeds: 100 from 930001 in Go, and 40 from 920001 in TypeScript.
 
 ### Limits that remain
 
