@@ -85,3 +85,73 @@ Argued, and not run:
 | `TestMemberIsServedBeforeOutsidersWithNewKeys`, `TestProbeWaitsOnlyForOneProbeOfEachOtherMember`, `TestEachOfManyMissingRevealsHasEightRelays`, `TestRelayServesOneBoundedRequestOfTheLeaderPerView`, `TestLeaderGetsTheRestOfAnOfferOnceAheadOfOtherRequests` | The same properties, through the scheduler |
 | `TestRepliesAreLimitedByKind`, `TestRequestsOfManyLightMembersCannotExcludeAReveal`, the two tests moved to `largereveals_test.go` | Stricter: fewer replies, more requests, and the simulator's checks with slow clocks |
 | The simulator's `SlowLinks` | A backlog drains at the restored rate. That is a milder workload, and no limit changed |
+
+# Second pass
+
+Another reviewer, who had written none of it, took the open items and attacked the fixes above. The pass found **no fork, halt, missed deadline or exclusion**.
+It fixed the faults below, and no independent pass has attacked those fixes. Item 5 remains.
+
+## Faults
+
+| # | Fault | Fix | Test |
+|--:|---|---|---|
+| 8 | Time and reconnects renewed the entries of a published height. Block requests were a second path: 2 a second of 96 KiB, or 19 MB/s for 99 members | Outside the round in progress, a member gets 2 blocks, and 32 entries within 96 KiB, per height. Publication cuts the waiting streams to the same limit | `broadcast/latereplies_test.go`, `sim/idleload_test.go` |
+| 9 | A repair request above the tip was charged for two documents and was no repeat, so it could fill the scheduler without any traffic | An empty response is charged as empty | `blocksync/estimate_test.go` |
+| 10 | A request for an odd height drew each new round a second time | The served height starts at the round that is returned | The same |
+| 11 | A round just below its estimate let `Answer` add one round more than was charged | The charge is the target size and one round, and the job carries that target | The same |
+| 12 | After a restart, a member loaded no committee older than its last 120 rounds, and charged their rounds too little | It loads the whole chain of committees, as other nodes did | `replica/history_test.go` |
+| 13 | Two faulty incumbents that were absent in turn reset the count of late views, and could be late in every view | A new first incumbent inherits the count | `pacemaker/incumbents_test.go` |
+
+Faults 9 to 11 were found by reading, and their tests were not run against the old code. Those of 8, 12 and 13 fail without the fix. Fault 13 was shown on the pacemaker alone.
+
+**8.** One copy per connection was rejected on paper: that is still 17 s of an uplink per round at 4,000 pairs. The limit holds only where sync can serve the requester, so a round in progress still recovers from any loss.
+The new tests allow in a minute with reconnects what the deleted test allowed at once: 32 reveals of 400 pairs, and 2 instead of 10 of 8,192. Within a round, the limit remains one copy per connection and 4T.
+
+| Measure | Before | After |
+|---|---|---|
+| The observer of fault 6 | 3.5 s | 1.0 s |
+| A member that the quorum does not need lacks 39 or 99 reveals of 4,000 pairs, and now syncs the round | 0.9 and 2.2 s | **2.2 and 2.7 s** |
+| The same at 400 pairs | 0.5 s | 0.5 s |
+| A needed member catches up beside bulk requests, 39 faulty | 4.1 s | 4.2 s |
+| `oracle-sim bench --loss 0.01 --rounds 8`, p50 / p99 in ms: rotating faults | 1,273 / 1,336 | 1,273 / 1,336 |
+| 39 Byzantine | 2,014 / 3,348 | 1,845 / 3,252 |
+| `slow-downlink-burst` | 2,105 / 3,735 | 2,105 / 3,735 |
+
+The bench rows have 32 rounds each, and precede the fix of 13. They show only that there is no large change.
+
+**12.** Charging the actual size needs a report from the driver, after the backlog has formed. If a stored document is unreadable, the committees before it are still unknown.
+
+## What a peer can still draw
+
+By reading. All of it is paced, and goes by the peer's share.
+
+| Path | Bound |
+|---|---|
+| Each new round with its reveals | Once, or up to 8 times from a peer that lets rounds accumulate. One copy for each of 99 members takes 1.8 s at 400 pairs, and 17 s at 4,000 |
+| Stored history | As above, and again each hour after a reconnect, or under each new outsider key. **With a long history that still fills an idle uplink.** Only a rate limit on every catch-up would end it |
+| Requests above the tip | 1 KiB of the scheduler per frame, and almost no traffic |
+| State, recovery and documents | About 3 KB/s |
+
+## Item 5
+
+The 3 heavy honest members have weight 39,951 each, the 15 heavy faulty ones 3,990, and all others 1. The script is otherwise that of `TestLargeRevealsReachManyLightVoters`. A first attempt had 40,000, which made the light voters unnecessary.
+
+| Seeds 0 to 13 | Runs with more than 2 failed honest leaders | Most failed leaders | Slowest round |
+|---|--:|--:|--:|
+| As it is | 3 | 4 | 8.1 s |
+| Twice the transfer time in each view | 1 | 3 | 10.1 s |
+
+The longer timeout was rejected: it misses the target too, and each faulty leader costs 0.4 s more. Three uplinks must send 160 MB, which takes 4.8 s.
+Drawing relays by the scheduler's shares was rejected on paper, because 48% of the draws would be faulty.
+
+## Attacks that failed
+
+| Subject | Attack | Result |
+|---|---|---|
+| Rejoining | A needed member restarts 3 rounds behind at 11 times around a round, while the faulty members claim to vote | At most 4.1 s, and counted in the next round. `sim/rejoin_test.go` fails with a longer passive interval |
+| `getCollectionEnd` | A fast clock and selective announcements start the leader's slow path early, while 5 members freeze late | No honest leader fails. `sim/earlyslowpath_test.go` fails without the collection interval |
+| `startBusyPeriod`, the shares | Read only: new keys, disconnects with a waiting transfer, and a reset from within a transfer | A reset needs an idle uplink. A lagging virtual time favors every newly waiting peer alike |
+| `EndUrgency` | Read, and its test rerun | Publication now also bounds the copies that remain |
+| `oracle-sim search`, 4 to 13 members | 2,623 runs after all fixes | No violation |
+
+`TestSlowIncumbentLosesTheRoleOrCostsAtMostHalfAUnit` is as strict as before. Its changed fixture only removes a path that helps the voter, and it passes with the earlier fixture too.

@@ -124,6 +124,6 @@ a miss behind the hold or the 1 MiB/s, and then probes of 41 members for each ro
 With 3 heavy and 18 weightless honest members, and 15 heavy and 84 weightless faulty ones, 1, 1, 2 and 3 honest leaders fail on 4 seeds at 4,000 pairs, within 6.7 s.
 Relays are drawn by weight, so three uplinks carry every honest copy, and the weightless faulty announcers get as much of them as the weightless voters.
 
-Requests for the reveals of the published round are renewed every 4T, so faulty members can keep each uplink busy between rounds too. A weightless member then catches up at its least share.
+Requests for the published round are now limited per height, but those for stored history can still fill an idle uplink ([review-uplink.md](review-uplink.md#second-pass)).
 
 A member on 1 Mbit/s that misses one sync response probes a third of the members after each T, and receives up to 1 MB of copies of one round.
