@@ -102,14 +102,9 @@ func TestBooksThatFrozeDuringADowntimeDoNotOutvoteABusyOne(t *testing.T) {
 // Between two polls, two quiet books follow a fall to 90 and freeze. The busy third falls on to 85.
 func TestBooksThatFrozeBetweenTwoPollsDoNotOutvoteABusyOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const fallAt = 10*time.Minute + 10*time.Second
 		quiet := switchAfter(fallAt, serveEachMinute(time.Hour), serveConstant("BTC-USD", 90))
 		busy := switchAfter(fallAt, serveBitcoin(100), serveBitcoin(85))
-		f := StartMockFeed(t, gapPeriod, Config{}, MockVendors{"a": quiet, "b": quiet, "c": busy})
-		for range fallAt/gapPeriod - 1 {
-			SampleNextRound(f, "BTC-USD")
-		}
-		requireRounds(t, f, "BTC-USD", 100, 0, 0, 0)
+		requireRounds(t, startBeforeFall(t, MockVendors{"a": quiet, "b": quiet, "c": busy}), "BTC-USD", 0, 0, 0)
 	})
 }
 
@@ -191,4 +186,56 @@ func TestLateStreamsDoNotOutvoteACrashBesideASlowClock(t *testing.T) {
 			})
 		})
 	}
+}
+
+const fallAt = 10*time.Minute + 10*time.Second
+
+// startBeforeFall returns after the last sample before fallAt.
+func startBeforeFall(t *testing.T, vendors MockVendors) *Feed {
+	f := StartMockFeed(t, gapPeriod, Config{}, vendors)
+	for range fallAt/gapPeriod - 1 {
+		SampleNextRound(f, "BTC-USD")
+	}
+	requireRounds(t, f, "BTC-USD", 100)
+	return f
+}
+
+// Two quiet books freeze at 90 in a fall to 85. The busy third is sampled at 85, and then recovers.
+func TestCrossedBooksDoNotOutvoteARecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quiet := switchAfter(fallAt, serveEachMinute(time.Hour), serveConstant("BTC-USD", 90))
+		busy := serveBetween(fallAt, fallAt+gapPeriod, serveBitcoin(100), serveBitcoin(85))
+		requireRounds(t, startBeforeFall(t, MockVendors{"a": quiet, "b": quiet, "c": busy}), "BTC-USD", 0, 0, 0)
+	})
+}
+
+// Two quiet books freeze at 97 in a fall to 95, which two busy ones show.
+func TestCrossedBooksAreNoDispersedVenues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quiet := switchAfter(fallAt, serveEachMinute(time.Hour), serveConstant("BTC-USD", 97))
+		busy := switchAfter(fallAt, serveBitcoin(100), serveBitcoin(95))
+		requireRounds(t, startBeforeFall(t, MockVendors{"a": quiet, "b": quiet, "c": busy, "d": busy}), "BTC-USD", 0, 0, 0)
+	})
+}
+
+// The polls of the busy vendor fail for two minutes, in which the price falls to 90 and recovers. The quiet books freeze at 90.
+func TestBooksThatFrozeDuringFailedPollsDoNotOutvoteABusyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quiet := switchAfter(fallAt+gapPeriod, serveEachMinute(time.Hour), serveConstant("BTC-USD", 90))
+		busy := serveBetween(fallAt, fallAt+2*time.Minute, serveBitcoin(100), serveStatus(503))
+		requireRounds(t, startBeforeFall(t, MockVendors{"a": quiet, "b": quiet, "c": busy}), "BTC-USD", 100, 90, 90, 90, 0, 0)
+	})
+}
+
+// A busy pair changes once at the start of a pause of 5 minutes, and freezes at every vendor. The messages have no timestamps.
+func TestBacklogWithoutTimestampsIsDatedAtThePause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pauseAt, resumeAt = 10 * time.Minute, 15 * time.Minute
+		g := startGapTest(t, func(_ int, elapsed time.Duration) stream.Quote {
+			return newStreamQuote(100, min(elapsed, pauseAt+time.Second))
+		})
+		requirePrice(t, 100, g.sampleAt(pauseAt))
+		time.Sleep(resumeAt - pauseAt)
+		requirePrice(t, 0, g.sampleAt(resumeAt+2*time.Second))
+	})
 }

@@ -57,10 +57,14 @@ func (f *Feed) pollSource(ctx context.Context, polled *source, startedAt time.Ti
 }
 
 func (f *Feed) applyResponse(polled *source, startedAt time.Time) {
+	f.mutex.Lock()
+	maxPollInterval := f.getWindow(polled) + f.getGrace(polled)
+	f.mutex.Unlock()
+
 	table := &polled.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.applyResponse(polled.entries, startedAt)
+	table.applyResponse(polled.entries, startedAt, maxPollInterval)
 	for _, q := range polled.plannedQuotes {
 		if q.dropReason != liveness.StateNone && q.dropReason != liveness.StateUnlisted {
 			f.metrics.droppedQuotes.WithLabelValues(polled.config.Name, q.dropReason.String()).Inc()

@@ -59,7 +59,8 @@ func (t *quoteTable) applyObservation(q *quote, observation *liveness.Observatio
 	t.RecordObservation(&q.Quote, observation)
 }
 
-func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
+// applyResponse takes a longer time than maxPollInterval between two observations of a quote as a gap.
+func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time, maxPollInterval time.Duration) {
 	t.responseCount++
 	t.ObservedAt = toInstant(polledAt)
 	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt}
@@ -85,7 +86,7 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time) {
 		observation.Book = received.Book
 		observation.Timestamp = received.timestamp
 		observation.After = current.ObservedAt
-		observation.FollowsGap = current.dropReason == liveness.StateNoMessage
+		observation.FollowsGap = current.dropReason == liveness.StateNoMessage || observation.At.Sub(observation.After) > maxPollInterval
 		t.applyObservation(current, &observation)
 	}
 

@@ -25,12 +25,15 @@ func (f *Feed) getWindow(current *source) time.Duration {
 	return max(f.schedule.window, 2*current.history.minInterval)
 }
 
+// getGrace requires f.mutex. A slow vendor is polled early and once per round, so its change is dated a period and up to
+// three latencies ago.
+func (f *Feed) getGrace(current *source) time.Duration {
+	return f.getWindow(current) + 3*current.history.latency
+}
+
 // newSourceReader requires f.mutex and the mutex of the source's table.
 func (f *Feed) newSourceReader(current *source, now time.Time) sourceReader {
-	timing := liveness.Timing{Now: toInstant(now), Window: f.getWindow(current), IsStream: current.client != nil}
-	// A slow vendor is polled early and once per round, so its change is dated a period and up to three latencies ago.
-	timing.Grace = timing.Window + 3*current.history.latency
-
+	timing := liveness.Timing{Now: toInstant(now), Window: f.getWindow(current), Grace: f.getGrace(current), IsStream: current.client != nil}
 	reader := sourceReader{
 		Reader: current.table.NewReader(timing), wallTime: now, maxObservationAge: f.schedule.getMaxAge(&current.history),
 		sourceAge: timing.Now.Sub(current.table.ObservedAt), expiredState: liveness.StateExpired,

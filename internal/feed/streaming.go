@@ -57,7 +57,7 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 		// The first message after a gap is a snapshot, whose content may be as old as the gap.
 		observation.After = q.ObservedAt
 		observation.FollowsGap = true
-	case t.ObservedAt != 0 && receivedAt.Sub(t.ObservedAt) > maxHeartbeatAge && !received.Timestamp.IsZero():
+	case t.ObservedAt != 0 && receivedAt.Sub(t.ObservedAt) > maxHeartbeatAge:
 		// The message has waited in a backlog, as after a pause of this process. The next heartbeat shows that the backlog has ended.
 		observation.After = max(t.ObservedAt, observation.GetEventTime())
 		observation.FollowsGap = true

@@ -213,7 +213,9 @@ func (b *Ballot) removeUndecidedSupporters(price float64) {
 }
 
 // removeCrossedSupporters leaves their votes in price. Without those, a wrong vendor could choose it inside wide books.
+// The remaining supporters must be the majority, or a median of dispersed votes could lie outside their books.
 func (b *Ballot) removeCrossedSupporters(price, tolerance float64) {
+	previousCount := b.supporters.countVotes()
 	for index := range b.Votes {
 		other := &b.Votes[index]
 		if other.Value == 0 || other.acceptsPrice(price) {
@@ -224,6 +226,9 @@ func (b *Ballot) removeCrossedSupporters(price, tolerance float64) {
 				b.supporters &^= 1 << voterIndex
 			}
 		}
+	}
+	if 2*b.supporters.countVotes() <= previousCount {
+		b.supporters = 0
 	}
 }
 

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -81,4 +82,9 @@ func (h *moveHistory) findMidpoint(at Instant) (float64, bool) {
 		}
 	}
 	return 0, false
+}
+
+// matchesSince reports whether predicate holds for start, or for the time of a later move.
+func (h *moveHistory) matchesSince(start Instant, predicate func(Instant) bool) bool {
+	return predicate(start) || slices.ContainsFunc(h.moves, func(m move) bool { return m.at > start && predicate(m.at) })
 }

@@ -1,9 +1,6 @@
 package liveness
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // VendorSet has one bit per vendor.
 type VendorSet uint32
@@ -134,15 +131,17 @@ func (v *Vote) isSupersededBy(other *Vote, tolerance float64) bool {
 		}
 		return !isOtherKnown || !isKnown || other.getGap(v, otherValue, value, tolerance) <= gap/2
 	}
-	// validAt is a lower bound, so other may have been nearest at a later move.
-	return wasNearer(validAt) || slices.ContainsFunc(other.moves.moves, func(m move) bool { return m.at > validAt && wasNearer(m.at) })
+	return other.moves.matchesSince(validAt, wasNearer)
 }
 
-// isCrossedBy reports whether other rejects the whole book of v, and was on its opposite side when v was last valid.
+// isCrossedBy reports whether other rejects the whole book of v, and has been on its opposite side since v was last valid.
 // v may then have frozen in the middle of a move that fell between two observations of other.
 func (v *Vote) isCrossedBy(other *Vote, tolerance float64) bool {
-	otherValue, isKnown := other.findValue(v.getValidAt(other))
-	return isKnown && (otherValue > v.Value) != (other.Value > v.Value) && other.getGap(v, other.Value, v.Value, tolerance) > 0
+	wasOpposite := func(at Instant) bool {
+		otherValue, isKnown := other.findValue(at)
+		return isKnown && (otherValue > v.Value) != (other.Value > v.Value)
+	}
+	return other.getGap(v, other.Value, v.Value, tolerance) > 0 && other.moves.matchesSince(v.getValidAt(other), wasOpposite)
 }
 
 func (v *Vote) getLogJumpSum() float64 {
