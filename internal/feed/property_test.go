@@ -119,20 +119,25 @@ func (c *randomCase) isHiddenByWideBooks(test *bookTest, pairIndex int, price fl
 	if c.config.Spreads == market.SpreadsNarrow {
 		return false
 	}
+	insideCount, outsideCount := c.countRightBooks(test, pairIndex, price, "live", "quiet", "superseded")
+	if insideCount+outsideCount == 0 && c.downtime > 0 {
+		// A change during the downtime is dated at its start, so the only right books can be overdue.
+		insideCount, outsideCount = c.countRightBooks(test, pairIndex, price, "overdue")
+	}
+	return insideCount > 0 && (outsideCount == 0 || c.hasCrashed(test, pairIndex))
+}
+
+// countRightBooks counts the books of right vendors in countedStates, by whether they contain price.
+func (c *randomCase) countRightBooks(
+	test *bookTest, pairIndex int, price float64, countedStates ...string,
+) (insideCount, outsideCount int) {
 	states := map[string]string{}
 	for _, quote := range test.feed.Inspect().Pairs[pairIndex].Quotes {
 		states[quote.Source] = quote.State.String()
 	}
 
-	currentStates := []string{"live", "quiet", "superseded"}
-	if c.downtime > 0 {
-		// A change during the downtime is dated at its start.
-		currentStates = append(currentStates, "overdue")
-	}
-
-	var insideCount, outsideCount int
 	for index, vendor := range c.vendors {
-		if vendor.isFaulty || !slices.Contains(currentStates, states[fmt.Sprint("v", index)]) {
+		if vendor.isFaulty || !slices.Contains(countedStates, states[fmt.Sprint("v", index)]) {
 			continue
 		}
 		// The margin covers the noise of a conversion rate.
@@ -144,7 +149,7 @@ func (c *randomCase) isHiddenByWideBooks(test *bookTest, pairIndex int, price fl
 			outsideCount++
 		}
 	}
-	return insideCount > 0 && (outsideCount == 0 || c.hasCrashed(test, pairIndex))
+	return insideCount, outsideCount
 }
 
 // hasCrashed reports whether the true price of a pair has been 2% from its present value in the last 10 minutes of the case.
@@ -236,18 +241,24 @@ func TestPairFrozenAtEveryVendorHasNoPriceAfterFourMinutesOrARestart(t *testing.
 
 // In this case one of the two vendors of the rate is 76 bps low, and biases the pairs too.
 func TestDisputedRateConvertsNoDispersedPrice(t *testing.T) {
-	requireNoWrongPriceAtSeed(t, 50433)
+	requireNoWrongPriceAtSeed(t, 50433, (*randomCase).addWrongVendor)
 }
 
 // In this case a rate has one vendor, so its book and a wider converted one are one vote. The third vendor is 108 bps high.
 func TestMergedVoteAcceptsNoPriceOutsideItsBooks(t *testing.T) {
-	requireNoWrongPriceAtSeed(t, 50123)
+	requireNoWrongPriceAtSeed(t, 50123, (*randomCase).addWrongVendor)
 }
 
-func requireNoWrongPriceAtSeed(t *testing.T, seed uint64) {
+// In these cases two vendors freeze their rate before a depeg, and keep some converted books active.
+func TestFrozenRatesOfTwoVendorsConvertNoWrongPrice(t *testing.T) {
+	requireNoWrongPriceAtSeed(t, 70106, (*randomCase).addStoppedVendors)
+	requireNoWrongPriceAtSeed(t, 70249, (*randomCase).addStoppedVendors)
+}
+
+func requireNoWrongPriceAtSeed(t *testing.T, seed uint64, addFaults func(*randomCase)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := drawCase(seed)
-		c.addWrongVendor()
+		addFaults(c)
 		var result propertyResult
 		c.runRounds(t, func(test *bookTest, round int, prices []chain.Price) {
 			require.Empty(t, result.addRound(c, test, prices), "round %d", round)

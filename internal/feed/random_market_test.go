@@ -34,6 +34,8 @@ type randomVendor struct {
 	latency    time.Duration
 	// failsAt is zero for a vendor without an outage.
 	failsAt time.Time
+	// partialFreezeIndex is the index in Config.Faults of a freeze of some of the vendor's pairs, or 0.
+	partialFreezeIndex int
 }
 
 // randomCase is a market with thin and pegged pairs, crashes and a depeg, and one validator with 3 to 5 vendors.
@@ -182,9 +184,13 @@ func (c *randomCase) addStoppedVendors() {
 		fault := faults[c.random.IntN(len(faults))]
 		fault.Vendors = []int{index}
 		fault.Start = start
-		if c.random.IntN(5) > 0 {
-			c.config.Faults = append(c.config.Faults, fault)
+		if c.random.IntN(5) == 0 {
+			continue
 		}
+		if fault.PairFraction > 0 {
+			c.vendors[index].partialFreezeIndex = len(c.config.Faults)
+		}
+		c.config.Faults = append(c.config.Faults, fault)
 	}
 }
 
@@ -254,14 +260,26 @@ func (v randomVendor) newListing(test *bookTest, vendorIndex int) ([]string, quo
 		}
 	}
 
-	rate := 1.0
+	// A freeze of the vendor's own rate leaves its other books right. At the frozen rate they would be active and wrong in a depeg.
+	var frozenIndexes []int
+	if v.partialFreezeIndex > 0 {
+		frozenIndexes = test.market.FaultPairs(v.partialFreezeIndex)
+	}
+	isRateFrozen := slices.Contains(frozenIndexes, rateIndex)
+
+	ownRate, trueRate := 1.0, 1.0
 	rateView := test.market.NewView(vendorIndex, 0)
 	return symbols, func(index int, quote *market.Quote) {
 		if index == 0 && v.isConverted {
 			rateQuote := rateView.ComputeQuotes(time.Now())[rateIndex]
-			rate = cmp.Or((rateQuote.Bid+rateQuote.Ask)/2, rate)
+			ownRate = cmp.Or((rateQuote.Bid+rateQuote.Ask)/2, ownRate)
+			trueRate = test.market.TruePrices(time.Now())[rateIndex].Float64()
 		}
 		if symbols[index] != test.pairs[index] {
+			rate := ownRate
+			if isRateFrozen && !slices.Contains(frozenIndexes, index) {
+				rate = trueRate
+			}
 			quote.Bid /= rate
 			quote.Ask /= rate
 		}
