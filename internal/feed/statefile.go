@@ -25,21 +25,26 @@ import (
 // The state file holds the histories of the planned quotes. To the rules of package liveness, a restart is then a gap in the
 // observations since the last save: it neither renews a frozen quote nor discards a recent change.
 //
-// The file is one disk frame with stateMagic, the wall time and the uptime of the system in nanoseconds, the sources,
-// and the agreements of the rates.
+// The file is one disk frame with stateMagic, the wall time and the uptime of the system in nanoseconds, Options.StateOwner,
+// the sources, and the agreements of the rates.
 const (
 	stateFileName  = "quotes.bin"
 	stateMagic     = "oracle quotes 1\n"
 	stateHeadBytes = len(stateMagic) + 16
 	// minSaveInterval bounds the cost at short periods. After a crash, a change is dated up to one interval too early.
 	minSaveInterval = 15 * time.Second
+	// idleCheckInterval applies while a save waits for the end of a round.
+	idleCheckInterval = 100 * time.Millisecond
 	// unknownDowntime exceeds every default timeout. It applies if the file is dated further ahead than a skewed clock explains.
 	unknownDowntime = 24 * time.Hour
 	// maxAgreementDowntime bounds the time in which a vendor of a rate may have shown a depeg, and failed, without being observed.
 	maxAgreementDowntime = 4 * time.Minute
 )
 
-var errInvalidState = errors.New("the file has a valid checksum and an unknown format")
+var (
+	errInvalidState = errors.New("the file has a valid checksum and an unknown format")
+	errOtherOwner   = errors.New("the file was saved by a validator with another public key")
+)
 
 // computeStateKey changes with every setting that could make an unchanged market look changed.
 // The request has the API key, because a broker's quotes depend on the account.
@@ -72,17 +77,44 @@ func computeDowntime(wallElapsed, uptimeElapsed time.Duration) time.Duration {
 	return max(wallElapsed, uptimeElapsed)
 }
 
-// runSaver returns when ctx ends. It saves midway between two samples, so that it delays no agreement.
+// runSaver returns when ctx ends. It saves midway between two samples, or later if the round is slow, so that its syncs delay no vote.
 func (f *Feed) runSaver(ctx context.Context) {
 	period := f.schedule.period
 	for ctxtime.Sleep(ctx, max(minSaveInterval, period)-period/2) {
 		f.mutex.Lock()
 		phase := time.Until(f.schedule.expectedAt.Add(period/2)) % period
 		f.mutex.Unlock()
-		if ctxtime.Sleep(ctx, (phase+period)%period) {
+		if ctxtime.Sleep(ctx, (phase+period)%period) && f.waitUntilIdle(ctx) {
 			f.saveState()
 		}
 	}
+}
+
+// waitUntilIdle returns false if ctx ends first.
+func (f *Feed) waitUntilIdle(ctx context.Context) bool {
+	for !f.isIdle() {
+		if !ctxtime.Sleep(ctx, idleCheckInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// isIdle reports whether no round is in progress or due within a quarter of a period. A halted network counts as idle.
+func (f *Feed) isIdle() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	period, sampledAt := f.schedule.period, f.schedule.sampledAt
+	isInProgress := sampledAt.After(f.publishedAt) && time.Since(sampledAt) < max(minSaveInterval, period)
+	untilSample := time.Until(f.schedule.expectedAt)
+	return !isInProgress && (untilSample >= period/4 || untilSample < -period)
+}
+
+// RecordPublication ends the rounds that were sampled until at. The history is not saved during a round.
+func (f *Feed) RecordPublication(at time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.publishedAt = at
 }
 
 // saveState logs the first of consecutive failures. The previous file then stays, which is only a longer gap.
@@ -117,6 +149,7 @@ func (f *Feed) encodeState(buffer []byte, now time.Time) []byte {
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, stateMagic...), uint64(now.UnixNano()))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(readUptime()))
 	encoder := &liveness.Codec{Data: buffer, SavedAt: toInstant(now)}
+	encoder.CodeString(&f.stateOwner)
 	encoder.CodeCount(new(len(f.sources)), maxSourceCount)
 	for _, saved := range f.sources {
 		encoder.CodeString(new(saved.computeStateKey()))
@@ -179,6 +212,8 @@ func (f *Feed) decodeState(frame []byte, now time.Time) error {
 	downtime := computeDowntime(now.Sub(savedTime), readUptime()-savedUptime)
 
 	decoder := &liveness.Codec{Data: data[stateHeadBytes:], SavedAt: toInstant(now).Add(-downtime), IsDecoder: true}
+	var owner string
+	decoder.CodeString(&owner)
 	tables := decodeMap(decoder, decodeTable)
 	agreements := decodeMap(decoder, func(decoder *liveness.Codec, _ string) (agreement liveness.Agreement) {
 		decoder.CodeAgreement(&agreement)
@@ -186,6 +221,10 @@ func (f *Feed) decodeState(frame []byte, now time.Time) error {
 	})
 	if decoder.IsInvalid || len(decoder.Data) > 0 {
 		return errInvalidState
+	}
+	if owner != f.stateOwner {
+		// A vendor may serve another validator from another cache, and the difference would count as a change.
+		return errOtherOwner
 	}
 
 	if downtime <= maxAgreementDowntime {

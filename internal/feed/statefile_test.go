@@ -138,6 +138,72 @@ func TestStateOfAnotherEndpointIsNoEvidence(t *testing.T) {
 	})
 }
 
+// The vendors serve the first validator a live market at 100, and the second a book that has long been frozen at 125.
+func TestStateOfAnotherValidatorIsNoEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const copiedAt = 3*time.Minute + 2*restartPeriod
+		vendor := switchAfter(copiedAt, serveEachMinute(time.Hour), serveConstant("BTC-USD", 125))
+		r := startRestartTest(t, vendor, vendor)
+		r.sampleUntil(copiedAt)
+		r.options.StateOwner = "second"
+		r.restartFeed(time.Second)
+		requireRounds(t, r.feed, "BTC-USD", 0, 0, 0)
+
+		r.stop()
+		require.Contains(t, r.log.String(), errOtherOwner.Error())
+	})
+}
+
+// The backup has a live pair at 100. It then changes again and freezes, and is unpriced when the backup is restored.
+func TestRestoredBackupIsNoEvidence(t *testing.T) {
+	for _, restoredAt := range []time.Duration{9*time.Minute + restartPeriod, 30 * time.Minute, 48 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startRestartTest(t, serveEachMinute(5*time.Minute), serveEachMinute(5*time.Minute))
+			r.sampleUntil(3*time.Minute + 2*restartPeriod)
+			backup, err := os.ReadFile(r.getPath())
+			require.NoError(t, err)
+			r.sampleUntil(9 * time.Minute)
+			r.stop()
+
+			time.Sleep(restoredAt - time.Since(virtualStart))
+			require.NoError(t, os.WriteFile(r.getPath(), backup, disk.FileMode))
+			r.startFeed()
+			requireRounds(t, r.feed, "BTC-USD", 0, 0, 0)
+		})
+	}
+}
+
+// Each round is published after roundDuration. The last quarter of a period is left to the next round.
+func TestHistoryIsNotSavedDuringARound(t *testing.T) {
+	isSavedByRoundDuration := map[time.Duration]bool{time.Second: true, 2550 * time.Millisecond: true, 3550 * time.Millisecond: false}
+	for roundDuration, isSaved := range isSavedByRoundDuration {
+		synctest.Test(t, func(t *testing.T) {
+			r := startRestartTest(t, serveBitcoin(100), serveBitcoin(100))
+			saveCount := 0
+			for range 20 {
+				r.feed.Sample([]string{"BTC-USD"})
+				time.Sleep(roundDuration)
+				require.NoFileExists(t, r.getPath(), "rounds of %s", roundDuration)
+				r.feed.RecordPublication(time.Now())
+				time.Sleep(restartPeriod - roundDuration)
+				if err := os.Remove(r.getPath()); err == nil {
+					saveCount++
+				}
+			}
+			require.Equal(t, isSaved, saveCount >= 4, "rounds of %s", roundDuration)
+		})
+	}
+}
+
+func TestHistoryIsSavedDuringAHalt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRestartTest(t, serveBitcoin(100), serveBitcoin(100))
+		r.feed.Sample([]string{"BTC-USD"})
+		time.Sleep(2 * minSaveInterval)
+		require.FileExists(t, r.getPath())
+	})
+}
+
 func TestStateFromTheFutureIsNoEvidence(t *testing.T) {
 	for clockStep, expected := range map[time.Duration]float64{15 * time.Second: 100, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {

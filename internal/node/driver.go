@@ -102,12 +102,17 @@ func (d *driver) run(ctx context.Context) error {
 		d.feed.WaitUntilRefreshed()
 		// On one core, the other readers that the same poll made runnable join this batch.
 		runtime.Gosched()
+		stepStartedAt := time.Now()
 		inputs = d.inbox.drain(inputs)
 		d.applyInputs(inputs)
 		now := d.readClocks()
 		output := d.machine.Advance(now)
 		if err := d.performOutput(output); err != nil {
 			return err
+		}
+		if len(output.Rounds) > 0 {
+			// A sample of this step belongs to the next round.
+			d.feed.RecordPublication(stepStartedAt)
 		}
 		if len(inputs) > 0 {
 			followUpAt = now.Monotonic + statusFollowUpDelay

@@ -73,6 +73,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if d.feed,
 		err = feed.New(h.Config.Feed, feed.Options{
 		Period: h.Genesis.Period(), Logger: options.Logger, Registry: registry, StateDirectory: h.DataDirectory,
+		StateOwner: h.Key.PublicKey().String(),
 	}); err != nil {
 		return err
 	}
