@@ -239,3 +239,41 @@ func TestBacklogWithoutTimestampsIsDatedAtThePause(t *testing.T) {
 		requirePrice(t, 0, g.sampleAt(resumeAt+2*time.Second))
 	})
 }
+
+const lastOrderAt = 10*time.Minute + 16*time.Second
+
+// startBeforeLastOrder returns 16 s before the last order of two quiet books, which date it by a clock that is 15 s ahead of the
+// local one. The busy third falls to 80 two seconds after that order.
+func startBeforeLastOrder(t *testing.T) *restartTest {
+	formatEntry := func(price float64, orderedAt time.Duration) map[string]any {
+		return map[string]any{"price": price + orderedAt.Seconds()*1e-6, "time": virtualStart.Add(orderedAt + 15*time.Second)}
+	}
+	quiet := serveQuotes(func() map[string]any {
+		elapsed := time.Since(virtualStart)
+		orderedAt := min(lastOrderAt, elapsed.Truncate(lastOrderAt/7))
+		return map[string]any{"BTC-USD": formatEntry(100, orderedAt), "OTHER-USD": formatEntry(5, elapsed)}
+	})
+	vendors := MockVendors{"a": quiet, "b": quiet, "c": switchAfter(lastOrderAt+2*time.Second, serveBitcoin(100), serveBitcoin(80))}
+
+	const keys = "\nprice_path = 'price'\ntimestamp_path = 'time'"
+	r := &restartTest{t: t, config: ParseConfig(t, FormatSources("a"+keys, "b"+keys, "c"))}
+	r.options = Options{Period: gapPeriod, Transport: HandlerTransport{vendors}, StateDirectory: t.TempDir()}
+	r.startFeed()
+	r.sampleUntil(10*time.Minute - gapPeriod)
+	requireRounds(t, r.feed, "BTC-USD", 100)
+	return r
+}
+
+func TestOrdersBeforeAFallDoNotOutvoteItBesideASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requireRounds(t, startBeforeLastOrder(t).feed, "BTC-USD", 0, 0, 0)
+	})
+}
+
+func TestOrdersInADowntimeDoNotOutvoteALaterFallBesideASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startBeforeLastOrder(t)
+		r.restartFeed(20 * time.Second)
+		requireRounds(t, r.feed, "BTC-USD", 0, 0, 0)
+	})
+}
