@@ -33,7 +33,9 @@ func (f *Feed) getGrace(current *source) time.Duration {
 
 // newSourceReader requires f.mutex and the mutex of the source's table.
 func (f *Feed) newSourceReader(current *source, now time.Time) sourceReader {
-	timing := liveness.Timing{Now: toInstant(now), Window: f.getWindow(current), Grace: f.getGrace(current), IsStream: current.client != nil}
+	timing := liveness.Timing{
+		Now: toInstant(now), Window: f.getWindow(current), Grace: f.getGrace(current), IsStream: current.client != nil,
+	}
 	reader := sourceReader{
 		Reader: current.table.NewReader(timing), wallTime: now, maxObservationAge: f.schedule.getMaxAge(&current.history),
 		sourceAge: timing.Now.Sub(current.table.ObservedAt), expiredState: liveness.StateExpired,
