@@ -26,8 +26,9 @@ const (
 const (
 	// maxConcurrentReads bounds the reads other than that of the latest round. Further ones wait.
 	maxConcurrentReads = 32
-	// maxReadConnections adds the read of the latest round and a background task.
-	maxReadConnections = maxConcurrentReads + 2
+	// maxReadConnections adds the read of the latest round, a probe, the poll of the views and one check of each
+	// kind. With fewer, slow history would keep the latest round waiting for a connection.
+	maxReadConnections = maxConcurrentReads + 3 + int(checkKindCount)
 	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
 	maxConcurrentConnects = 512
 )

@@ -18,6 +18,7 @@ const (
 	repeatedBranchCheck
 	forkClaimCheck
 	handoverCheck
+	checkKindCount
 )
 
 // checkKey identifies the one check of a kind that runs for an endpoint.
