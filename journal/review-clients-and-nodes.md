@@ -297,3 +297,39 @@ The gateway, subscriptions, views, last prices, reads by time, averages and the 
 - The list is not saved. A process that exits before a repeated check succeeds, such as `oracle price`, keeps the other branch's checkpoint without an alarm.
 - A header that an endpoint refuses for good blocks that endpoint's later postponed checks.
 - After 1,024 failed checks, a header can be evicted before every endpoint has answered for it.
+
+## Review of the list of postponed checks
+
+Another reviewer read 311db72 and c41f07d in both SDKs. A missed alarm did not count, because a fork needs a faulty third.
+**The pass was not clean:** it found one stall in Go, which is older than the list. It found no wrong or outdated price, no false alarm,
+no unbounded memory, requests or goroutines, no data race and no process that fails to exit. The fix is unreviewed.
+
+| Severity | SDK | Fault | Test |
+|---|---|---|---|
+| Low | Go | An endpoint had 34 connections: 32 for history, one for the latest round and one for background work. A branch check and a repeated one take two. If an honest endpoint's history hung, the latest read then waited for a connection until a request timed out (5 s by default) | `TestHistoryReadsAndBranchChecksLeaveAConnectionForTheLatestRound` |
+
+The test fails without the fix. The limit now counts the probe, the poll of the views and each `checkKind`, which gives 39, and follows a new kind by itself.
+Removing the limit was the other option, not built: a dial outlives its request, so only the limit bounds them. TypeScript sets no limit on connections.
+
+### Tested without a finding
+
+| Suspicion | Test | Result |
+|---|---|---|
+| A postponed check now raises the alarm itself, so an authentic round of another height could be taken for a fork | `TestAuthenticRoundOfAnotherHeightRaisesNoAlarm`, and in `branch-check-isolation.test.ts`: each round answers for each postponed header, across two handovers and skipped rounds | No alarm. The Go test fails without `CheckSameChain` in `compareRound` |
+| Each subscription starts its own repeated check, or `Close` waits for it | `TestSubscriptionsShareOneRepeatedBranchCheck`: 50 subscriptions, hung history | One repeated request. Five runs with the race detector |
+| A hung check keeps a Node.js process alive | "a process exits although its branch checks hang" | It exits by itself; the checks end after `requestTimeoutMs` |
+| A full list floods the honest endpoint after a failover | One run in Go: 1,144 refused checks, then 40 rounds from another endpoint | 1,025 checks in all. The slowest latest read took 6.5 ms |
+| A full list lets a lying endpoint occupy the event loop with pairing checks | One run in TypeScript: 1,100 refused checks, then a forged answer to each | Reads from the honest endpoint took 71 to 116 ms, against 61 to 76 ms |
+
+### Differences between the SDKs
+
+These were read, not tested. None gives a wrong price without a fork.
+
+| Answer to a branch check | Go | TypeScript |
+|---|---|---|
+| Forged, in a read's own check | The attempt fails | The read continues, and the check is postponed |
+| An authentic round that neither matches nor contradicts | The attempt fails; a repeated check is answered | Passed, since a lying endpoint could as well send the trusted round |
+| Not published, as from a lagging backend behind a load balancer | Postponed | An empty range passes |
+
+`docs/sdk.md` now lists the ways to miss a fork. Beside the limits above, a read checks only the checkpoint that it started from, although a
+concurrent read may advance it, and a round older than the checkpoint causes no request. Nothing was built for them.
