@@ -337,3 +337,35 @@ Each part is now cached until its next event. A step of the busiest vendor takes
 | `memory` | The node's metric; or the kernel's peak | The kernel's, against the documented machine. That is 10 times the usual peak, so a slow leak still passes |
 | `cold-start` | Loosen `warm-up`; or split it | Split, with the same limits. Without history, a quiet book and one that froze an hour ago send the same bytes, so no correct feed can hold this row. As one row it would hide a failure to restore the history |
 | `validity` | | A rehearsal violated it in round 12, which spanned the Byzantine 32% and then a duplicated key of 29%. The judge took both for faulty, although the second fault began 4 s after the seal. A report is now honest if its member was so until the first honest reveal |
+
+## Run of b33540d on 168 machines
+
+Run once, with the same setup and the longer schedule. No machine was lost, no log held a panic, and every row had a case. **Neither network passed:** 38 of 42 rows held at 30 s, and 35 at 3 s.
+Agreement, validity, order, durability, `counting`, `rotation`, `warm-up` and `memory` (86 MB at most) held in both. So did accuracy, with a largest error of 42.3 bps, and `deadline` at 30 s.
+
+| Row | Violations, 30 s | 3 s | Cause |
+|---|--:|--:|---|
+| `no-guess`, `abstention` | 400, 120 | 0 | **Round 21 priced every pair 9 s after all vendors had frozen.** A source's timeout had the floor of a quote's, 4/5 of a period, so a whole stream could be silent for 24 s. The loopback rehearsals had no clock step, and so no round of 30 s in the freeze |
+| `isolation` | 0 | 222 | At one client, 563 reads ended together with a stale round, after up to 5.6 s, and 4 s after the gateways had a fresh one. They probably joined one fetch that had begun in a halt, and waited for the hanging endpoint. Not reproduced |
+| `recovery` | 0 | 11 | Two wiped members caught up at 2 to 11 rounds a second beside the Byzantine third, and served old rounds after their 11 s of excuse. Their machines were 96% and 82% busy, of which the node took 13% |
+| `deadline` | 0 | 92 | 66 nodes in round 10, which took 2,934 ms in the upgrade. 25 under Byzantine members, the known miss: 9 late rounds, 15 late nodes and 1 skipped round. Round 130 was skipped: its parent came 7.3 s after the Byzantine third ended, and members waited for round 131. No backlog violated the row |
+| `inclusion` | 1 | 2 | At 30 s, a reveal was 354 ms late while 30% were paused. Round 11 left 3 members unsealed in the upgrade. **Round 131 left 23 unsealed:** 23 members had committed for the old round 129 at its height, 0.8 s before the others committed for 131. `counting` cannot see a commit for another round |
+| `sampling` | 0 | 3 | Spreads of 1,006 to 1,175 ms: one in the upgrade, and two under loss and floods. Not traced further |
+| `coverage` | 0 | 2 | 27 of 26,400 results against a limit of 26, and 9 pairs in a round with 71% counted and three vendors frozen |
+| `cold-start` | 4 | 47 | 3.2% and 2.3% of the results, as no history exists after the upgrade |
+
+| CPU of the median host | Busy | Nodes of 3 s and 30 s | Market | Steal |
+|---|--:|--:|--:|--:|
+| No fault | 30% | 5 and 3% | 9% | 1% |
+| Floods and 2% loss | 53% | 8 and 3% | 8% | 4% |
+| Both networks' rounds and a restart batch | 82% | 11 and 9% | 7% | 14% |
+
+The rest is not attributed, and includes the kernel and the virtual network's tunnel.
+
+| Slowest due rounds | First client, last healthy node | Faults |
+|---|---|---|
+| 1, at 30 s | 3,795 and 5,168 ms | The upgrade |
+| 8, 9 and 10, at 30 s | 3,105, 2,667 and 2,536 ms; up to 3,882 ms | 20% Byzantine, 2% loss, and 12% paused or starved |
+| 106, 105 and 104, at 3 s | 4,085, 4,027 and 4,007 ms; up to 4,636 ms | The same. Round 104 started on time, and the others 1.1 s late behind it |
+
+Round 12 of 30 s came 7 s after the Byzantine third ended, instead of 21.
