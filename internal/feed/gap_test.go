@@ -2,6 +2,8 @@ package feed
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 const (
@@ -275,5 +278,27 @@ func TestOrdersInADowntimeDoNotOutvoteALaterFallBesideASlowClock(t *testing.T) {
 		r := startBeforeLastOrder(t)
 		r.restartFeed(20 * time.Second)
 		requireRounds(t, r.feed, "BTC-USD", 0, 0, 0)
+	})
+}
+
+// The local clock is 10 s slow, which hides from a new process that two streams are 8 s late.
+func TestRestartDoesNotHideALagBesideASlowClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lagsAt, restartAt, crashAt = 5 * time.Minute, 7 * time.Minute, 10 * time.Minute
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex < 2 && elapsed > lagsAt {
+				elapsed -= 8 * time.Second
+			}
+			quote := newStreamQuote(map[bool]float64{false: 100, true: 80}[elapsed > crashAt], elapsed)
+			quote.Timestamp = virtualStart.Add(elapsed + 10*time.Second)
+			return quote
+		})
+		requirePrice(t, 100, g.sampleAt(restartAt))
+
+		// The uptime is not virtual. Without the syncs of saveState, it advances by far less than maxDowntimeError.
+		data := g.feed.encodeState(nil, time.Now())
+		require.NoError(t, os.WriteFile(filepath.Join(g.stateDirectory, stateFileName), disk.AppendFrame(nil, data), disk.FileMode))
+		g.startFeed()
+		requirePrice(t, 0, g.sampleAt(crashAt+5*time.Second))
 	})
 }

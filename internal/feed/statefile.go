@@ -37,6 +37,8 @@ const (
 	idleCheckInterval = 100 * time.Millisecond
 	// unknownDowntime exceeds every default timeout. It applies if the file is dated further ahead than a skewed clock explains.
 	unknownDowntime = 24 * time.Hour
+	// If both clocks show the same downtime within maxDowntimeError, the system has not rebooted, and its uptime is exact.
+	maxDowntimeError = time.Second
 	// maxAgreementDowntime bounds the time in which a vendor of a rate may have shown a depeg, and failed, without being observed.
 	maxAgreementDowntime = 4 * time.Minute
 )
@@ -209,9 +211,13 @@ func (f *Feed) decodeState(frame []byte, now time.Time) error {
 	}
 	savedTime := time.Unix(0, int64(binary.LittleEndian.Uint64(data[len(stateMagic):])))
 	savedUptime := time.Duration(binary.LittleEndian.Uint64(data[len(stateMagic)+8:]))
-	downtime := computeDowntime(now.Sub(savedTime), readUptime()-savedUptime)
+	uptimeElapsed := readUptime() - savedUptime
+	downtime := computeDowntime(now.Sub(savedTime), uptimeElapsed)
 
 	decoder := &liveness.Codec{Data: data[stateHeadBytes:], SavedAt: toInstant(now).Add(-downtime), IsDecoder: true}
+	if (now.Sub(savedTime) - uptimeElapsed).Abs() < maxDowntimeError {
+		decoder.ExactSavedAt = toInstant(now).Add(-uptimeElapsed)
+	}
 	var owner string
 	decoder.CodeString(&owner)
 	tables := decodeMap(decoder, decodeTable)

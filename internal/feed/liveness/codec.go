@@ -13,6 +13,8 @@ type Codec struct {
 	Data []byte
 	// SavedAt is the instant of the encoding, on the clock of the present process.
 	SavedAt Instant
+	// ExactSavedAt is the instant of the encoding if a decoder knows it exactly, and otherwise zero. Its SavedAt is a lower bound.
+	ExactSavedAt Instant
 	// IsDecoder selects the direction. A decoder sets IsInvalid if Data is too short or has a value out of range.
 	IsDecoder, IsInvalid bool
 }
@@ -126,7 +128,7 @@ func (c *Codec) codeTimestamp(timestamp *time.Time) {
 	}
 }
 
-// CodeSource omits the delays, which a step of the wall clock between two processes would falsify. A decoder requires a zero value.
+// CodeSource omits what depends on the wall clock, which may step between two processes. A decoder requires a zero value.
 func (c *Codec) CodeSource(s *Source) {
 	c.codeInstants(&s.change.after, &s.change.seenAt, &s.stalledUntil, &s.refutedAt)
 	for scale := range s.measuredAt {
@@ -135,6 +137,22 @@ func (c *Codec) CodeSource(s *Source) {
 	c.codeDurations(&s.timeout)
 	c.codeFlags(&s.keepsTimestamps, &s.change.isInGap)
 	c.codeSilences(&s.silences)
+	c.codeDelayMeter(&s.delayMeter)
+}
+
+// codeDelayMeter keeps a restart from hiding a lag. A decoder discards m without ExactSavedAt, whose error would count as a lag.
+func (c *Codec) codeDelayMeter(m *delayMeter) {
+	relativeOffset := m.minOffset - time.Duration(c.SavedAt)
+	c.codeDurations(&relativeOffset)
+	c.codeInstants(&m.offsetAt, &m.disagreedAt)
+
+	switch {
+	case !c.IsDecoder:
+	case c.ExactSavedAt == 0:
+		*m = delayMeter{}
+	default:
+		m.minOffset = relativeOffset + time.Duration(c.ExactSavedAt)
+	}
 }
 
 // CodeQuote encodes a quote that has an observation, or decodes into a zero value.

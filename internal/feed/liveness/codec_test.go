@@ -56,7 +56,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 
 	encoder := &Codec{SavedAt: Instant(time.Hour)}
 	codeHistories(encoder, &saved)
-	decoder := &Codec{Data: encoder.Data, SavedAt: encoder.SavedAt, IsDecoder: true}
+	decoder := &Codec{Data: encoder.Data, SavedAt: encoder.SavedAt, ExactSavedAt: encoder.SavedAt, IsDecoder: true}
 	codeHistories(decoder, &restored)
 	require.False(t, decoder.IsInvalid)
 	require.Empty(t, decoder.Data)
@@ -65,6 +65,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.ObservedAt = 0
 	saved.source.SymbolCount = 0
 	saved.source.delay = delay{}
-	saved.source.delayMeter = delayMeter{}
+	saved.source.delayMeter.agreedWallOffset = 0
+	saved.source.delayMeter.hasAgreed = false
 	require.Equal(t, saved, restored)
 }
