@@ -1,6 +1,6 @@
 # The history of the quotes: restarts, short histories, clocks and pauses
 
-[The fourth review](review-sampling.md#fourth-review) changed the rules below for gaps, short histories and clock steps.
+[The fourth and fifth reviews](review-sampling.md#fourth-review) changed the rules below for gaps, short histories and clock steps.
 
 ## Problem
 

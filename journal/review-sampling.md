@@ -256,3 +256,76 @@ The third review's fixes had no counterexample, by reading and at those seeds. S
 The test derives a vendor's USDT books from its own frozen rate, so in a depeg two vendors are active and wrong together, which is the first listed limit.
 
 Between two polls, two quiet books can still freeze at a price that the market visits and leaves, if the busy vendor ends on the side where it began. That is the input of two vendors that move first.
+
+## Fifth review
+
+This pass read the fourth's fixes. It was not clean: eight inputs gave a wrong price with narrow books and default settings.
+They are in `gap_test.go` and `statefile_test.go`, and each failed before its fix. These fixes have had no review.
+
+### Wrong prices
+
+| Input | Result | Cause | Change |
+|---|---|---|---|
+| Two quiet books freeze at 90 in a fall to 85; the busy third is sampled at 85, and recovers | 90 for 100 | Only the side at the book's last order was compared | So is each later move |
+| Two quiet books freeze at 97 in a fall to 95, which two busy ones show | 96 for 95 | Crossed books kept their votes in a dispersed median | Crossed supporters must be a minority |
+| The busy vendor's polls fail for two minutes, in which the price visits 90; two quiet books freeze there | 90 for 100 | For polls, only a restart was a gap | So is an interval over the window plus the grace: 48 s at a period of 30 s |
+| A busy pair freezes 1 s into a pause of 5 minutes; its streams have no timestamps, like Binance's | Priced 5 minutes later | Only a backlog with timestamps was dated back | That condition is deleted |
+| The local clock is 15 s slow; two polled quiet books have an order 2 s before a fall | 100 for 80, for minutes | The order's timestamp was converted by the local clock, which dated it after the fall | It is also compared with the source's fastest update |
+| The same in a downtime | 100 for 80 | A new process may have no faster update | An order in a gap is dated at its start |
+| The local clock is 10 s slow, two streams are 8 s late, and the validator restarts | 100 for 80 | The fastest update was not saved | It is, and is restored if both clocks show the same downtime within 1 s |
+| The file of another validator, to which the vendors serve a live market; this one gets a frozen book | 125 for 100 | The difference between two caches counted as a change | The file names the validator's public key |
+
+The first three are in the wording of the limit on two polls, but a rule could avoid them. The fourth review had accepted the last by argument.
+
+At 240 seeds, before and after all changes (results over 50 bps are all inside wide books):
+
+| Property | Priced | Over 50 bps |
+|---|--:|--:|
+| One wrong vendor | 73.2%, 72.8% | 123, 135 |
+| Stopped vendors (the generator changed too) | 69.1%, 69.3% | 39, 33 |
+| Restart with history | 69.0%, 68.7% | 139, 140 |
+
+The first four fixes together took the first row to 131. They were not measured apart.
+
+### The changed tests
+
+- **Seeds 70106 and 70249 were a fault of the generator.** Two vendors had frozen only some pairs, among them USDT-USD. The test divided their live USD books by that
+  frozen rate, so in a depeg both were active and 6 or 13% off. The feed's own rate was right. Such a book is now converted at the true rate, and both seeds are a test.
+  Seeds 70,000 to 70,399 of the three properties above then had no wrong price outside wide books.
+- **Seed 52 hides no fault.** The only right book contained the price, which is the limit on wide books. The exception was wider than needed: after a crash, an overdue book
+  excused a price that current ones excluded. It now counts only if no right book is current.
+- **`delay_test.go` hides no wrong price.** The removed cases required a delay of 0. A false delay dates a quote back, which can unprice its pair after a jump, and is a stated limit.
+
+### The healthy market
+
+Seed 50005 was no outlier. With three polled vendors at a period of 30 s, minutes 5 to 25 were 99.880% priced at seeds 50,000 to 50,029, and 18 of the 30 missed 99.9%.
+Polls are 8.6, 20.4 and 1 s apart, and a silence is measured as a lower bound, so many quiet quotes passed as busy.
+
+| Variant, each alone | Abstentions in 480,000 |
+|---|--:|
+| Before | 576 |
+| 170 s for each quote that is not busy | 573 |
+| Busy with at most one long silence | 520 |
+| With sparse polls, not busy after one long silence and a repetition in two thirds of the intervals | 537 |
+| The same, with a silence of at least 7 s | 505 |
+| The same, in half of the intervals (kept) | 422 |
+| The same, whatever the repetitions | 353 |
+
+The last would keep a pair that changes at every poll priced for up to 170 s after one stall. On unused seeds (60,000 to 60,029) the kept rule gives 99.912% against 99.881%,
+and 7 seeds still miss, against 19. It gains under 0.1%, and is kept because the mean then meets the target. One freeze in the third quarter of the pairs now takes 60 s instead of 30.
+Most remaining abstentions follow a quote that had never shown a long silence, which is the input of a busy pair that freezes.
+
+### The save
+
+A save began at the midpoint of a period, where a slow round of a 3 s network still votes. It now waits for the round's publication, and does not start in the last quarter
+of a period. A halt counts as idle. While every round takes over three quarters of a period, nothing is saved before a stop, which is a longer gap after a crash.
+
+On one shared local disk the overlap cost little: a synced write of 300 bytes took 0.7 ms at the median, and 0.9 ms beside continuous saves of 0.44 or 4.4 MB, with a p99 of 5 ms in each case.
+A disk with a cap on operations was not measured. A backup that is restored 6 minutes, 27 minutes or 2 days after its save prices no frozen pair.
+
+### What remains
+
+- **A slow local clock can hide a lag.** Two streams that are 8 s late beside a clock that is 10 s slow give 100 for 80 if their first minute was 10 s late: that is the input of two correct
+  clocks, and of timestamps that then step ahead. By reading, so does a lag that lasts through a reboot or a start without history.
+- **The freeze of three vendors in the check** unprices about 44 pairs at each member that has all three, because its other two books are over 100 bps wide. With 74% of the weight counted,
+  one such member of 12 costs the quorum. That abstention is right.
