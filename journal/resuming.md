@@ -26,6 +26,12 @@ The independent check counted 53 missed deadlines at a 3 s period that had no By
 the seal height less than a period after any pulse, and no round is lost. Members that disagree near a threshold are in the same state as when their clocks are on both sides of a round's start:
 ticks of more than W/3 are echoed, and an old pulse is sampled a lead later. Faulty members can withhold their ticks, which delays the first round by the skipped time at most.
 
+## The age of a pulse differs between members
+
+The next check on machines had no backlog, but one split: 23 members had restarted during a halt, so they had seen its last pulse under 3 s before the parent was published, and committed for that round, 5 s old.
+For the other 97 it had expired. A pulse from before the parent now also expires if its round is below the first one that can meet its deadline, which all members read from a quorum's clocks.
+Dropping every such pulse was rejected: if it is for the current round, no new ticks follow, and a 30 s network would wait for up to a period.
+
 ## An earlier grace interval for commits
 
 The interval starts one lead after the pulse, which is 75 to 100 ms after the sample when clocks agree. The argument needs only the time at which a quorum had *sent* its ticks,

@@ -33,6 +33,8 @@ type Pacer struct {
 	// resumeRound is the lowest round to tick by the own clock after resumeParent was published, until resumeEndAt.
 	resumeParent, resumeRound uint64
 	resumeEndAt               time.Duration
+	// expiredPulse preceded the publication of a parent, and was below its resumeRound.
+	expiredPulse uint64
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
@@ -69,6 +71,10 @@ type Progress struct {
 
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time, progress Progress) {
+	if progress.ParentRound != p.resumeParent {
+		p.planResume(wall, progress)
+	}
+
 	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
 	// The ticks that wrong clocks have left behind at many members would add up to a pulse in the future.
 	if p.ownTick > plausibleRound {
@@ -100,8 +106,8 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 // period, usually because the parent had stalled. Its round is past its deadline, and would delay the current one.
 func (p *Pacer) HasPulsed(progress Progress) bool {
 	isInUse := progress.HasCommitted || progress.CommitRound == p.pulse
-	isExpired := !isInUse && p.members.Clock.HasReached(p.pulseAt+p.genesis.Period())
-	return p.pulse > progress.ParentRound && !isExpired
+	isExpired := p.pulse == p.expiredPulse || p.members.Clock.HasReached(p.pulseAt+p.genesis.Period())
+	return p.pulse > progress.ParentRound && (isInUse || !isExpired)
 }
 
 // isStale refuses a quorum for an old round, which faulty ticks can complete after an outage. Faulty ticks and one fast
@@ -155,7 +161,8 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	wall = p.limitToQuorum(wall.Add(offset), progress.ParentRound+1).Add(-offset)
 	round := min(p.getRoundAt(wall.Add(offset)), chain.MaxRound)
 	clock.ScheduleAt(p.toMonotonic(max(round, p.ownTick)+1, wall) - offset)
-	if round < p.findResumeRound(wall, progress) {
+	if round < p.resumeRound && !clock.HasReached(p.resumeEndAt) {
+		clock.ScheduleAt(p.resumeEndAt)
 		return 0
 	}
 	return round
@@ -171,26 +178,23 @@ func (p *Pacer) limitToQuorum(wall time.Time, nextRound uint64) time.Time {
 	return time.UnixMilli(max(quorumWall.UnixMilli(), p.genesis.SampleTimeMs(nextRound)))
 }
 
-// findResumeRound returns the first round that can still meet its deadline if the chain is leaving an outage, and otherwise 0.
-// A later start would make the following rounds late too. It is fixed once per parent, so a clock step skips nothing.
-func (p *Pacer) findResumeRound(wall time.Time, progress Progress) uint64 {
-	clock := p.members.Clock
+// planResume runs once per parent, so a clock step skips nothing. If the chain is leaving an outage, it chooses the first
+// round that can still meet its deadline. A later start would make the following rounds late too.
+func (p *Pacer) planResume(wall time.Time, progress Progress) {
 	timing := p.members.Timing
-	if p.resumeParent != progress.ParentRound {
-		p.resumeParent = progress.ParentRound
-		p.resumeRound = 0
-		// A clock that was ahead at this moment must not withhold the ticks after its correction.
-		p.resumeEndAt = clock.Now + timing.LateRound + timing.Lead
-		if progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
-			p.resumeRound = p.getRoundAt(wall.Add(timing.LateRound))
-		}
+	wall = p.limitToQuorum(wall, progress.ParentRound+1)
+	p.resumeParent = progress.ParentRound
+	p.resumeRound = 0
+	// A clock that was ahead at this moment must not withhold the ticks after its correction.
+	p.resumeEndAt = p.members.Clock.Now + timing.LateRound + timing.Lead
+	if progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
+		p.resumeRound = p.getRoundAt(wall.Add(timing.LateRound))
 	}
 
-	if p.resumeRound == 0 || clock.HasReached(p.resumeEndAt) {
-		return 0
+	// Members that restarted during the outage saw its pulse later than the others, so its age would split the commits.
+	if p.pulse < p.resumeRound {
+		p.expiredPulse = p.pulse
 	}
-	clock.ScheduleAt(p.resumeEndAt)
-	return p.resumeRound
 }
 
 // findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached. Honest

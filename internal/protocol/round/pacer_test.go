@@ -185,3 +185,22 @@ func TestPulseOfARetiredCommitteeEndsWithItsTerm(t *testing.T) {
 	require.EqualValues(t, 100, pacer.Pulse())
 	require.EqualValues(t, 100, pacer.OwnTick())
 }
+
+// A member that has just restarted sees the pulse of round 4 late, while it has expired at the others.
+func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) {
+	for publishedAfter, isUsable := range map[time.Duration]bool{300 * time.Millisecond: true, 1200 * time.Millisecond: false} {
+		pacer := newTestPacer()
+		wall := getWall(4).Add(publishedAfter)
+		for _, peer := range pacer.members.Peers[1:] {
+			peer.Status = &wire.Status{Tick: 4}
+		}
+		pacer.Advance(wall, Progress{IsSealed: true})
+		require.EqualValues(t, 4, pacer.Pulse())
+
+		progress := Progress{ParentRound: 1}
+		pacer.Advance(wall, progress)
+		require.Equal(t, isUsable, pacer.HasPulsed(progress), "%v after the sample time", publishedAfter)
+		progress.CommitRound = 4
+		require.True(t, pacer.HasPulsed(progress), "the quorum may need this member's commit")
+	}
+}
