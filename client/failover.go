@@ -121,10 +121,25 @@ func (f *failover[T]) run(ctx context.Context) (T, error) {
 			if err := f.recordFailure(ctx, result); err != nil {
 				return zero, err
 			}
+			if f.kind == latestRead && !result.needsMoreTime {
+				attempts.Go(func() { f.pollEndpoint(ctx, result.plannedAttempt, results) })
+			}
 		case <-time.After(f.computeHedgeDelay()):
 		}
 	}
 	return zero, errors.Join(f.failures...)
+}
+
+// pollEndpoint repeats a failed attempt after each HedgeDelay, and sends only a success, so it never prolongs the read.
+// Later callers join the read, and a hung endpoint would otherwise hide the end of a halt from them until its timeout.
+func (f *failover[T]) pollEndpoint(ctx context.Context, planned plannedAttempt, results chan<- attemptResult[T]) {
+	for ctxtime.Sleep(ctx, f.client.options.HedgeDelay) {
+		result := f.runAttempt(ctx, planned)
+		if result.err == nil {
+			results <- result
+			return
+		}
+	}
 }
 
 func (f *failover[T]) runAttempt(ctx context.Context, planned plannedAttempt) attemptResult[T] {
@@ -164,7 +179,10 @@ func (f *failover[T]) computeHedgeDelay() time.Duration {
 func (f *failover[T]) recordSuccess(winner *endpoint) {
 	c := f.client
 	c.pool.recordSuccess(winner)
-	for _, e := range f.running[:slices.Index(f.running, winner)] {
+	for _, e := range f.running {
+		if e == winner {
+			return
+		}
 		if time.Since(f.start) >= c.options.HedgeDelay {
 			_ = c.reportFailure(e, errOvertaken)
 		} else {

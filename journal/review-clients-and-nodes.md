@@ -333,3 +333,17 @@ These were read, not tested. None gives a wrong price without a fork.
 
 `docs/sdk.md` now lists the ways to miss a fork. Beside the limits above, a read checks only the checkpoint that it started from, although a
 concurrent read may advance it, and a round older than the checkpoint causes no request. Nothing was built for them.
+
+### A hung endpoint prolonged a halt
+
+The review missed this one, and `oracle-check` on 168 machines found it: at a period of 3 s, 563 reads of one client ended together with a stale round,
+4 s after the honest gateways had a fresh one. The shared request had begun in the halt. It had the honest endpoints' stale answers and waited 5 s for
+the hung one, and every later read joined it. `TestHungEndpointDoesNotProlongAHalt` and `halt-isolation.test.ts` reproduce it, and both fail without the fix.
+
+| Option | Outcome |
+|---|---|
+| Stop waiting soon after a stale answer | Not built. A lying endpoint's stale round would beat a slow honest one |
+| A read that has joined repeats the request if the result is stale | Not built. It still waits for the timeout first, and twice in a halt |
+| While an attempt still runs, ask each failed endpoint again after every hedge delay | Built in both SDKs. Only a success counts, so a poll never prolongs the read |
+
+A halt can still be reported for one hedge delay and one request after its end, if the last attempt fails between two polls. The fix is unreviewed.

@@ -27,8 +27,13 @@ export interface PoolOptions {
   verifyForks: (source: Source) => Promise<void>;
 }
 
+interface Success<Value> {
+  endpoint: Endpoint;
+  value: Value;
+}
+
 /** The attempts of one read that have not ended. */
-type Attempts<Value> = Map<Endpoint, Promise<Failure | { endpoint: Endpoint; value: Value }>>;
+type Attempts<Value> = Map<Endpoint, Promise<Failure | Success<Value>>>;
 
 interface Backoff {
   durationMs: number;
@@ -146,6 +151,7 @@ export class EndpointPool {
   ): Promise<Value> {
     const remainingEndpoints = this.listEndpoints();
     const failures: Failure[] = [];
+    const polls: Promise<Success<Value>>[] = [];
     while (failures.length < this.endpoints.length) {
       const endpoint = remainingEndpoints.shift();
       if (endpoint !== undefined) {
@@ -160,7 +166,7 @@ export class EndpointPool {
       const timers: Promise<"hedge" | "deadline">[] = [];
       if (remainingEndpoints.length > 0) timers.push(sleep(this.options.hedgeDelaysMs[kind], signal).then(() => "hedge"));
       else if (kind !== "range" && failures.some(mayBeFinal)) timers.push(this.#waitForDeadline(signal));
-      const outcome = await Promise.race([...attempts.values(), ...timers]);
+      const outcome = await Promise.race([...attempts.values(), ...polls, ...timers]);
       if (outcome === "hedge") continue;
       if (outcome === "deadline") {
         this.#recordSlowEndpoints([...attempts.keys()]);
@@ -168,15 +174,39 @@ export class EndpointPool {
       }
 
       if ("value" in outcome) {
-        const activeEndpoints = [...attempts.keys()];
+        // An endpoint that was polled has overtaken all running attempts.
+        const activeEndpoints = [...attempts.keys(), outcome.endpoint];
         this.recordSuccess(outcome.endpoint);
         this.#recordSlowEndpoints(activeEndpoints.slice(0, activeEndpoints.indexOf(outcome.endpoint)));
         return outcome.value;
       }
       attempts.delete(outcome.endpoint);
       failures.push(outcome);
+      if (kind === "latest" && failures.length < this.endpoints.length) polls.push(this.#pollEndpoint(outcome, signal, read));
     }
     throw combineFailures(failures);
+  }
+
+  /**
+   * Repeats a failed attempt after each hedge delay, until it succeeds or `signal` aborts. Later callers join the read,
+   * and a hung endpoint would otherwise hide the end of a halt from them until its timeout.
+   */
+  async #pollEndpoint<Value>(
+    failure: Failure,
+    signal: AbortSignal,
+    read: (source: Source) => Promise<Value>,
+  ): Promise<Success<Value>> {
+    const { endpoint } = failure;
+    for (;;) {
+      await sleep(this.options.hedgeDelaysMs.latest, signal);
+      try {
+        return { endpoint, value: await read({ endpoint, signal }) };
+      } catch (error) {
+        // The read reports the newest stale round.
+        if (error instanceof StaleError) failure.error = error;
+        else if (!(error instanceof EndpointError)) throw error;
+      }
+    }
   }
 
   /** Waits for a request timeout without a new term, so that an honest endpoint can finish a long sequence of handovers. */
