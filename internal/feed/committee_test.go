@@ -147,3 +147,29 @@ func TestQuietPairsStayPricedAcrossAPowerLoss(t *testing.T) {
 		require.Less(t, abstentionCount, 40)
 	})
 }
+
+// Every stream freezes every pair shortly before a sample, and still answers pings.
+func TestStreamsThatFreezeShortlyBeforeASamplePriceNothing(t *testing.T) {
+	for _, freezeAge := range []time.Duration{2 * time.Second, 9 * time.Second, 23 * time.Second} {
+		t.Run(freezeAge.String(), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const period = 30 * time.Second
+				config := market.NewStreamingConfig()
+				config.Vendors = 10
+				config.SourcesPerValidator = 5
+				config.Faults = []market.Fault{{
+					Kind: market.KindVendorFreeze, Vendors: allVendors, Timestamps: market.TimestampsFresh,
+					Start: time.Now().Add(3*period - freezeAge),
+				}}
+				c := newCommitteeTest(t, config, period)
+				for index := range 4 {
+					c.members = append(c.members, c.startMember(t, index, ""))
+				}
+
+				require.Less(t, c.countAbstentions(2), 40, "abstentions in 3,200 reports before the freeze")
+				require.Equal(t, 4*config.Pairs, c.countAbstentions(1))
+			})
+		})
+	}
+}
