@@ -260,7 +260,7 @@ Between two polls, two quiet books can still freeze at a price that the market v
 ## Fifth review
 
 This pass read the fourth's fixes. It was not clean: eight inputs gave a wrong price with narrow books and default settings.
-They are in `gap_test.go` and `statefile_test.go`, and each failed before its fix. These fixes have had no review.
+They are in `gap_test.go` and `statefile_test.go`, and each failed before its fix. The fixes of this pass have had no review.
 
 ### Wrong prices
 
@@ -286,6 +286,17 @@ At 240 seeds, before and after all changes (results over 50 bps are all inside w
 | Restart with history | 69.0%, 68.7% | 139, 140 |
 
 The first four fixes together took the first row to 131. They were not measured apart.
+
+### A freeze shortly before a sample
+
+The deployment check found a ninth, which this pass had missed: at a period of 30 s, all 400 pairs were certified 9 s after every stream had frozen. A source's timeout was at least
+4/5 of a period, which only a polled source needs. The accuracy tests poll, and freeze just after a sample, so their figure of 0 hid it.
+
+A stream of 8 or more symbols is now frozen once a heartbeat shows a silence beyond its timeout, and at least 1 s. A stalled link delays the heartbeat too, so it does not count.
+Heartbeats are a second apart, so detection takes up to about 2 s, plus a round trip. With a freeze 2, 9 and 23 s before a sample, 2, 2 and 135 of 1,600 reports were abstentions, and now all are.
+The check's market at 30 s (12 members, 24 rounds) has the same abstentions as before, except in two rounds during a vendor's freeze: 35 against 18, and 83 against 0.
+
+The floor stays for polls, where a cache can repeat a response, and for a freeze of some pairs, whose rule was not measured with a shorter window. Those stay priced for up to about 30 s.
 
 ### The changed tests
 
@@ -328,4 +339,5 @@ A disk with a cap on operations was not measured. A backup that is restored 6 mi
 - **A slow local clock can hide a lag.** Two streams that are 8 s late beside a clock that is 10 s slow give 100 for 80 if their first minute was 10 s late: that is the input of two correct
   clocks, and of timestamps that then step ahead. By reading, so does a lag that lasts through a reboot or a start without history.
 - **The freeze of three vendors in the check** unprices about 44 pairs at each member that has all three, because its other two books are over 100 bps wide. With 74% of the weight counted,
-  one such member of 12 costs the quorum. That abstention is right.
+  one such member of 12 costs the quorum. That abstention is right. On separate machines, the 3 s network lacked 27 of 26,400 results against a limit of 26: 9 in a round of that freeze,
+  with 71% counted, and 16 while 25% were Byzantine, about two minutes after the genesis. Nothing was changed for those.
