@@ -1,0 +1,108 @@
+package sim_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+const (
+	laggingMember = 0
+	// laggingDelay is one way, and gives almost the longest round trip of the budget.
+	laggingDelay = 160 * time.Millisecond
+)
+
+// newLaggingMemberAttack has the other members publish round 2 while laggingMember, which is timely, lacks the faulty reveals.
+// Round 2 starts on clocks that are 15 s behind. Faulty ticks and the fast clock of node 1 start round 3 about 3 s after it,
+// so no tick or commit names the new height before Timing.CatchUp has almost ended.
+func newLaggingMemberAttack() (*sim.Config, *script) {
+	const fastNode, fastClockLead = 1, 11400 * time.Millisecond
+	config, s := networkSize{cappedMemberCount, 4000, 99}.newAttack()
+	config.Rounds = 3
+	config.TimelyDelay = laggingDelay + 5*time.Millisecond
+	config.MaxClockOffset = clockLag
+	config.ClockOffsets = slices.Repeat([]time.Duration{-clockLag}, cappedMemberCount)
+	config.ClockOffsets[fastNode] = fastClockLead
+	config.GetDelay = func(from, to int) time.Duration {
+		if min(from, to) == laggingMember && !s.isFaulty(max(from, to)) {
+			return laggingDelay
+		}
+		return 10 * time.Millisecond
+	}
+
+	sendTicks := sync.OnceFunc(func() {
+		tick := &wire.Message{Height: splitHeight, Body: &wire.Message_Status{Status: &wire.Status{Tick: 3, TipRound: 1}}}
+		for _, node := range s.faulty {
+			s.sendToHonest(node, tick)
+		}
+	})
+	s.observeMessage = func(_ int, message *wire.Message) {
+		if message.Height == splitHeight && message.GetEntry() != nil {
+			sendTicks()
+		}
+	}
+	s.isDelivered = func(_, to int, message *wire.Message) bool {
+		return message.Height < splitHeight || to != laggingMember
+	}
+	return config, s
+}
+
+func TestMemberThatLacksAPublishedRoundCountsInTheNext(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	config, s := newLaggingMemberAttack()
+	result := runAttack(t, config)
+	requireHonestMembersCounted(t, s, result)
+
+	publishedAt := result.FindRound(2).StoredAt[1]
+	t.Logf("laggingMember stores round 2 after %v", result.FindRound(2).StoredAt[laggingMember]-publishedAt)
+	require.Less(t, result.FindRound(3).SampledAt-publishedAt, 4*time.Second, "round 3 must follow within Timing.CatchUp")
+}
+
+// Nodes 0 and 1 get only statuses and sync responses at splitHeight, so they do not sign round 2, and publish it by sync.
+func TestPublisherSendsItsStatusToTheMembersThatHaveNotSigned(t *testing.T) {
+	t.Parallel()
+	const memberCount = 7
+	nonSigners := []int{0, 1}
+	config := sim.NewConfig(memberCount)
+	config.Intercept = func(p sim.Packet) time.Duration {
+		isDelivered := p.Message.Height != splitHeight || p.Class == sim.ClassStatus || p.Class == sim.ClassSync
+		if !isDelivered && slices.Contains(nonSigners, p.To) {
+			return sim.Drop
+		}
+		return 0
+	}
+
+	recipients := make([][]int, memberCount)
+	config.Observe = func(_ time.Duration, node int, output *replica.Output) {
+		if len(output.Rounds) > 0 && output.Rounds[0].Round.Header.Height == splitHeight {
+			recipients[node] = listStatusRecipients(output)
+		}
+	}
+	runAttack(t, &config)
+
+	require.Equal(t, []int{1}, recipients[0])
+	require.Equal(t, []int{0}, recipients[1])
+	for node := len(nonSigners); node < memberCount; node++ {
+		require.ElementsMatch(t, nonSigners, recipients[node], "recipients of node %d", node)
+	}
+}
+
+func listStatusRecipients(output *replica.Output) (nodes []int) {
+	for _, envelope := range output.Messages {
+		if envelope.Message.GetStatus() == nil {
+			continue
+		}
+		for _, key := range envelope.To {
+			nodes = append(nodes, sim.GetKeyNode(key))
+		}
+	}
+	return nodes
+}
