@@ -1,12 +1,16 @@
 package verify
 
-import "fmt"
+import (
+	"fmt"
+	"maps"
+)
 
 // entryToleranceMs is how much later than a voter's own entry a timely one may be sent. With the budget's one-way delay
 // of 165 ms it still arrives 55 ms before the end of the voter's grace interval of 270 ms (docs/tuning.md).
 const entryToleranceMs = 50
 
 // checkCounting requires that a due round seals each healthy member's timely commit, and then counts its timely reveal.
+// A member commits once per height, so a commit for another round at that height excludes it too.
 func (v *verifier) checkCounting(promise *Promise) {
 	commits := indexSamples(v.timeline.Samples)
 	reveals := indexSamples(v.timeline.Reveals)
@@ -16,6 +20,8 @@ func (v *verifier) checkCounting(promise *Promise) {
 			continue
 		}
 		commitTimes := v.getHealthyTimes(round, commits[round.Round])
+		ownCommitTimes := v.getFirstCommitsAfterParent(round)
+		maps.Copy(ownCommitTimes, commitTimes)
 		revealTimes := v.getHealthyTimes(round, reveals[round.Round])
 
 		for index, member := range round.committee.Members {
@@ -27,10 +33,11 @@ func (v *verifier) checkCounting(promise *Promise) {
 				uncountedCount++
 			}
 
-			if isTimely(round, commitTimes, member.Name) {
+			if commitMs, isMeasured := ownCommitTimes[member.Name]; isMeasured && isTimely(round, commitMs, commitTimes) {
 				promise.expect(round.Sealed.HasBit(index), "round %d does not seal the timely commit of %s", round.Round, member.Name)
 			}
-			if round.Sealed.HasBit(index) && isTimely(round, revealTimes, member.Name) {
+			revealMs, isMeasured := revealTimes[member.Name]
+			if isMeasured && round.Sealed.HasBit(index) && isTimely(round, revealMs, revealTimes) {
 				promise.expect(round.Counted.HasBit(index), "round %d does not count the timely reveal of %s", round.Round, member.Name)
 			}
 		}
@@ -38,16 +45,38 @@ func (v *verifier) checkCounting(promise *Promise) {
 	v.addFigure("uncounted healthy members in due rounds, timely or not", fmt.Sprintf("%d of %d", uncountedCount, healthyCount))
 }
 
-// isTimely reports whether the entry of name was in time for healthy members with over a third of the weight.
-// Every quorum includes one of them, and a member votes only for a block with all the entries that it got in time.
-func isTimely(round *publishedRound, timesMs map[string]int64, name string) bool {
-	ownMs, isMeasured := timesMs[name]
-	if !isMeasured {
-		return false
+// getFirstCommitsAfterParent returns the time of each healthy member's first commit, for any round that the height can seal,
+// since a client received the parent. An earlier commit may belong to the parent's height.
+func (v *verifier) getFirstCommitsAfterParent(round *publishedRound) map[string]int64 {
+	var parentReceivedMs int64
+	if parent := v.rounds[round.parent.Round]; parent != nil {
+		parentReceivedMs = parent.firstReceivedMs
 	}
+
+	clockOffsetsMs := map[string]int64{}
+	for _, member := range round.committee.Members {
+		if offsetMs, ok := v.getHealthyClockOffset(member.Name, round); ok {
+			clockOffsetsMs[member.Name] = offsetMs
+		}
+	}
+
+	timesMs := map[string]int64{}
+	for _, sample := range v.timeline.Samples {
+		offsetMs, isHealthy := clockOffsetsMs[sample.Node]
+		_, isFound := timesMs[sample.Node]
+		if isHealthy && !isFound && sample.Round > round.parent.Round && sample.TimeMs-offsetMs >= parentReceivedMs {
+			timesMs[sample.Node] = sample.TimeMs - offsetMs
+		}
+	}
+	return timesMs
+}
+
+// isTimely reports whether an entry that left at entryMs was in time for healthy members with over a third of the weight.
+// Every quorum includes one of them, and a member votes only for a block with all the entries that it got in time.
+func isTimely(round *publishedRound, entryMs int64, voterTimesMs map[string]int64) bool {
 	weight := round.committee.SumWeight(func(index int) bool {
-		voterMs, isMeasured := timesMs[round.committee.Members[index].Name]
-		return isMeasured && ownMs <= voterMs+entryToleranceMs
+		voterMs, isMeasured := voterTimesMs[round.committee.Members[index].Name]
+		return isMeasured && entryMs <= voterMs+entryToleranceMs
 	})
 	return 3*weight > round.committee.TotalWeight()
 }

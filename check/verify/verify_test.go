@@ -363,6 +363,24 @@ func TestLateEntryNeedNotCount(t *testing.T) {
 	require.NotContains(t, verifyFixture(t, f).ListViolated(), "counting")
 }
 
+// Round 8 follows round 3, which the first client receives at getTime(3, 101).
+func TestMemberThatCommitsForAnotherRoundMustBeSealed(t *testing.T) {
+	for name, test := range map[string]struct {
+		commit     Sample
+		isViolated bool
+	}{
+		"older round":            {Sample{"d", 7, getTime(8, -800)}, true},
+		"newer round":            {Sample{"d", 9, getTime(8, 50)}, true},
+		"too late":               {Sample{"d", 9, getTime(8, 51)}, false},
+		"at the parent's height": {Sample{"d", 4, getTime(3, 100)}, false},
+		"parent's round":         {Sample{"d", 3, getTime(3, 200)}, false},
+	} {
+		f := buildFixture(defects{unsealed: map[int64]string{8: "d"}})
+		f.timeline.Samples = append(f.timeline.Samples, Sample{"a", 8, getTime(8, 0)}, Sample{"b", 8, getTime(8, 0)}, test.commit)
+		require.Equal(t, test.isViolated, slices.Contains(verifyFixture(t, f).ListViolated(), "counting"), name)
+	}
+}
+
 func TestCommitAtAnEarlierHeightIsNoSample(t *testing.T) {
 	f := buildFixture(defects{})
 	f.timeline.Samples = slices.Insert(f.timeline.Samples, 0, Sample{"a", 1, getTime(1, -1500)})
