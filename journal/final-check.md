@@ -369,3 +369,22 @@ The rest is not attributed, and includes the kernel and the virtual network's tu
 | 106, 105 and 104, at 3 s | 4,085, 4,027 and 4,007 ms; up to 4,636 ms | The same. Round 104 started on time, and the others 1.1 s late behind it |
 
 Round 12 of 30 s came 7 s after the Byzantine third ended, instead of 21.
+
+### Review of the changes to the check since a0a1f7a
+
+Method: each change was read against its promise, and the judges of a0a1f7a and of today were run on the records of b33540d. Of the old rows, only `no-guess` and `warm-up` differed. No change had to be reverted.
+
+| Change | As strict as before about its promise? |
+|---|---|
+| `sampling` takes a member's last commit | Yes. An earlier commit for the round belongs to an earlier height, and each counted report still bounds its own sample |
+| `validity` takes a report for honest until the first honest reveal | It accepts more, but only reports that were committed before their member became faulty. Those are honest reports in the promise's terms |
+| `warm-up` and `cold-start` | Stricter: each has the old limits, and 32 violations became 47. But a row that always fails hides a new cause, such as a slow return from an outage of all vendors, so its rounds must be read |
+| `no-guess` begins at the sample time | Yes. It differs only after a quorum's clock step, where the old judge rejected five rounds that were sampled before the freeze |
+| `accuracy` takes the truth no later than the receipt | Yes: two instants and 50 bps, as before. `timestamp` still rejects a round that is dated too late |
+| Only an outage of all vendors, or all but one, excuses prices | Stricter. The schedules had no other outage |
+| The vendors' monotonic clock | Yes for a validator's wrong clock, which now differs from its vendors'. The run no longer has timestamps that are ahead together with that clock, which remains a stated limit |
+| The cached books | Yes. Both versions give one hash over 20 s of ten vendors' quotes, with two jumps and a freeze |
+| Two faults after the old end, and the test's bound of 11 minutes | Stricter. They follow every round that was judged before |
+
+`counting` now also takes a healthy member's commit for another round, if it left after a client had the parent, and so belongs to the same height.
+On the records of b33540d it finds 8 members in round 131 of 3 s, and nothing else. A member that commits just before any client has the parent is still not a case.
