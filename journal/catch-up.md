@@ -68,3 +68,27 @@ They are served in order of arrival, because a member that has just caught up ha
 The cost is a second 1 MiB/s during a round. In the review's attack the target now stores the round 554 ms after the first node, against 341 ms without the requests.
 
 The client's backoff had no test, and could be removed unnoticed. It stays, because a slow link needs it for large responses. Its test also shows that false claims cannot start it.
+
+## Catch-up during a stalled round
+
+On 168 machines at a 3 s period, two wiped members needed 9 to 13 s for 117 rounds while a round was stalled. `TestCatchUpDuringAStalledRound`
+(`-long`; 120 members, 400 pairs, five regions, 100 Mbit/s) restarts one member in each region 120 rounds behind. Times are simulated, from the restart.
+Copies are the rounds that honest members send, divided by the rounds needed.
+
+| 34 faulty members | Before | Transcripts limited | Also a fast peer is asked again |
+|---|---|---|---|
+| Answer everything | 9.0 to 9.7 s | 0.7 to 1.2 s, 0.7 copies | 0.37 s, 1.0 copies |
+| Answer nothing | 1.3 to 1.4 s | The same, 11 copies | 0.37 s, 1.2 copies |
+| Answer only probes | 1.5 to 1.8 s | The same, 12 copies | 0.37 s, 1.2 copies |
+| The same, and the first request is lost | Not run | 1.8 to 1.9 s, 13 copies | 0.6 to 1.7 s, 7 copies |
+
+The test keeps the first and the last row. In the 0.37 s runs the result is the same whatever the faulty members do, probably because a near honest peer connects first.
+
+- The slow case was the one without lost replies. A transcript exceeds the 64 KiB of a response during a round, so each of the last 64 rounds cost a round trip
+  to a random peer. Such a server now omits the transcripts, except for the last 4 rounds. The member never gets the omitted ones, as after probing.
+- The guess that probing is slow was wrong in the simulator: the nearest of 40 replies arrives within milliseconds. But it multiplies the traffic, and the
+  machines were short of CPU time for the network. Their logs do not show which cause dominated, so both are fixed.
+- A peer that delivers 16 new rounds per T is asked again. While probing, the peer that answered first also gets a bulk request (a trial), at most once per timeout.
+  No timeout waits for a trial, so ignoring it delays nothing. A faulty peer can keep the requests only at 16 rounds per T, and can omit their transcripts.
+- A probe that is answered with two rounds no longer ends probing. A faulty member could force a timeout for every two rounds that way.
+- Rejected by argument: always asking the nearest peer, since a faulty one could then send one round per timeout; and several open requests, which need a buffer of unverified rounds.

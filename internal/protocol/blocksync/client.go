@@ -21,10 +21,12 @@ const (
 	forgeryDelay = time.Minute
 	// transcriptHeights is how far behind a node still fetches reveals, which are 25 times the size of the rounds.
 	transcriptHeights = 2 * 64
+	// fastRoundsPerUnit is the rate at which a peer is asked again. It exceeds that of probing, which faulty members can force anyway.
+	fastRoundsPerUnit = 16
 )
 
-// Client requests the rounds after the tip: many from one random peer that claims them, and after
-// one miss a single round from members of more than W/3 at once.
+// Client requests the rounds after the tip: many from one random peer that claims them, again from the same
+// while it is fast, and after one miss a single round from members of more than W/3 at once.
 type Client struct {
 	drawRandom func() uint64
 	sources    map[*peers.Peer]*source
@@ -37,14 +39,28 @@ type Client struct {
 	// probesUntil ends the interval after a miss in which each further round is probed at once. Faulty members
 	// can ignore or delay every bulk request, and each round would otherwise wait for a timeout.
 	probesUntil time.Duration
+	// lastPeer sent the response that last extended the tip, or is nil. isLastPeerFast compares that response with fastRoundsPerUnit.
+	lastPeer       *peers.Peer
+	isLastPeerFast bool
+	// nextTrialAt is the earliest time of the next trial: a bulk request beside the probes, to the peer that answered first.
+	nextTrialAt time.Duration
 }
+
+type requestKind int
+
+const (
+	requestBulk requestKind = iota
+	requestProbe
+	// requestTrial is a bulk request that no timeout waits for.
+	requestTrial
+)
 
 // source is a peer's newest request.
 type source struct {
 	height      uint64
 	requestedAt time.Duration
 	isOpen      bool
-	isProbe     bool
+	kind        requestKind
 	// allowedAt is the earliest time of the next request.
 	allowedAt time.Duration
 }
@@ -70,6 +86,7 @@ func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, a
 		c.dueAt = 0
 	}
 	if !isClaimed {
+		c.lastPeer = nil
 		return
 	}
 
@@ -94,18 +111,34 @@ func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, a
 	c.startTimeout(m)
 }
 
-// sendAttempt asks one random candidate for many rounds, and after a miss probes candidates of more than W/3.
+// sendAttempt asks one candidate for many rounds, and after a miss probes candidates of more than W/3.
 func (c *Client) sendAttempt(m *peers.Members, candidatePeers []*peers.Peer) {
 	first := int(c.drawRandom() % uint64(len(candidatePeers)))
+	candidatePeers = slices.Concat(candidatePeers[first:], candidatePeers[:first])
+	lastIndex := slices.Index(candidatePeers, c.lastPeer)
 	isProbing := !m.Clock.HasReached(c.probesUntil) && m.IsHonestMemberAbove(c.height+2)
-	if c.attemptCount == 0 && !isProbing {
-		c.sendRequest(m, candidatePeers[first], c.height, false)
-		return
-	}
 
+	switch {
+	case c.attemptCount > 0:
+		c.sendProbes(m, candidatePeers)
+	case lastIndex >= 0 && c.isLastPeerFast:
+		c.sendRequest(m, c.lastPeer, c.height, requestBulk)
+	case !isProbing:
+		c.sendRequest(m, candidatePeers[0], c.height, requestBulk)
+	case lastIndex >= 0 && m.Clock.HasReached(c.nextTrialAt):
+		c.nextTrialAt = m.Clock.Now + c.getBulkTimeout(m)
+		c.sendRequest(m, c.lastPeer, c.height, requestTrial)
+		c.sendProbes(m, slices.Delete(candidatePeers, lastIndex, lastIndex+1))
+	default:
+		c.sendProbes(m, candidatePeers)
+	}
+}
+
+// sendProbes asks the first candidatePeers of more than W/3 for one round.
+func (c *Client) sendProbes(m *peers.Members, candidatePeers []*peers.Peer) {
 	var weight uint64
-	for _, p := range slices.Concat(candidatePeers[first:], candidatePeers[:first]) {
-		c.sendRequest(m, p, c.height, true)
+	for _, p := range candidatePeers {
+		c.sendRequest(m, p, c.height, requestProbe)
 		if member := m.Committee.FindMember(p.Key); member >= 0 {
 			weight += m.GetWeight(member)
 		}
@@ -124,12 +157,16 @@ func (c *Client) startTimeout(m *peers.Members) {
 			c.missCount++
 			c.probesUntil = m.Clock.Now + requestLifetime
 		}
-		timeout = min(timeout<<(1+min(c.missCount, maxTimeoutShift)), requestLifetime)
+		timeout = c.getBulkTimeout(m)
 	}
 
 	c.attemptCount++
 	c.dueAt = m.Clock.Now + timeout
 	m.Clock.ScheduleAt(c.dueAt)
+}
+
+func (c *Client) getBulkTimeout(m *peers.Members) time.Duration {
+	return min(m.Timing.Unit<<(1+min(c.missCount, maxTimeoutShift)), requestLifetime)
 }
 
 // ProbeFork requests the newest round of a member whose status cannot be on the chain of tip.
@@ -138,7 +175,7 @@ func (c *Client) ProbeFork(m *peers.Members, p *peers.Peer, status *wire.Message
 	round := status.GetStatus().GetTipRound()
 	isContradictory := height == tip.Height && round != tip.Round || height < tip.Height && round >= tip.Round
 	if isContradictory && height > 0 && p.IsInMesh && c.canAsk(m, p) {
-		c.sendRequest(m, p, height, true)
+		c.sendRequest(m, p, height, requestProbe)
 		c.sources[p].allowedAt = m.Clock.Now + forgeryDelay
 	}
 }
@@ -148,13 +185,14 @@ func (c *Client) canAsk(m *peers.Members, p *peers.Peer) bool {
 	return s == nil || m.Clock.HasReached(s.allowedAt) || s.isOpen && p.ConnectedAt > s.requestedAt
 }
 
-func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, isProbe bool) {
+func (c *Client) sendRequest(m *peers.Members, p *peers.Peer, height uint64, kind requestKind) {
 	if c.sources[p] == nil {
 		maps.DeleteFunc(c.sources, func(p *peers.Peer, _ *source) bool { return m.Get(p.Key) != p })
 	}
 	now := m.Clock.Now
-	c.sources[p] = &source{height: height, requestedAt: now, isOpen: true, isProbe: isProbe, allowedAt: now + requestLifetime}
+	c.sources[p] = &source{height: height, requestedAt: now, isOpen: true, kind: kind, allowedAt: now + requestLifetime}
 
+	isProbe := kind == requestProbe
 	request := &wire.SyncRequest{IsProbe: isProbe, WithTranscripts: !isProbe && p.Height <= height+transcriptHeights}
 	m.Send(p, &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: request}})
 }
@@ -184,12 +222,24 @@ func (c *Client) Receive(m *peers.Members, p *peers.Peer, response *wire.SyncRes
 	if !isForkProbe {
 		s.allowedAt = 0
 	}
-	if len(result.Rounds) > 1 {
+	c.observeResponse(m, p, len(result.Rounds))
+	return result
+}
+
+// observeResponse adapts the next attempt to p's valid response, which extends the tip by roundCount rounds.
+func (c *Client) observeResponse(m *peers.Members, p *peers.Peer, roundCount int) {
+	s := c.sources[p]
+	isFast := roundCount > 1 && (m.Clock.Now-s.requestedAt)*fastRoundsPerUnit <= time.Duration(roundCount)*m.Timing.Unit
+	if roundCount > 0 {
+		c.lastPeer = p
+		c.isLastPeerFast = isFast
+	}
+
+	if roundCount > 1 && s.kind == requestBulk {
 		c.probesUntil = 0
 	}
-	isAnsweredInTime := !s.isProbe && c.height == s.height && c.attemptCount == 1
-	if isAnsweredInTime {
+	isAnsweredInTime := s.kind == requestBulk && c.height == s.height && c.attemptCount == 1
+	if isAnsweredInTime || isFast {
 		c.missCount = 0
 	}
-	return result
 }

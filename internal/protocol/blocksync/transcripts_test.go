@@ -1,0 +1,35 @@
+package blocksync
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+func TestLargeTranscriptsOfOldRoundsAreOmittedDuringARound(t *testing.T) {
+	const storedHeight = 200
+	for name, testCase := range map[string]struct {
+		pairCount                             int
+		height                                uint64
+		isRoundInProgress, expectsTranscripts bool
+	}{
+		"fifth newest round":  {4000, storedHeight - 8, true, false},
+		"fourth newest round": {4000, storedHeight - 6, true, true},
+		"between rounds":      {4000, 100, false, true},
+		"small transcripts":   {400, 100, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMembers(chaintest.NewBuilder(4, testCase.pairCount, 1000).Tip.Committee)
+			server := Server{StoredHeight: storedHeight, IsRoundInProgress: testCase.isRoundInProgress}
+			server.Enqueue(m, m.Peers[1], newSyncRequest(testCase.height, &wire.SyncRequest{WithTranscripts: true}))
+
+			jobs := releaseJobs(m, &server)
+			require.Len(t, jobs, 1)
+			require.Equal(t, testCase.height, jobs[0].Message.GetHeight())
+			require.Equal(t, testCase.expectsTranscripts, jobs[0].Message.GetSyncRequest().GetWithTranscripts())
+		})
+	}
+}
