@@ -120,19 +120,6 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 	}
 }
 
-// At this seed, quiet quotes whose long silences fell between the polls once had the timeout of busy ones.
-func TestSparselyPolledQuietQuotesStayPriced(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		config := market.NewStreamingConfig()
-		config.Seed += 50005
-		test := newBookTest(t, config)
-		test.startFeed(t, 30*time.Second, 3, false)
-		test.measureRounds(10)
-		require.GreaterOrEqual(t, test.measureRounds(40).getPricedShare(), getMinPricedShare(false))
-	})
-}
-
 // measureFreeze returns how long the frozen pairs of each quarter, from the busiest, stay priced.
 func measureFreeze(t *testing.T, period time.Duration, fraction float64, isLastTrade bool) (longest [4]time.Duration) {
 	start := time.Now().Add(10 * time.Minute)

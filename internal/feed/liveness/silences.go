@@ -28,11 +28,6 @@ type event struct {
 	isInGap bool
 }
 
-// isSparse reports whether two regular polls around e were over maxBusySilence apart.
-func (e event) isSparse() bool {
-	return e.after != 0 && !e.isInGap && e.seenAt.Sub(e.after) > maxBusySilence
-}
-
 // getSilence returns the time since the event. It subtracts Timing.Grace until an observation has repeated the event's value,
 // so that one late poll causes no abstention.
 func (e event) getSilence(timing *Timing, observedAt Instant) time.Duration {
@@ -71,15 +66,11 @@ func (h *silenceHistory) addSilence(silence time.Duration, endedAt Instant) bool
 }
 
 // computeQuoteTimeout scales the second longest silence, because the silences of one market have a heavy tail.
-// isSparse means that polls are too far apart to measure most long silences.
-func (h *silenceHistory) computeQuoteTimeout(isSparse bool) time.Duration {
+func (h *silenceHistory) computeQuoteTimeout() time.Duration {
 	var all, short longestTwo
-	var nonzeroCount, quietCount, freezeCount int
+	var quietCount, freezeCount int
 	for _, silence := range &h.buckets {
 		all.add(silence)
-		if silence > 0 {
-			nonzeroCount++
-		}
 		if silence > maxBusySilence {
 			quietCount++
 		}
@@ -92,11 +83,6 @@ func (h *silenceHistory) computeQuoteTimeout(isSparse bool) time.Duration {
 
 	usedCount := min(h.bucketCount, silenceBucketCount)
 	isBusy := quietCount <= (usedCount+1)/3
-	if isSparse && quietCount > 0 && 2*nonzeroCount > usedCount {
-		// A busy quote changes at every poll of most intervals, even in the second between the last two.
-		isBusy = false
-		all.add(maxBusySilence)
-	}
 	timeout := timeoutFactor * all.second
 	switch {
 	case usedCount < minRobustBucketCount || !isBusy && usedCount < 2*minRobustBucketCount:
