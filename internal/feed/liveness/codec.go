@@ -135,7 +135,7 @@ func (c *Codec) CodeSource(s *Source) {
 		c.codeInstants(&s.measuredAt[scale])
 	}
 	c.codeDurations(&s.timeout)
-	c.codeFlags(&s.keepsTimestamps, &s.change.isInGap)
+	c.codeFlags(&s.keepsTimestamps, &s.change.isInGap, &s.hasEarlyTimestamps)
 	c.codeSilences(&s.silences)
 	c.codeDelayMeter(&s.delayMeter)
 }

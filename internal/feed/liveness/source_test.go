@@ -26,3 +26,25 @@ func TestDriftOfTheLocalClockIsNoLag(t *testing.T) {
 	reader.ReadQuote(&reading, &q, &QuoteLimits{MaxHalfSpread: 100e-4}, StateNone)
 	require.Equal(t, StateLive.String(), reading.State.String())
 }
+
+// Polls are 20 s apart, so no timestamp precedes the previous poll, even by a clock that has stepped 15 s forward.
+func TestStepOfTheLocalClockDatesNoMoveEarlier(t *testing.T) {
+	const pollInterval, clockStep = 20 * time.Second, 15 * time.Second
+	var source Source
+	var q Quote
+	startedAt := time.Unix(1_800_000_000, 0)
+	recordPoll := func(elapsed, clockLead time.Duration, price float64) {
+		source.RecordObservation(&q, &Observation{
+			Book:  Book{Bid: price, Ask: price, Sizes: [2]float64{elapsed.Seconds()}},
+			After: testNow.Add(elapsed - pollInterval), At: testNow.Add(elapsed),
+			Timestamp: startedAt.Add(elapsed), WallTime: startedAt.Add(elapsed + clockLead),
+		})
+	}
+	for elapsed := time.Duration(0); elapsed <= time.Minute; elapsed += pollInterval {
+		recordPoll(elapsed, 0, 100)
+	}
+
+	q.hasEventTimes = true
+	recordPoll(time.Minute+pollInterval, clockStep, 80)
+	require.Equal(t, q.ObservedAt.Add(-maxPollSkew), q.moves.movedAt)
+}
