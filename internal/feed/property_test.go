@@ -120,9 +120,13 @@ func (c *randomCase) isHiddenByWideBooks(test *bookTest, pairIndex int, price fl
 		return false
 	}
 	insideCount, outsideCount := c.countRightBooks(test, pairIndex, price, "live", "quiet", "superseded")
-	if insideCount+outsideCount == 0 && c.downtime > 0 {
+	if c.downtime > 0 {
 		// A change during the downtime is dated at its start, so the only right books can be overdue.
-		insideCount, outsideCount = c.countRightBooks(test, pairIndex, price, "overdue")
+		overdueInsideCount, overdueOutsideCount := c.countRightBooks(test, pairIndex, price, "overdue")
+		if insideCount+outsideCount == 0 {
+			insideCount = overdueInsideCount
+		}
+		outsideCount += overdueOutsideCount
 	}
 	return insideCount > 0 && (outsideCount == 0 || c.hasCrashed(test, pairIndex))
 }

@@ -204,6 +204,28 @@ func TestHistoryIsSavedDuringAHalt(t *testing.T) {
 	})
 }
 
+// No round is published, so the file is stale at the crash. The pair has changed again and frozen since that save.
+func TestPostponedSaveIsNoEvidence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRestartTest(t, serveEachMinute(5*time.Minute), serveEachMinute(5*time.Minute))
+		r.sampleUntil(4 * time.Minute)
+		saved, err := os.ReadFile(r.getPath())
+		require.NoError(t, err)
+		for time.Since(virtualStart) < 9*time.Minute {
+			r.feed.Sample([]string{"BTC-USD"})
+			time.Sleep(restartPeriod)
+		}
+		current, err := os.ReadFile(r.getPath())
+		require.NoError(t, err)
+		require.Equal(t, saved, current)
+
+		r.stop()
+		require.NoError(t, os.WriteFile(r.getPath(), saved, disk.FileMode))
+		r.startFeed()
+		requireRounds(t, r.feed, "BTC-USD", 0, 0, 0)
+	})
+}
+
 func TestStateFromTheFutureIsNoEvidence(t *testing.T) {
 	for clockStep, expected := range map[time.Duration]float64{15 * time.Second: 100, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {
