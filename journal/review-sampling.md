@@ -341,3 +341,56 @@ A disk with a cap on operations was not measured. A backup that is restored 6 mi
 - **The freeze of three vendors in the check** unprices about 44 pairs at each member that has all three, because its other two books are over 100 bps wide. With 74% of the weight counted,
   one such member of 12 costs the quorum. That abstention is right. On separate machines, the 3 s network lacked 27 of 26,400 results against a limit of 26: 9 in a round of that freeze,
   with 71% counted, and 16 while 25% were Byzantine, about two minutes after the genesis. Nothing was changed for those.
+
+## Sixth review
+
+This pass read the fifth's nine fixes. It was not clean: two inputs gave a wrong price with narrow books and default settings. Each test failed before its fix, and these fixes have had no review.
+
+### Wrong prices
+
+| Input | Result | Cause | Change |
+|---|---|---|---|
+| The local clock is 5 or 15 s fast. Two quiet books without timestamps have an order 2 s before a fall, which a polled vendor with event times shows (`clock_test.go`) | 100 for 80, for 4 minutes | The fall's timestamp was converted by the local clock, which dated it before the orders. The fifth review had fixed only the slow clock | A source's timestamps date no move once one has preceded the previous poll, or the local clock has stepped forward |
+| Every stream freezes 1 s into a pause of 20 s (`silence_test.go`) | All pairs priced at its end, with quotes 19 s old | The silence counted from the reading of the backlog | It counts from the change's date |
+
+Only the first was outside the stated limits. Its fix adds a flag, because two simpler ones broke the floors on one-minute bars, where an event precedes its first poll by seconds:
+
+| Variant | BTC from three markets | From USDC alone | FX at 30 s |
+|---|--:|--:|--:|
+| Before | 99.38% | 77.5% | 99.92% |
+| No move is dated by its timestamp | 95.53% | 68.4% | 99.92% |
+| A move is dated by its lag behind the source's fastest update | 95.53% | 68.4% | 99.92% |
+| The flag (kept) | 99.38% | 77.5% | 99.92% |
+
+The rule thus serves only the bars. A vendor with any cache sets the flag, so it should be deleted if their floors ever go.
+
+### The freeze of whole streams
+
+Twelve feeds read the check's market over loopback sockets at a period of 30 s. After all ten vendors froze, 9 still priced at 1.5 s, 5 at 1.75 s, 1 at 2 s, and none from 2.25 s.
+The check samples 3 and 9 s into its freeze, so its allowance of 2 s holds on that schedule, but not at every phase. By reading, packet loss lengthens the learned timeout, and so the detection.
+
+The rule cost no price with 8 or 20 pairs at 1, 0.1 and 0.02 times the usual activity: abstentions in 34 rounds were the same with and without it.
+Stalls of up to 1.6 s in 2% of the steps, and pauses of 2 to 45 s, freeze no stream. Those two are modelled at the stream's handler, not on a lossy link.
+By reading, a stream without timestamps is frozen from the first pong after a pause until its next change.
+
+### The rule for sparse polls is deleted
+
+It bought 0.03% of availability, under the 0.1% that a rule must, and kept a frozen pair priced for 60 s instead of 30. Its test went with it.
+With only polled vendors at 30 s, minutes 5 to 25 without history are again 99.88% priced by the fifth review's measurement, which misses 99.9%. Seed 50005 gives 99.894%.
+
+### A postponed save
+
+While rounds are sampled and none is published in time, nothing is saved. A stale file dates each later change at its own save, so it renews no quote (`TestPostponedSaveIsNoEvidence`),
+and after 4 minutes none of its quotes is live. By reading, a crash before then forgets a move that a vendor showed since the save. That matters only if the vendor has also failed
+and all others are frozen, which is now in the limit on frozen vendors.
+
+### The changed tests
+
+- **The exception for wide books had become looser in one case.** An overdue right book that excluded a price no longer refuted it beside a current book that contained it. It does again.
+- **The generator of stopped vendors has the same assertions and fewer inputs.** It no longer converts a live book at a frozen rate. Two such vendors are wrong together, which is a stated limit.
+- The others are as strict: the codec's test requires more, and the rest gained an argument or a helper.
+
+### What remains
+
+By reading, a move can still be dated before an older order by less than a poll's latency, or by a clock error that no poll has shown yet. Two quiet books that both
+have their last order in that interval then outvote it. The guarantees list that.
