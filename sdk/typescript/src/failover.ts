@@ -115,9 +115,9 @@ export class EndpointPool {
   }
 
   /**
-   * Returns the first successful attempt, and tries each endpoint at most once. An attempt has one deadline for all its
-   * requests, after which the next endpoint is asked. It keeps running then, because a long read can be honest,
-   * but for at most one more timeout once another endpoint has given a stale or missing round.
+   * Returns the first successful attempt. Only a read of the latest round asks a failed endpoint again.
+   * An attempt has one deadline for all its requests, after which the next endpoint is asked. It keeps running then,
+   * because a long read can be honest, but for at most one more timeout once another endpoint has given a stale or missing round.
    */
   async readWithFailover<Value>(
     kind: ReadKind,
