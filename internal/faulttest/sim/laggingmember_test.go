@@ -22,9 +22,9 @@ const (
 // newLaggingMemberAttack has the other members publish round 2 while laggingMember, which is timely, lacks the faulty reveals.
 // Round 2 starts on clocks that are 15 s behind. Faulty ticks and the fast clock of node 1 start round 3 about 3 s after it,
 // so no tick or commit names the new height before Timing.CatchUp has almost ended.
-func newLaggingMemberAttack() (*sim.Config, *script) {
+func newLaggingMemberAttack(faultyCount int) (*sim.Config, *script) {
 	const fastNode, fastClockLead = 1, 11400 * time.Millisecond
-	config, s := networkSize{cappedMemberCount, 4000, 99}.newAttack()
+	config, s := networkSize{cappedMemberCount, 4000, faultyCount}.newAttack()
 	config.Rounds = 3
 	config.TimelyDelay = laggingDelay + 5*time.Millisecond
 	config.MaxClockOffset = clockLag
@@ -54,16 +54,57 @@ func newLaggingMemberAttack() (*sim.Config, *script) {
 	return config, s
 }
 
+func requireLaggingMemberCounted(t *testing.T, config *sim.Config, s *script) {
+	t.Helper()
+	result := runAttack(t, config)
+	publishedAt := result.FindRound(2).StoredAt[1]
+	t.Logf("laggingMember stores round 2 after %v", result.FindRound(2).StoredAt[laggingMember]-publishedAt)
+
+	requireHonestMembersCounted(t, s, result)
+	require.Less(t, result.FindRound(3).SampledAt-publishedAt, 4*time.Second, "round 3 must follow within Timing.CatchUp")
+}
+
 func TestMemberThatLacksAPublishedRoundCountsInTheNext(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
-	config, s := newLaggingMemberAttack()
-	result := runAttack(t, config)
-	requireHonestMembersCounted(t, s, result)
+	config, s := newLaggingMemberAttack(99)
+	requireLaggingMemberCounted(t, config, s)
+}
 
-	publishedAt := result.FindRound(2).StoredAt[1]
-	t.Logf("laggingMember stores round 2 after %v", result.FindRound(2).StoredAt[laggingMember]-publishedAt)
-	require.Less(t, result.FindRound(3).SampledAt-publishedAt, 4*time.Second, "round 3 must follow within Timing.CatchUp")
+// newLightMemberAttack gives laggingMember the least share of the only 3 honest uplinks. The faulty members fill those with
+// probes, and read no response. They appear distant, so that laggingMember requests the block from an honest member.
+func newLightMemberAttack() (*sim.Config, *script) {
+	const holderCount, lightFaultyCount, heavyFaultyCount = 3, 96, 20
+	const startAt, duration, interval = 2*period + clockLag + 100*time.Millisecond, 8 * time.Second, 200 * time.Millisecond
+	config, s := newLaggingMemberAttack(lightFaultyCount + heavyFaultyCount)
+	config.Committees[0].Weights = slices.Concat([]uint64{12}, slices.Repeat([]uint64{66664}, holderCount),
+		slices.Repeat([]uint64{1}, lightFaultyCount), slices.Repeat([]uint64{4994}, heavyFaultyCount))
+	config.ForgeRoundTrip = func(node, _ int, roundTrip time.Duration) time.Duration {
+		if node == laggingMember {
+			return time.Second
+		}
+		return roundTrip
+	}
+
+	s.onStart = func() {
+		for _, holder := range s.listHonestNodes()[1:] {
+			s.repeatFromAllFaulty(holder, startAt, startAt+duration, interval, newProbe(false))
+		}
+	}
+	config.Intercept = func(p sim.Packet) time.Duration {
+		if s.isFaulty(p.To) && !s.isFaulty(p.From) && p.Message.GetSyncResponse() != nil {
+			return sim.Drop
+		}
+		return 0
+	}
+	return config, s
+}
+
+func TestLightMemberThatLacksAPublishedRoundCountsInTheNextBesideProbes(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	config, s := newLightMemberAttack()
+	requireLaggingMemberCounted(t, config, s)
 }
 
 // Nodes 0 and 1 get only statuses and sync responses at splitHeight, so they do not sign round 2, and publish it by sync.

@@ -26,8 +26,8 @@ const (
 	urgentShareFactor = 128
 	// minShareDivisor gives every mesh peer half of the mean share: a quorum or a handover may need the lightest.
 	minShareDivisor = 2
-	// outsidersShare lets each of 256 outsiders fetch a round of 400 pairs within 4 s, while the faulty third floods the uplink.
-	outsidersShare = 1.0 / 32
+	// outsidersShare lets each of 256 outsiders fetch a round of 4,000 pairs in about 8 s, while the faulty third floods the uplink.
+	outsidersShare = 1.0 / 8
 )
 
 // TransferKind orders the transfers to one peer: the lowest kind is sent first.
@@ -41,6 +41,8 @@ const (
 	TransferState
 	TransferSeal
 	TransferCommits
+	// TransferProbe completes a round. The parts of its block would use up a light member's share for seconds, and may not suffice.
+	TransferProbe
 	TransferPriceBlock
 	TransferReveals
 	TransferDocument
@@ -119,6 +121,14 @@ func (t *Table) Schedule(p *Peer, transfer Transfer) {
 	} else {
 		p.transfers = slices.Insert(p.transfers, index, transfer)
 	}
+}
+
+// ScheduleRounds is Schedule for a TransferProbe or TransferRounds. Each also replaces the other, because p awaits only one.
+func (t *Table) ScheduleRounds(p *Peer, transfer Transfer) {
+	p.transfers = slices.DeleteFunc(p.transfers, func(waiting Transfer) bool {
+		return waiting.Kind == TransferProbe || waiting.Kind == TransferRounds
+	})
+	t.Schedule(p, transfer)
 }
 
 // startBusyPeriod cancels what the peers owe for earlier transfers. virtualTime stands still while the uplink is idle,

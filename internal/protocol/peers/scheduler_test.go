@@ -145,3 +145,21 @@ func TestPeerKeepsItsNewestTransferOfEachKindUntilItDisconnects(t *testing.T) {
 	u.releaseFor(time.Second)
 	require.Equal(t, []string{"state", "new rounds"}, sent)
 }
+
+func TestProbePrecedesRevealsAndReplacesHistory(t *testing.T) {
+	u := newUplink(1, 1)
+	var sent []TransferKind
+	newTransfer := func(kind TransferKind) Transfer {
+		return Transfer{Kind: kind, Send: func() { sent = append(sent, kind) }}
+	}
+	p := u.members[0]
+
+	u.Schedule(p, newTransfer(TransferPriceBlock))
+	u.ScheduleRounds(p, newTransfer(TransferRounds))
+	u.ScheduleRounds(p, newTransfer(TransferProbe))
+	u.releaseFor(time.Second)
+	u.ScheduleRounds(p, newTransfer(TransferProbe))
+	u.ScheduleRounds(p, newTransfer(TransferRounds))
+	u.releaseFor(time.Second)
+	require.Equal(t, []TransferKind{TransferProbe, TransferPriceBlock, TransferRounds}, sent)
+}
