@@ -3,8 +3,9 @@ package pacemaker
 import "github.com/pico-markets/oracle/internal/protocol/wire"
 
 const (
-	// ledRoundPenalty other rounds cancel one in which both heights needed a leader. Benign faults make 1% of the rounds do so.
-	ledRoundPenalty = 8
+	// maxLedRoundSurplus bounds by how many the recent rounds in which both heights needed a leader outnumber the others.
+	// Slow links make a tenth of the rounds do so, and skipping unionView then costs each of their split heights a leader.
+	maxLedRoundSurplus = 4
 	// skipWindow heights end the skipping of unionView at all members at once. No member can tell earlier whether it would succeed.
 	skipWindow = 1024
 )
@@ -19,7 +20,7 @@ type History struct {
 }
 
 // skipsUnion reports whether unionView has failed so often that members leave it without a vote.
-func (h History) skipsUnion() bool { return h.ledRounds.isFull(ledRoundPenalty) }
+func (h History) skipsUnion() bool { return h.ledRounds > maxLedRoundSurplus }
 
 // GetNextHistory returns the History of the next height, at the moment when this one is decided in decidedView.
 func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
@@ -28,7 +29,7 @@ func (p *Pacemaker) GetNextHistory(decidedView uint32) History {
 	case p.Height%skipWindow == 0:
 		next.ledRounds = 0
 	case !wire.IsSealHeight(p.Height) && !p.History.skipsUnion():
-		next.ledRounds = next.ledRounds.record(p.History.wasLed && next.wasLed, ledRoundPenalty)
+		next.ledRounds = next.ledRounds.record(p.History.wasLed && next.wasLed, 1)
 	}
 	return next
 }

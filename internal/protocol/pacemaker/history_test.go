@@ -27,20 +27,21 @@ func decideHeights(firstHeight uint64, heights string) (history History) {
 
 func TestUnionIsSkippedOnlyIfRoundsKeepNeedingTwoLeaders(t *testing.T) {
 	for heights, isSkipped := range map[string]bool{
-		"LL LL":                      false,
-		"LL LL LL":                   true,
-		"ww Lw wL":                   true,
-		"LL uu uu uu LL uu uu uu LL": true,
-		strings.Repeat("Lu uL ", 20): false,
-		strings.Repeat("LL uu uu uu uu uu uu uu uu ", 20): false,
-		"LL LL LL" + strings.Repeat(" uu", 100):           true,
+		"LL LL LL LL":                                     false,
+		"LL LL LL LL LL":                                  true,
+		"ww Lw wL ww ww":                                  true,
+		"LL LL LL uu LL LL LL":                            true,
+		strings.Repeat("Lu uL ", 20):                      false,
+		strings.Repeat("LL uu ", 20):                      false,
+		strings.Repeat("LL uu uu LL uu uL Lu LL uu ", 20): false,
+		"LL LL LL LL LL" + strings.Repeat(" uu", 100):     true,
 	} {
 		require.Equal(t, isSkipped, decideHeights(1, heights).skipsUnion(), heights)
 	}
 }
 
 func TestSkippingEndsAtTheSameHeightForAllMembers(t *testing.T) {
-	for _, roundCount := range []uint64{4, 100} {
+	for _, roundCount := range []uint64{6, 100} {
 		firstHeight := skipWindow + 1 - 2*roundCount
 		require.True(t, decideHeights(firstHeight, strings.Repeat("LL", int(roundCount-1))).skipsUnion())
 		require.False(t, decideHeights(firstHeight, strings.Repeat("LL", int(roundCount))).skipsUnion())
