@@ -242,3 +242,75 @@ No run of this pass had clock offsets. The slow clocks' deadline was checked as 
 |---|---|
 | Retransmission | The paced queue is first in, first out, with one request per member and kind, so a state reply is delayed but not starved. An own entry that the limit drops is in a later reply |
 | A sync response just before the own commit | Commits overtake bulk messages, and the response ends within the grace interval of the reveal |
+
+# Fifth pass: the whole protocol
+
+A fifth reviewer, who had written none of it, read the whole protocol at afe7a31, and the later changes to the pacer and to catching up. The pass was **not clean**: it found two exclusions and an observer's
+missed deadline, all within budget, at 120 x 4,000 with clocks 15 s off. It found no fork, halt, wrong price or early reveal, and no violation at 400 pairs.
+The reviewer wrote the three fixes, and no independent pass has attacked them.
+
+## Faults
+
+| # | Fault | Faulty members | Before | After | Test, behind `-long` |
+|--:|---|--:|---|---|---|
+| 12 | Nobody tells a member that lacks the decided block of the next height | 99 | It has the round after 3.6 s, and **is uncounted** in the next | 1.2 s, counted | `laggingmember_test.go` |
+| 13 | Under a flood of probes, partial blocks use up a light member's share ahead of its own probe | 116 | 4.3 s, **uncounted** | 1.5 s, counted | The same |
+| 14 | Faulty members and 255 outsiders request stored rounds | 99 | An observer needs 21 s, and **misses its deadline** | 2.3 s; 8.2 s with repeated small probes | `outsiderflood_test.go` |
+
+**12.** Since a published height answers only 2 blocks and 32 entries, a member that lacks many large reveals needs sync. `Timing.CatchUp` allows 3.2 s from publication, but sync starts only on a claim of the next height.
+Members sent that with their next tick, or in answer to a state request after 4T, and 4T is 1.5 s for a member with round trips of 320 ms. Faulty members choose the pulse within the spread of the clocks,
+so they start the next round 3 s after publication. The earlier scripts started it at once, where the tick is an early claim, and so did the first scripts of this pass. At 400 pairs, trickled reveals gave 3.0 s.
+
+A publisher now sends its status to the members that have not signed the certificate. Signers hold the block, and get the decision as before. A first version did so only after an own decision,
+which faulty members could bypass on paper by serving the round to all holders by sync. A status from any release is valid at any time, and changes no vote.
+
+| Rejected on paper | Why |
+|---|---|
+| A status in the answer to a late request or announcement | Trickled reveals defer the requests, and a member with a finalization does not announce |
+| The lagging member polls for statuses | It starts up to 1.5 s later, and uses up the limit on state replies |
+| The certificate's signers count as claims | A signer that has not published answers with no round, and is then skipped for 8 s |
+
+| `oracle-sim bench --loss 0.01 --rounds 8`, 32 rounds | Price age p50 / p99, ms: before | After | Packets per round: before | After |
+|---|---|---|--:|--:|
+| No faults | 558 / 569 | 559 / 569 | 477 | 516 |
+| `--rotate --crashed 10 --paused 10 --slow 10 --slow-delay 300ms` | 1,108 / 1,302 | 1,103 / 1,302 | 722 | 750 |
+| `--byzantine 39` | 1,845 / 3,252 | 1,978 / 2,903 | 1,488 | 1,507 |
+| `--pairs 4000`, 16 rounds | 823 / 862 | 820 / 862 | 541 | 580 |
+
+Without faults that is 2.4 kB and 2.6 ms of modeled CPU time more per member and round.
+
+**13** needs a member of almost no weight and few honest holders: with 3 it was uncounted, and with 6 it needed 3.0 s. At the least share, 96 KiB take up to 1.7 s of a flooded uplink. The probe now goes first.
+It still replaces a waiting bulk request, whose late response would otherwise be taken for the answer to a newer one. Moving all history forward was rejected: a stale bulk request would block the next round's reveals.
+The first floods were too weak, because 2 heavy faulty members sent fewer probes than their shares allowed. **There is no proven bound:** the slowest of 12 runs with 2 to 6 holders took 2.5 s, against about 3.5 s allowed.
+By calculation, partial blocks that were served before the probe arrived still count against the share.
+
+**14.** The outsiders now divide 1/8, and timely members keep 41%. That alone was rejected: with 2 holders it turned 3.1 s of fault 13 into 4.0 s and an exclusion. After the fix of 13, both shares give 2.5 s.
+By calculation, 117 faulty members could delay the observer by 13 s, and twice as long at 8,000 pairs. Outsiders with 256 addresses can still take its connection, so its deadline has no guarantee against them.
+
+## Attacks that failed
+
+| Attack | Result |
+|---|---|
+| 3 heavy and 18 nearly weightless honest members at 4,000 pairs, with one holder, requests, false relay requests and outsiders. After the fixes, 16 seeds | 3.5 to 8.8 s of the 15 s that slow clocks leave, up to view 9 |
+| 1 to 77 members lack the block, and the next round starts at once, with floods, at 400 and 4,000 pairs | Counted |
+| The second of two rounds that follow back to back, with 2 holders | Up to 8 s, because both have an open bulk request. That round is early, so it meets its deadline |
+| `oracle-sim run`, 35,000 seeds from 93100000 and 93200000, before the fixes | No violation |
+| `oracle-sim search` before the fixes: 57,906 runs with 4 to 13 members, and 638 at 31 x 4,000 | No violation. So the search does not reach faults 12 to 14 |
+| After the fixes: 14,000 seeds from 93300000 and 93400000, 16,878 runs of the search, and the simulator's tests with `-long` | No violation |
+
+## Read without a finding
+
+None of these has a new test.
+
+| Subject | Conclusion |
+|---|---|
+| Announced sets without an extra grace | Members with different exclusion histories differ only in when they freeze. Either set contains that of a timely announcer. A price height has no extra grace, but its announcers wait for enough reveals whatever their connections |
+| The progress argument | Steps 1 to 4 match `CanNotarize`, `releaseLock`, `canFinalize` and `proposeIfDue`. A vote without a proposal is cast 5T/4 after a notarization, when an honest leader's other proposal has arrived |
+| Rejoining beside a lagging member | It becomes passive only once an honest member is three heights ahead, which is after the next seal |
+| Loading earlier committees; inherited late views | Neither affects a vote. An inherited count can remove a new incumbent after one late view, which costs a draw |
+| A pulse that expires with its parent | Only after a gap, or a parent that a quorum's clocks find over a period late. Members that publish on both sides of the limit can still split that round's commits |
+| Asking a fast peer again | By calculation, faulty members that alternate fast responses and misses allow about 4 rounds a second, like probes over long links |
+| An extra grace of a quarter period beside the slowest attack at 4,000 pairs | 7.5 s and 8.8 s exceed what slow clocks leave. It needs two earlier rounds beyond the budget, and was not run |
+
+`docs/tuning.md` was wrong on four details, which are corrected: the wait after a round is 12T and at most an eighth of the period, a voter does not nullify before a quorum has voted,
+a nominee needs more than W/3, and an inherited count can remove an incumbent sooner.
