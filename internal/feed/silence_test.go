@@ -20,12 +20,17 @@ type silenceTest struct {
 	pairs []string
 	// sentAt dates the last delivered step. frozenAt, if not zero, dates the last change.
 	sentAt, frozenAt time.Duration
+	// clockLead is the local clock minus the vendors'.
+	clockLead time.Duration
 }
 
-func startSilenceTest(t *testing.T) *silenceTest {
+func startSilenceTest(t *testing.T) *silenceTest { return startSkewedSilenceTest(t, 0) }
+
+func startSkewedSilenceTest(t *testing.T, clockLead time.Duration) *silenceTest {
 	s := &silenceTest{
-		feed:  startGapTest(t, nil).feed,
-		pairs: []string{"A-USD", "B-USD", "C-USD", "D-USD", "E-USD", "F-USD", "G-USD", "H-USD"},
+		feed:      startGapTest(t, nil).feed,
+		pairs:     []string{"A-USD", "B-USD", "C-USD", "D-USD", "E-USD", "F-USD", "G-USD", "H-USD"},
+		clockLead: clockLead,
 	}
 	s.feed.SetPairs(s.pairs)
 	for range time.Minute / silenceStep {
@@ -55,7 +60,7 @@ func (s *silenceTest) deliverChanges(table *quoteTable) {
 	for _, pair := range s.pairs {
 		quote := newStreamQuote(100, s.sentAt)
 		quote.Symbol = pair
-		quote.Timestamp = virtualStart.Add(s.sentAt)
+		quote.Timestamp = virtualStart.Add(s.sentAt - s.clockLead)
 		quote.ReceivedAt = time.Now()
 		table.HandleQuote(quote)
 	}

@@ -59,7 +59,7 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 		observation.FollowsGap = true
 	case t.ObservedAt != 0 && receivedAt.Sub(t.ObservedAt) > maxHeartbeatAge:
 		// The message has waited in a backlog, as after a pause of this process. The next heartbeat shows that the backlog has ended.
-		observation.After = max(t.ObservedAt, observation.GetEventTime())
+		observation.After = max(t.ObservedAt, t.EstimateArrival(observation))
 		observation.FollowsGap = true
 	}
 	t.applyObservation(q, &observation)

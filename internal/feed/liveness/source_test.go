@@ -48,3 +48,24 @@ func TestStepOfTheLocalClockDatesNoMoveEarlier(t *testing.T) {
 	recordPoll(time.Minute+pollInterval, clockStep, 80)
 	require.Equal(t, q.ObservedAt.Add(-maxPollSkew), q.moves.movedAt)
 }
+
+// The update has waited 11 s in a backlog, during which the local clock has stepped.
+func TestStepOfTheLocalClockDoesNotRedateABacklog(t *testing.T) {
+	var source Source
+	var q Quote
+	startedAt := time.Unix(1_800_000_000, 0)
+	for elapsed := time.Duration(0); elapsed <= time.Second; elapsed += time.Second {
+		source.RecordObservation(&q, &Observation{
+			Book:  Book{Bid: 100, Ask: 100, Sizes: [2]float64{elapsed.Seconds()}},
+			After: testNow.Add(elapsed), At: testNow.Add(elapsed), Timestamp: startedAt.Add(elapsed), WallTime: startedAt.Add(elapsed),
+		})
+	}
+
+	for _, clockStep := range []time.Duration{-15 * time.Second, 0, 15 * time.Second} {
+		delayed := Observation{
+			At: testNow.Add(13 * time.Second), Timestamp: startedAt.Add(2 * time.Second),
+			WallTime: startedAt.Add(13*time.Second + clockStep),
+		}
+		require.Equal(t, testNow.Add(2*time.Second), source.EstimateArrival(delayed), "clockStep %s", clockStep)
+	}
+}
