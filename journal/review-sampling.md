@@ -394,3 +394,51 @@ and all others are frozen, which is now in the limit on frozen vendors.
 
 By reading, a move can still be dated before an older order by less than a poll's latency, or by a clock error that no poll has shown yet. Two quiet books that both
 have their last order in that interval then outvote it. The guarantees list that.
+
+## Seventh review
+
+This pass read the sixth's three changes, and reproduced what it had listed by reading. It found no wrong price of a new kind, but two listed ones were avoidable,
+and one of them was wider than its line. Each test failed before its fix, and these two fixes have had no review.
+
+### The backlog of a pause was dated by the local clock
+
+Three streams of 8 pairs are read after a pause of 5, 12 or 20 s, and sampled at the first pong (`pause_test.go`). The table counts failures among the three pauses.
+
+| Input | a0a1f7a | 7ab876f | Sixth review | Now |
+|---|--:|--:|--:|--:|
+| Healthy, clock 5 / 15 s fast: pairs unpriced | 0 / 0 | 1 / 2 | 3 / 3 | 0 |
+| Frozen 1 s into the pause, clock 5 / 15 s slow: pairs priced | 1 / 2 | 3 / 3 | 1 / 2 | 0 |
+| The same with a correct clock | 0 | 3 | 0 | 0 |
+
+The sixth review made a stream's silence count from a change's date, which was only as right as the local clock. `Source.EstimateArrival` now converts the timestamp by the offset of
+the source's fastest update, which no skew or step affects. By reading, two cases remain. A stream without timestamps is frozen from the first pong until its next change.
+A stream whose first update ever is in the backlog is late from its start, which the guarantees list.
+
+### A poll's latency misdated a move
+
+Two books have their last order 50 ms after the reference poll starts, and a third vendor falls to 80 another 50 ms later. Its request takes 150 ms, so that poll shows the fall,
+which was dated before the poll's start (`limits_test.go`). The report was 100 for 232 s. Busy books gave it for 22 s, although the guarantees named only quiet ones.
+
+A move now enters the path at the end of its poll. The first version also gave that date to the rule that a converted quote must follow its rate's move. That unpriced a healthy pair whose
+rate moves, so the rule keeps the earlier estimate (`TestLatencyUnpricesNoPairWhoseRateMoves`). Most mock vendors answer at once, so these figures have 150 ms added to every request:
+
+| Priced | Before | After |
+|---|--:|--:|
+| 400 healthy pairs at 30 s: first 5 minutes, then | 99.175%, 99.931% | The same |
+| Dispersed venues, FX and the one-minute bars | | The same |
+| One wrong vendor | 73.4% | 72.7% |
+| All but one vendor stopped | 72.0% | 71.8% |
+
+### Reproduced and left
+
+| Input | 100 for 80 | Why it stays |
+|---|--:|---|
+| The clock is 5 s fast, and the mover has had no update within 5 s after a poll | 226 s | Only the deletion of event times avoids it, which breaks the floors on bars (sixth review) |
+| A crash after a fall that the last save lacks, and the vendor that showed it then fails | 190 s | It needs a synced write for each move. A clean stop, or that vendor's return, gives no wrong price |
+
+Both are listed, and their tests assert the bound of 4 minutes.
+
+### The other two changes
+
+By reading, `hasEarlyTimestamps` only dates moves later, which supersedes more quotes and never fewer. The deletion of the rule for sparse polls only shortens timeouts.
+Its test went with it, so no test covers the known miss of 99.88% against 99.9%. The restored exception for wide books is stricter than at 7ab876f.

@@ -15,7 +15,7 @@ import (
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
-// maxWrongDuration is the bound of docs/guarantees.md on the wrong prices that this file reproduces.
+// maxWrongDuration is the bound of docs/guarantees.md on a price of two frozen books.
 const maxWrongDuration = 4 * time.Minute
 
 // serveUntilLastOrder changes BTC-USD near 100 every orderInterval, and for the last time at lastOrderAt.
@@ -53,7 +53,7 @@ func requirePricedAt(t *testing.T, f *Feed, elapsed time.Duration) {
 
 // Two books have their last order 50 ms after the reference poll has started. The third vendor falls to 80 another 50 ms later,
 // and its response to that poll shows the fall if the request takes 150 ms to arrive.
-func TestMoveThatLatencyMisdatesIsOutvotedForAtMostFourMinutes(t *testing.T) {
+func TestLatencyDatesNoMoveBeforeEarlierOrders(t *testing.T) {
 	const lastOrderAt = 10*time.Minute + 8450*time.Millisecond
 	const fellAt = lastOrderAt + 50*time.Millisecond
 	for _, latency := range []time.Duration{0, 150 * time.Millisecond} {
@@ -68,7 +68,7 @@ func TestMoveThatLatencyMisdatesIsOutvotedForAtMostFourMinutes(t *testing.T) {
 					}
 					f := StartMockFeed(t, gapPeriod, Config{}, MockVendors{"a": frozen, "b": frozen, "c": delayed})
 					requirePricedAt(t, f, 10*time.Minute)
-					requireBoundedWrongPrice(t, f, fellAt, latency > 0)
+					requireBoundedWrongPrice(t, f, fellAt, false)
 				})
 			})
 		}
@@ -138,4 +138,19 @@ func TestMoveThatACrashForgetsIsOutvotedForAtMostFourMinutes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The rate of a converted pair rises by 50 bps between the reference poll and the backup poll of each round.
+func TestLatencyUnpricesNoPairWhoseRateMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serveMarket := serveQuotes(func() map[string]any {
+			rate := 1 + 0.005*float64((time.Since(virtualStart)+gapPeriod/2)/gapPeriod)
+			return map[string]any{"USDT-USD": addJitter(rate), "BTC-USDT": addJitter(100 / rate)}
+		})
+		delayed := addLatency(150*time.Millisecond, serveMarket)
+		vendors := MockVendors{"a": delayed, "b": delayed, "c": delayed}
+		const convertVia = "\nconvert_via = 'USDT-USD'"
+		f := StartMockFeed(t, gapPeriod, ParseConfig(t, FormatSources("a"+convertVia, "b"+convertVia, "c"+convertVia)), vendors)
+		requireRounds(t, f, "BTC-USD", 100, 100, 100, 100, 100, 100)
+	})
 }

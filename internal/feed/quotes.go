@@ -63,7 +63,7 @@ func (t *quoteTable) applyObservation(q *quote, observation *liveness.Observatio
 func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time, maxPollInterval time.Duration) {
 	t.responseCount++
 	t.ObservedAt = toInstant(polledAt)
-	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt}
+	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt, Latency: time.Since(polledAt)}
 	listedCount := 0
 	for index := range entries {
 		received := &entries[index]

@@ -9,7 +9,7 @@ import (
 const (
 	// moveRatio is the distance from the midpoint of the last move at which the next one is recorded.
 	moveRatio = 1.002
-	// A move is dated up to maxPollSkew before its observation. It then follows another source's change between the same two polls,
+	// movedAt is up to maxPollSkew before its observation. A rate's move then follows a converted change between the same two polls,
 	// and precedes one in the next interval, although the polls of two sources do not start together.
 	maxPollSkew = 250 * time.Millisecond
 	// maxMoveCount bounds a moveHistory.
@@ -33,7 +33,7 @@ type move struct {
 type moveHistory struct {
 	// moves starts with the first observation, or the first after a gap, until that is evicted.
 	moves []move
-	// movedAt dates the last move after the first observation, or is zero.
+	// movedAt estimates the time of the last move after the first observation, or is zero. The times in moves are upper bounds.
 	movedAt Instant
 	// crashedAt dates the last move by crashRatio from crashOrigin, which is at most crashDuration older. jumpedAt dates the last jump.
 	crashedAt, jumpedAt Instant
@@ -50,7 +50,6 @@ func newMoveHistory(first move) *moveHistory {
 func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	next := *h
 	next.moves = append(next.moves[max(0, len(next.moves)+1-maxMoveCount):], added)
-	next.movedAt = added.at
 	if added.at.Sub(previous.at) > crashDuration {
 		next.crashOrigin = added
 	} else if added.at.Sub(next.crashOrigin.at) > crashDuration {

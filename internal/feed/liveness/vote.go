@@ -93,7 +93,7 @@ func (v *Vote) findValue(at Instant) (float64, bool) {
 	switch {
 	case !isKnown:
 		return 0, false
-	case v.moves.movedAt <= at:
+	case v.moves.moves[len(v.moves.moves)-1].at <= at:
 		return v.Value * factor, true
 	case v.IsInverted:
 		return v.Value * factor * v.Midpoint / midpoint, true
