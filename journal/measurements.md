@@ -3,6 +3,8 @@
 The problem: the union view, the relays and the cheaper transport had been tuned in simulation and in runs of 10 to 30 rounds. The targets ask for
 p99 over 300 rounds, real packet loss, and alternating comparisons with 0fe89c5.
 
+The first series follows; [the second](#second-series) is the current one.
+
 ## Method
 
 Commit ca31667 ran on 360 single-core AMD EPYC VMs for 30 minutes: first as one network of 300, then as three networks of 120 side by side, each with its own
@@ -102,3 +104,108 @@ and ran only under that load: a capacity of 80,000 reads/s at 47 µs of server C
 
 One measurement of 0fe89c5 was not repeated, and left the manual.
 `go run ./bench/load -rate 20000`, 170 ms from two 4-core gateways, had a p99 of 277 to 298 ms; 10,000 subscribers of whole rounds beside it had a p99 of 8.6 s, because a round is then a burst of 84 MB.
+
+# Second series
+
+Single-core AMD EPYC VMs with `wan5`'s round trips, real packet loss and real bandwidth caps, and `gateways = 0`. The copies of the scenarios differ only in that, in `rounds` and in the listed period.
+Each section is another set of VMs. Every run is listed. "Packets" are those sent per validator and round, acknowledgments included. Price ages are p50 / p99 / maximum in ms.
+
+## MTU 1,500 and profiles, at a0a1f7a
+
+| Scenario | Rounds x period | Price age | CPU, and wait for the core, ms |
+|---|---|---|---|
+| `mixed`, MTU 1,500, 1% loss | 62 x 4 s | 1,129 / 1,351 / 1,472 | 162, 228 |
+| `healthy` | 14 x 2 s | 544 / 588 / 650 | 70, 83 |
+| `4000-pairs` | 14 x 2 s | 587 / 668 / 796 | 141, 141 |
+| `attack-100mbit` | 26 x 4 s | 2,501 / 2,857 / 2,924 | 327, 793 |
+
+`perf` ran on 8 VMs for 20 s of each run. The last three rows ran on other VMs than the first, at an MTU of 60,000.
+
+- **The MTU changes little.** The worst cause is a lost vote, which is the last packet of its write. Of 20 retransmissions per node and round, 15 were tail loss probes, 1.6 timeouts and 3.6 fast retransmits.
+  With a quarter of the weight away the quorum needs nearly every vote, so such a loss adds 150 to 230 ms. I first put its cost at two round trips plus 200 ms. The sockets' timers show one round trip plus 43 ms.
+- **The VMs' network tunnel uses more CPU time than the validator**: 97 ms against 82 in a healthy round, and twice the validator's under `mixed`. So a saved packet gains more here than on a real network.
+- Healthy, per round: reading 16 ms, the commits' signatures 13, sending 8, `Advance` 8, polling 4. At 4,000 pairs: polling 29, the transcript 11, the log 9, medians 9.
+- Under attack 40 of 48 heights needed a leader, and about 880 ms passed before its view. No faulty member led. Three honest incumbents lost the role after a view that succeeded in 500 to 522 ms, and the list never held two.
+
+## Variants, in the order run on the same VMs
+
+| Commit | Scenario | Rounds x period | Price age | CPU, ms | Packets | Heights decided in view 0, 1, 2, 3 |
+|---|---|---|---|--:|--:|---|
+| 0107ae7 | `mixed` | 24 x 4 s | 1,131 / 1,366 / 1,385 | 158 | 1,793 | 48, 1 |
+| With slow-path votes through aggregators | `mixed` | 24 x 4 s | 1,130 / 1,209 / 1,254 | 145 | 1,461 | 49 |
+| f23e8d1 | `mixed-2s` | 45 x 2 s | 1,711 / 2,505 / 2,520 | 161 | 1,804 | 24, 45, 21 |
+| 7311f77 | `attack-100mbit` | 30 x 4 s | 2,569 / 3,597 / 3,762 | 304 | 3,577 | 9, 2, 48, 1 |
+| With the skip of the union view | `attack-100mbit` | 30 x 4 s | 2,135 / 3,212 / 3,368 | 308 | 3,426 | 9, 0, 49, 2 |
+| 0107ae7 | `stalls` | 28 x 1.5 s | 1,009 / 1,209 / 1,263 | 116 | 1,905 | 40, 17 |
+| With slow-path votes through aggregators | `stalls` | 28 x 1.5 s | 1,009 / 1,223 / 1,235 | 96 | 1,272 | 38, 19 |
+| e05a4bf | `stalls` | 28 x 1.5 s | 1,016 / 1,234 / 1,794 | 120 | 1,940 | 39, 18 |
+| With the commits' grace interval 75 ms earlier | `stalls` | 28 x 1.5 s | 770 / 1,356 / 1,418 | 103 | 1,657 | 54, 2, 1 |
+| f23e8d1 | `healthy` | 30 x 1 s | 611 / 1,123 / 1,572 | 73 | 848 | 58, 2 |
+| f23e8d1 | `4000-pairs` | 24 x 1 s | 752 / 1,327 / 1,547 | 134 | 755 | 49 |
+| CometBFT, `tuned` | Healthy | 30 x 4 s | 1,150 / 1,523 / 2,347 | 564 | | |
+| CometBFT, `tuned` | The pauses of `bench-pauses`, at the other members | 30 x 4 s | 1,279 / 2,224 / 2,491 | 516 | | |
+| f23e8d1 | `bench-pauses` | 26 x 4 s | 1,081 / 1,129 / 1,143 | 97 | 1,190 | 53 |
+
+`mixed-2s` missed 12 deadlines and had one pair without a price. e05a4bf missed one deadline, and `healthy` and `4000-pairs` four each.
+From e05a4bf to `healthy`, one VM had 40 to 47% of steal time. It is the late member in six of the eight slowest healthy rounds. At 4,000 pairs, rounds overlap at 1 s, so the final runs have longer periods.
+
+## Final figures, at 34213be
+
+Four networks of 120 ran side by side, and then 300 of their VMs as one.
+
+| Scenario | Rounds x period | Price age | CPU, and wait for the core, ms | Target |
+|---|---|---|---|---|
+| `streams`, price age | 300 x 1.5 s | 545 / 747 / 1,154 | 96, 108 | |
+| `streams`, from a move | | 559 / 755 | | 650: missed |
+| `stalls`, without 4 members | 300 x 1.5 s | 1,025 / 1,289 / 1,359 | 94, 132 | 1,200: missed |
+| `stalls-any-step` | 300 x 1.5 s | 674 / 1,088 / 1,142 | 75, 94 | 1,200: met |
+| `mixed-2s` | 300 x 2 s | 1,832 / 3,933 / 4,732 | 177, 283 | 1,500: missed. **9 rounds skipped**, 144 deadlines missed |
+| `mixed-2s` at ba8fa16, MTU 1,500, other VMs | 100 x 2 s | 1,477 / 2,407 / 2,503 | 156, 232 | 1,500: missed. None skipped, 17 deadlines missed |
+| `attack-100mbit` | 300 x 4 s | 2,131 / 2,760 / 3,376 | 253, 524 | 2,500: missed |
+| `attack` | 50 x 6 s | 1,975 / 2,334 / 2,364 | 249, 350 | 3,000 and no skipped round: met |
+| `4000-pairs`, without 1 member | 300 x 1.4 s | 583 / 659 / 784 | 127, 122 | 800: met. 90 of CPU: missed |
+| `300` | 80 x 1.5 s | 673 / 833 / 997 | 118, 256 | 800: missed |
+| `300-mixed` | 25 x 4 s | 2,330 / 4,084 / 4,344 | 365, 874 | 1,900: missed. 2 deadlines missed |
+| `catch-up` | 340 x 1 s | 633 / 695 / 791 | 65, 59 | No skipped round: met, with no violation |
+
+Alternately with 0fe89c5, in the order run:
+
+| Release | `healthy`, 100 x 1.2 s | CPU, ms | `stalls`, 17 x 1.5 s | CPU, ms |
+|---|---|--:|---|--:|
+| 34213be | 540 / 603 / 642 | 67 | The 300 rounds above | |
+| 0fe89c5 | 546 / 575 / 592 | 80 | 1,081 / 1,337 / 1,376 | 117 |
+| 34213be | 539 / 564 / 665 | 67 | 1,022 / 1,242 / 1,291 | 99 |
+| 0fe89c5 | 548 / 575 / 605 | 80 | 1,072 / 1,309 / 1,351 | 115 |
+| 34213be | 543 / 569 / 598 | 65 | 1,021 / 1,244 / 1,271 | 100 |
+| 0fe89c5 | 544 / 584 / 664 | 78 | 1,062 / 1,519 / 1,561 | 127 |
+
+The healthy price age is equal within the noise, and CPU time is 17% lower. It misses the target of 40 ms.
+
+### Faults of the measurement
+
+In `mixed-2s` only four members end the run without a fault, so they audit every round, which takes over 40 s. My schedule allowed 18 s and a timeout of 40 s.
+
+- The 300 rounds of `mixed-2s` lack those four histories and every audit, so they show price ages and skipped rounds, and no invariant.
+- Those hosts then missed the start of `stalls`, which ran without a fifth of the weight. Its p99 is 45 ms above that of the two short runs with all members.
+- One host was still auditing `catch-up` at the start of `4000-pairs`.
+- The run at ba8fa16 lacks five histories, because the machine time ended. Its one `recovery` violation names one of those members, whose reports the checker never saw.
+
+The checker shows no invariant for a run with a missing history, which applies to these four runs. The other runs had no violation but the listed deadlines.
+The machine time did not allow 300 rounds for `attack` or 300 members, or another run of `mixed` at 4 s.
+
+### Causes
+
+- **The skip of the union view made `mixed-2s` skip rounds.** I had recommended it from the attack alone. Slow links make about a tenth of the rounds need two leaders, which triggered it in round 76.
+  Every split height then needed a leader. The mean rose from 1,718 to 2,266 ms, above the period, so lateness accumulated. Since ba8fa16, such rounds must outnumber the others by 5.
+  In the same first 100 rounds it then did not trigger, and the mean was 1,616 ms. 300 rounds were not repeated. The attacks ran before that change, which starts the skip about two rounds later.
+- **`mixed-2s`** otherwise: several slow members' entries arrive near each freeze. Of 200 heights, 80 needed the union view and 34 a leader, which takes 1,120 ms.
+- **`300-mixed`** is worse at p99 than in the first series (3,061 ms in 16 rounds). Validators wait for their core, and up to three views fail at a height. No seal after round 8 was decided in the union view, so the old threshold had probably started the skip.
+- **Streams.** 292 of 300 rounds have a median under 650 ms. The other eight fall between rounds 243 and 279. In the one traced, every member waited out the grace interval for one entry. Three VMs had 15 to 18% of steal time.
+- **Stalls.** Unchanged: the fixed pauses end near the freeze, and a round with two splits takes 1,200 to 1,290 ms.
+- **Attack.** Five of 300 rounds have a median over 2,500 ms. Three are among the attack's first four, before the skip and with no incumbent. In the slowest, a leader's view failed at both heights.
+- **300 members, healthy.** In the slowest rounds the sets are complete, and the reveals take 220 to 300 ms to arrive and be read on a busy core.
+
+## The lab's own faults
+
+- The quote lead of -1,838 ms: USDT vendors' quotes are multiplied by the measured rate, and 0.1 bps of error in the probe reads as a second. A market with such vendors now has no probe.
+- The five unaudited rounds of `catch-up` had only auditors that were down in them. Auditors are now members that ran in the round.
