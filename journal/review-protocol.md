@@ -314,3 +314,49 @@ None of these has a new test.
 
 `docs/tuning.md` was wrong on four details, which are corrected: the wait after a round is 12T and at most an eighth of the period, a voter does not nullify before a quorum has voted,
 a nominee needs more than W/3, and an inherited count can remove an incumbent sooner.
+
+# Sixth pass: the fixes of the fifth, and committee changes
+
+A sixth reviewer, who had written none of it, attacked e596677. The pass was **not clean**: it found two exclusions within budget, with one cause, at 120 x 4,000 on 100 Mbit/s with clocks 15 s off.
+It found no fork, halt, missed deadline or early reveal. The reviewer wrote the fix, and no independent pass has attacked it. The same exclusion remains at 8,000 pairs.
+
+## Faults
+
+| # | Fault | Before | After | Test in `committeechange_test.go`, behind `-long` |
+|--:|---|---|---|---|
+| 15 | The attack of fault 13, while a change of one weight is pending | The light member has the round after 4.5 s, and **is uncounted** in the next | 3.3 s, counted | `...WhileAChangeIsPending` |
+| 16 | A handover adds a light member. The 232 faulty members of both committees and 255 outsiders send probes | 6.3 s, **uncounted** in its first round | 4.3 s, counted | `TestLightNewMember...` |
+
+`Timing.CatchUp` was 12T whatever the size of the round, but a response takes its size times twice the member count at the least share. A committee change worsens both factors:
+
+- The response carries a document of 66 kB beside the round's 80 kB, and the server charged two documents for it. A header names a next or a pending committee, never both, so only a repair is now charged for two.
+- The other committee's members get the least share each, on top of the others' shares. Timely members keep 41.7% without them, and 32.1% beside 120 (`TestTimelyMembersKeepTheDocumentedShare`). The manual promised 40% in all cases.
+
+The smaller charge alone leaves 4.3 s against about 3.6 s allowed. So the wait after a round now adds 8 reveal transfer times, up to a quarter period in all: 6.5 s at 120 x 4,000, and no change at 120 x 400.
+
+**Argument.** The wait only postpones a seal's freeze and slow path, so agreement and inclusion are unaffected, also beside members of 0fe89c5, which freeze earlier.
+Faulty members can withhold a commit or a certificate, which delays a round that starts back to back by 3.3 s more. With clocks 15 s off, that wait ends before the slowest clock's sample time if the parent met its deadline.
+
+| Rejected on paper | Why |
+|---|---|
+| Probes without documents | A node that has missed the pending rounds cannot verify the handover without one |
+| The first probe for the newest round is urgent | 232 faulty members can send theirs together, which takes 3 s and competes with proposals |
+| A longer wait only during a change | One more case, and the members of an approved committee take their shares before any header names it |
+
+**There is still no proven bound.** At 8,000 pairs the attack of fault 16 takes 7.5 s, and the member is uncounted. A next committee with many more members also takes more of the uplink, by calculation.
+
+## Attacks that failed
+
+These ran after the fix, and are not kept, because each costs 10 s or more of CPU time.
+
+| Attack | Result |
+|---|---|
+| A signer of the certificate has only faulty aggregators, which show it to everyone else | It has the round after 0.8 s without a status, and is counted. `canFinalize` requires the block, so a signer lacks only the certificate |
+| The light member is in both committees and lacks the handover round's reveals, with 3 start times of the flood | 4.7 to 4.8 s, counted |
+| Fault 16 at 400 pairs; with a change from 4,000 pairs to 400 | 1.3 s; 4.3 s. Counted |
+| 2,400 outages of 10 members that end at any phase, with clocks up to 15 s off, selective faulty ticks and selective commits | No violation |
+| An outage at 120 x 4,000, after which 39 faulty members send only statuses | No violation |
+| The only honest holder has an open bulk request, so that no probe follows for 8 s | Impossible: timely holders have more than W/3, and a committee with such a member is invalid |
+
+Six mutations of the rule that skips the union view each fail `history_test.go`: a threshold of 4 or 6, a penalty of 2, either height instead of both, counting while skipping, and no reset.
+The test is as strict about the new rule as it was about the old one. Asking a fast peer again, and omitting transcripts, were read without a finding: a fast peer that stops answering costs one timeout, like a random one.

@@ -9,10 +9,8 @@ import (
 // build a backlog that the scheduler does not see, and the own reveal queues behind it.
 
 const (
-	// documentsPerRound are the next or pending committee of a round, and its own for a repair.
-	documentsPerRound = 2
-	bytesPerResult    = 20
-	bytesPerHeader    = 512
+	bytesPerResult = 20
+	bytesPerHeader = 512
 	// bytesPerMember covers a member's commit, and its reveal without the prices.
 	bytesPerMember = 192 + chain.MaxApprovals*len(chain.Hash{})
 )
@@ -67,7 +65,12 @@ func (s *Server) estimateResponse(committee *chain.Committee, request *wire.Mess
 	if firstHeight <= s.changes.height || request.GetSyncRequest().GetIsRepair() {
 		memberCount = max(memberCount, s.changes.memberCount)
 		pairCount = max(pairCount, s.changes.pairCount)
-		documentsSize = documentsPerRound * s.changes.documentSize
+		// A round names either a next or a pending committee.
+		documentsSize = s.changes.documentSize
+	}
+	// A repair also gets the round's own committee.
+	if request.GetSyncRequest().GetIsRepair() {
+		documentsSize += s.changes.documentSize
 	}
 
 	roundSize := bytesPerHeader + memberCount + bytesPerResult*pairCount

@@ -81,9 +81,18 @@ func (r *Replica) sampleAndCommit() {
 
 	h.dueAt = r.clock.Now
 	// If rounds follow back to back, a timely member may still be fetching the previous one.
-	h.startAt = max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.members.Timing.CatchUp)
+	h.startAt = max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.getCatchUpTime())
 	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.signing.GetOwnEntry()))
 	h.reportEvent(EventEntry, "")
+}
+
+// getCatchUpTime returns how long a timely member may need to fetch the tip, whose pairs a handover may have replaced.
+func (r *Replica) getCatchUpTime() time.Duration {
+	pairCount := len(r.members.Committee.Pairs)
+	if r.tipRound != nil {
+		pairCount = max(pairCount, len(r.tipRound.Results))
+	}
+	return r.members.Timing.GetCatchUpTime(len(r.members.Peers), pairCount)
 }
 
 // freezeOrRepairEntries freezes the pool when the collector says so, and requests its missing entries until then.

@@ -21,6 +21,9 @@ const (
 	priceTransferTime = 320 * time.Nanosecond
 	// transferFactor covers the sender's link, the receiver's, and TCP's slow start.
 	transferFactor = 3
+	// catchUpFactor converts the transfer time of the reveals into that of a round and a committee document at the least
+	// share of an uplink, while the faulty members of two committees flood it. Both grow with members times pairs.
+	catchUpFactor = 8
 	// viewsPerBackoff exceeds the usual run of faulty leaders, which longer timeouts would only reward.
 	viewsPerBackoff = 5
 	maxBackoffShift = 4
@@ -35,6 +38,8 @@ type Timing struct {
 	// CatchUp is the least time from the previous round to the start of a seal height. A timely member may
 	// need sync for that round: two timeouts, its round trips, and another peer's response of one second.
 	CatchUp time.Duration
+	// MaxCatchUp bounds CatchUp after a large round.
+	MaxCatchUp time.Duration
 	// LateRound is how long a round usually takes after an outage, from its first tick.
 	LateRound time.Duration
 	// Grace runs from the start of a height. Timely members start within one delay of each other,
@@ -74,6 +79,7 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		Unit:           unit,
 		Lead:           min(max(baseLead, leadPerMember*members), period/3),
 		CatchUp:        min(12*unit, period/8),
+		MaxCatchUp:     period / 4,
 		LateRound:      min(8*unit, period/2),
 		Grace:          unit,
 		MaxGrace:       max(unit, longestRoundTrip+margin),
@@ -93,6 +99,11 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 // It is zero for 120 members and 400 pairs.
 func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration {
 	return max(transferFactor*priceTransferTime*time.Duration(memberCount*pairCount)-t.Margin, 0)
+}
+
+// GetCatchUpTime returns CatchUp, plus the time that a flooded peer needs to serve a large round of pairCount pairs.
+func (t Timing) GetCatchUpTime(memberCount, pairCount int) time.Duration {
+	return min(t.CatchUp+catchUpFactor*t.GetRevealTransferTime(memberCount, pairCount), t.MaxCatchUp)
 }
 
 // ViewTiming holds the intervals of one view.

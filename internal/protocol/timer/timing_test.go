@@ -1,0 +1,17 @@
+package timer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCatchUpTimeGrowsOnlyForLargeRounds(t *testing.T) {
+	const memberCount, period = 120, 30 * time.Second
+	timing := NewTiming(period, 0, memberCount)
+
+	require.Equal(t, 12*timing.Unit, timing.GetCatchUpTime(memberCount, 400))
+	require.InDelta(t, 6.5, timing.GetCatchUpTime(memberCount, 4000).Seconds(), 0.1)
+	require.Equal(t, period/4, timing.GetCatchUpTime(memberCount, 8000))
+}
