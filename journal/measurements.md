@@ -199,11 +199,32 @@ The machine time did not allow 300 rounds for `attack` or 300 members, or anothe
   Every split height then needed a leader. The mean rose from 1,718 to 2,266 ms, above the period, so lateness accumulated. Since ba8fa16, such rounds must outnumber the others by 5.
   In the same first 100 rounds it then did not trigger, and the mean was 1,616 ms. 300 rounds were not repeated. The attacks ran before that change, which starts the skip about two rounds later.
 - **`mixed-2s`** otherwise: several slow members' entries arrive near each freeze. Of 200 heights, 80 needed the union view and 34 a leader, which takes 1,120 ms.
-- **`300-mixed`** is worse at p99 than in the first series (3,061 ms in 16 rounds). Validators wait for their core, and up to three views fail at a height. No seal after round 8 was decided in the union view, so the old threshold had probably started the skip.
-- **Streams.** 292 of 300 rounds have a median under 650 ms. The other eight fall between rounds 243 and 279. In the one traced, every member waited out the grace interval for one entry. Three VMs had 15 to 18% of steal time.
+- **`300-mixed`** is worse at p99 than in the first series (3,061 ms in 16 rounds). Validators wait for their core, and up to three views fail at a height. No seal was decided in the union view; whether the old threshold had started the skip was not traced.
+- **Streams.** 292 of 300 rounds have a median under 650 ms. The other eight fall between rounds 243 and 279. In the one traced, 115 members waited out the seal's grace interval. Three VMs had 15 to 18% of steal time.
 - **Stalls.** Unchanged: the fixed pauses end near the freeze, and a round with two splits takes 1,200 to 1,290 ms.
 - **Attack.** Five of 300 rounds have a median over 2,500 ms. Three are among the attack's first four, before the skip and with no incumbent. In the slowest, a leader's view failed at both heights.
 - **300 members, healthy.** In the slowest rounds the sets are complete, and the reveals take 220 to 300 ms to arrive and be read on a busy core.
+
+## Simulation, second series
+
+The commands are those of docs/performance.md. No run missed a deadline, skipped a round or left out a timely report.
+
+| Run | Rounds | At 34213be | At 751c2ed, with the new threshold |
+|---|--:|---|---|
+| Two stalled members | 300 | 746 / 1,060 / 1,165 | |
+| Rotating faults | 300 | 1,269 / 1,694 / 1,920 | |
+| `--byzantine 39` | 300 | 2,051 / 2,719 / 3,264 | 2,070 / 2,681 / 3,309 |
+| `slow-entries-and-announcements` | 300 | 2,144 / 2,859 / 3,016 | 2,149 / 2,859 / 3,016 |
+| The same at a 3 s period | 100 | 2,149 / 2,537 / 2,586 | |
+| `slow-entries-with-one-holder` | 300 | 2,188 / 3,417 / 4,076 | 2,200 / 2,950 / 4,517 |
+| `slow-late-proposals`, 4,718 ms at 0fe89c5 | 300 | 2,221 / 2,534 / 2,978 | |
+| The same with 18 Byzantine members and rotating faults | 300 | 2,249 / 3,096 / 3,614 | 2,270 / 3,118 / 3,606 |
+| `slow-downlink-burst` | 100 | 1,538 / 3,682 / 3,806 | 1,541 / 4,250 / 4,308 |
+| The same at a 4 s period | 60 | 1,547 / 3,713 / 3,738 | |
+| The same at a 6 s period | 60 | 2,383 / 3,613 / 3,806 | |
+
+Rotating faults had a p99 of 1,382 ms in the first series, with the same maximum. The difference was not traced.
+`slow-downlink-burst` was tuned against an earlier design, and its p50 has halved, so a retuned version may be slower. The read and source benchmarks were not repeated.
 
 ## The lab's own faults
 
