@@ -317,7 +317,7 @@ a nominee needs more than W/3, and an inherited count can remove an incumbent so
 
 # Sixth pass: the fixes of the fifth, and committee changes
 
-A sixth reviewer, who had written none of it, attacked e596677. The pass was **not clean**: it found two exclusions within budget, with one cause, at 120 x 4,000 on 100 Mbit/s with clocks 15 s off.
+A sixth reviewer, who had written none of it, attacked e596677. The pass was **not clean**: it found exclusions within budget during a committee change, with one cause, at 120 x 4,000 and 300 x 400 on 100 Mbit/s with clocks 15 s off.
 It found no fork, halt, missed deadline or early reveal. The reviewer wrote the fix, and no independent pass has attacked it. The same exclusion remains at 8,000 pairs.
 
 ## Faults
@@ -332,7 +332,10 @@ It found no fork, halt, missed deadline or early reveal. The reviewer wrote the 
 - The response carries a document of 66 kB beside the round's 80 kB, and the server charged two documents for it. A header names a next or a pending committee, never both, so only a repair is now charged for two.
 - The other committee's members get the least share each, on top of the others' shares. Timely members keep 41.7% without them, and 32.1% beside 120 (`TestTimelyMembersKeepTheDocumentedShare`). The manual promised 40% in all cases.
 
-The smaller charge alone leaves 4.3 s against about 3.6 s allowed. So the wait after a round now adds 8 reveal transfer times, up to a quarter period in all: 6.5 s at 120 x 4,000, and no change at 120 x 400.
+The smaller charge alone leaves 4.3 s against about 3.6 s allowed. So the wait after a round now adds the time of that response at the least share, beyond the second that it already had,
+up to a quarter period in all: 6.5 s at 120 x 4,000, 6.6 s at 300 x 400, and no change at 120 x 400.
+A first version added 8 reveal transfer times. It ignored that a document grows with its members, and at 300 x 400 the attack of fault 16 took 5.0 s and still excluded the member.
+It is counted now. That run takes 3 minutes, so `TestCatchUpTimeGrowsOnlyForLargeRounds` checks the wait instead.
 
 **Argument.** The wait only postpones a seal's freeze and slow path, so agreement and inclusion are unaffected, also beside members of 0fe89c5, which freeze earlier.
 Faulty members can withhold a commit or a certificate, which delays a round that starts back to back by 3.3 s more. With clocks 15 s off, that wait ends before the slowest clock's sample time if the parent met its deadline.
@@ -347,7 +350,7 @@ Faulty members can withhold a commit or a certificate, which delays a round that
 
 ## Attacks that failed
 
-These ran after the fix, and are not kept, because each costs 10 s or more of CPU time.
+These ran after the first version of the fix, and are not kept, because each costs about 10 s or more of CPU time.
 
 | Attack | Result |
 |---|---|

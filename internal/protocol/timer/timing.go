@@ -21,9 +21,13 @@ const (
 	priceTransferTime = 320 * time.Nanosecond
 	// transferFactor covers the sender's link, the receiver's, and TCP's slow start.
 	transferFactor = 3
-	// catchUpFactor converts the transfer time of the reveals into that of a round and a committee document at the least
-	// share of an uplink, while the faulty members of two committees flood it. Both grow with members times pairs.
-	catchUpFactor = 8
+	// A round and a committee document together have about responseBytesPerPair and responseBytesPerMember.
+	responseBytesPerPair   = 32
+	responseBytesPerMember = 128
+	// floodedByteTime, per member, is one byte at the least share of an uplink that the faulty members of two committees flood.
+	floodedByteTime = 250 * time.Nanosecond
+	// includedResponseTime is the part of CatchUp that covers a response.
+	includedResponseTime = time.Second
 	// viewsPerBackoff exceeds the usual run of faulty leaders, which longer timeouts would only reward.
 	viewsPerBackoff = 5
 	maxBackoffShift = 4
@@ -103,7 +107,9 @@ func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration 
 
 // GetCatchUpTime returns CatchUp, plus the time that a flooded peer needs to serve a large round of pairCount pairs.
 func (t Timing) GetCatchUpTime(memberCount, pairCount int) time.Duration {
-	return min(t.CatchUp+catchUpFactor*t.GetRevealTransferTime(memberCount, pairCount), t.MaxCatchUp)
+	responseSize := responseBytesPerPair*pairCount + responseBytesPerMember*memberCount
+	responseTime := floodedByteTime * time.Duration(responseSize) * time.Duration(memberCount)
+	return min(t.CatchUp+max(responseTime-includedResponseTime, 0), t.MaxCatchUp)
 }
 
 // ViewTiming holds the intervals of one view.
