@@ -388,3 +388,36 @@ Method: each change was read against its promise, and the judges of a0a1f7a and 
 
 `counting` now also takes a healthy member's commit for another round, if it left after a client had the parent, and so belongs to the same height.
 On the records of b33540d it finds 8 members in round 131 of 3 s, and nothing else. A member that commits just before any client has the parent is still not a case.
+
+## Run of 751c2ed on 168 machines
+
+Run once, with the same setup and the stricter `counting`. No machine was lost, no log held a panic, and every row had a case. **Neither network passed:** 39 of 42 rows held at 30 s, and 34 at 3 s.
+Agreement, validity, order, durability and `memory` (114 MB at most) held in both. So did accuracy, with a largest error of 42.9 bps, and `deadline` at 30 s.
+`no-guess`, `abstention`, `isolation` and `recovery`, which failed in the previous run, held. The power loss took the transcript of round 161 of 3 s, so its median is unchecked.
+
+| Row | Violations, 30 s | 3 s | Cause |
+|---|--:|--:|---|
+| `deadline` | 0 | 70 | 68 under Byzantine members, the known miss: 15 late rounds, 52 late nodes and 1 skipped round. **Two had no Byzantine member, as in the previous run.** Round 10 took 3,588 ms in the upgrade, with the median host 86% busy. Round 130 was skipped, because its parent came at 393.1 s, 5.7 s after the last Byzantine member had restarted |
+| `coverage` | 1 | 5 | At 30 s, 3 of 2,400 results against a limit of 2. At 3 s, 92 of 26,400 against 26. Round 100 lacked 56: three vendors were frozen, two members abstained on 46 and 19 pairs, and only 69% counted. 28 were in rounds 35 to 42, where a quarter was uncounted. Three pairs exceeded their own limit. **Abstentions have increased** (below) |
+| `warm-up` | 0 | 1 | One of those pairs, by the limit across rows. The row's own rounds lacked 6 of 13,200 results |
+| `inclusion` | 1 | 2 | One pair each, in or just after the upgrade, whose quorum needed a late reveal. In round 1 of 30 s, five healthy members were uncounted. The four that were traced were 99 to 100% busy, and the two measured reveals were 286 and 1,604 ms after the median. In rounds 13 and 19 of 3 s, one reveal was about 255 ms after it, on machines with 14 and 48% steal time |
+| `counting` | 0 | 1 | Round 16 did not seal a member whose metric dates its commit 3 ms after the sample time. It is the member of round 19, and had 41% steal time. A stall between that metric and the send is likely, and is not shown |
+| `freshness` | 0 | 7 | One wiped gateway marked round 131 stale, at an age of 2.3 s, in answers that spanned 0.1 s. It was its first current round, and it served it just before it logged that it had caught up. The judge excuses only a restart after the value's timestamp |
+| `sampling` | 0 | 3 | Spreads of 1,140 to 1,760 ms under loss and floods, at two members whose machines were 100% busy, with 19 and 25% steal time |
+| `cold-start` | 6 | 45 | 3.3% and 2.3% of the results, as no history exists after the upgrade. The rounds that it judged after the outage of all vendors priced every pair |
+
+| Abstentions in the counted reports, at 3 s | b33540d | 751c2ed |
+|---|--:|--:|
+| Round 25, half a minute after the upgrade | 616 | 991 |
+| Rounds 37 to 39, beside wrong clocks | 240 | 773 |
+| Round 71, without a fault | 67 | 116 |
+
+The market has the same seed, but its events depend on the time of day. So the increase may come from the market, or from the stricter rules for frozen streams and delayed quotes between the two commits. It was not traced.
+
+| Slowest due rounds | First client, last healthy node | Cause |
+|---|---|---|
+| 11, 10, 8 and 9, at 30 s | 3,533, 3,291, 3,018 and 3,006 ms; up to 4,310 ms | 20% Byzantine and 2% loss, and in three of them 12% paused or starved. In the first three, the seal took 1.4 s and the price block 1.6 to 2.1 s |
+| 4, at 30 s | 2,832 and 3,166 ms | A quarter withheld certificates, beside wrong clocks |
+| 1, at 30 s | 2,770 and 3,516 ms | The upgrade |
+| 89, 88 and 90, at 3 s | 5,270, 4,827 and 4,718 ms; up to 6,287 ms | Those of round 8. Round 86 started on time and took 3.9 s. These started 2.1, 1.1 and 2.6 s late behind it, and the backlog lasted until round 95 |
+| 72, at 3 s | 3,156 and 5,784 ms | The start of the Byzantine phase and of the loss |
