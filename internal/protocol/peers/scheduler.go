@@ -173,9 +173,13 @@ func (t *Table) ReleaseTransfers() {
 }
 
 // sendNextTransfer sends the transfer that would end first if the peers were served at once, each at its share.
+// Only a transfer that would have started is eligible (WF2Q), so no peer gets more than one transfer ahead of its share.
 func (t *Table) sendNextTransfer() {
 	getShare := t.newShareFunction()
-	p := slices.MinFunc(t.backlogged, func(a, b *Peer) int {
+	earliest := slices.MinFunc(t.backlogged, func(a, b *Peer) int { return cmp.Compare(a.virtualStart, b.virtualStart) })
+	t.virtualTime = max(t.virtualTime, earliest.virtualStart)
+	eligible := slices.DeleteFunc(slices.Clone(t.backlogged), func(p *Peer) bool { return p.virtualStart > t.virtualTime })
+	p := slices.MinFunc(eligible, func(a, b *Peer) int {
 		return cmp.Compare(a.getVirtualEnd(getShare(a)), b.getVirtualEnd(getShare(b)))
 	})
 	var activeShare float64
