@@ -363,3 +363,48 @@ These ran after the first version of the fix, and are not kept, because each cos
 
 Six mutations of the rule that skips the union view each fail `history_test.go`: a threshold of 4 or 6, a penalty of 2, either height instead of both, counting while skipping, and no reset.
 The test is as strict about the new rule as it was about the old one. Asking a fast peer again, and omitting transcripts, were read without a finding: a fast peer that stops answering costs one timeout, like a random one.
+
+# Seventh pass: the scheduler's shares
+
+A seventh reviewer, who had written none of it, attacked 8ddf437 in a short pass. The pass was **not clean**: it found a missed deadline and an exclusion within budget, with one cause,
+on 100 Mbit/s with clocks 15 s off. The exclusion occurs at 120 x 400. No run forked or halted.
+
+## Faults
+
+The scheduler sends the transfer with the earliest virtual end, also if its virtual start is in the future. While 97 light faulty members each have a large request waiting, a light honest member
+that fetches the faulty reveals is served far ahead of its share. The faulty members then send small requests. All of those precede the member's next transfer, even an urgent one, until they have been served as much.
+
+Both attacks have 120 members: the light member of weight 50, 2 honest holders of 99,960, 97 faulty members of 1 and 20 of 4,993. One-way delays are 10 ms. The faulty members appear distant to the light member,
+and send it nothing from the price height of round 2 on. At the first reveal, the 97 request round 1 with its transcript from each holder.
+
+| # | Further parameters | Result | With the trial fix | Test in `sharedebt_test.go`, behind `-long` |
+|--:|---|---|---|---|
+| 17 | 4,000 pairs, all clocks 15 s behind, no faulty vote. From 850 ms on, each faulty member requests all reveals every second | The round takes 24 s of the 15 s left, and **misses its deadline** | 1.9 s | `TestLargeThenSmallRequestsCannotCauseAMissedDeadline` |
+| 18 | 400 pairs, and a pending committee with 117 other faulty members. From 210 ms on, they all probe every 40 ms, and 255 outsiders once. One reveal is 230 ms late. Faulty ticks and one clock 15 s ahead start round 3 at once | The light member has round 2 after 4.8 s, and **is uncounted** in round 3 | 1.3 s, counted | `TestLargeThenSmallRequestsCannotExcludeALightMember` |
+
+| Variation, without the fix | Result |
+|---|---|
+| 17 with small requests from 700, 780, 820, 860, 868 ms | 1.6, 11.7, 18.7, 23.7, 25.2 s. From 880 ms the member has every reveal: 1.1 s |
+| 17 with two more seeds; with 3, 6 and 20 holders; at 2,000 pairs | 23.8 s each; 20.1, 14.6 and 1.7 s; 11.3 s. At most 4 start times each, so these are no maxima |
+| 18 with 3 holders | 5.7 s, uncounted |
+| 18 without a committee change, at 400, 600 and 1,000 pairs | 2.8 s, counted; 4.6 and 6.6 s, uncounted |
+| 17 and 18 without the large requests | At most 1.4 s; 0.04 s, counted |
+
+**Trial fix.** Only a transfer whose virtual start has been reached is eligible (WF2Q), so no peer gets more than one transfer ahead. The reviewer wrote it, and nobody has attacked it.
+With it, the simulator's 108 tests pass with `-long`. Ten variations of 17 take 1.5 to 4.9 s, and five of 18 count the member. Fault 16 still takes 4.3 s.
+In `oracle-sim bench --loss 0.01 --rounds 8`, the price age p50 / p99 is then 559 / 569 ms; with `--byzantine 39`, 2302.2 / 3356.0 ms, against 2283.8 / 3295.4 ms without the fix.
+Forgiving a peer's lead instead also stopped both attacks, but fails `TestTransfersArePacedAndSharedByWeight`.
+
+`revealAttack.repeatRequests` stops once any node has the round, also a faulty one. The same condition hid fault 17 in the first runs of this pass, where the faulty members published among themselves.
+
+## Attacks that failed
+
+| Attack | Result |
+|---|---|
+| The longer wait, a withheld commit and the attack on 18 light voters at 4,000 pairs, with one clock 15 s behind, right or 15 s ahead, and the others behind | Stored 10.8, 25.8 and 33.6 s before the deadline. The wait adds only to a round that starts early |
+| Probes during a change from 120 members to 30 or 50, or from 30 to 120, at 4,000 pairs; from 400 pairs to 4,000 | The light member has the round after 2.6, 3.0, 2.2 and 0.9 s, and is counted. One start time each. The first has a thin margin, because the wait uses only the new member count |
+| The lower charge for documents (read, not run) | `scheduleCommittee` sets a next or a pending committee, never both, and a longer response counts its earlier documents against `targetSize` |
+
+Not tried: 300 members, packet loss, equal weights, and the generated search.
+
+The trial fix is adopted. A second person has read it, and it still needs an attack by a fresh reviewer.
