@@ -43,7 +43,7 @@ func (s *Store) NeedsEvidence(evidence *chain.Evidence) bool {
 	return memberCount < maxEvidencePerMember && (len(sorted) < maxEvidenceCount || compareEvidence(sorted[0], evidence) < 0)
 }
 
-// PutEvidence stores verified evidence if NeedsEvidence. The file is synced within 5 s.
+// PutEvidence durably stores verified evidence if NeedsEvidence.
 func (s *Store) PutEvidence(evidence *chain.Evidence) error {
 	s.evidence.writeMutex.Lock()
 	defer s.evidence.writeMutex.Unlock()
@@ -52,7 +52,7 @@ func (s *Store) PutEvidence(evidence *chain.Evidence) error {
 	}
 	payload, err := json.Marshal(evidence)
 	if err == nil {
-		err = s.files.writeFile(s.getEvidencePath(evidence), payload)
+		err = s.files.writeSyncedFile(s.getEvidencePath(evidence), payload)
 	}
 	if err != nil {
 		return fmt.Errorf("store evidence against member %d: %w", evidence.Member, err)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,34 +9,21 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
-	"time"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
-	"github.com/pico-markets/oracle/internal/support/ctxtime"
-	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
-const (
-	// syncInterval bounds how long a transcript or evidence stays in the page cache only.
-	syncInterval = 5 * time.Second
-	// syncOffset after a round's transcript is written, its clients have been served and the next round has not begun.
-	syncOffset      = 150 * time.Millisecond
-	temporaryPrefix = "oracle-store-"
-)
+const temporaryPrefix = "oracle-store-"
 
 // fileWriter writes files of one frame each. They appear atomically.
 type fileWriter struct {
 	temporaryDirectory string
-	written            wakeup.Signal
-	mutex              sync.Mutex
-	// pendingPaths are the files and directories to sync.
-	pendingPaths map[string]bool
+	syncFile           func(*os.File) error
 }
 
 // newFileWriter removes only its own leftovers, because the data directory may be one with an unrelated tmp.
-func newFileWriter(temporaryDirectory string) (*fileWriter, error) {
+func newFileWriter(temporaryDirectory string, syncFile func(*os.File) error) (*fileWriter, error) {
 	if err := disk.MakeDirectory(temporaryDirectory); err != nil {
 		return nil, err
 	}
@@ -47,7 +33,7 @@ func newFileWriter(temporaryDirectory string) (*fileWriter, error) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(temporaryDirectory, entry.Name())))
 		}
 	}
-	return &fileWriter{temporaryDirectory: temporaryDirectory, written: wakeup.New(), pendingPaths: map[string]bool{}}, err
+	return &fileWriter{temporaryDirectory: temporaryDirectory, syncFile: syncFile}, err
 }
 
 func (w *fileWriter) createTemporaryDirectory() (string, error) {
@@ -57,27 +43,8 @@ func (w *fileWriter) createTemporaryDirectory() (string, error) {
 	return os.MkdirTemp(w.temporaryDirectory, temporaryPrefix)
 }
 
-// writeFile replaces path at once, and syncs it later.
-func (w *fileWriter) writeFile(path string, payload []byte) error {
-	if err := w.replaceFile(path, payload, func(*os.File) error { return nil }); err != nil {
-		return err
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.pendingPaths[path], w.pendingPaths[filepath.Dir(path)] = true, true
-	w.written.Notify()
-	return nil
-}
-
-// writeSyncedFile syncs before the rename, so that a file that is visible is also durable.
+// writeSyncedFile replaces path, and returns once it is durable.
 func (w *fileWriter) writeSyncedFile(path string, payload []byte) error {
-	if err := w.replaceFile(path, payload, (*os.File).Sync); err != nil {
-		return err
-	}
-	return disk.SyncPath(filepath.Dir(path))
-}
-
-func (w *fileWriter) replaceFile(path string, payload []byte, syncFile func(*os.File) error) error {
 	if err := errors.Join(disk.MakeDirectory(filepath.Dir(path)), disk.MakeDirectory(w.temporaryDirectory)); err != nil {
 		return err
 	}
@@ -85,44 +52,25 @@ func (w *fileWriter) replaceFile(path string, payload []byte, syncFile func(*os.
 	if err != nil {
 		return err
 	}
-	err = errors.Join(disk.WriteFrame(file, payload), syncFile(file), file.Close())
+	err = errors.Join(disk.WriteFrame(file, payload), w.syncFile(file), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return nil
+	return w.syncDirectory(filepath.Dir(path))
 }
 
-// syncAfterWrite waits for a write, and then for the rounds that fit in syncInterval, which share the directory's sync.
-func (w *fileWriter) syncAfterWrite(ctx context.Context, period time.Duration) error {
-	select {
-	case <-w.written:
-		ctxtime.Sleep(ctx, (syncInterval-syncOffset).Truncate(period)+syncOffset)
-	case <-ctx.Done():
+func (w *fileWriter) syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
 	}
-	// Close syncs the rest, and returns the error.
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return w.syncPending()
+	return errors.Join(w.syncFile(directory), directory.Close())
 }
 
-func (w *fileWriter) syncPending() (err error) {
-	w.mutex.Lock()
-	paths := w.pendingPaths
-	w.pendingPaths = map[string]bool{}
-	w.mutex.Unlock()
-	for path := range paths {
-		if syncErr := disk.SyncPath(path); !errors.Is(syncErr, fs.ErrNotExist) {
-			err = errors.Join(err, syncErr)
-		}
-	}
-	return err
-}
-
-// readFile decodes a file that writeFile wrote. It returns ErrNotFound if there is none, and ErrDamaged if it is invalid.
+// readFile decodes a file that writeSyncedFile wrote. It returns ErrNotFound if there is none, and ErrDamaged if it is invalid.
 func readFile[T any](path string, decode func([]byte) (*T, error)) (*T, error) {
 	frame, err := os.ReadFile(path)
 	switch {

@@ -86,6 +86,15 @@ func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
 		errors.Join(disk.SyncAndEvict(s.getPath(last), max(0, info.Size()-evictedTailSize)), disk.SyncPath(s.directory))
 }
 
+// rewriteTail makes the readable records of the last segment durable. It requires the lock of the data directory.
+func (s *segmentSet) rewriteTail() error {
+	sorted := *s.sorted.Load()
+	if len(sorted) == 0 {
+		return nil
+	}
+	return disk.RewriteTail(s.getPath(sorted[len(sorted)-1]), evictedTailSize)
+}
+
 func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
 	sorted := *s.sorted.Load()
 	count := sort.Search(len(sorted), func(i int) bool { return sorted[i].firstIndex > index })

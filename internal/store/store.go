@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,6 +48,9 @@ type Options struct {
 	Logger *slog.Logger
 	// Now is the wall clock, against which retired keys expire. The default is time.Now.
 	Now func() time.Time
+
+	// syncFile replaces (*os.File).Sync in tests.
+	syncFile func(*os.File) error
 }
 
 // Store is an open data directory. It implements replica.History.
@@ -96,6 +101,9 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	if options.syncFile == nil {
+		options.syncFile = (*os.File).Sync
+	}
 	s := &Store{
 		directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: wakeup.New(),
 	}
@@ -104,9 +112,6 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
-	s.startPeriodicTask(ctx, "sync files", 0, func(ctx context.Context) error {
-		return s.files.syncAfterWrite(ctx, options.Genesis.Period())
-	})
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
 	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
@@ -116,12 +121,12 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 // Directory returns the path of the data directory.
 func (s *Store) Directory() string { return s.directory }
 
-// Close syncs pending files and releases the lock.
+// Close releases the lock.
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
 	s.proofs.file.Close()
-	return errors.Join(s.files.syncPending(), s.lock.Close())
+	return s.lock.Close()
 }
 
 func (s *Store) load() error {
@@ -135,15 +140,10 @@ func (s *Store) load() error {
 	if !isLocked {
 		return ErrLocked
 	}
-	for _, name := range []string{
-		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, transcriptsDirectoryName,
-		evidenceDirectoryName, forksDirectoryName,
-	} {
-		if err := disk.MakeDirectory(filepath.Join(s.directory, name)); err != nil {
-			return err
-		}
+	if s.files, err = newFileWriter(filepath.Join(s.directory, temporaryDirectoryName), s.options.syncFile); err != nil {
+		return err
 	}
-	if s.files, err = newFileWriter(filepath.Join(s.directory, temporaryDirectoryName)); err != nil {
+	if err := s.prepareDirectories(); err != nil {
 		return err
 	}
 	if s.segments, err = openSegments(filepath.Join(s.directory, roundsDirectoryName)); err != nil {
@@ -158,6 +158,34 @@ func (s *Store) load() error {
 	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
 }
 
+// prepareDirectories creates and syncs the directories. A killed process can leave a file whose rename is not durable.
+func (s *Store) prepareDirectories() error {
+	names := []string{
+		roundsDirectoryName, committeesDirectoryName, handoversDirectoryName, transcriptsDirectoryName,
+		evidenceDirectoryName, forksDirectoryName, ".",
+	}
+	buckets, err := os.ReadDir(filepath.Join(s.directory, transcriptsDirectoryName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, bucket := range buckets {
+		if _, err := strconv.ParseUint(bucket.Name(), 10, 64); err == nil {
+			names = append(names, filepath.Join(transcriptsDirectoryName, bucket.Name()))
+		}
+	}
+
+	for _, name := range names {
+		path := filepath.Join(s.directory, name)
+		if err := disk.MakeDirectory(path); err != nil {
+			return err
+		}
+		if err := s.files.syncDirectory(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // loadTip selects the newest readable round. Later records stay on disk until catch-up overwrites them.
 func (s *Store) loadTip() error {
 	start, err := s.loadCheckpoint()
@@ -166,6 +194,9 @@ func (s *Store) loadTip() error {
 	}
 	lastIndex, err := s.segments.syncAndFindLastIndex()
 	if err != nil {
+		return err
+	}
+	if err := s.segments.rewriteTail(); err != nil {
 		return err
 	}
 	genesisHeader := s.options.Genesis.Header()

@@ -174,6 +174,7 @@ func TestTranscriptRetention(t *testing.T) {
 
 func TestEvidenceIsDeduplicatedAndBounded(t *testing.T) {
 	f := newFixture(t)
+	f.store.files.syncFile = func(*os.File) error { return nil } // Thousands of syncs would dominate the test.
 	for height := range uint64(2 * maxEvidencePerMember) {
 		for range 2 {
 			require.NoError(t, f.store.PutEvidence(&chain.Evidence{Height: height / 2, Commits: make([]chain.Commit, height%2*2)}))
@@ -187,7 +188,6 @@ func TestEvidenceIsDeduplicatedAndBounded(t *testing.T) {
 	require.False(t, f.store.NeedsEvidence(&chain.Evidence{Height: 99}))
 	expected := f.store.Evidence()
 	require.Len(t, expected, maxEvidenceCount)
-	clear(f.store.files.pendingPaths) // Thousands of syncs would dominate the test.
 	f.reopen()
 	require.Equal(t, expected, f.store.Evidence())
 }
@@ -231,15 +231,6 @@ func FuzzDecodeRecord(f *testing.F) {
 			require.ErrorIs(t, err, ErrDamaged)
 		}
 	})
-}
-
-func TestCloseReportsAFailedSync(t *testing.T) {
-	s, err := Open(t.TempDir(), Options{Genesis: chaintest.NewBuilder(4, 1, 1000).Tip.Genesis})
-	require.NoError(t, err)
-	s.files.mutex.Lock()
-	s.files.pendingPaths[filepath.Join(s.directory, lockName, "file")] = true
-	s.files.mutex.Unlock()
-	require.ErrorContains(t, s.Close(), "not a directory")
 }
 
 func TestStrayFilesAndADeletedTemporaryDirectoryAreHarmless(t *testing.T) {

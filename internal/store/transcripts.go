@@ -25,8 +25,8 @@ const (
 // transcriptBuffers save an allocation of 2 MB per round at 4,000 pairs.
 var transcriptBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// PutTranscript stores the verified transcript of any round, before or after its Append. It does
-// not wait for the disk: the file is synced within 5 s. One that is past retention is ignored.
+// PutTranscript stores the verified transcript of any round, before or after its Append, and
+// returns once it is durable. One that is past retention is ignored.
 func (s *Store) PutTranscript(transcript *chain.Transcript) error {
 	number := transcript.Seal.Round
 	if number < s.FirstRetainedRound() {
@@ -36,7 +36,7 @@ func (s *Store) PutTranscript(transcript *chain.Transcript) error {
 	payload := transcriptBuffers.Get().(*[]byte)
 	defer transcriptBuffers.Put(payload)
 	*payload = transcript.AppendEncoding((*payload)[:0])
-	if err := s.files.writeFile(s.getTranscriptPath(number), *payload); err != nil {
+	if err := s.files.writeSyncedFile(s.getTranscriptPath(number), *payload); err != nil {
 		return fmt.Errorf("store the transcript of round %d: %w", number, err)
 	}
 	return nil

@@ -2,9 +2,11 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Permissions of everything in a data directory. The log holds unrevealed reports.
@@ -64,4 +66,41 @@ func writeAndSync(file *os.File, data []byte, offset int64, syncFile func(*os.Fi
 		err = errors.Join(err, eraseErr)
 	}
 	return err
+}
+
+// RewriteTail writes the last tailSize bytes of path over themselves and syncs them. Whatever a later read returns is
+// then durable, also where SyncAndEvict cannot evict. It skips unreadable blocks. The caller must be the only writer.
+func RewriteTail(path string, tailSize int64) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = rewriteBlocks(file, max(0, info.Size()-tailSize), info.Size())
+	}
+	return errors.Join(err, file.Close())
+}
+
+const rewriteBlockSize = 4096
+
+type syncableFile interface {
+	io.ReaderAt
+	io.WriterAt
+	Sync() error
+}
+
+// rewriteBlocks does not use WriteSynced, which would erase durable data after a failed sync.
+func rewriteBlocks(file syncableFile, startOffset, endOffset int64) error {
+	block := make([]byte, rewriteBlockSize)
+	for offset := startOffset - startOffset%rewriteBlockSize; offset < endOffset; offset += rewriteBlockSize {
+		byteCount, err := file.ReadAt(block, offset)
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		if _, err := file.WriteAt(block[:byteCount], offset); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
 }

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+func TestTranscriptAndEvidenceAreSyncedBeforeTheCallReturns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	round, evidence := f.buildRound(chaintest.Options{}), &chain.Evidence{Height: 1}
+	for path, putFile := range map[string]func() error{
+		f.store.getTranscriptPath(1):      func() error { return f.store.PutTranscript(f.transcripts[0]) },
+		f.store.getEvidencePath(evidence): func() error { return f.store.PutEvidence(evidence) },
+	} {
+		f.store.files.syncFile = func(*os.File) error { return syscall.EIO }
+		require.ErrorIs(t, putFile(), syscall.EIO)
+		require.NoFileExists(t, path)
+
+		var syncedPaths []string
+		f.store.files.syncFile = func(file *os.File) error {
+			if file.Name() == filepath.Dir(path) {
+				require.FileExists(t, path)
+			} else {
+				require.NoFileExists(t, path)
+			}
+			syncedPaths = append(syncedPaths, file.Name())
+			return nil
+		}
+		require.NoError(t, putFile())
+		require.Len(t, syncedPaths, 2)
+		require.Equal(t, filepath.Dir(path), syncedPaths[1])
+	}
+
+	f.reopen()
+	_, err := f.store.Transcript(1)
+	require.ErrorIs(t, err, ErrNotPublished)
+	require.NoError(t, f.store.Append(round))
+	transcript, err := f.store.Transcript(1)
+	require.NoError(t, err)
+	require.Equal(t, f.transcripts[0].Encode(), transcript.Encode())
+}
+
+// A process can be killed between the rename of a file and the sync of its directory.
+func TestOpenSyncsTheDirectoryOfEveryFile(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	require.NoError(t, f.store.PutEvidence(&chain.Evidence{Height: 1}))
+	var syncedPaths []string
+	f.options.syncFile = func(file *os.File) error {
+		syncedPaths = append(syncedPaths, file.Name())
+		return nil
+	}
+	f.reopen()
+	for _, pattern := range []string{"*", "*/*", "*/*/*"} {
+		for _, path := range f.findFiles(pattern) {
+			require.Contains(t, syncedPaths, filepath.Dir(path))
+		}
+	}
+}
+
+func TestOpenRewritesTheNewestRounds(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	path, oldTime := f.findFiles("rounds/*.rounds")[1], time.Unix(1_000_000, 0)
+	require.NoError(t, os.Chtimes(path, oldTime, oldTime))
+	isModified := func() bool {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		return info.ModTime().After(oldTime)
+	}
+
+	_, err := ReadLatestHeader(f.directory)
+	require.NoError(t, err)
+	require.False(t, isModified(), "a reader without the lock must not write")
+	f.reopen()
+	require.True(t, isModified())
+	f.requireAllRounds()
+}
