@@ -102,7 +102,7 @@ func (s *Store) loadCommittee(hash chain.Hash) (*chain.Committee, error) {
 	var lostCopies []int
 	lostErr := ErrNotFound
 	for copyIndex := range committeeCopyCount {
-		stored, err := readFile(s.getCommitteePath(hash, copyIndex), chain.DecodeCommittee)
+		stored, err := readFile(s, s.getCommitteePath(hash, copyIndex), chain.DecodeCommittee)
 		switch {
 		case err == nil && stored.Hash() == hash:
 			committee = stored
@@ -118,10 +118,9 @@ func (s *Store) loadCommittee(hash chain.Hash) (*chain.Committee, error) {
 		return nil, fmt.Errorf("committee %s: %w", hash, lostErr)
 	}
 	for _, copyIndex := range lostCopies {
-		s.options.Logger.Warn("rewriting a damaged copy of a committee", "hash", hash, "copy", copyIndex)
-		if err := s.writeCommitteeCopy(committee, copyIndex); err != nil {
-			return nil, err
-		}
+		// A failed write must not hide the intact copy. The next scrub repeats it.
+		err := s.writeCommitteeCopy(committee, copyIndex)
+		s.options.Logger.Warn("rewriting a damaged copy of a committee", "hash", hash, "copy", copyIndex, "error", err)
 	}
 	s.committees.add(committee)
 	return committee, nil

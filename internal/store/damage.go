@@ -35,6 +35,12 @@ func (d *damageSet) remove(index uint64) {
 	delete(d.indexes, index)
 }
 
+func (d *damageSet) contains(index uint64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.indexes[index]
+}
+
 func (d *damageSet) list() []uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -85,3 +85,15 @@ func TestOpenRewritesTheNewestRounds(t *testing.T) {
 	require.True(t, isModified())
 	f.requireAllRounds()
 }
+
+func TestTranscriptOfADroppedBlockWithTheSameSealIsNotServed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	dropped := *f.Builder
+	_, transcript := dropped.Extend(chaintest.Options{Withheld: chain.Bitmap{1}})
+	require.NoError(t, f.store.PutTranscript(transcript))
+	require.NoError(t, f.store.Append(f.buildRound(chaintest.Options{})))
+	require.Equal(t, f.Tip.Header.SealHash, transcript.Seal.Hash())
+	_, err := f.store.Transcript(1)
+	require.ErrorIs(t, err, ErrNotFound)
+}

@@ -21,6 +21,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrDamaged means that stored data is unreadable. DamagedHeights then lists what to repair.
 	ErrDamaged = disk.ErrDamaged
+	// ErrDroppedTail means that damaged rounds follow the newest intact one.
+	ErrDroppedTail = errors.New("the newest stored rounds stay damaged")
 	// ErrDuplicate means that an appended round is already stored.
 	ErrDuplicate = errors.New("already stored")
 	// ErrConflict means that an appended round contradicts the stored chain.
@@ -32,6 +34,9 @@ var (
 	// ErrGap means that the parent of an appended round is not stored yet.
 	ErrGap = errors.New("parent is not stored")
 )
+
+// errOtherNetwork is the ErrDamaged of an intact record with another network ID.
+var errOtherNetwork = fmt.Errorf("%w, or belongs to another network", ErrDamaged)
 
 // SkippedError reports a round that the chain skipped.
 type SkippedError struct {

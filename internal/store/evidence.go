@@ -66,10 +66,16 @@ func (s *Store) PutEvidence(evidence *chain.Evidence) error {
 	return err
 }
 
+// loadEvidence adds the readable files to the evidence in memory.
 func (s *Store) loadEvidence() error {
-	sorted, err := readDirectory[chain.Evidence](filepath.Join(s.directory, evidenceDirectoryName), s.options.Logger)
+	s.evidence.writeMutex.Lock()
+	defer s.evidence.writeMutex.Unlock()
+	sorted, err := readDirectory[chain.Evidence](s, evidenceDirectoryName)
+	if known := s.evidence.sorted.Load(); known != nil {
+		sorted = append(sorted, *known...)
+	}
 	slices.SortFunc(sorted, compareEvidence)
-	s.evidence.sorted.Store(&sorted)
+	s.evidence.sorted.Store(new(slices.CompactFunc(sorted, func(a, b *chain.Evidence) bool { return compareEvidence(a, b) == 0 })))
 	return err
 }
 

@@ -1,20 +1,24 @@
 package store
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
-const temporaryPrefix = "oracle-store-"
+const (
+	temporaryPrefix = "oracle-store-"
+	reloadInterval  = 10 * time.Second
+)
 
 // fileWriter writes files of one frame each. They appear atomically.
 type fileWriter struct {
@@ -71,8 +75,8 @@ func (w *fileWriter) syncDirectory(path string) error {
 }
 
 // readFile decodes a file that writeSyncedFile wrote. It returns ErrNotFound if there is none, and ErrDamaged if it is invalid.
-func readFile[T any](path string, decode func([]byte) (*T, error)) (*T, error) {
-	frame, err := os.ReadFile(path)
+func readFile[T any](s *Store, path string, decode func([]byte) (*T, error)) (*T, error) {
+	frame, err := s.options.readFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, ErrNotFound
@@ -92,25 +96,41 @@ func readFile[T any](path string, decode func([]byte) (*T, error)) (*T, error) {
 	return value, nil
 }
 
-// readDirectory decodes the JSON files in directory, and skips the damaged ones.
-func readDirectory[T any](directory string, logger *slog.Logger) (values []*T, err error) {
+// readDirectory decodes the JSON files in the directory of s with that name, and skips the damaged ones.
+func readDirectory[T any](s *Store, name string) (values []*T, err error) {
+	directory := filepath.Join(s.directory, name)
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if entry.IsDir() {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
-		value, err := readFile(path, decodeJSON[T])
+		value, err := readFile(s, path, decodeJSON[T])
 		switch {
 		case err == nil:
 			values = append(values, value)
 		case errors.Is(err, ErrDamaged):
-			logger.Warn("skipped a damaged file", "file", path, "error", err)
+			s.options.Logger.Warn("skipped a damaged file", "file", path, "error", err)
+			if errors.Is(err, syscall.EIO) {
+				s.hasUnreadableFiles.Store(true)
+			}
 		default:
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return values, err
+}
+
+// reloadUnreadableFiles finds evidence and handovers again once the disk has recovered.
+func (s *Store) reloadUnreadableFiles(context.Context) error {
+	if !s.hasUnreadableFiles.Swap(false) {
+		return nil
+	}
+	err := errors.Join(s.loadEvidence(), s.loadHandovers())
+	if err != nil {
+		s.hasUnreadableFiles.Store(true)
+	}
+	return err
 }
 
 func decodeJSON[T any](payload []byte) (*T, error) {

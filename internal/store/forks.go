@@ -158,7 +158,7 @@ func (s *Store) loadForks() error {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
-		fork, err := readFile(path, decodeJSON[ForkError])
+		fork, err := readFile(s, path, decodeJSON[ForkError])
 		if errors.Is(err, ErrDamaged) {
 			return fmt.Errorf("fork file %s: %w; append %s to its name once the fork is resolved", path, err, resolvedSuffix)
 		} else if err != nil {

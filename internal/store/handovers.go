@@ -82,8 +82,9 @@ func (s *Store) PutHandover(handover *chain.CertifiedHeader, previous, next *cha
 }
 
 func (s *Store) loadHandovers() error {
-	handovers, err := readDirectory[chain.CertifiedHeader](filepath.Join(s.directory, handoversDirectoryName), s.options.Logger)
-	s.handovers.byNextCommittee = map[chain.Hash]*chain.CertifiedHeader{}
+	handovers, err := readDirectory[chain.CertifiedHeader](s, handoversDirectoryName)
+	s.handovers.mutex.Lock()
+	defer s.handovers.mutex.Unlock()
 	for _, handover := range handovers {
 		s.handovers.byNextCommittee[handover.NextCommitteeHash] = handover
 	}

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -136,22 +138,39 @@ func (s *Store) RoundAtTime(timeMs int64) (*chain.Round, error) {
 }
 
 // LastPriced returns the newest round up to the stored one at height in which a normalized pair has a
-// price, in two reads. It returns ErrNotFound if the pair is not listed at height, or has had no
+// price, usually in two reads. It returns ErrNotFound if the pair is not listed at height, or has had no
 // price since it was last listed or since the store's checkpoint.
 func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
-	stored, err := s.getRecord(s.tip.Load(), height/2)
-	if err != nil {
-		return nil, err
+	for index := height / 2; ; {
+		stored, err := s.getRecord(s.tip.Load(), index)
+		if err != nil {
+			return nil, err
+		}
+		committee, err := s.getResultCommittee(stored.round)
+		if err != nil {
+			return nil, err
+		}
+		index = 0
+		if pairIndex := committee.FindPair(pair); pairIndex >= 0 {
+			index = cmp.Or(stored.lastPriced[pairIndex], s.findIndexAcrossCheckpoint(stored.index()))
+		}
+		if index == 0 {
+			return nil, fmt.Errorf("price of %.50q up to round %d: %w", pair, stored.round.Header.Round, ErrNotFound)
+		}
+		if index >= stored.index() {
+			return stored.round, nil
+		}
 	}
-	committee, err := s.getResultCommittee(stored.round)
-	if err != nil {
-		return nil, err
+}
+
+// findIndexAcrossCheckpoint returns where the search for a price continues if the record at index knows none, or 0.
+func (s *Store) findIndexAcrossCheckpoint(index uint64) uint64 {
+	for _, later := range slices.Backward(s.laterCheckpoints) {
+		if later.index <= index {
+			return min(later.index, index-1)
+		}
 	}
-	pairIndex := committee.FindPair(pair)
-	if pairIndex < 0 || stored.lastPriced[pairIndex] == 0 {
-		return nil, fmt.Errorf("price of %.50q up to round %d: %w", pair, stored.round.Header.Round, ErrNotFound)
-	}
-	return s.RoundAtHeight(2 * stored.lastPriced[pairIndex])
+	return 0
 }
 
 func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *record, err error) {

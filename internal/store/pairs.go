@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"slices"
 
 	"github.com/pico-markets/oracle/chain"
@@ -9,7 +10,7 @@ import (
 // ReadPairs returns the pairs of the committee that follows the newest intact round in dataDirectory, and then
 // those that a stored pending committee adds. It takes no lock and changes no file, so a node may start meanwhile.
 func ReadPairs(dataDirectory string, genesis *chain.Genesis) ([]string, error) {
-	s := &Store{directory: dataDirectory, options: Options{Genesis: genesis}}
+	s := &Store{directory: dataDirectory, options: Options{Genesis: genesis, readFile: os.ReadFile}}
 	newest, err := findNewestHeader(dataDirectory, func(header *chain.Header) bool {
 		return s.readCommitteePairs(header.NextCommitteeHash) != nil
 	})
@@ -33,7 +34,7 @@ func (s *Store) readCommitteePairs(hash chain.Hash) []string {
 		return slices.Clone(committee.Pairs)
 	}
 	for copyIndex := range committeeCopyCount {
-		if stored, err := readFile(s.getCommitteePath(hash, copyIndex), chain.DecodeCommittee); err == nil && stored.Hash() == hash {
+		if stored, err := readFile(s, s.getCommitteePath(hash, copyIndex), chain.DecodeCommittee); err == nil && stored.Hash() == hash {
 			return slices.Clone(stored.Pairs)
 		}
 	}

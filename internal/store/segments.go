@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
@@ -40,6 +41,9 @@ func (s segment) getOffset(index uint64) int64 { return int64(index-s.firstIndex
 // bounded by the descriptor limit.
 type segmentSet struct {
 	directory string
+	// networkID, unless it is zero, is required of every record.
+	networkID chain.Hash
+	readAt    func(*os.File, []byte, int64) (int, error)
 	// createMutex serializes the writers of sorted, which is copied on write.
 	createMutex sync.Mutex
 	sorted      atomic.Pointer[[]segment]
@@ -61,7 +65,7 @@ func openSegments(directory string) (*segmentSet, error) {
 			sorted = append(sorted, parsed)
 		}
 	}
-	set := &segmentSet{directory: directory}
+	set := &segmentSet{directory: directory, readAt: (*os.File).ReadAt}
 	set.sorted.Store(&sorted)
 	return set, nil
 }
@@ -70,7 +74,7 @@ func (s *segmentSet) getPath(target segment) string {
 	return filepath.Join(s.directory, target.getName())
 }
 
-// syncAndFindLastIndex returns the index of the last whole record, valid or not. It syncs and evicts first,
+// syncAndFindLastIndex returns the index of the last record, even a partial one. It syncs and evicts first,
 // because a killed process can leave records in the page cache only.
 func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
 	sorted := *s.sorted.Load()
@@ -82,7 +86,7 @@ func (s *segmentSet) syncAndFindLastIndex() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return last.firstIndex + uint64(info.Size()/last.recordSize) - 1,
+	return last.firstIndex + uint64((info.Size()+last.recordSize-1)/last.recordSize) - 1,
 		errors.Join(disk.SyncAndEvict(s.getPath(last), max(0, info.Size()-evictedTailSize)), disk.SyncPath(s.directory))
 }
 
@@ -93,6 +97,14 @@ func (s *segmentSet) rewriteTail() error {
 		return nil
 	}
 	return disk.RewriteTail(s.getPath(sorted[len(sorted)-1]), evictedTailSize)
+}
+
+// getFirstIndex returns the index at which the first file starts, or 1 without a file.
+func (s *segmentSet) getFirstIndex() uint64 {
+	if sorted := *s.sorted.Load(); len(sorted) > 0 {
+		return sorted[0].firstIndex
+	}
+	return 1
 }
 
 func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
@@ -118,6 +130,11 @@ func (s *segmentSet) readRecord(index uint64) (*record, error) {
 	if err == nil {
 		stored, err = decodeRecord(*frame, index)
 	}
+	if err == nil && !s.networkID.IsZero() && stored.round.Header.NetworkID != s.networkID {
+		source, _ := s.findSegment(index)
+		err = fmt.Errorf("%w: %s holds rounds of network %s, the genesis file is of network %s",
+			errOtherNetwork, source.getName(), stored.round.Header.NetworkID, s.networkID)
+	}
 	if hash, isRejected := s.rejectedHashes.Load(index); err == nil && isRejected && hash == stored.round.Header.Hash() {
 		err = fmt.Errorf("%w: the next stored round contradicts it", ErrDamaged)
 	}
@@ -138,7 +155,7 @@ func (s *segmentSet) readFrame(index uint64, frame *[]byte) error {
 	}
 	defer file.Close()
 	*frame = slices.Grow((*frame)[:0], int(source.recordSize))[:source.recordSize]
-	_, err = file.ReadAt(*frame, source.getOffset(index))
+	_, err = s.readAt(file, *frame, source.getOffset(index))
 	return err
 }
 
@@ -192,6 +209,17 @@ func (s *segmentSet) writeFrames(target segment, firstIndex uint64, frames []byt
 func (s *segmentSet) createSegment(target segment) error {
 	s.createMutex.Lock()
 	defer s.createMutex.Unlock()
+	// A file of a dropped branch with the same first index could hide target after a restart.
+	var sorted []segment
+	for _, existing := range *s.sorted.Load() {
+		if existing.firstIndex != target.firstIndex {
+			sorted = append(sorted, existing)
+		} else if path := s.getPath(existing); existing != target {
+			if err := os.Rename(path, path+damagedSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
 	file, err := os.OpenFile(s.getPath(target), os.O_WRONLY|os.O_CREATE, disk.FileMode)
 	if err != nil {
 		return err
@@ -199,8 +227,8 @@ func (s *segmentSet) createSegment(target segment) error {
 	if err := errors.Join(file.Close(), disk.SyncPath(s.directory)); err != nil {
 		return err
 	}
-	sorted := append(slices.Clone(*s.sorted.Load()), target)
+	sorted = append(sorted, target)
 	slices.SortStableFunc(sorted, func(a, b segment) int { return cmp.Compare(a.firstIndex, b.firstIndex) })
-	s.sorted.Store(new(slices.Compact(sorted)))
+	s.sorted.Store(&sorted)
 	return nil
 }

@@ -49,22 +49,29 @@ type Options struct {
 	// Now is the wall clock, against which retired keys expire. The default is time.Now.
 	Now func() time.Time
 
-	// syncFile replaces (*os.File).Sync in tests.
+	// Tests replace these functions of package os to inject faults.
+	readFile func(string) ([]byte, error)
 	syncFile func(*os.File) error
+	readAt   func(*os.File, []byte, int64) (int, error)
 }
 
 // Store is an open data directory. It implements replica.History.
 type Store struct {
 	directory string
 	options   Options
-	lock      *flock.Flock
-	segments  *segmentSet
-	files     *fileWriter
-	proofs    proofIndex
+	// directoryLock outlasts a deletion of the lock file. Release 4f00945 takes only fileLock.
+	fileLock, directoryLock *flock.Flock
+	segments                *segmentSet
+	files                   *fileWriter
+	proofs                  proofIndex
 
 	// appendMutex serializes the writers of tip.
 	appendMutex sync.Mutex
 	tip         atomic.Pointer[tip]
+	// droppedTail and laterCheckpoints do not change after Open.
+	droppedTail droppedTail
+	// laterCheckpoints follow the first round, in order. Their records know no earlier price.
+	laterCheckpoints []checkpoint
 
 	committees committeeCache
 	evidence   evidenceSet
@@ -75,6 +82,10 @@ type Store struct {
 	damageFound wakeup.Signal
 	// damagedTranscripts holds the indexes of discarded transcripts.
 	damagedTranscripts damageSet
+	// unreadableTranscripts holds the round numbers whose file gave an I/O error at its last read.
+	unreadableTranscripts damageSet
+	// hasUnreadableFiles is true if an I/O error hid a file of evidence or a handover.
+	hasUnreadableFiles atomic.Bool
 
 	stopBackground context.CancelFunc
 	background     sync.WaitGroup
@@ -91,8 +102,8 @@ type tip struct {
 	replaced chan struct{}
 }
 
-// Open locks dataDirectory, creating it if needed, and finds the newest intact round. Damaged data
-// never fails it. The lock also protects the write-ahead log.
+// Open locks dataDirectory, creating it if needed, and finds the newest intact round. It fails if
+// an I/O error leaves no round readable. The lock also protects the write-ahead log.
 func Open(dataDirectory string, options Options) (*Store, error) {
 	if options.TranscriptRetention < 0 {
 		return nil, fmt.Errorf("transcript retention is %s, expected 0 (forever) or more", options.TranscriptRetention)
@@ -101,17 +112,23 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
+	if options.readFile == nil {
+		options.readFile = os.ReadFile
+	}
 	if options.syncFile == nil {
 		options.syncFile = (*os.File).Sync
 	}
 	s := &Store{
-		directory: dataDirectory, options: options, lock: flock.New(filepath.Join(dataDirectory, lockName)), damageFound: wakeup.New(),
+		directory: dataDirectory, options: options, damageFound: wakeup.New(),
+		fileLock: flock.New(filepath.Join(dataDirectory, lockName)), directoryLock: flock.New(dataDirectory, flock.SetFlag(os.O_RDONLY)),
 	}
+	s.handovers.byNextCommittee = map[chain.Hash]*chain.CertifiedHeader{}
 	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.lock.Close())
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.releaseLocks())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
+	s.startPeriodicTask(ctx, "reload unreadable files", reloadInterval, s.reloadUnreadableFiles)
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
 	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
@@ -126,19 +143,19 @@ func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
 	s.proofs.file.Close()
-	return s.lock.Close()
+	return s.releaseLocks()
 }
 
-func (s *Store) load() error {
+func (s *Store) releaseLocks() error { return errors.Join(s.directoryLock.Close(), s.fileLock.Close()) }
+
+func (s *Store) load() (err error) {
 	if err := disk.MakeDirectory(s.directory); err != nil {
 		return err
 	}
-	isLocked, err := s.lock.TryLock()
-	if err != nil {
-		return err
-	}
-	if !isLocked {
-		return ErrLocked
+	for _, lock := range []*flock.Flock{s.fileLock, s.directoryLock} {
+		if isLocked, err := lock.TryLock(); !isLocked {
+			return cmp.Or(err, ErrLocked)
+		}
 	}
 	if s.files, err = newFileWriter(filepath.Join(s.directory, temporaryDirectoryName), s.options.syncFile); err != nil {
 		return err
@@ -148,6 +165,10 @@ func (s *Store) load() error {
 	}
 	if s.segments, err = openSegments(filepath.Join(s.directory, roundsDirectoryName)); err != nil {
 		return err
+	}
+	s.segments.networkID = s.options.Genesis.NetworkID()
+	if s.options.readAt != nil {
+		s.segments.readAt = s.options.readAt
 	}
 	if err := s.loadTip(); err != nil {
 		return err
@@ -182,49 +203,6 @@ func (s *Store) prepareDirectories() error {
 		if err := s.files.syncDirectory(path); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// loadTip selects the newest readable round. Later records stay on disk until catch-up overwrites them.
-func (s *Store) loadTip() error {
-	start, err := s.loadCheckpoint()
-	if err != nil {
-		return err
-	}
-	lastIndex, err := s.segments.syncAndFindLastIndex()
-	if err != nil {
-		return err
-	}
-	if err := s.segments.rewriteTail(); err != nil {
-		return err
-	}
-	genesisHeader := s.options.Genesis.Header()
-	current := &tip{header: genesisHeader, replaced: make(chan struct{})}
-	for index := lastIndex; index >= start.firstIndex() && current.record == nil; index-- {
-		newest, err := s.segments.readRecord(index)
-		if err == nil && newest.round.Header.NetworkID != genesisHeader.NetworkID {
-			return fmt.Errorf("it holds rounds of network %s, the genesis file is of network %s",
-				newest.round.Header.NetworkID, genesisHeader.NetworkID)
-		}
-		if err == nil {
-			current.record, current.header, current.checkpoint = newest, &newest.round.Header, start
-		} else if !isLost(err) {
-			return err
-		}
-	}
-	if current.header.Height != 2*lastIndex {
-		s.options.Logger.Warn("dropped the damaged tail of the round store", "height",
-			current.header.Height, "dropped_rounds", lastIndex-current.header.Height/2)
-	}
-	s.tip.Store(current)
-	if err := s.CheckLatestCommittees(); isLost(err) {
-		s.reportDamage(current.record.index(), err)
-	} else if err != nil {
-		return err
-	}
-	if current.checkpoint != start {
-		return s.removeCheckpoint(start)
 	}
 	return nil
 }

@@ -2,11 +2,63 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/pico-markets/oracle/chain"
 )
+
+// droppedTail describes the damaged records after the newest intact one. It is zero if there are none.
+type droppedTail struct {
+	lastIndex uint64
+	// cause is syscall.EIO if that of any record is.
+	cause error
+}
+
+// CheckDroppedTail returns ErrDroppedTail until appends have replaced the damaged rounds that Open found after the newest
+// intact one. The error also matches syscall.EIO if they were unreadable, and so may be intact.
+func (s *Store) CheckDroppedTail() error {
+	if height := s.LatestHeight(); height < 2*s.droppedTail.lastIndex {
+		return fmt.Errorf("%w, from height %d to %d: %w", ErrDroppedTail, height+2, 2*s.droppedTail.lastIndex, s.droppedTail.cause)
+	}
+	return nil
+}
+
+// loadTip selects the newest readable round. Later records stay on disk until catch-up overwrites them.
+func (s *Store) loadTip() error {
+	newest, dropped, err := s.segments.findNewestRecord(func(*chain.Header) bool { return true })
+	if err != nil {
+		return err
+	}
+	if err := s.segments.rewriteTail(); err != nil {
+		return err
+	}
+	current := &tip{header: s.options.Genesis.Header(), replaced: make(chan struct{})}
+	if newest == nil {
+		err = s.removeCheckpoints()
+	} else {
+		current.record, current.header = newest, &newest.round.Header
+		current.checkpoint, s.laterCheckpoints, err = s.loadCheckpoints(newest)
+	}
+	if err != nil {
+		return err
+	}
+	s.tip.Store(current)
+	s.droppedTail = dropped
+	if err := s.CheckDroppedTail(); err != nil {
+		s.options.Logger.Warn("dropped the damaged tail of the round store", "height",
+			current.header.Height, "dropped_rounds", dropped.lastIndex-current.header.Height/2, "error", dropped.cause)
+	}
+
+	err = s.CheckLatestCommittees()
+	if isLost(err) {
+		s.reportDamage(newest.index(), err)
+		return nil
+	}
+	return err
+}
 
 // ReadLatestHeader returns the header of the newest intact round in dataDirectory, or nil if there is none.
 // It takes no lock and changes no file, so a node may start meanwhile.
@@ -23,22 +75,35 @@ func findNewestHeader(dataDirectory string, isUsable func(*chain.Header) bool) (
 	if err != nil {
 		return nil, err
 	}
-	lastIndex, err := segments.syncAndFindLastIndex()
-	if err != nil {
+	newest, _, err := segments.findNewestRecord(isUsable)
+	if newest == nil {
 		return nil, err
 	}
+	return &newest.round.Header, nil
+}
 
-	for index := lastIndex; ; index-- {
-		if _, isFound := segments.findSegment(index); !isFound {
-			return nil, nil
-		}
-		newest, err := segments.readRecord(index)
+// findNewestRecord returns the newest intact record that satisfies isUsable. It returns nil without an error only if
+// it has read every record: a caller must not treat an unreadable store as an empty one.
+func (s *segmentSet) findNewestRecord(isUsable func(*chain.Header) bool) (_ *record, dropped droppedTail, _ error) {
+	lastIndex, err := s.syncAndFindLastIndex()
+	if err != nil {
+		return nil, dropped, err
+	}
+	for index := lastIndex; index >= s.getFirstIndex(); index-- {
+		stored, err := s.readRecord(index)
 		switch {
-		case isLost(err):
-		case err != nil:
-			return nil, err
-		case isUsable(&newest.round.Header):
-			return &newest.round.Header, nil
+		case err == nil && isUsable(&stored.round.Header):
+			return stored, dropped, nil
+		case err == nil:
+		case !isLost(err) || errors.Is(err, errOtherNetwork):
+			return nil, dropped, err
+		case dropped.cause == nil || errors.Is(err, syscall.EIO):
+			dropped = droppedTail{lastIndex, err}
 		}
 	}
+	if errors.Is(dropped.cause, syscall.EIO) {
+		return nil, dropped, fmt.Errorf("no stored round is readable; repair the disk, or move %s away to fetch the rounds again: %w",
+			s.directory, dropped.cause)
+	}
+	return nil, dropped, nil
 }

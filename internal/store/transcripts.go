@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -39,11 +41,12 @@ func (s *Store) PutTranscript(transcript *chain.Transcript) error {
 	if err := s.files.writeSyncedFile(s.getTranscriptPath(number), *payload); err != nil {
 		return fmt.Errorf("store the transcript of round %d: %w", number, err)
 	}
+	s.unreadableTranscripts.remove(number)
 	return nil
 }
 
 // Transcript returns the transcript of a round. The error is ErrPruned after retention, ErrNotFound
-// if the store never held it or found it damaged, or one of those of Round.
+// if the store never held it or found it damaged, ErrDamaged after an I/O error, or one of those of Round.
 func (s *Store) Transcript(number uint64) (*chain.Transcript, error) {
 	round, err := s.Round(number)
 	if err != nil {
@@ -55,10 +58,10 @@ func (s *Store) Transcript(number uint64) (*chain.Transcript, error) {
 	return s.readTranscript(&round.Header)
 }
 
-// HasTranscript reports whether a transcript file exists for a round, without reading it.
+// HasTranscript reports whether a transcript file exists for a round and is not known to be unreadable. It does not read it.
 func (s *Store) HasTranscript(number uint64) bool {
 	_, err := os.Stat(s.getTranscriptPath(number))
-	return err == nil
+	return err == nil && !s.unreadableTranscripts.contains(number)
 }
 
 // TakeDamagedTranscripts returns the heights whose transcripts were found damaged since the last call.
@@ -80,23 +83,45 @@ func (s *Store) FirstRetainedRound() uint64 {
 }
 
 // readTranscript renames a damaged file, which keeps its bytes and lets a gateway fetch it again.
+// An unreadable file keeps its name, because it may be intact.
 func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) {
 	path := s.getTranscriptPath(header.Round)
-	transcript, err := readFile(path, chain.DecodeTranscript)
-	if err == nil && transcript.Seal.Hash() != header.SealHash {
-		err = fmt.Errorf("%w: seal does not match seal_hash %s", ErrDamaged, header.SealHash)
+	transcript, err := readFile(s, path, chain.DecodeTranscript)
+	if err == nil {
+		err = checkTranscript(transcript, header)
 	}
 	if errors.Is(err, ErrDamaged) {
+		defer s.damageFound.Notify()
+		defer s.damagedTranscripts.add(header.Height / 2)
+	}
+	switch {
+	case err == nil:
+		s.unreadableTranscripts.remove(header.Round)
+	case errors.Is(err, syscall.EIO):
+		if s.unreadableTranscripts.add(header.Round) {
+			s.options.Logger.Warn("cannot read a transcript", "round", header.Round, "error", err)
+		}
+	case errors.Is(err, ErrDamaged):
 		s.options.Logger.Warn("found a damaged transcript", "round", header.Round, "error",
 			errors.Join(err, os.Rename(path, path+damagedSuffix)))
-		s.damagedTranscripts.add(header.Height / 2)
-		s.damageFound.Notify()
 		err = ErrNotFound
 	}
 	if err != nil {
 		return nil, fmt.Errorf("transcript of round %d: %w", header.Round, err)
 	}
 	return transcript, nil
+}
+
+// checkTranscript detects the transcript of another block with the number of header, which an override has dropped.
+func checkTranscript(transcript *chain.Transcript, header *chain.Header) error {
+	if transcript.Seal.Hash() != header.SealHash {
+		return fmt.Errorf("%w: seal does not match seal_hash %s", ErrDamaged, header.SealHash)
+	}
+	isFromMember := func(reveal *chain.Reveal, member int) bool { return reveal.Member == member }
+	if !slices.EqualFunc(transcript.Reveals, slices.Collect(header.Counted.All()), isFromMember) {
+		return fmt.Errorf("%w: the reveals are not those of the counted members", ErrDamaged)
+	}
+	return nil
 }
 
 func (s *Store) getTranscriptPath(number uint64) string {

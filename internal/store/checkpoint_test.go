@@ -1,0 +1,56 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// restartFromCheckpoint replaces the data directory with one that starts at f.rounds[position].
+func (f *fixture) restartFromCheckpoint(position int) {
+	f.directory = f.t.TempDir()
+	f.reopen()
+	f.putCommittees()
+	require.NoError(f.t, f.store.StartAt(f.rounds[position]))
+	require.NoError(f.t, f.store.Append(f.rounds[position+1:]...))
+}
+
+func TestEachCopyOfTheCheckpointMarkerRestoresTheOther(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	f.restartFromCheckpoint(2)
+	// The second state is that of release 4f00945.
+	for _, pattern := range []string{"rounds/checkpoint-*", markerListName, "rounds/checkpoint-*"} {
+		require.NoError(t, os.Remove(f.findFiles(pattern)[0]))
+		f.reopen()
+		require.Equal(t, uint64(6), f.store.FirstHeight())
+		require.NoError(t, f.store.FindDamage(t.Context()))
+		require.Empty(t, f.store.DamagedHeights())
+	}
+}
+
+func TestCheckpointMarkerHidesNoEarlierRound(t *testing.T) {
+	t.Parallel()
+	for _, firstPosition := range []int{0, 1} {
+		// Position 4 leaves a gap of one round after the first file.
+		for _, checkpointPosition := range []int{3, 4} {
+			f := newHandoverFixture(t)
+			if firstPosition > 0 {
+				f.restartFromCheckpoint(firstPosition)
+			}
+			backupPath := f.findFiles("rounds/*.rounds")[0]
+			f.restartFromCheckpoint(checkpointPosition)
+			require.NoError(t, os.Rename(backupPath, filepath.Join(f.store.segments.directory, filepath.Base(backupPath))))
+
+			f.reopen()
+			require.Equal(t, f.rounds[firstPosition].Header.Height, f.store.FirstHeight())
+			f.restore()
+			f.requireAllRounds()
+			f.requireLastPriced("T1-USD", 12, 2)
+			_, err := f.store.LastPriced("NEW-USD", 12)
+			require.ErrorIs(t, err, ErrNotFound)
+		}
+	}
+}

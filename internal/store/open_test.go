@@ -1,0 +1,114 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+func TestOpenDuringReadErrorsFailsAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	for _, hasCheckpoint := range []bool{false, true} {
+		f := newHandoverFixture(t)
+		if hasCheckpoint {
+			f.restartFromCheckpoint(2)
+		}
+		paths, options := f.findFiles("rounds/*"), f.options
+		require.NoError(t, f.store.Close())
+
+		options.readAt = func(*os.File, []byte, int64) (int, error) { return 0, syscall.EIO }
+		_, err := Open(f.directory, options)
+		require.ErrorIs(t, err, syscall.EIO)
+		require.Equal(t, paths, f.findFiles("rounds/*"))
+		f.reopen()
+		f.requireAllRounds()
+	}
+}
+
+func TestUnreadableNewestRoundsAreReportedUntilTheyAreReplaced(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	lastPath := f.findFiles("rounds/*.rounds")[1]
+	f.options.readAt = func(file *os.File, buffer []byte, offset int64) (int, error) {
+		if file.Name() == lastPath {
+			return 0, syscall.EIO
+		}
+		return file.ReadAt(buffer, offset)
+	}
+	f.reopen()
+	for _, round := range f.rounds[3:] {
+		require.ErrorIs(t, f.store.CheckDroppedTail(), ErrDroppedTail)
+		require.ErrorIs(t, f.store.CheckDroppedTail(), syscall.EIO)
+		require.NoError(t, f.store.Append(round))
+	}
+	require.NoError(t, f.store.CheckDroppedTail())
+}
+
+func TestDeletedLockFileAdmitsNoSecondStore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	require.NoError(t, os.Remove(filepath.Join(f.directory, lockName)))
+	_, err := Open(f.directory, f.options)
+	require.ErrorIs(t, err, ErrLocked)
+}
+
+func TestRoundOfAnotherNetworkIsDamageAndNoFork(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	foreignRound, _ := chaintest.NewBuilder(4, 2, 2_000_000).Extend(chaintest.Options{})
+	foreign, err := f.store.newRecord(nil, foreignRound)
+	require.NoError(t, err)
+	require.NoError(t, f.store.segments.writeRecords([]*record{foreign}))
+
+	f.reopen()
+	f.requireNoWrongAnswer()
+	f.restore()
+	require.Empty(t, f.store.Forks())
+	f.requireAllRounds()
+}
+
+// A crash can leave the empty file of a committee whose handover an override then drops.
+func TestFileOfADroppedBranchHidesNoRound(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.appendRounds(chaintest.Options{})
+	require.NoError(t, f.store.segments.createSegment(segment{firstIndex: 3, recordSize: 9999}))
+	f.reopen()
+	f.appendRounds(make([]chaintest.Options, 4)...)
+	f.reopen()
+	f.requireAllRounds()
+}
+
+func TestUnreadableFilesAreServedAgainOnceTheDiskRecovers(t *testing.T) {
+	t.Parallel()
+	f, isFailing := newHandoverFixture(t), true
+	f.restartFromCheckpoint(3)
+	require.NoError(t, f.store.PutTranscript(f.transcripts[3]))
+	require.NoError(t, f.store.PutEvidence(&chain.Evidence{Height: 1}))
+	require.NoError(t, f.store.PutHandover(new(chain.NewCertifiedHeader(f.rounds[2])), f.Tip.Genesis.Committee, f.Tip.Committee))
+	f.options.readFile = func(path string) ([]byte, error) {
+		if isFailing {
+			return nil, syscall.EIO
+		}
+		return os.ReadFile(path)
+	}
+	f.reopen()
+	_, err := f.store.Transcript(5)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.False(t, f.store.HasTranscript(5), "a gateway must fetch it again")
+
+	isFailing = false
+	require.NoError(t, f.store.reloadUnreadableFiles(t.Context()))
+	_, err = f.store.Transcript(5)
+	require.NoError(t, err)
+	require.True(t, f.store.HasTranscript(5))
+	require.Len(t, f.store.Evidence(), 1)
+	require.Len(t, f.store.ListHandoversBefore(f.Tip.Committee.Hash()), 1)
+	require.NoError(t, f.store.CheckLatestCommittees())
+}
