@@ -50,7 +50,27 @@ func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrus
 			err = errors.Join(err, fmt.Errorf("%s: %w", url, cmp.Or(ingest.RecordProvenFork(rounds, fetchErr), fetchErr)))
 		}
 	}
+	err = errors.Join(err, rounds.CheckDroppedTail(), r.fetchPendingCommittee(ctx, urls))
 	return rounds.LatestHeader(), errors.Join(err, rounds.Close())
+}
+
+// fetchPendingCommittee stores the document without which the chain halts at the next handover. Validators ask only each other for it.
+func (r *restorer) fetchPendingCommittee(ctx context.Context, urls []string) error {
+	hash := r.store.LatestHeader().PendingCommitteeHash
+	if _, err := r.store.Committee(hash); hash.IsZero() || err == nil {
+		return nil
+	}
+	err := r.fetchFromNodes(urls, func(_ ingest.Source, reader *client.Client) error {
+		committee, err := reader.GetCommittee(ctx, hash)
+		if err != nil {
+			return err
+		}
+		return r.store.PutCommittee(committee)
+	})
+	if err != nil {
+		return fmt.Errorf("the pending committee %s stays missing: %w", hash, err)
+	}
+	return nil
 }
 
 func (r *restorer) connectNode(url string, onError func(endpoint string, err error)) (ingest.Source, *client.Client, error) {
@@ -80,11 +100,18 @@ func (r *restorer) repairRounds(ctx context.Context, urls []string) error {
 	}
 }
 
-func (r *restorer) repairRun(ctx context.Context, urls []string, height uint64) (failures error) {
+func (r *restorer) repairRun(ctx context.Context, urls []string, height uint64) error {
+	return r.fetchFromNodes(urls, func(source ingest.Source, reader *client.Client) error {
+		return ingest.RepairRun(ctx, source, reader, r.store, height)
+	})
+}
+
+// fetchFromNodes calls fetch for each of urls until it succeeds.
+func (r *restorer) fetchFromNodes(urls []string, fetch func(ingest.Source, *client.Client) error) (failures error) {
 	for _, url := range urls {
 		source, reader, err := r.connectNode(url, nil)
 		if err == nil {
-			err = errors.Join(ingest.RepairRun(ctx, source, reader, r.store, height), reader.Close())
+			err = errors.Join(fetch(source, reader), reader.Close())
 		}
 		if err == nil {
 			return nil

@@ -138,3 +138,37 @@ func TestEmptyNodeOfAnOldNetworkIsRestoredFromItsCheckpoint(t *testing.T) {
 		requireStoredRounds(t, h, network, firstRound)
 	}
 }
+
+func TestRestoreStoresThePendingCommittee(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	withoutDocument := network.StartNode(t, apitest.NodeOptions{})
+	pending := network.NewCommittee(1, 4, chaintest.NewPairs(3))
+	require.NoError(t, withoutDocument.Store.Append(network.AddRound(chaintest.Options{Approve: pending})))
+	h := newHome(t, network)
+	require.ErrorContains(t, restoreFrom(t, h, withoutDocument), "pending committee "+pending.Hash().String())
+
+	// There is no new round.
+	require.NoError(t, restoreFrom(t, h, withoutDocument, network.StartNode(t, apitest.NodeOptions{})))
+	require.FileExists(t, filepath.Join(h.DataDirectory, "committees", pending.Hash().String()+".0"))
+}
+
+func TestRestoreFailsWhileTheNewestRoundsStayDamaged(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(2)
+	lagging := network.StartNode(t, apitest.NodeOptions{})
+	network.AddRounds(4)
+	h, complete := newHome(t, network), network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, restoreFrom(t, h, complete))
+	paths, err := filepath.Glob(filepath.Join(h.DataDirectory, "rounds", "*.rounds"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+
+	halfSize := len(content) / 2
+	for _, damaged := range [][]byte{content[:len(content)-1], append(content[:halfSize:halfSize], make([]byte, halfSize)...)} {
+		require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
+		require.ErrorIs(t, restoreFrom(t, h, lagging), store.ErrDroppedTail)
+		require.NoError(t, restoreFrom(t, h, lagging, complete))
+		requireStoredRounds(t, h, network, 1)
+	}
+}
