@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,8 +42,8 @@ type driver struct {
 	status   *statusTracker
 	// checkpoint is nil without Options.CheckpointFile.
 	checkpoint *client.Checkpoint
-	// transcriptMutex is held from before a round becomes visible until its transcript is stored.
-	transcriptMutex sync.Mutex
+	// hasRenewedRoot ends Options.TrustExpiredCheckpoint.
+	hasRenewedRoot bool
 	// feedCommittees are the next and pending committees whose pairs the feed has.
 	feedCommittees [2]chain.Hash
 	// recordBuffer is reused by writeLog, because the record of a frozen set holds every reveal.
@@ -154,14 +153,13 @@ func (d *driver) performOutput(output *replica.Output) error {
 	if len(output.Events) > 0 {
 		d.metrics.observeEvents(output.Events, d.options.Now())
 	}
-	if len(output.Rounds) > 0 {
-		d.transcriptMutex.Lock()
-		defer d.transcriptMutex.Unlock()
+	if err := d.writeLog(output.PrecedingRecords, false); err != nil {
+		return fmt.Errorf("write the write-ahead log: %w", err)
 	}
 	if err := d.storeRounds(output); err != nil {
 		return err
 	}
-	if err := d.writeLog(output); err != nil {
+	if err := d.writeLog(output.Records, output.ResetLog); err != nil {
 		return fmt.Errorf("write the write-ahead log: %w", err)
 	}
 	if output.Mesh != nil {
@@ -184,7 +182,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 		d.updateFeedPairs()
 	}
 	d.status.refresh(d.machine)
-	d.storeAuditData(output)
+	d.storeEvidence(output)
 	d.storeForks(output.Forks)
 	for _, job := range output.SyncJobs {
 		select {
@@ -237,10 +235,23 @@ func (d *driver) storeRounds(output *replica.Output) error {
 		return fmt.Errorf("a certified round contradicts checkpoint file %s; remove the data directory to start at the checkpoint: %w",
 			d.options.CheckpointFile, err)
 	}
+	// A served round must have a durable transcript, because the log's reset drops the reveals.
+	for _, published := range output.Rounds {
+		if published.Transcript == nil {
+			continue
+		}
+		if err := d.store.PutTranscript(published.Transcript); err != nil {
+			return err
+		}
+	}
 	if err := d.store.Append(rounds...); err != nil {
 		return err
 	}
 	publishedAt := d.options.Now()
+	// The operator vouched for one expired root of trust, not for those of later outages.
+	if checkpoint.CheckAge(d.genesis, d.store.LatestHeader(), nil, publishedAt) == nil {
+		d.hasRenewedRoot = true
+	}
 	// On one core, subscribers get the round before the log's reset occupies it.
 	runtime.Gosched()
 	d.metrics.observeRounds(rounds, publishedAt)
@@ -249,32 +260,32 @@ func (d *driver) storeRounds(output *replica.Output) error {
 
 // checkRootAge repeats the check of Run. During a long suspension or partition, the committee of the tip may have retired.
 func (d *driver) checkRootAge() error {
-	if d.options.TrustExpiredCheckpoint {
+	if d.options.TrustExpiredCheckpoint && !d.hasRenewedRoot {
 		return nil
 	}
 	return checkpoint.CheckAge(d.genesis, d.store.LatestHeader(), d.checkpoint, d.options.Now())
 }
 
-func (d *driver) writeLog(output *replica.Output) (err error) {
-	if len(output.Records) == 0 && !output.ResetLog {
+func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
+	if len(records) == 0 && !isReset {
 		return nil
 	}
-	records := make([][]byte, len(output.Records))
+	encoded := make([][]byte, len(records))
 	d.recordBuffer = d.recordBuffer[:0]
-	for index, record := range output.Records {
+	for index, record := range records {
 		start := len(d.recordBuffer)
 		d.recordBuffer, err = proto.MarshalOptions{}.MarshalAppend(d.recordBuffer, record)
 		if err != nil {
 			return err
 		}
-		records[index] = d.recordBuffer[start:]
+		encoded[index] = d.recordBuffer[start:]
 	}
 
 	defer d.metrics.observeLogSync(time.Now())
-	if output.ResetLog {
-		return d.log.Reset(records)
+	if isReset {
+		return d.log.Reset(encoded)
 	}
-	return d.log.Append(records)
+	return d.log.Append(encoded)
 }
 
 // sendEnvelopes marshals each message once, whatever the number of its recipients.
@@ -295,16 +306,8 @@ func sendEnvelopes(network *p2p.Network, envelopes ...replica.Envelope) error {
 	return nil
 }
 
-// storeAuditData writes what no vote depends on, so a failure does not stop the node.
-func (d *driver) storeAuditData(output *replica.Output) {
-	for _, published := range output.Rounds {
-		if published.Transcript == nil {
-			continue
-		}
-		if err := d.store.PutTranscript(published.Transcript); err != nil {
-			d.logger.Error("cannot store the reveals of a round", "round", published.Round.Header.Round, "error", err)
-		}
-	}
+// storeEvidence writes what no vote depends on, so a failure does not stop the node.
+func (d *driver) storeEvidence(output *replica.Output) {
 	for _, evidence := range output.Evidence {
 		if !d.store.NeedsEvidence(evidence) {
 			continue
@@ -314,14 +317,6 @@ func (d *driver) storeAuditData(output *replica.Output) {
 		if err := d.store.PutEvidence(evidence); err != nil {
 			d.logger.Error("cannot store evidence", "height", evidence.Height, "error", err)
 		}
-	}
-}
-
-// awaitTranscript prevents a 404 for the reveals of a round that a client has just received.
-func (d *driver) awaitTranscript(_ context.Context, round uint64) {
-	if !d.store.HasTranscript(round) {
-		d.transcriptMutex.Lock()
-		defer d.transcriptMutex.Unlock()
 	}
 }
 

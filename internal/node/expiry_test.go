@@ -98,3 +98,18 @@ func TestLaunchWithAnExpiredGenesisNeedsTheOverrideOnce(t *testing.T) {
 		f.shutDown()
 	}
 }
+
+func TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound(t *testing.T) {
+	f := newFixture(t)
+	var currentRound atomic.Uint64
+	currentRound.Store(30 * dayRoundCount)
+	f.now = func() time.Time { return time.UnixMilli(f.home.Genesis.SampleTimeMs(currentRound.Load())) }
+	f.isExpiredTrusted = true
+	f.start()
+	first, _ := f.builder.Extend(chaintest.Options{Round: currentRound.Load()})
+	f.storeEachRound(first)
+
+	second, _ := f.builder.Extend(chaintest.Options{Round: currentRound.Add(30 * dayRoundCount)})
+	f.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: second}}})
+	require.ErrorIs(t, receiveFrom(t, f.exited), client.ErrCheckpointExpired)
+}

@@ -103,7 +103,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status}
 	apiServer, err := api.New(api.Options{
 		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
-		Limits: h.Config.NewAPILimits(), AwaitTranscript: d.awaitTranscript, Describe: monitor.describeNode,
+		Limits: h.Config.NewAPILimits(), Describe: monitor.describeNode,
 	})
 	if err != nil {
 		return err

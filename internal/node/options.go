@@ -19,7 +19,7 @@ type Options struct {
 	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
 	// at its round instead of genesis, and a round that contradicts it stops the node. The default is the home's.
 	CheckpointFile string
-	// TrustExpiredCheckpoint lifts the age limit of the genesis file and the stored history.
+	// TrustExpiredCheckpoint lifts the age limit of the genesis file and the stored history, until a round within it is stored.
 	TrustExpiredCheckpoint bool
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger

@@ -59,13 +59,6 @@ func (d *disk) takeSnapshot() disk {
 	return disk{slices.Clone(d.committees), slices.Clone(d.rounds), slices.Clone(d.log), d.isLogLost}
 }
 
-// dropUnsyncedWrites removes the newest transcript, the only write that is not synced.
-func (d *disk) dropUnsyncedWrites() {
-	if len(d.rounds) > 0 {
-		d.rounds[len(d.rounds)-1].Transcript = nil
-	}
-}
-
 // hasRecord reports whether the log holds a record of height that satisfies isMatch.
 func (d *disk) hasRecord(height uint64, isMatch func(record *wire.Record) bool) bool {
 	for _, record := range slices.Backward(d.log) {

@@ -8,6 +8,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 const (
@@ -154,7 +155,6 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 	n.machine = nil
 	n.inbox = nil
 	n.trigger = nil
-	n.disk.dropUnsyncedWrites()
 	clear(n.mesh)
 	for _, peer := range s.nodes {
 		n.links[peer.index].isUp = false
@@ -232,6 +232,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 			return 0
 		}
 	}
+	s.appendRecords(n, output.PrecedingRecords)
 	if committees := output.Committees[:countPerformed(StepCommittees, len(output.Committees))]; len(committees) > 0 {
 		n.busyUntil += s.config.Costs.Sync
 		s.checkCommittees(n, committees)
@@ -252,11 +253,7 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 			n.disk.isLogLost = false
 		}
 	}
-	if len(records) > 0 {
-		n.busyUntil += s.config.Costs.Sync
-		n.disk.log = append(n.disk.log, records...)
-		s.checkRecords(n, records)
-	}
+	s.appendRecords(n, records)
 	for _, envelope := range output.Messages {
 		s.sendMessage(n, envelope.To[:countPerformed(StepMessages, len(envelope.To))], envelope.Message)
 	}
@@ -281,6 +278,14 @@ func (s *simulation) performOutput(n *node, output *replica.Output, interruptedS
 	if s.config.StopsRetired && len(output.Rounds) > 0 && s.canRetire(n) {
 		n.downCount++
 		s.stopNode(n, false)
+	}
+}
+
+func (s *simulation) appendRecords(n *node, records []*wire.Record) {
+	if len(records) > 0 {
+		n.busyUntil += s.config.Costs.Sync
+		n.disk.log = append(n.disk.log, records...)
+		s.checkRecords(n, records)
 	}
 }
 

@@ -39,6 +39,18 @@ func (b *Block) GetTranscript() *chain.Transcript {
 	return &chain.Transcript{Seal: b.Seal, Reveals: reveals}
 }
 
+// FindTranscript returns the inputs of a certified round, or nil unless the pool holds its seal and counted reveals.
+func (p *Pool) FindTranscript(header *chain.Header) *chain.Transcript {
+	if p.IsSeal() || p.seal.Height+1 != header.Height || !p.Members.Contains(header.Counted) {
+		return nil
+	}
+	block := p.build(header.Counted, nil)
+	if block.Hash != header.Hash() {
+		return nil
+	}
+	return block.GetTranscript()
+}
+
 // Candidate is an unverified, well-formed description of a block. Each is built at most once.
 type Candidate struct {
 	Description *wire.Block

@@ -23,9 +23,12 @@ type Log struct {
 	unreplayed []*wire.Record
 	// deferred records justify no message that was sent yet, and wait for the next sync.
 	deferred []*wire.Record
-	// unwritten records are synced before this step's messages are sent, and replace the log if isReset.
+	// replacement, unless it is nil, replaces the log in this step.
+	replacement []*wire.Record
+	// unwritten records follow it, and are synced before this step's messages are sent.
 	unwritten []*wire.Record
-	isReset   bool
+	// preceding records were dropped by Reset before they were written.
+	preceding []*wire.Record
 }
 
 func loadLog(records []*wire.Record) (l Log) {
@@ -55,21 +58,35 @@ func (l *Log) Defer(record *wire.Record) { l.deferred = append(l.deferred, recor
 
 // Reset drops the records below height. The driver stores the rounds below it first.
 func (l *Log) Reset(height uint64) {
+	for _, record := range l.unwritten {
+		// A start record may name a round that is not stored yet.
+		if record.GetStart() == nil {
+			l.preceding = append(l.preceding, record)
+		}
+	}
+
 	l.startHeight = max(l.startHeight, height)
 	l.unreplayed = slices.DeleteFunc(l.unreplayed, func(record *wire.Record) bool { return record.GetHeight() < l.startHeight })
 
-	l.unwritten = append([]*wire.Record{l.newStartRecord()}, l.unreplayed...)
+	l.replacement = append([]*wire.Record{l.newStartRecord()}, l.unreplayed...)
+	l.unwritten = nil
 	l.deferred = nil
-	l.isReset = true
+}
+
+// TakePrecedingWrites returns the records to sync before this step's rounds are stored, whose certificates may hold those votes.
+func (l *Log) TakePrecedingWrites() []*wire.Record {
+	records := l.preceding
+	l.preceding = nil
+	return records
 }
 
 // TakeWrites returns the records to sync, and whether they replace the log.
 func (l *Log) TakeWrites() (records []*wire.Record, isReset bool) {
-	records = l.unwritten
-	isReset = l.isReset
+	records = slices.Concat(l.replacement, l.unwritten)
+	isReset = l.replacement != nil
 
+	l.replacement = nil
 	l.unwritten = nil
-	l.isReset = false
 	return records, isReset
 }
 

@@ -64,7 +64,9 @@ type Config struct {
 type Output struct {
 	// Committees are stored durably (step 1).
 	Committees []*chain.Committee
-	// Rounds are stored durably and then served (step 2). Transcripts need no sync.
+	// PrecedingRecords are appended to the log and synced (step 1). A certificate in Rounds may hold their votes.
+	PrecedingRecords []*wire.Record
+	// Rounds are stored durably after their transcripts, and then served (step 2).
 	Rounds []Published
 	// Records are appended to the log and synced (step 3). With ResetLog they replace it atomically.
 	Records  []*wire.Record

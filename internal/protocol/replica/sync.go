@@ -93,6 +93,10 @@ func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse
 		if synced.Pending != nil {
 			r.addDocument(synced.Pending)
 		}
+		// A response may omit the transcript, and the log's reset then drops this member's only copy.
+		if synced.Transcript == nil {
+			synced.Transcript = r.current.pool.FindTranscript(&synced.Round.Header)
+		}
 		r.publish(Published{Round: synced.Round, Transcript: synced.Transcript})
 	}
 
