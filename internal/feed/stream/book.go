@@ -36,15 +36,15 @@ func newBook(bids, asks []level) (*book, error) {
 
 	slices.SortFunc(bids, compareBids)
 	slices.SortFunc(asks, compareAsks)
-	return &book{bids, asks}, nil
+	return &book{slices.Clone(bids), slices.Clone(asks)}, nil
 }
 
-// countLevels accepts a nil book.
+// countLevels returns the allocated levels, and accepts a nil book.
 func (b *book) countLevels() int {
 	if b == nil {
 		return 0
 	}
-	return len(b.bids) + len(b.asks)
+	return cap(b.bids) + cap(b.asks)
 }
 
 // setBook accepts a nil replacement.
@@ -64,16 +64,19 @@ func (d *Decoder) applyChange(levels *[]level, compare func(first, second level)
 		return errBookTooLarge
 	}
 
+	d.levelCount -= cap(*levels)
 	switch {
 	case isPresent && changed[1] != 0:
 		(*levels)[index] = changed
 	case isPresent:
 		*levels = slices.Delete(*levels, index, index+1)
-		d.levelCount--
 	case changed[1] != 0:
 		*levels = slices.Insert(*levels, index, changed)
-		d.levelCount++
 	}
+	if len(*levels) < cap(*levels)/4 {
+		*levels = append([]level(nil), *levels...)
+	}
+	d.levelCount += cap(*levels)
 	return nil
 }
 

@@ -62,6 +62,8 @@ type connection struct {
 	// mutex guards the remaining fields, and orders the handler calls. A newer connection's mutex is locked first.
 	mutex   sync.Mutex
 	decoder *Decoder
+	// requestedSymbols has the symbols of each request since the last markAcceptedSymbols.
+	requestedSymbols [][]string
 	// subscribedAt is when a pong first showed that the vendor has read the subscription requests.
 	subscribedAt          time.Time
 	renewalAge, resyncAge time.Duration

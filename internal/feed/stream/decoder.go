@@ -49,15 +49,17 @@ type symbolState struct {
 	withdrawal Reason
 	// isAnswered is set by the first update or rejection.
 	isAnswered bool
+	// isLikelyListed lets the symbol share a request only with others that the vendor is unlikely to refuse.
+	isLikelyListed bool
 	// isHalted is true while the vendor reports that the market matches no orders.
 	isHalted bool
 	// receivedAt is the time of the last message about the symbol, with or without a change.
 	receivedAt time.Time
 
-	// sequence and sentAt order the updates.
-	sequence        uint64
-	sentAt          time.Time
-	outOfOrderCount int
+	// sequence and sentAt order the updates, also across connections. sequencedAt is the receipt of that update.
+	sequence            uint64
+	sentAt, sequencedAt time.Time
+	outOfOrderCount     int
 	// book is nil except at Coinbase after a snapshot.
 	book *book
 }
@@ -72,7 +74,7 @@ type Decoder struct {
 	// handler is nil while the connection is not active. The states still follow the messages.
 	handler QuoteHandler
 	events  connectionEvents
-	// levelCount is the size of all books.
+	// levelCount is the capacity of all books.
 	levelCount int
 	// hasStatuses is set by the first message of the protocol's status channel.
 	hasStatuses bool
@@ -147,6 +149,7 @@ func (d *Decoder) acceptUpdate(symbol string, sequence uint64, sentAt time.Time)
 
 	state.sequence = sequence
 	state.sentAt = sentAt
+	state.sequencedAt = d.receivedAt
 	state.outOfOrderCount = 0
 	return state
 }
@@ -203,7 +206,11 @@ func (d *Decoder) publishState(state *symbolState) {
 func (d *Decoder) updateStatus(symbol string, isTrading bool) {
 	d.hasStatuses = true
 	state := d.symbols[symbol]
-	if state == nil || state.isHalted != isTrading {
+	if state == nil {
+		return
+	}
+	state.isLikelyListed = state.isLikelyListed || isTrading
+	if state.isHalted != isTrading {
 		return
 	}
 

@@ -13,7 +13,11 @@ const (
 	handoverCheckInterval = 100 * time.Millisecond
 	// maxCurrentLag is the age of a connection's last heartbeat up to which it has no backlog.
 	maxCurrentLag = pingInterval
+	// maxSequenceAge bounds the time for which a new connection refuses lower sequence numbers, because a vendor may reset them.
+	maxSequenceAge = 2 * time.Minute
 )
+
+var errMissingQuotes = &failure{reason: ReasonDisconnected, message: "a new connection lacks most quotes of the open one"}
 
 // inheritMarkets copies what previous, which may be nil, has learned about the markets of c. Coinbase sends statuses
 // only at intervals, so a halted market would otherwise be quoted again for some seconds.
@@ -29,6 +33,12 @@ func (c *connection) inheritMarkets(previous *connection) {
 	for symbol, known := range previous.decoder.symbols {
 		if state := c.decoder.symbols[symbol]; state != nil {
 			state.isHalted = known.isHalted
+			state.isLikelyListed = known.hasQuote
+			if time.Since(known.sequencedAt) < maxSequenceAge {
+				state.sequence = known.sequence
+				state.sentAt = known.sentAt
+				state.sequencedAt = known.sequencedAt
+			}
 			c.wasRejected[symbol] = !known.hasQuote && (known.withdrawal == ReasonRejected || previous.wasRejected[symbol])
 		}
 	}
@@ -45,6 +55,9 @@ func replaceConnection(previous, next *connection) error {
 
 	next.mutex.Lock()
 	defer next.mutex.Unlock()
+	if next.lacksMostQuotes(previous) {
+		next.fail(errMissingQuotes)
+	}
 	if next.ctx.Err() != nil {
 		return context.Cause(next.ctx)
 	}
@@ -70,15 +83,37 @@ func (c *connection) canReplace(previous *connection) bool {
 	if !previous.isActive() {
 		return true
 	}
-	if !c.client.protocol.hasSnapshots {
-		return previous.getConfirmedAt().After(c.subscribedAt)
+	if !c.client.protocol.hasSnapshots && !previous.getConfirmedAt().After(c.subscribedAt) {
+		return false
 	}
+	missingCount, _ := c.countMissingQuotes(previous)
+	return missingCount == 0
+}
+
+// lacksMostQuotes reports whether previous, which may be nil, still works and is better than c. It requires c.mutex.
+func (c *connection) lacksMostQuotes(previous *connection) bool {
+	if previous == nil {
+		return false
+	}
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	missingCount, sharedCount := c.countMissingQuotes(previous)
+	return previous.isActive() && !previous.isSilent() && 2*missingCount > sharedCount
+}
+
+// countMissingQuotes counts the symbols of c that previous quotes, and those of them for which c lacks a snapshot or
+// is behind. It requires both mutexes.
+func (c *connection) countMissingQuotes(previous *connection) (missingCount, sharedCount int) {
 	for symbol, state := range c.decoder.symbols {
-		if replaced := previous.decoder.symbols[symbol]; replaced != nil && replaced.isQuoted() && !state.isAnswered {
-			return false
+		if replaced := previous.decoder.symbols[symbol]; replaced == nil || !replaced.isQuoted() {
+			continue
+		}
+		sharedCount++
+		if state.outOfOrderCount > 0 || c.client.protocol.hasSnapshots && !state.isAnswered {
+			missingCount++
 		}
 	}
-	return true
+	return missingCount, sharedCount
 }
 
 // activate makes c report on its symbols instead of previous, which may be nil. It requires c.mutex.
@@ -123,7 +158,7 @@ func (c *connection) handOverQuotes(next *connection) map[string]Quote {
 		case !state.isQuoted():
 			continue
 		case successor != nil && successor.isAnswered:
-		case successor != nil && isContinuous:
+		case successor != nil && isContinuous && successor.outOfOrderCount == 0:
 			successor.quote = state.quote
 			successor.hasQuote = true
 		default:

@@ -29,6 +29,9 @@ var krakenProtocol = protocol{
 	decode: decodeKraken,
 }
 
+// maxKrakenTickerBytes holds a ticker of every symbol of a connection.
+const maxKrakenTickerBytes = 512 << 10
+
 var errKrakenOffline = &failure{
 	reason:     ReasonDisconnected,
 	message:    "the vendor's trading engine is not online",
@@ -59,6 +62,9 @@ func decodeKrakenStatuses(d *Decoder, text []byte) error {
 func decodeKraken(d *Decoder, text []byte) error {
 	if gjson.GetBytes(text, "channel").Str == "instrument" {
 		return decodeKrakenStatuses(d, text)
+	}
+	if len(text) > maxKrakenTickerBytes {
+		return errTooManyElements
 	}
 
 	var message struct {

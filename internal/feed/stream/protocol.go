@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math"
@@ -82,8 +83,19 @@ func mapSymbols[T any](symbols []string, convert func(symbol string) T) []T {
 
 var errMalformed = &failure{reason: ReasonMalformed, message: "received a message that does not follow the protocol"}
 
+// minElementBytes bounds the decoded size of a large message. A level of an order book has at least 7 bytes for each comma.
+const (
+	minElementBytes   = 6
+	largeMessageBytes = 1 << 20
+)
+
+var errTooManyElements = &failure{reason: ReasonTooLarge, message: "received a message with too many elements"}
+
 // unmarshalMessage discards the decoder's error, which may quote a price.
 func unmarshalMessage(message []byte, value any) error {
+	if len(message) > largeMessageBytes && bytes.Count(message, []byte(",")) > len(message)/minElementBytes {
+		return errTooManyElements
+	}
 	if json.Unmarshal(message, value) != nil {
 		return errMalformed
 	}

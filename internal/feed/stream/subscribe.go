@@ -26,6 +26,7 @@ func (c *connection) sendSubscriptions() error {
 	selected := c.client.protocol
 	limiter := rate.NewLimiter(rate.Every(selected.requestInterval), selected.requestBurst)
 	for timeout := minAnswerTimeout; ; {
+		c.markAcceptedSymbols()
 		if err := c.sendRequests(limiter, c.listRequests(false)); err != nil {
 			return err
 		}
@@ -58,13 +59,32 @@ func (c *connection) listRequests(wasRejected bool) (requests []any) {
 		requests = append(requests, selected.statusRequest)
 	}
 
-	unanswered := slices.DeleteFunc(slices.Clone(c.symbols), func(symbol string) bool {
-		return c.decoder.symbols[symbol].isAnswered || c.wasRejected[symbol] != wasRejected
-	})
-	for symbols := range slices.Chunk(unanswered, selected.symbolsPerRequest) {
-		requests = append(requests, selected.newRequest(symbols))
+	for _, isLikelyListed := range []bool{true, false} {
+		unanswered := slices.DeleteFunc(slices.Clone(c.symbols), func(symbol string) bool {
+			state := c.decoder.symbols[symbol]
+			return state.isAnswered || c.wasRejected[symbol] != wasRejected || state.isLikelyListed != isLikelyListed
+		})
+		for symbols := range slices.Chunk(unanswered, selected.symbolsPerRequest) {
+			requests = append(requests, selected.newRequest(symbols))
+			c.requestedSymbols = append(c.requestedSymbols, symbols)
+		}
 	}
 	return requests
+}
+
+// markAcceptedSymbols marks the symbols that precede a rejected one in a request, because a refusal names the first unlisted symbol.
+func (c *connection) markAcceptedSymbols() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, symbols := range c.requestedSymbols {
+		rejectedIndex := slices.IndexFunc(symbols, func(symbol string) bool {
+			return c.decoder.symbols[symbol].withdrawal == ReasonRejected
+		})
+		for _, symbol := range symbols[:max(0, rejectedIndex)] {
+			c.decoder.symbols[symbol].isLikelyListed = true
+		}
+	}
+	c.requestedSymbols = nil
 }
 
 func (c *connection) sendRequests(limiter *rate.Limiter, requests []any) error {
