@@ -60,6 +60,9 @@ type SourceConfig struct {
 	APIKeyPrefix string `toml:"api_key_prefix,omitempty"`
 
 	SourcePolicy
+
+	// hasDefaultTimestampPath is true if TimestampPath is that of Preset, which may be empty.
+	hasDefaultTimestampPath bool
 }
 
 // ResponseFormat locates the quotes in a response. Paths use GJSON syntax.

@@ -5,16 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/pico-markets/oracle/chain"
 )
-
-// unitPrefixPattern matches the prefixes of 1000SATSUSDT and 1MBABYDOGEUSDT.
-var unitPrefixPattern = regexp.MustCompile(`^(?i)(100+|1M)$`)
 
 // route says how one source prices one pair.
 type route struct {
@@ -104,7 +99,6 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 	}
 	expectedSymbol := m.formatSymbol(expectedMarket)
 	symbol := cmp.Or(config.Symbol, expectedSymbol)
-	prefixMultiplier := parseUnitPrefix(symbol, expectedSymbol)
 	switch {
 	case market != "" && market != expectedMarket:
 		return fmt.Errorf("currency mismatch: market is %s, but %s needs %s; check invert and convert_via", market, pair, expectedMarket)
@@ -112,7 +106,7 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 		return fmt.Errorf("currency mismatch: %s needs the market %s, which does not fit implied_currency; check invert and convert_via",
 			pair, expectedMarket)
 	case market != "":
-	case prefixMultiplier != 0:
+	case hasUnitPrefix(symbol, expectedSymbol):
 		symbol = symbol[:len(symbol)-len(expectedSymbol)] + expectedSymbol
 	case !strings.EqualFold(symbol, expectedSymbol):
 		return fmt.Errorf("currency mismatch: symbol is %.50q, but %s needs %q; "+
@@ -121,18 +115,14 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 	default:
 		symbol = expectedSymbol
 	}
-	m.explicitRoutes[pair] = route{symbol, cmp.Or(config.UnitMultiplier, prefixMultiplier, 1), config.Invert, convertVia}
-	return nil
-}
-
-// parseUnitPrefix returns 0 unless symbol is plainSymbol after a number of units.
-func parseUnitPrefix(symbol, plainSymbol string) float64 {
-	prefix, ok := strings.CutSuffix(strings.ToUpper(symbol), strings.ToUpper(plainSymbol))
-	if !ok || !unitPrefixPattern.MatchString(prefix) {
-		return 0
+	unitMultiplier := config.UnitMultiplier
+	if unitMultiplier == 0 && symbol != expectedSymbol {
+		if unitMultiplier, err = inferUnitMultiplier(symbol, expectedMarket); err != nil {
+			return err
+		}
 	}
-	multiplier, _ := strconv.ParseFloat(strings.Replace(prefix, "M", "e6", 1), 64)
-	return multiplier
+	m.explicitRoutes[pair] = route{symbol, cmp.Or(unitMultiplier, 1), config.Invert, convertVia}
+	return nil
 }
 
 // findRoute returns false if the source must not or cannot price pair.

@@ -23,16 +23,19 @@ func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 				const freezeAfter = 20 * time.Minute
 				pairs := generatePairs(20)
 				config := ParseConfig(t, FormatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'\n"+keys))
-				f := StartMockFeed(t, period, config, MockVendors{"a": serveQuotes(func() map[string]any {
+				var polls pollRecorder
+				f := StartMockFeed(t, period, config, MockVendors{"a": polls.wrap(serveQuotes(func() map[string]any {
 					cacheAge, rates := min(time.Since(virtualStart), freezeAfter).Truncate(time.Minute), map[string]any{}
 					for _, pair := range pairs {
 						rates[pair] = 100 + cacheAge.Minutes()/1000
 					}
 					return map[string]any{"time": virtualStart.Add(cacheAge), "rates": rates}
-				})})
+				}))})
 				for elapsed := time.Duration(0); elapsed < freezeAfter+12*time.Minute; {
 					price := SampleNextRound(f, pairs...)[0]
 					switch elapsed = time.Since(virtualStart); {
+					case config.Sources[0].MaxAge.Duration == 0 && polls.getAge() > 30*time.Second:
+						requirePrice(t, 0, price)
 					case elapsed > 90*time.Second && elapsed <= freezeAfter:
 						requirePrice(t, 100, price)
 					case elapsed > freezeAfter+maxAge:

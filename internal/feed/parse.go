@@ -23,8 +23,10 @@ const (
 	maxSymbolBytes = 128
 	// maxContainerCount bounds the recursion of measureValue, which has no depth limit.
 	maxContainerCount = 200_000
-	// maxErrorBytes spares large responses the search for the conventional error keys.
+	// maxErrorBytes bounds the search of an error body for a rate limit.
 	maxErrorBytes = 4 << 10
+	// maxCrossing admits the quotes of FX brokers, which combine several banks and cross by up to 3 bps.
+	maxCrossing = 5e-4
 	// maxUnixSeconds is in the year 5138. In milliseconds it is 1973, so the unit of a timestamp is unambiguous.
 	maxUnixSeconds = 1e11
 )
@@ -61,13 +63,13 @@ func (f *ResponseFormat) parseEntries(entries []entry, body []byte) ([]entry, *p
 		return nil, &pollError{reason: "rate_limited", message: "response reports a rate limit", retryAfter: defaultRetryAfter}
 	case isError:
 		return nil, &pollError{reason: "vendor_error", message: "response reports an error"}
+	case parser.memberCount > maxEntryCount:
+		return nil, &pollError{reason: "too_large", message: fmt.Sprintf("response has more than %d entries", maxEntryCount)}
 	case len(entries) == 0:
 		return nil, &pollError{
 			reason:  "malformed",
 			message: fmt.Sprintf("response has no entries at quotes_path %q and symbol_path %q", f.QuotesPath, f.SymbolPath),
 		}
-	case len(entries) > maxEntryCount:
-		return nil, &pollError{reason: "too_large", message: fmt.Sprintf("response has more than %d entries", maxEntryCount)}
 	}
 	return entries, nil
 }
@@ -78,11 +80,14 @@ func (f *ResponseFormat) isErrorBody(root gjson.Result, entries []entry) bool {
 	if f.ErrorPath != "" && hasContent(root.Get(f.ErrorPath)) {
 		return true
 	}
-	if len(root.Raw) > maxErrorBytes {
+	if !root.IsObject() {
 		return false
 	}
+	if strings.EqualFold(root.Get("status").Str, "error") || root.Get("success").Type == gjson.False {
+		return true
+	}
 	hasQuotes := slices.ContainsFunc(entries, func(parsed entry) bool { return parsed.dropReason == liveness.StateNone })
-	return root.Get("status").Str == "error" || !hasQuotes && (hasContent(root.Get("error")) || hasContent(root.Get("code")))
+	return !hasQuotes && (hasContent(root.Get("error")) || hasContent(root.Get("code")))
 }
 
 func hasContent(value gjson.Result) bool {
@@ -102,9 +107,10 @@ const (
 // entryParser reads the entries of one response.
 type entryParser struct {
 	selector
-	format *ResponseFormat
-	// entries stops growing after maxEntryCount + 1.
+	format  *ResponseFormat
 	entries []entry
+	// memberCount includes the members that are no entries. Those beyond maxEntryCount are not parsed.
+	memberCount int
 	// timestamp is the value of timestampText, which consecutive entries often share.
 	timestampText string
 	timestamp     time.Time
@@ -151,9 +157,13 @@ func (p *entryParser) scanEntries(text string) int {
 		return measureValue(text)
 	}
 	return scanMembers(text, func(key, text string) int {
+		p.memberCount++
+		if p.memberCount > maxEntryCount {
+			return measureValue(text)
+		}
 		length := p.selectFields(text)
 		parsed := p.parseEntry(key, text[:length])
-		if parsed.symbol != "" && len(parsed.symbol) <= maxSymbolBytes && len(p.entries) <= maxEntryCount {
+		if parsed.symbol != "" && len(parsed.symbol) <= maxSymbolBytes {
 			p.entries = append(p.entries, parsed)
 		}
 		return length
@@ -178,6 +188,9 @@ func (p *entryParser) parseEntry(key, value string) entry {
 	parsed.Ask = parsed.Bid
 	if hasBook && parsed.dropReason == liveness.StateNone {
 		parsed.Ask, parsed.dropReason = parseValue(p.getFieldText(askField))
+	}
+	if parsed.Bid > parsed.Ask*(1+maxCrossing) {
+		parsed.dropReason = cmp.Or(parsed.dropReason, liveness.StateInvalidBook)
 	}
 
 	for index := range p.format.ActivityPaths {

@@ -22,6 +22,14 @@ func (f *Feed) detectSuspension(now time.Time) {
 	}
 }
 
+// clearDueTime precedes the parsing of a response, whose duration shows no pause of the process.
+func (f *Feed) clearDueTime(polled *source) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.detectSuspension(time.Now())
+	polled.dueAt = time.Time{}
+}
+
 // WaitUntilRefreshed returns at once, except in the first 400 ms after Run has started or the
 // process has resumed from a pause. Then it waits for new quotes until at most the end of that
 // interval. Call it before code that may call Sample, or a member that resumes abstains on every pair.

@@ -56,16 +56,16 @@ func TestReloadAppliesAValidPolicyAndKeepsTheOldOneOtherwise(t *testing.T) {
 
 func TestConfigurationOverridesThePolicyFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := "[feed.pairs.A-USD]\nmax_disagreement_bps = 300\n" + FormatSources("a\nsymbols.A-USD = {}",
+		config := "[feed.pairs.A-USD]\nmax_disagreement_bps = 300\n" + FormatSources("a\nsymbols.A-USD = {}\nsymbols.D-USD = {}",
 			"b\nexclude_pairs = ['C-USD']")
 		policy := "version = 1\nmax_disagreement_bps = 10\n[pairs.A-USD]\nmax_disagreement_bps = 20\n" +
-			"[sources.b.symbols]\nC-USD = {}\n[sources.a]\nexclude_pairs = ['a/usd']"
+			"[sources.b.symbols]\nC-USD = {}\n[sources.a]\nexclude_pairs = ['d/usd']"
 		f, _ := startPolicyFeed(t, config, policy, MockVendors{
-			"a": serveMoving(map[string]float64{"A-USD": 100, "B-USD": 100, "C-USD": 100}),
-			"b": serveMoving(map[string]float64{"A-USD": 102, "B-USD": 100.2, "C-USD": 100}),
+			"a": serveMoving(map[string]float64{"A-USD": 100, "B-USD": 100, "C-USD": 100, "D-USD": 100}),
+			"b": serveMoving(map[string]float64{"A-USD": 102, "B-USD": 100.2, "C-USD": 100, "D-USD": 100}),
 		})
-		prices := SampleNextRound(f, "A-USD", "B-USD", "C-USD")
-		for index, expected := range []float64{101, 0, 0} {
+		prices := SampleNextRound(f, "A-USD", "B-USD", "C-USD", "D-USD")
+		for index, expected := range []float64{101, 0, 0, 0} {
 			requirePrice(t, expected, prices[index])
 		}
 	})

@@ -47,6 +47,7 @@ func (f *Feed) pollSource(ctx context.Context, polled *source, startedAt time.Ti
 	if ctx.Err() != nil {
 		return
 	}
+	f.clearDueTime(polled)
 	if failure == nil {
 		polled.entries, failure = polled.config.parseEntries(polled.entries[:0], body)
 	}

@@ -40,7 +40,7 @@ var presets = map[string]preset{
 		// The ticker has no sizes, so the volume of 24 hours shows activity.
 		format: ResponseFormat{
 			SymbolPath: "pair", PricePath: "last", BidPath: "bid", AskPath: "ask", ActivityPaths: []string{"volume"},
-			SymbolFormat: "{BASE}/{QUOTE}",
+			TimestampPath: "timestamp", SymbolFormat: "{BASE}/{QUOTE}",
 		},
 	},
 	"kraken": {
@@ -88,8 +88,9 @@ func (c *SourceConfig) applyDefaults() error {
 	if c.ActivityPaths == nil && c.BidPath != "" {
 		c.ActivityPaths = defaults.format.ActivityPaths
 	}
-	if c.ResponseTimestampPath == "" {
-		c.TimestampPath = cmp.Or(c.TimestampPath, defaults.format.TimestampPath)
+	if c.ResponseTimestampPath == "" && c.TimestampPath == "" {
+		c.TimestampPath = defaults.format.TimestampPath
+		c.hasDefaultTimestampPath = true
 	}
 	c.SymbolFormat = cmp.Or(c.SymbolFormat, defaults.format.SymbolFormat, defaultSymbolFormat)
 	return nil

@@ -17,6 +17,8 @@ type quote struct {
 	symbol string
 	// responseNumber identifies the last response that listed the symbol, and planNumber the last plan that uses it.
 	responseNumber, planNumber uint64
+	// wasPlanned keeps the history while no plan uses the symbol. A pair that returns must not forget a disputed move.
+	wasPlanned bool
 }
 
 // quoteTable holds the planned symbols of a source and all others of its last response, so that a
@@ -97,12 +99,12 @@ func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time, maxPollI
 	}
 }
 
-// removeUnlistedQuotes keeps the history of planned symbols.
+// removeUnlistedQuotes keeps the history of the symbols that a plan has used.
 func (t *quoteTable) removeUnlistedQuotes() {
 	for symbol, current := range t.quotes {
 		switch {
 		case current.responseNumber == t.responseCount:
-		case current.planNumber == t.planNumber && t.planNumber != 0:
+		case current.wasPlanned:
 			current.dropReason = liveness.StateUnlisted
 		default:
 			delete(t.quotes, symbol)

@@ -1,9 +1,17 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pico-markets/oracle/internal/feed/liveness"
+)
+
+const (
+	// defaultMaxResponseAge applies without max_age, whatever min_interval and the period are.
+	defaultMaxResponseAge = 30 * time.Second
+	// maxRateLimitedWindow keeps min_interval from extending the 4 minutes for which a quote is live without a change.
+	maxRateLimitedWindow = 2 * time.Minute
 )
 
 // sourceReader excludes the quotes of one source that are closed or not recent, and leaves the others to liveness.Reader.
@@ -22,7 +30,7 @@ type sourceReader struct {
 
 // getWindow returns the time for which a change at current is recent. It requires f.mutex.
 func (f *Feed) getWindow(current *source) time.Duration {
-	return max(f.schedule.window, 2*current.history.minInterval)
+	return max(f.schedule.window, min(2*current.history.minInterval, maxRateLimitedWindow))
 }
 
 // getGrace requires f.mutex. A slow vendor is polled early and once per round, so its change is dated a period and up to
@@ -66,7 +74,7 @@ func (r *sourceReader) findExclusion(planned *input) State {
 		return r.expiredState
 	case q.dropReason != liveness.StateNone:
 		return q.dropReason
-	case age > r.maxObservationAge || maxAge > 0 && age > maxAge:
+	case age > r.maxObservationAge || age > cmp.Or(maxAge, defaultMaxResponseAge):
 		return r.expiredState
 	case maxAge > 0 && !q.Timestamp().IsZero() && r.wallTime.Sub(q.Timestamp()) > maxAge:
 		return liveness.StateStaleTimestamp

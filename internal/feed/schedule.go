@@ -49,7 +49,9 @@ func (h *pollHistory) hasFailed() bool { return h.startedAt.After(h.succeededAt)
 
 func (s *schedule) getBaseLead() time.Duration { return min(maxBaseLead, s.period/5) }
 
-func (s *schedule) getIdleInterval() time.Duration { return min(s.window, s.period) / 3 }
+func (s *schedule) getIdleInterval() time.Duration {
+	return min(s.window, s.period, defaultMaxResponseAge) / 3
+}
 
 func (s *schedule) getQuietEnd() time.Time {
 	return s.sampledAt.Add(min(maxQuietInterval, s.period*3/5))

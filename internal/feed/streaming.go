@@ -43,7 +43,7 @@ func (t *quoteTable) HandleQuote(received stream.Quote) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	q := t.quotes[received.Symbol]
-	if q == nil {
+	if q == nil || q.planNumber != t.planNumber {
 		return
 	}
 
@@ -70,7 +70,7 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	q := t.quotes[symbol]
-	if q == nil {
+	if q == nil || q.planNumber != t.planNumber {
 		return
 	}
 	t.applyHeartbeat(q)

@@ -1,0 +1,116 @@
+package feed
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/tidwall/gjson"
+
+	"github.com/pico-markets/oracle/internal/feed/liveness"
+)
+
+func TestErrorBodyOfAnySizeFailsThePoll(t *testing.T) {
+	rates := `"rates": {` + strings.Repeat(`"A-USD": 1, `, 1000) + `"B-USD": 1}`
+	for _, body := range []string{
+		`{"status": "error", ` + rates + `}`, `{` + rates + `, "status": "ERROR"}`, `{"success": false, ` + rates + `}`,
+	} {
+		_, failure := (&ResponseFormat{QuotesPath: "rates"}).parseEntries(nil, []byte(body))
+		require.NotNil(t, failure, "%.30s", body)
+		require.Equal(t, "vendor_error", failure.reason)
+	}
+}
+
+func TestCrossedPolledBookIsDropped(t *testing.T) {
+	for bid, expected := range map[string]State{
+		"101.9": liveness.StateInvalidBook, "100.06": liveness.StateInvalidBook, "100.03": liveness.StateNone,
+	} {
+		entries, failure := (&ResponseFormat{BidPath: "b", AskPath: "a"}).parseEntries(nil, []byte(`{"A": {"a": 100, "b": `+bid+`}}`))
+		require.Nil(t, failure)
+		assert.Equal(t, expected, entries[0].dropReason, bid)
+	}
+}
+
+func TestBitstampUpdatesThatAreDatedMinutesBackDoNotVote(t *testing.T) {
+	for lag, expected := range map[time.Duration]float64{0: 100, 10 * time.Minute: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			config := ParseConfig(t, FormatSources("a\npreset = 'bitstamp'"))
+			f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": func(writer http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(writer, `[{"timestamp": "%d", "pair": "BTC/USD", "bid": "%v", "ask": "100.02"}]`,
+					time.Now().Add(-lag).Unix(), addJitter(100))
+			}})
+			requireRounds(t, f, "BTC-USD", expected, expected, expected)
+		})
+	}
+}
+
+// The key is that of a release whose preset had no timestamp_path.
+func TestBitstampKeepsItsSavedHistory(t *testing.T) {
+	f, err := New(ParseConfig(t, FormatSources("a\npreset = 'bitstamp'")), Options{Period: time.Second})
+	require.NoError(t, err)
+	require.Equal(t, "1a56bf55e8f51325a1dc0e73877f764875935f0c04bb65c204c9f6d6c43eb24c", fmt.Sprintf("%x", f.sources[0].computeStateKey()))
+}
+
+// getAge returns the time since the last poll.
+func (r *pollRecorder) getAge() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.times[len(r.times)-1])
+}
+
+func TestMinIntervalExtendsNoAgeLimit(t *testing.T) {
+	t.Run("response", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			config := ParseConfig(t, FormatSources("a\nmin_interval = '75s'"))
+			var polls pollRecorder
+			f := StartMockFeed(t, 20*time.Second, config, MockVendors{"a": polls.wrap(serveBitcoin(100))})
+			for range 30 {
+				price := SampleNextRound(f, "BTC-USD")[0]
+				if polls.getAge() > 30*time.Second {
+					requirePrice(t, 0, price)
+				} else if time.Since(virtualStart) > time.Minute {
+					requirePrice(t, 100, price)
+				}
+			}
+		})
+	})
+	t.Run("change", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			frozen := switchAfter(time.Second, serveConstant("BTC-USD", 100), serveConstant("BTC-USD", 100.1))
+			f := StartMockFeed(t, 30*time.Second, ParseConfig(t, FormatSources("a\nmin_interval = '20m'")), MockVendors{"a": frozen})
+			requireRounds(t, f, "BTC-USD", make([]float64, 45)...)
+		})
+	})
+}
+
+func TestMembersBeyondTheEntryLimitAreNotParsed(t *testing.T) {
+	parsedCount := 0
+	gjson.AddModifier("countCalls", func(text, _ string) string {
+		parsedCount++
+		return text
+	})
+	format := ResponseFormat{SymbolPath: "id", PricePath: "@countCalls"}
+	_, failure := format.parseEntries(nil, []byte("["+strings.Repeat("0,", 4*maxEntryCount)+"0]"))
+	require.LessOrEqual(t, parsedCount, maxEntryCount)
+	require.Equal(t, "too_large", failure.reason)
+}
+
+func TestSlowParsingIsNoPauseOfTheProcess(t *testing.T) {
+	gjson.AddModifier("delayParsing", func(text, _ string) string {
+		time.Sleep(2 * defaultTimeout)
+		return text
+	})
+	synctest.Test(t, func(t *testing.T) {
+		config := ParseConfig(t, FormatSources("a\nprice_path = '@delayParsing'"))
+		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveBitcoin(100)})
+		time.Sleep(defaultTimeout + 2*suspensionThreshold)
+		startedAt := time.Now()
+		f.WaitUntilRefreshed()
+		require.Zero(t, time.Since(startedAt))
+	})
+}

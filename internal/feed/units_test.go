@@ -1,0 +1,51 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnitPrefixAppliesToTheCurrencyThatFollowsIt(t *testing.T) {
+	const (
+		joined    = "symbol_format = '{BASE}{QUOTE}'\n"
+		perDollar = "symbol_format = '{QUOTE}'\nimplied_currency = 'USD'\n"
+	)
+	for keys, expected := range map[string]float64{
+		"symbols.SATS-USDT = {symbol = '1000SATSUSDT', market = 'SATS-USDT'}":                      1000,
+		"symbols.SATS-USDT = {symbol = 'usdt_1000sats', market = 'SATS-USDT'}":                     1000,
+		"symbols.SATS-USDT = {symbol = '1000SATSUSDT', market = 'SATS-USDT', unit_multiplier = 1}": 1,
+		"symbols.USDT-SATS = {symbol = '1000SATSUSDT', market = 'SATS-USDT', invert = true}":       1000,
+		"symbols.ETH-USD = {symbol = '1027', market = 'ETH-USD'}":                                  1,
+		"symbols.XAU-USD = {symbol = 'gold', market = 'XAU-USD'}":                                  1,
+		"symbol_format = '{QUOTE}-{BASE}'\nsymbols.BTC-KRW = {symbol = '1000KRW-BTC'}":             0.001,
+
+		joined + "symbols.BABYDOGE-USDT = {symbol = '1MBABYDOGEUSDT'}": 1e6,
+		joined + "symbols.M-USDT = {symbol = '1MMUSDT'}":               1e6,
+		joined + "symbols.1000SATS-USDT = {}":                          1,
+		joined + "symbols.1INCH-USDT = {symbol = '1001INCHUSDT'}":      100,
+		joined + "symbols.0G-USDT = {symbol = '10000GUSDT'}":           1000,
+		joined + "symbols.NAS100-USD = {}":                             1,
+		perDollar + "symbols.USD-JPY = {symbol = '100JPY'}":            0.01,
+	} {
+		f, err := New(ParseConfig(t, FormatSources("a\n"+keys)), Options{Period: time.Second})
+		require.NoError(t, err, keys)
+		routes := f.settings.sources[0].mapping.explicitRoutes
+		require.Len(t, routes, 1)
+		for _, found := range routes {
+			assert.Equal(t, expected, found.unitMultiplier, keys)
+		}
+	}
+}
+
+func TestSymbolWithAnAmbiguousUnitIsRefused(t *testing.T) {
+	for _, symbol := range []string{"SHIB1000USDT", "1000SHB-USDT", "kSHIB", "10SHIB-USDT", "1KSHIBUSDT"} {
+		keys := "a\nsymbols.SHIB-USDT = {market = 'SHIB-USDT', symbol = '" + symbol + "'"
+		config := ParseConfig(t, FormatSources(keys+"}"))
+		assert.ErrorContains(t, config.Validate(), "set unit_multiplier", symbol)
+		config = ParseConfig(t, FormatSources(keys+", unit_multiplier = 1000}"))
+		assert.NoError(t, config.Validate(), symbol)
+	}
+}
