@@ -12,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -82,4 +83,16 @@ func TestClaimedForkWithoutACertificateRaisesNoAlarm(t *testing.T) {
 	}
 	status, body := gateway.get("/v1/rounds/latest")
 	require.Equal(t, http.StatusOK, status, body)
+}
+
+func TestGatewayTakesOverAForkFromBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(12)
+	alarmed, current := network.StartNode(t, apitest.NodeOptions{}), network.StartNode(t, apitest.NodeOptions{})
+	require.ErrorIs(t, alarmed.Store.RecordFork(newBranch(network).AddRound(chaintest.Options{Round: 3})), store.ErrFork)
+	gateway := newGateway(t, network, alarmed.URL, current.URL)
+	gateway.options.CheckpointFile = writeCheckpoint(t, network, current)
+	network.AddRounds(1)
+	current.Sync(t)
+	gateway.start().waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/ingest"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/version"
@@ -39,40 +37,15 @@ func (g *gateway) monitorUpstream(ctx context.Context, u *upstream) {
 		u.isUnreachable.Store(err != nil)
 		if err == nil {
 			u.report.Store(&statusReport{status, time.Now()})
-			g.searchFork(ctx, u, status)
+			if len(g.store.Forks()) == 0 {
+				_ = ingest.CompareChains(ctx, u.source, g.store, status) // The store logs a fork.
+			}
 			g.collectEvidence(ctx, u)
 		}
 		select {
 		case <-ctx.Done():
 		case <-u.failed:
 		case <-time.After(monitorInterval - minMonitorInterval):
-		}
-	}
-}
-
-// searchFork compares the newest round that both chains cover. That also finds a branch that is
-// behind, which a stream never shows. If another committee signed the upstream's round, bisection
-// finds an earlier one that a committee of the stored chain signed.
-func (g *gateway) searchFork(ctx context.Context, u *upstream, status *client.Status) {
-	if status.ForkRound != 0 {
-		_ = ingest.ImportForks(ctx, u.source, g.store) // The store logs a fork.
-	}
-
-	low := g.store.FirstRound()
-	high := min(status.LatestRound, g.store.LatestHeader().Round)
-	for number := high; low <= high && len(g.store.Forks()) == 0; number = low + (high-low)/2 {
-		rounds, err := u.source.FetchRounds(ctx, number, 1)
-		if err == nil {
-			err = g.store.RecordFork(rounds[0])
-		}
-		switch {
-		case errors.Is(err, store.ErrConflict):
-			high = number - 1
-		case err == nil || rounds == nil && number < high:
-			// The chains agree up to here, or the upstream starts at a later checkpoint.
-			low = number + 1
-		default:
-			return
 		}
 	}
 }

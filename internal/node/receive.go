@@ -31,6 +31,7 @@ func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	case err != nil:
 		r.metrics.countDrop(wire.DropMalformed)
 	case !message.GetSyncResponse().GetIsRepair():
+		r.repairer.observeResponse(peer, message.GetSyncResponse())
 		r.inbox.put(input{kind: inputMessage, peer: peer, message: message}, len(payload))
 	case !r.repairer.offerResponse(peer, message.GetSyncResponse()):
 		r.metrics.countDrop(wire.DropUnsolicited)

@@ -32,6 +32,9 @@ type repairer struct {
 	store   *store.Store
 	logger  *slog.Logger
 	pending atomic.Pointer[repairRequest]
+
+	conflicts    conflictSet
+	nextSearchAt time.Time
 }
 
 type repairRequest struct {
@@ -52,10 +55,12 @@ func (r *repairer) offerResponse(peer chain.MemberKey, response *wire.SyncRespon
 func (r *repairer) run(ctx context.Context, network *p2p.Network) {
 	for interval := repairRetryInterval; ctxtime.Sleep(ctx, interval); {
 		interval = repairInterval
+		r.searchFork(ctx, network)
 		heights := r.store.DamagedHeights()
 		if len(heights) == 0 {
 			select {
 			case <-r.store.DamageFound():
+			case <-time.After(repairRetryInterval):
 			case <-ctx.Done():
 			}
 			continue
@@ -117,10 +122,16 @@ func (r *repairer) extendRepair(ctx context.Context, network *p2p.Network, peer 
 func (r *repairer) fetchHistory(
 	ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64,
 ) (*verification.Response, error) {
+	return r.sendRequest(ctx, network, peer, height, &wire.SyncRequest{IsRepair: true})
+}
+
+func (r *repairer) sendRequest(
+	ctx context.Context, network *p2p.Network, peer chain.MemberKey, height uint64, body *wire.SyncRequest,
+) (*verification.Response, error) {
 	request := &repairRequest{peer, make(chan *wire.SyncResponse, 1)}
 	r.pending.Store(request)
 	defer r.pending.Store(nil)
-	message := &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{IsRepair: true}}}
+	message := &wire.Message{Height: height, Body: &wire.Message_SyncRequest{SyncRequest: body}}
 	if err := sendEnvelopes(network, replica.Envelope{To: []chain.MemberKey{peer}, Message: message}); err != nil {
 		return nil, err
 	}

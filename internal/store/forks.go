@@ -84,6 +84,66 @@ func (s *Store) RecordFork(other *chain.Round) error {
 	return s.saveFork(stored, other)
 }
 
+// RecordForkPair is RecordFork for two unverified rounds that contradict each other. They may precede the store's
+// checkpoint, if the committee of each has been active on the stored chain and has not expired.
+func (s *Store) RecordForkPair(first, second *chain.Round) error {
+	if chain.CheckSameChain(&first.Header, &second.Header) == nil || s.isForkResolved(&first.Header) {
+		return nil
+	}
+	for _, round := range []*chain.Round{first, second} {
+		committee, err := s.findUnexpiredCommittee(round.Header.CommitteeHash)
+		if err == nil {
+			err = round.Header.Verify(s.LatestHeader().NetworkID, committee, &round.Certificate)
+		}
+		if err != nil {
+			return fmt.Errorf("round %d proves no fork: %w", round.Header.Round, err)
+		}
+	}
+	return s.saveFork(first, second)
+}
+
+// findUnexpiredCommittee follows previous_hash from the active committee to the one with hash.
+func (s *Store) findUnexpiredCommittee(hash chain.Hash) (*chain.Committee, error) {
+	if s.Latest() == nil {
+		return nil, ErrNotPublished
+	}
+	oldestHash := s.findOldestUnexpiredCommittee()
+	committee, err := s.Committee(s.LatestHeader().NextCommitteeHash)
+	for err == nil && committee.Hash() != hash {
+		if committee.Hash() == oldestHash {
+			return nil, fmt.Errorf("committee %s has not been active within %s", hash, chain.MaxRetirementAge)
+		}
+		committee, err = s.Committee(committee.PreviousHash)
+	}
+	return committee, err
+}
+
+// findOldestUnexpiredCommittee returns the oldest committee that the readable data proves to be unexpired.
+func (s *Store) findOldestUnexpiredCommittee() chain.Hash {
+	cutoffMs := s.getExpiryCutoffMs()
+	if atCutoff, err := s.RoundAtTime(cutoffMs); err == nil {
+		return atCutoff.Header.NextCommitteeHash
+	}
+	first, err := s.RoundAtHeight(s.FirstHeight())
+	if err != nil || first.Header.TimestampMs < cutoffMs {
+		return s.LatestHeader().NextCommitteeHash
+	}
+	oldestHash := first.Header.CommitteeHash
+	for _, handover := range slices.Backward(s.ListHandoversBefore(oldestHash)) {
+		// Retired keys can choose the timestamp of their handover, but not the expiry_round of their successor.
+		next, err := s.Committee(oldestHash)
+		if err != nil || handover.TimestampMs < cutoffMs || next.ExpiryRound < s.options.Genesis.RoundAt(cutoffMs) {
+			break
+		}
+		oldestHash = handover.CommitteeHash
+	}
+	return oldestHash
+}
+
+func (s *Store) getExpiryCutoffMs() int64 {
+	return max(s.options.Now().UnixMilli(), s.LatestHeader().TimestampMs) - chain.MaxRetirementAge.Milliseconds()
+}
+
 // findForkCommittee returns the committee of header if the stored chain authorizes it beside stored.
 func (s *Store) findForkCommittee(stored *chain.Round, header *chain.Header) (*chain.Committee, error) {
 	isSuccessor := header.Round > stored.Header.Round && header.CommitteeHash == stored.Header.NextCommitteeHash
@@ -98,7 +158,7 @@ func (s *Store) findForkCommittee(stored *chain.Round, header *chain.Header) (*c
 
 // checkKeysUnexpired fails if a committee that was active at activeAtMs retired more than chain.MaxRetirementAge ago.
 func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) error {
-	cutoffMs := max(s.options.Now().UnixMilli(), s.LatestHeader().TimestampMs) - chain.MaxRetirementAge.Milliseconds()
+	cutoffMs := s.getExpiryCutoffMs()
 	if activeAtMs >= cutoffMs {
 		return nil
 	}
@@ -115,8 +175,8 @@ func (s *Store) checkKeysUnexpired(committeeHash chain.Hash, activeAtMs int64) e
 // saveFork raises the alarm even if the write fails.
 func (s *Store) saveFork(stored, conflicting *chain.Round) error {
 	fork := &ForkError{chain.NewCertifiedHeader(stored), chain.NewCertifiedHeader(conflicting)}
-	path := filepath.Join(s.directory, forksDirectoryName, fmt.Sprintf("%d-%s", fork.Conflicting.Round, fork.Conflicting.HeaderHash))
-	if _, err := os.Stat(path + resolvedSuffix); err == nil {
+	path := s.getForkPath(&conflicting.Header)
+	if s.isForkResolved(&conflicting.Header) {
 		return nil
 	}
 	s.forks.writeMutex.Lock()
@@ -137,6 +197,15 @@ func (s *Store) saveFork(stored, conflicting *chain.Round) error {
 	s.forks.sorted.Store(&forks)
 	s.wakeReaders()
 	return errors.Join(fork, err)
+}
+
+func (s *Store) getForkPath(conflicting *chain.Header) string {
+	return filepath.Join(s.directory, forksDirectoryName, fmt.Sprintf("%d-%s", conflicting.Round, conflicting.Hash()))
+}
+
+func (s *Store) isForkResolved(conflicting *chain.Header) bool {
+	_, err := os.Stat(s.getForkPath(conflicting) + resolvedSuffix)
+	return err == nil
 }
 
 // wakeReaders closes the channel of Changed without an append.

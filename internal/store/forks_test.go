@@ -87,3 +87,27 @@ func TestScrubFindsFilesOfTwoBranches(t *testing.T) {
 	require.NoError(t, f.store.scrubHistory(context.Background()))
 	require.Len(t, f.store.Forks(), 1)
 }
+
+func TestTwoRoundsBeforeTheCheckpointProveAForkOnlyWithUnexpiredKeys(t *testing.T) {
+	t.Parallel()
+	f, conflicting := newHandoverFixture(t), buildBranch(t, 2)
+	f.restartFromCheckpoint(4)
+	require.ErrorContains(t, f.store.RecordForkPair(f.rounds[0], conflicting), "has not been active", "no handover dates the retirement")
+	require.NoError(t, f.store.PutHandover(new(chain.NewCertifiedHeader(f.rounds[2])), f.Tip.Genesis.Committee, f.Tip.Committee))
+	unsigned := *conflicting
+	unsigned.Certificate = f.rounds[1].Certificate
+	require.ErrorIs(t, f.store.RecordForkPair(f.rounds[0], &unsigned), chain.ErrInvalidSignature)
+	require.ErrorIs(t, f.store.RecordForkPair(&unsigned, f.rounds[0]), chain.ErrInvalidSignature)
+	require.NoError(t, f.store.RecordForkPair(f.rounds[0], f.rounds[1]))
+	require.Empty(t, f.store.Forks())
+
+	require.ErrorIs(t, f.store.RecordForkPair(f.rounds[0], conflicting), ErrFork)
+	path := f.findFiles("forks/*")[0]
+	require.NoError(t, os.Rename(path, path+resolvedSuffix))
+	f.reopen()
+	require.NoError(t, f.store.RecordForkPair(conflicting, f.rounds[0]))
+
+	f.appendRounds(chaintest.Options{Round: uint64(chain.MaxRetirementAge/time.Second) + 100})
+	require.ErrorContains(t, f.store.RecordForkPair(f.rounds[0], buildBranch(t, 3)), "has not been active")
+	require.Empty(t, f.store.Forks())
+}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
@@ -134,10 +133,10 @@ func (r *restorer) fetchNewRounds(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	if err := r.compareChains(ctx, source, status); err != nil {
+	if err := r.startAtCheckpoint(ctx, source, reader); err != nil {
 		return err
 	}
-	if err := r.startAtCheckpoint(ctx, source, reader); err != nil {
+	if err := r.compareChains(ctx, source, status); err != nil {
 		return err
 	}
 	if err := r.followRounds(streamCtx, reader, status.LatestRound); err != nil {
@@ -154,33 +153,13 @@ func (r *restorer) fetchNewRounds(ctx context.Context, url string) error {
 	return nil
 }
 
-// compareChains records a fork between the stored chain and the newest round that a node has in
-// common with it, or one that the node holds. The stream shows neither if the node is not ahead.
 func (r *restorer) compareChains(ctx context.Context, source ingest.Source, status *client.Status) error {
-	number := min(status.LatestRound, r.store.LatestHeader().Round)
-	if number < r.store.FirstRound() {
-		return nil
-	}
-	if status.ForkRound != 0 {
-		if alarm := ingest.ImportForks(ctx, source, r.store); alarm != nil {
-			return alarm
-		}
-	}
-
-	rounds, err := source.FetchRounds(ctx, number, 1)
-	if err == nil {
-		err = r.store.RecordFork(rounds[0])
-	}
+	err := ingest.CompareChains(ctx, source, r.store, status)
 	// Damage that hides the stored round must not prevent a restore.
-	if isPruned(err) || errors.Is(err, store.ErrDamaged) {
+	if ingest.IsPruned(err) || errors.Is(err, store.ErrDamaged) {
 		return nil
 	}
 	return err
-}
-
-func isPruned(err error) bool {
-	refusal, ok := errors.AsType[*schema.Error](err)
-	return ok && refusal.Code == schema.CodePruned
 }
 
 // startAtCheckpoint gives an empty store the checkpoint's round, or its successor if the node starts there.
@@ -188,27 +167,11 @@ func (r *restorer) startAtCheckpoint(ctx context.Context, source ingest.Source, 
 	if r.store.LatestHeight() > 0 || r.trusted == nil || r.trusted.Header.Height == 0 {
 		return nil
 	}
-	trusted := &r.trusted.Header
-	rounds, err := source.FetchRounds(ctx, trusted.Round, 1)
-	if isPruned(err) {
-		rounds, err = source.FetchRounds(ctx, trusted.Round+1, 1)
-	}
-	if err != nil {
-		return fmt.Errorf("round %d of the checkpoint: %w", trusted.Round, err)
-	}
-
-	first := rounds[0]
-	if first.Header.Hash() != trusted.Hash() && first.Header.CheckParent(trusted) != nil {
-		return fmt.Errorf("round %d is neither the checkpoint's round %d nor its successor", first.Header.Round, trusted.Round)
-	}
-	committee, err := reader.GetCommittee(ctx, first.Header.CommitteeHash)
+	first, err := ingest.FetchCheckpointRound(ctx, source, reader, &r.trusted.Header)
 	if err != nil {
 		return err
 	}
-	if err := first.Verify(trusted.NetworkID, committee); err != nil {
-		return err
-	}
-	if err := r.storeCommittees(ctx, reader, rounds); err != nil {
+	if err := r.storeCommittees(ctx, reader, []*chain.Round{first}); err != nil {
 		return err
 	}
 	return r.store.StartAt(first)

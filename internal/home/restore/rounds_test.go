@@ -172,3 +172,17 @@ func TestRestoreFailsWhileTheNewestRoundsStayDamaged(t *testing.T) {
 		requireStoredRounds(t, h, network, 1)
 	}
 }
+
+func TestRestoreFindsAForkBeforeTheHandoverOfOneBranch(t *testing.T) {
+	genesisTime := time.Now().Add(-time.Hour)
+	unchanged, changed := apitest.NewNetwork(4, 3, genesisTime), apitest.NewNetwork(4, 3, genesisTime)
+	unchanged.AddRounds(60)
+	changed.AddRounds(10)
+	changed.HandOver(1, chaintest.NewPairs(3))
+	changed.AddRounds(30)
+	for _, branches := range [][2]*apitest.Network{{unchanged, changed}, {changed, unchanged}} {
+		h := newHome(t, unchanged)
+		require.NoError(t, restoreFrom(t, h, branches[0].StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})))
+		require.ErrorIs(t, restoreFrom(t, h, branches[1].StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})), store.ErrFork)
+	}
+}

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -78,17 +77,4 @@ func (s Source) fetchHandover(ctx context.Context, committeeHash chain.Hash) (*c
 		return nil, fmt.Errorf("the handover of committee %s is %w", committeeHash, client.ErrNotPublished)
 	}
 	return new(list.Handovers[0]), nil
-}
-
-// ImportForks passes a node's alarm on, because that node no longer streams either branch.
-// It returns the store's *ForkError, or nil.
-func ImportForks(ctx context.Context, source Source, destination *store.Store) (alarm error) {
-	var list schema.ForkList
-	if source.FetchJSON(ctx, "/v1/forks", &list, schema.MaxForkElements) != nil {
-		return nil //nolint:nilerr // An unproven claim raises no alarm.
-	}
-	for _, fork := range list.Forks {
-		alarm = cmp.Or(alarm, RecordForks(destination, fork.Stored, fork.Conflicting))
-	}
-	return alarm
 }

@@ -3,7 +3,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/pico-markets/oracle/chain"
@@ -70,25 +69,4 @@ func StoreCommittees(destination *store.Store, committees []*chain.Committee) er
 		}
 	}
 	return nil
-}
-
-// RecordForks checks unverified headers against the stored chain. It returns the store's
-// *ForkError for the first one that proves a fork, or nil.
-func RecordForks(destination *store.Store, headers ...chain.CertifiedHeader) error {
-	for _, header := range headers {
-		err := destination.RecordFork(&chain.Round{Header: header.Header, Certificate: header.Certificate})
-		if errors.Is(err, store.ErrFork) {
-			return err
-		}
-	}
-	return nil
-}
-
-// RecordProvenFork is RecordForks for the two headers in err, if that is a client's *ForkError.
-func RecordProvenFork(destination *store.Store, err error) error {
-	fork, ok := errors.AsType[*client.ForkError](err)
-	if !ok {
-		return nil
-	}
-	return RecordForks(destination, fork.Trusted, fork.Conflicting)
 }

@@ -83,3 +83,8 @@ func (s Source) Fetch(ctx context.Context, path string, read func(io.Reader) err
 	}
 	return fmt.Errorf("GET %s: %w", path, refusal.Error)
 }
+
+func hasRefusalCode(err error, code string) bool {
+	refusal, ok := errors.AsType[*schema.Error](err)
+	return ok && refusal.Code == code
+}
