@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,20 +24,44 @@ const (
 	backfillWindowSize  = 256
 	// fullScanInterval separates the searches for transcripts that were deleted from the disk.
 	fullScanInterval = 6 * time.Hour
+	// After fetchTimingLifetime, a slow upstream regains its rank.
+	fetchTimingLifetime = 10 * time.Minute
+	// noHedging is the hedgeDelay for calls that must not overlap.
+	noHedging time.Duration = math.MaxInt64
 )
 
-// fetchFromUpstreams is the one path to history. It calls fetch for one upstream at a time until
-// that succeeds. The upstream that delivered the newest round comes first, because it is known to be running.
-func (g *gateway) fetchFromUpstreams(ctx context.Context, fetch func(*upstream) error) (err error) {
-	firstIndex := max(0, slices.Index(g.upstreams, g.lastDelivery.Load().upstream))
-	for offset := range g.upstreams {
-		fetchErr := fetch(g.upstreams[(firstIndex+offset)%len(g.upstreams)])
-		if fetchErr == nil || ctx.Err() != nil {
-			return fetchErr
+type fetchTiming struct {
+	duration time.Duration
+	endedAt  time.Time
+}
+
+// fetchFromUpstreams is the one path to history. It calls fetch for one upstream after another, as
+// ingest.FetchHedged does, until that succeeds.
+func (g *gateway) fetchFromUpstreams(ctx context.Context, hedgeDelay time.Duration, fetch func(context.Context, *upstream) error) error {
+	return ingest.FetchHedged(ctx, g.rankUpstreams(), hedgeDelay, func(ctx context.Context, u *upstream) error {
+		startedAt := time.Now()
+		err := fetch(ctx, u)
+		u.lastFetch.Store(&fetchTiming{time.Since(startedAt), time.Now()})
+		return err
+	})
+}
+
+// rankUpstreams starts with the upstream that delivered the newest round, because it is known to be running.
+// Those whose last fetch was slow follow all others, by whole seconds, and then the unreachable ones.
+func (g *gateway) rankUpstreams() []*upstream {
+	ranks := map[*upstream]time.Duration{}
+	for _, u := range g.upstreams {
+		if last := u.lastFetch.Load(); last != nil && time.Since(last.endedAt) < fetchTimingLifetime {
+			ranks[u] = last.duration.Truncate(time.Second)
 		}
-		err = errors.Join(err, fetchErr)
+		if u.isUnreachable.Load() {
+			ranks[u] = math.MaxInt64
+		}
 	}
-	return err
+	firstIndex := max(0, slices.Index(g.upstreams, g.lastDelivery.Load().upstream))
+	ranked := slices.Concat(g.upstreams[firstIndex:], g.upstreams[:firstIndex])
+	slices.SortStableFunc(ranked, func(a, b *upstream) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return ranked
 }
 
 // awaitTranscript waits for a transcript that is probably on its way.
@@ -97,8 +123,8 @@ func (g *gateway) waitForCatchUp(ctx context.Context) {
 }
 
 // backfillTranscripts works in windows, newest first. After a window of which no upstream has
-// anything, usually because they have pruned it, it asks for one transcript per window until one
-// arrives. It returns the lowest height that is still missing, or the one after highHeight.
+// anything, usually because they have pruned it, it asks for two transcripts of each window that
+// lacks all, until one arrives. It returns the lowest height that is still missing, or the one after highHeight.
 func (g *gateway) backfillTranscripts(ctx context.Context, lowHeight, highHeight uint64) uint64 {
 	missingHeight, storedCount, isProbing := highHeight+2, 0, false
 	for ; highHeight >= lowHeight && ctx.Err() == nil; highHeight = subtractRounds(highHeight, backfillWindowSize) {
@@ -107,7 +133,7 @@ func (g *gateway) backfillTranscripts(ctx context.Context, lowHeight, highHeight
 			continue
 		}
 		remaining := missing
-		if !isProbing || len(g.fetchTranscripts(ctx, missing[len(missing)-1:])) == 0 {
+		if !isProbing || len(missing) < backfillWindowSize || g.probeTranscripts(ctx, missing) {
 			remaining = g.fetchTranscripts(ctx, missing)
 			// A backfill can take hours, and damage makes reads fail.
 			g.repairRounds(ctx)
@@ -121,6 +147,12 @@ func (g *gateway) backfillTranscripts(ctx context.Context, lowHeight, highHeight
 		g.logger.Info("backfilled transcripts", "count", storedCount)
 	}
 	return missingHeight
+}
+
+// probeTranscripts reports whether an upstream has the newest of missing, or a random one. The newest may exist nowhere.
+func (g *gateway) probeTranscripts(ctx context.Context, missing []*chain.Header) bool {
+	probes := []*chain.Header{missing[rand.N(len(missing)-1)], missing[len(missing)-1]}
+	return len(g.fetchTranscripts(ctx, probes)) < len(probes)
 }
 
 // findMissingTranscripts returns, in increasing order, the readable headers that lack a transcript within retention.
@@ -138,7 +170,7 @@ func (g *gateway) findMissingTranscripts(lowHeight, highHeight uint64) (headers 
 // transcripts and reports its failures.
 func (g *gateway) fetchTranscripts(ctx context.Context, headers []*chain.Header) (remaining []*chain.Header) {
 	for batch := range slices.Chunk(headers, transcriptBatchSize) {
-		_ = g.fetchFromUpstreams(ctx, func(u *upstream) error {
+		_ = g.fetchFromUpstreams(ctx, noHedging, func(ctx context.Context, u *upstream) error {
 			transcripts, err := u.getClient().GetTranscripts(ctx, batch)
 			var missing []*chain.Header
 			for index, transcript := range transcripts {
@@ -176,8 +208,8 @@ func (g *gateway) repairRounds(ctx context.Context) (isComplete bool) {
 		if len(heights) == 0 || slices.Equal(heights, previous) {
 			return len(heights) == 0
 		}
-		for _, height := range heights {
-			err := g.fetchFromUpstreams(ctx, func(u *upstream) error {
+		for _, height := range slices.Backward(heights) {
+			err := g.fetchFromUpstreams(ctx, ingest.GetRepairHedgeDelay(g.store, height), func(ctx context.Context, u *upstream) error {
 				return ingest.RepairRun(ctx, u.source, u.getClient(), g.store, height)
 			})
 			if err != nil && ctx.Err() == nil {
@@ -195,7 +227,7 @@ func (g *gateway) backfillHandovers(ctx context.Context) {
 	_ = g.store.WaitForHeight(ctx, 1) // It fails only when ctx ends.
 	warning := rate.Sometimes{Interval: time.Hour}
 	runWithRetries(ctx, func() <-chan struct{} { return nil }, func() bool {
-		err := g.fetchFromUpstreams(ctx, func(u *upstream) error {
+		err := g.fetchFromUpstreams(ctx, noHedging, func(ctx context.Context, u *upstream) error {
 			return ingest.FetchEarlierHandovers(ctx, u.source, u.getClient(), g.store, g.checkpoint)
 		})
 		if err == nil {

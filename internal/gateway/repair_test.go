@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/store/ingest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -55,7 +53,7 @@ func TestLongRetiredKeysCannotReplaceADamagedRound(t *testing.T) {
 	// The genesis committee retired 30 days ago. The first upstream answers the repair of round 5 with its keys.
 	dishonest := network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if query := r.URL.Query(); query.Get("from") == "5" && query.Get("limit") == strconv.Itoa(ingest.RepairBatchSize) {
+			if query := r.URL.Query(); query.Get("from") == "5" && !query.Has("transcripts") {
 				_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, forged.Encode()))
 			} else {
 				next.ServeHTTP(w, r)

@@ -34,6 +34,8 @@ type upstream struct {
 	report               atomic.Pointer[statusReport]
 	// isUnreachable is true if the last request for its status has failed.
 	isUnreachable atomic.Bool
+	// lastFetch describes its last fetch of history, or is nil.
+	lastFetch atomic.Pointer[fetchTiming]
 	// prunedHeight is the last height that the gateway needed, and that the upstream had pruned.
 	prunedHeight atomic.Uint64
 	// failed wakes monitorUpstream.

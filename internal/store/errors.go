@@ -23,6 +23,8 @@ var (
 	ErrDamaged = disk.ErrDamaged
 	// ErrDroppedTail means that damaged rounds follow the newest intact one.
 	ErrDroppedTail = errors.New("the newest stored rounds stay damaged")
+	// ErrStagingFull means that a repair would take the disk space that appends need. A shorter part of the run may fit.
+	ErrStagingFull = errors.New("too little disk space to stage more rounds")
 	// ErrDuplicate means that an appended round is already stored.
 	ErrDuplicate = errors.New("already stored")
 	// ErrConflict means that an appended round contradicts the stored chain.

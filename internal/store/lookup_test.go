@@ -67,7 +67,7 @@ func TestARunOfDamageIsSearchedOnce(t *testing.T) {
 		require.ErrorIs(t, err, ErrDamaged)
 	}
 	require.Equal(t, []uint64{4}, f.store.DamagedHeights())
-	require.Equal(t, []uint64{2}, f.store.damage.list())
+	require.Equal(t, []indexRange{{2, 7}}, f.store.damage.list())
 	require.NoError(t, f.repairWith(f.rounds[1:7]))
 	require.Empty(t, f.store.DamagedHeights())
 	f.requireAllRounds()

@@ -12,6 +12,7 @@ import (
 type record struct {
 	round *chain.Round
 	// lastPriced holds, per pair, the index of the newest round up to this one that priced it, or 0.
+	// After a repair without the parent, it can be a later index, at which the search continues.
 	lastPriced []uint64
 }
 
@@ -33,6 +34,11 @@ func (s *Store) newRecord(parent *record, round *chain.Round) (*record, error) {
 		}
 	}
 	return r, nil
+}
+
+// newParentStub replaces the damaged parent of round in newRecord. It refers each search for a price to that parent.
+func newParentStub(round *chain.Round) *record {
+	return &record{round, slices.Repeat([]uint64{round.Header.Height/2 - 1}, len(round.Results))}
 }
 
 func (s *Store) inheritLastPriced(child, parent *record) error {

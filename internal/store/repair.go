@@ -9,8 +9,12 @@ import (
 	"github.com/pico-markets/oracle/chain"
 )
 
-// commitBatchSize bounds the staged records in memory.
-const commitBatchSize = 256
+const (
+	// commitBatchSize bounds the staged records in memory.
+	commitBatchSize = 256
+	// reservedBytes of free space are not used for staging.
+	reservedBytes = 256 << 20
+)
 
 // RunRepair replaces one run of damaged rounds with rounds from untrusted sources. Certificates do not
 // suffice, because retired keys can certify any round of their term. So the rounds are staged in a
@@ -18,9 +22,12 @@ const commitBatchSize = 256
 type RunRepair struct {
 	store *Store
 	tip   *tip
-	// parent precedes nextIndex. It is nil at the store's first round.
+	// parent precedes nextIndex. It is nil at the store's first round, and after SkipToHeight.
 	parent                *record
 	firstIndex, nextIndex uint64
+	// lastRound is the number of the last round of the run.
+	lastRound   uint64
+	stagedBytes uint64
 	// staged holds the records from firstIndex to nextIndex-1. It is nil while there are none.
 	staged *segmentSet
 }
@@ -34,7 +41,29 @@ func (s *Store) StartRepair(height uint64) (_ *RunRepair, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("repair from height %d: %w", height, err)
 	}
+	r.lastRound = r.tip.header.Round
+	if successor, err := r.readStoredRecord(r.firstIndex + s.CountDamagedRounds(height)); err == nil {
+		r.lastRound = successor.round.Header.PreviousRound
+	}
 	return r, nil
+}
+
+// SkipToHeight discards the staged rounds, and continues at a later height of the run. The hash link
+// to the intact successor authenticates the rounds from there on, so the earlier ones need not exist anywhere.
+func (r *RunRepair) SkipToHeight(height uint64) error {
+	if height <= r.GetNextHeight() || height/2 > r.store.damage.findLastIndex(r.nextIndex) {
+		return fmt.Errorf("height %d is not in the damaged run after height %d", height, r.GetNextHeight())
+	}
+	r.Close()
+	*r = RunRepair{store: r.store, tip: r.tip, firstIndex: height / 2, nextIndex: height / 2, lastRound: r.lastRound}
+	return nil
+}
+
+// GetLastRound returns the number of the last round of the run.
+func (r *RunRepair) GetLastRound() uint64 { return r.lastRound }
+
+func (r *RunRepair) isParentDamaged() bool {
+	return r.parent == nil && r.nextIndex > r.tip.checkpoint.firstIndex()
 }
 
 // GetNextHeight returns the height at which the argument of AddRounds must start.
@@ -65,11 +94,19 @@ func (r *RunRepair) AddRounds(rounds []*chain.Round, committees ...*chain.Commit
 	if linkedCount > 0 {
 		rounds = rounds[:linkedCount]
 	}
+	parent := r.parent
+	if r.isParentDamaged() {
+		parent = newParentStub(rounds[0])
+		// Anyone can certify rounds under a committee of their own.
+		if _, err := r.store.Committee(rounds[0].Header.CommitteeHash); err != nil && linkedCount == 0 {
+			return false, fmt.Errorf("repair from height %d: %w", r.GetNextHeight(), err)
+		}
+	}
 
 	if err := r.storeNamedCommittees(rounds, committees); err != nil {
 		return false, err
 	}
-	records, err := r.store.newRecords(r.parent, rounds)
+	records, err := r.store.newRecords(parent, rounds)
 	if err != nil {
 		return false, err
 	}
@@ -97,19 +134,19 @@ func (r *RunRepair) verifyRounds(rounds []*chain.Round, committees []*chain.Comm
 	if r.parent != nil {
 		return chain.VerifyChain(chain.StandardVerifier{}, &r.parent.round.Header, rounds, getCommittee)
 	}
-	if r.tip.checkpoint.index == 0 {
+	if r.tip.checkpoint.index == 0 && !r.isParentDamaged() {
 		return chain.VerifyChain(chain.StandardVerifier{}, r.store.options.Genesis.Header(), rounds, getCommittee)
 	}
 
 	first := &rounds[0].Header
-	if first.Hash() != r.tip.checkpoint.hash {
+	if first.Hash() != r.tip.checkpoint.hash && !r.isParentDamaged() {
 		return newReplacementConflict(first)
 	}
 	committee, err := getCommittee(first.CommitteeHash)
 	if err != nil {
 		return err
 	}
-	return errors.Join(rounds[0].Verify(first.NetworkID, committee),
+	return errors.Join(rounds[0].Verify(r.tip.header.NetworkID, committee),
 		chain.VerifyChain(chain.StandardVerifier{}, first, rounds[1:], getCommittee))
 }
 
@@ -164,6 +201,15 @@ func (r *RunRepair) storeNamedCommittees(rounds []*chain.Round, committees []*ch
 }
 
 func (r *RunRepair) stageRecords(records []*record) error {
+	freeBytes, err := r.store.options.getFreeBytes(r.store.directory)
+	if err != nil {
+		return err
+	}
+	// If the round file is missing, the commit needs the space of the staged records again.
+	addedBytes := uint64(len(records) * len(records[0].encode()))
+	if requiredBytes := reservedBytes + r.stagedBytes + 2*addedBytes; freeBytes < requiredBytes {
+		return fmt.Errorf("%w: %d bytes are free, expected %d", ErrStagingFull, freeBytes, requiredBytes)
+	}
 	if r.staged == nil {
 		directory, err := r.store.files.createTemporaryDirectory()
 		if err != nil {
@@ -176,6 +222,7 @@ func (r *RunRepair) stageRecords(records []*record) error {
 	if err := r.staged.writeRecords(records); err != nil {
 		return err
 	}
+	r.stagedBytes += addedBytes
 	r.parent = records[len(records)-1]
 	r.nextIndex = r.parent.index() + 1
 	return nil
@@ -183,6 +230,9 @@ func (r *RunRepair) stageRecords(records []*record) error {
 
 // commitRecords stores the staged records, and then linked, which follow them.
 func (r *RunRepair) commitRecords(linked []*record) error {
+	r.store.repairMutex.Lock()
+	defer r.store.repairMutex.Unlock()
+	defer r.store.relinkRounds()
 	var batch []*record
 	for index := r.firstIndex; index < r.nextIndex; index++ {
 		staged, err := r.staged.readRecord(index)
@@ -199,6 +249,18 @@ func (r *RunRepair) commitRecords(linked []*record) error {
 		batch = nil
 	}
 	return r.store.replaceDamagedRecords(append(batch, linked...))
+}
+
+// relinkRounds lowers lastUnlinkedIndex while the round there is the parent of the next. It requires repairMutex.
+func (s *Store) relinkRounds() {
+	for index := s.segments.lastUnlinkedIndex.Load(); 2*index >= s.FirstHeight(); index-- {
+		child, childErr := s.getRecord(s.tip.Load(), index+1)
+		stored, err := s.segments.readUnlinkedRecord(index)
+		if childErr != nil || err != nil || stored.round.Header.Hash() != child.round.Header.PreviousHash {
+			return
+		}
+		s.segments.lastUnlinkedIndex.Store(index - 1)
+	}
 }
 
 // replaceDamagedRecords leaves readable records alone, so that a torn write harms no intact one.

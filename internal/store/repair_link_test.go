@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func TestRepairRejectsARoundThatItsStoredChildDoesNotName(t *testing.T) {
@@ -122,7 +124,45 @@ func TestStoredRoundOfExpiredKeysThatItsChildDoesNotNameIsReplaced(t *testing.T)
 		assert.Empty(t, f.store.Forks(), name)
 		_, err = f.store.Round(2)
 		assert.ErrorIs(t, err, ErrDamaged, name)
-		require.NoError(t, f.repairWith(f.rounds[1:2]), name)
+		require.NoError(t, f.repairWith(f.rounds[:2]), name)
 		f.requireAllRounds()
 	}
+}
+
+// newForgedRunFixture stores rounds 2 to 4 of another branch, whose committee has expired. Release 0fe89c5 could do that in a repair.
+func newForgedRunFixture(t *testing.T) *fixture {
+	f, branch := newFixture(t), newFixture(t)
+	f.appendRounds(make([]chaintest.Options, 5)...)
+	f.appendRounds(chaintest.Options{Approve: f.NewCommittee(4, 4, chaintest.NewPairs(2))}, chaintest.Options{Round: 8})
+	f.appendRounds(chaintest.Options{}, chaintest.Options{Round: 30 * 86_400})
+	branch.buildRound(chaintest.Options{})
+	for range 3 {
+		round := branch.buildRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
+		forged, err := f.store.newRecord(nil, round)
+		require.NoError(t, err)
+		require.NoError(t, f.store.segments.writeRecords([]*record{forged}))
+	}
+	return f
+}
+
+func TestStoredRunOfExpiredKeysIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newForgedRunFixture(t)
+	require.NoError(t, f.store.scrubHistory(t.Context()))
+	f.requireNoWrongAnswer()
+	require.NoError(t, f.repairSuffix(f.rounds[2:4]))
+	f.requireNoWrongAnswer()
+	f.restore()
+	f.requireAllRounds()
+	assert.Empty(t, f.store.Forks())
+}
+
+func TestKnownForgedRunIsServedUntilTheScrubReachesIt(t *testing.T) {
+	t.Parallel()
+	f := newForgedRunFixture(t)
+	var violation error
+	if round, err := f.store.Round(3); err == nil && round.Header.Hash() != f.rounds[2].Header.Hash() {
+		violation = errors.New("the store returns the forged round 3")
+	}
+	knownbug.ExpectFailure(t, "KE14", violation)
 }

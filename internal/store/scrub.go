@@ -67,6 +67,7 @@ func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
 
 // reportContradiction handles intact rounds of two branches, as after a restore from two backups.
 // Expired keys prove no fork, so their round counts as damage, which is not served and can be repaired.
+// So do all earlier rounds, because the start of the forged run is unknown.
 func (s *Store) reportContradiction(round, child *chain.Round) (isRejected bool) {
 	// Those keys can also choose the timestamp of their round.
 	err := s.checkKeysUnexpired(round.Header.CommitteeHash, min(round.Header.TimestampMs, child.Header.TimestampMs))
@@ -76,7 +77,9 @@ func (s *Store) reportContradiction(round, child *chain.Round) (isRejected bool)
 	}
 
 	index := round.Header.Height / 2
-	s.segments.rejectedHashes.Store(index, round.Header.Hash())
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	s.segments.lastUnlinkedIndex.Store(max(index, s.segments.lastUnlinkedIndex.Load()))
 	s.reportDamage(index, errors.Join(chain.CheckSameChain(&round.Header, &child.Header), err))
 	return true
 }

@@ -47,8 +47,8 @@ type segmentSet struct {
 	// createMutex serializes the writers of sorted, which is copied on write.
 	createMutex sync.Mutex
 	sorted      atomic.Pointer[[]segment]
-	// rejectedHashes maps an index to the hash of a forged round that is stored there, and counts as damaged.
-	rejectedHashes sync.Map
+	// No hash links the rounds up to lastUnlinkedIndex to the newest one. They may be forged, and count as damaged.
+	lastUnlinkedIndex atomic.Uint64
 }
 
 func openSegments(directory string) (*segmentSet, error) {
@@ -120,6 +120,14 @@ func (s *segmentSet) findSegment(index uint64) (found segment, isFound bool) {
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *segmentSet) readRecord(index uint64) (*record, error) {
+	if index <= s.lastUnlinkedIndex.Load() {
+		return nil, fmt.Errorf("round at height %d: %w: no hash links it to the newest stored round", 2*index, ErrDamaged)
+	}
+	return s.readUnlinkedRecord(index)
+}
+
+// readUnlinkedRecord ignores lastUnlinkedIndex.
+func (s *segmentSet) readUnlinkedRecord(index uint64) (*record, error) {
 	frame := framePool.Get().(*[]byte)
 	defer framePool.Put(frame)
 	err := s.readFrame(index, frame)
@@ -134,9 +142,6 @@ func (s *segmentSet) readRecord(index uint64) (*record, error) {
 		source, _ := s.findSegment(index)
 		err = fmt.Errorf("%w: %s holds rounds of network %s, the genesis file is of network %s",
 			errOtherNetwork, source.getName(), stored.round.Header.NetworkID, s.networkID)
-	}
-	if hash, isRejected := s.rejectedHashes.Load(index); err == nil && isRejected && hash == stored.round.Header.Hash() {
-		err = fmt.Errorf("%w: the next stored round contradicts it", ErrDamaged)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("round at height %d: %w", 2*index, err)

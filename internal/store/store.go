@@ -49,10 +49,11 @@ type Options struct {
 	// Now is the wall clock, against which retired keys expire. The default is time.Now.
 	Now func() time.Time
 
-	// Tests replace these functions of package os to inject faults.
-	readFile func(string) ([]byte, error)
-	syncFile func(*os.File) error
-	readAt   func(*os.File, []byte, int64) (int, error)
+	// Tests replace these functions to inject faults.
+	getFreeBytes func(string) (uint64, error)
+	readFile     func(string) ([]byte, error)
+	syncFile     func(*os.File) error
+	readAt       func(*os.File, []byte, int64) (int, error)
 }
 
 // Store is an open data directory. It implements replica.History.
@@ -80,6 +81,8 @@ type Store struct {
 	// damage holds the indexes of rounds that are unreadable, or that hand over to an unreadable committee.
 	damage      damageSet
 	damageFound wakeup.Signal
+	// repairMutex serializes the replacement of records, and the writers of segments.lastUnlinkedIndex.
+	repairMutex sync.Mutex
 	// damagedTranscripts holds the indexes of discarded transcripts.
 	damagedTranscripts damageSet
 	// unreadableTranscripts holds the round numbers whose file gave an I/O error at its last read.
@@ -111,6 +114,9 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Now == nil {
 		options.Now = time.Now
+	}
+	if options.getFreeBytes == nil {
+		options.getFreeBytes = disk.GetFreeBytes
 	}
 	if options.readFile == nil {
 		options.readFile = os.ReadFile

@@ -66,9 +66,11 @@ func (s *Store) HasTranscript(number uint64) bool {
 
 // TakeDamagedTranscripts returns the heights whose transcripts were found damaged since the last call.
 func (s *Store) TakeDamagedTranscripts() (heights []uint64) {
-	for _, index := range s.damagedTranscripts.list() {
-		s.damagedTranscripts.remove(index)
-		heights = append(heights, 2*index)
+	for _, run := range s.damagedTranscripts.list() {
+		for index := run.first; index <= run.last; index++ {
+			s.damagedTranscripts.remove(index)
+			heights = append(heights, 2*index)
+		}
 	}
 	return heights
 }

@@ -59,7 +59,8 @@ func (r *restorer) fetchPendingCommittee(ctx context.Context, urls []string) err
 	if _, err := r.store.Committee(hash); hash.IsZero() || err == nil {
 		return nil
 	}
-	err := r.fetchFromNodes(urls, func(_ ingest.Source, reader *client.Client) error {
+	hedgeDelay := client.DefaultRequestTimeout
+	err := r.fetchFromNodes(ctx, urls, hedgeDelay, func(ctx context.Context, _ ingest.Source, reader *client.Client) error {
 		committee, err := reader.GetCommittee(ctx, hash)
 		if err != nil {
 			return err
@@ -100,24 +101,29 @@ func (r *restorer) repairRounds(ctx context.Context, urls []string) error {
 }
 
 func (r *restorer) repairRun(ctx context.Context, urls []string, height uint64) error {
-	return r.fetchFromNodes(urls, func(source ingest.Source, reader *client.Client) error {
+	hedgeDelay := ingest.GetRepairHedgeDelay(r.store, height)
+	return r.fetchFromNodes(ctx, urls, hedgeDelay, func(ctx context.Context, source ingest.Source, reader *client.Client) error {
 		return ingest.RepairRun(ctx, source, reader, r.store, height)
 	})
 }
 
-// fetchFromNodes calls fetch for each of urls until it succeeds.
-func (r *restorer) fetchFromNodes(urls []string, fetch func(ingest.Source, *client.Client) error) (failures error) {
-	for _, url := range urls {
+// fetchFromNodes is ingest.FetchHedged with a connection to each of urls.
+func (r *restorer) fetchFromNodes(
+	ctx context.Context, urls []string, hedgeDelay time.Duration, fetch func(context.Context, ingest.Source, *client.Client) error,
+) error {
+	if len(urls) == 0 {
+		return errors.New("there is no URL to fetch it from")
+	}
+	return ingest.FetchHedged(ctx, urls, hedgeDelay, func(ctx context.Context, url string) error {
 		source, reader, err := r.connectNode(url, nil)
 		if err == nil {
-			err = errors.Join(fetch(source, reader), reader.Close())
+			err = errors.Join(fetch(ctx, source, reader), reader.Close())
 		}
-		if err == nil {
-			return nil
+		if err != nil {
+			return fmt.Errorf("%s: %w", url, err)
 		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", url, err))
-	}
-	return failures
+		return nil
+	})
 }
 
 func (r *restorer) fetchNewRounds(ctx context.Context, url string) error {

@@ -34,6 +34,15 @@ func SyncAndEvict(path string, offset int64) error {
 	return errors.Join(file.Sync(), evictCleanPages(file, offset), file.Close())
 }
 
+// GetFreeBytes returns the space that an unprivileged process can use on the file system of path.
+func GetFreeBytes(path string) (uint64, error) {
+	var fileSystem syscall.Statfs_t
+	if err := syscall.Statfs(path, &fileSystem); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return fileSystem.Bavail * uint64(fileSystem.Bsize), nil
+}
+
 // MakeDirectory durably creates path and its missing parents.
 func MakeDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {

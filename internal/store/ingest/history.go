@@ -11,34 +11,6 @@ import (
 	"github.com/pico-markets/oracle/internal/store/checkpoint"
 )
 
-// RepairBatchSize is the number of rounds in one request of RepairRun.
-const RepairBatchSize = 256
-
-// RepairRun replaces the run of damaged rounds that begins at height. It takes the whole run from one
-// node, so that another's forged rounds cannot prevent the link. committees reads from that node.
-func RepairRun(ctx context.Context, source Source, committees *client.Client, destination *store.Store, height uint64) error {
-	repair, err := destination.StartRepair(height)
-	if err != nil {
-		return err
-	}
-	defer repair.Close()
-	for {
-		rounds, err := source.FetchRounds(ctx, repair.GetNextRound(), RepairBatchSize)
-		if err != nil {
-			return err
-		}
-		rounds = TakeFirstTerm(rounds)
-		documents, err := FetchMissingCommittees(ctx, committees, destination, rounds)
-		if err != nil {
-			return err
-		}
-		isComplete, err := repair.AddRounds(rounds, documents...)
-		if isComplete || err != nil {
-			return err
-		}
-	}
-}
-
 // FetchEarlierHandovers stores the handovers before the first round of destination, newest first, so
 // that a node with only some of them is still useful. trusted may be nil.
 func FetchEarlierHandovers(

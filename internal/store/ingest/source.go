@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ type Source struct {
 }
 
 // FetchRounds returns 1 to limit rounds, which should be the published ones from round from on.
+// After a timeout or an abort, it returns those that have arrived.
 func (s Source) FetchRounds(ctx context.Context, from uint64, limit int) ([]*chain.Round, error) {
 	var rounds []*chain.Round
 	err := s.Fetch(ctx, fmt.Sprintf("/v1/rounds?format=binary&from=%d&limit=%d", from, limit), func(body io.Reader) error {
@@ -45,11 +47,8 @@ func (s Source) FetchRounds(ctx context.Context, from uint64, limit int) ([]*cha
 		}
 		return nil
 	})
-	if err == nil && len(rounds) == 0 {
-		err = fmt.Errorf("round %d is %w", from, client.ErrNotPublished)
-	}
-	if err != nil {
-		return nil, err
+	if len(rounds) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("round %d is %w", from, client.ErrNotPublished))
 	}
 	return rounds, nil
 }
