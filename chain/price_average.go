@@ -9,6 +9,9 @@ func (g *Genesis) QuoteTimeMs(header *Header) int64 {
 	return min(header.TimestampMs, g.SampleTimeMs(header.Round))
 }
 
+// MaxHonestLeadMs bounds how far a round's sample time can be ahead of an honest node's clock when the round arrives.
+func (g *Genesis) MaxHonestLeadMs() int64 { return g.PeriodMs + 2*g.MaxClockSkewMs }
+
 // MaxPriceAgeMs is the age beyond which IsStale holds.
 func (g *Genesis) MaxPriceAgeMs() int64 { return 2*g.PeriodMs + g.MaxClockSkewMs }
 

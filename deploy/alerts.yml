@@ -18,6 +18,13 @@ groups:
         annotations:
           summary: The newest round is stale. Either this node is cut off, the network has no quorum, or clocks are wrong. Run oracle doctor.
 
+      - alert: OracleNoRound
+        expr: oracle_latest_round == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The node has no round, which is expected only before the launch. Run oracle doctor.
+
       - alert: OracleQuorumLost
         expr: oracle_quorum_margin_ratio < 0
         for: 1m
@@ -46,8 +53,8 @@ groups:
         # A gateway knows no trading hours. It takes a market as closed for the weekend if its pair had no price a week
         # ago either, but had one half a week ago. Alertmanager can mute other closures by the label pair.
         expr: |
-          oracle_no_price_pairs - oracle_feed_closed_pairs > 0
-            or oracle_pair_no_price == 1 unless ignoring (pair) oracle_feed_closed_pairs
+          oracle_no_price_open_pairs > 0
+            or oracle_pair_no_price == 1 unless ignoring (pair) oracle_no_price_open_pairs
               unless (oracle_pair_no_price offset 1w unless oracle_pair_no_price offset 84h)
         for: 2m
         labels: {severity: critical}

@@ -37,6 +37,13 @@ tests:
       - {series: 'oracle_feed_closed_pairs{instance="good"}', values: 80x30}
       - {series: 'oracle_feed_closed_pairs{instance="bad"}', values: 80x30}
       - {series: 'oracle_pair_no_price{instance="good", pair="EUR-USD"}', values: 1x30}
+      - {series: 'oracle_no_price_open_pairs{instance="good"}', values: 0x30}
+      - {series: 'oracle_no_price_open_pairs{instance="bad"}', values: 1x30}
+      - {series: 'oracle_no_price_pairs{instance="local-holiday"}', values: 1x30}
+      - {series: 'oracle_feed_closed_pairs{instance="local-holiday"}', values: 1x30}
+      - {series: 'oracle_no_price_open_pairs{instance="local-holiday"}', values: 1x30}
+      - {series: 'oracle_latest_round{instance="good"}', values: 0x17 1x12}
+      - {series: 'oracle_latest_round{instance="empty"}', values: 0x30}
       - {series: 'oracle_no_price_pairs{instance="gateway"}', values: 1x30}
       - {series: 'oracle_pair_no_price{instance="gateway", pair="BTC-USD"}', values: 1x30}
       - {series: 'oracle_no_price_pairs{instance="good-gateway"}', values: 0x30}
@@ -91,6 +98,8 @@ tests:
           - {labels: '{alertname="OraclePairMarginLow", instance="bad"}', value: 1}
           - {labels: '{alertname="OraclePairsUnpriced", instance="bad"}', value: 1}
           - {labels: '{alertname="OraclePairsUnpriced", instance="gateway"}', value: 1}
+          - {labels: '{alertname="OraclePairsUnpriced", instance="local-holiday"}', value: 1}
+          - {labels: '{alertname="OracleNoRound", instance="empty"}', value: 1}
           - {labels: '{alertname="OracleNotVoting", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleSourcePolicyInvalid", instance="bad"}', value: 1}
           - {labels: '{alertname="OracleDiskSpaceLow", instance="bad"}', value: 1}

@@ -57,12 +57,15 @@ func (s *Server) serveHandovers(w http.ResponseWriter, r *request) error {
 	}
 	handovers := s.history.listHandoversFrom(index, hash)
 	switch {
-	case len(handovers) > 0 || hash == index.committee.Hash():
+	case len(handovers) > 0:
+	case !r.wasRecovered:
+		return errSyncing
+	case hash == index.committee.Hash():
+	case index.hasGap:
+		return store.ErrDamaged
 	case s.store.FirstHeight() > firstRoundHeight:
 		return newError(http.StatusGone, schema.CodePruned, "this node started from a checkpoint, and has no handover of committee %s",
 			hash)
-	case !r.wasRecovered:
-		return errSyncing
 	default:
 		return newError(http.StatusNotFound, schema.CodeNotFound, "committee %s is not active in any round that this node has", hash)
 	}

@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // A quorum whose clocks were an hour ahead has published a round, and the chain then halts for that hour.
@@ -29,4 +32,50 @@ func TestRoundThatIsDatedInTheFutureIsStale(t *testing.T) {
 		require.Equal(t, isStale, getJSON[schema.Status](t, url+"/v1/status").Stale, "lead %s", lead)
 		require.Equal(t, isStale, getResponse(t, url+"/readyz").status != http.StatusOK, "lead %s", lead)
 	}
+}
+
+func TestRoundThatArrivedAnHourEarlyIsNeverServedAsFresh(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		network, directory := newNetwork(0), t.TempDir()
+		server, rounds := openServer(t, network, directory)
+		getStatus := func(path string) int {
+			recorder := httptest.NewRecorder()
+			server.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
+			return recorder.Code
+		}
+		early := network.AddRound(chaintest.Options{Round: 3600})
+		network.AdvanceClock(-time.Hour)
+		require.NoError(t, rounds.Append(early))
+		network.AdvanceClock(time.Hour)
+		if restarts {
+			require.NoError(t, rounds.Close())
+			server, rounds = openServer(t, network, directory)
+		}
+		for _, path := range []string{"/v1/prices/BTC-USD", "/v1/rounds/latest?format=binary", "/readyz"} {
+			require.Equal(t, http.StatusServiceUnavailable, getStatus(path), path)
+		}
+		require.Equal(t, http.StatusOK, getStatus("/v1/rounds/3600"))
+
+		require.NoError(t, rounds.Append(network.AddRound(chaintest.Options{})))
+		require.Equal(t, http.StatusOK, getStatus("/readyz"))
+		require.NoError(t, rounds.Close())
+	}
+}
+
+func TestKnownEarlyRoundLooksFreshToANodeThatReceivesItLate(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	network.AddRound(chaintest.Options{Round: 3600})
+	network.AdvanceClock(-time.Hour)
+	early := network.StartNode(t, apitest.NodeOptions{})
+	network.AdvanceClock(time.Hour)
+	late := network.StartNode(t, apitest.NodeOptions{})
+	getResponse(t, early.URL+"/v1/prices/BTC-USD").requireError(t, http.StatusServiceUnavailable, schema.CodeUnavailable)
+
+	var violation error
+	if getResponse(t, late.URL+"/readyz").status == http.StatusOK {
+		violation = errors.New("a round that was certified an hour ago is served as fresh")
+	}
+	knownbug.ExpectFailure(t, "KP2", violation)
 }

@@ -7,12 +7,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/store"
 )
+
+// gapRetryInterval is the age at which an index with a gap is built again, in case the damage has been repaired.
+const gapRetryInterval = 5 * time.Second
 
 // termIndex is an immutable index of the stored handovers and listings.
 type termIndex struct {
@@ -22,7 +26,14 @@ type termIndex struct {
 	termHeight uint64
 	handovers  []chain.CertifiedHeader
 	listings   map[string]listing
+	// oldestHash is the committee before which listings may lack some. It is zero once they reach back to the genesis committee.
+	oldestHash chain.Hash
+	// hasGap is true if damaged rounds may hide a handover. extendedAt is the time of the last step.
+	hasGap     bool
+	extendedAt time.Time
 }
+
+func (t *termIndex) hasAllListings() bool { return t.oldestHash.IsZero() }
 
 // listing is the history of one pair.
 type listing struct {
@@ -30,6 +41,8 @@ type listing struct {
 	firstRound uint64
 	// endings holds the index of each handover that delisted it.
 	endings []int
+	// hasLostEnding is true if the last of those handovers is damaged.
+	hasLostEnding bool
 }
 
 // classifyUnlisted returns the code for a pair that the committee of round does not list.
@@ -51,31 +64,40 @@ func (t *termIndex) iterateListingEnds(pair string, round uint64) iter.Seq[*chai
 	}
 }
 
-// beginTerm returns the index in which committee is active from a height and round on. handover
-// is nil for the first stored round.
-func (t termIndex) beginTerm(committee *chain.Committee, height, round uint64, handover *chain.Round) *termIndex {
-	t.listings = maps.Clone(t.listings)
-	if handover != nil {
-		for _, pair := range t.committee.Pairs {
-			if entry := t.listings[pair]; committee.FindPair(pair) < 0 {
-				t.listings[pair] = listing{entry.firstRound, append(entry.endings, len(t.handovers))}
-			}
-		}
-		// Appending is safe, because only the newest index is extended.
-		t.handovers = append(t.handovers, chain.NewCertifiedHeader(handover))
-	}
+// addListings requires a copy of the index with its own listings.
+func (t *termIndex) addListings(committee *chain.Committee, round uint64) {
 	for _, pair := range committee.Pairs {
-		if t.listings[pair].firstRound == 0 {
-			t.listings[pair] = listing{firstRound: round}
+		if entry := t.listings[pair]; entry.firstRound == 0 || round < entry.firstRound {
+			entry.firstRound = round
+			t.listings[pair] = entry
 		}
 	}
-	t.committee, t.termHeight = committee, height
-	return &t
+}
+
+// endTerm records the pairs that next delists. handover is nil if it is damaged.
+func (t *termIndex) endTerm(next *chain.Committee, handover *chain.Round) {
+	for _, pair := range t.committee.Pairs {
+		if entry := t.listings[pair]; next.FindPair(pair) < 0 {
+			entry.hasLostEnding = handover == nil
+			if handover != nil {
+				entry.endings = append(entry.endings, len(t.handovers))
+			}
+			t.listings[pair] = entry
+		}
+	}
+	if handover == nil {
+		t.hasGap = true
+		return
+	}
+	// Appending is safe, because only the newest index is extended.
+	t.handovers = append(t.handovers, chain.NewCertifiedHeader(handover))
 }
 
 // committeeHistory extends a termIndex on demand. A committee names its predecessor and so never
 // returns, which lets a binary search find each handover in about 20 reads per year of rounds.
 type committeeHistory struct {
+	genesis *chain.Genesis
+	now     func() time.Time
 	store   *store.Store
 	workers *httpserver.Workers
 	// extendMutex serializes the writers of index.
@@ -83,32 +105,54 @@ type committeeHistory struct {
 	index       atomic.Pointer[termIndex]
 }
 
-func newCommitteeHistory(genesis *chain.Genesis, roundStore *store.Store, workers *httpserver.Workers) *committeeHistory {
-	h := &committeeHistory{store: roundStore, workers: workers}
-	h.index.Store(termIndex{listings: map[string]listing{}}.beginTerm(genesis.Committee, 0, 1, nil))
+func newCommitteeHistory(options *Options, workers *httpserver.Workers) *committeeHistory {
+	h := &committeeHistory{genesis: options.Genesis, now: options.Now, store: options.Store, workers: workers}
+	h.index.Store(h.newIndex())
 	return h
+}
+
+func (h *committeeHistory) newIndex() *termIndex {
+	index := &termIndex{committee: h.genesis.Committee, listings: map[string]listing{}}
+	index.addListings(h.genesis.Committee, 1)
+	return index
 }
 
 // loadIndex returns an index that covers every round stored before the call.
 func (h *committeeHistory) loadIndex(ctx context.Context) (*termIndex, error) {
+	if index := h.index.Load(); index.hasGap && h.now().Sub(index.extendedAt) > gapRetryInterval {
+		h.index.CompareAndSwap(index, h.newIndex())
+	}
 	for {
-		if index := h.index.Load(); index.isCurrent(h.store.LatestHeader()) {
+		if index := h.index.Load(); index.isCurrent(h.store.LatestHeader()) && h.findEarlierHandover(index) == nil {
 			return index, nil
 		}
-		if err := h.workers.RunStep(ctx, h.indexNextTerm); err != nil {
+		if err := h.workers.RunStep(ctx, h.extendIndex); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// listHandoversFrom returns the handovers from the one that a committee signed on, also those before the store's checkpoint.
+// findEarlierHandover returns nil unless the store has the handover to index.oldestHash, and the committee that signed it.
+func (h *committeeHistory) findEarlierHandover(index *termIndex) *chain.CertifiedHeader {
+	earlier := h.store.ListHandoversBefore(index.oldestHash)
+	if len(earlier) == 0 {
+		return nil
+	}
+	handover := &earlier[len(earlier)-1]
+	if _, err := h.store.Committee(handover.CommitteeHash); err != nil {
+		return nil
+	}
+	return handover
+}
+
+// listHandoversFrom returns the consecutive handovers from the one that a committee signed on, also those before the store's checkpoint.
 func (h *committeeHistory) listHandoversFrom(index *termIndex, committeeHash chain.Hash) []chain.CertifiedHeader {
 	if committeeHash == index.committee.Hash() {
 		return nil
 	}
 	isSigned := func(handover chain.CertifiedHeader) bool { return handover.CommitteeHash == committeeHash }
 	if first := slices.IndexFunc(index.handovers, isSigned); first >= 0 {
-		return index.handovers[first:]
+		return truncateAtGap(index.handovers[first:])
 	}
 
 	firstCommitteeHash := index.committee.Hash()
@@ -117,59 +161,99 @@ func (h *committeeHistory) listHandoversFrom(index *termIndex, committeeHash cha
 	}
 	earlier := h.store.ListHandoversBefore(firstCommitteeHash)
 	if first := slices.IndexFunc(earlier, isSigned); first >= 0 {
-		return slices.Concat(earlier[first:], index.handovers)
+		return truncateAtGap(slices.Concat(earlier[first:], index.handovers))
 	}
 	return nil
+}
+
+func truncateAtGap(handovers []chain.CertifiedHeader) []chain.CertifiedHeader {
+	for index := 1; index < len(handovers); index++ {
+		if handovers[index].CommitteeHash != handovers[index-1].NextCommitteeHash {
+			return handovers[:index]
+		}
+	}
+	return handovers
 }
 
 func (t *termIndex) isCurrent(latest *chain.Header) bool {
 	return latest.Height == 0 || t.termHeight != 0 && latest.NextCommitteeHash == t.committee.Hash()
 }
 
-func (h *committeeHistory) indexNextTerm() error {
+// extendIndex adds one term.
+func (h *committeeHistory) extendIndex() (err error) {
 	h.extendMutex.Lock()
 	defer h.extendMutex.Unlock()
-	index, latest := h.index.Load(), h.store.LatestHeader()
-	if index.isCurrent(latest) {
-		return nil
+	previous, latest := h.index.Load(), h.store.LatestHeader()
+	index := *previous
+	index.listings = maps.Clone(index.listings)
+	switch {
+	case index.isCurrent(latest):
+		err = h.indexEarlierTerm(&index)
+	case index.termHeight == 0:
+		err = h.indexFirstTerm(&index, latest)
+	default:
+		err = h.indexNextTerm(&index, latest)
 	}
-	if index.termHeight == 0 {
-		first, err := h.store.RoundAtHeight(h.store.FirstHeight())
-		if err != nil {
-			return err
-		}
-		return h.storeTerm(index, first.Header.CommitteeHash, first.Header.Height, first.Header.Round, nil)
-	}
-	handover, err := h.searchHandover(index, latest.Height)
-	if err != nil {
-		return err
-	}
-	return h.storeTerm(index, handover.Header.NextCommitteeHash, handover.Header.Height+2, handover.Header.Round+1, handover)
-}
-
-func (h *committeeHistory) storeTerm(index *termIndex, hash chain.Hash, height, round uint64, handover *chain.Round) error {
-	committee, err := h.store.Committee(hash)
 	if err == nil {
-		h.index.Store(index.beginTerm(committee, height, round, handover))
+		index.extendedAt = h.now()
+		h.index.CompareAndSwap(previous, &index)
 	}
 	return err
 }
 
-// searchHandover returns the last round of the indexed committee, which is at highHeight or below.
-func (h *committeeHistory) searchHandover(index *termIndex, highHeight uint64) (*chain.Round, error) {
-	for lowHeight := index.termHeight; lowHeight <= highHeight; {
-		round, err := h.store.RoundAtHeight((lowHeight + highHeight) / 4 * 2)
-		switch {
-		case err != nil:
-			return nil, err
-		case round.Header.CommitteeHash != index.committee.Hash():
-			highHeight = round.Header.Height - 2
-		case !round.Header.IsHandover():
-			lowHeight = round.Header.Height + 2
-		default:
-			return round, nil
-		}
+func (h *committeeHistory) indexFirstTerm(index *termIndex, latest *chain.Header) error {
+	firstHeight := h.store.FirstHeight()
+	if firstHeight == firstRoundHeight {
+		index.termHeight = firstHeight
+		return nil
 	}
-	// The stored rounds are not one chain.
-	return nil, store.ErrConflict
+	first, err := h.findIntactRound(firstHeight, firstHeight, latest.Height)
+	if err != nil {
+		return err
+	}
+	index.termHeight = first.Header.Height
+	index.hasGap = first.Header.Height != firstHeight
+	index.committee, err = h.addOldestCommittee(index, &first.Header)
+	return err
+}
+
+func (h *committeeHistory) indexEarlierTerm(index *termIndex) (err error) {
+	if handover := h.findEarlierHandover(index); handover != nil {
+		_, err = h.addOldestCommittee(index, &handover.Header)
+	}
+	return err
+}
+
+// addOldestCommittee adds the listings of the committee that signed header.
+func (h *committeeHistory) addOldestCommittee(index *termIndex, header *chain.Header) (*chain.Committee, error) {
+	committee, err := h.store.Committee(header.CommitteeHash)
+	if err != nil {
+		return nil, err
+	}
+	index.addListings(committee, header.Round)
+	index.oldestHash = header.CommitteeHash
+	if genesisHash := h.genesis.Committee.Hash(); header.CommitteeHash == genesisHash || committee.PreviousHash == genesisHash {
+		index.oldestHash = chain.Hash{}
+	}
+	return committee, nil
+}
+
+func (h *committeeHistory) indexNextTerm(index *termIndex, latest *chain.Header) error {
+	handover, nextHeight, err := h.searchHandover(index, latest.Height)
+	if err != nil {
+		return err
+	}
+	newestHash, nextRound := latest.NextCommitteeHash, nextHeight/2
+	if handover != nil {
+		newestHash, nextRound = handover.Header.NextCommitteeHash, handover.Header.Round+1
+	}
+	next, err := h.findSuccessor(index.committee.Hash(), newestHash)
+	if err != nil {
+		return err
+	}
+	index.endTerm(next, handover)
+	index.addListings(next, nextRound)
+	index.committee = next
+	index.termHeight = nextHeight
+	return nil
 }

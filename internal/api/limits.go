@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -102,8 +103,23 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	return httpserver.Serve(ctx, listener, httpserver.Options{
 		Handler: handler, MaxConnections: limits.MaxConnections, RequestsPerSecond: limits.RequestsPerSecond, Workers: s.workers,
 		RefusalBody: newOverloadError(fmt.Sprintf("%d connections", limits.MaxConnections)).encodeBody(),
-		OnEvent:     s.metrics.recordConnectionEvent, Logger: s.options.Logger,
+		OnEvent:     s.metrics.recordConnectionEvent, Logger: s.options.Logger, IsDeferrable: isHistoryRequest,
 	})
+}
+
+// isHistoryRequest reports whether no SDK needs the answer to r before it accepts the latest round.
+func isHistoryRequest(r *http.Request) bool {
+	parsed := request{Request: r, query: r.URL.Query()}
+	switch path := r.URL.Path; {
+	case path == "/v1/rounds/latest":
+		return false
+	case path == "/v1/rounds":
+		return !parsed.getRepresentation().isSmallRange(parsed.getInteger("limit", 1, maxRangeRounds, defaultRangeRounds))
+	case strings.HasPrefix(path, "/v1/rounds/"):
+		return !parsed.getRepresentation().isSmallRange(1)
+	default:
+		return path == "/v1/members/stats" || parsed.query.Has("round") || parsed.query.Has("time_ms") || parsed.query.Has("from_ms")
+	}
 }
 
 // acquireBulkSlots takes more of MaxBulkRequests the larger a transcript is. The wait is bounded

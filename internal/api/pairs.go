@@ -8,6 +8,7 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/store"
 )
 
 func (s *Server) servePairs(w http.ResponseWriter, r *request) error {
@@ -74,6 +75,9 @@ func (s *Server) listPairs(round *encodedRound, index *termIndex) ([]schema.Pair
 		if round.committee.FindPair(pair) >= 0 || upcoming.FindPair(pair) >= 0 {
 			continue
 		}
+		if index.listings[pair].hasLostEnding {
+			return nil, store.ErrDamaged
+		}
 		// A delisting before the first stored round has no known round, and a client could not verify it.
 		for ending := range index.iterateListingEnds(pair, round.Header.Round) {
 			list = append(list, schema.PairListing{Pair: pair, Status: schema.CodeDelisted, LastListedRound: ending.Round})
@@ -98,7 +102,7 @@ func (s *Server) findUpcomingCommittee(header *chain.Header) (*chain.Committee, 
 	return committee, effectiveRound, nil
 }
 
-// checkPairsExist refuses a pair that no past, current or pending committee lists.
+// checkPairsExist refuses a pair that no past, current or pending committee lists. Without all of them, it accepts any pair.
 func (s *Server) checkPairsExist(ctx context.Context, pairs []string) error {
 	if len(pairs) == 0 {
 		return nil
@@ -112,7 +116,7 @@ func (s *Server) checkPairsExist(ctx context.Context, pairs []string) error {
 		switch {
 		case err != nil:
 			return err
-		case index.listings[pair].firstRound != 0:
+		case index.listings[pair].firstRound != 0 || !index.hasAllListings():
 		case upcomingErr != nil:
 			return upcomingErr
 		case !s.options.Status().IsRecovered:

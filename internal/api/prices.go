@@ -15,6 +15,8 @@ import (
 type selectedRound struct {
 	*encodedRound
 	age staleness
+	// mayBeSuperseded is true for the latest round of a node that is catching up. It proves no pair to be unknown or unpriced.
+	mayBeSuperseded bool
 	// extraFields is JSON text that follows the other fields of the answer.
 	extraFields []byte
 }
@@ -33,30 +35,32 @@ func (s *Server) selectRound(r *request, pairs []string) (selected selectedRound
 	case number != 0:
 		selected.encodedRound, err = s.loadRound(r.Context(), number, representation{pairs: pairs})
 	case timeMs != noTime:
-		selected, err = s.loadRoundAtTime(r.Context(), timeMs, representation{pairs: pairs})
+		selected, err = s.loadRoundAtTime(r, timeMs, representation{pairs: pairs})
 	default:
 		r.isUrgent = true
 		selected.encodedRound, selected.age, err = s.getLatestRound(minRound)
 	}
+	selected.mayBeSuperseded = selected.age != historical && !r.wasRecovered
 	return selected, err
 }
 
 // loadRoundAtTime answers like a read of the latest value until a later round proves the answer final.
-func (s *Server) loadRoundAtTime(ctx context.Context, timeMs int64, parts representation) (selected selectedRound, err error) {
+func (s *Server) loadRoundAtTime(r *request, timeMs int64, parts representation) (selected selectedRound, err error) {
 	for s.store.LatestHeader().TimestampMs <= timeMs {
 		selected.encodedRound, selected.age, err = s.getLatestRound(0)
 		if err != nil {
 			return selected, err
 		}
 		if selected.Header.TimestampMs <= timeMs {
-			if s.isStaleAt(&selected.Header, timeMs) {
+			selected.age = fresh
+			if !r.wasRecovered || s.isStaleAt(&selected.Header, timeMs) || s.isMisdated(&selected.Header, s.options.Now().UnixMilli()) {
 				selected.age = stale
 			}
 			return selected, nil
 		}
 	}
 	selected.age = historical
-	err = s.workers.RunStep(ctx, func() error {
+	err = s.workers.RunStep(r.Context(), func() error {
 		round, err := s.store.RoundAtTime(timeMs)
 		if err != nil {
 			return err
@@ -95,7 +99,7 @@ func (s *Server) servePrice(w http.ResponseWriter, r *request) error {
 		pairIndex = round.committee.FindPair(pair)
 	}
 	if pairIndex < 0 {
-		return s.explainUnlisted(r.Context(), pair, round.Header.Round)
+		return s.explainUnlisted(r.Context(), pair, round)
 	}
 	fields := round.getPairJSON(pairIndex)
 	writeValue(w, r, contentJSON, tagged, round.age, func(body *bodyWriter) {
@@ -129,7 +133,10 @@ func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selecte
 			return selected, indexErr
 		}
 		if !isListed && index.classifyUnlisted(pair, newest.Header.Round) == schema.CodeUnknownPair {
-			return selected, s.explainUnlisted(ctx, pair, newest.Header.Round)
+			return selected, s.explainUnlisted(ctx, pair, newest)
+		}
+		if index.hasGap {
+			return selected, store.ErrDamaged
 		}
 		for ending := range index.iterateListingEnds(pair, newest.Header.Round) {
 			if !isListed && selected.extraFields == nil {
@@ -141,10 +148,15 @@ func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selecte
 			}
 		}
 	}
-	if errors.Is(err, store.ErrNotFound) {
+	switch isMissing := errors.Is(err, store.ErrNotFound); {
+	case isMissing && newest.mayBeSuperseded:
+		return selected, errSyncing
+	case isMissing && s.store.FirstHeight() > firstRoundHeight:
+		return selected, fmt.Errorf("any price of %s up to round %d %w", pair, newest.Header.Round, store.ErrBeforeCheckpoint)
+	case isMissing:
 		return selected, newError(http.StatusNotFound, schema.CodeNeverPriced, "this node has no priced result of %s up to round %d",
 			pair, newest.Header.Round)
-	} else if err != nil {
+	case err != nil:
 		return selected, err
 	}
 	selected.encodedRound, err = s.loadRound(ctx, number, representation{pairs: []string{pair}})
@@ -154,8 +166,9 @@ func (s *Server) loadLastPriced(ctx context.Context, pair string, newest selecte
 	return selected, err
 }
 
-// explainUnlisted returns the refusal for a pair that the committee of round does not list.
-func (s *Server) explainUnlisted(ctx context.Context, pair string, round uint64) error {
+// explainUnlisted returns the refusal for a pair that the committee of selected does not list.
+func (s *Server) explainUnlisted(ctx context.Context, pair string, selected selectedRound) error {
+	round := selected.Header.Round
 	index, err := s.history.loadIndex(ctx)
 	switch {
 	case err != nil:
@@ -163,6 +176,13 @@ func (s *Server) explainUnlisted(ctx context.Context, pair string, round uint64)
 	case index.classifyUnlisted(pair, round) == schema.CodeDelisted:
 		return newError(http.StatusGone, schema.CodeDelisted, "pair %s was delisted by round %d; last_priced=true returns its last price",
 			pair, round)
+	case selected.mayBeSuperseded:
+		return errSyncing
+	case index.hasAllListings():
+	case index.hasGap:
+		return store.ErrDamaged
+	default:
+		return fmt.Errorf("pair %s is not listed in round %d, and any listing %w", pair, round, store.ErrBeforeCheckpoint)
 	}
 	return newError(http.StatusNotFound, schema.CodeUnknownPair, "pair %s is not listed in round %d", pair, round)
 }
@@ -178,6 +198,9 @@ func (s *Server) serveRate(w http.ResponseWriter, r *request) error {
 	err = s.workers.RunStep(r.Context(), func() error {
 		for _, leg := range round.committee.FindRoute(pair) {
 			legs = append(legs, leg.Pair)
+		}
+		if legs == nil && round.mayBeSuperseded {
+			return errSyncing
 		}
 		if legs == nil {
 			return newError(http.StatusNotFound, schema.CodeUnknownPair, "no pair or two pairs of round %d connect the assets of %s",

@@ -137,15 +137,45 @@ func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query range
 	if err != nil && (!r.wasRecovered || !errors.Is(err, store.ErrNotPublished)) {
 		return err
 	}
-	w.Header()["Content-Type"], w.Header()["Cache-Control"] = selected.getContentType(), cacheNever
-	if isFinal && !selected.withTranscripts {
-		w.Header()["Cache-Control"] = cacheForever
+	if !r.wasRecovered && !isFinal && query.fromMs != noTime {
+		// The round at that time may be one that this node still lacks.
+		return errSyncing
 	}
+	if intactCount, err := s.countIntactRounds(r.Context(), span); err != nil {
+		// The readers of binary ranges continue after the last round received, and a repair needs the intact ones.
+		if !selected.isBinary || intactCount == 0 {
+			return err
+		}
+		span.count = intactCount
+		isFinal = false
+	}
+	cacheControl := cacheNever
+	if isFinal && !selected.withTranscripts {
+		cacheControl = cacheForever
+	}
+	setStreamedHeaders(w, r, selected.getContentType(), cacheControl)
 	if r.Method != http.MethodHead && s.writeRange(r.Context(), w, span, selected) != nil {
 		// Ending the body normally would let a cache keep a truncated page.
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+// countIntactRounds returns how many rounds precede the first unreadable one, and its error. Later, an error cannot change the status.
+func (s *Server) countIntactRounds(ctx context.Context, span heightSpan) (intactCount uint64, err error) {
+	for intactCount < span.count && err == nil {
+		err = s.workers.RunStep(ctx, func() error {
+			for resultCount := 0; resultCount < chunkResultCount && intactCount < span.count; intactCount++ {
+				round, _, err := s.rounds.readRound(span.getHeight(intactCount))
+				if err != nil {
+					return err
+				}
+				resultCount += max(referencePairCount, len(round.Results))
+			}
+			return nil
+		})
+	}
+	return intactCount, err
 }
 
 // writeRange holds a few chunks at a time, so its memory does not depend on the span.

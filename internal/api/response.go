@@ -100,6 +100,14 @@ func writeBody(w http.ResponseWriter, contentType, cacheControl []string, body [
 	_, _ = w.Write(body)
 }
 
+// setStreamedHeaders precedes a body without a length. HTTP/1.0 has no last chunk, so a cache could not see its truncation.
+func setStreamedHeaders(w http.ResponseWriter, r *request, contentType, cacheControl []string) {
+	if !r.ProtoAtLeast(1, 1) {
+		cacheControl = cacheNever
+	}
+	w.Header()["Content-Type"], w.Header()["Cache-Control"] = contentType, cacheControl
+}
+
 // encodeJSON panics on a type that JSON cannot hold, which is a programming error.
 func encodeJSON(value any) []byte {
 	data, err := json.Marshal(value)
@@ -118,7 +126,7 @@ func encodeOpenObject(value any) []byte {
 // writeList writes a JSON object that ends in a long array, one worker step per item. prefix is the
 // text up to the array.
 func writeList[T any](w http.ResponseWriter, r *request, workers *httpserver.Workers, cacheControl []string, prefix string, items []T) {
-	w.Header()["Content-Type"], w.Header()["Cache-Control"] = contentJSON, cacheControl
+	setStreamedHeaders(w, r, contentJSON, cacheControl)
 	_, err := io.WriteString(w, prefix+"[")
 	for index := 0; index < len(items) && err == nil; index++ {
 		var encoded []byte

@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"github.com/pico-markets/oracle/api/schema"
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -37,25 +36,10 @@ func (s *Server) getLatestRound(minRound uint64) (*encodedRound, staleness, erro
 		return nil, stale, newError(http.StatusServiceUnavailable, schema.CodeBehind, "min_round is %d, this node's latest round is %d",
 			minRound, round.Header.Round)
 	}
-	return round, s.computeStaleness(round, status.IsRecovered), nil
-}
-
-func (s *Server) isStaleAt(header *chain.Header, timeMs int64) bool {
-	return s.options.Genesis.IsStale(s.options.Genesis.QuoteTimeMs(header), timeMs)
-}
-
-// isStaleNow also holds for a round that is dated further ahead than two honest clocks can differ. Its age is unknown,
-// and the chain halts until that date.
-func (s *Server) isStaleNow(header *chain.Header, nowMs int64) bool {
-	genesis := s.options.Genesis
-	return s.isStaleAt(header, nowMs) || genesis.SampleTimeMs(header.Round)-nowMs > genesis.PeriodMs+2*genesis.MaxClockSkewMs
-}
-
-func (s *Server) computeStaleness(round *encodedRound, isRecovered bool) staleness {
-	if !isRecovered || s.isStaleNow(&round.Header, s.options.Now().UnixMilli()) {
-		return stale
+	if err := s.checkArrival(&round.Header); err != nil {
+		return nil, stale, err
 	}
-	return fresh
+	return round, s.computeStaleness(round, status.IsRecovered), nil
 }
 
 // isHistory reports whether the first published round from number on precedes the latest one.

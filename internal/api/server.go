@@ -109,7 +109,7 @@ func New(options Options) (*Server, error) {
 		fanOut:          fanOut{queues: map[<-chan struct{}]*waiterQueue{}},
 		subscriberSlots: semaphore.NewWeighted(int64(limits.MaxSubscribers)),
 	}
-	s.history = newCommitteeHistory(options.Genesis, s.store, s.workers)
+	s.history = newCommitteeHistory(&options, s.workers)
 	public := options.Registry
 	if !options.IsRegistryPublic {
 		public = prometheus.NewRegistry()

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -41,6 +42,8 @@ func (s *Server) serveMemberStats(w http.ResponseWriter, r *request) error {
 	}
 	if firstRound := s.store.FirstRound(); firstRound <= to {
 		from = max(from, firstRound)
+	} else if s.store.FirstHeight() > firstRoundHeight {
+		return fmt.Errorf("round %d %w", to, store.ErrBeforeCheckpoint)
 	}
 
 	var span heightSpan

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -22,15 +20,12 @@ const (
 	// recoveryPollInterval applies until a stream from the latest round has started, because a
 	// recovery changes the status without an append.
 	recoveryPollInterval = 250 * time.Millisecond
-	// A refused EventSource reconnects after 1 to 2 times minReconnectDelayMs.
-	minReconnectDelayMs = 2000
-	eventStreamType     = "text/event-stream"
 )
 
 var (
 	eventHeartbeat = []byte(": heartbeat\n\n")
 	frameHeartbeat = schema.AppendFrame(nil, schema.FrameHeartbeat, nil)
-	contentEvents  = []string{eventStreamType}
+	contentEvents  = []string{httpserver.EventStreamType}
 )
 
 // subscriber is one stream. It has a cursor into the store and no queue, so a slow one holds no
@@ -44,21 +39,21 @@ type subscriber struct {
 	from, minRound uint64
 	// isLive is true if the stream has waited for its next round. Only then is its rate the chain's.
 	isLive bool
+	// writtenAt is the start of the last write.
+	writtenAt time.Time
 }
 
-// serveStream turns a 503 into a comment for an EventSource, which would never reconnect after that
-// status. A client may take any data line for a round.
+// serveStream turns a 503 into a comment for an EventSource, which would never reconnect after that status.
 func (s *Server) serveStream(w http.ResponseWriter, r *request) error {
 	err := s.runStream(w, r)
-	if err == nil || !strings.Contains(r.Header.Get("Accept"), eventStreamType) {
+	if err == nil || !httpserver.IsEventSource(r.Request) {
 		return err
 	}
 	refusal := s.classifyError(r, err)
 	if refusal.status != http.StatusServiceUnavailable {
 		return refusal
 	}
-	writeBody(w, contentEvents, cacheNever,
-		fmt.Appendf(nil, "retry: %d\n: %s\n", minReconnectDelayMs+rand.N(minReconnectDelayMs), refusal.encodeBody()))
+	writeBody(w, contentEvents, cacheNever, httpserver.FormatEventRefusal(refusal.encodeBody()))
 	return nil
 }
 
@@ -67,7 +62,7 @@ func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 		server: s, writer: w, selected: r.getRepresentation(), from: r.getRoundBound("from"), minRound: r.getRoundBound("min_round"),
 	}
 	if r.query.Has("from") {
-		stream.from = max(1, stream.from, stream.minRound)
+		stream.from = max(1, stream.from)
 	}
 	if lastID := r.Header.Get("Last-Event-ID"); lastID != "" {
 		stream.from = r.parseInteger("Last-Event-ID", lastID, 0, maxRoundParameter) + 1
@@ -122,7 +117,7 @@ func (u *subscriber) sendRounds(ctx context.Context) error {
 			continue
 		}
 
-		heartbeat.Reset(heartbeatInterval)
+		heartbeat.Reset(heartbeatInterval - time.Since(u.writtenAt))
 		if u.from == 0 && !wasRecovered {
 			heartbeat.Reset(recoveryPollInterval)
 		}
@@ -229,8 +224,9 @@ func (u *subscriber) sendTranscript(ctx context.Context, number uint64, hasBulkS
 }
 
 func (u *subscriber) extendDeadline() {
+	u.writtenAt = time.Now()
 	// A wrapping handler may hide the deadline; the server's write timeout then ends the stream.
-	_ = http.NewResponseController(u.writer).SetWriteDeadline(time.Now().Add(u.server.options.Limits.SubscriberTimeout))
+	_ = http.NewResponseController(u.writer).SetWriteDeadline(u.writtenAt.Add(u.server.options.Limits.SubscriberTimeout))
 }
 
 func (u *subscriber) writeAndFlush(data []byte) error {

@@ -154,3 +154,22 @@ func getAgeMs(now time.Time, past liveness.Instant) *int64 {
 	}
 	return new(toInstant(now).Sub(past).Milliseconds())
 }
+
+// CountOpenPairs returns how many of pairs are within their trading hours now.
+func (f *Feed) CountOpenPairs(pairs []string) (count int) {
+	if len(pairs) == 0 {
+		return 0
+	}
+	var taken snapshot
+	f.mutex.Lock()
+	f.takeSnapshot(&taken, time.Now(), false)
+	f.mutex.Unlock()
+
+	current := taken.newEvaluator(0)
+	for index, pair := range pairs {
+		if planned := taken.plan.findPair(pair, index); planned == nil || current.evaluatePair(planned).Outcome != OutcomeClosed {
+			count++
+		}
+	}
+	return count
+}

@@ -47,3 +47,14 @@ func TestJumpIsRememberedWhileItsPairIsNotPlanned(t *testing.T) {
 		})
 	}
 }
+
+func TestClosedPairHidesNoOpenOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := "version = 1\n[schedules.fx]\ntime_zone = 'UTC'\nopen = ['Mon-Fri 00:00-24:00']\n[pairs.EUR-USD]\nschedule = 'fx'"
+		f, _ := startPolicyFeed(t, FormatSources("a"), policy, MockVendors{"a": serveBitcoin(100)})
+		f.SetPairs([]string{"BTC-USD", "EUR-USD"})
+		require.Equal(t, 1, f.CountOpenPairs([]string{"BTC-USD"}))
+		require.Equal(t, 2, f.CountOpenPairs([]string{"EUR-USD", "BTC-USD", "NEW-USD"}))
+		require.Zero(t, f.CountOpenPairs([]string{"EUR-USD"}))
+	})
+}

@@ -121,6 +121,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 	monitor.network = d.network
 	defer d.inbox.close()
 	registry.MustRegister(&stateCollector{monitor}, telemetry.NewStoreCollector(d.store, d.options.Now))
+	registry.MustRegister(telemetry.NewOpenPairsCollector(d.store, d.feed.CountOpenPairs))
 	adminServer, err := admin.Open(admin.Options{
 		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
 		IsConnected: monitor.isConnected, FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },

@@ -51,10 +51,16 @@ func (s *Store) extendTip(parent *record, rounds []*chain.Round, start checkpoin
 		return err
 	}
 	newest := records[len(records)-1]
-	if err := s.segments.writeRecords(records); err != nil {
+	arrived, err := s.recordArrival(&newest.round.Header)
+	if err == nil {
+		err = s.segments.writeRecords(records)
+	}
+	if err != nil {
 		return fmt.Errorf("store round %d: %w", newest.round.Header.Round, err)
 	}
-	close(s.tip.Swap(&tip{newest, &newest.round.Header, start, make(chan struct{})}).replaced)
+	previous := s.tip.Swap(&tip{newest, &newest.round.Header, start, make(chan struct{})})
+	s.arrival.Store(arrived)
+	close(previous.replaced)
 	return nil
 }
 

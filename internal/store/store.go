@@ -69,6 +69,8 @@ type Store struct {
 	// appendMutex serializes the writers of tip.
 	appendMutex sync.Mutex
 	tip         atomic.Pointer[tip]
+	// arrival is that of the newest round.
+	arrival atomic.Pointer[arrival]
 	// droppedTail and laterCheckpoints do not change after Open.
 	droppedTail droppedTail
 	// laterCheckpoints follow the first round, in order. Their records know no earlier price.
@@ -179,7 +181,7 @@ func (s *Store) load() (err error) {
 	if err := s.loadTip(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers()); err != nil {
+	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers(), s.loadArrival()); err != nil {
 		return err
 	}
 	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
@@ -228,4 +230,12 @@ func (s *Store) startPeriodicTask(ctx context.Context, name string, interval tim
 			}
 		}
 	})
+}
+
+// IsUnlocked reports whether it is certain that no process has dataDirectory open. An Open at the same instant can fail.
+func IsUnlocked(dataDirectory string) bool {
+	lock := flock.New(filepath.Join(dataDirectory, lockName), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	isFree, err := lock.TryRLock()
+	return isFree || errors.Is(err, os.ErrNotExist)
 }

@@ -177,3 +177,36 @@ func TestBlockedWritesAreBounded(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestEventSourceBeyondTheConnectionLimitIsToldToRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t, Options{MaxConnections: 1, Workers: NewWorkers(1, 100), RefusalBody: []byte("{}\n")}, nil)
+		listener.connect()
+		for accept, expected := range map[string]string{
+			"text/event-stream": `(?s)^HTTP/1.1 200 .*text/event-stream.*\r\n\r\nretry: \d+\n: \{\}\n\n$`,
+			"application/json":  `(?s)^HTTP/1.1 503 .*\r\n\r\n\{\}\n$`,
+		} {
+			connection := listener.connect()
+			fmt.Fprintf(connection, "GET /v1/stream HTTP/1.1\r\nHost: node\r\nAccept: %s\r\n\r\n", accept)
+			received, err := io.ReadAll(connection)
+			require.NoError(t, err)
+			require.Regexp(t, expected, string(received))
+		}
+	})
+}
+
+func TestDeferrableRequestsDelayNoOtherAtTheRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t, Options{
+			MaxConnections: 256, RequestsPerSecond: 1000, Workers: NewWorkers(1, 25),
+			IsDeferrable: func(r *http.Request) bool { return r.URL.Path == "/10" },
+		}, nil)
+		answerCount := listener.startPollers(t, 200, "10")
+		time.Sleep(time.Second)
+		require.InDelta(t, 1000, answerCount.Load(), 20)
+		start := time.Now()
+		_, err := fetchBody(listener.connect(), "20")
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 5*time.Millisecond)
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -30,7 +31,6 @@ const (
 	writeTimeout = time.Minute
 	idleTimeout  = 2 * time.Minute
 
-	refusalTimeout = 10 * time.Millisecond
 	// acceptRetryDelay follows a failed accept, such as at the system's open-file limit.
 	acceptRetryDelay = 100 * time.Millisecond
 
@@ -52,7 +52,7 @@ const (
 	ConnectionAborted
 )
 
-// Options configure Serve. Only RequestsPerSecond and OnEvent are optional.
+// Options configure Serve. Only RequestsPerSecond, IsDeferrable and OnEvent are optional.
 type Options struct {
 	Handler        http.Handler
 	MaxConnections int
@@ -61,6 +61,8 @@ type Options struct {
 	// RequestsPerSecond delays requests, and separately new connections, beyond that rate, because
 	// a refusal would cost as much CPU as an answer. 0 is unlimited.
 	RequestsPerSecond int
+	// IsDeferrable selects the requests that wait behind all others at that rate.
+	IsDeferrable func(*http.Request) bool
 	// Workers are charged for the I/O of large requests and responses.
 	Workers *Workers
 	OnEvent func(Event)
@@ -74,6 +76,8 @@ type Server struct {
 	origin  time.Time
 	// The limiters are separate, because accepts are sequential and would each wait behind all requests.
 	requestLimiter, acceptLimiter *rate.Limiter
+	// A deferrable request holds deferralSlot while it waits for requestLimiter, so that at most one precedes any other request.
+	deferralSlot, refusalSlots *semaphore.Weighted
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -91,7 +95,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if options.OnEvent == nil {
 		options.OnEvent = func(Event) {}
 	}
-	s := &Server{Listener: listener, options: options, origin: time.Now(), connections: map[*Connection]struct{}{}}
+	s := &Server{
+		Listener: listener, options: options, origin: time.Now(), connections: map[*Connection]struct{}{},
+		deferralSlot: semaphore.NewWeighted(1), refusalSlots: semaphore.NewWeighted(maxPendingRefusals),
+	}
 	if limit := options.RequestsPerSecond; limit > 0 {
 		s.requestLimiter, s.acceptLimiter = rate.NewLimiter(rate.Limit(limit), 1+limit/100), rate.NewLimiter(rate.Limit(limit), 1+limit/100)
 	}
@@ -123,11 +130,21 @@ func (s *Server) getUptime() time.Duration { return time.Since(s.origin) + 1 }
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if s.requestLimiter != nil && s.requestLimiter.Wait(r.Context()) != nil {
+	if s.requestLimiter != nil && s.waitForRate(r) != nil {
 		panic(http.ErrAbortHandler)
 	}
 	GetConnection(r.Context()).unchargedCPUTime.Store(0)
 	s.options.Handler.ServeHTTP(w, r)
+}
+
+func (s *Server) waitForRate(r *http.Request) error {
+	if s.options.IsDeferrable != nil && s.options.IsDeferrable(r) {
+		if err := s.deferralSlot.Acquire(r.Context(), 1); err != nil {
+			return err
+		}
+		defer s.deferralSlot.Release(1)
+	}
+	return s.requestLimiter.Wait(r.Context())
 }
 
 // Accept refuses connections beyond MaxConnections at once, so that clients fail over instead of
@@ -171,15 +188,6 @@ func (s *Server) trackConnection(connection net.Conn, state http.ConnState) {
 		delete(s.connections, connection.(*Connection))
 		s.options.OnEvent(ConnectionClosed)
 	}
-}
-
-func (s *Server) refuseConnection(socket net.Conn) {
-	defer socket.Close()
-	s.options.OnEvent(ConnectionRefused)
-	_ = socket.SetWriteDeadline(time.Now().Add(refusalTimeout))
-	fmt.Fprintf(socket, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"+
-		"Cache-Control: no-store\r\nRetry-After: 1\r\nAccess-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n%s",
-		len(s.options.RefusalBody), s.options.RefusalBody)
 }
 
 // sweepBlockedWrites bounds the buffers, here and in the kernel, of clients that do not read. It

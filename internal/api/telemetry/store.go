@@ -77,3 +77,27 @@ func (s gaugeSink) emitPairGauges(committee *chain.Committee, results []chain.Re
 		s.emitGauge(spareWeightGauge, float64(leastWeight-committee.QuorumWeight())/float64(committee.TotalWeight()))
 	}
 }
+
+// NewOpenPairsCollector returns the gauge of the unpriced pairs that countOpenPairs takes as open.
+func NewOpenPairsCollector(rounds *store.Store, countOpenPairs func(pairs []string) int) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "oracle_no_price_open_pairs", Help: "Pairs without a price in the newest round, except those outside their trading hours.",
+	}, func() float64 { return float64(countOpenPairs(listUnpricedPairs(rounds))) })
+}
+
+func listUnpricedPairs(rounds *store.Store) (pairs []string) {
+	latest := rounds.Latest()
+	if latest == nil {
+		return nil
+	}
+	committee, err := rounds.Committee(latest.Header.CommitteeHash)
+	if err != nil {
+		return nil
+	}
+	for index, result := range latest.Results {
+		if !result.IsPriced() {
+			pairs = append(pairs, committee.Pairs[index])
+		}
+	}
+	return pairs
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/store"
 )
 
 // Severity grades a finding.
@@ -62,6 +63,9 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 	e.status, _ = e.fetchStatus(ctx, "http://"+formatLocalAddress(loaded.Config.API.Listen))
 	checks := []check{{"home", e.checkHome}, {"node", e.checkNode}, {"disk", e.checkDisk}, {"clock", e.checkClock}}
 	if loaded.Config.Role == home.RoleGateway {
+		if e.status != nil && store.IsUnlocked(loaded.DataDirectory) {
+			e.status = nil // Another node answers on api.listen.
+		}
 		checks = append(checks, check{"upstreams", e.checkUpstreams})
 	} else {
 		adminCtx, cancel := context.WithTimeout(ctx, timeout)

@@ -13,7 +13,13 @@ import (
 	"github.com/pico-markets/oracle/internal/p2p"
 )
 
-func (e *examination) hasLaunched() bool { return e.home.Genesis.RoundAt(time.Now().UnixMilli()) > 1 }
+func (e *examination) hasLaunched() bool {
+	return time.Now().UnixMilli() >= e.home.Genesis.GenesisTimeMs
+}
+
+func (e *examination) isFirstRoundDue() bool {
+	return e.home.Genesis.RoundAt(time.Now().UnixMilli()) > 1
+}
 
 // checkNode reports the most specific reason why the node is not doing its job.
 func (e *examination) checkNode(context.Context) Finding {
@@ -29,6 +35,7 @@ func (e *examination) checkNode(context.Context) Finding {
 	case !e.hasLaunched():
 	case status.MemberName != "" && status.WaitReason != "":
 		return newFinding(SeverityFailure, "%s; it does not vote: %s", summary, status.WaitReason)
+	case !e.isFirstRoundDue() && status.LatestRound == 0:
 	case status.Stale && status.WaitReason != "":
 		return newFinding(SeverityFailure, "%s, which is stale: %s%s", summary, status.WaitReason, describeMissingMembers(status))
 	case status.Stale && status.NeededWeight > 0:

@@ -3,12 +3,18 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
 
+	"github.com/tidwall/gjson"
+
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/internal/support/httpclient"
 )
+
+const maxErrorBytes = 4 << 10
 
 func (e *examination) checkUpstreams(ctx context.Context) Finding {
 	// checkNode reports a root of trust that cannot be read.
@@ -37,7 +43,7 @@ func (e *examination) checkUpstreams(ctx context.Context) Finding {
 	return newFinding(severity, "%d of %d upstreams can serve this gateway%s", len(upstreams)-failureCount, len(upstreams), failures)
 }
 
-// checkNextRound fails if upstream has pruned round. It reads only the status code, because the SDK would first verify the chain.
+// checkNextRound fails if upstream has pruned round. It reads only the error, because the SDK would first verify the chain.
 func (e *examination) checkNextRound(ctx context.Context, upstream string, round uint64) error {
 	address, err := url.Parse(upstream)
 	if err != nil {
@@ -56,7 +62,8 @@ func (e *examination) checkNextRound(ctx context.Context, upstream string, round
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusGone {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // An incomplete body has no code.
+	if response.StatusCode == http.StatusGone && gjson.GetBytes(body, "error.code").Str != schema.CodeSkipped {
 		return fmt.Errorf("%s lacks round %d, which this gateway needs next: add an upstream with that history, "+
 			"or move the data directory away and start from a newer checkpoint", address.Redacted(), round)
 	}

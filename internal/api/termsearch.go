@@ -1,0 +1,50 @@
+package api
+
+import (
+	"errors"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/store"
+)
+
+// searchHandover returns the last round of the indexed committee, which is at highHeight or below. If that round is damaged,
+// it returns nil. In both cases, no round from nextHeight on belongs to an earlier term than the next.
+func (h *committeeHistory) searchHandover(index *termIndex, highHeight uint64) (handover *chain.Round, nextHeight uint64, err error) {
+	for lowHeight := index.termHeight; lowHeight <= highHeight; {
+		round, err := h.findIntactRound((lowHeight+highHeight)/4*2, lowHeight, highHeight)
+		switch {
+		case errors.Is(err, store.ErrDamaged):
+			return nil, highHeight + 2, nil
+		case err != nil:
+			return nil, 0, err
+		case round.Header.CommitteeHash != index.committee.Hash():
+			highHeight = round.Header.Height - 2
+		case !round.Header.IsHandover():
+			lowHeight = round.Header.Height + 2
+		default:
+			return round, round.Header.Height + 2, nil
+		}
+	}
+	return nil, highHeight + 2, nil
+}
+
+// findIntactRound probes height, and then at doubling distances up to both ends of the interval.
+func (h *committeeHistory) findIntactRound(height, lowHeight, highHeight uint64) (*chain.Round, error) {
+	round, err := h.store.RoundAtHeight(height)
+	for distance := uint64(2); errors.Is(err, store.ErrDamaged) && distance <= 2*(highHeight-lowHeight); distance *= 2 {
+		round, err = h.store.RoundAtHeight(min(height+distance, highHeight))
+		if errors.Is(err, store.ErrDamaged) {
+			round, err = h.store.RoundAtHeight(height - min(distance, height-lowHeight))
+		}
+	}
+	return round, err
+}
+
+// findSuccessor follows the committees back from newestHash to the one that replaced previousHash.
+func (h *committeeHistory) findSuccessor(previousHash, newestHash chain.Hash) (*chain.Committee, error) {
+	committee, err := h.store.Committee(newestHash)
+	for err == nil && committee.PreviousHash != previousHash {
+		committee, err = h.store.Committee(committee.PreviousHash)
+	}
+	return committee, err
+}
