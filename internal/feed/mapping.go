@@ -13,7 +13,8 @@ import (
 
 // route says how one source prices one pair.
 type route struct {
-	symbol         string
+	// market is the pair that symbol stands for.
+	symbol, market string
 	unitMultiplier float64
 	isInverted     bool
 	convertVia     string
@@ -121,7 +122,7 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 			return err
 		}
 	}
-	m.explicitRoutes[pair] = route{symbol, cmp.Or(unitMultiplier, 1), config.Invert, convertVia}
+	m.explicitRoutes[pair] = route{symbol, expectedMarket, cmp.Or(unitMultiplier, 1), config.Invert, convertVia}
 	return nil
 }
 
@@ -143,6 +144,7 @@ func (m *symbolMapping) findRoute(pair string) (route, bool) {
 		found.isInverted = true
 		market = invertPair(market)
 	}
+	found.market = market
 	found.symbol = m.formatSymbol(market)
 	return found, m.canSpell(market)
 }

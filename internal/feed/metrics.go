@@ -12,6 +12,7 @@ import (
 
 var dropReasons = []State{
 	liveness.StateUnparsable, liveness.StateNotPositive, liveness.StateOutOfRange, liveness.StateInvalidTimestamp, liveness.StateDuplicate,
+	liveness.StateInvalidBook,
 }
 
 var pollResults = []string{"success", "timeout", "network", "http_status", "rate_limited", "vendor_error", "malformed", "too_large"}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -47,5 +48,18 @@ func TestSymbolWithAnAmbiguousUnitIsRefused(t *testing.T) {
 		assert.ErrorContains(t, config.Validate(), "set unit_multiplier", symbol)
 		config = ParseConfig(t, FormatSources(keys+", unit_multiplier = 1000}"))
 		assert.NoError(t, config.Validate(), symbol)
+	}
+}
+
+func TestSymbolThatSpellsTwoMarketsPricesOnlyAStatedOne(t *testing.T) {
+	for keys, expected := range map[string]float64{"": 0, "symbols.AR-BUSD = {}": 25} {
+		synctest.Test(t, func(t *testing.T) {
+			config := ParseConfig(t, FormatSources("a\nsymbol_format = '{BASE}{QUOTE}'\n"+keys))
+			f := StartMockFeed(t, time.Second, config, MockVendors{"a": serveMoving(map[string]float64{"ARBUSD": 25})})
+			prices := SampleNextRound(f, "ARB-USD", "AR-BUSD")
+			requirePrice(t, 0, prices[0])
+			requirePrice(t, expected, prices[1])
+			require.Contains(t, f.Inspect().Warnings[0], `"ARBUSD" spells AR-BUSD and ARB-USD`)
+		})
 	}
 }
