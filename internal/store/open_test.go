@@ -112,3 +112,12 @@ func TestUnreadableFilesAreServedAgainOnceTheDiskRecovers(t *testing.T) {
 	require.Len(t, f.store.ListHandoversBefore(f.Tip.Committee.Hash()), 1)
 	require.NoError(t, f.store.CheckLatestCommittees())
 }
+
+func TestIntactTranscriptThatAnEarlierReleaseRenamedIsServed(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	require.NoError(t, os.Rename(f.store.getTranscriptPath(1), f.store.getTranscriptPath(1)+damagedSuffix))
+	transcript, err := f.store.Transcript(1)
+	require.NoError(t, err)
+	require.Equal(t, f.transcripts[0].Encode(), transcript.Encode())
+}

@@ -89,6 +89,13 @@ func (s *Store) FirstRetainedRound() uint64 {
 func (s *Store) readTranscript(header *chain.Header) (*chain.Transcript, error) {
 	path := s.getTranscriptPath(header.Round)
 	transcript, err := readFile(s, path, chain.DecodeTranscript)
+	if errors.Is(err, ErrNotFound) {
+		// Release 4f00945 also renamed intact files, after an I/O error.
+		renamed, readErr := readFile(s, path+damagedSuffix, chain.DecodeTranscript)
+		if readErr == nil && checkTranscript(renamed, header) == nil {
+			return renamed, nil
+		}
+	}
 	if err == nil {
 		err = checkTranscript(transcript, header)
 	}

@@ -34,6 +34,10 @@ type forkSearch struct {
 // A position is any positive value that grows along a chain. The error is that of fetchRound or RecordFork for high, unless a
 // lower position proves a fork.
 func SearchFork(destination *store.Store, low, high uint64, fetchRound func(position uint64) (*chain.Round, error)) error {
+	// Each further proof of a known fork would be another file for the operator to resolve.
+	if forks := destination.Forks(); len(forks) > 0 {
+		return forks[0]
+	}
 	if low > high {
 		return nil
 	}
