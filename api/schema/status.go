@@ -40,6 +40,8 @@ type Status struct {
 	NeededWeight   uint64         `json:"needed_weight"`
 	MissingMembers []string       `json:"missing_members"`
 	Members        []MemberStatus `json:"members"`
+	// ConnectionsAgeMs is the time since a validator reported the connections that a gateway relays.
+	ConnectionsAgeMs int64 `json:"connections_age_ms,omitzero"`
 	// ForkRound is the lowest round of an unresolved fork, or 0.
 	ForkRound uint64 `json:"fork_round,omitzero"`
 }

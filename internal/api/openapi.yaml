@@ -457,6 +457,7 @@ components:
         quorum_weight: *count
         needed_weight: {type: integer, description: The weight that must still connect for a quorum}
         missing_members: {type: array, items: {type: string}}
+        connections_age_ms: {type: integer, description: The time since a validator reported the connections that a gateway relays}
         fork_round: {type: integer, description: The lowest round of an unresolved fork}
         members:
           type: array

@@ -44,6 +44,8 @@ type Description struct {
 	PublicKey chain.MemberKey
 	// Peers is nil if the connections are unknown. Otherwise, a member without an entry is disconnected.
 	Peers map[chain.MemberKey]Peer
+	// PeersAge is the time since a validator reported the Peers that a gateway relays.
+	PeersAge time.Duration
 }
 
 // Peer is a node's view of one member.
@@ -131,6 +133,7 @@ func describeMembers(body *schema.Status, description *Description, committee *c
 	}
 	if description.Peers != nil {
 		body.ConnectedWeight = connectedWeight
+		body.ConnectionsAgeMs = description.PeersAge.Milliseconds()
 		body.NeededWeight = committee.QuorumWeight() - min(connectedWeight, committee.QuorumWeight())
 	}
 }

@@ -33,7 +33,7 @@ func newGatewayCommand() *cobra.Command {
 	}
 	registerHomeFlag(command, &directory)
 	command.Flags().StringVar(&options.CheckpointFile, "checkpoint", "",
-		"trusted checkpoint `file`: an empty gateway starts after it instead of at genesis (default: checkpoint in config.toml)")
+		"trusted checkpoint `file`: an empty gateway starts at it instead of at genesis (default: checkpoint in config.toml)")
 	command.Flags().BoolVar(&options.TrustExpiredCheckpoint, "trust-expired-checkpoint", false,
 		"start from a genesis file, checkpoint or stored history of any age; safe only if you trust every upstream")
 	return command

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,4 +73,20 @@ func TestGatewayExportsUnpricedPairs(t *testing.T) {
 	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL).start()
 	gateway.waitForResponse("/metrics", http.StatusOK, "\noracle_no_price_pairs 1\n")
 	gateway.waitForResponse("/metrics", http.StatusOK, `oracle_pair_no_price{pair="BTC-USD"} 1`)
+}
+
+func TestGatewayServesTheRoundOfItsCheckpointAndAuditsTheNext(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(3)
+	upstream := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newGateway(t, network, upstream.URL)
+	gateway.options.CheckpointFile = writeCheckpoint(t, network, upstream)
+	network.AdvanceClock(time.Minute)
+	gateway.start().waitForResponse("/v1/rounds/latest?min_round=3", http.StatusOK, `"stale":true`)
+
+	network.AddRound(chaintest.Options{Round: 100})
+	upstream.Sync(t)
+	gateway.requireHistory(100)
+	_, err := gateway.newClient("").ExportBundle(t.Context(), 100)
+	require.NoError(t, err)
 }

@@ -2,17 +2,20 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const roundsPerDay = 86_400
@@ -67,4 +70,39 @@ func TestRunningGatewayResumesAfterHaltsWithinTheAgeLimit(t *testing.T) {
 		upstream.Sync(t)
 		gateway.waitForTip()
 	}
+}
+
+func TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	network.AddRound(chaintest.Options{Round: 30 * roundsPerDay})
+	upstream := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newGateway(t, network, upstream.URL)
+	gateway.options.TrustExpiredCheckpoint = true
+	gateway.start().requireHistory(1)
+	// The gateway has finished the first batch once it serves a second one.
+	network.AddRounds(1)
+	upstream.Sync(t)
+	gateway.waitForTip()
+
+	network.AdvanceClock(30 * 24 * time.Hour)
+	gateway.waitForResponse("/v1/status", http.StatusOK, "root of trust has expired")
+}
+
+// The gateway cannot distinguish this halt from the case of TestRunningGatewayDoesNotExtendAnExpiredChain.
+func TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(3)
+	upstream := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newGateway(t, network, upstream.URL).start()
+	gateway.waitForTip()
+	resumed := network.AddRound(chaintest.Options{Round: 15 * roundsPerDay})
+	upstream.Sync(t)
+
+	var violation error
+	if status, body := waitForSuccess(gateway, fmt.Sprint("/v1/rounds/", resumed.Header.Round), 3*time.Second); status != http.StatusOK {
+		gateway.waitForResponse("/v1/status", http.StatusOK, "root of trust has expired")
+		violation = fmt.Errorf("the first round after the halt has status %d: %s", status, body)
+	}
+	knownbug.ExpectFailure(t, "KE19", violation)
 }

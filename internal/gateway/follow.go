@@ -76,7 +76,11 @@ func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
 		return err
 	}
 
-	position := g.getTrustedHeader()
+	if err := g.startAtCheckpoint(ctx, u); err != nil {
+		return err
+	}
+
+	position := g.store.LatestHeader()
 	subscription := u.streamClient.Load().SubscribeAfter(ctx, position)
 	defer subscription.Close()
 	for g.getLeaseWait(u) == 0 && position.Height+2*bulkRoundCount > g.store.LatestHeight() {
@@ -100,6 +104,57 @@ func (g *gateway) followSubscription(ctx context.Context, u *upstream) error {
 		}
 	}
 	return nil
+}
+
+// startAtCheckpoint gives an empty store the checkpoint's own round. It is the last value during a halt,
+// and the parent that an audit of the next round needs.
+func (g *gateway) startAtCheckpoint(ctx context.Context, u *upstream) error {
+	if g.store.LatestHeight() > 0 || g.checkpoint == nil || g.checkpoint.Header.Height == 0 {
+		return nil
+	}
+	first, err := ingest.FetchCheckpointRound(ctx, u.source, u.getClient(), &g.checkpoint.Header)
+	if err != nil {
+		return err
+	}
+	committees, err := ingest.FetchMissingCommittees(ctx, u.getClient(), g.store, []*chain.Round{first})
+	if err != nil {
+		return err
+	}
+	if first.Header.Height > g.checkpoint.Header.Height && len(g.upstreams) > 1 {
+		// This upstream has only the successor, so the others go first.
+		ctxtime.Sleep(ctx, resubscribeDelay)
+	}
+
+	g.appendMutex.Lock()
+	defer g.appendMutex.Unlock()
+	if g.store.LatestHeight() > 0 {
+		return nil
+	}
+	g.recordDelivery(u, 1)
+	if err := errors.Join(ingest.StoreCommittees(g.store, committees), g.store.StartAt(first)); err != nil {
+		return fmt.Errorf("%w: %w", errStoreWrite, err)
+	}
+	return nil
+}
+
+// followPendingCommittee retries what prefetchCommittee has missed, without waiting for the next round.
+func (g *gateway) followPendingCommittee(ctx context.Context) {
+	runWithRetries(ctx, g.store.Changed, func() bool {
+		hash := g.store.LatestHeader().PendingCommitteeHash
+		if hash.IsZero() {
+			return true
+		}
+		if _, err := g.store.Committee(hash); err == nil {
+			return true
+		}
+		return g.fetchFromUpstreams(ctx, resubscribeDelay, func(ctx context.Context, u *upstream) error {
+			committee, err := u.getClient().GetCommittee(ctx, hash)
+			if err != nil {
+				return err
+			}
+			return g.store.PutCommittee(committee)
+		}) == nil
+	})
 }
 
 // prefetchCommittee puts a pending committee in the store and in the cache of u.streamClient, which
@@ -127,7 +182,7 @@ func (g *gateway) getTrustedHeader() *chain.Header {
 
 // checkRootAge repeats the check of Run. During a long suspension or partition, the committee of the tip may have retired.
 func (g *gateway) checkRootAge() error {
-	if g.isExpiredTrusted {
+	if g.isExpiredTrusted.Load() {
 		return nil
 	}
 	return checkpoint.CheckAge(g.genesis, g.store.LatestHeader(), g.checkpoint, g.now())
@@ -157,6 +212,10 @@ func (g *gateway) storeBatch(ctx context.Context, u *upstream, snapshots []*clie
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errStoreWrite, err)
 	}
+	if checkpoint.CheckAge(g.genesis, g.store.LatestHeader(), nil, g.now()) == nil {
+		// The operator has vouched for one expired root of trust, not for those of later outages.
+		g.isExpiredTrusted.Store(false)
+	}
 	return nil
 }
 
@@ -166,12 +225,6 @@ func (g *gateway) appendRounds(u *upstream, rounds []*chain.Round, committees []
 	defer g.appendMutex.Unlock()
 	if err := ingest.StoreCommittees(g.store, committees); err != nil {
 		return err
-	}
-	if g.store.LatestHeight() == 0 && rounds[0].Header.Height > 2 {
-		if err := g.store.StartAt(rounds[0]); err != nil {
-			return err
-		}
-		g.recordDelivery(u, 1)
 	}
 	// A subscription starts at a stored header, so its batches leave no gap.
 	if duplicateCount := min(len(rounds), int(g.store.LatestHeight()+2-rounds[0].Header.Height)/2); duplicateCount > 0 {

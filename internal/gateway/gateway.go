@@ -31,9 +31,10 @@ import (
 // Options configure Run. The zero value is the production gateway.
 type Options struct {
 	// CheckpointFile is a checkpoint of the client SDK, which is only read. An empty store starts
-	// at its successor instead of genesis, and no round may contradict it. The default is the home's.
+	// at its round instead of genesis, and no round may contradict it. The default is the home's.
 	CheckpointFile string
-	// TrustExpiredCheckpoint lets the gateway extend a genesis file, checkpoint or stored chain of any age.
+	// TrustExpiredCheckpoint lets the gateway extend a genesis file, checkpoint or stored chain of any age,
+	// until it has stored a round within the age limit.
 	TrustExpiredCheckpoint bool
 	// Logger defaults to text on standard error.
 	Logger *slog.Logger
@@ -49,7 +50,7 @@ type gateway struct {
 	genesis *chain.Genesis
 	// checkpoint is nil without Options.CheckpointFile.
 	checkpoint       *client.Checkpoint
-	isExpiredTrusted bool
+	isExpiredTrusted atomic.Bool
 	store            *store.Store
 	now              func() time.Time
 	logger           *slog.Logger
@@ -78,7 +79,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	g := &gateway{genesis: h.Genesis, now: options.Now, logger: options.Logger, historyChanged: wakeup.New()}
 	g.repairWarning.Interval, g.storeWarning.Interval = warningInterval, warningInterval
 	g.expiryWarning.Interval = warningInterval
-	g.isExpiredTrusted = options.TrustExpiredCheckpoint
+	g.isExpiredTrusted.Store(options.TrustExpiredCheckpoint)
 	g.lastDelivery.Store(new(delivery))
 	if g.now == nil {
 		g.now = time.Now
@@ -141,7 +142,7 @@ func (g *gateway) serve(ctx context.Context, config *home.Config, wrapHandler fu
 		group.Go(func() error { g.monitorUpstream(ctx, u); return nil })
 	}
 	for _, task := range []func(context.Context){
-		g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.fillHistory, g.backfillHandovers,
+		g.recoverFromUpstreams, g.logProgress, g.followTranscripts, g.fillHistory, g.backfillHandovers, g.followPendingCommittee,
 	} {
 		group.Go(func() error { task(ctx); return nil })
 	}

@@ -264,7 +264,8 @@ func TestStartsAfterACheckpoint(t *testing.T) {
 	network.AddRounds(1)
 	validator.Sync(t)
 	gateway.start().requireHistory(checkpointRound + 1)
-	gateway.waitForResponse(fmt.Sprint("/v1/rounds/", checkpointRound), http.StatusGone, "pruned")
+	gateway.waitForRounds(checkpointRound, checkpointRound)
+	gateway.waitForResponse(fmt.Sprint("/v1/rounds/", checkpointRound-1), http.StatusGone, "pruned")
 
 	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 100})
 	validator.Sync(t)

@@ -157,13 +157,22 @@ func (g *gateway) probeTranscripts(ctx context.Context, missing []*chain.Header)
 
 // findMissingTranscripts returns, in increasing order, the readable headers that lack a transcript within retention.
 func (g *gateway) findMissingTranscripts(lowHeight, highHeight uint64) (headers []*chain.Header) {
-	for height := max(lowHeight, g.store.FirstHeight()); height <= highHeight; height += 2 {
+	for height := max(lowHeight, g.getFirstTranscriptHeight()); height <= highHeight; height += 2 {
 		round, err := g.store.RoundAtHeight(height)
 		if err == nil && round.Header.Round >= g.store.FirstRetainedRound() && !g.store.HasTranscript(round.Header.Round) {
 			headers = append(headers, new(round.Header))
 		}
 	}
 	return headers
+}
+
+// getFirstTranscriptHeight excludes the checkpoint's own round, whose audit would need a parent that the store lacks.
+func (g *gateway) getFirstTranscriptHeight() uint64 {
+	height := g.store.FirstHeight()
+	if height > 2 && g.checkpoint != nil && height == g.checkpoint.Header.Height {
+		return height + 2
+	}
+	return height
 }
 
 // fetchTranscripts returns the headers whose transcripts it could not store. The client verifies

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -19,6 +20,9 @@ const (
 	// An upstream is inspected every monitorInterval, and after a failure, but at most every minMonitorInterval.
 	monitorInterval    = 10 * time.Second
 	minMonitorInterval = time.Second
+	// A report is recent for two inspections. Each relay adds up to one, and maxRelayedAge ends a cycle of gateways.
+	maxRecentAge  = 2 * monitorInterval
+	maxRelayedAge = 8 * monitorInterval
 	// overdueDelay after its sample time, a round is overdue.
 	overdueDelay = 3 * time.Second
 )
@@ -29,6 +33,11 @@ type statusReport struct {
 	receivedAt time.Time
 }
 
+// getConnectionsAge returns the time since a validator reported the connections.
+func (r *statusReport) getConnectionsAge() time.Duration {
+	return time.Since(r.receivedAt) + time.Duration(r.ConnectionsAgeMs)*time.Millisecond
+}
+
 // monitorUpstream collects what no stream carries: forks, evidence, and who is connected.
 func (g *gateway) monitorUpstream(ctx context.Context, u *upstream) {
 	for ctxtime.Sleep(ctx, minMonitorInterval) {
@@ -37,9 +46,7 @@ func (g *gateway) monitorUpstream(ctx context.Context, u *upstream) {
 		u.isUnreachable.Store(err != nil)
 		if err == nil {
 			u.report.Store(&statusReport{status, time.Now()})
-			if len(g.store.Forks()) == 0 {
-				_ = ingest.CompareChains(ctx, u.source, g.store, status) // The store logs a fork.
-			}
+			_ = ingest.CompareChains(ctx, u.source, g.store, status) // The store logs a fork.
 			g.collectEvidence(ctx, u)
 		}
 		select {
@@ -96,12 +103,14 @@ func (g *gateway) describeNode() api.Description {
 	description := api.Description{Release: version.GetRelease()}
 	latest := g.store.LatestHeader()
 	overdue := g.now().Sub(time.UnixMilli(g.genesis.SampleTimeMs(latest.Round + 1)))
-	best := g.findBestReport(latest.NextCommitteeHash, min(overdue, 2*monitorInterval))
+	best := cmp.Or(g.findBestReport(latest.NextCommitteeHash, min(overdue, maxRecentAge)),
+		g.findBestReport(latest.NextCommitteeHash, min(overdue, maxRelayedAge)))
 	committee, err := g.store.Committee(latest.NextCommitteeHash)
 	if overdue < overdueDelay || best == nil || err != nil || len(best.Members) != len(committee.Members) {
 		return description
 	}
 
+	description.PeersAge = best.getConnectionsAge()
 	description.Peers = make(map[chain.MemberKey]api.Peer, len(best.Members))
 	for index, member := range best.Members {
 		isConnected := member.Connection == schema.ConnectionConnected || member.Connection == schema.ConnectionSelf
@@ -115,7 +124,8 @@ func (g *gateway) findBestReport(committeeHash chain.Hash, maxAge time.Duration)
 	var best *statusReport
 	for _, u := range g.upstreams {
 		report := u.report.Load()
-		isCurrent := report != nil && report.CommitteeHash == committeeHash && time.Since(report.receivedAt) < maxAge
+		isCurrent := report != nil && report.CommitteeHash == committeeHash &&
+			time.Since(report.receivedAt) < maxRecentAge && report.getConnectionsAge() < maxAge
 		if isCurrent && report.ConnectedWeight > 0 && (best == nil || report.ConnectedWeight > best.ConnectedWeight) {
 			best = report
 		}

@@ -71,7 +71,7 @@ func (g *gateway) waitForClaimedRounds(ctx context.Context) []*client.Status {
 	return statuses
 }
 
-// pollStatuses returns the statuses that arrive within statusTimeout.
+// pollStatuses returns the statuses that arrive within statusTimeout, and the last ones of slower upstreams.
 func (g *gateway) pollStatuses(ctx context.Context) (statuses []*client.Status) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -79,7 +79,11 @@ func (g *gateway) pollStatuses(ctx context.Context) (statuses []*client.Status) 
 	var mutex sync.Mutex
 	for _, u := range g.upstreams {
 		requests.Go(func() {
-			if status, err := u.getClient().GetStatus(ctx); err == nil {
+			status, err := u.getClient().GetStatus(ctx)
+			if report := u.report.Load(); err != nil && report != nil && !u.isUnreachable.Load() {
+				status, err = report.Status, nil
+			}
+			if err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses = append(statuses, status)
