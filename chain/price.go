@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 )
 
 // Price is the wire code of a positive decimal of 8 significant digits from 1e-18 to 1e18. Codes
@@ -159,8 +160,17 @@ func (p Price) MarshalJSON() ([]byte, error) {
 	return []byte(`"` + p.String() + `"`), nil
 }
 
-// UnmarshalText parses a decimal string. A JSON null leaves the zero value, NoPrice.
-func (p *Price) UnmarshalText(text []byte) (err error) {
-	*p, err = ParsePrice(string(text))
-	return err
+// UnmarshalText parses a decimal string. It never rounds, because other readers of a verified document
+// would see a value that was not certified. A JSON null leaves the zero value, NoPrice.
+func (p *Price) UnmarshalText(text []byte) error {
+	price, err := ParsePrice(string(text))
+	if err != nil {
+		return err
+	}
+	mantissa, _, _ := strings.Cut(strings.ToLower(string(text)), "e")
+	if digits := strings.Trim(mantissa, "0."); len(digits)-strings.Count(digits, ".") > significantDigits {
+		return fmt.Errorf("price %.40q has more than %d significant digits", text, significantDigits)
+	}
+	*p = price
+	return nil
 }
