@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -43,22 +44,30 @@ func newAverageCommand() *cobra.Command {
 				from.Time = to.Add(-window)
 			}
 			var average *chain.Average
+			var latest *client.Snapshot
 			err := reader.runWithClient(func(oracle *client.Client) (err error) {
-				if hasFrom || hasTo {
-					average, err = oracle.GetAverage(command.Context(), args[0], from.Time, to.Time)
-				} else {
-					average, err = oracle.GetRecentAverage(command.Context(), args[0], window)
+				if !hasFrom && !hasTo {
+					if latest, err = readLatestRoundOfAnyAge(command.Context(), oracle); err != nil {
+						return err
+					}
+					to.Time = time.UnixMilli(latest.Header.TimestampMs)
+					from.Time = to.Add(-window)
 				}
+				average, err = oracle.GetAverage(command.Context(), args[0], from.Time, to.Time)
 				return err
 			})
+			err = recheckAge(latest, err)
 			if incomplete, ok := errors.AsType[*client.GapError](err); ok {
 				average = incomplete.Average
+			}
+			if errors.Is(err, client.ErrFork) {
+				average = nil
 			}
 			if isJSON {
 				return printJSON(command.OutOrStdout(), averageOutput{average, newReadError(err)}, err)
 			}
 			if average != nil {
-				printAverage(command.OutOrStdout(), average)
+				printAverage(command.OutOrStdout(), average, errors.Is(err, client.ErrStale))
 			}
 			return err
 		},
@@ -71,10 +80,21 @@ func newAverageCommand() *cobra.Command {
 	return command
 }
 
-func printAverage(output io.Writer, average *chain.Average) {
+func readLatestRoundOfAnyAge(ctx context.Context, oracle *client.Client) (*client.Snapshot, error) {
+	latest, err := oracle.GetLatestRound(ctx)
+	if stale, ok := errors.AsType[*client.StaleError](err); ok {
+		return stale.Snapshot, nil
+	}
+	return latest, err
+}
+
+func printAverage(output io.Writer, average *chain.Average, isStale bool) {
 	value := chain.NoPrice.String()
 	if average.CoveredMs > 0 {
 		value = fmt.Sprintf("%s  rounds %d to %d", average.Value, average.FirstRound, average.LastRound)
+	}
+	if isStale {
+		value += "  STALE"
 	}
 	fmt.Fprintf(output, "%s %s  %s to %s  covers %s of %s\n",
 		average.Pair, value, formatTimestamp(average.FromMs), formatTimestamp(average.ToMs),

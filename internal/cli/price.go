@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -60,6 +61,9 @@ func newPriceCommand() *cobra.Command {
 				}
 				return err
 			})
+			if err == nil && !hasRound && !command.Flags().Changed("at") {
+				err = checkPriceAge(reader.options.Genesis, price)
+			}
 			output := newPriceOutput(price, err, hasRound)
 			if isJSON {
 				return printJSON(command.OutOrStdout(), output, err)
@@ -79,6 +83,15 @@ func newPriceCommand() *cobra.Command {
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, also for an error")
 	command.MarkFlagsMutuallyExclusive("round", "at", "last-priced")
 	return command
+}
+
+// checkPriceAge fails if a latest price has become stale during the checkpoint write.
+func checkPriceAge(genesis *chain.Genesis, price *client.Price) error {
+	nowMs := time.Now().UnixMilli()
+	if !genesis.IsStale(price.TimestampMs, nowMs) {
+		return nil
+	}
+	return &client.StaleError{Round: price.Round, Age: time.Duration(nowMs-price.TimestampMs) * time.Millisecond, Price: price}
 }
 
 func newPriceOutput(price *client.Price, err error, hasRound bool) (output priceOutput) {

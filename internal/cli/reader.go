@@ -15,6 +15,9 @@ import (
 	"github.com/pico-markets/oracle/client"
 )
 
+// checkpointWriteTimeout bounds the delay of a command's output by its last checkpoint write.
+const checkpointWriteTimeout = time.Second
+
 // readerFlags are shared by the commands that read from nodes through the SDK.
 type readerFlags struct {
 	options         client.Options
@@ -77,12 +80,36 @@ func (f *readerFlags) runWithClient(run func(*client.Client) error) (err error) 
 	}
 	err = run(oracle)
 
-	closeErr := oracle.Close()
+	closeErr := f.closeClient(oracle)
 	if closeErr == nil || f.needsCheckpointWrite || errors.Is(closeErr, client.ErrFork) {
 		return errors.Join(err, closeErr)
 	}
 	f.options.OnCheckpointError(closeErr)
 	return err
+}
+
+// closeClient abandons a slow checkpoint write, unless the command exists for that write. The file is replaced atomically.
+func (f *readerFlags) closeClient(oracle *client.Client) error {
+	if f.needsCheckpointWrite {
+		return oracle.Close()
+	}
+	result := make(chan error, 1)
+	go func() { result <- oracle.Close() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(checkpointWriteTimeout):
+		return fmt.Errorf("checkpoint file %s was not written within %s: the disk is slow, or another process holds its lock",
+			f.options.CheckpointFile, checkpointWriteTimeout)
+	}
+}
+
+// recheckAge takes the result of a read from the round latest, which may have become stale during runWithClient.
+func recheckAge(latest *client.Snapshot, readErr error) error {
+	if latest == nil || errors.Is(readErr, client.ErrFork) {
+		return readErr
+	}
+	return errors.Join(latest.CheckAge(), readErr)
 }
 
 // readError is the "error" field of the JSON output of a failed read.

@@ -93,6 +93,7 @@ func TestReadersReportStaleValuesAndOtherNetworks(t *testing.T) {
 	f := newReaderFixture(t, time.Now().Add(-time.Hour))
 	f.requireOutput("price BTC-USD", client.ErrStale, "BTC-USD 100", "STALE")
 	f.requireOutput("price BTC-USD --json", client.ErrStale, `"price":"100"`, `"stale":true,"error":{"code":"stale"`)
+	f.requireOutput("average BTC-USD --window 3s", client.ErrStale, "rounds 4 to 4 STALE")
 	f.requireOutput("watch --count 1", nil, "STALE 1/2 pairs priced 3/4 members counted")
 
 	f.genesisFile = newReaderFixture(t, time.Now()).genesisFile
