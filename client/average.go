@@ -31,11 +31,11 @@ func (c *Client) GetAverage(ctx context.Context, pair string, from, to time.Time
 
 	window := averageWindow{pair, from.UnixMilli(), to.UnixMilli()}
 	averager := chain.NewAverager(c.genesis, pair, window.fromMs, window.toMs)
-	var last *chain.Header
+	var last pairResult
 	isListed := false
 	for !averager.IsComplete() {
 		results, err := readHistory(ctx, c, bulkRead, func(ctx context.Context, e *endpoint) ([]pairResult, error) {
-			return c.fetchWindowPart(ctx, e, window, last)
+			return c.fetchWindowPart(ctx, e, window, last.header)
 		})
 		if err != nil {
 			return nil, err
@@ -44,7 +44,7 @@ func (c *Client) GetAverage(ctx context.Context, pair string, from, to time.Time
 			isListedInRound := result.committee.FindPair(pair) >= 0
 			averager.AddRound(result.header, result.result.Price, isListedInRound)
 			isListed = isListed || isListedInRound
-			last = result.header
+			last = result
 		}
 	}
 
@@ -53,13 +53,14 @@ func (c *Client) GetAverage(ctx context.Context, pair string, from, to time.Time
 		return average, nil
 	}
 	if !isListed {
-		return nil, fmt.Errorf("%w; %w", &GapError{average}, c.newNotListedError(pair, last.Round))
+		c.findDelisting(ctx, last.committee, last.header.Round, pair)
+		return nil, fmt.Errorf("%w; %w", &GapError{average}, c.newNotListedError(pair, last.header.Round))
 	}
 	return nil, &GapError{average}
 }
 
 // GetRecentAverage is GetAverage over the window that ends at the latest round's timestamp. It fails
-// with a *StaleError if that round is stale.
+// with a *StaleError if that round is stale when the call returns.
 func (c *Client) GetRecentAverage(ctx context.Context, pair string, window time.Duration) (*chain.Average, error) {
 	if err := c.checkWindow(window); err != nil {
 		return nil, err
@@ -69,7 +70,14 @@ func (c *Client) GetRecentAverage(ctx context.Context, pair string, window time.
 		return nil, err
 	}
 	end := time.UnixMilli(latest.Header.TimestampMs)
-	return c.GetAverage(ctx, pair, end.Add(-window), end)
+	average, err := c.GetAverage(ctx, pair, end.Add(-window), end)
+	if err != nil && !errors.Is(err, ErrIncomplete) {
+		return nil, err
+	}
+	if err := latest.CheckAge(); err != nil {
+		return nil, err
+	}
+	return average, err
 }
 
 func (c *Client) checkWindow(window time.Duration) error {

@@ -33,18 +33,25 @@ type Term struct {
 
 // LoadCheckpoint reads a checkpoint file, and checks that it belongs to genesis and is at most maxAge old at now.
 func LoadCheckpoint(path string, genesis *chain.Genesis, maxAge time.Duration, now time.Time) (*Checkpoint, error) {
-	checkpoint, err := readCheckpoint(path, genesis)
+	stored, err := readCheckpoint(path, genesis)
 	if err != nil {
 		return nil, err
 	}
+	checkpoint := &stored.Checkpoint
 	if err := CheckRootAge(genesis, &checkpoint.Header, maxAge, now); err != nil {
 		return nil, fmt.Errorf("checkpoint file %s: %w", path, err)
 	}
 	return checkpoint, nil
 }
 
-func readCheckpoint(path string, genesis *chain.Genesis) (*Checkpoint, error) {
-	checkpoint := new(Checkpoint)
+// storedCheckpoint has pending state if the TypeScript SDK has exported it.
+type storedCheckpoint struct {
+	Checkpoint
+	Pending pendingState `json:"pending"`
+}
+
+func readCheckpoint(path string, genesis *chain.Genesis) (*storedCheckpoint, error) {
+	checkpoint := new(storedCheckpoint)
 	if err := jsonfile.Read(path, checkpoint); err != nil {
 		return nil, fmt.Errorf("read checkpoint file: %w", err)
 	}
@@ -87,6 +94,23 @@ func (c *Checkpoint) validate(genesis *chain.Genesis) error {
 			return fmt.Errorf("terms[%d].first_round %d is out of order", index+1, term.FirstRound)
 		}
 	}
+	if expected := c.findTerm(c.Header.Round).CommitteeHash; c.Header.Round > 0 && c.Header.CommitteeHash != expected {
+		return fmt.Errorf("header.committee_hash is %s, terms has %s in that round", c.Header.CommitteeHash, expected)
+	}
+	if c.Header.CommitteeHash == genesis.Committee.Hash() {
+		return checkStoredCertificate(genesis, genesis.Committee, c.getCertifiedHeader())
+	}
+	return nil
+}
+
+// checkStoredCertificate detects damage to a header from a file. Format 1 has no certificate.
+func checkStoredCertificate(genesis *chain.Genesis, committee *chain.Committee, header *chain.CertifiedHeader) error {
+	if len(header.Certificate.Signers) == 0 {
+		return nil
+	}
+	if err := header.Verify(genesis.NetworkID(), committee, &header.Certificate); err != nil {
+		return fmt.Errorf("the file is damaged, replace it with a trusted copy: %w", err)
+	}
 	return nil
 }
 
@@ -113,7 +137,7 @@ func (c *Checkpoint) checkTimestamp(genesis *chain.Genesis, header *chain.Header
 		return nil
 	}
 	endMs := genesis.SampleTimeMs(c.Terms[nextIndex].FirstRound)
-	if header.TimestampMs > endMs+genesis.MaxPriceAgeMs() {
+	if header.TimestampMs >= endMs {
 		return fmt.Errorf("round %d has the timestamp %s, but its committee retired at %s",
 			header.Round, formatTime(header.TimestampMs), formatTime(endMs))
 	}

@@ -45,12 +45,14 @@ func TestRetiredKeysCannotCertifyLaterRounds(t *testing.T) {
 		_, err = newClient(t, network, client.Options{}, url).GetLatestRound(ctx)
 		require.NoError(t, err, "while the genesis file is recent, its keys are trusted")
 
-		oracle := newClient(t, network, client.Options{CheckpointFile: path}, url)
+		oracle := newClient(t, network, newOptionsWithCheckpoint(t, network), url)
 		_, err = oracle.GetPriceAt(ctx, "BTC-USD", 5)
 		require.ErrorIs(t, err, client.ErrUnverifiable)
 		require.Equal(t, network.Rounds[6].Header, oracle.Checkpoint().Header)
 	}
-	_, err = newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, staying).URL).GetLatestRound(ctx)
+	// A round outside its committee's term proves no fork by itself.
+	url := startRoundsNode(t, network, "/v1/rounds/latest", staying.Rounds[9])
+	_, err = newClient(t, network, client.Options{CheckpointFile: path}, url).GetLatestRound(ctx)
 	require.ErrorContains(t, err, "not active")
 	require.NotErrorIs(t, err, client.ErrFork)
 }

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,6 +22,8 @@ const (
 	forkFormatVersion = 1
 	lockTimeout       = 10 * time.Second
 	lockRetryInterval = 2 * time.Millisecond
+	// forkReserveBytes holds a forkRecord of the largest committee.
+	forkReserveBytes = 16 << 10
 )
 
 // PrepareDefaultCheckpointFile returns the path at which the current user keeps the checkpoint of
@@ -71,7 +75,7 @@ func (f checkpointFile) checkWritable() error {
 }
 
 // load returns nil for each file that does not exist.
-func (f checkpointFile) load() (*Checkpoint, *ForkError, error) {
+func (f checkpointFile) load() (*storedCheckpoint, *ForkError, error) {
 	if f.path == "" {
 		return nil, nil, nil
 	}
@@ -92,30 +96,32 @@ func (f checkpointFile) load() (*Checkpoint, *ForkError, error) {
 	return checkpoint, &ForkError{chain.CertifiedHeader(record.Trusted), record.Conflicting, f.getForkPath()}, nil
 }
 
-// save writes checkpoint, unless another process has stored a newer one, or a contradicting one, which it returns.
-func (f checkpointFile) save(ctx context.Context, checkpoint *Checkpoint) (contradicting *Checkpoint, err error) {
+// acquireLock excludes the writes of other processes until the caller closes the lock.
+func (f checkpointFile) acquireLock(ctx context.Context) (*flock.Flock, error) {
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	lock := flock.New(f.path + ".lock")
 	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
 		return nil, fmt.Errorf("lock checkpoint file %s: %w", f.path, err)
 	}
-	defer lock.Close()
-	switch stored, err := readCheckpoint(f.path, f.genesis); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return nil, err
-	case chain.CheckSameChain(&stored.Header, &checkpoint.Header) != nil:
-		return stored, nil
-	case stored.Header.Round >= checkpoint.Header.Round:
-		return nil, nil
-	case stored.CheckHeader(&checkpoint.Header) != nil:
-		return nil, newUnverifiableError("checkpoint file %s: %w", f.path, stored.CheckHeader(&checkpoint.Header))
-	}
+	return lock, nil
+}
+
+// save requires the lock. It also allocates the space that saveFork needs on a full disk.
+func (f checkpointFile) save(checkpoint *Checkpoint) error {
 	if err := jsonfile.Write(f.path, checkpoint, 0o644); err != nil {
-		return nil, fmt.Errorf("write checkpoint file: %w", err)
+		return fmt.Errorf("write checkpoint file: %w", err)
 	}
-	return nil, nil
+	if info, err := os.Stat(f.getReservePath()); err == nil && info.Size() == forkReserveBytes {
+		return nil
+	}
+	return os.WriteFile(f.getReservePath(), padRecord(nil), 0o644) //nolint:gosec // The proof of a fork is public.
+}
+
+func (f checkpointFile) getReservePath() string { return f.path + ".reserve" }
+
+func padRecord(data []byte) []byte {
+	return append(data, bytes.Repeat([]byte(" "), max(0, forkReserveBytes-len(data)))...)
 }
 
 // saveFork keeps an earlier proof, and sets fork.File if it has written this one.
@@ -124,9 +130,37 @@ func (f checkpointFile) saveFork(fork *ForkError) error {
 		return nil
 	}
 	record := forkRecord{forkFormatVersion, trustedHeader(fork.Trusted), fork.Conflicting}
-	if err := jsonfile.Create(f.getForkPath(), record, 0o644); err != nil {
+	err := jsonfile.Create(f.getForkPath(), record, 0o644)
+	if _, statErr := os.Stat(f.getForkPath()); err != nil && statErr != nil && f.saveForkInReserve(record) == nil {
+		err = nil
+	}
+	if err != nil {
 		return fmt.Errorf("write fork file: %w", err)
 	}
 	fork.File = f.getForkPath()
+	// The proof replaces the pending checks, which would repeat the alarm after the operators have chosen a branch.
+	_ = os.Remove(f.getPendingPath())
 	return nil
+}
+
+// saveForkInReserve overwrites the reserve in place and renames it, which needs no free block or inode.
+func (f checkpointFile) saveForkInReserve(record forkRecord) error {
+	data, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	reserve, err := os.OpenFile(f.getReservePath(), os.O_WRONLY|os.O_SYNC, 0)
+	if err != nil {
+		return err
+	}
+	// A copy-on-write file system can refuse the write. An unreadable fork file still stops the next process.
+	_, err = reserve.Write(padRecord(data))
+	if err := errors.Join(err, reserve.Close(), os.Rename(f.getReservePath(), f.getForkPath())); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(f.path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

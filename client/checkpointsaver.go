@@ -3,9 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
+	"reflect"
 	"sync"
 	"time"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 // checkpointSaveInterval spaces the writes other than those of a handover, and the retries of a failed one.
@@ -19,9 +23,10 @@ type checkpointSaver struct {
 	onError func(error)
 
 	// mutex guards the fields below, and is not held during a write.
-	mutex     sync.Mutex
-	saved     *Checkpoint
-	isWriting bool
+	mutex        sync.Mutex
+	saved        *Checkpoint
+	savedPending pendingState
+	isWriting    bool
 	// These describe the last write that was started. termCount is 0 while no file exists.
 	startedAt time.Time
 	termCount int
@@ -31,7 +36,7 @@ func newCheckpointSaver(trust *trustStore, tasks *backgroundTasks, onError func(
 	if onError == nil {
 		onError = func(err error) { slog.Warn("cannot save the oracle checkpoint, reads continue", "error", err) }
 	}
-	s := &checkpointSaver{trust: trust, tasks: tasks, onError: onError, saved: trust.current.Load()}
+	s := &checkpointSaver{trust: trust, tasks: tasks, onError: onError, saved: trust.current.Load(), savedPending: trust.exportPending()}
 	switch {
 	case s.saved.Header.Round > 0:
 		s.termCount = len(s.saved.Terms)
@@ -81,26 +86,65 @@ func (s *checkpointSaver) beginWrite() (isDue, hasNewTerm bool) {
 	return true, hasNewTerm
 }
 
-// save writes the current checkpoint, unless it is saved or a fork has stopped the client.
+// save writes the current checkpoint and the pending state, unless they are saved or a fork has stopped the client.
 func (s *checkpointSaver) save(ctx context.Context) error {
+	t := s.trust
+	current, pending := t.current.Load(), t.exportPending()
 	s.mutex.Lock()
 	saved := s.saved
+	isSaved := current == saved && reflect.DeepEqual(pending, s.savedPending)
 	s.mutex.Unlock()
-	current := s.trust.current.Load()
-	if s.trust.file.path == "" || current == saved || s.trust.fork.Load() != nil {
+	if t.file.path == "" || isSaved || t.fork.Load() != nil {
 		return nil
 	}
 
-	contradicting, err := s.trust.file.save(ctx, current)
+	lock, err := t.file.acquireLock(ctx)
 	if err != nil {
 		return err
 	}
-	if contradicting != nil {
-		return s.trust.recordContradiction(contradicting.getCertifiedHeader(), current.getCertifiedHeader())
+	defer lock.Close()
+	isNewer, err := s.compareStored(current, saved)
+	if err != nil {
+		return err
+	}
+	// The checks come first, because the new checkpoint may be on another branch than their headers.
+	err = t.file.updatePending(func(stored pendingState) pendingState {
+		t.importPending(stored, t.file.getPendingPath())
+		pending = t.exportPending()
+		return pending
+	})
+	if err == nil && isNewer {
+		err = t.file.save(current)
+	}
+	if err != nil {
+		return err
 	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.saved = current
+	s.saved, s.savedPending = current, pending
 	return nil
+}
+
+// compareStored reports whether current is newer than the file, which another process may have replaced since saved was written.
+func (s *checkpointSaver) compareStored(current, saved *Checkpoint) (isNewer bool, err error) {
+	t := s.trust
+	stored, err := readCheckpoint(t.file.path, t.genesis)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return true, nil
+	case err != nil:
+		return false, err
+	case chain.CheckSameChain(&stored.Header, &current.Header) != nil:
+		t.addStoredHeader(stored.getCertifiedHeader())
+		return false, t.recordContradiction(stored.getCertifiedHeader(), current.getCertifiedHeader())
+	case stored.Header.Round >= current.Header.Round:
+		return false, nil
+	case stored.Header.Round > saved.Header.Round && current.Header.CheckParent(&stored.Header) != nil:
+		t.addStoredHeader(stored.getCertifiedHeader())
+	}
+	if err := stored.CheckHeader(&current.Header); err != nil {
+		return false, newUnverifiableError("checkpoint file %s: %w", t.file.path, err)
+	}
+	return true, nil
 }

@@ -26,9 +26,9 @@ const (
 const (
 	// maxConcurrentReads bounds the reads other than that of the latest round. Further ones wait.
 	maxConcurrentReads = 32
-	// maxReadConnections adds the read of the latest round, a probe, the poll of the views and one check of each
-	// kind. With fewer, slow history would keep the latest round waiting for a connection.
-	maxReadConnections = maxConcurrentReads + 3 + int(checkKindCount)
+	// maxReadConnections adds the read of the latest round, a probe, the poll of the views, a search for
+	// delistings and one check of each kind. With fewer, slow history would keep the latest round waiting for a connection.
+	maxReadConnections = maxConcurrentReads + 4 + int(checkKindCount)
 	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
 	maxConcurrentConnects = 512
 )
@@ -79,6 +79,7 @@ type Client struct {
 	roundReads sharedReads[uint64, *Snapshot]
 	lastPrices lastPriceCache
 	delistings delistingCache
+	views      viewSet
 	// hasLatestReadFailed describes the last read of the latest round.
 	hasLatestReadFailed atomic.Bool
 	// refreshedAt is when a read of history last tried to advance the checkpoint.
@@ -124,6 +125,7 @@ func New(options Options) (*Client, error) {
 		readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects),
 	}
 	c.lastPrices.entries = map[string]lastPriceEntry{}
+	c.delistings.answeredHashes = map[*endpoint]chain.Hash{}
 
 	streamClient := options.HTTPClient
 	if streamClient == nil {

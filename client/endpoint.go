@@ -37,6 +37,10 @@ type endpoint struct {
 	streamedRound atomic.Uint64
 	// matchedHeight is that of the last trusted header whose branch check the endpoint has passed.
 	matchedHeight atomic.Uint64
+	// suppliedHeight is that of the last header with which the endpoint has advanced the checkpoint.
+	suppliedHeight atomic.Uint64
+	// hasAwaitedChecks is set once a read has waited for the postponed checks of an earlier process.
+	hasAwaitedChecks atomic.Bool
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
 	committeeReads sharedReads[chain.Hash, *chain.Committee]
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]

@@ -71,7 +71,7 @@ func (e *StaleError) Error() string {
 	if e.Age < 0 {
 		return fmt.Sprintf("round %d lies %s in the future: %s, so the age of its prices is unknown", e.Round, -e.Age, ErrFuture)
 	}
-	return fmt.Sprintf("round %d is stale: its timestamp is %s old", e.Round, e.Age)
+	return fmt.Sprintf("round %d is stale: its prices are %s old", e.Round, e.Age)
 }
 
 // Unwrap returns ErrStale.

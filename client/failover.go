@@ -121,7 +121,7 @@ func (f *failover[T]) run(ctx context.Context) (T, error) {
 			if err := f.recordFailure(ctx, result); err != nil {
 				return zero, err
 			}
-			if f.kind == latestRead && !result.needsMoreTime {
+			if f.kind == latestRead && !result.needsMoreTime || f.kind == smallRead && errors.Is(result.err, ErrNotPublished) {
 				attempts.Go(func() { f.pollEndpoint(ctx, result.plannedAttempt, results) })
 			}
 		case <-time.After(f.computeHedgeDelay()):
@@ -131,7 +131,7 @@ func (f *failover[T]) run(ctx context.Context) (T, error) {
 }
 
 // pollEndpoint repeats a failed attempt after each HedgeDelay, and sends only a success, so it never prolongs the read.
-// Later callers join the read, and a hung endpoint would otherwise hide the end of a halt from them until its timeout.
+// Later callers join the read, and a hung endpoint would otherwise hide a new round from them until its timeout.
 func (f *failover[T]) pollEndpoint(ctx context.Context, planned plannedAttempt, results chan<- attemptResult[T]) {
 	for ctxtime.Sleep(ctx, f.client.options.HedgeDelay) {
 		result := f.runAttempt(ctx, planned)

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -31,7 +32,10 @@ func startNode(t testing.TB, network *apitest.Network) *apitest.Node {
 }
 
 func newClient(t testing.TB, network *apitest.Network, options client.Options, endpoints ...string) *client.Client {
-	options.Genesis, options.Now, options.Endpoints = network.Genesis, network.Now, endpoints
+	options.Genesis, options.Endpoints = network.Genesis, endpoints
+	if options.Now == nil {
+		options.Now = network.Now
+	}
 	oracle, err := client.New(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, oracle.Close()) })
@@ -87,7 +91,7 @@ func startRoundsNode(t *testing.T, network *apitest.Network, prefix string, roun
 	)
 }
 
-func writeRounds(w http.ResponseWriter, rounds ...*chain.Round) {
+func writeRounds(w io.Writer, rounds ...*chain.Round) {
 	for _, round := range rounds {
 		_, _ = w.Write(schema.AppendFrame(nil, schema.FrameRound, round.Encode()))
 	}

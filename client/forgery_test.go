@@ -2,9 +2,12 @@ package client_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"net/http"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -236,4 +239,22 @@ func TestEvidenceIsVerifiedAndFiltered(t *testing.T) {
 	invented := network.NewCommittee(0, 5, chaintest.NewPairs(1)).Hash()
 	_, err = readEvidence(func(evidence *chain.Evidence) { evidence.CommitteeHash = invented })
 	require.ErrorContains(t, err, "never been active")
+}
+
+func TestVerifyRoundJSONRejectsAmbiguousDocuments(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(network))
+	data, err := json.Marshal(schema.NewRound(network.Rounds[1], network.Genesis.Committee.Pairs))
+	require.NoError(t, err)
+	_, err = oracle.VerifyRoundJSON(t.Context(), append([]byte(`{"later_field":1,`), data[1:]...))
+	require.NoError(t, err)
+
+	price := network.Rounds[1].Results[0].Price.String()
+	for _, replacement := range []string{
+		`"price":"1","price":"` + price, `"price":"1","Price":"` + price, `"price":"1","pric\u0045":"` + price, `"price":"` + price + "001",
+	} {
+		_, err := oracle.VerifyRoundJSON(t.Context(), []byte(strings.Replace(string(data), `"price":"`+price, replacement, 1)))
+		assert.ErrorIs(t, err, client.ErrUnverifiable, replacement)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,8 +44,13 @@ func requireFork(t *testing.T, network *apitest.Network, err error) client.ForkE
 
 func TestCheckpointDetectsEveryOtherBranch(t *testing.T) {
 	t.Parallel()
+	// In real time, a pause of the process could let the hedge overtake the branch check.
+	synctest.Test(t, checkEveryOtherBranch)
+}
+
+func checkEveryOtherBranch(t *testing.T) {
 	network, ctx := newNetwork(10), newContext(t)
-	honest := startNode(t, network).URL
+	honest := newMemoryHost(network)
 	for name, branch := range map[string]*apitest.Network{
 		"later round at a lower height": newBranch(12),
 		"same round and height":         newBranch(4, 5, 6, 7, 8, 9, 10),
@@ -52,7 +58,7 @@ func TestCheckpointDetectsEveryOtherBranch(t *testing.T) {
 		"outgrown":                      newBranch(4, 5, 6, 7, 8, 9, 10, 11, 12, 13),
 		"outgrown after a gap":          newBranch(4, 5, 6, 7, 8, 9, 11, 12, 13, 14),
 	} {
-		url := startNode(t, branch).URL
+		host := newMemoryHost(branch)
 		for _, read := range []func(*client.Client) error{
 			func(c *client.Client) error { _, err := c.GetPrice(ctx, "BTC-USD"); return err },
 			func(c *client.Client) error { _, err := c.GetRound(ctx, branch.Tip.Header.Round); return err },
@@ -60,12 +66,12 @@ func TestCheckpointDetectsEveryOtherBranch(t *testing.T) {
 			func(c *client.Client) error { _, err := c.Subscribe(ctx, 0).Next(ctx); return err },
 		} {
 			options := client.Options{CheckpointFile: filepath.Join(t.TempDir(), "checkpoint.json")}
-			_, err := newClient(t, network, options, honest).GetLatestRound(ctx)
+			_, err := newMemoryClient(t, network, options, honest).GetLatestRound(ctx)
 			require.NoError(t, err)
 			before, err := os.ReadFile(options.CheckpointFile)
 			require.NoError(t, err)
 
-			oracle := newClient(t, network, options, url, honest)
+			oracle := newMemoryClient(t, network, options, host, honest)
 			fork := requireFork(t, network, read(oracle))
 			require.Equal(t, network.Rounds[10].Header, fork.Trusted.Header, name)
 			require.NoError(t, oracle.Close())
@@ -73,10 +79,10 @@ func TestCheckpointDetectsEveryOtherBranch(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, before, after, name)
 
-			_, err = newClient(t, network, options, honest).GetLatestRound(ctx)
+			_, err = newMemoryClient(t, network, options, honest).GetLatestRound(ctx)
 			require.Equal(t, fork, requireFork(t, network, err), "the alarm survives a restart")
 			require.NoError(t, os.Remove(fork.File))
-			_, err = newClient(t, network, options, honest).GetLatestRound(ctx)
+			_, err = newMemoryClient(t, network, options, honest).GetLatestRound(ctx)
 			require.NoError(t, err)
 		}
 	}

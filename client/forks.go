@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
@@ -42,82 +43,14 @@ func (v *verifier) shareCheck(ctx context.Context, e *endpoint, kind checkKind, 
 func (v *verifier) runCheck(ctx context.Context, e *endpoint, kind checkKind, check func(context.Context) error) error {
 	var err error
 	done := v.tasks.start(func(ctx context.Context) { err = v.shareCheck(ctx, e, kind, check) })
-	// The other half of the timeout remains for the caller's attempt.
-	if waitForTask(ctx, done, min(maxBackgroundWait, e.timeout/2)) {
+	if waitForTask(ctx, done, computeCheckWait(e)) {
 		return err
 	}
 	return nil
 }
 
-// checkBranch returns an error if e shows another round in place of trusted. A branch that has outgrown
-// the checkpoint's does not contradict it by its newest header alone. A refusal is no error, because a
-// dishonest endpoint could as well send trusted.
-func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
-	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error {
-		err := v.compareRound(ctx, e, trusted)
-		if err == nil {
-			e.matchedHeight.Store(trusted.Height)
-		}
-		return err
-	})
-	if errors.Is(err, ErrUnverifiable) {
-		return err
-	}
-
-	// err cannot show this: the check may still run, or runCheck has joined that of another header.
-	if e.matchedHeight.Load() != trusted.Height {
-		v.postponedChecks.addHeader(trusted)
-	}
-	return nil
-}
-
-// repeatBranchChecks starts the postponed checks that source has not answered. The checkpoint may have
-// advanced along another branch since, and no later check would expose that.
-func (v *verifier) repeatBranchChecks(source proofSource) {
-	e, isOnline := source.(*endpoint)
-	if !isOnline || v.postponedChecks.findUnanswered(e) == nil {
-		return
-	}
-
-	v.tasks.start(func(ctx context.Context) {
-		// The trust store records a fork.
-		_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
-	})
-}
-
-// comparePostponedRounds stops at the first check that e may answer later.
-func (v *verifier) comparePostponedRounds(ctx context.Context, e *endpoint) error {
-	for check := v.postponedChecks.findUnanswered(e); check != nil; check = v.postponedChecks.findUnanswered(e) {
-		err := v.compareRound(ctx, e, check.trusted)
-		if err != nil && !errors.Is(err, ErrUnverifiable) && !errors.Is(err, ErrPruned) {
-			return err
-		}
-		v.postponedChecks.recordAnswer(check, e)
-	}
-	return nil
-}
-
-func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
-	round, err := e.getFirstRoundFrom(ctx, trusted.Round)
-	if err != nil || round.Header.Hash() == trusted.Hash() {
-		return err
-	}
-
-	header := chain.NewCertifiedHeader(round)
-	if chain.CheckSameChain(&trusted.Header, &header.Header) != nil {
-		committee, err := v.followHandovers(ctx, e, &header.Header)
-		if err == nil {
-			err = v.verifyHeader(committee, &header)
-		}
-		if err == nil {
-			// The trust store has evicted trusted since the check was postponed.
-			err = v.trust.recordContradiction(trusted, &header)
-		}
-		// A refused handover or committee must not count as an answer.
-		return err
-	}
-	return newUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, trusted.Round)
-}
+// computeCheckWait leaves half of the timeout for the caller's attempt.
+func computeCheckWait(e *endpoint) time.Duration { return min(maxBackgroundWait, e.timeout/2) }
 
 // findHiddenFork returns the *ForkError behind the unsigned refusal of an endpoint that has seen a
 // fork, if its certificates prove one, and else refusal.
@@ -154,7 +87,7 @@ func (v *verifier) findFork(ctx context.Context, source proofSource, headers ...
 	for _, header := range headers {
 		committee, err := v.findCommittee(ctx, source, &header.Header)
 		if err == nil {
-			err = v.verifyHeader(committee, header)
+			err = v.verifyHeader(source, committee, header)
 		}
 		if errors.Is(err, ErrFork) {
 			return err

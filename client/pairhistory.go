@@ -38,6 +38,8 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 	if err != nil {
 		return nil, err
 	}
+	// A later round can be delisted only if the first is, or if a committee of this range lists the pair.
+	c.findDelisting(ctx, results[0].committee, results[0].header.Round, pair)
 	entries := make([]HistoryEntry, len(results))
 	for index, result := range results {
 		price, reason := c.getPairPrice(pair, result)
@@ -92,7 +94,7 @@ func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair
 		}
 		committee, err := v.findCommittee(ctx, source, &last.Header)
 		if err == nil {
-			err = v.verifyHeader(committee, last)
+			err = v.verifyHeader(source, committee, last)
 		}
 		if err != nil {
 			return nil, err
@@ -103,7 +105,8 @@ func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair
 			if err != nil {
 				return nil, markUnverifiable(err)
 			}
-			results = append(results, pairResult{&round.Header, committee, result})
+			// A pointer into rounds would retain the whole response.
+			results = append(results, pairResult{new(round.Header), committee, result})
 		}
 	}
 	return results, nil
@@ -145,5 +148,11 @@ func verifyPairResult(committee *chain.Committee, pair string, round *schema.Rou
 	if err != nil {
 		return result, err
 	}
-	return result, round.VerifyResult(committee, pair, result, round.Prices[0].MerklePath)
+	if err := round.VerifyResult(committee, pair, result, round.Prices[0].MerklePath); err != nil {
+		return result, err
+	}
+	if name := round.Prices[0].Pair; name != pair {
+		return result, fmt.Errorf("round %d has a result of pair %.50q, expected %s", round.Round, name, pair)
+	}
+	return result, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -21,40 +22,74 @@ type postponedChecks struct {
 type postponedCheck struct {
 	trusted    *chain.CertifiedHeader
 	answeredBy []*endpoint
+	// isConfirmed is set once an endpoint has shown trusted itself.
+	isConfirmed bool
 }
 
-// addHeader evicts only a check that has an answer, so that later failures cannot displace the one that exposes a fork.
-func (p *postponedChecks) addHeader(trusted *chain.CertifiedHeader) {
+func (p *postponedChecks) hasHeader(header *chain.CertifiedHeader) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if slices.ContainsFunc(p.checks, func(check *postponedCheck) bool { return check.trusted.Height == trusted.Height }) {
-		return
-	}
-
-	if len(p.checks) == maxPostponedChecks {
-		index := slices.IndexFunc(p.checks, func(check *postponedCheck) bool { return len(check.answeredBy) > 0 })
-		if index < 0 {
-			return
-		}
-		p.checks = slices.Delete(p.checks, index, index+1)
-	}
-	p.checks = append(p.checks, &postponedCheck{trusted: trusted})
+	return p.findCheck(header) != nil
 }
 
-// findUnanswered returns the oldest check that e has not answered, or nil.
-func (p *postponedChecks) findUnanswered(e *endpoint) *postponedCheck {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (p *postponedChecks) findCheck(header *chain.CertifiedHeader) *postponedCheck {
 	for _, check := range p.checks {
-		if !slices.Contains(check.answeredBy, e) {
+		if check.trusted.Height == header.Height && check.trusted.HeaderHash == header.HeaderHash {
 			return check
 		}
 	}
 	return nil
 }
 
-func (p *postponedChecks) recordAnswer(check *postponedCheck, e *endpoint) {
+// addHeader evicts only a check that has an answer, so that later failures cannot displace the one that exposes a fork.
+// If there is none, it fails, and the checkpoint must stay at trusted.
+func (p *postponedChecks) addHeader(trusted *chain.CertifiedHeader) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	check.answeredBy = append(check.answeredBy, e)
+	if p.findCheck(trusted) != nil {
+		return nil
+	}
+
+	if len(p.checks) == maxPostponedChecks {
+		index := slices.IndexFunc(p.checks, func(check *postponedCheck) bool { return len(check.answeredBy) > 0 })
+		if index < 0 {
+			return fmt.Errorf("%w: the fork checks of round %d and %d earlier rounds are unanswered",
+				ErrUnavailable, trusted.Round, maxPostponedChecks)
+		}
+		p.checks = slices.Delete(p.checks, index, index+1)
+	}
+	p.checks = append(p.checks, &postponedCheck{trusted: trusted})
+	return nil
+}
+
+// listUnanswered returns the headers that e has not answered for, oldest first.
+func (p *postponedChecks) listUnanswered(e *endpoint) []*chain.CertifiedHeader {
+	return p.listHeaders(func(check *postponedCheck) bool { return !slices.Contains(check.answeredBy, e) })
+}
+
+// listUnconfirmed returns the headers that no endpoint has shown. Below minRound any answer suffices, such as "pruned".
+func (p *postponedChecks) listUnconfirmed(minRound uint64) []*chain.CertifiedHeader {
+	return p.listHeaders(func(check *postponedCheck) bool {
+		return !check.isConfirmed && (check.trusted.Round >= minRound || len(check.answeredBy) == 0)
+	})
+}
+
+func (p *postponedChecks) listHeaders(isSelected func(*postponedCheck) bool) (headers []*chain.CertifiedHeader) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, check := range p.checks {
+		if isSelected(check) {
+			headers = append(headers, check.trusted)
+		}
+	}
+	return headers
+}
+
+func (p *postponedChecks) recordAnswer(trusted *chain.CertifiedHeader, e *endpoint, isConfirmed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if check := p.findCheck(trusted); check != nil {
+		check.answeredBy = append(check.answeredBy, e)
+		check.isConfirmed = check.isConfirmed || isConfirmed
+	}
 }

@@ -23,7 +23,7 @@ func (c *Client) GetPrice(ctx context.Context, pair string) (*Price, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.findDelisting(ctx, snapshot, pair)
+	c.findDelisting(ctx, snapshot.Committee, snapshot.Header.Round, pair)
 	return snapshot.GetPrice(pair)
 }
 
@@ -38,7 +38,7 @@ func (c *Client) GetPriceAt(ctx context.Context, pair string, round uint64) (*Pr
 	if err != nil {
 		return nil, err
 	}
-	c.findDelisting(ctx, snapshot, pair)
+	c.findDelisting(ctx, snapshot.Committee, snapshot.Header.Round, pair)
 	return snapshot.GetHistoricalPrice(pair)
 }
 
@@ -100,11 +100,11 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 		return nil, err
 	}
 	if price == nil {
-		c.findDelisting(ctx, latest, pair)
+		c.findDelisting(ctx, latest.Committee, latest.Header.Round, pair)
 		return latest.GetPrice(pair)
 	}
 	price = new(*price)
-	if stale := c.checkAge(price.Round, price.TimestampMs, c.now().UnixMilli()); stale != nil {
+	if stale := c.checkAge(price.Round, price.TimestampMs); stale != nil {
 		stale.Price = price
 		return nil, stale
 	}

@@ -25,7 +25,7 @@ func newRotatedNetwork(t *testing.T) (*apitest.Network, client.Options) {
 }
 
 func saveCheckpoint(t *testing.T, network *apitest.Network, path string) {
-	oracle := newClient(t, network, client.Options{CheckpointFile: path}, startNode(t, network).URL)
+	oracle := newMemoryClient(t, network, client.Options{CheckpointFile: path}, newMemoryHost(network))
 	_, err := oracle.GetLatestRound(newContext(t))
 	require.NoError(t, err)
 	require.NoError(t, oracle.Close())
@@ -63,4 +63,21 @@ func TestLongRetiredKeysCannotBlockHonestHistory(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, read(oracle), name)
 	}
+}
+
+func TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm(t *testing.T) {
+	t.Parallel()
+	network, forged := newNetwork(1), newNetwork(0)
+	nextRound := network.HandOver(4, chaintest.NewPairs(3)).Header.Round + 1
+	network.AddRounds(3)
+	at := getSampleTime(network, nextRound)
+	forged.AddRound(newConstantPrices(chain.MinPrice))
+	successor := forged.AddRound(newConstantPrices(chain.MinPrice))
+	successor.Header.TimestampMs = at.UnixMilli() + 1
+	successor.Certificate = forged.Certify(&successor.Header, chain.Finalize, 3)
+
+	oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(forged), newMemoryHost(network))
+	price, err := oracle.GetPriceAtTime(t.Context(), "BTC-USD", at)
+	require.NoError(t, err)
+	require.Equal(t, nextRound, price.Round)
 }

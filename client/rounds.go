@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
@@ -74,6 +76,7 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 	if newest == nil {
 		return nil, err
 	}
+	c.views.storeSnapshot(newest)
 	return newest, nil
 }
 
@@ -141,7 +144,10 @@ func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) 
 	if snapshot, ok := c.snapshots.Get(round); ok && c.trust.getFork() == nil {
 		return snapshot, nil
 	}
-	return c.roundReads.share(ctx, round, func(ctx context.Context) (*Snapshot, error) {
+	isFinal := func(_ *Snapshot, err error) bool {
+		return !errors.Is(err, ErrNotPublished) && !errors.Is(err, ErrUnavailable)
+	}
+	return c.roundReads.shareOrRepeat(ctx, round, isFinal, func(ctx context.Context) (*Snapshot, error) {
 		snapshots, err := c.GetRounds(ctx, round, 1)
 		if err != nil {
 			return nil, err
@@ -199,6 +205,10 @@ func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, e
 	var decoded schema.Round
 	if err := schema.Decode(bytes.NewReader(data), &decoded, chain.MaxPairs); err != nil {
 		return nil, markUnverifiable(err)
+	}
+	// Another reader of data could take the other value of a key that is repeated, in any case or with escapes.
+	if err := json.Unmarshal(data, new(schema.Round), json.MatchCaseInsensitiveNames(true)); err != nil {
+		return nil, newUnverifiableError("%.300s", err)
 	}
 	return tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
 		return c.verifyDecodedRound(ctx, e, &decoded)

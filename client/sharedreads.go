@@ -23,11 +23,28 @@ type sharedRead[V any] struct {
 }
 
 // share returns the result of the running fetch of key, or starts one.
-func (s *sharedReads[K, V]) share(ctx context.Context, key K, fetch func(context.Context) (V, error)) (value V, err error) {
+func (s *sharedReads[K, V]) share(ctx context.Context, key K, fetch func(context.Context) (V, error)) (V, error) {
+	return s.shareOrRepeat(ctx, key, func(V, error) bool { return true }, fetch)
+}
+
+// shareOrRepeat is share for a result that can become outdated, such as "not published". It takes the result
+// of a fetch that began before the call only if isFinal accepts it.
+func (s *sharedReads[K, V]) shareOrRepeat(
+	ctx context.Context, key K, isFinal func(V, error) bool, fetch func(context.Context) (V, error),
+) (value V, err error) {
 	if err := ctx.Err(); err != nil {
 		return value, err
 	}
-	read := s.join(ctx, key, fetch)
+	read, wasRunning := s.join(ctx, key, fetch)
+	value, err = s.waitForResult(ctx, read)
+	if !wasRunning || ctx.Err() != nil || isFinal(value, err) {
+		return value, err
+	}
+	read, _ = s.join(ctx, key, fetch)
+	return s.waitForResult(ctx, read)
+}
+
+func (s *sharedReads[K, V]) waitForResult(ctx context.Context, read *sharedRead[V]) (value V, err error) {
 	select {
 	case <-read.done:
 		return read.value, read.err
@@ -48,12 +65,12 @@ func (s *sharedReads[K, V]) share(ctx context.Context, key K, fetch func(context
 	return value, errors.Join(ctx.Err(), read.err)
 }
 
-func (s *sharedReads[K, V]) join(ctx context.Context, key K, fetch func(context.Context) (V, error)) *sharedRead[V] {
+func (s *sharedReads[K, V]) join(ctx context.Context, key K, fetch func(context.Context) (V, error)) (_ *sharedRead[V], wasRunning bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if read := s.running[key]; read != nil && read.waiterCount > 0 {
 		read.waiterCount++
-		return read
+		return read, true
 	}
 	if s.running == nil {
 		s.running = map[K]*sharedRead[V]{}
@@ -71,5 +88,5 @@ func (s *sharedReads[K, V]) join(ctx context.Context, key K, fetch func(context.
 		s.mutex.Unlock()
 		close(read.done)
 	}()
-	return read
+	return read, false
 }

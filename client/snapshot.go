@@ -51,7 +51,7 @@ func (s *Snapshot) CheckAge() error {
 	if fork := s.verifier.trust.getFork(); fork != nil {
 		return fork
 	}
-	if stale := s.verifier.checkAge(s.Header.Round, s.TimestampMs(), s.verifier.now().UnixMilli()); stale != nil {
+	if stale := s.verifier.checkAge(s.Header.Round, s.TimestampMs()); stale != nil {
 		stale.Snapshot = s
 		return stale
 	}

@@ -34,6 +34,8 @@ type stream struct {
 	bufferedBytes *semaphore.Weighted
 	lag           lagMonitor
 	returnTime    time.Time
+	// unsent is the last verified batch, until the consumer has it.
+	unsent []*Snapshot
 }
 
 type receivedRound struct {
@@ -71,6 +73,7 @@ func (s *stream) follow(path string) error {
 		cancel(nil)
 		for range s.rounds { //nolint:revive // The channel closes when readRounds returns.
 		}
+		s.sendBatch()
 	}()
 
 	for {
@@ -90,7 +93,7 @@ func (s *stream) follow(path string) error {
 		for len(batch) > 0 {
 			count := slices.IndexFunc(batch, func(round *chain.Round) bool { return round.Header.IsHandover() }) + 1
 			count = cmp.Or(count, len(batch))
-			if err := s.deliverRounds(batch[:count]); err != nil {
+			if err := s.deliverRounds(batch[:count], count < len(batch)); err != nil {
 				return err
 			}
 			batch = batch[count:]
@@ -103,7 +106,7 @@ func (s *stream) follow(path string) error {
 }
 
 // deliverRounds verifies rounds and passes them to the consumer. An error ends the stream.
-func (s *stream) deliverRounds(rounds []*chain.Round) error {
+func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	c, e := s.client, s.endpoint
 	start := time.Now()
 	snapshots, err := runWithTimeout(
@@ -129,10 +132,12 @@ func (s *stream) deliverRounds(rounds []*chain.Round) error {
 		c.pool.recordSuccess(e)
 	}
 
-	select {
-	case s.batches <- snapshots:
-	case <-s.ctx.Done():
-		return s.ctx.Err()
+	s.unsent = snapshots
+	if isSuperseded := s.skipsBacklog && (hasSuccessor || len(s.rounds) > 0); !isSuperseded {
+		s.sendBatch()
+	}
+	if err := s.ctx.Err(); err != nil {
+		return err
 	}
 	c.advanceCheckpoint(s.ctx, e, last)
 	c.saver.saveIfDue(s.ctx)
@@ -145,6 +150,17 @@ func (s *stream) deliverRounds(rounds []*chain.Round) error {
 		return errLagging
 	}
 	return nil
+}
+
+func (s *stream) sendBatch() {
+	if s.unsent == nil {
+		return
+	}
+	select {
+	case s.batches <- s.unsent:
+	case <-s.ctx.Done():
+	}
+	s.unsent = nil
 }
 
 func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {

@@ -166,7 +166,14 @@ func TestSubscribeAfterTrustsOnlyItsParent(t *testing.T) {
 	network.AddRounds(1)
 	fork.AddRounds(9)
 	recent := network.StartNode(t, apitest.NodeOptions{FirstRound: parent.Header.Round + 1})
-	subscription := newClient(t, network, client.Options{}, startNode(t, fork).URL, recent.URL).SubscribeAfter(t.Context(), &parent.Header)
+	oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(fork))
+	_, err := oracle.SubscribeAfter(t.Context(), &parent.Header).Next(newContext(t))
+	require.ErrorIs(t, err, client.ErrFork, "the genesis committee has certified a branch without parent")
+
+	uncertified := cloneRound(t, fork.Rounds[6])
+	uncertified.Certificate = fork.Rounds[5].Certificate
+	forging := startRoundsNode(t, fork, "/v1/stream", uncertified)
+	subscription := newClient(t, network, client.Options{}, forging, recent.URL).SubscribeAfter(t.Context(), &parent.Header)
 	defer subscription.Close()
 	requireRoundsFrom(t, network, subscription, parent.Header.Round+1)
 }

@@ -33,7 +33,7 @@ func (c *Client) GetPriceAtTime(ctx context.Context, pair string, at time.Time) 
 	if err != nil {
 		return nil, err
 	}
-	c.findDelisting(ctx, snapshot, pair)
+	c.findDelisting(ctx, snapshot.Committee, snapshot.Header.Round, pair)
 	price, err := snapshot.GetHistoricalPrice(pair)
 	if stale := c.checkAgeAt(snapshot, at); stale != nil {
 		stale.Price = price

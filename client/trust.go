@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -25,10 +27,16 @@ type trustStore struct {
 	maxAge           time.Duration
 	isExpiredTrusted bool
 	file             checkpointFile
+	committees       *lru.Cache[chain.Hash, *chain.Committee]
+	postponedChecks  postponedChecks
+	// hasInheritedChecks is set if an earlier process has left postponed checks.
+	hasInheritedChecks bool
 
 	current atomic.Pointer[Checkpoint]
 	// newestRound exceeds the checkpoint's round if SubscribeAfter has started in a later term.
 	newestRound atomic.Uint64
+	// earlyRound is the newest round that was verified while it lay in the future, or nil.
+	earlyRound atomic.Pointer[roundArrival]
 	// fork is set once, and forked then ends.
 	fork       atomic.Pointer[ForkError]
 	forked     context.Context
@@ -37,6 +45,14 @@ type trustStore struct {
 	mutex sync.Mutex
 	// headers are in order of height.
 	headers []*chain.CertifiedHeader
+	// storedPaths maps the hash of a header whose certificate this process has not verified to the file that held it.
+	storedPaths map[chain.Hash]string
+}
+
+// roundArrival bounds the true sample time of round and of all earlier rounds.
+type roundArrival struct {
+	round      uint64
+	verifiedAt time.Time
 }
 
 func newTrustStore(options Options) (*trustStore, error) {
@@ -46,14 +62,16 @@ func newTrustStore(options Options) (*trustStore, error) {
 		maxAge: cmp.Or(options.MaxCheckpointAge, DefaultMaxCheckpointAge), isExpiredTrusted: options.TrustExpiredCheckpoint,
 	}
 	t.forked, t.markForked = context.WithCancel(context.Background())
+	t.storedPaths = map[chain.Hash]string{}
+	t.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount) // It fails only for a size below 1.
 	loaded, fork, err := t.file.load()
 	if err != nil {
 		return nil, err
 	}
 
-	root := loaded
-	if root == nil {
-		root = &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: []Term{{1, genesis.Committee.Hash()}}}
+	root := &Checkpoint{FormatVersion: checkpointFormatVersion, Header: *genesis.Header(), Terms: []Term{{1, genesis.Committee.Hash()}}}
+	if loaded != nil {
+		root = &loaded.Checkpoint
 	}
 	t.current.Store(root)
 	t.newestRound.Store(root.Header.Round)
@@ -62,7 +80,16 @@ func newTrustStore(options Options) (*trustStore, error) {
 		if err := t.checkRoot(nil); err != nil {
 			return nil, fmt.Errorf("checkpoint file %s: %w", t.file.path, err)
 		}
-		t.insertHeader(loaded.getCertifiedHeader())
+		pending, err := t.file.loadPending()
+		if err != nil {
+			return nil, err
+		}
+		t.markStored(root.getCertifiedHeader(), t.file.path)
+		t.insertHeader(root.getCertifiedHeader())
+		t.importPending(pending, t.file.getPendingPath())
+		t.importPending(loaded.Pending, t.file.path)
+		t.recordArrival(root.Header.Round, t.now())
+		t.hasInheritedChecks = len(t.exportPending().Headers) > 0
 	}
 	t.fork.Store(fork)
 	return t, nil
@@ -90,7 +117,7 @@ func (t *trustStore) checkRoot(parent *chain.Header) error {
 }
 
 // acceptHeader records a header whose certificate is valid, unless it contradicts an earlier one.
-func (t *trustStore) acceptHeader(header *chain.CertifiedHeader) error {
+func (t *trustStore) acceptHeader(source proofSource, header *chain.CertifiedHeader) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := t.current.Load()
@@ -108,9 +135,22 @@ func (t *trustStore) acceptHeader(header *chain.CertifiedHeader) error {
 	if err := current.CheckHeader(&header.Header); err != nil {
 		return markUnverifiable(err)
 	}
+	isNewest := header.Round > current.Header.Round && header.CommitteeHash == current.Header.NextCommitteeHash
+	if e, isOnline := source.(*endpoint); isOnline && isNewest {
+		// A concurrent read may have advanced the checkpoint since the branch check of e.
+		height := current.Header.Height
+		isShown := height == 0 || height == e.matchedHeight.Load() || height == e.suppliedHeight.Load()
+		if !isShown && header.CheckParent(&current.Header) != nil {
+			if err := t.postponedChecks.addHeader(current.getCertifiedHeader()); err != nil {
+				return err
+			}
+		}
+		e.suppliedHeight.Store(header.Height)
+	}
 	t.insertHeader(header)
+	t.recordArrival(header.Round, t.now())
 	t.newestRound.Store(max(t.newestRound.Load(), header.Round))
-	if header.Round > current.Header.Round && header.CommitteeHash == current.Header.NextCommitteeHash {
+	if isNewest {
 		current = &Checkpoint{checkpointFormatVersion, header.Header, header.Certificate, current.Terms}
 		if header.IsHandover() {
 			current.Terms = append(slices.Clip(current.Terms), Term{header.Round + 1, header.NextCommitteeHash})
@@ -118,6 +158,22 @@ func (t *trustStore) acceptHeader(header *chain.CertifiedHeader) error {
 		t.current.Store(current)
 	}
 	return nil
+}
+
+// recordArrival keeps the first time at which a round in the future was verified. Its prices are at least that old.
+func (t *trustStore) recordArrival(round uint64, verifiedAt time.Time) {
+	known := cmp.Or(t.earlyRound.Load(), &roundArrival{})
+	isStricter := round > known.round || round == known.round && verifiedAt.UnixMilli() < known.verifiedAt.UnixMilli()
+	if isStricter && isInFuture(t.genesis, round, verifiedAt.UnixMilli()) {
+		t.earlyRound.Store(&roundArrival{round, verifiedAt})
+	}
+}
+
+func (t *trustStore) getLoadedCommittee(hash chain.Hash) (committee *chain.Committee, isLoaded bool) {
+	if hash == t.genesis.Committee.Hash() {
+		return t.genesis.Committee, true
+	}
+	return t.committees.Get(hash)
 }
 
 // addTrustedHeader keeps a header for which the caller vouches, and which has no certificate.
@@ -139,9 +195,14 @@ func (t *trustStore) hasVerified(header *chain.CertifiedHeader) bool {
 
 // isContradicted reports whether header would prove a fork if its certificate were valid.
 func (t *trustStore) isContradicted(header *chain.Header) bool {
+	return t.getContradiction(header) != nil
+}
+
+// getContradiction is findContradiction for a caller without the mutex.
+func (t *trustStore) getContradiction(header *chain.Header) *chain.CertifiedHeader {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.findContradiction(header) != nil
+	return t.findContradiction(header)
 }
 
 func (t *trustStore) findHeight(height uint64) (index int, isKept bool) {
@@ -196,6 +257,9 @@ func (t *trustStore) recordFork(trusted, conflicting *chain.CertifiedHeader) err
 	if round := min(trusted.Round, conflicting.Round); t.hasExpiredKeys(round) {
 		return newUnverifiableError("%v, and the committee of round %d retired more than %s ago",
 			chain.CheckSameChain(&trusted.Header, &conflicting.Header), round, t.maxAge)
+	}
+	if err := t.checkStoredHeader(trusted, &conflicting.Header); err != nil {
+		return err
 	}
 	err := t.file.saveFork(fork)
 	t.fork.Store(fork)

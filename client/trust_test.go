@@ -25,11 +25,11 @@ func TestKeptHeadersAreBoundedAndRetainHandovers(t *testing.T) {
 			CommitteeHash:     parent.NextCommitteeHash,
 			NextCommitteeHash: chain.Hash{1},
 		}
-		require.NoError(t, trust.acceptHeader(&chain.CertifiedHeader{Header: header}))
+		require.NoError(t, trust.acceptHeader(nil, &chain.CertifiedHeader{Header: header}))
 		parent = &header
 	}
 	require.Len(t, trust.headers, keptHeaderCount+2)
 	otherHandover := *trust.headers[0]
 	otherHandover.NextCommitteeHash = chain.Hash{2}
-	require.ErrorIs(t, trust.acceptHeader(&otherHandover), ErrFork)
+	require.ErrorIs(t, trust.acceptHeader(nil, &otherHandover), ErrFork)
 }

@@ -27,19 +27,17 @@ type proofSource interface {
 
 // verifier checks answers against the root of trust, and advances it.
 type verifier struct {
-	genesis    *chain.Genesis
-	networkID  chain.Hash
-	now        func() time.Time
-	trust      *trustStore
-	committees *lru.Cache[chain.Hash, *chain.Committee]
+	genesis   *chain.Genesis
+	networkID chain.Hash
+	now       func() time.Time
+	trust     *trustStore
 	// snapshots holds recently verified rounds by number. Whoever verifies a round holds its element
 	// of roundMutexes, so that all subscriptions of a client share one pairing check.
 	snapshots    *lru.Cache[uint64, *Snapshot]
 	roundMutexes [cachedRoundCount]sync.Mutex
 
-	tasks           *backgroundTasks
-	checks          sharedReads[checkKey, struct{}]
-	postponedChecks postponedChecks
+	tasks  *backgroundTasks
+	checks sharedReads[checkKey, struct{}]
 
 	// spellings maps spellings such as btc/usd to their pair.
 	spellings spellingCache[string]
@@ -60,8 +58,7 @@ func newVerifier(options Options) (*verifier, error) {
 		genesis: options.Genesis, networkID: options.Genesis.NetworkID(), now: options.Now,
 		tasks: newBackgroundTasks(), listedRounds: map[string]uint64{},
 	}
-	// These fail only for a size below 1.
-	v.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount)
+	// It fails only for a size below 1.
 	v.snapshots, _ = lru.New[uint64, *Snapshot](cachedRoundCount)
 	v.recordListing(1, v.genesis.Committee.Pairs...)
 	var err error
@@ -71,10 +68,7 @@ func newVerifier(options Options) (*verifier, error) {
 
 // loadCommittee returns the document with the given hash, which authenticates it.
 func (v *verifier) loadCommittee(ctx context.Context, source proofSource, hash chain.Hash) (*chain.Committee, error) {
-	if hash == v.genesis.Committee.Hash() {
-		return v.genesis.Committee, nil
-	}
-	if committee, ok := v.committees.Get(hash); ok {
+	if committee, ok := v.trust.getLoadedCommittee(hash); ok {
 		return committee, nil
 	}
 	committee, err := source.getCommittee(ctx, hash)
@@ -84,7 +78,7 @@ func (v *verifier) loadCommittee(ctx context.Context, source proofSource, hash c
 	if committee.Hash() != hash {
 		return nil, newUnverifiableError("committee document has hash %s, expected %s", committee.Hash(), hash)
 	}
-	v.committees.Add(hash, committee)
+	v.trust.committees.Add(hash, committee)
 	for _, term := range v.trust.current.Load().Terms {
 		if term.CommitteeHash == hash {
 			v.recordListing(term.FirstRound, committee.Pairs...)
@@ -110,19 +104,17 @@ func (v *verifier) wasListedBefore(pair string, round uint64) bool {
 
 // findCommittee returns the committee that must have certified header.
 func (v *verifier) findCommittee(ctx context.Context, source proofSource, header *chain.Header) (*chain.Committee, error) {
-	checkpoint := v.trust.current.Load()
-	trusted := &checkpoint.Header
-	if err := v.trust.checkRoot(trusted); err != nil {
+	if err := v.trust.checkRoot(nil); err != nil {
 		return nil, err
 	}
-	if header.Height > trusted.Height {
-		v.repeatBranchChecks(source)
-	}
-	e, isOnline := source.(*endpoint)
-	if isOnline && trusted.Height > 0 && header.Height > trusted.Height && header.CheckParent(trusted) != nil {
-		if err := v.checkBranch(ctx, e, checkpoint.getCertifiedHeader()); err != nil {
+	if e, isOnline := source.(*endpoint); isOnline {
+		if err := v.checkBranches(ctx, e, header); err != nil {
 			return nil, err
 		}
+	}
+	if trusted := v.trust.getContradiction(header); trusted != nil {
+		// recordFork needs the committee of a header from a file, and reports its absence.
+		_, _ = v.loadCommittee(ctx, source, trusted.CommitteeHash)
 	}
 	return v.followHandovers(ctx, source, header)
 }
@@ -171,7 +163,7 @@ func (v *verifier) verifyHandovers(ctx context.Context, source proofSource, comm
 		if err != nil {
 			return err
 		}
-		if err := v.verifyHeader(committee, handover); err != nil {
+		if err := v.verifyHeader(source, committee, handover); err != nil {
 			return err
 		}
 		committeeHash = handover.NextCommitteeHash
@@ -180,33 +172,40 @@ func (v *verifier) verifyHandovers(ctx context.Context, source proofSource, comm
 }
 
 // verifyHeader checks the certificate under a committee from findCommittee, and records the header.
-func (v *verifier) verifyHeader(committee *chain.Committee, header *chain.CertifiedHeader) error {
+func (v *verifier) verifyHeader(source proofSource, committee *chain.Committee, header *chain.CertifiedHeader) error {
 	if !v.trust.hasVerified(header) {
 		if err := v.checkCertificate(committee, header); err != nil {
 			return err
 		}
 	}
-	return v.trust.acceptHeader(header)
+	return v.trust.acceptHeader(source, header)
 }
 
 func (v *verifier) checkCertificate(committee *chain.Committee, header *chain.CertifiedHeader) error {
 	return markUnverifiable(errors.Join(header.CheckHash(), header.Verify(v.networkID, committee, &header.Certificate)))
 }
 
-// checkAge returns an error without a value if round, with the given quote time, is stale or in
-// the future at nowMs, or nil.
-func (v *verifier) checkAge(round uint64, quoteTimeMs, nowMs int64) *StaleError {
-	if leadMs := v.genesis.SampleTimeMs(round) - nowMs; leadMs > v.genesis.PeriodMs+v.genesis.MaxClockSkewMs {
-		return &StaleError{Round: round, Age: convertMs(-leadMs)}
-	}
-	if v.genesis.IsStale(quoteTimeMs, nowMs) {
+// checkAge returns an error without a value if round, with the given quote time, is stale or in the future, or nil.
+func (v *verifier) checkAge(round uint64, quoteTimeMs int64) *StaleError {
+	now := v.now()
+	nowMs := now.UnixMilli()
+	switch early := v.trust.earlyRound.Load(); {
+	case isInFuture(v.genesis, round, nowMs):
+		return &StaleError{Round: round, Age: convertMs(nowMs - v.genesis.SampleTimeMs(round))}
+	case v.genesis.IsStale(quoteTimeMs, nowMs):
 		return &StaleError{Round: round, Age: convertMs(nowMs - quoteTimeMs)}
+	case early != nil && round <= early.round && now.Sub(early.verifiedAt) > convertMs(v.genesis.MaxPriceAgeMs()):
+		return &StaleError{Round: round, Age: now.Sub(early.verifiedAt)}
 	}
 	return nil
 }
 
+func isInFuture(genesis *chain.Genesis, round uint64, nowMs int64) bool {
+	return genesis.SampleTimeMs(round)-nowMs > genesis.PeriodMs+genesis.MaxClockSkewMs
+}
+
 func (v *verifier) isStale(header *chain.Header) bool {
-	return v.checkAge(header.Round, v.genesis.QuoteTimeMs(header), v.now().UnixMilli()) != nil
+	return v.checkAge(header.Round, v.genesis.QuoteTimeMs(header)) != nil
 }
 
 func checkRoundNumber(name string, round uint64) error {

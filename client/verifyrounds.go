@@ -18,11 +18,11 @@ func (v *verifier) verifyRound(ctx context.Context, source proofSource, round *c
 	if err != nil {
 		return nil, err
 	}
-	return v.verifyRoundUnder(committee, round)
+	return v.verifyRoundUnder(source, committee, round)
 }
 
 // verifyRoundUnder may return an earlier snapshot of round, with another valid certificate.
-func (v *verifier) verifyRoundUnder(committee *chain.Committee, round *chain.Round) (*Snapshot, error) {
+func (v *verifier) verifyRoundUnder(source proofSource, committee *chain.Committee, round *chain.Round) (*Snapshot, error) {
 	header := chain.NewCertifiedHeader(round)
 	mutex := &v.roundMutexes[round.Header.Round%cachedRoundCount]
 	mutex.Lock()
@@ -34,7 +34,7 @@ func (v *verifier) verifyRoundUnder(committee *chain.Committee, round *chain.Rou
 	if err := round.CheckResults(committee); err != nil {
 		return nil, markUnverifiable(err)
 	}
-	if err := v.verifyHeader(committee, &header); err != nil {
+	if err := v.verifyHeader(source, committee, &header); err != nil {
 		return nil, err
 	}
 	snapshot := v.newSnapshot(round, header.HeaderHash, committee)
@@ -51,7 +51,7 @@ func (v *verifier) verifyDecodedRound(ctx context.Context, source proofSource, d
 	if err != nil {
 		return nil, markUnverifiable(err)
 	}
-	return v.verifyRoundUnder(committee, round)
+	return v.verifyRoundUnder(source, committee, round)
 }
 
 // checkFirstRound checks that header is the first published round from round from on, unless from is 0.
@@ -97,6 +97,10 @@ func (v *verifier) verifySuccessors(
 	snapshots := make([]*Snapshot, 0, len(rounds))
 	for len(rounds) > 0 {
 		committee, err := v.loadCommittee(ctx, source, parent.NextCommitteeHash)
+		if err != nil && rounds[0].Header.CheckParent(parent) != nil {
+			// Another branch may never have had that committee.
+			err = cmp.Or(v.findFork(ctx, source, new(chain.NewCertifiedHeader(rounds[0]))), err)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -105,7 +109,7 @@ func (v *verifier) verifySuccessors(
 		}
 		// One term at a time: the next committee is fetched only after its handover is verified.
 		count := countLinkedRounds(rounds)
-		verified, err := v.verifyLinkedRounds(parent, committee, rounds[:count])
+		verified, err := v.verifyLinkedRounds(source, parent, committee, rounds[:count])
 		if err != nil {
 			return nil, err
 		}
@@ -142,13 +146,14 @@ func (v *verifier) findForkAfter(
 		return nil
 	// The checkpoint may not have reached the committee of a parent that the caller supplied.
 	case header.Round > parent.Round && header.Verify(v.networkID, committee, &header.Certificate) == nil:
-		return v.trust.acceptHeader(header)
+		return v.trust.acceptHeader(source, header)
 	}
 	return v.findFork(ctx, source, header)
 }
 
 // verifyLinkedRounds verifies rounds of one committee whose links from parent on are checked.
 func (v *verifier) verifyLinkedRounds(
+	source proofSource,
 	parent *chain.Header,
 	committee *chain.Committee,
 	rounds []*chain.Round,
@@ -156,7 +161,7 @@ func (v *verifier) verifyLinkedRounds(
 	snapshots = make([]*Snapshot, len(rounds))
 	if len(rounds) <= maxSharedBatchRounds {
 		for index, round := range rounds {
-			snapshots[index], err = v.verifyRoundUnder(committee, round)
+			snapshots[index], err = v.verifyRoundUnder(source, committee, round)
 			if err != nil {
 				return nil, err
 			}
@@ -169,7 +174,7 @@ func (v *verifier) verifyLinkedRounds(
 	}
 	for index, round := range rounds {
 		header := chain.NewCertifiedHeader(round)
-		if err := v.trust.acceptHeader(&header); err != nil {
+		if err := v.trust.acceptHeader(source, &header); err != nil {
 			return nil, err
 		}
 		snapshots[index] = v.newSnapshot(round, header.HeaderHash, committee)

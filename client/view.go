@@ -20,10 +20,8 @@ var errNoRoundYet = fmt.Errorf("%w: the view has no round yet", ErrUnavailable)
 // take no lock, and apply the staleness rules at the time of each call. It is safe for concurrent use.
 type View struct {
 	subscription *Subscription
-	// writeMutex serializes the writers of state.
-	writeMutex sync.Mutex
-	state      atomic.Pointer[viewState]
-	done       chan struct{}
+	state        atomic.Pointer[viewState]
+	done         chan struct{}
 }
 
 // viewState is immutable.
@@ -48,10 +46,12 @@ func (s *viewState) getRound() uint64 {
 func (c *Client) OpenView(ctx context.Context) *View {
 	v := &View{subscription: c.startSubscription(ctx, &Subscription{skipsBacklog: true}), done: make(chan struct{})}
 	v.state.Store(&viewState{replaced: make(chan struct{})})
+	c.views.addView(v)
 	go func() {
 		defer close(v.done)
 		v.followRounds()
-		v.storeState(nil, v.subscription.err)
+		c.views.removeView(v)
+		close(v.swapState(nil, v.subscription.err).replaced)
 	}()
 	return v
 }
@@ -68,7 +68,7 @@ func (v *View) followRounds() {
 	}
 
 	for batch := range v.subscription.batches {
-		v.storeSnapshot(batch[len(batch)-1])
+		v.subscription.client.views.storeSnapshot(batch[len(batch)-1])
 	}
 }
 
@@ -94,23 +94,15 @@ func (v *View) pollEndpoint(ctx context.Context, e *endpoint) {
 		})
 		// The subscription reports the failures of endpoints.
 		if err == nil {
-			v.storeSnapshot(snapshot)
+			c.views.storeSnapshot(snapshot)
 			c.saver.saveIfDue(ctx)
 		}
 	}
 }
 
-// storeSnapshot ignores a snapshot that is not newer than the view's.
-func (v *View) storeSnapshot(snapshot *Snapshot) {
-	v.writeMutex.Lock()
-	defer v.writeMutex.Unlock()
-	if snapshot.Header.Round > v.state.Load().getRound() {
-		v.storeState(snapshot, nil)
-	}
-}
-
-func (v *View) storeState(snapshot *Snapshot, endErr error) {
-	close(v.state.Swap(&viewState{snapshot, endErr, make(chan struct{})}).replaced)
+// swapState returns the previous state, whose channel the caller closes.
+func (v *View) swapState(snapshot *Snapshot, endErr error) *viewState {
+	return v.state.Swap(&viewState{snapshot, endErr, make(chan struct{})})
 }
 
 // Close ends the subscription. Later reads fail with context.Canceled.
@@ -166,16 +158,22 @@ func (v *View) GetRate(pair string) (*Rate, error) {
 }
 
 // WaitForRound returns the newest round once it is fresh and above round after. A slow caller skips rounds.
+// The round is never older than one that the client had verified before the call.
 //
 // It never blocks silently. It returns a *StaleError when the newest round becomes stale, or
 // ErrUnavailable if there is none, and while that lasts, after each period or 5 s; call it again.
 // A *ForkError, ErrCheckpointExpired and the error of the view's context are permanent.
 func (v *View) WaitForRound(ctx context.Context, after uint64) (*Snapshot, error) {
 	c := v.subscription.client
+	minRound := c.trust.newestRound.Load()
 	for isReportDue := false; ; {
 		state := v.state.Load()
 		timeout := min(c.genesis.Period(), maxHaltReportInterval)
 		snapshot, err := v.getFreshSnapshot(state)
+		isSuperseded := err == nil && snapshot.Header.Round > after && snapshot.Header.Round < minRound
+		if isSuperseded {
+			err = fmt.Errorf("%w: the view has round %d, and the client has verified round %d", ErrUnavailable, state.getRound(), minRound)
+		}
 		switch {
 		case err == nil && snapshot.Header.Round > after:
 			return snapshot, nil

@@ -14,7 +14,6 @@ import (
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
-
 // The round becomes stale within the second for which the command waits for the lock. If the machine is so slow
 // that it is stale before the read, the expected output is the same.
 func TestCommandsCheckTheAgeAfterABoundedCheckpointWrite(t *testing.T) {
@@ -27,7 +26,8 @@ func TestCommandsCheckTheAgeAfterABoundedCheckpointWrite(t *testing.T) {
 			network.AddRounds(roundCount)
 			path := filepath.Join(t.TempDir(), "checkpoint.json")
 			terms := []client.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
-			require.NoError(t, jsonfile.Write(path, client.Checkpoint{FormatVersion: 1, Header: network.Rounds[2].Header, Terms: terms}, 0o600))
+			checkpoint := client.Checkpoint{FormatVersion: 1, Header: network.Rounds[2].Header, Terms: terms}
+			require.NoError(t, jsonfile.Write(path, checkpoint, 0o600))
 			lock := flock.New(path + ".lock")
 			require.NoError(t, lock.Lock())
 			defer lock.Close()
@@ -38,7 +38,9 @@ func TestCommandsCheckTheAgeAfterABoundedCheckpointWrite(t *testing.T) {
 
 			// The abandoned write continues in this process, and must end before its directory is removed.
 			require.NoError(t, lock.Close())
-			require.EventuallyWithT(t, func(collect *assert.CollectT) { assert.FileExists(collect, path+".reserve") }, time.Minute, time.Millisecond)
+			require.EventuallyWithT(t, func(collect *assert.CollectT) {
+				assert.FileExists(collect, path+".reserve")
+			}, time.Minute, time.Millisecond)
 		})
 	}
 }

@@ -54,7 +54,8 @@ let timeSliceEndMs = 0;
 /** Waiters resume in separate iterations of the event loop, or their time slices would add up. */
 let lastWaiter = Promise.resolve();
 
-async function startTimeSlice(): Promise<void> {
+/** Resolves in a later iteration of the event loop. */
+export async function waitForNextTask(): Promise<void> {
   // Browsers have no setImmediate, and delay the setTimeout of a hidden tab by a second or more.
   const { port1, port2 } = new MessageChannel();
   await new Promise((resolve) => {
@@ -62,6 +63,10 @@ async function startTimeSlice(): Promise<void> {
     port2.postMessage(undefined);
   });
   port1.close();
+}
+
+async function startTimeSlice(): Promise<void> {
+  await waitForNextTask();
   timeSliceEndMs = performance.now() + TIME_SLICE_MS;
 }
 

@@ -26,6 +26,7 @@ import { Subscription } from "./subscription.js";
 import { TrustState } from "./trust.js";
 import { Verifier } from "./verifier.js";
 import { LocalView } from "./view.js";
+import { ViewSet } from "./view-set.js";
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
 const DEFAULT_HEDGE_DELAY_MS = 500;
@@ -55,6 +56,7 @@ export class OracleClient {
   readonly #verifier: Verifier;
   readonly #pool: EndpointPool;
   readonly #reader: Reader;
+  readonly #views = new ViewSet();
   readonly #delistings: DelistingSearch;
   readonly #requestTimeoutMs: number;
 
@@ -80,8 +82,8 @@ export class OracleClient {
       probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
       verifyForks: (source) => verifier.checkForkReport(source),
     });
-    this.#reader = new Reader(verifier, this.#pool);
-    this.#delistings = new DelistingSearch(verifier, this.#pool, this.#reader);
+    this.#reader = new Reader(verifier, this.#pool, this.#views);
+    this.#delistings = new DelistingSearch(verifier, endpoints, this.#reader, shortDelayMs);
   }
 
   get networkId(): string {
@@ -95,7 +97,7 @@ export class OracleClient {
 
   /** Starts to keep the newest round in memory, for synchronous reads. Close the view after use. */
   openView(options: Pick<RoundOptions, "pairs"> = {}): LocalView {
-    return new LocalView(this.#verifier, this.#pool, parsePairs(options.pairs), this.#requestTimeoutMs);
+    return new LocalView(this.#verifier, this.#pool, this.#views, parsePairs(options.pairs), this.#requestTimeoutMs);
   }
 
   /**
@@ -207,8 +209,14 @@ export class OracleClient {
   /** Returns the average over the `windowMs` before the newest round. Throws StaleError or GapError. */
   async getRecentAverage(pair: string, windowMs: number, options: ReadOptions = {}): Promise<Average & { value: string }> {
     checkInteger("windowMs", windowMs, MAX_TIME_MS);
-    const { timestamp_ms: toMs } = (await this.#reader.getRound("latest", [parsePair(pair)], options.signal)).header;
-    return this.getAverage(pair, toMs - windowMs, toMs, options);
+    const latest = await this.#reader.getRound("latest", [parsePair(pair)], options.signal);
+    const toMs = latest.header.timestamp_ms;
+    const average = await this.getAverage(pair, toMs - windowMs, toMs, options).catch((error: unknown) => {
+      if (error instanceof GapError) latest.checkAge();
+      throw error;
+    });
+    latest.checkAge();
+    return average;
   }
 
   /** Returns the pairs of the newest round whatever its age, with pending listings and delistings, and the delisted pairs. */

@@ -1,6 +1,6 @@
-import { raceSignal } from "./cancellation.js";
+import { raceSignal, runWithTimeout, sleep } from "./cancellation.js";
+import type { Endpoint } from "./endpoint.js";
 import { EndpointError } from "./errors.js";
-import type { EndpointPool } from "./failover.js";
 import { type PairListing, readPairs } from "./pairs.js";
 import type { Reader } from "./reader.js";
 import { parsePair } from "./schema.js";
@@ -9,14 +9,24 @@ import type { Verifier } from "./verifier.js";
 
 type Delisting = Extract<PairListing, { status: "delisted" }>;
 
-/** Asks every endpoint for its delistings, once per term, because an omission is unverifiable. */
+interface Search {
+  committeeHash: string;
+  answers: Delisting[][];
+  /** When each endpoint may be asked again, on the monotonic clock. */
+  retryTimesMs: Map<Endpoint, number>;
+  /** Resolves when the last requests have ended or are late. */
+  promptAnswers: Promise<void>;
+}
+
+/** Asks every endpoint for its delistings, until it has answered in this term, because an omission is unverifiable. */
 export class DelistingSearch {
-  #newestSearch: { committeeHash: string; delistings: Promise<Delisting[]> } | undefined;
+  #newestSearch: Search | undefined;
 
   constructor(
     private readonly verifier: Verifier,
-    private readonly pool: EndpointPool,
+    private readonly endpoints: Endpoint[],
     private readonly reader: Reader,
+    private readonly hedgeDelayMs: number,
   ) {}
 
   /** Lets `snapshot` tell DelistedError from NotListedError for `pairText`, if an endpoint can prove it. */
@@ -48,18 +58,33 @@ export class DelistingSearch {
     return [...listingsByPair.values()];
   }
 
+  /** Waits for one answer, and then for a hedge delay. Later answers serve later calls. */
   async #getDelistings(): Promise<Delisting[]> {
     const { trust, genesis } = this.verifier;
     const committeeHash = trust.newestHeader.committee_hash;
     if (committeeHash === genesis.committee.hash) return [];
     if (this.#newestSearch?.committeeHash !== committeeHash)
-      this.#newestSearch = { committeeHash, delistings: this.#collectDelistings() };
-    return this.#newestSearch.delistings;
+      this.#newestSearch = { committeeHash, answers: [], retryTimesMs: new Map(), promptAnswers: Promise.resolve() };
+    const search = this.#newestSearch;
+
+    const dueEndpoints = this.endpoints.filter((endpoint) => performance.now() >= (search.retryTimesMs.get(endpoint) ?? 0));
+    if (dueEndpoints.length > 0) search.promptAnswers = this.#askEndpoints(search, dueEndpoints);
+    await search.promptAnswers;
+    return search.answers.flat();
   }
 
-  async #collectDelistings(): Promise<Delisting[]> {
-    const answers = await this.pool.askEveryEndpoint((source) => readPairs(this.verifier, source));
-    if (answers.length === 0) this.#newestSearch = undefined;
-    return answers.flatMap(({ listings }) => listings.filter((listing) => listing.status === "delisted"));
+  async #askEndpoints(search: Search, endpoints: Endpoint[]): Promise<void> {
+    const attempts = endpoints.map(async (endpoint) => {
+      search.retryTimesMs.set(endpoint, performance.now() + 2 * endpoint.requestTimeoutMs);
+      const { listings } = await runWithTimeout(undefined, endpoint.requestTimeoutMs, (signal) =>
+        readPairs(this.verifier, { endpoint, signal }),
+      );
+      search.answers.push(listings.filter((listing) => listing.status === "delisted"));
+      search.retryTimesMs.set(endpoint, Infinity);
+    });
+    const allAttempts = Promise.allSettled(attempts);
+    if (search.answers.length === 0) await Promise.any(attempts).catch(() => undefined);
+    await sleep(this.hedgeDelayMs, undefined, allAttempts);
+    if (search.answers.length === 0) search.retryTimesMs.clear();
   }
 }

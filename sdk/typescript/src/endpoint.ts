@@ -29,6 +29,13 @@ export interface Source {
   signal: AbortSignal | undefined;
 }
 
+export interface EventChunk {
+  /** The data of each event that the chunk completes. */
+  events: string[];
+  /** The chunk ends within a further event. */
+  isPartial: boolean;
+}
+
 export const hasApiCode = (error: unknown, ...codes: string[]) =>
   error instanceof UnavailableError && error.apiCode !== undefined && codes.includes(error.apiCode);
 
@@ -133,8 +140,9 @@ export class Endpoint {
     }
   }
 
-  /** Yields the data of each server-sent event. The caller aborts `signal` to release the connection. */
-  async *readEvents(query: Query, signal: AbortSignal): AsyncGenerator<string, never> {
+  /** Yields the server-sent events of each received chunk. The caller aborts `signal` to release the connection. */
+  async *readEvents(query: Query, signal: AbortSignal): AsyncGenerator<EventChunk, never> {
+    let tail = "";
     const events: string[] = [];
     const parser = createParser({
       maxBufferSize: MAX_JSON_LENGTH,
@@ -145,7 +153,8 @@ export class Endpoint {
     });
     for await (const chunk of readChunks(await this.#sendRequest("stream", query, signal), signal)) {
       parser.feed(chunk);
-      yield* events.splice(0);
+      tail = (tail + chunk.slice(-4)).slice(-4);
+      yield { events: events.splice(0), isPartial: !/\n\r?\n$/.test(tail) };
     }
     throw new UnavailableError("the endpoint closed the stream");
   }

@@ -86,18 +86,6 @@ export class EndpointPool {
     return this.endpoints.indexOf(first) < this.endpoints.indexOf(endpoint);
   }
 
-  /** Runs `read` on all endpoints at once, and returns the values that arrive within a hedge delay of the first, if any. */
-  async askEveryEndpoint<Value>(read: (source: Source) => Promise<Value>): Promise<Value[]> {
-    const { requestTimeoutMs, hedgeDelaysMs } = this.options;
-    const values: Value[] = [];
-    const attempts = this.endpoints.map(async (endpoint) => {
-      values.push(await runWithTimeout(undefined, requestTimeoutMs, (signal) => read({ endpoint, signal })));
-    });
-    await Promise.any(attempts).catch(() => undefined);
-    await sleep(hedgeDelaysMs.lookup, undefined, Promise.allSettled(attempts));
-    return values;
-  }
-
   recordSuccess(endpoint: Endpoint): void {
     this.#backoffs.delete(endpoint);
   }
@@ -115,7 +103,7 @@ export class EndpointPool {
   }
 
   /**
-   * Returns the first successful attempt. Only a read of the latest round asks a failed endpoint again.
+   * Returns the first successful attempt. Only a read of the latest or an unpublished round asks a failed endpoint again.
    * An attempt has one deadline for all its requests, after which the next endpoint is asked. It keeps running then,
    * because a long read can be honest, but for at most one more timeout once another endpoint has given a stale or missing round.
    */
@@ -182,14 +170,15 @@ export class EndpointPool {
       }
       attempts.delete(outcome.endpoint);
       failures.push(outcome);
-      if (kind === "latest" && failures.length < this.endpoints.length) polls.push(this.#pollEndpoint(outcome, signal, read));
+      const isPolled = kind === "latest" || (kind === "lookup" && outcome.error instanceof NotPublishedError);
+      if (isPolled && failures.length < this.endpoints.length) polls.push(this.#pollEndpoint(outcome, signal, read));
     }
     throw combineFailures(failures);
   }
 
   /**
    * Repeats a failed attempt after each hedge delay, until it succeeds or `signal` aborts. Later callers join the read,
-   * and a hung endpoint would otherwise hide the end of a halt from them until its timeout.
+   * and a hung endpoint would otherwise hide a new round from them until its timeout.
    */
   async #pollEndpoint<Value>(
     failure: Failure,

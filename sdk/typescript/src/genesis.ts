@@ -61,6 +61,10 @@ export class Genesis {
     return this.#document.genesis_time_ms + round * this.periodMs;
   }
 
+  isInFuture(round: number, nowMs: number): boolean {
+    return this.getSampleTimeMs(round) - nowMs > this.maxLeadMs;
+  }
+
   /** Returns the last round whose sample time is at most `timeMs`. */
   getRoundAt(timeMs: number): number {
     return Math.floor((timeMs - this.#document.genesis_time_ms) / this.periodMs);

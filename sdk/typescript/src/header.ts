@@ -106,9 +106,11 @@ export function checkHandoverSequence(handovers: Header[], committeeHash: string
   }
 }
 
+export const isFirstFrom = (header: Header, from: number) => header.previous_round < from && header.round >= from;
+
 /** Checks that `header` is the first published round from round `from` on. */
 export function checkFirstFrom(header: Header, from: number): void {
-  if (header.previous_round >= from || header.round < from) {
+  if (!isFirstFrom(header, from)) {
     throw new UnverifiableError(
       `round ${header.round} with previous_round ${header.previous_round} is not the first from round ${from}`,
     );

@@ -3,7 +3,7 @@ import { parsePair } from "./schema.js";
 
 /** The greatest time of a Date. */
 export const MAX_TIME_MS = 8.64e15;
-const MAX_PAIR_COUNT = 512;
+export const MAX_PAIR_COUNT = 512;
 
 export interface ClientOptions {
   /** The text of the genesis file, from a source that you trust. */

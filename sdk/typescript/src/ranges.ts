@@ -77,7 +77,9 @@ async function* readRange(
       // A first page of one round cannot show that the range starts too early.
       if ("fromMs" in range) checkNotSuperseded(last, first, range.fromMs);
     }
-    yield* await verifier.verifyRange(rounds, pairs, source);
+    const snapshots = await verifier.verifyRange(rounds, pairs, source);
+    if ("fromMs" in range) for (const round of rounds) verifier.trust.checkTimestamp(round);
+    yield* snapshots;
     last = rounds.at(-1);
     remainingCount -= rounds.length;
     // A short page ends at the endpoint's latest round. Asking again would let it stretch the read by a timeout per round.

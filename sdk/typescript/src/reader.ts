@@ -2,12 +2,13 @@ import pLimit from "p-limit";
 import { setBounded } from "./bounded-map.js";
 import { raceSignal } from "./cancellation.js";
 import type { Source } from "./endpoint.js";
-import { EndpointError, NotPublishedError, SkippedError, StaleError } from "./errors.js";
+import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "./errors.js";
 import type { EndpointPool, ReadKind } from "./failover.js";
 import { readLastPricedRound, readLatestRound, readRound } from "./reads.js";
 import { SharedRequests } from "./shared-requests.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
+import type { ViewSet } from "./view-set.js";
 
 const MAX_CONCURRENT_LATEST_READS = 8;
 const MAX_CONCURRENT_HISTORY_READS = 32;
@@ -30,6 +31,7 @@ export class Reader {
   constructor(
     private readonly verifier: Verifier,
     private readonly pool: EndpointPool,
+    private readonly views: ViewSet,
   ) {}
 
   /** Runs `read` on one endpoint after another, once a slot is free. */
@@ -91,15 +93,30 @@ export class Reader {
     return (pairs ?? []).every((pair) => snapshot.isListed(pair)) ? snapshot : this.#requestRound(round, pairs, signal);
   }
 
-  #requestRound(round: RoundSelector, pairs: string[] | undefined, callerSignal: AbortSignal | undefined): Promise<Snapshot> {
+  #requestRound(
+    round: RoundSelector,
+    callerPairs: string[] | undefined,
+    callerSignal: AbortSignal | undefined,
+  ): Promise<Snapshot> {
     const { verifier } = this;
-    return this.#requests.join(pairs ? `${round} ${pairs.join()}` : String(round), callerSignal, async (signal) => {
+    const pairs = round === "latest" ? this.views.addViewPairs(callerPairs) : callerPairs;
+    const key = pairs ? `${round} ${pairs.join()}` : String(round);
+    const sendRequest = async (signal: AbortSignal) => {
       const result = await (round === "latest"
         ? this.#requestLatestRound(pairs, signal)
         : this.runRead("lookup", signal, (source) => readRound(verifier, source, round, pairs)));
       if (result instanceof SkippedError) throw result;
       if (pairs === undefined) setBounded(this.#cachedRounds, result.round, result, MAX_CACHED_ROUND_COUNT);
+      if (round === "latest") this.views.storeSnapshot(result);
       return result;
+    };
+
+    // The failure of a request that began before the call may be outdated.
+    const wasRunning = this.#requests.has(key);
+    return this.#requests.join(key, callerSignal, sendRequest).catch((error: unknown) => {
+      const mayBeOutdated = error instanceof NotPublishedError || error instanceof UnavailableError;
+      if (!wasRunning || !mayBeOutdated || round === "latest") throw error;
+      return this.#requests.join(key, callerSignal, sendRequest);
     });
   }
 

@@ -125,11 +125,18 @@ export const pairListSchema = v.object({
 });
 export const apiErrorSchema = v.object({ error: v.object({ code: v.string(), message: v.string() }) });
 
+/** What the next process must know besides the newest header. */
+const pendingSchema = v.strictObject({
+  headers: v.optional(v.array(v.object({ ...certifiedHeaderSchema.entries, certificate: v.optional(certificateSchema) }))),
+  early_round: v.optional(v.strictObject({ round: defineInteger(1, MAX_ROUND), verified_at_ms: defineInteger() })),
+});
+
 export const checkpointSchema = v.strictObject({
   format_version: v.picklist([1, 2]),
   header: headerSchema,
   certificate: v.optional(certificateSchema),
   terms: v.array(v.strictObject({ first_round: defineInteger(1), committee_hash: hashSchema })),
+  pending: v.optional(pendingSchema),
 });
 
 export type CommitteeDocument = v.InferOutput<typeof committeeSchema>;

@@ -60,14 +60,16 @@ export class Snapshot {
 
   /** The age on the local clock, at the time of the access. */
   get ageMs(): number {
-    return this.#context.trust.options.now() - this.timestampMs;
+    const { trust } = this.#context;
+    return trust.computeAgeMs(this.round, this.timestampMs, trust.options.now());
   }
 
   /** Also true if the round is in the future of the local clock. */
   get isStale(): boolean {
-    const { genesis, options } = this.#context.trust;
-    const nowMs = options.now();
-    return nowMs - this.timestampMs > genesis.maxAgeMs || genesis.getSampleTimeMs(this.round) - nowMs > genesis.maxLeadMs;
+    const { trust } = this.#context;
+    const { genesis } = trust;
+    const nowMs = trust.options.now();
+    return trust.computeAgeMs(this.round, this.timestampMs, nowMs) > genesis.maxAgeMs || genesis.isInFuture(this.round, nowMs);
   }
 
   /** Throws StaleError, or its subclass FutureError, if the round is stale now. */
@@ -120,6 +122,13 @@ export class Snapshot {
     if (route === undefined) throw new NotListedError(pair, this.round);
     const legs = route.map((leg) => ({ ...leg, price: this.getHistoricalPrice(leg.pair) }));
     return { pair, ...computeRate(legs), legs, round: this.round, timestampMs: this.timestampMs };
+  }
+
+  /** Reports whether it has the result of each listed one of the canonical names `pairs`, or else of all pairs. */
+  hasResults(pairs: readonly string[] | undefined): boolean {
+    const { committee } = this.#context;
+    if (this.pairs.length === committee.pairs.length) return true;
+    return pairs?.every((pair) => this.#results.has(pair) || !committee.pairIndexes.has(pair)) ?? false;
   }
 
   /** Returns a snapshot with only those of its results that are for the canonical names `pairs`. */

@@ -1,13 +1,14 @@
 import { addJitter, RequestScope, runWithTimeout, sleep } from "./cancellation.js";
 import { hasApiCode, type Source } from "./endpoint.js";
-import { PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
+import { UnavailableError } from "./errors.js";
+import { LatestEventReader, OrderedEventReader } from "./event-readers.js";
 import { combineFailures, type EndpointPool, type Failure } from "./failover.js";
 import { checkExtends, checkFirstFrom } from "./header.js";
 import { parseResponse } from "./json.js";
 import { readLatestRound, verifyLatestRound } from "./reads.js";
 import { type Round, roundSchema, type TrustedHeader } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
-import type { Verifier } from "./verifier.js";
+import { type Verifier, WrongNetworkError } from "./verifier.js";
 
 const MIN_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2000;
@@ -20,7 +21,7 @@ const MAX_WAIT_MS = 3_600_000;
 export interface SubscriptionOptions {
   from?: number | undefined;
   pairs: string[] | undefined;
-  /** After a stale round, or if the endpoints have pruned the next one, starts again at the latest one instead of catching up. */
+  /** Starts each connection at the endpoint's latest round, and yields only the last of the rounds that have arrived. */
   skipsBacklog?: boolean;
   onFailure?: (failure: Failure) => void;
 }
@@ -28,6 +29,7 @@ export interface SubscriptionOptions {
 /** The position of one subscriber in the chain, kept across connections. */
 export class Subscription {
   #lastHeader: TrustedHeader | undefined;
+  #latestEvents: LatestEventReader | undefined;
   #yieldedCount = 0;
   #returnIntervalMs = MIN_RETURN_INTERVAL_MS;
   #nextReturnTimeMs = 0;
@@ -55,15 +57,18 @@ export class Subscription {
       }
       if (this.#yieldedCount === 0) await this.#checkConfiguration(failures, signal);
       if (this.#yieldedCount > startCount) backoffMs = MIN_BACKOFF_MS;
-      else if (this.options.skipsBacklog && failures.some(({ error }) => error instanceof PrunedError))
-        this.#lastHeader = undefined;
       await sleep(addJitter(backoffMs), signal);
     }
   }
 
+  /** With `skipsBacklog`, resolves once the rounds that have begun to arrive are yielded, or their connection has ended. */
+  async waitForBacklog(): Promise<void> {
+    await this.#latestEvents?.waitForBacklog();
+  }
+
   /** Throws if `failures` before the first round show a wrong genesis file or pair, which no retry corrects. */
   async #checkConfiguration(failures: Failure[], signal: AbortSignal | undefined): Promise<void> {
-    if (failures.every(({ error }) => error instanceof UnverifiableError)) throw combineFailures(failures);
+    if (failures.every(({ error }) => error instanceof WrongNetworkError)) throw combineFailures(failures);
     const { pairs = [] } = this.options;
     for (const { endpoint } of failures.filter(({ error }) => hasApiCode(error, "unknown_pair"))) {
       const snapshot = await runWithTimeout(signal, endpoint.requestTimeoutMs, (attemptSignal) =>
@@ -89,8 +94,9 @@ export class Subscription {
   }
 
   async #verifyEvent(round: Round, source: Source, minRound: number): Promise<Snapshot> {
-    const { from, pairs } = this.options;
-    if (this.#nextRound === undefined) return verifyLatestRound(this.verifier, source, round, pairs, minRound);
+    const { from, pairs, skipsBacklog } = this.options;
+    if (this.#nextRound === undefined || skipsBacklog)
+      return verifyLatestRound(this.verifier, source, round, pairs, Math.max(minRound, this.#nextRound ?? 0));
     // A certified round that does not extend the last one can be a fork, so the certificate comes first.
     const snapshot = await this.verifier.verifyRound(round, pairs, source);
     if (this.#lastHeader !== undefined) checkExtends(round, this.#lastHeader);
@@ -112,15 +118,18 @@ export class Subscription {
   /** Returns, right after a round, if the subscription should connect anew although the endpoint has not failed. */
   async *#readConnection(source: Source): AsyncGenerator<Snapshot, void> {
     const { genesis } = this.verifier;
-    const minRound = Math.max(this.verifier.newestRound, 1);
-    const start = this.#nextRound === undefined ? { min_round: minRound } : { from: this.#nextRound };
+    const { pairs, skipsBacklog } = this.options;
+    const minRound = Math.max(this.verifier.newestRound, this.#nextRound ?? 1);
+    const start = this.#nextRound === undefined || skipsBacklog ? { min_round: minRound } : { from: this.#nextRound };
     const scope = new RequestScope(source.signal);
-    const events = source.endpoint.readEvents({ ...start, pairs: this.options.pairs }, scope.signal);
+    const chunks = source.endpoint.readEvents({ ...start, pairs }, scope.signal);
+    this.#latestEvents = skipsBacklog ? new LatestEventReader(chunks) : undefined;
+    const events = this.#latestEvents ?? new OrderedEventReader(chunks);
     try {
       for (let isFirstEvent = true; ; isFirstEvent = false) {
         const waitStartMs = performance.now();
         scope.startTimeout(Math.max(this.#getRoundTimeoutMs(), isFirstEvent ? source.endpoint.requestTimeoutMs : 0));
-        const { value: data } = await events.next();
+        const data = await events.readEvent();
         const waitMs = performance.now() - waitStartMs;
 
         // The deadline also covers the handovers and committees that the round needs. Those that arrive in time stay verified.
@@ -129,20 +138,20 @@ export class Subscription {
         scope.stopTimeout();
 
         const isOld = snapshot.ageMs > genesis.maxAgeMs;
-        this.#lastHeader = isOld && this.options.skipsBacklog ? undefined : snapshot.header;
+        this.#lastHeader = snapshot.header;
         this.#yieldedCount++;
         if (!isOld && !round.stale) this.pool.recordSuccess(source.endpoint);
         yield snapshot;
         source.signal?.throwIfAborted();
         if (isOld && !isFirstEvent && waitMs > genesis.periodMs / 2)
           throw new UnavailableError(`stale round ${snapshot.round} took ${Math.round(waitMs)} ms, too slow to catch up`);
-        if (this.#lastHeader === undefined) return;
         if (!isOld && this.#isReturnDue(source)) {
           this.#scheduleNextReturn();
           return;
         }
       }
     } finally {
+      this.#latestEvents?.close();
       scope.close();
     }
   }

@@ -1,8 +1,10 @@
 import * as v from "valibot";
 import { setBounded } from "./bounded-map.js";
+import type { Committee } from "./committee.js";
 import { CheckpointExpiredError, ForkError, UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { findContradiction, hashHeader, isHandover, provesRetirement } from "./header.js";
+import { findContradiction, hashHeader, isFirstFrom, isHandover, provesRetirement, verifyCertificate } from "./header.js";
+import { PostponedChecks } from "./postponed-checks.js";
 import {
   type CertifiedHeader,
   certifiedHeaderSchema,
@@ -28,22 +30,36 @@ function validateCheckpoint({ header, terms }: Checkpoint, genesis: Genesis): vo
     terms[0]?.first_round === 1 &&
     terms[0].committee_hash === genesis.committee.hash &&
     terms.at(-1)?.committee_hash === header.next_committee_hash &&
+    (header.round === 0 ||
+      terms.findLast((term) => term.first_round <= header.round)?.committee_hash === header.committee_hash) &&
     terms.every((term, index) => term.first_round > (terms[index - 1]?.first_round ?? 0) && term.first_round <= header.round + 1);
   if (!isConsistent)
     throw new UnverifiableError(`checkpoint terms do not lead from the genesis committee to round ${header.round}`);
 }
+
+/** A header of the checkpoint is contradicted, and its own certificate cannot be verified yet. */
+export class CommitteeNotLoadedError extends UnverifiableError {}
 
 /**
  * What the client has verified: the newest header, the term of each committee up to it, and recent headers.
  * Invariant: the last term's committee is `next_committee_hash` of the newest header.
  */
 export class TrustState {
+  /** The loaded documents, by hash. */
+  readonly committees = new Map<string, Committee>();
+  readonly postponedChecks = new PostponedChecks();
+  /** An earlier process has left postponed checks. */
+  readonly hasInheritedChecks: boolean;
   #newestHeader: TrustedHeader;
   /** The checkpoint's header. A branch check that ends after a newer header was added compares with it. */
   readonly #rootHeader: TrustedHeader;
   readonly #terms: Checkpoint["terms"];
   /** The headers whose certificates were verified last, by hash, the oldest entry first. */
   readonly #recentHeaders = new Map<string, CertifiedHeader>();
+  /** The headers from the checkpoint, whose certificates this process has not verified. */
+  readonly #storedHeaders: Set<TrustedHeader>;
+  /** The newest round that was verified while it lay in the future. That time bounds the true sample time of all rounds up to it. */
+  #earlyRound: { round: number; verified_at_ms: number } | undefined;
   #fork: ForkError | undefined;
 
   constructor(
@@ -56,6 +72,14 @@ export class TrustState {
     this.#newestHeader = { ...header, hash: hashHeader(header), certificate: checkpoint?.certificate };
     this.#rootHeader = this.#newestHeader;
     this.#terms = checkpoint?.terms ?? [{ first_round: 1, committee_hash: genesis.committee.hash }];
+    this.committees.set(genesis.committee.hash, genesis.committee);
+
+    const pendingHeaders = (checkpoint?.pending?.headers ?? []).map((pending) => ({ ...pending, hash: hashHeader(pending) }));
+    for (const pending of pendingHeaders) this.postponedChecks.addHeader(pending);
+    this.hasInheritedChecks = pendingHeaders.length > 0;
+    this.#storedHeaders = new Set([this.#rootHeader, ...pendingHeaders]);
+    this.#earlyRound = checkpoint?.pending?.early_round;
+    this.#recordArrival(header.round);
   }
 
   get newestHeader(): TrustedHeader {
@@ -74,7 +98,23 @@ export class TrustState {
 
   getCheckpoint(): Checkpoint {
     const header = this.#newestHeader;
-    return { format_version: 2, header: v.parse(headerSchema, header), certificate: header.certificate, terms: this.#terms };
+    const { genesis, options } = this;
+    const headers = this.postponedChecks.listUnconfirmed(genesis.getRoundAt(options.now() - options.maxCheckpointAgeMs));
+    const mayLookFresh = this.#earlyRound && options.now() - genesis.getSampleTimeMs(this.#earlyRound.round) <= genesis.maxAgeMs;
+    return {
+      format_version: 2,
+      header: v.parse(headerSchema, header),
+      certificate: header.certificate,
+      terms: this.#terms,
+      pending: headers.length > 0 || mayLookFresh ? { headers, early_round: this.#earlyRound } : undefined,
+    };
+  }
+
+  /** Returns the age of `round` at `nowMs`: that of its quote time, or more if it was verified before that time. */
+  computeAgeMs(round: number, quoteTimeMs: number, nowMs: number): number {
+    const early = this.#earlyRound;
+    const wasEarly = early !== undefined && round <= early.round && !this.genesis.isInFuture(round, nowMs);
+    return nowMs - (wasEarly ? Math.min(quoteTimeMs, early.verified_at_ms) : quoteTimeMs);
   }
 
   checkNotForked(): void {
@@ -109,6 +149,21 @@ export class TrustState {
         `round ${header.round} has timestamp_ms ${header.timestamp_ms}, expected at most ${maxTimestampMs} in its term`,
       );
     }
+  }
+
+  /** Applies to each header that a read selects by its time: retired keys must not answer for any time of the next term. */
+  checkTimestamp(header: Header): void {
+    const endMs = this.#getTermEndMs(header);
+    if (header.timestamp_ms >= endMs)
+      throw new UnverifiableError(
+        `round ${header.round} has timestamp_ms ${header.timestamp_ms}, but its term ended at ${endMs}`,
+      );
+  }
+
+  /** Returns the committees whose keys can still prove a fork, newest first. */
+  listUnexpiredCommittees(): string[] {
+    const terms = this.#terms.filter((term) => !this.#hasExpiredKeys({ round: term.first_round }));
+    return terms.map((term) => term.committee_hash).reverse();
   }
 
   hasTerm(committeeHash: string): boolean {
@@ -149,6 +204,7 @@ export class TrustState {
       this.#terms.push({ first_round: header.round + 1, committee_hash: header.next_committee_hash });
     if (header.round >= this.#newestHeader.round) this.#newestHeader = header;
     setBounded(this.#recentHeaders, header.hash, header, MAX_RECENT_HEADER_COUNT);
+    this.#recordArrival(header.round);
   }
 
   /** Takes two valid certificates that contradict each other, and stops the client. */
@@ -157,17 +213,46 @@ export class TrustState {
     // Otherwise anybody with the leaked keys of an old committee could stop every client.
     if (this.#hasExpiredKeys(trusted) || this.#hasExpiredKeys(conflicting))
       throw new UnverifiableError(fork.message, { cause: fork });
+    this.#checkStoredHeader(trusted, conflicting);
     this.#fork ??= fork;
     throw this.#fork;
   }
 
+  /** Verifies a header that came from the checkpoint, whose damage must not look like a fork. Format 1 has no certificate. */
+  #checkStoredHeader(header: TrustedHeader, conflicting: Header): void {
+    const { certificate } = header;
+    if (certificate === undefined || !this.#storedHeaders.has(header)) return;
+    const committee = this.committees.get(header.committee_hash);
+    if (committee === undefined) {
+      // The other branch may never have had that committee. Both `header` and the terms name it for this round, so no damaged
+      // field explains a certificate of another one.
+      const committeeHashes = [header.committee_hash, this.findCommitteeHash(header.round)];
+      if (isFirstFrom(conflicting, header.round) && !committeeHashes.includes(conflicting.committee_hash)) return;
+      throw new CommitteeNotLoadedError(
+        `the answer contradicts round ${header.round} of the checkpoint: ` +
+          "no endpoint has supplied its committee, which would tell a fork from a damaged checkpoint",
+      );
+    }
+    try {
+      verifyCertificate({ ...header, certificate }, committee);
+    } catch (cause) {
+      throw new UnverifiableError(`the checkpoint is damaged, replace it with a trusted copy: ${String(cause)}`, { cause });
+    }
+  }
+
+  #recordArrival(round: number): void {
+    const nowMs = Math.floor(this.options.now());
+    if (round > (this.#earlyRound?.round ?? 0) && this.genesis.isInFuture(round, nowMs))
+      this.#earlyRound = { round, verified_at_ms: nowMs };
+  }
+
   /** Returns the sample time of the first round after the term of `header`, or Infinity in the current term. */
-  #getTermEndMs({ round }: Header): number {
+  #getTermEndMs({ round }: Pick<Header, "round">): number {
     const nextTerm = this.#terms.find((term) => term.first_round > round);
     return nextTerm === undefined ? Infinity : this.genesis.getSampleTimeMs(nextTerm.first_round);
   }
 
-  #hasExpiredKeys(header: Header): boolean {
+  #hasExpiredKeys(header: Pick<Header, "round">): boolean {
     return this.options.now() - this.#getTermEndMs(header) > this.options.maxCheckpointAgeMs;
   }
 }

@@ -1,25 +1,23 @@
 import * as v from "valibot";
 import { BackgroundChecks } from "./background-checks.js";
 import { preloadPublicKeys } from "./bls.js";
+import { BranchChecker } from "./branches.js";
 import { yieldToEventLoop } from "./cancellation.js";
 import { Committee } from "./committee.js";
-import type { Endpoint, Source } from "./endpoint.js";
-import { PrunedError, UnverifiableError } from "./errors.js";
+import type { Source } from "./endpoint.js";
+import { UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
-import { checkExtends, checkHandoverSequence, checkHash, findContradiction, isHandover, verifyCertificate } from "./header.js";
+import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
 import { computeMaxLength } from "./json.js";
-import { PostponedChecks } from "./postponed-checks.js";
 import { verifyResults } from "./results.js";
 import {
   type CertifiedHeader,
-  certifiedHeaderSchema,
   committeeSchema,
   forksSchema,
   handoversSchema,
   type Header,
   headerSchema,
   MAX_HANDOVER_PAGE_LENGTH,
-  rangeSchema,
   type Result,
   type Round,
   type TrustedHeader,
@@ -27,16 +25,14 @@ import {
 import { Snapshot } from "./snapshot.js";
 import type { TrustState } from "./trust.js";
 
+/** An answer has another network ID than the genesis file. */
+export class WrongNetworkError extends UnverifiableError {}
+
 /** Verifies answers against the trusted state, and fetches the handovers and committees that they depend on. */
 export class Verifier {
   readonly genesis: Genesis;
-  readonly #committees = new Map<string, Committee>();
   readonly #newestPricedRounds = new Map<string, number>();
-  readonly #branchChecks: BackgroundChecks;
-  readonly #repeatedBranchChecks = new BackgroundChecks(0);
-  readonly #postponedChecks = new PostponedChecks();
-  /** For each endpoint, the height of the last verified header whose branch check it has passed. */
-  readonly #matchedHeights = new Map<Endpoint, number>();
+  readonly #branches: BranchChecker;
   readonly #forkReportChecks: BackgroundChecks;
   readonly #delistingChecks: BackgroundChecks;
 
@@ -45,11 +41,10 @@ export class Verifier {
     readonly trust: TrustState,
     maxCheckWaitMs: number,
   ) {
-    this.#branchChecks = new BackgroundChecks(maxCheckWaitMs);
+    this.#branches = new BranchChecker(this, maxCheckWaitMs);
     this.#forkReportChecks = new BackgroundChecks(maxCheckWaitMs);
     this.#delistingChecks = new BackgroundChecks(maxCheckWaitMs);
     this.genesis = trust.genesis;
-    this.#committees.set(this.genesis.committee.hash, this.genesis.committee);
   }
 
   get newestRound(): number {
@@ -58,7 +53,7 @@ export class Verifier {
 
   /** The committees whose documents are loaded. */
   get committees(): Committee[] {
-    return [...this.#committees.values()];
+    return [...this.trust.committees.values()];
   }
 
   /** Any one pair, which keeps an answer small if only its header matters. */
@@ -74,7 +69,7 @@ export class Verifier {
   /** Returns the committee of the header. */
   async verifyHeader(header: CertifiedHeader, source: Source): Promise<Committee> {
     this.#checkNetwork(header);
-    await this.#checkBranch(header, source);
+    await this.#branches.checkBranch(header, source);
     return this.#verifyAcrossHandovers(header, source);
   }
 
@@ -92,7 +87,7 @@ export class Verifier {
       const parent = rounds[index - 1];
       if (parent === undefined) {
         this.#checkNetwork(round);
-        await this.#checkBranch(round, source);
+        await this.#branches.checkBranch(round, source);
       } else checkExtends(round, parent);
       const isLastOfTerm = isHandover(round) || index === rounds.length - 1;
       // The certificate of a conflicting round is the proof of a fork.
@@ -139,22 +134,38 @@ export class Verifier {
     const [first, second] = stored.round <= conflicting.round ? [stored, conflicting] : [conflicting, stored];
     await this.#followHandovers(first, source);
     const committee = await this.#getActiveCommittee(first, source);
-    for (const header of [first, second]) {
-      this.#checkNetwork(header);
-      await this.#prepareVerification(header, committee, source);
-      verifyCertificate(header, committee);
-      checkHash(header);
-    }
+    for (const header of [first, second]) await this.checkCertificate(header, committee, source);
     this.trust.raiseFork(stored, conflicting, `their hashes are ${stored.hash} and ${conflicting.hash}`);
+  }
+
+  /** Verifies `header` under `committee`, whatever its term, and does not record it. */
+  async checkCertificate(header: CertifiedHeader, committee: Committee, source: Source): Promise<void> {
+    this.#checkNetwork(header);
+    await this.#prepareVerification(header, committee, source);
+    verifyCertificate(header, committee);
+    checkHash(header);
+  }
+
+  /** Returns consecutive unverified handovers, from the one that committee `hash` signed. */
+  async fetchHandovers(hash: string, { endpoint, signal }: Source): Promise<CertifiedHeader[]> {
+    const maxLength = computeMaxLength(MAX_HANDOVER_PAGE_LENGTH, []);
+    const { handovers } = await endpoint.getJson(handoversSchema, "handovers", { committee: hash }, signal, maxLength);
+    checkHandoverSequence(handovers, hash);
+    return handovers;
+  }
+
+  /** `TrustState.raiseFork` needs the committee of a header from the checkpoint, and reports its absence. */
+  async preloadCommittee(trusted: TrustedHeader, source: Source): Promise<void> {
+    await this.getCommittee(trusted.committee_hash, source).catch(() => undefined);
   }
 
   /** `hash` must come from a verified header. */
   async getCommittee(hash: string, { endpoint, signal }: Source): Promise<Committee> {
-    let committee = this.#committees.get(hash);
+    let committee = this.trust.committees.get(hash);
     if (committee === undefined) {
       committee = new Committee(await endpoint.getJson(committeeSchema, `committees/${hash}`, {}, signal));
       if (committee.hash !== hash) throw new UnverifiableError(`committee document has hash ${committee.hash}, expected ${hash}`);
-      this.#committees.set(hash, committee);
+      this.trust.committees.set(hash, committee);
     }
     return committee;
   }
@@ -162,14 +173,14 @@ export class Verifier {
   /** Reports whether a loaded committee lists `pair` in `round` or earlier. */
   wasListed(pair: string, round: number): boolean {
     return this.trust.terms.some(
-      (term) => term.first_round <= round && this.#committees.get(term.committee_hash)?.pairIndexes.has(pair),
+      (term) => term.first_round <= round && this.trust.committees.get(term.committee_hash)?.pairIndexes.has(pair),
     );
   }
 
   /** Loads the committees from that of `round` backwards, until each of `pairs` is in one. */
   async loadEarlierListings(pairs: string[], round: number, source: Source): Promise<void> {
     for (const term of this.trust.terms.filter((candidate) => candidate.first_round <= round).reverse()) {
-      if (this.#committees.has(term.committee_hash)) continue;
+      if (this.trust.committees.has(term.committee_hash)) continue;
       if (pairs.every((pair) => this.wasListed(pair, round))) return;
       await this.getCommittee(term.committee_hash, source);
     }
@@ -201,56 +212,6 @@ export class Verifier {
     return this.createSnapshot(round, committee, round.prices);
   }
 
-  /** A header far ahead of the newest verified one cannot show a fork by itself, so the endpoint's version of that round must. */
-  async #checkBranch(header: Header, source: Source): Promise<void> {
-    const trusted = this.trust.newestHeader;
-    if (trusted.round === 0 || header.round <= trusted.round) return;
-
-    // The newest header may have advanced along another branch since, and no later check would expose that.
-    if (this.#postponedChecks.findUnanswered(source.endpoint) !== undefined)
-      await this.#repeatedBranchChecks.runCheck(source, (checkSource) => this.#comparePostponedRounds(checkSource));
-    if (header.previous_round > trusted.round) await this.#compareOrPostpone(trusted, source);
-    this.trust.checkNotForked();
-  }
-
-  async #compareOrPostpone(trusted: TrustedHeader, source: Source): Promise<void> {
-    await this.#branchChecks.runCheck(source, async (checkSource) => {
-      await this.#compareRound(trusted, checkSource);
-      this.#matchedHeights.set(source.endpoint, trusted.height);
-    });
-    // The check has failed or still runs, or runCheck has joined that of another header.
-    if (this.#matchedHeights.get(source.endpoint) !== trusted.height) this.#postponedChecks.addHeader(trusted);
-  }
-
-  /** Throws at the first check that the endpoint may answer later. */
-  async #comparePostponedRounds(source: Source): Promise<void> {
-    for (;;) {
-      const check = this.#postponedChecks.findUnanswered(source.endpoint);
-      if (check === undefined) return;
-
-      await this.#compareRound(check.trusted, source).catch((error: unknown) => {
-        if (!(error instanceof UnverifiableError || error instanceof PrunedError)) throw error;
-      });
-      check.answeredBy.add(source.endpoint);
-    }
-  }
-
-  /** Verifies the endpoint's version of the round of `trusted`. */
-  async #compareRound(trusted: TrustedHeader, source: Source): Promise<void> {
-    const query = { from: trusted.round, limit: 1, pairs: this.probePairs };
-    const maxLength = computeMaxLength(1, query.pairs);
-    const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal, maxLength)).rounds;
-    // This needs no pairing check, because an endpoint that lies could as well send `trusted`.
-    if (round?.hash === trusted.hash) return;
-    // A later round would advance the newest header without showing a fork.
-    if (round === undefined || round.previous_round >= trusted.round) return;
-    await this.#verifyAcrossHandovers(round, source);
-
-    // TrustState may have evicted `trusted` since the check was postponed.
-    const reason = findContradiction(trusted, round);
-    if (reason !== undefined) this.trust.raiseFork(trusted, v.parse(certifiedHeaderSchema, round), reason);
-  }
-
   async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {
     await this.#followHandovers(header, source);
     return this.#verifyInTerm(header, source);
@@ -261,12 +222,7 @@ export class Verifier {
     const { trust } = this;
     while (header.round > this.newestRound && !trust.hasTerm(header.committee_hash)) {
       const termCount = trust.terms.length;
-      const query = { committee: trust.newestHeader.next_committee_hash };
-      const maxLength = computeMaxLength(MAX_HANDOVER_PAGE_LENGTH, []);
-      const { handovers } = await source.endpoint.getJson(handoversSchema, "handovers", query, source.signal, maxLength);
-      checkHandoverSequence(handovers, query.committee);
-
-      for (const handover of handovers) {
+      for (const handover of await this.fetchHandovers(trust.newestHeader.next_committee_hash, source)) {
         // A concurrent attempt may have added this term.
         if (!trust.hasTerm(handover.next_committee_hash)) await this.#verifyInTerm(handover, source);
       }
@@ -291,7 +247,11 @@ export class Verifier {
   async #verifyInTerm(header: CertifiedHeader, source: Source): Promise<Committee> {
     const { trust } = this;
     const committee = await this.#getActiveCommittee(header, source);
-    if (!trust.hasVerified(header.hash)) await this.#prepareVerification(header, committee, source);
+    if (!trust.hasVerified(header.hash)) {
+      const conflict = trust.findConflict(header);
+      if (conflict !== undefined) await this.preloadCommittee(conflict.trusted, source);
+      await this.#prepareVerification(header, committee, source);
+    }
 
     // A concurrent read may have added a term or found a fork during the awaits. The rest of this method is atomic.
     trust.checkUsable();
@@ -299,13 +259,15 @@ export class Verifier {
     const isVerified = trust.hasVerified(header.hash);
     if (!isVerified) verifyCertificate(header, committee);
     checkHash(header);
+    const previous = trust.newestHeader;
     if (!isVerified) trust.addHeader(header);
+    if (header.round > previous.round) this.#branches.recordAdvance(previous, header, source.endpoint);
     return committee;
   }
 
   #checkNetwork(header: Header): void {
     if (header.network_id !== this.genesis.networkId) {
-      throw new UnverifiableError(
+      throw new WrongNetworkError(
         `round ${header.round} has network_id ${header.network_id}, expected ${this.genesis.networkId}`,
       );
     }

@@ -1,12 +1,16 @@
 import { sleep } from "./cancellation.js";
 import { StaleError, UnavailableError } from "./errors.js";
 import type { EndpointPool, Failure } from "./failover.js";
+import { Notifier } from "./notifier.js";
 import type { Rate } from "./rate.js";
 import type { Price, Snapshot } from "./snapshot.js";
 import { Subscription } from "./subscription.js";
 import type { Verifier } from "./verifier.js";
+import type { ViewSet } from "./view-set.js";
 
 const MAX_HALT_REPORT_INTERVAL_MS = 5000;
+/** Bounds the delay of a held round by an endpoint that begins to send the next one and stalls. */
+const MAX_BACKLOG_WAIT_MS = 1000;
 
 /** Keeps the newest verified round in memory, through one subscription. Its reads are synchronous and send no request. */
 export class LocalView {
@@ -17,18 +21,19 @@ export class LocalView {
   #lastFailure: Failure | undefined;
   /** Why the view has ended. */
   #error: Error | undefined;
-  #nextUpdate: Promise<void> | undefined;
-  #resolveNextUpdate: (() => void) | undefined;
+  readonly #updates = new Notifier();
+  readonly #subscription: Subscription;
 
-  constructor(verifier: Verifier, pool: EndpointPool, pairs: string[] | undefined, requestTimeoutMs: number) {
+  constructor(verifier: Verifier, pool: EndpointPool, views: ViewSet, pairs: string[] | undefined, requestTimeoutMs: number) {
     this.#verifier = verifier;
     this.#requestTimeoutMs = requestTimeoutMs;
     const onFailure = (failure: Failure) => {
       this.#lastFailure = failure;
       // A view that is opened during a halt reports the halt, not a lack of endpoints.
-      if (failure.error instanceof StaleError) this.#storeSnapshot(failure.error.snapshot);
+      if (failure.error instanceof StaleError) views.storeSnapshot(failure.error.snapshot);
     };
-    void this.#followRounds(new Subscription(verifier, pool, { pairs, skipsBacklog: true, onFailure }));
+    this.#subscription = new Subscription(verifier, pool, { pairs, skipsBacklog: true, onFailure });
+    void this.#followRounds(views, pairs);
   }
 
   /** Returns the newest round. Throws StaleError, ForkError, or UnavailableError before the first round and after `close`. */
@@ -50,26 +55,31 @@ export class LocalView {
 
   /**
    * Returns the newest round once it is fresh and later than round `after`. It never blocks through a halt: it throws
-   * StaleError when the held round becomes stale, and from then on after one period, or at most 5 s.
+   * StaleError when the held round becomes stale, and from then on after one period, or at most 5 s. It throws UnavailableError
+   * likewise while the view lacks a round that the client had verified before the call.
    */
   async waitForRound(after = 0, { signal }: { signal?: AbortSignal } = {}): Promise<Snapshot> {
     const { periodMs, maxAgeMs } = this.#verifier.genesis;
     const startTimeMs = performance.now();
+    const minRound = this.#verifier.newestRound;
     let wasFresh = false;
     for (;;) {
       signal?.throwIfAborted();
+      if ((this.#snapshot?.round ?? 0) > after) await sleep(MAX_BACKLOG_WAIT_MS, signal, this.#subscription.waitForBacklog());
       this.#checkOpen();
       const snapshot = this.#snapshot;
       const reportIntervalMs = snapshot ? Math.min(periodMs, MAX_HALT_REPORT_INTERVAL_MS) : this.#requestTimeoutMs;
       let waitMs = wasFresh ? 0 : startTimeMs + reportIntervalMs - performance.now();
-      if (snapshot?.isStale === false) {
+      if (snapshot?.isStale === false && snapshot.round > after && snapshot.round < minRound) {
+        if (waitMs <= 0)
+          throw new UnavailableError(`the view has round ${snapshot.round}, and the client has verified round ${minRound}`);
+      } else if (snapshot?.isStale === false) {
         if (snapshot.round > after) return snapshot;
         // The interval also covers a step of the wall clock.
         waitMs = Math.min(reportIntervalMs, maxAgeMs - snapshot.ageMs + 1);
         wasFresh = true;
       } else if (waitMs <= 0) this.getLatestRound();
-      this.#nextUpdate ??= new Promise((resolve) => (this.#resolveNextUpdate = resolve));
-      await sleep(Math.max(waitMs, 0), signal, this.#nextUpdate);
+      await sleep(Math.max(waitMs, 0), signal, this.#updates.waitForChange());
     }
   }
 
@@ -77,7 +87,7 @@ export class LocalView {
   close(): void {
     this.#error = new UnavailableError("the view is closed");
     this.#controller.abort();
-    this.#notifyWaiters();
+    this.#updates.notifyWaiters();
   }
 
   #checkOpen(): void {
@@ -93,23 +103,20 @@ export class LocalView {
     throw new UnavailableError(`the view has no round yet${detail}`, { cause: failure?.error });
   }
 
-  #storeSnapshot(snapshot: Snapshot): void {
-    if (snapshot.round <= (this.#snapshot?.round ?? 0)) return;
-    this.#snapshot = snapshot;
-    this.#notifyWaiters();
-  }
-
-  #notifyWaiters(): void {
-    this.#resolveNextUpdate?.();
-    this.#nextUpdate = undefined;
-  }
-
-  async #followRounds(subscription: Subscription): Promise<void> {
+  async #followRounds(views: ViewSet, pairs: string[] | undefined): Promise<void> {
+    const storeSnapshot = (snapshot: Snapshot) => {
+      if (snapshot.round <= (this.#snapshot?.round ?? 0)) return;
+      this.#snapshot = pairs === undefined ? snapshot : snapshot.selectPairs(pairs);
+      this.#updates.notifyWaiters();
+    };
+    const entry = { pairs, storeSnapshot };
+    views.entries.add(entry);
     try {
-      for await (const snapshot of subscription.readSnapshots(this.#controller.signal)) this.#storeSnapshot(snapshot);
+      for await (const snapshot of this.#subscription.readSnapshots(this.#controller.signal)) views.storeSnapshot(snapshot);
     } catch (error) {
+      views.entries.delete(entry);
       this.#error ??= error as Error;
-      this.#notifyWaiters();
+      this.#updates.notifyWaiters();
     }
   }
 }

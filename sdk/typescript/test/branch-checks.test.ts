@@ -126,14 +126,20 @@ test("postponed checks are bounded, and only answered ones are evicted", () => {
   const answerChecks = () => {
     const endpoint = createEndpoint();
     const heights: number[] = [];
-    for (let check = checks.findUnanswered(endpoint); check !== undefined; check = checks.findUnanswered(endpoint)) {
+    for (const check of checks.listUnanswered(endpoint)) {
       check.answeredBy.add(endpoint);
       heights.push(check.trusted.height);
     }
     return heights;
   };
   const heights = [...Array(maxCheckCount).keys()];
-  for (const height of [0, ...heights, maxCheckCount]) checks.addHeader({ ...round1, height });
+  for (const height of [0, ...heights]) checks.addHeader({ ...round1, height });
+  assert.throws(
+    () => {
+      checks.addHeader({ ...round1, height: maxCheckCount });
+    },
+    { code: "unavailable" },
+  );
   assert.deepEqual(answerChecks(), heights);
 
   checks.addHeader({ ...round1, height: 5000 });

@@ -134,12 +134,12 @@ test("a checkpoint rejects replays, forks and retired keys", async (context) => 
   const { client } = createClient(endpoints);
   await client.getLatestRound();
   const checkpoint = client.exportCheckpoint();
-  const resumeClient = async (round: Round) => createClient([await startMockNode(context, [round])], { checkpoint }).client;
+  const resumeClient = async (...rounds: Round[]) => createClient([await startMockNode(context, rounds)], { checkpoint }).client;
 
   assert.equal((await (await resumeClient(round8)).getLatestRound()).round, 8);
   await assert.rejects((await resumeClient(round7)).getLatestRound(), /replayed round 7/);
   await assert.rejects((await resumeClient(signRound(round7, 8, thirdCommittee, { price: "9" }))).getLatestRound(), ForkError);
-  await assert.rejects((await resumeClient(signRound(round8, 9, firstCommittee))).getLatestRound(), /outside the term/);
+  await assert.rejects((await resumeClient(round8, signRound(round8, 9, firstCommittee))).getLatestRound(), /outside the term/);
   await assert.rejects(
     (await resumeClient(signRound(round1, 2, firstCommittee, { next: foreignCommittee }))).getRound(2),
     /contradicts the verified handovers/,

@@ -45,6 +45,8 @@ export interface MockOptions {
   sendEvents?: (events: string[], response: ServerResponse) => unknown;
 }
 
+export const formatEvents = (rounds: Round[]) => rounds.map((round) => `id: ${round.round}\ndata: ${JSON.stringify(round)}\n\n`);
+
 export function sendError(response: ServerResponse, status: number, code: string): true {
   response.writeHead(status).end(JSON.stringify({ error: { code, message: "mock error" } }));
   return true;
@@ -71,11 +73,7 @@ export function startMockNode(context: TestContext, rounds: Round[], options: Mo
     const pairs = resource === "prices" ? [name ?? ""] : query.get("pairs")?.split(",");
     const requestedRound = Number(query.get("from") ?? query.get("round") ?? name);
     const selected = selectRounds(rounds, requestedRound, query, name).map((round) => selectPairs(round, pairs));
-    if (resource === "stream")
-      return sendEvents(
-        selected.map((round) => `id: ${round.round}\ndata: ${JSON.stringify(round)}\n\n`),
-        response,
-      );
+    if (resource === "stream") return sendEvents(formatEvents(selected), response);
     if (name === undefined) return sendJson({ rounds: selected.slice(0, Number(query.get("limit"))) });
     const [round] = selected;
     if (round === undefined) return sendError(response, 404, query.has("last_priced") ? "never_priced" : "not_published");

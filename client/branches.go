@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+// maxRefusedChecks ends one pass over the postponed checks, so that it adds little to the load of an overloaded endpoint.
+const maxRefusedChecks = 4
+
+// checkBranches compares the chain of e with the trusted headers, if its unverified header cannot show a fork by itself:
+// it skips ahead of the checkpoint, or its committee contradicts the verified handovers.
+func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain.Header) error {
+	ctx, cancel := context.WithTimeout(ctx, computeCheckWait(e))
+	defer cancel()
+	checkpoint := v.trust.current.Load()
+	trusted := &checkpoint.Header
+	if v.trust.hasInheritedChecks && !e.hasAwaitedChecks.Load() {
+		// A short-lived process would exit before the answers, as its predecessor did.
+		err := v.runCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
+		e.hasAwaitedChecks.Store(true)
+		if errors.Is(err, ErrFork) {
+			return err
+		}
+	} else if header.Height > trusted.Height {
+		v.repeatBranchChecks(e)
+	}
+
+	skipsAhead := header.Height > trusted.Height && header.CheckParent(trusted) != nil
+	if trusted.Height == 0 || header.NetworkID != v.networkID || !skipsAhead && checkpoint.checkCommittee(header) == nil {
+		return nil
+	}
+	return v.checkBranch(ctx, e, checkpoint.getCertifiedHeader())
+}
+
+// checkBranch returns an error if e shows another round in place of trusted. A refusal only postpones
+// the check, because a dishonest endpoint could as well send trusted.
+func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
+	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error {
+		err := v.compareRound(ctx, e, trusted)
+		if err == nil {
+			e.matchedHeight.Store(trusted.Height)
+		}
+		return err
+	})
+	if errors.Is(err, ErrUnverifiable) {
+		return err
+	}
+
+	// err cannot show this: the check may still run, or runCheck has joined that of another header.
+	if e.matchedHeight.Load() != trusted.Height {
+		return v.trust.postponedChecks.addHeader(trusted)
+	}
+	return nil
+}
+
+// repeatBranchChecks starts the postponed checks that e has not answered. The checkpoint may have
+// advanced along another branch since, and no later check would expose that.
+func (v *verifier) repeatBranchChecks(e *endpoint) {
+	if len(v.trust.postponedChecks.listUnanswered(e)) == 0 {
+		return
+	}
+
+	v.tasks.start(func(ctx context.Context) {
+		// The trust store records a fork.
+		_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
+	})
+}
+
+// comparePostponedRounds returns the *ForkError, or nil. Its order is random, so that
+// no header which e always refuses blocks the others, in this process or the next.
+func (v *verifier) comparePostponedRounds(ctx context.Context, e *endpoint) error {
+	headers := v.trust.postponedChecks.listUnanswered(e)
+	refusalCount := 0
+	for _, index := range rand.Perm(len(headers)) {
+		err := v.compareRound(ctx, e, headers[index])
+		if err == nil || errors.Is(err, ErrPruned) || errors.Is(err, ErrUnverifiable) && !errors.Is(err, errCommitteeNotLoaded) {
+			v.trust.postponedChecks.recordAnswer(headers[index], e, err == nil)
+		} else {
+			refusalCount++
+		}
+		if refusalCount == maxRefusedChecks || ctx.Err() != nil || errors.Is(err, ErrFork) {
+			break
+		}
+	}
+	return v.trust.getFork()
+}
+
+func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
+	round, err := e.getFirstRoundFrom(ctx, trusted.Round)
+	if err != nil || round.Header.Hash() == trusted.Hash() {
+		return err
+	}
+	header := new(chain.NewCertifiedHeader(round))
+	if checkFirstRound(&header.Header, trusted.Round) != nil || chain.CheckSameChain(&trusted.Header, &header.Header) == nil {
+		return newUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, trusted.Round)
+	}
+
+	committee, err := v.findBranchCommittee(ctx, e, &header.Header)
+	if err != nil {
+		// A refused handover or committee must not count as an answer.
+		return err
+	}
+	if err := v.checkCertificate(committee, header); err != nil {
+		return err
+	}
+	// recordFork needs the committee of a header from a file, and reports its absence.
+	_, _ = v.loadCommittee(ctx, e, trusted.CommitteeHash)
+	return v.trust.recordContradiction(trusted, header)
+}
+
+// findBranchCommittee returns the committee of a header of another branch, whose terms can differ from the verified
+// ones. That is a verified committee whose keys have not expired, or one to which such a committee has handed over.
+func (v *verifier) findBranchCommittee(ctx context.Context, e *endpoint, header *chain.Header) (*chain.Committee, error) {
+	checkpoint := v.trust.current.Load()
+	isKnown := checkpoint.hasCommittee(header.CommitteeHash)
+	failure := newUnverifiableError("round %d has committee_hash %s, to which no unexpired committee leads",
+		header.Round, header.CommitteeHash)
+	for _, term := range slices.Backward(checkpoint.Terms) {
+		if v.trust.hasExpiredKeys(term.FirstRound) {
+			break
+		}
+		isReached := term.CommitteeHash == header.CommitteeHash
+		if !isKnown {
+			var err error
+			if isReached, err = v.followBranchHandovers(ctx, e, checkpoint, term.CommitteeHash, header.CommitteeHash); err != nil {
+				failure = err
+			}
+		}
+		if isReached {
+			return v.loadCommittee(ctx, e, header.CommitteeHash)
+		}
+	}
+	return nil, failure
+}
+
+// followBranchHandovers reports whether certified handovers lead from committeeHash to targetHash,
+// through committees that checkpoint lacks. It trusts none of them.
+func (v *verifier) followBranchHandovers(
+	ctx context.Context, e *endpoint, checkpoint *Checkpoint, committeeHash, targetHash chain.Hash,
+) (isReached bool, err error) {
+	for committeeHash != targetHash {
+		handovers, err := e.getHandovers(ctx, committeeHash)
+		if err != nil || len(handovers) == 0 || checkpoint.hasCommittee(handovers[0].NextCommitteeHash) || !handovers[0].IsHandover() {
+			return false, err
+		}
+		committee, err := v.loadCommittee(ctx, e, committeeHash)
+		if err != nil {
+			return false, err
+		}
+		if err := v.checkCertificate(committee, &handovers[0]); err != nil {
+			return false, err
+		}
+		committeeHash = handovers[0].NextCommitteeHash
+	}
+	return true, nil
+}

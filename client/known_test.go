@@ -1,0 +1,85 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// The certificate of a round that was published an hour early has the same bytes as one that was published on time.
+func TestKnownEarlyRoundIsFreshForANewClient(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	network.AddRound(chaintest.Options{Round: 3600})
+	network.AdvanceClock(-time.Hour)
+	host := newMemoryHost(network)
+	_, err := newMemoryClient(t, network, client.Options{}, host).GetPrice(t.Context(), "BTC-USD")
+	require.ErrorIs(t, err, client.ErrFuture)
+
+	network.AdvanceClock(time.Hour)
+	var violation error
+	if _, err = newMemoryClient(t, network, client.Options{}, host).GetPrice(t.Context(), "BTC-USD"); !errors.Is(err, client.ErrStale) {
+		require.NoError(t, err)
+		violation = errors.New("a price that was certified an hour ago is fresh")
+	}
+	knownbug.ExpectFailure(t, "KE12", violation)
+}
+
+func TestKnownEndpointHidesItsBranch(t *testing.T) {
+	t.Parallel()
+	network, branch := newNetwork(5), newBranch(4, 5, 6, 7, 8)
+	answers := map[string]memoryHost{"refuses": refuseRequest, "delays": hangRequest, "lies in": newMemoryHost(network)}
+	for name, answerCheck := range answers {
+		synctest.Test(t, func(t *testing.T) {
+			host := newMemoryHost(branch).overridePath("/v1/rounds/5", answerCheck)
+			_, err := newMemoryClient(t, branch, newOptionsWithCheckpoint(t, network), host).GetPrice(t.Context(), "BTC-USD")
+			var violation error
+			if !errors.Is(err, client.ErrUnverifiable) && !errors.Is(err, client.ErrUnavailable) {
+				require.NoError(t, err)
+				violation = fmt.Errorf("an endpoint that %s the branch check has served a price of another branch", name)
+			}
+			knownbug.ExpectFailure(t, "KE15", violation)
+		})
+	}
+}
+
+func TestKnownRetiredKeysForgeHistoryOfTheirTerm(t *testing.T) {
+	t.Parallel()
+	network, options := newRotatedNetwork(t)
+	options.HedgeDelay = time.Minute
+	forged := newNetwork(0)
+	forged.AddRound(newConstantPrices(chain.MinPrice))
+	host := newMemoryHost(network).overridePath("/v1/rounds", newMemoryHost(forged))
+	price, err := newMemoryClient(t, network, options, host, newMemoryHost(network)).GetPriceAt(t.Context(), "BTC-USD", 1)
+	require.NoError(t, err)
+	var violation error
+	if expected := network.Rounds[1].Results[0].Price.Value(); price.Value != expected {
+		violation = fmt.Errorf("round 1 has the price %s, expected %s", price.Value, expected)
+	}
+	knownbug.ExpectFailure(t, "KE18", violation)
+}
+
+func TestKnownRecentlyRetiredKeysRaiseAForkAlarm(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(3)
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.AddRounds(10)
+		options := newOptionsWithCheckpoint(t, network)
+		forged := newMemoryHost(newBranch(4, 19))
+		_, err := newMemoryClient(t, network, options, forged, newMemoryHost(network)).GetPrice(t.Context(), "BTC-USD")
+		if !errors.Is(err, client.ErrFork) {
+			require.NoError(t, err)
+		}
+		knownbug.ExpectFailure(t, "KP11", err)
+	})
+}

@@ -1,0 +1,165 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+)
+
+// memoryHost answers without a socket, so that the client's timeouts run in the virtual time of synctest.
+type memoryHost func(*http.Request) (*http.Response, error)
+
+type memoryTransport map[string]memoryHost
+
+func (m memoryTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return m[request.Host](request)
+}
+
+func newMemoryClient(t *testing.T, network *apitest.Network, options client.Options, hosts ...memoryHost) *client.Client {
+	transport := memoryTransport{}
+	var endpoints []string
+	for index, host := range hosts {
+		name := fmt.Sprintf("host-%d", index)
+		transport[name] = host
+		endpoints = append(endpoints, "http://"+name)
+	}
+	options.HTTPClient = &http.Client{Transport: transport}
+	return newClient(t, network, options, endpoints...)
+}
+
+// newMemoryHost serves the rounds that network has now.
+func newMemoryHost(network *apitest.Network) memoryHost {
+	return newHostUpToRound(network, network.Tip.Header.Round)
+}
+
+func newHostUpToRound(network *apitest.Network, latestRound uint64) memoryHost {
+	var rounds []*chain.Round
+	for _, number := range slices.Sorted(maps.Keys(network.Rounds)) {
+		if number <= latestRound {
+			rounds = append(rounds, network.Rounds[number])
+		}
+	}
+	committees := maps.Clone(network.Committees)
+	return func(request *http.Request) (*http.Response, error) {
+		query, name := request.URL.Query(), path.Base(request.URL.Path)
+		var hash chain.Hash
+		switch {
+		case hash.UnmarshalText([]byte(name)) == nil:
+			if committees[hash] == nil {
+				return newRefusal(schema.CodeNotFound)
+			}
+			return newJSONResponse(http.StatusOK, committees[hash])
+		case name == "handovers":
+			return newJSONResponse(http.StatusOK, listHandovers(rounds, query.Get("committee")))
+		}
+
+		selected := selectRounds(rounds, request)
+		switch {
+		case name == "stream":
+			return newStreamResponse(request, func(w io.Writer) { writeRounds(w, selected...) })
+		case query.Has("pairs"):
+			return newJSONResponse(http.StatusOK, listPairRounds(selected, committees, query.Get("pairs")))
+		case len(selected) == 0:
+			return newRefusal(schema.CodeNotPublished)
+		}
+		recorder := httptest.NewRecorder()
+		writeRounds(recorder, selected...)
+		return recorder.Result(), nil
+	}
+}
+
+func parseParameter(request *http.Request, name string) uint64 {
+	value, _ := strconv.ParseUint(request.URL.Query().Get(name), 10, 64)
+	return value
+}
+
+func selectRounds(rounds []*chain.Round, request *http.Request) []*chain.Round {
+	from, limit := parseParameter(request, "from"), int(parseParameter(request, "limit"))
+	if number, err := strconv.ParseUint(path.Base(request.URL.Path), 10, 64); err == nil {
+		from, limit = number, 1
+	}
+	for _, round := range rounds {
+		if round.Header.TimestampMs <= int64(parseParameter(request, "from_ms")) {
+			from = round.Header.Round
+		}
+	}
+	if from == 0 {
+		from = max(rounds[len(rounds)-1].Header.Round, parseParameter(request, "min_round"))
+	}
+	selected := slices.DeleteFunc(slices.Clone(rounds), func(round *chain.Round) bool { return round.Header.Round < from })
+	if limit > 0 {
+		return selected[:min(limit, len(selected))]
+	}
+	return selected
+}
+
+func listHandovers(rounds []*chain.Round, committeeHash string) (list schema.HandoverList) {
+	for _, round := range rounds {
+		if round.Header.IsHandover() && round.Header.CommitteeHash.String() == committeeHash {
+			list.Handovers = append(list.Handovers, chain.NewCertifiedHeader(round))
+		}
+	}
+	return list
+}
+
+func listPairRounds(rounds []*chain.Round, committees map[chain.Hash]*chain.Committee, pair string) (list schema.RoundList) {
+	for _, round := range rounds {
+		committee := committees[round.Header.CommitteeHash]
+		index := committee.FindPair(pair)
+		result := schema.NewPairResult(pair, round.Results[index])
+		result.MerklePath = chain.NewResultTree(committee.Pairs, round.Results).Path(index)
+		list.Rounds = append(list.Rounds,
+			schema.Round{CertifiedHeader: chain.NewCertifiedHeader(round), Prices: []schema.PairResult{result}})
+	}
+	return list
+}
+
+func newJSONResponse(status int, value any) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	recorder.WriteHeader(status)
+	err := json.NewEncoder(recorder).Encode(value)
+	return recorder.Result(), err
+}
+
+func newRefusal(code string) (*http.Response, error) {
+	return newJSONResponse(http.StatusServiceUnavailable, schema.ErrorResponse{Error: &schema.Error{Code: code}})
+}
+
+// newStreamResponse stays open after writeBody has returned.
+func newStreamResponse(request *http.Request, writeBody func(io.Writer)) (*http.Response, error) {
+	body, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { writer.CloseWithError(request.Context().Err()) })
+	go writeBody(writer)
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+// hangRequest is the memoryHost of a paused process.
+func hangRequest(request *http.Request) (*http.Response, error) {
+	<-request.Context().Done()
+	return nil, context.Cause(request.Context())
+}
+
+func refuseRequest(*http.Request) (*http.Response, error) { return newRefusal("overloaded") }
+
+// overridePath returns a host that passes the requests for urlPath to override.
+func (h memoryHost) overridePath(urlPath string, override memoryHost) memoryHost {
+	return func(request *http.Request) (*http.Response, error) {
+		if request.URL.Path == urlPath {
+			return override(request)
+		}
+		return h(request)
+	}
+}
