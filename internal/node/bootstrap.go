@@ -3,107 +3,77 @@ package node
 import (
 	"context"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/store"
-	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const bootstrapRetryInterval = 200 * time.Millisecond
 
-// peerTracker lists outsiders too: the members that dial a wiped node are not in its genesis committee.
-type peerTracker struct {
-	*receiver
-	mutex sync.Mutex
-	peers map[chain.MemberKey]bool
-}
-
-func (t *peerTracker) Connect(peer chain.MemberKey) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.peers[peer] = true
-}
-
-func (t *peerTracker) Disconnect(peer chain.MemberKey) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	delete(t.peers, peer)
-}
-
-func (t *peerTracker) listPeers() []chain.MemberKey {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.Collect(maps.Keys(t.peers))
-}
-
 // bootstrapStore fetches what the replica cannot start without: the checkpoint's round for an empty store, so that
 // it never trusts an earlier committee, or the lost committees of the newest round. It returns nil if ctx ends first.
-func (d *driver) bootstrapStore(ctx context.Context, h *home.Home) error {
-	if d.store.LatestHeight() == 0 && d.checkpoint != nil && d.checkpoint.Header.Height > 0 {
-		return d.fetchTrustedRound(ctx, h, &d.checkpoint.Header)
+// It sets peerConfig.DuplicateReports, because a refusal holds for the process and not only for one p2p.Network.
+func (d *driver) bootstrapStore(ctx context.Context, h *home.Home, peerConfig *p2p.Config) (err error) {
+	trusted := d.store.LatestHeader()
+	if trusted.Height == 0 && d.checkpoint != nil && d.checkpoint.Header.Height > 0 {
+		trusted = &d.checkpoint.Header
+	} else if d.store.CheckLatestCommittees() == nil {
+		return nil
 	}
-	if d.store.CheckLatestCommittees() != nil {
-		return d.fetchTrustedRound(ctx, h, d.store.LatestHeader())
-	}
-	return nil
-}
 
-func (d *driver) fetchTrustedRound(ctx context.Context, h *home.Home, trusted *chain.Header) error {
 	listener, err := net.Listen("tcp", h.Config.Peer.Listen)
 	if err != nil {
 		return fmt.Errorf("peer.listen: %w", err)
 	}
 	defer listener.Close()
-	// There is no machine yet, so a closed inbox discards all but the responses.
-	discarded, fetcher := newInbox(), new(repairer)
-	discarded.close()
-	tracker := &peerTracker{receiver: &receiver{discarded, fetcher, d.metrics}, peers: map[chain.MemberKey]bool{}}
-	network, err := d.startNetwork(h, listener, tracker)
+	fetcher := newRoundFetcher(trusted)
+	peerConfig.Listener, peerConfig.Handler = listener, fetcher
+	network, err := p2p.Start(*peerConfig)
 	if err != nil {
 		return err
 	}
-	defer network.Close()
-	var mesh []chain.MemberKey
+	defer func() {
+		network.Close()
+		peerConfig.DuplicateReports = network.GetDuplicateReports()
+	}()
+	mesh := network.ListKnownPeers()
 	for _, member := range h.Genesis.Committee.Members {
 		mesh = append(mesh, member.PublicKey)
 	}
 	network.SetMesh(mesh)
+	return d.fetchTrustedRound(ctx, network, fetcher)
+}
 
+func (d *driver) fetchTrustedRound(ctx context.Context, network *p2p.Network, fetcher *roundFetcher) error {
 	progress := rate.Sometimes{Interval: progressInterval}
-	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, bootstrapRetryInterval) {
-		peers := tracker.listPeers()
-		progress.Do(func() {
-			attributes := []any{"round", trusted.Round, "peer_count", len(peers)}
-			if err != nil {
-				attributes = append(attributes, "last_error", err)
-			}
-			d.logger.Info("fetching the checkpoint's round or lost committees from the genesis members and peer.seeds", attributes...)
-		})
-		if len(peers) == 0 {
-			continue
+	for {
+		progress.Do(func() { d.logBootstrapProgress(network, fetcher) })
+		if err := sendEnvelopes(network, fetcher.newRequest(network.ListConnectedMembers(), time.Now())); err != nil {
+			return err
 		}
-
-		var response *verification.Response
-		var committees []*chain.Committee
-		response, err = fetcher.fetchHistory(ctx, network, peers[rand.N(len(peers))], trusted.Height)
-		if err == nil {
-			committees, err = verifyCheckpointRound(trusted, response)
-		}
-		if err == nil {
-			return d.storeTrustedRound(response.Rounds[0], committees)
+		select {
+		case <-ctx.Done():
+			return nil
+		case result := <-fetcher.results:
+			return d.storeTrustedRound(result.round, result.committees)
+		case <-time.After(bootstrapRetryInterval):
 		}
 	}
-	return nil
+}
+
+func (d *driver) logBootstrapProgress(network *p2p.Network, fetcher *roundFetcher) {
+	d.logger.Info("fetching the checkpoint's round or lost committees from the known members and peer.seeds",
+		fetcher.getLogAttributes()...)
+	if reason := explainRefusals(network.GetDuplicateReports()); reason != "" {
+		d.logger.Error(reason)
+	}
 }
 
 // verifyCheckpointRound checks the first round of response, and returns its store.ListCommitteeHashes documents.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -20,6 +21,8 @@ type connectivity struct {
 	// connectedWeight includes this member, and neededWeight is what it lacks of a quorum.
 	connectedWeight, neededWeight uint64
 	missingMembers                []*chain.Member
+	// hasAnsweringMember is true if another member has accepted this process.
+	hasAnsweringMember bool
 	// duplicateAddress is set if another process runs with this node's key, and isDuplicate if the
 	// peers have kept that one. Both need reports of over a third of the weight, so one of them is honest.
 	duplicateAddress string
@@ -33,6 +36,7 @@ func measureConnectivity(committee *chain.Committee, self chain.MemberKey, peers
 	for index := range committee.Members {
 		member := &committee.Members[index]
 		peer := peers[member.PublicKey]
+		c.hasAnsweringMember = c.hasAnsweringMember || peer.IsAnswering
 		if peer.IsAnswering || member.PublicKey == self {
 			c.connectedWeight += member.Weight
 		} else {
@@ -60,6 +64,21 @@ func (c *connectivity) listMissingNames() []string {
 		names[index] = member.Name
 	}
 	return names
+}
+
+// explainRefusals returns "" unless a peer has refused this process as a duplicate.
+func explainRefusals(reports map[chain.MemberKey]*p2p.DuplicateReport) string {
+	var addresses []string
+	for _, report := range reports {
+		if report.IsRefused {
+			addresses = append(addresses, report.Address)
+		}
+	}
+	if len(addresses) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d of the peers have refused this process, because another one runs with this key, at %s: "+
+		"stop one of the two, and restart this one if it is to stay", len(addresses), slices.Min(addresses))
 }
 
 // peerMonitor reports the connections to operators, off the protocol loop.
@@ -91,11 +110,16 @@ func (m *peerMonitor) describeNode() api.Description {
 
 // run logs each change, and suspends a duplicate.
 func (m *peerMonitor) run(ctx context.Context) {
+	// Until a member has accepted this process, its committee may be a retired one, in which the refusers have no weight.
+	wasAccepted := false
 	for previous := (connectivity{neededWeight: 1}); ctxtime.Sleep(ctx, connectivityInterval); {
 		current := m.measureConnectivity()
 		if current.isDuplicate != previous.isDuplicate {
 			m.updateSuspension(&current)
 		}
+		wasAccepted = wasAccepted || current.hasAnsweringMember
+		m.network.ExcludeRefusers(current.isDuplicate || !wasAccepted)
+		m.status.setIsolationReason(m.explainIsolation(wasAccepted))
 		m.logChanges(&previous, &current)
 		previous = current
 
@@ -105,6 +129,14 @@ func (m *peerMonitor) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// explainIsolation returns why this node does not even dial members that it needs, or "".
+func (m *peerMonitor) explainIsolation(wasAccepted bool) string {
+	if wasAccepted {
+		return ""
+	}
+	return explainRefusals(m.network.GetDuplicateReports())
 }
 
 // updateSuspension stops a duplicate from sending anything that it signs. It keeps syncing from the peers that have
@@ -120,7 +152,9 @@ func (m *peerMonitor) updateSuspension(current *connectivity) {
 		m.status.logger.Info("the members that refused this process as a duplicate hold at most a third of the current committee's weight")
 	}
 	m.status.setDuplicateReason(reason)
-	m.network.ExcludeRefusers(current.isDuplicate)
+	if !current.isDuplicate {
+		m.network.ResetConnections()
+	}
 }
 
 func (m *peerMonitor) logChanges(previous, current *connectivity) {

@@ -172,18 +172,7 @@ func (f *fixture) start() {
 	f.t.Cleanup(func() { stop(); <-finished })
 	f.machine, f.stop, f.exited = machine, stop, exited
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(f.t, err)
-	f.peer = &testPeer{received: make(chan *wire.Message, 100), disconnected: make(chan struct{}, 100)}
-	f.peer.Network, err = p2p.Start(p2p.Config{
-		Key: chaintest.NewKey(1), NetworkID: f.home.Genesis.NetworkID(), Period: f.home.Genesis.Period(),
-		Listener: listener, AdvertisedAddress: listener.Addr().String(), AddressFile: filepath.Join(f.t.TempDir(), p2p.AddressFileName),
-		Addresses: []chain.AddressRecord{chain.SignAddress(f.home.Key, 1, f.home.Config.Peer.Listen)}, Handler: f.peer,
-		Logger: slog.New(slog.DiscardHandler),
-	})
-	require.NoError(f.t, err)
-	f.t.Cleanup(f.peer.Close)
-	f.peer.SetMesh([]chain.MemberKey{nodeKey})
+	f.peer, _ = f.startPeer(1, f.signOwnAddress())
 	f.waitUntil("connection", machine.check(func() bool {
 		return slices.Contains(machine.connected, peerKey) && f.peer.GetStats().ConnectedMembers == 1
 	}))

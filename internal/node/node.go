@@ -62,7 +62,8 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		err = checkpoint.LoadRoot(options.CheckpointFile, h.Genesis, rounds, options.Now(), options.TrustExpiredCheckpoint); err != nil {
 		return err
 	}
-	if err := d.bootstrapStore(ctx, h); err != nil || ctx.Err() != nil {
+	peerConfig := d.newPeerConfig(h)
+	if err := d.bootstrapStore(ctx, h, &peerConfig); err != nil || ctx.Err() != nil {
 		return err
 	}
 	listeners, err := openListeners(h.Config)
@@ -80,7 +81,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err := d.restoreMachine(h, recovery); err != nil {
 		return err
 	}
-	return serve(ctx, h, d, listeners, registry)
+	return serve(ctx, h, d, peerConfig, listeners, registry)
 }
 
 func (o *Options) applyDefaults(h *home.Home) {
@@ -99,7 +100,7 @@ func (o *Options) applyDefaults(h *home.Home) {
 }
 
 // serve runs the protocol loop and everything around it, until ctx ends or one of them fails.
-func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, registry *prometheus.Registry) error {
+func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, listeners *listeners, registry *prometheus.Registry) error {
 	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status}
 	apiServer, err := api.New(api.Options{
 		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
@@ -113,7 +114,8 @@ func serve(ctx context.Context, h *home.Home, d *driver, listeners *listeners, r
 		apiHandler = d.options.WrapHandler(apiHandler)
 	}
 	repairer := &repairer{store: d.store, logger: d.logger}
-	d.network, err = d.startNetwork(h, listeners.peer, &receiver{d.inbox, repairer, d.metrics})
+	peerConfig.Listener, peerConfig.Handler = listeners.peer, &receiver{d.inbox, repairer, d.metrics}
+	d.network, err = p2p.Start(peerConfig)
 	if err != nil {
 		return err
 	}
@@ -162,13 +164,14 @@ func (d *driver) reloadFeed(ctx context.Context) {
 	}
 }
 
-func (d *driver) startNetwork(h *home.Home, listener net.Listener, handler p2p.Handler) (*p2p.Network, error) {
-	return p2p.Start(p2p.Config{
+// newPeerConfig leaves Listener and Handler to the caller.
+func (d *driver) newPeerConfig(h *home.Home) p2p.Config {
+	return p2p.Config{
 		Key: h.Key, NetworkID: h.Genesis.NetworkID(), Release: version.GetRelease(), Period: h.Genesis.Period(),
-		Listener: listener, AdvertisedAddress: h.Config.Peer.AdvertisedAddress,
-		Addresses: h.Genesis.Addresses, Seeds: h.Seeds, AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
-		Handler: handler, Logger: d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
-	})
+		AdvertisedAddress: h.Config.Peer.AdvertisedAddress, Addresses: h.Genesis.Addresses, Seeds: h.Seeds,
+		AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
+		Logger:      d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
+	}
 }
 
 type listeners struct{ peer, api, metrics net.Listener }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,7 +33,7 @@ type snapshot struct {
 	canServeLatest bool
 }
 
-// statusTracker publishes the replica's status and logs its changes. All but the getters and setDuplicateReason
+// statusTracker publishes the replica's status and logs its changes. All but the getters and setters
 // belong to the protocol loop.
 type statusTracker struct {
 	store  *store.Store
@@ -49,6 +50,8 @@ type statusTracker struct {
 	current snapshot
 	// duplicateReason overrides the replica's status, which knows nothing of a second process.
 	duplicateReason string
+	// isolationReason is added to the replica's WaitReason.
+	isolationReason string
 }
 
 func newStatusTracker(genesis *chain.Genesis, rounds *store.Store, logger *slog.Logger, status replica.Status) *statusTracker {
@@ -65,8 +68,16 @@ func (t *statusTracker) get() snapshot {
 	current := t.current
 	if t.duplicateReason != "" {
 		current.State, current.IsRecovered, current.WaitReason = replica.StateSyncing, false, t.duplicateReason
+	} else if t.isolationReason != "" {
+		current.WaitReason = strings.TrimPrefix(current.WaitReason+"; "+t.isolationReason, "; ")
 	}
 	return current
+}
+
+func (t *statusTracker) setIsolationReason(reason string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isolationReason = reason
 }
 
 func (t *statusTracker) setDuplicateReason(reason string) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -60,11 +61,28 @@ func (c *connection) receiveDuplicateReport(kind frameKind, payload []byte) erro
 		return failureMalformed.wrap("duplicate report does not hold one valid address record of this node's key")
 	}
 	report := &DuplicateReport{IsRefused: kind == frameDuplicateRefusal, Address: records[0].Address, receivedAt: getMonotonicTime()}
-	n.updatePeerRecord(c.peer, func(record *peerRecord) { record.duplicate = report })
+	n.storeDuplicateReport(c.peer, report)
 	if report.IsRefused {
 		return failureDuplicate.wrap("the peer is connected to another process with this node's key, at %s", report.Address)
 	}
 	return nil
+}
+
+// storeDuplicateReport ignores a peer that this node never dials, so that unknown keys cannot grow duplicateReports.
+func (n *Network) storeDuplicateReport(peer chain.MemberKey, report *DuplicateReport) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if _, hasAddress := n.addresses.get(peer); hasAddress || n.mesh[peer] != nil {
+		n.duplicateReports[peer] = report
+		n.peersChanged.Notify()
+	}
+}
+
+// GetDuplicateReports returns each peer's newest report, however old it is.
+func (n *Network) GetDuplicateReports() map[chain.MemberKey]*DuplicateReport {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return maps.Clone(n.duplicateReports)
 }
 
 var (
@@ -74,23 +92,26 @@ var (
 
 // ExcludeRefusers starts or ends the exclusion of each peer that has refused this process as a duplicate. An excluded
 // peer is neither dialed nor accepted, so this process cannot take over while the original restarts, and its refusal
-// does not expire. The end closes every connection, because the caller withholds messages during the exclusion.
+// does not expire. A new Network excludes them, because its caller cannot weigh refusals until it knows the committee.
 func (n *Network) ExcludeRefusers(isExcluding bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.excludesRefusers && !isExcluding {
-		for _, c := range n.connections {
-			c.close(errReadmitted)
-		}
-	}
 	n.excludesRefusers = isExcluding
+}
+
+// ResetConnections closes every connection, as a caller must that has withheld messages as a duplicate.
+func (n *Network) ResetConnections() {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	for _, c := range n.connections {
+		c.close(errReadmitted)
+	}
 }
 
 func (n *Network) isExcluded(peer chain.MemberKey) bool {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	d := n.mesh[peer]
-	return d != nil && n.isExcludedLocked(d.record.duplicate)
+	return n.isExcludedLocked(n.duplicateReports[peer])
 }
 
 func (n *Network) isExcludedLocked(report *DuplicateReport) bool {

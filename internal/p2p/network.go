@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -50,8 +51,10 @@ type Config struct {
 	Seeds []chain.AddressRecord
 	// AddressFile keeps the address records across restarts.
 	AddressFile string
-	Handler     Handler
-	Logger      *slog.Logger
+	// DuplicateReports are the result of GetDuplicateReports on an earlier Network of this process.
+	DuplicateReports map[chain.MemberKey]*DuplicateReport
+	Handler          Handler
+	Logger           *slog.Logger
 	// Dial, if not nil, replaces the TCP dialer.
 	Dial func(ctx context.Context, peer chain.MemberKey, address string) (net.Conn, error)
 	// WrapConn, if not nil, wraps each connection below TLS. Close must unblock Read and Write.
@@ -100,7 +103,9 @@ type Network struct {
 	mesh        map[chain.MemberKey]*dialer
 	connections map[chain.MemberKey]*connection
 	generation  uint64
-	// excludesRefusers is the argument of the last ExcludeRefusers.
+	// duplicateReports holds the newest report of each peer that was in the mesh or in the address book.
+	duplicateReports map[chain.MemberKey]*DuplicateReport
+	// excludesRefusers is the argument of the last ExcludeRefusers, and true before the first.
 	excludesRefusers bool
 }
 
@@ -123,7 +128,9 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 		config: config, self: config.Key.PublicKey(), certificate: certificate, session: binary.BigEndian.Uint64(session[:]),
 		limits: limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: wakeup.New(),
 		peersChanged: wakeup.New(), connections: map[chain.MemberKey]*connection{},
+		duplicateReports: map[chain.MemberKey]*DuplicateReport{}, excludesRefusers: true,
 	}
+	maps.Copy(n.duplicateReports, config.DuplicateReports)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(n.acceptConnections)
 	n.goroutines.Go(n.requestAddresses)

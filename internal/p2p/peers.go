@@ -29,7 +29,6 @@ type peerRecord struct {
 	release          string
 	refusedVersion   uint16
 	versionRefusedAt time.Duration
-	duplicate        *DuplicateReport
 }
 
 // PeersChanged holds a signal, for one receiver, after a change of GetPeers other than LastAnswerAt or an expiry.
@@ -50,7 +49,8 @@ func (n *Network) GetPeers() map[chain.MemberKey]PeerStatus {
 		if lastAnswerAt != 0 {
 			status.LastAnswerAt = wallTime.Add(lastAnswerAt - now)
 		}
-		if report := d.record.duplicate; n.isExcludedLocked(report) || report != nil && now-report.receivedAt < duplicateReportLifetime {
+		report := n.duplicateReports[key]
+		if n.isExcludedLocked(report) || report != nil && now-report.receivedAt < duplicateReportLifetime {
 			status.Duplicate = report
 		}
 		peers[key] = status
@@ -72,4 +72,12 @@ func (n *Network) updatePeerRecord(peer chain.MemberKey, update func(*peerRecord
 		update(&d.record)
 		n.peersChanged.Notify()
 	}
+}
+
+// ListKnownPeers returns the keys that have an address record, including this node's, in no particular order.
+func (n *Network) ListKnownPeers() (keys []chain.MemberKey) {
+	for _, record := range n.addresses.getRecords() {
+		keys = append(keys, record.PublicKey)
+	}
+	return keys
 }

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/p2p"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+)
+
+// startPeer runs a transport with the key of id that dials seeds, and returns it with its address.
+func (f *fixture) startPeer(id int, seeds ...chain.AddressRecord) (*testPeer, chain.AddressRecord) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	peer := &testPeer{received: make(chan *wire.Message, 1000), disconnected: make(chan struct{}, 1000)}
+	peer.Network, err = p2p.Start(p2p.Config{
+		Key: chaintest.NewKey(id), NetworkID: f.home.Genesis.NetworkID(), Period: f.home.Genesis.Period(),
+		Listener: listener, AdvertisedAddress: listener.Addr().String(), AddressFile: filepath.Join(f.t.TempDir(), p2p.AddressFileName),
+		Seeds: seeds, Handler: peer, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(f.t, err)
+	f.t.Cleanup(peer.Close)
+	peer.SetMesh(nil)
+	return peer, chain.SignAddress(chaintest.NewKey(id), 1, listener.Addr().String())
+}
+
+func (f *fixture) signOwnAddress() chain.AddressRecord {
+	return chain.SignAddress(f.home.Key, 1, f.home.Config.Peer.Listen)
+}
+
+// writeCheckpoint returns a new round, which the home's checkpoint names.
+func (f *fixture) writeCheckpoint() *chain.Round {
+	round, _ := f.builder.Extend(chaintest.Options{})
+	f.home.CheckpointFile = filepath.Join(f.home.Directory, "checkpoint.json")
+	terms := []client.Term{{FirstRound: 1, CommitteeHash: f.home.Genesis.Committee.Hash()}}
+	checkpoint := client.Checkpoint{FormatVersion: 1, Header: round.Header, Terms: terms}
+	require.NoError(f.t, jsonfile.Write(f.home.CheckpointFile, checkpoint, 0o600))
+	return round
+}
+
+func (f *fixture) answerBootstrapRequest(peer *testPeer, round *chain.Round) {
+	require.True(f.t, receiveFrom(f.t, peer.received).GetSyncRequest().GetIsRepair())
+	response := &wire.SyncResponse{IsRepair: true, Rounds: []*wire.SyncedRound{{Round: round.Encode()}},
+		Committees: [][]byte{f.home.Genesis.Committee.Encode()}}
+	message := &wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: response}}
+	require.NoError(f.t, sendEnvelopes(peer.Network, replica.Envelope{To: []chain.MemberKey{nodeKey}, Message: message}))
+}
+
+// startRefusingSeed adds a seed that is connected to another process with the node's key, and returns both.
+func (f *fixture) startRefusingSeed(id int) (seed, original *testPeer) {
+	seed, address := f.startPeer(id)
+	original, _ = f.startPeer(0, address)
+	f.waitUntil("the connection of the original", func() bool { return seed.GetStats().ConnectedOutsiders == 1 })
+	f.home.Seeds = append(f.home.Seeds, address)
+	return seed, original
+}
+
+func (f *fixture) waitForRefusal(seed *testPeer) {
+	f.waitUntil("the refusal", func() bool { return seed.GetStats().Failures["duplicate_key"] > 0 })
+}
+
+// The seed is a later member, so it has no weight in the only committee that the copy knows.
+func TestRefusedCopyWithoutHistoryDoesNotRedial(t *testing.T) {
+	for name, hasCheckpoint := range map[string]bool{"checkpoint": true, "genesis": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			if hasCheckpoint {
+				f.writeCheckpoint()
+			}
+			seed, original := f.startRefusingSeed(7)
+			var dialCount atomic.Int64
+			dial := func(ctx context.Context, _ chain.MemberKey, address string) (net.Conn, error) {
+				dialCount.Add(1)
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			}
+			defer f.runInBackground(Options{Logger: slog.New(slog.DiscardHandler), Dial: dial})()
+			f.waitForRefusal(seed)
+			original.Close()
+			require.Never(t, func() bool { return dialCount.Load() > 1 }, 2*time.Second, 10*time.Millisecond)
+		})
+	}
+}
+
+func TestRefusalsDuringTheBootstrapSuspendTheNode(t *testing.T) {
+	f := newFixture(t)
+	round := f.writeCheckpoint()
+	firstSeed, firstOriginal := f.startRefusingSeed(1)
+	secondSeed, secondOriginal := f.startRefusingSeed(2)
+	defer f.runInBackground(Options{Logger: slog.New(slog.DiscardHandler)})()
+	f.waitForRefusal(firstSeed)
+	f.waitForRefusal(secondSeed)
+	firstOriginal.Close()
+	secondOriginal.Close()
+
+	member, _ := f.startPeer(3, f.signOwnAddress())
+	f.answerBootstrapRequest(member, round)
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, "this copy does not vote")
+}
+
+func TestIdleOutsidersDoNotDelayTheBootstrap(t *testing.T) {
+	const outsiderCount = 256
+	fetcher := newRoundFetcher(new(chain.Header))
+	for index := range outsiderCount {
+		fetcher.Connect(chain.MemberKey{byte(index)})
+	}
+	fetcher.Connect(peerKey)
+
+	now, mesh := time.Now(), []chain.MemberKey{peerKey}
+	recipients := fetcher.newRequest(mesh, now).To
+	require.Contains(t, recipients, peerKey)
+	for elapsed := bootstrapRetryInterval; elapsed < fetchTimeout; elapsed += bootstrapRetryInterval {
+		recipients = append(recipients, fetcher.newRequest(mesh, now.Add(elapsed)).To...)
+	}
+	require.Len(t, recipients, outsiderCount+1)
+	for index := range outsiderCount {
+		require.Contains(t, recipients, chain.MemberKey{byte(index)})
+	}
+	require.Contains(t, fetcher.newRequest(mesh, now.Add(fetchTimeout)).To, peerKey)
+}
