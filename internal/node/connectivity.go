@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -119,7 +120,7 @@ func (m *peerMonitor) run(ctx context.Context) {
 		}
 		wasAccepted = wasAccepted || current.hasAnsweringMember
 		m.network.ExcludeRefusers(current.isDuplicate || !wasAccepted)
-		m.status.setIsolationReason(m.explainIsolation(wasAccepted))
+		m.status.setIsolationReason(m.explainIsolation(&current, wasAccepted))
 		m.logChanges(&previous, &current)
 		previous = current
 
@@ -132,11 +133,25 @@ func (m *peerMonitor) run(ctx context.Context) {
 }
 
 // explainIsolation returns why this node does not even dial members that it needs, or "".
-func (m *peerMonitor) explainIsolation(wasAccepted bool) string {
-	if wasAccepted {
+func (m *peerMonitor) explainIsolation(current *connectivity, wasAccepted bool) string {
+	if reason := explainRefusals(m.network.GetDuplicateReports()); reason != "" && !wasAccepted {
+		return reason
+	}
+	if current.neededWeight == 0 {
 		return ""
 	}
-	return explainRefusals(m.network.GetDuplicateReports())
+	var names []string
+	knownPeers := m.network.ListKnownPeers()
+	for _, member := range current.missingMembers {
+		if !slices.Contains(knownPeers, member.PublicKey) {
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("no address is known for %s: if that lasts, list the member.json of a running member in peer.seeds",
+		strings.Join(names, ", "))
 }
 
 // updateSuspension stops a duplicate from sending anything that it signs. It keeps syncing from the peers that have

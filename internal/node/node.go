@@ -169,8 +169,9 @@ func (d *driver) newPeerConfig(h *home.Home) p2p.Config {
 	return p2p.Config{
 		Key: h.Key, NetworkID: h.Genesis.NetworkID(), Release: version.GetRelease(), Period: h.Genesis.Period(),
 		AdvertisedAddress: h.Config.Peer.AdvertisedAddress, Addresses: h.Genesis.Addresses, Seeds: h.Seeds,
-		AddressFile: filepath.Join(h.DataDirectory, p2p.AddressFileName),
-		Logger:      d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
+		AddressFile:     filepath.Join(h.DataDirectory, p2p.AddressFileName),
+		AddressCopyFile: filepath.Join(admin.GetDirectory(h.Directory), p2p.AddressFileName),
+		Logger:          d.logger, Dial: d.options.Dial, WrapConn: d.options.WrapConn,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -268,5 +269,36 @@ func FuzzDecodeMessage(f *testing.F) {
 			require.NoError(t, err)
 			assert.True(t, proto.Equal(message, again))
 		}
+	})
+}
+
+func TestOnlyHistoryRepliesExceedTheMessageLimit(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	padding := make([]byte, 1<<20)
+	for _, reply := range []*wire.Message{
+		{Body: &wire.Message_Status{Status: &wire.Status{Subscriptions: padding}}}, {Body: &wire.Message_Committee{Committee: padding}},
+	} {
+		request := &wire.Message{Body: &wire.Message_CommitteeRequest{}}
+		f.machine.emit(&replica.Output{Messages: []replica.Envelope{{To: []chain.MemberKey{peerKey}, Message: request}}})
+		receiveFrom(t, f.peer.received)
+		f.peer.Send(p2p.Message{To: []chain.MemberKey{nodeKey}, Payload: mustMarshal(t, reply), IsBulk: true})
+	}
+	f.waitUntil("the committee alone", f.machine.check(func() bool {
+		return len(f.machine.received) == 1 && f.machine.received[0].GetCommittee() != nil
+	}))
+	f.waitForMetric(`oracle_dropped_messages_total{reason="malformed"} 1`)
+}
+
+func TestWaitReasonNamesMembersWithoutAnAddress(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.machine.emit(&replica.Output{Mesh: []chain.MemberKey{peerKey, chaintest.NewKey(2).PublicKey(), chaintest.NewKey(3).PublicKey()}})
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, "no address is known for member-2, member-3:")
+
+	f.startPeer(2, f.signOwnAddress())
+	f.waitUntil("no wait_reason beside a quorum", func() bool {
+		code, body := f.get(f.home.Config.API.Listen, "/v1/status")
+		return code == http.StatusOK && !strings.Contains(body, "no address")
 	})
 }

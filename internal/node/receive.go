@@ -4,8 +4,13 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
+
+// maxUnrequestedBytes is the transport's limit in the largest committee. After a request for history, the transport
+// admits one larger message whatever its type, and the machine retains some types for each peer.
+var maxUnrequestedBytes = p2p.GetReadLimits(time.Second, chain.MaxMembers, true).MessageBytes
 
 // receiver implements p2p.Handler. It decodes on the peer's goroutine, off the protocol loop.
 type receiver struct {
@@ -28,7 +33,7 @@ func (r *receiver) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 
 func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	switch message, err := decodeMessage(payload); {
-	case err != nil:
+	case err != nil, len(payload) > maxUnrequestedBytes && !isHistoryReply(message):
 		r.metrics.countDrop(wire.DropMalformed)
 	case !message.GetSyncResponse().GetIsRepair():
 		r.repairer.observeResponse(peer, message.GetSyncResponse())
@@ -36,4 +41,8 @@ func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 	case !r.repairer.offerResponse(peer, message.GetSyncResponse()):
 		r.metrics.countDrop(wire.DropUnsolicited)
 	}
+}
+
+func isHistoryReply(message *wire.Message) bool {
+	return message.GetSyncResponse() != nil || message.GetCommittee() != nil
 }

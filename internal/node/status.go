@@ -50,7 +50,7 @@ type statusTracker struct {
 	current snapshot
 	// duplicateReason overrides the replica's status, which knows nothing of a second process.
 	duplicateReason string
-	// isolationReason is added to the replica's WaitReason.
+	// isolationReason is added to the API's wait_reason. An isolated member may still vote.
 	isolationReason string
 }
 
@@ -68,8 +68,6 @@ func (t *statusTracker) get() snapshot {
 	current := t.current
 	if t.duplicateReason != "" {
 		current.State, current.IsRecovered, current.WaitReason = replica.StateSyncing, false, t.duplicateReason
-	} else if t.isolationReason != "" {
-		current.WaitReason = strings.TrimPrefix(current.WaitReason+"; "+t.isolationReason, "; ")
 	}
 	return current
 }
@@ -78,6 +76,12 @@ func (t *statusTracker) setIsolationReason(reason string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isolationReason = reason
+}
+
+func (t *statusTracker) addIsolationReason(waitReason string) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return strings.Trim(waitReason+"; "+t.isolationReason, "; ")
 }
 
 func (t *statusTracker) setDuplicateReason(reason string) {
@@ -96,7 +100,7 @@ func (t *statusTracker) getAPIStatus() api.Status {
 	current := t.get()
 	return api.Status{
 		State: string(current.State), IsRecovered: current.IsRecovered, RefusesLatest: !current.canServeLatest,
-		WaitReason: current.WaitReason, ClockOffset: current.ClockOffset,
+		WaitReason: t.addIsolationReason(current.WaitReason), ClockOffset: current.ClockOffset,
 	}
 }
 

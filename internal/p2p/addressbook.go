@@ -1,25 +1,25 @@
 package p2p
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 const (
-	// AddressFileName is the name of Config.AddressFile in a data directory.
+	// AddressFileName is the base name of Config.AddressFile and Config.AddressCopyFile.
 	AddressFileName    = "addresses.json"
 	addressFileVersion = 1
 	// saveDelay collects the records of a start-up into one write.
@@ -36,15 +36,27 @@ type addressBook struct {
 	own     chain.AddressRecord
 	changed wakeup.Signal
 
+	// saveMutex serializes the writes. hasUnsavedAddress is set while the files lack an address, and not only its sequence.
+	saveMutex         sync.Mutex
+	hasUnsavedAddress atomic.Bool
+
 	mutex   sync.Mutex
 	records map[chain.MemberKey]chain.AddressRecord
 }
 
+func (c *Config) listAddressFiles() []string {
+	return slices.DeleteFunc([]string{c.AddressFile, c.AddressCopyFile}, func(path string) bool { return path == "" })
+}
+
 func openAddressBook(config Config) (*addressBook, error) {
 	book := &addressBook{changed: wakeup.New(), records: map[chain.MemberKey]chain.AddressRecord{}}
-	saved, err := ReadAddressFile(config.AddressFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", config.AddressFile, "error", err)
+	var saved []chain.AddressRecord
+	for _, path := range config.listAddressFiles() {
+		records, err := ReadAddressFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", path, "error", err)
+		}
+		saved = append(saved, records...)
 	}
 	for _, record := range slices.Concat(config.Addresses, config.Seeds, saved) {
 		book.put(&record)
@@ -97,7 +109,10 @@ func (b *addressBook) put(record *chain.AddressRecord) (isMoved bool) {
 	}
 	b.records[record.PublicKey] = *record
 	b.changed.Notify()
-	return previous.Address != record.Address
+	if isMoved = previous.Address != record.Address; isMoved {
+		b.hasUnsavedAddress.Store(true)
+	}
+	return isMoved
 }
 
 // getRecords returns a copy of all records.
@@ -116,15 +131,31 @@ func (n *Network) saveAddresses() {
 		case <-n.ctx.Done():
 		}
 		isLast := n.ctx.Err() != nil
-		data, err := json.Marshal(addressFile{addressFileVersion, n.addresses.getRecords()})
-		if err == nil {
-			err = renameio.WriteFile(n.config.AddressFile, data, 0o600)
-		}
-		if err != nil {
-			n.config.Logger.Warn("cannot save the peer addresses", "file", n.config.AddressFile, "error", err)
-		}
+		n.addresses.hasUnsavedAddress.Store(true)
+		n.flushAddresses()
 		if isLast {
 			return
 		}
 	}
+}
+
+// flushAddresses returns once every address of the book has been written. A failure is only logged.
+func (n *Network) flushAddresses() {
+	n.addresses.saveMutex.Lock()
+	defer n.addresses.saveMutex.Unlock()
+	if !n.addresses.hasUnsavedAddress.Swap(false) {
+		return
+	}
+	for _, path := range n.config.listAddressFiles() {
+		if err := writeAddressFile(path, n.addresses.getRecords()); err != nil {
+			n.config.Logger.Warn("cannot save the peer addresses", "file", path, "error", err)
+		}
+	}
+}
+
+func writeAddressFile(path string, records []chain.AddressRecord) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return jsonfile.Write(path, addressFile{addressFileVersion, records}, 0o600)
 }

@@ -24,6 +24,12 @@ const (
 	warningInterval      = 10 * time.Second
 )
 
+// Rates of address answers, per key of the mesh and per source of outsiders. They bypass the scheduler of the uplink.
+const (
+	addressAnswerRate  = 0.5
+	addressAnswerBurst = 16
+)
+
 // admission bounds the resources of inbound handshakes and of peers outside the mesh. Outbound
 // handshakes bypass it, so even a node whose listener is overrun reaches every member.
 type admission struct {
@@ -31,6 +37,8 @@ type admission struct {
 	memberReplies, outsiderReplies slotPool
 	sources                        limiterTable[netip.Addr]
 	keys                           limiterTable[chain.MemberKey]
+	memberAddressAnswers           limiterTable[chain.MemberKey]
+	outsiderAddressAnswers         limiterTable[netip.Addr]
 	outsiderReads                  *rate.Limiter
 	warnings                       [failureCount]*rate.Limiter
 }
@@ -39,16 +47,25 @@ func newAdmission(limits limits) *admission {
 	a := &admission{
 		outsiderReads: rate.NewLimiter(rate.Limit(limits.allOutsidersReadRate), limits.allOutsidersReadRate),
 		// A stalled handshake or reply is the oldest one, whereas an established outsider is worth keeping.
-		handshakes:      slotPool{evictsOldest: true},
-		memberReplies:   slotPool{evictsOldest: true},
-		outsiderReplies: slotPool{evictsOldest: true},
-		sources:         limiterTable[netip.Addr]{rate: SourceHandshakeRate, burst: sourceHandshakeBurst},
-		keys:            limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
+		handshakes:             slotPool{evictsOldest: true},
+		memberReplies:          slotPool{evictsOldest: true},
+		outsiderReplies:        slotPool{evictsOldest: true},
+		sources:                limiterTable[netip.Addr]{rate: SourceHandshakeRate, burst: sourceHandshakeBurst},
+		keys:                   limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
+		memberAddressAnswers:   limiterTable[chain.MemberKey]{rate: addressAnswerRate, burst: addressAnswerBurst},
+		outsiderAddressAnswers: limiterTable[netip.Addr]{rate: addressAnswerRate, burst: addressAnswerBurst},
 	}
 	for reason := range a.warnings {
 		a.warnings[reason] = rate.NewLimiter(rate.Every(warningInterval), 3)
 	}
 	return a
+}
+
+func (a *admission) admitAddressAnswer(c *connection) bool {
+	if c.isMember.Load() {
+		return a.memberAddressAnswers.getLimiter(c.peer).Allow()
+	}
+	return a.outsiderAddressAnswers.getLimiter(c.slot.source).Allow()
 }
 
 // getSource returns the remote IPv4 address or IPv6 /64 prefix of conn.
@@ -140,7 +157,10 @@ func (t *limiterTable[K]) hasToken(key K) bool {
 	return limiter == nil || limiter.Tokens() >= 1
 }
 
-func (t *limiterTable[K]) takeToken(key K) {
+// takeToken can leave a debt, because concurrent handshakes all pass hasToken on the same token.
+func (t *limiterTable[K]) takeToken(key K) { t.getLimiter(key).Reserve() }
+
+func (t *limiterTable[K]) getLimiter(key K) *rate.Limiter {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.limiters[key] == nil {
@@ -149,5 +169,5 @@ func (t *limiterTable[K]) takeToken(key K) {
 		}
 		t.limiters[key] = rate.NewLimiter(t.rate, t.burst)
 	}
-	t.limiters[key].Allow()
+	return t.limiters[key]
 }

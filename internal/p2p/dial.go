@@ -85,6 +85,8 @@ func alignToPeriod(period time.Duration) time.Duration {
 }
 
 func (n *Network) dial(ctx context.Context, peer chain.MemberKey, address string) error {
+	// The dialer can thus restore each connection after a crash, also one that a handover has just depended on.
+	n.flushAddresses()
 	dialCtx, cancel := context.WithTimeout(ctx, alignToPeriod(dialTimeout))
 	defer cancel()
 	var conn net.Conn

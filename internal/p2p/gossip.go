@@ -3,6 +3,7 @@ package p2p
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -12,10 +13,14 @@ import (
 // Address gossip is pull-only. A node's own record travels in its hello. For the peers of the mesh
 // that it cannot reach, it asks a few random connected ones for newer records. A complete mesh
 // therefore gossips nothing, and a start-up costs each node a few requests.
+//
+// Former peers are in the address book but not in the mesh, such as retired genesis members. They may be the only
+// reachable holders of the mesh's addresses, so they are asked too, and dialed while the node is isolated.
 const (
-	minRequestInterval = 500 * time.Millisecond
-	maxRequestInterval = 16 * time.Second
-	requestFanout      = 2
+	minRequestInterval  = 500 * time.Millisecond
+	maxRequestInterval  = 16 * time.Second
+	requestFanout       = 2
+	formerPeerDialCount = 16
 	// maxRequestKeys keeps an answer within the size limit for outsiders.
 	maxRequestKeys = 256
 	// A request is a list of keys, each with the sequence of the record that the requester holds.
@@ -25,13 +30,15 @@ const (
 
 func (n *Network) requestAddresses() {
 	for interval := minRequestInterval; ctxtime.Sleep(n.ctx, minRequestInterval); {
-		request, recipients := n.buildAddressRequest()
-		rand.Shuffle(len(recipients), func(a, b int) { recipients[a], recipients[b] = recipients[b], recipients[a] })
-		for _, c := range recipients[:min(len(recipients), requestFanout)] {
-			c.send(frame{frameAddressRequest, request})
-		}
 		var retry <-chan time.Time
-		if len(request) > 0 {
+		if request, recipients, isIsolated := n.buildAddressRequest(); len(request) > 0 {
+			connected, disconnected := n.listFormerPeers()
+			for _, c := range append(drawSample(recipients, requestFanout), drawSample(connected, requestFanout)...) {
+				c.send(frame{frameAddressRequest, request})
+			}
+			if isIsolated && n.isDialingFormerPeers.CompareAndSwap(false, true) {
+				n.goroutines.Go(func() { n.dialFormerPeers(drawSample(disconnected, formerPeerDialCount)) })
+			}
 			retry = time.After(interval)
 		}
 		select {
@@ -44,22 +51,56 @@ func (n *Network) requestAddresses() {
 	}
 }
 
+// drawSample shuffles values, and returns up to count of them.
+func drawSample[T any](values []T, count int) []T {
+	rand.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
+	return values[:min(len(values), count)]
+}
+
 // buildAddressRequest lists disconnected peers of the mesh, and returns the connections to the others.
-func (n *Network) buildAddressRequest() (request []byte, recipients []*connection) {
+// isIsolated means that there is no such connection, or that a listed peer has no known address.
+func (n *Network) buildAddressRequest() (request []byte, recipients []*connection, isIsolated bool) {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	for key := range n.mesh {
 		if c := n.connections[key]; c != nil {
 			recipients = append(recipients, c)
 		} else if len(request) < maxRequestKeys*requestEntryBytes {
-			record, _ := n.addresses.get(key)
+			record, isKnown := n.addresses.get(key)
 			request = binary.BigEndian.AppendUint64(append(request, key[:]...), record.Sequence)
+			isIsolated = isIsolated || !isKnown
 		}
 	}
-	if len(request) == 0 {
-		return nil, nil
+	return request, recipients, isIsolated || len(recipients) == 0
+}
+
+func (n *Network) listFormerPeers() (connected []*connection, disconnected []chain.AddressRecord) {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	for _, record := range n.addresses.getRecords() {
+		switch key := record.PublicKey; {
+		case key == n.self || n.mesh[key] != nil || n.isExcludedLocked(n.duplicateReports[key]):
+		case n.connections[key] != nil:
+			connected = append(connected, n.connections[key])
+		default:
+			disconnected = append(disconnected, record)
+		}
 	}
-	return request, recipients
+	return connected, disconnected
+}
+
+// dialFormerPeers makes one attempt for each of records.
+func (n *Network) dialFormerPeers(records []chain.AddressRecord) {
+	defer n.isDialingFormerPeers.Store(false)
+	var dials sync.WaitGroup
+	for _, record := range records {
+		dials.Go(func() {
+			if n.dial(n.ctx, record.PublicKey, record.Address) == nil {
+				n.addressesNeeded.Notify()
+			}
+		})
+	}
+	dials.Wait()
 }
 
 func (n *Network) answerAddressRequest(c *connection, request []byte) error {
@@ -67,17 +108,19 @@ func (n *Network) answerAddressRequest(c *connection, request []byte) error {
 		return failureMalformed.wrap("address request has %d bytes", len(request))
 	}
 	var answer []byte
+	isAnswered := map[chain.MemberKey]bool{}
 	for ; len(request) > 0; request = request[requestEntryBytes:] {
 		key := chain.MemberKey(request)
 		record, _ := n.addresses.get(key)
 		if holder := n.getConnection(key); holder != nil && holder.address.Sequence > record.Sequence {
 			record = holder.address
 		}
-		if record.Sequence > binary.BigEndian.Uint64(request[len(key):]) {
+		if record.Sequence > binary.BigEndian.Uint64(request[len(key):]) && !isAnswered[key] {
+			isAnswered[key] = true
 			answer = appendRecord(answer, &record)
 		}
 	}
-	if len(answer) > 0 {
+	if len(answer) > 0 && n.admission.admitAddressAnswer(c) {
 		c.send(frame{frameAddressRecords, answer})
 	}
 	return nil
@@ -101,6 +144,7 @@ func (n *Network) receiveAddressRecords(data []byte) error {
 		}
 		if n.addresses.put(record) {
 			dialer.addressChanged.Notify()
+			n.peersChanged.Notify()
 		}
 	}
 	return nil

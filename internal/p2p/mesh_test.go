@@ -250,3 +250,13 @@ func TestLimiterTableSeparatesKeys(t *testing.T) {
 	assert.False(t, table.hasToken(1))
 	assert.True(t, table.hasToken(2))
 }
+
+// Handshakes that are open at once have all passed hasToken before the first one pays.
+func TestConcurrentHandshakesAreAllCharged(t *testing.T) {
+	const handshakeCount = 128
+	table := limiterTable[int]{rate: 1.0 / 3600, burst: 1}
+	for range handshakeCount {
+		table.takeToken(1)
+	}
+	assert.InDelta(t, 1-handshakeCount, table.limiters[1].Tokens(), 0.5)
+}

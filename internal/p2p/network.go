@@ -51,6 +51,8 @@ type Config struct {
 	Seeds []chain.AddressRecord
 	// AddressFile keeps the address records across restarts.
 	AddressFile string
+	// AddressCopyFile, if not empty, keeps them too. If all members lose AddressFile, no peer can resend them.
+	AddressCopyFile string
 	// DuplicateReports are the result of GetDuplicateReports on an earlier Network of this process.
 	DuplicateReports map[chain.MemberKey]*DuplicateReport
 	Handler          Handler
@@ -91,6 +93,8 @@ type Network struct {
 	untrimmedBytes atomic.Int64
 	// meshSize is len(mesh), for readers that hold no lock.
 	meshSize atomic.Int64
+	// isDialingFormerPeers is set while dialFormerPeers runs.
+	isDialingFormerPeers atomic.Bool
 	// addressesNeeded wakes the address requester.
 	addressesNeeded wakeup.Signal
 	peersChanged    wakeup.Signal

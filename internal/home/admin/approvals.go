@@ -20,7 +20,7 @@ type approvalsFile struct {
 }
 
 func getApprovalsPath(homeDirectory string) string {
-	return filepath.Join(homeDirectory, directoryName, "approvals.json")
+	return filepath.Join(GetDirectory(homeDirectory), "approvals.json")
 }
 
 // ReadApprovals returns the documents that the validator of a home has approved. An error prevents its start.

@@ -17,8 +17,11 @@ const (
 	maxSocketPathBytes = 103
 )
 
+// GetDirectory returns where a validator keeps the state that outlives its data directory.
+func GetDirectory(homeDirectory string) string { return filepath.Join(homeDirectory, directoryName) }
+
 func listenSocket(homeDirectory string) (net.Listener, error) {
-	directory := filepath.Join(homeDirectory, directoryName)
+	directory := GetDirectory(homeDirectory)
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -46,7 +49,7 @@ func dialSocket(ctx context.Context, homeDirectory string) (net.Conn, error) {
 // withSocketPath calls open with a path to the socket that fits a socket address. A longer path
 // is reached through a symbolic link that exists only during the call.
 func withSocketPath[T any](homeDirectory string, open func(path string) (T, error)) (result T, err error) {
-	directory, err := filepath.Abs(filepath.Join(homeDirectory, directoryName))
+	directory, err := filepath.Abs(GetDirectory(homeDirectory))
 	if err != nil {
 		return result, err
 	}

@@ -32,6 +32,12 @@ func (r *Replica) Receive(now Instant, key chain.MemberKey, message *wire.Messag
 		return
 	}
 
+	// The newest status of every peer is retained.
+	if len(message.GetStatus().GetSubscriptions()) > chain.MaxMembers/8 {
+		r.reportDrop(wire.DropMalformed)
+		return
+	}
+
 	switch body := message.GetBody().(type) {
 	case nil:
 		r.reportDrop(wire.DropMalformed)

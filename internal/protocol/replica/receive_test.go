@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -161,4 +163,16 @@ func FuzzReceive(f *testing.F) {
 		log = recordMessages(&config)
 		require.NotNil(t, runScenario(t, config).FindRound(2))
 	})
+}
+
+func TestStatusWithOversizedSubscriptionsIsDropped(t *testing.T) {
+	for size, isDropExpected := range map[int]bool{chain.MaxMembers / 8: false, chain.MaxMembers/8 + 1: true} {
+		network := newLockstepNetwork(t, [lockstepMemberCount][]*wire.Record{})
+		status := &wire.Status{Subscriptions: make([]byte, size)}
+		network.replicas[0].Receive(network.now, network.keys[1], &wire.Message{Body: &wire.Message_Status{Status: status}})
+		isDropped := slices.ContainsFunc(network.runStep()[0].Events, func(event replica.Event) bool {
+			return event.Detail == wire.DropMalformed
+		})
+		require.Equal(t, isDropExpected, isDropped, "%d bytes", size)
+	}
 }

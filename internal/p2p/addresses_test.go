@@ -1,0 +1,80 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+func TestAddressIsSavedBeforeItIsDialed(t *testing.T) {
+	relay, member := startPair(t)
+	savedRecords := make(chan []chain.AddressRecord, 100)
+	node := startNode(t, 2, withAddresses(relay), func(config *Config, _ *limits) {
+		config.Dial = func(ctx context.Context, peer chain.MemberKey, address string) (net.Conn, error) {
+			if peer == member.self {
+				records, _ := ReadAddressFile(config.AddressFile)
+				savedRecords <- records
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	})
+	node.SetMesh(getKeys(0, 1))
+	waitUntilConnected(t, node, member)
+	require.Contains(t, <-savedRecords, member.addresses.own)
+}
+
+func TestFormerMemberSuppliesTheAddressesOfTheMesh(t *testing.T) {
+	for name, isConnected := range map[string]bool{"after a catch-up": true, "after a restart": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			retired, member := startPair(t)
+			node := startNode(t, 2, withAddresses(retired))
+			if isConnected {
+				node.SetMesh(getKeys(0))
+				waitUntilConnected(t, node, retired)
+			}
+			node.SetMesh(getKeys(1))
+			waitUntilConnected(t, node, member)
+		})
+	}
+}
+
+func TestAddressesOutliveTheLossOfTheAddressFile(t *testing.T) {
+	member := startNode(t, 0)
+	copyFile := filepath.Join(t.TempDir(), "admin", AddressFileName)
+	withCopy := func(config *Config, _ *limits) { config.AddressCopyFile = copyFile }
+	node := startNode(t, 1, withAddresses(member), withCopy)
+	node.Close()
+	require.NoError(t, os.Remove(node.config.AddressFile))
+
+	restarted := startNode(t, 1, withCopy)
+	restarted.SetMesh(getKeys(0))
+	waitUntilConnected(t, restarted, member)
+}
+
+func TestAddressRequestsAreNotAmplified(t *testing.T) {
+	const requestCount = 100
+	node := startNode(t, 0, withoutPings)
+	outsider := startNode(t, 1, withAddresses(node), withoutPings)
+	outsider.SetMesh(getKeys(0))
+	waitUntilConnected(t, node, outsider)
+
+	initialBytes, c := node.GetStats().SentBytes, outsider.getConnection(node.self)
+	entry := binary.BigEndian.AppendUint64(node.self[:], 0)
+	for range requestCount {
+		c.send(frame{frameAddressRequest, bytes.Repeat(entry, maxRequestKeys)})
+	}
+	<-c.sendPing()
+	answerCount := int(node.GetStats().SentBytes-initialBytes) / (headerBytes + len(appendRecord(nil, &node.addresses.own)))
+	assert.Positive(t, answerCount)
+	assert.Less(t, answerCount, requestCount/2)
+}
