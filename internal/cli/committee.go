@@ -20,11 +20,15 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 // defaultProposalLifetime gives independent operators time to review a proposal.
 const defaultProposalLifetime = 7 * 24 * time.Hour
+
+// revocationMargin lets a round of a short period end although it is late.
+const revocationMargin = 3 * time.Second
 
 func newCommitteeCommand() *cobra.Command {
 	return newCommandGroup("committee", "Change members, weights, keys and pairs, through a running validator",
@@ -200,6 +204,9 @@ func checkAddedPairs(ctx context.Context, homeDirectory string, pairs []string) 
 func newRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates",
+		Long: "Withdraw an approval. A change that is already pending still activates.\n" +
+			"If the validator has signed the approval for the round in progress, the command waits for that round,\n" +
+			"and fails if the round schedules the change or does not end within a period and " + revocationMargin.String() + ".",
 		Args: withUsage(cobra.ExactArgs(1)),
 	}
 	return attachAdminSession(command, func(session *adminSession, args []string) (err error) {
@@ -207,7 +214,7 @@ func newRevokeCommand() *cobra.Command {
 		if err := hash.UnmarshalText([]byte(args[0])); err != nil {
 			return err
 		}
-		if session.status, err = session.client.Revoke(command.Context(), hash); err != nil {
+		if err := session.revokeApproval(command.Context(), hash); err != nil {
 			return err
 		}
 		fmt.Fprintf(session.output, "Revoked %s\n", hash)
@@ -217,6 +224,28 @@ func newRevokeCommand() *cobra.Command {
 		session.printStatus()
 		return nil
 	})
+}
+
+// revokeApproval updates s.status until no round can count the approval of hash.
+func (s *adminSession) revokeApproval(ctx context.Context, hash chain.Hash) (err error) {
+	const pollInterval = 100 * time.Millisecond
+	wasPending := s.status.PendingHash == hash
+	if s.status, err = s.client.Revoke(ctx, hash); err != nil || wasPending {
+		return err
+	}
+	for deadline := time.Now().Add(s.genesis.Period() + revocationMargin); slices.Contains(s.status.CommittedApprovals, hash); {
+		if time.Now().After(deadline) || !ctxtime.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("later reports omit the approval of %s, but it can still count: this validator has signed it for "+
+				"the round in progress; run `oracle committee status` after that round", hash)
+		}
+		if s.status, err = s.client.GetStatus(ctx); err != nil {
+			return err
+		}
+	}
+	if s.status.PendingHash == hash || s.status.CommitteeHash == hash {
+		return fmt.Errorf("the round in progress had the approval of %s, and has scheduled the change, which cannot be canceled", hash)
+	}
+	return nil
 }
 
 func newCommitteeStatusCommand() *cobra.Command {
@@ -274,6 +303,11 @@ func (s *adminSession) printStatus() {
 		}
 		fmt.Fprintln(s.output)
 		s.printReadiness(approval)
+	}
+	for _, hash := range status.CommittedApprovals {
+		if status.PendingHash.IsZero() {
+			fmt.Fprintf(s.output, "Signed:    %s is approved in this validator's report for the round in progress\n", hash)
+		}
 	}
 }
 

@@ -93,10 +93,6 @@ func (m *peerMonitor) measureConnectivity() connectivity {
 	return measureConnectivity(m.status.get().Committee, m.self, m.network.GetPeers())
 }
 
-func (m *peerMonitor) isConnected(key chain.MemberKey) bool {
-	return key == m.self || m.network.IsAnswering(key)
-}
-
 func (m *peerMonitor) describeNode() api.Description {
 	description := api.Description{Release: version.GetRelease(), ProtocolVersion: p2p.ProtocolVersion, PublicKey: m.self,
 		Peers: map[chain.MemberKey]api.Peer{}}

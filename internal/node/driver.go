@@ -17,7 +17,6 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
@@ -37,7 +36,7 @@ type driver struct {
 	feed     *feed.Feed
 	network  *p2p.Network
 	inbox    *inbox
-	syncJobs chan blocksync.Job
+	syncJobs *syncQueue
 	metrics  *metrics
 	status   *statusTracker
 	// checkpoint is nil without Options.CheckpointFile.
@@ -144,6 +143,8 @@ func (d *driver) applyInputs(inputs []input) {
 			d.machine.Receive(now, in.peer, in.message)
 		case inputApprovals:
 			d.machine.SetApprovals(in.approvals)
+		case inputStatusRequest:
+			d.status.addRequest(in.statusResponse)
 		}
 	}
 }
@@ -185,9 +186,7 @@ func (d *driver) performOutput(output *replica.Output) error {
 	d.storeEvidence(output)
 	d.storeForks(output.Forks)
 	for _, job := range output.SyncJobs {
-		select {
-		case d.syncJobs <- job:
-		default:
+		if !d.syncJobs.putJob(job) {
 			d.metrics.countDrop(wire.DropRateLimited)
 		}
 	}

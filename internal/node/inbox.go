@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
@@ -23,15 +25,17 @@ const (
 	inputRoundTrip
 	inputMessage
 	inputApprovals
+	inputStatusRequest
 )
 
 // input is one call of replica.Machine. Only the fields of its kind are set.
 type input struct {
-	kind      inputKind
-	peer      chain.MemberKey
-	roundTrip time.Duration
-	message   *wire.Message
-	approvals []*chain.Committee
+	kind           inputKind
+	peer           chain.MemberKey
+	roundTrip      time.Duration
+	message        *wire.Message
+	approvals      []*chain.Committee
+	statusResponse chan<- replica.Status
 }
 
 type batchShare struct{ messageCount, bytes int }
@@ -69,6 +73,18 @@ func (b *inbox) put(in input, size int) {
 	b.shares[in.peer] = batchShare{share.messageCount + 1, share.bytes + size}
 	if b.inputs = append(b.inputs, in); len(b.inputs) == 1 {
 		b.ready <- struct{}{}
+	}
+}
+
+// requestStatus returns the machine's status after all earlier inputs, once the rounds that it reflects are stored.
+func (b *inbox) requestStatus(ctx context.Context) (replica.Status, error) {
+	response := make(chan replica.Status, 1)
+	b.put(input{kind: inputStatusRequest, statusResponse: response}, 0)
+	select {
+	case status := <-response:
+		return status, nil
+	case <-ctx.Done():
+		return replica.Status{}, ctx.Err()
 	}
 }
 

@@ -22,7 +22,6 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
-	"github.com/pico-markets/oracle/internal/protocol/blocksync"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/checkpoint"
@@ -55,7 +54,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	registry := telemetry.NewRegistry()
 	d := &driver{
 		options: options, genesis: h.Genesis, logger: options.Logger, origin: time.Now(), store: rounds, log: log,
-		inbox: newInbox(), syncJobs: make(chan blocksync.Job, maxSyncJobs),
+		inbox: newInbox(), syncJobs: newSyncQueue(),
 		metrics: newMetrics(registry, h.Genesis, rounds, h.Key.PublicKey()),
 	}
 	if d.checkpoint,
@@ -126,8 +125,9 @@ func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, 
 	registry.MustRegister(telemetry.NewOpenPairsCollector(d.store, d.feed.CountOpenPairs))
 	adminServer, err := admin.Open(admin.Options{
 		HomeDirectory: h.Directory, Genesis: h.Genesis, Store: d.store, InspectFeed: d.feed.Inspect,
-		IsConnected: monitor.isConnected, FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },
-		SetApprovals: func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
+		Checkpoint: d.checkpoint, GetReplicaStatus: d.inbox.requestStatus,
+		FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },
+		SetApprovals:  func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
 	})
 	if err != nil {
 		return err

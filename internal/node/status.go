@@ -45,6 +45,8 @@ type statusTracker struct {
 	// waitLogAt is when to log Status.WaitReason. It is zero while the member votes.
 	waitLogAt    time.Time
 	loggedHeight uint64
+	// requests each receive the next snapshot, and have a buffer for it.
+	requests []chan<- replica.Status
 
 	mutex   sync.Mutex
 	current snapshot
@@ -107,6 +109,11 @@ func (t *statusTracker) getAPIStatus() api.Status {
 // invalidate makes the next refresh take a snapshot.
 func (t *statusTracker) invalidate() { t.refreshedAt = time.Time{} }
 
+func (t *statusTracker) addRequest(response chan<- replica.Status) {
+	t.requests = append(t.requests, response)
+	t.invalidate()
+}
+
 // refresh must follow the writes of the machine's last Output, so that no state is reported before it is durable.
 func (t *statusTracker) refresh(machine replica.Machine) {
 	previous := t.current
@@ -121,6 +128,10 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 	t.mutex.Lock()
 	t.current = next
 	t.mutex.Unlock()
+	for _, response := range t.requests {
+		response <- next.Status
+	}
+	t.requests = nil
 	if next.Committee.Hash() != previous.Committee.Hash() {
 		t.committeeChanged.Notify()
 	}

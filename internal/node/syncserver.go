@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxSyncJobs covers a stall of the disk, since the scheduler of the uplink paces the jobs. A dropped one is requested again.
-	maxSyncJobs = 256
+	// minSyncPause collects the pauses of small jobs, because an idle process sleeps for at least a millisecond.
+	minSyncPause = 2 * time.Millisecond
 	// maxSyncPause keeps a job that was slow for another reason, such as a pause of the process, from stopping the service.
 	maxSyncPause = 100 * time.Millisecond
 	// Responses shrink to minSyncResponseBytes as the send queues approach syncBacklogBytes, so peers
@@ -22,12 +22,17 @@ const (
 )
 
 // serveSyncJobs answers requests for stored rounds off the protocol loop, until ctx ends.
-func serveSyncJobs(ctx context.Context, jobs <-chan blocksync.Job, history blocksync.History, network *p2p.Network) error {
+func serveSyncJobs(ctx context.Context, jobs *syncQueue, history blocksync.History, network *p2p.Network) error {
+	var pause time.Duration
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case job := <-jobs:
+		case <-jobs.ready:
+			job, ok := jobs.takeJob()
+			if !ok {
+				continue
+			}
 			startedAt := time.Now()
 			targetSize := min(job.TargetSize, chooseSyncResponseSize(network.GetBacklog(job.Peer)))
 			if targetSize == 0 {
@@ -38,7 +43,10 @@ func serveSyncJobs(ctx context.Context, jobs <-chan blocksync.Job, history block
 				return err
 			}
 			// Half of the core stays free for votes.
-			time.Sleep(min(time.Since(startedAt), maxSyncPause))
+			if pause += time.Since(startedAt); pause >= minSyncPause {
+				time.Sleep(min(pause, maxSyncPause))
+				pause = 0
+			}
 		}
 	}
 }

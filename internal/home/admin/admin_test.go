@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -24,6 +27,9 @@ type fixture struct {
 	builder *chaintest.Builder
 	store   *store.Store
 	stop    func()
+	// checkpoint is passed to the next start. followerCount members answer.
+	checkpoint    *client.Checkpoint
+	followerCount atomic.Int64
 
 	mutex    sync.Mutex
 	approved []chain.Hash
@@ -31,16 +37,25 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Client: NewClient(filepath.Join(t.TempDir(), strings.Repeat("deep/", 30))), t: t, builder: chaintest.NewBuilder(4, 2, 1)}
+	f.followerCount.Store(4)
 	f.startWithEmptyStore()
 	return f
+}
+
+func (f *fixture) getReplicaStatus(context.Context) (replica.Status, error) {
+	isFollowing := map[chain.MemberKey]bool{}
+	for id := range int(f.followerCount.Load()) {
+		isFollowing[chaintest.NewKey(id).PublicKey()] = true
+	}
+	return replica.Status{Approvals: replica.ApprovalStatus{IsFollowing: isFollowing}}, nil
 }
 
 func (f *fixture) startWithEmptyStore() {
 	rounds, err := store.Open(f.t.TempDir(), store.Options{Genesis: f.builder.Tip.Genesis})
 	require.NoError(f.t, err)
-	isConnected := func(key chain.MemberKey) bool { return f.builder.Tip.Genesis.Committee.FindMember(key) < 2 }
 	server, err := Open(Options{HomeDirectory: f.homeDirectory, Genesis: f.builder.Tip.Genesis, Store: rounds,
-		IsConnected: isConnected, FindDuplicate: func() string { return "" }, SetApprovals: func(documents []*chain.Committee) {
+		Checkpoint: f.checkpoint, GetReplicaStatus: f.getReplicaStatus,
+		FindDuplicate: func() string { return "" }, SetApprovals: func(documents []*chain.Committee) {
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			f.approved = nil
@@ -127,6 +142,7 @@ func TestStatusFollowsAChangeToItsActivation(t *testing.T) {
 	f := newFixture(t)
 	winner, expiring := f.newDocument(3, nil), f.newDocument(4, func(d *chain.CommitteeDocument) { d.ExpiryRound = 5 })
 	f.approveAll(winner, expiring)
+	f.followerCount.Store(2)
 	absent := chain.NewBitmap(4)
 	absent.Set(0)
 	absent.Set(1)
@@ -195,4 +211,23 @@ func TestTruncatedApprovalsFileNamesTheRemedy(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 1, "docu`), 0o600))
 	_, err := ReadApprovals(directory)
 	require.ErrorContains(t, err, "delete "+path+", and approve the open proposals again")
+}
+
+func TestChangeBeforeTheCheckpointStaysActivated(t *testing.T) {
+	f := newFixture(t)
+	f.approveAll(f.newDocument(3, nil), f.newDocument(9, nil))
+	f.stop()
+	f.checkpoint = new(client.Checkpoint)
+	for pairCount := 3; pairCount <= 5; pairCount++ {
+		document := f.newDocument(pairCount, nil)
+		for f.builder.Extend(chaintest.Options{Approve: document}); f.builder.Tip.Committee.Hash() != document.Hash(); {
+			f.builder.Extend(chaintest.Options{})
+		}
+		f.checkpoint.Terms = append(f.checkpoint.Terms, client.Term{CommitteeHash: document.Hash()})
+	}
+	round, _ := f.builder.Extend(chaintest.Options{})
+	f.startWithEmptyStore()
+	require.NoError(t, f.store.PutCommittee(f.builder.Tip.Committee))
+	require.NoError(t, f.store.StartAt(round))
+	require.Equal(t, []State{StateActivated, StateStale}, listStates(f.publishRound(chaintest.Options{})))
 }

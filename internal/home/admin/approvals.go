@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -83,11 +84,11 @@ func (s *Server) findApproval(hash chain.Hash) int {
 	return slices.IndexFunc(s.documents, func(document *chain.Committee) bool { return document.Hash() == hash })
 }
 
-func (s *Server) approveDocument(document *chain.Committee) error {
+func (s *Server) approveDocument(ctx context.Context, document *chain.Committee) error {
 	if err := document.VerifyKeys(); err != nil {
 		return rejection{err}
 	}
-	status, err := s.readStatus()
+	status, err := s.readStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -114,14 +115,17 @@ func (s *Server) approveDocument(document *chain.Committee) error {
 	return s.replaceApprovals(append(documents, document))
 }
 
-func (s *Server) revokeApproval(hash chain.Hash) error {
-	index := s.findApproval(hash)
-	if index < 0 {
-		return rejection{fmt.Errorf("document %s is not approved by this node", hash)}
-	}
-	status, err := s.readStatus()
+func (s *Server) revokeApproval(ctx context.Context, hash chain.Hash) error {
+	status, err := s.readStatus(ctx)
 	if err != nil {
 		return err
+	}
+	index := s.findApproval(hash)
+	if index < 0 && slices.Contains(status.CommittedApprovals, hash) {
+		return nil
+	}
+	if index < 0 {
+		return rejection{fmt.Errorf("document %s is not approved by this node", hash)}
 	}
 	if state := status.Approvals[index].State; state == StateActive || state == StateActivated {
 		return rejection{fmt.Errorf("document %s is %s, so its approval cannot be revoked: propose another change instead", hash, state)}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 )
@@ -35,13 +36,15 @@ type Options struct {
 	HomeDirectory string
 	Genesis       *chain.Genesis
 	Store         Store
+	// Checkpoint, if not nil, names the committees that precede those in Store.
+	Checkpoint *client.Checkpoint
 	// InspectFeed explains the last sample.
 	InspectFeed func() feed.Inspection
 	// SetApprovals receives the whole set, verified and stored: once during Open, and after every
 	// change. Calls do not overlap. It passes the set to replica.Machine.SetApprovals.
 	SetApprovals func(documents []*chain.Committee)
-	// IsConnected reports whether key is this node's, or that of a peer that answers.
-	IsConnected func(key chain.MemberKey) bool
+	// GetReplicaStatus returns a status that follows every earlier SetApprovals, and whose rounds are in Store.
+	GetReplicaStatus func(ctx context.Context) (replica.Status, error)
 	// FindDuplicate returns Status.DuplicateAddress.
 	FindDuplicate func() string
 }
@@ -81,7 +84,8 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux.HandleFunc("GET /v1/feed", s.serveFeed)
 	mux.Handle("POST /v1/approvals", s.newHandler(s.handleApprove))
 	mux.Handle("DELETE /v1/approvals/{hash}", s.newHandler(s.handleRevoke))
-	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout}
+	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout,
+		BaseContext: func(net.Listener) context.Context { return ctx }}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	err := server.Serve(s.listener)
 	// A change in progress finishes before the caller closes the store.
@@ -119,7 +123,7 @@ func (s *Server) runAction(action func(*http.Request) error, request *http.Reque
 	if err := action(request); err != nil {
 		return nil, err
 	}
-	return s.readStatus()
+	return s.readStatus(request.Context())
 }
 
 func (s *Server) handleApprove(request *http.Request) error {
@@ -131,7 +135,11 @@ func (s *Server) handleApprove(request *http.Request) error {
 	if err != nil {
 		return rejection{fmt.Errorf("committee document: %w", err)}
 	}
-	return s.approveDocument(document)
+	if err := s.approveDocument(request.Context(), document); err != nil {
+		return err
+	}
+	s.waitForStatuses(request.Context(), document)
+	return nil
 }
 
 func (s *Server) handleRevoke(request *http.Request) error {
@@ -139,5 +147,5 @@ func (s *Server) handleRevoke(request *http.Request) error {
 	if err := hash.UnmarshalText([]byte(request.PathValue("hash"))); err != nil {
 		return rejection{err}
 	}
-	return s.revokeApproval(hash)
+	return s.revokeApproval(request.Context(), hash)
 }

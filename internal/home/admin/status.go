@@ -1,10 +1,21 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+)
+
+// A new approval waits for the first statuses of its members, so that its answer does not list running ones as missing.
+const (
+	firstStatusTimeout      = time.Second
+	firstStatusPollInterval = 20 * time.Millisecond
 )
 
 // State is the progress of a committee document.
@@ -36,6 +47,8 @@ type Status struct {
 	PendingHash     chain.Hash `json:"pending_committee_hash,omitzero"`
 	ActivationRound uint64     `json:"activation_round,omitzero"`
 	Approvals       []Approval `json:"approvals"`
+	// CommittedApprovals are in this node's signed report for the round in progress, where they count even if revoked.
+	CommittedApprovals []chain.Hash `json:"committed_approvals,omitempty"`
 	// DuplicateAddress is advertised by a second process with this node's key, which the peers have recently seen.
 	DuplicateAddress string `json:"duplicate_address,omitempty"`
 }
@@ -52,7 +65,7 @@ type Approval struct {
 	Readiness *Readiness `json:"readiness,omitempty"`
 }
 
-// Readiness describes this node's connections to the members of a proposed committee. A node withholds its
+// Readiness describes the members of a proposed committee that answer and have caught up. A node withholds its
 // approval while they are no quorum, because such a committee would halt the chain at its handover.
 type Readiness struct {
 	ConnectedWeight uint64   `json:"connected_weight"`
@@ -83,7 +96,12 @@ func (s *Status) classifyDocument(genesis *chain.Genesis, document *chain.Commit
 	return StateOpen, nil
 }
 
-func (s *Server) readStatus() (*Status, error) {
+func (s *Server) readStatus(ctx context.Context) (*Status, error) {
+	// The store is read second, so a round that has counted a revoked approval cannot be missing from both.
+	replicaStatus, err := s.options.GetReplicaStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
 	genesis, store := s.options.Genesis, s.options.Store
 	header, committee := genesis.Header(), genesis.Committee
 	if height := store.LatestHeight(); height > 0 {
@@ -94,21 +112,20 @@ func (s *Server) readStatus() (*Status, error) {
 		header = &round.Header
 	}
 	if header.NextCommitteeHash != committee.Hash() {
-		var err error
 		if committee, err = store.Committee(header.NextCommitteeHash); err != nil {
 			return nil, err
 		}
 	}
 	status := &Status{LatestRound: header.Round, Committee: committee, CommitteeHash: committee.Hash(),
 		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound,
-		Approvals: []Approval{}, DuplicateAddress: s.options.FindDuplicate()}
+		Approvals: []Approval{}, CommittedApprovals: replicaStatus.Approvals.Committed, DuplicateAddress: s.options.FindDuplicate()}
 	transcript, transcriptErr := store.Transcript(header.Round)
 	for _, document := range s.documents {
 		approval := Approval{Hash: document.Hash(), ExpiryRound: document.ExpiryRound}
 		switch approval.State, _ = status.classifyDocument(genesis, document); {
 		case approval.State == StateOpen || approval.State == StatePending:
-			approval.Readiness = s.measureReadiness(document)
-		case approval.State == StateStale && s.isAncestor(document, committee):
+			approval.Readiness = measureReadiness(document, replicaStatus.Approvals)
+		case approval.State == StateStale && (s.isInCheckpoint(document) || s.isAncestor(document, committee)):
 			approval.State = StateActivated
 		}
 		if transcriptErr == nil && header.CommitteeHash == committee.Hash() {
@@ -119,16 +136,33 @@ func (s *Server) readStatus() (*Status, error) {
 	return status, nil
 }
 
-func (s *Server) measureReadiness(document *chain.Committee) *Readiness {
+func (s *Server) waitForStatuses(ctx context.Context, document *chain.Committee) {
+	ctx, cancel := context.WithTimeout(ctx, firstStatusTimeout)
+	defer cancel()
+	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, firstStatusPollInterval) {
+		status, err := s.options.GetReplicaStatus(ctx)
+		if err != nil || len(measureReadiness(document, status.Approvals).MissingMembers) == 0 {
+			return
+		}
+	}
+}
+
+func measureReadiness(document *chain.Committee, status replica.ApprovalStatus) *Readiness {
 	readiness := &Readiness{QuorumWeight: document.QuorumWeight(), MissingMembers: []string{}}
 	for _, member := range document.Members {
-		if s.options.IsConnected(member.PublicKey) {
+		if status.IsFollowing[member.PublicKey] {
 			readiness.ConnectedWeight += member.Weight
 		} else {
 			readiness.MissingMembers = append(readiness.MissingMembers, member.Name)
 		}
 	}
 	return readiness
+}
+
+func (s *Server) isInCheckpoint(document *chain.Committee) bool {
+	return s.options.Checkpoint != nil && slices.ContainsFunc(s.options.Checkpoint.Terms, func(term client.Term) bool {
+		return term.CommitteeHash == document.Hash()
+	})
 }
 
 // isAncestor walks back from committee to the one that followed document's parent.

@@ -35,6 +35,8 @@ type Peer struct {
 	WallOrigin time.Time
 	// ClockLag is the own wall time at the arrival of Status, minus that of Status. A step of all clocks leaves it valid.
 	ClockLag time.Duration
+	// CurrentStatusAt is the arrival of Status if that named a recent height, or 0. StatusPolledAt is the last request for one.
+	CurrentStatusAt, StatusPolledAt time.Duration
 	// Buffered holds its messages for the next heights.
 	Buffered     []*wire.Message
 	BufferedSize int
@@ -103,6 +105,7 @@ func (t *Table) Connect(key chain.MemberKey) *Peer {
 	p.IsConnected = true
 	p.ConnectedAt = t.clock.Now
 	p.Height = 0
+	p.CurrentStatusAt = 0
 	p.MinRoundTrip = math.MaxInt64
 	return p
 }

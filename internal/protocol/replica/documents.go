@@ -37,42 +37,6 @@ func (r *Replica) keepDocument(committee *chain.Committee) {
 	r.syncServer.ObserveCommittee(committee)
 }
 
-// SetApprovals implements Machine.
-func (r *Replica) SetApprovals(documents []*chain.Committee) {
-	r.documents.approved = slices.Clone(documents)
-	// An approval that is withdrawn may already be in a report, so its document stays available.
-	for _, document := range documents {
-		r.addDocument(document)
-	}
-	r.updateMesh()
-}
-
-// findApprovals returns the hashes to put in the report for round.
-func (r *Replica) findApprovals(round uint64) []chain.Hash {
-	var hashes []chain.Hash
-	for _, document := range r.documents.approved {
-		if r.config.Genesis.CheckApproval(document, r.tip.Committee.Hash(), round) == nil && r.hasConnectedQuorum(document) {
-			hashes = append(hashes, document.Hash())
-		}
-	}
-
-	slices.SortFunc(hashes, chain.CompareHashes)
-	hashes = slices.Compact(hashes)
-	return hashes[:min(len(hashes), chain.MaxApprovals)]
-}
-
-// hasConnectedQuorum keeps a committee whose members never started from taking over, which would halt the chain for good.
-func (r *Replica) hasConnectedQuorum(document *chain.Committee) bool {
-	var weight uint64
-	for _, member := range document.Members {
-		p := r.peers.Get(member.PublicKey)
-		if member.PublicKey == r.key || p != nil && p.IsConnected {
-			weight += member.Weight
-		}
-	}
-	return document.IsQuorum(weight)
-}
-
 // requireDocument returns a document that a certified header names, or nil while it is fetched.
 func (r *Replica) requireDocument(hash chain.Hash) *chain.Committee {
 	d := &r.documents

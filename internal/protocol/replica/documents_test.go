@@ -11,15 +11,7 @@ import (
 
 func TestFetchedDocumentMustHaveTheRequestedHash(t *testing.T) {
 	network := newLockstepNetwork(t, [lockstepMemberCount][]*wire.Record{})
-	newSuccessor := func(expiryRound uint64) *chain.Committee {
-		document := network.genesis.Committee.CommitteeDocument
-		document.PreviousHash = network.genesis.Committee.Hash()
-		document.ExpiryRound = expiryRound
-		committee, err := chain.NewCommittee(document)
-		require.NoError(t, err)
-		return committee
-	}
-	approved := newSuccessor(chain.MaxRound)
+	approved := network.newSuccessor(t, chain.MaxRound)
 	for _, approver := range network.replicas[1:] {
 		approver.SetApprovals([]*chain.Committee{approved})
 	}
@@ -43,6 +35,6 @@ func TestFetchedDocumentMustHaveTheRequestedHash(t *testing.T) {
 		)
 		return network.runStep()[0].Committees
 	}
-	require.Empty(t, deliverDocument(newSuccessor(chain.MaxRound-1)))
+	require.Empty(t, deliverDocument(network.newSuccessor(t, chain.MaxRound-1)))
 	require.Len(t, deliverDocument(approved), 1)
 }

@@ -168,4 +168,5 @@ type Status struct {
 	ClockOffset time.Duration
 	// RoundTrip bounds a round trip between timely members, with processing. Timeouts scale with it.
 	RoundTrip time.Duration
+	Approvals ApprovalStatus
 }

@@ -63,6 +63,7 @@ func (r *Replica) receiveAtHeight(p *peers.Peer, message *wire.Message) {
 	case *wire.Message_RecoveryResponse:
 		r.receiveRecoveryAnswer(p, message)
 	case *wire.Message_Status:
+		r.observeStatusHeight(p, message.GetHeight())
 		r.receiveStatus(p, message)
 	case *wire.Message_StateRequest:
 		r.answerStateRequest(p, message)

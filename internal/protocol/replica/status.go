@@ -57,6 +57,7 @@ func (r *Replica) Status() Status {
 		MemberIndex: r.members.Self,
 		ClockOffset: r.measureClockOffset(),
 		RoundTrip:   r.members.Timing.Unit,
+		Approvals:   r.getApprovalStatus(),
 	}
 }
 

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/blocksync"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+func TestOutsiderJobsDoNotDisplaceTheJobOfAMember(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.publishRounds(1)
+	outsider, address := f.startPeer(9, f.signOwnAddress())
+	f.waitForMetric("oracle_p2p_connected_outsiders 1")
+	request := &wire.Message{Height: 2, Body: &wire.Message_SyncRequest{SyncRequest: &wire.SyncRequest{}}}
+	output := new(replica.Output)
+	for range 2 * maxOutsiderSyncJobs {
+		output.SyncJobs = append(output.SyncJobs, blocksync.Job{Peer: address.PublicKey, Message: request, TargetSize: 1})
+	}
+	output.SyncJobs = append(output.SyncJobs, blocksync.Job{Peer: peerKey, IsInMesh: true, Message: request, TargetSize: 1})
+	f.machine.emit(output)
+	require.Len(t, receiveFrom(t, f.peer.received).GetSyncResponse().GetRounds(), 1)
+	require.Len(t, receiveFrom(t, outsider.received).GetSyncResponse().GetRounds(), 1)
+}
+
+func TestMeshAndOutsiderJobsAlternate(t *testing.T) {
+	queue := newSyncQueue()
+	for index := range maxOutsiderSyncJobs {
+		require.True(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{byte(index)}}))
+	}
+	require.False(t, queue.putJob(blocksync.Job{Peer: chain.MemberKey{0, 1}}))
+	for _, key := range []chain.MemberKey{nodeKey, peerKey, nodeKey} {
+		require.True(t, queue.putJob(blocksync.Job{Peer: key, IsInMesh: true}))
+	}
+	for _, expected := range []chain.MemberKey{nodeKey, {0}, peerKey, {1}, {2}} {
+		job, _ := queue.takeJob()
+		require.Equal(t, expected, job.Peer)
+	}
+}
