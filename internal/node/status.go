@@ -19,7 +19,9 @@ const (
 	// statusFollowUpDelay after the last input, one more step publishes the changes whose snapshot was skipped.
 	statusFollowUpDelay = time.Second
 	// recoveryTimeout is how long a restarted node waits for a quorum before it serves its newest round as stale.
-	recoveryTimeout  = 3 * time.Second
+	recoveryTimeout = 3 * time.Second
+	// catchUpTimeout without a new round ends that wait whatever peers claim.
+	catchUpTimeout   = 8 * time.Second
 	progressInterval = 5 * time.Second
 	waitLogInterval  = time.Minute
 	// launchGracePeriod after the genesis time, an empty store is unusual.
@@ -45,6 +47,8 @@ type statusTracker struct {
 	// waitLogAt is when to log Status.WaitReason. It is zero while the member votes.
 	waitLogAt    time.Time
 	loggedHeight uint64
+	// progressedAt is the start, or when the replica last entered a height.
+	progressedAt time.Time
 	// requests each receive the next snapshot, and have a buffer for it.
 	requests []chan<- replica.Status
 
@@ -59,7 +63,7 @@ type statusTracker struct {
 func newStatusTracker(genesis *chain.Genesis, rounds *store.Store, logger *slog.Logger, status replica.Status) *statusTracker {
 	now := time.Now()
 	return &statusTracker{
-		store: rounds, logger: logger, committeeChanged: wakeup.New(), startedAt: now, progressLoggedAt: now,
+		store: rounds, logger: logger, committeeChanged: wakeup.New(), startedAt: now, progressedAt: now, progressLoggedAt: now,
 		loggedHeight: rounds.LatestHeight(), current: snapshot{Status: status}, genesisTime: time.UnixMilli(genesis.GenesisTimeMs),
 	}
 }
@@ -122,7 +126,11 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 	}
 	t.refreshedAt = time.Now()
 	next := snapshot{Status: machine.Status()}
-	next.canServeLatest = previous.canServeLatest || next.IsRecovered ||
+	if next.Height != previous.Height {
+		t.progressedAt = t.refreshedAt
+	}
+	isStalled := t.refreshedAt.Sub(t.progressedAt) >= catchUpTimeout
+	next.canServeLatest = previous.canServeLatest || next.IsRecovered || isStalled ||
 		!next.IsFetching && t.refreshedAt.Sub(t.startedAt) >= recoveryTimeout
 	next.WaitReason = t.explainEmptyStore(next.WaitReason)
 	t.mutex.Lock()

@@ -28,3 +28,26 @@ func TestEmptyValidatorNamesTheMissingRoundAfterTheLaunch(t *testing.T) {
 	require.Regexp(t, "^waiting; .*first round.*checkpoint", tracker.explainEmptyStore("waiting"))
 	require.Empty(t, tracker.explainEmptyStore(""))
 }
+
+// Outsiders can keep a request open for any time, with ever new claims.
+func TestFetchWithoutProgressDoesNotHideTheLatestRound(t *testing.T) {
+	t.Parallel()
+	tracker, machine := newStalledTracker(t, replica.Status{IsFetching: true})
+	tracker.refresh(machine)
+	require.False(t, tracker.getAPIStatus().RefusesLatest)
+}
+
+// newStalledTracker returns the tracker of a node that has stored no round since its start a minute ago.
+func newStalledTracker(t *testing.T, status replica.Status) (*statusTracker, *scriptedMachine) {
+	builder := chaintest.NewBuilder(4, 1, 1)
+	rounds, err := store.Open(t.TempDir(), store.Options{Genesis: builder.Tip.Genesis})
+	require.NoError(t, err)
+	t.Cleanup(func() { rounds.Close() })
+	round, _ := builder.Extend(chaintest.Options{})
+	require.NoError(t, rounds.Append(round))
+	status.Committee = builder.Tip.Committee
+	tracker := newStatusTracker(builder.Tip.Genesis, rounds, slog.New(slog.DiscardHandler), status)
+	tracker.startedAt = tracker.startedAt.Add(-time.Minute)
+	tracker.progressedAt = tracker.startedAt
+	return tracker, &scriptedMachine{status: status}
+}

@@ -53,7 +53,12 @@ func openAddressBook(config Config) (*addressBook, error) {
 	var saved []chain.AddressRecord
 	for _, path := range config.listAddressFiles() {
 		records, err := ReadAddressFile(path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case errors.As(err, new(*fs.PathError)):
+			// The file may be intact, and the next save would replace it.
+			return nil, fmt.Errorf("cannot read the saved peer addresses: %w; delete that file if the error lasts", err)
+		case err != nil:
 			config.Logger.Warn("ignoring the saved peer addresses; peers resend them", "file", path, "error", err)
 		}
 		saved = append(saved, records...)
@@ -84,12 +89,8 @@ func ReadAddressFile(path string) ([]chain.AddressRecord, error) {
 	if file.FormatVersion != addressFileVersion {
 		return nil, fmt.Errorf("format_version is %d, expected %d", file.FormatVersion, addressFileVersion)
 	}
-	for index := range file.Addresses {
-		if err := file.Addresses[index].Verify(); err != nil {
-			return nil, err
-		}
-	}
-	return file.Addresses, nil
+	// A member can sign an address that is not UTF-8, which JSON alters. That must not cost the other records.
+	return slices.DeleteFunc(file.Addresses, func(record chain.AddressRecord) bool { return record.Verify() != nil }), nil
 }
 
 func (b *addressBook) get(key chain.MemberKey) (record chain.AddressRecord, isKnown bool) {

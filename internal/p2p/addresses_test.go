@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 func TestAddressIsSavedBeforeItIsDialed(t *testing.T) {
@@ -77,4 +79,20 @@ func TestAddressRequestsAreNotAmplified(t *testing.T) {
 	answerCount := int(node.GetStats().SentBytes-initialBytes) / (headerBytes + len(appendRecord(nil, &node.addresses.own)))
 	assert.Positive(t, answerCount)
 	assert.Less(t, answerCount, requestCount/2)
+}
+
+// JSON replaces a byte that is not UTF-8, which voids the signature of that record.
+func TestOneBadAddressDoesNotDiscardTheSavedOthers(t *testing.T) {
+	member := startNode(t, 0)
+	records := []chain.AddressRecord{chain.SignAddress(chaintest.NewKey(2), 1, "[::1%\xff]:1"), member.addresses.own}
+	node := startNode(t, 1, func(config *Config, _ *limits) { require.NoError(t, writeAddressFile(config.AddressFile, records)) })
+	require.ElementsMatch(t, getKeys(0, 1), node.ListKnownPeers())
+}
+
+func TestUnreadableAddressFileIsNotReplaced(t *testing.T) {
+	// Reading a directory fails for root too.
+	config := Config{Key: chaintest.NewKey(0), AdvertisedAddress: "127.0.0.1:1", AddressFile: t.TempDir(),
+		Logger: slog.New(slog.DiscardHandler)}
+	_, err := openAddressBook(config)
+	require.ErrorContains(t, err, config.AddressFile)
 }

@@ -20,7 +20,8 @@ const (
 // stopped process keeps acknowledging.
 func (n *Network) monitorPeers() {
 	for previousCount := 0; ctxtime.Sleep(n.ctx, n.limits.monitorInterval); {
-		n.pauses.getLatestPause(n.limits.monitorInterval)
+		_, resumedAt := n.pauses.getLatestPause(n.limits.monitorInterval)
+		n.closeStalledConnections(resumedAt)
 		idle, unresponsiveCount := n.findIdleMembers()
 		for _, c := range idle {
 			c.idlePingAt.Store(int64(getMonotonicTime()))
@@ -29,6 +30,19 @@ func (n *Network) monitorPeers() {
 		if unresponsiveCount != previousCount {
 			previousCount = unresponsiveCount
 			n.peersChanged.Notify()
+		}
+	}
+}
+
+// closeStalledConnections causes a redial if a proxy has stopped forwarding. A halted chain sends too little to
+// fill the socket's buffers, which the write timeout depends on. Before resumedAt, this process could read no answer.
+func (n *Network) closeStalledConnections(resumedAt time.Duration) {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	now, timeout := getMonotonicTime(), n.limits.writeTimeout
+	for _, c := range n.connections {
+		if c.isUnresponsive(now) && now-max(time.Duration(c.idlePingAt.Load()), resumedAt) >= timeout {
+			c.close(failureWriteTimeout.wrap("the peer has not answered a ping for %s", timeout))
 		}
 	}
 }

@@ -162,3 +162,12 @@ func TestBacklogCreditCountsOnceAndExpires(t *testing.T) {
 	assert.False(t, credit.spend(22*time.Second, 2), "the same pause again")
 	assert.False(t, credit.spend(34*time.Second, 0.1), "after the expiry")
 }
+
+func TestConnectionWithAnUnansweredPingIsClosed(t *testing.T) {
+	observer, peer := startPair(t, withShortTimeouts, func(_ *Config, limits *limits) { limits.writeTimeout = 2 * time.Second })
+	peer.SetMesh(nil)
+	resume := peer.stopAnswering(observer)
+	observer.waitForFailure(failureWriteTimeout)
+	resume()
+	waitUntil(t, "a redial", func() bool { return observer.getConnectCount(peer.self) > 1 })
+}

@@ -118,3 +118,41 @@ func TestTimeoutGrowsOnlyWhileAThirdIsMoreThanARoundAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestFetchingEndsWithTheTimeoutOfTheOnlyClaimant(t *testing.T) {
+	m, client := newMembers(chaintest.NewBuilder(4, 1, 1000).Tip.Committee), NewClient(func() uint64 { return 0 })
+	m.Connect(chain.MemberKey{1}).Height = 3
+	for _, isExpected := range []bool{true, false} {
+		client.Advance(m, 2, 0, func() bool { return true })
+		require.Equal(t, isExpected, client.IsFetching())
+		m.Clock.Now += m.Timing.Unit
+	}
+}
+
+func TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour(t *testing.T) {
+	const storedHeight = 20_000
+	m, server := newMembers(chaintest.NewBuilder(4, 400, 1000).Tip.Committee), Server{StoredHeight: storedHeight}
+	fetchRounds := func(firstHeight uint64) (isComplete bool) {
+		for height := firstHeight; height <= storedHeight; height += 200 {
+			server.Enqueue(m, m.Peers[1], &wire.Message{Height: height, Body: &wire.Message_SyncRequest{}})
+			m.Clock.Now += 200 * time.Millisecond
+			if len(releaseJobs(m, &server)) == 0 {
+				return false
+			}
+		}
+		return true
+	}
+	reconnectAfter := func(downtime time.Duration) {
+		m.Clock.Now += downtime
+		m.Connect(m.Peers[1].Key)
+	}
+
+	require.True(t, fetchRounds(storedHeight))
+	require.False(t, fetchRounds(2), "on the same connection")
+	reconnectAfter(10 * time.Minute)
+	require.True(t, fetchRounds(2))
+	reconnectAfter(10 * time.Minute)
+	require.False(t, fetchRounds(2), "within resetInterval")
+	m.Clock.Now += resetInterval
+	require.True(t, fetchRounds(2))
+}

@@ -34,6 +34,8 @@ type Client struct {
 	height       uint64
 	attemptCount int
 	dueAt        time.Duration
+	// isOverdue is true from dueAt until the next attempt, which needs a peer that may be asked.
+	isOverdue bool
 	// missCount lengthens the timeout while large responses are late, as on a slow link.
 	missCount int
 	// probesUntil ends the interval after a miss in which each further round is probed at once. Faulty members
@@ -70,8 +72,8 @@ func NewClient(drawRandom func() uint64) *Client {
 	return &Client{drawRandom: drawRandom, sources: map[*peers.Peer]*source{}}
 }
 
-// IsFetching reports whether the first request for a round is open.
-func (c *Client) IsFetching() bool { return c.attemptCount == 1 }
+// IsFetching reports whether the first request for a round is open, and has not timed out.
+func (c *Client) IsFetching() bool { return c.attemptCount == 1 && !c.isOverdue }
 
 // Advance requests the round of height once a peer has claimed it for delay. Anyone can connect
 // from outside the mesh and serve large forgeries, so outsiders are asked only if acceptsOutsiders.
@@ -94,7 +96,7 @@ func (c *Client) Advance(m *peers.Members, height uint64, delay time.Duration, a
 		c.dueAt = m.Clock.Now + delay
 	}
 	m.Clock.ScheduleAt(c.dueAt)
-	if !m.Clock.HasReached(c.dueAt) {
+	if c.isOverdue = m.Clock.HasReached(c.dueAt); !c.isOverdue {
 		return
 	}
 
@@ -161,6 +163,7 @@ func (c *Client) startTimeout(m *peers.Members) {
 	}
 
 	c.attemptCount++
+	c.isOverdue = false
 	c.dueAt = m.Clock.Now + timeout
 	m.Clock.ScheduleAt(c.dueAt)
 }
