@@ -27,6 +27,8 @@ type Status struct {
 	Release string `json:"release"`
 	// ProtocolVersion is that of a validator's peer protocol.
 	ProtocolVersion uint16 `json:"protocol_version,omitzero"`
+	// PublicKey is a validator's key, which identifies it in every committee.
+	PublicKey chain.MemberKey `json:"public_key,omitzero"`
 	// MemberName is empty unless this node is in the committee of the next round.
 	MemberName string `json:"member_name,omitzero"`
 	// Counted reports whether this node's reveal counted in the latest round. It is nil if the node

@@ -451,6 +451,7 @@ components:
         role: {type: string, enum: [validator, gateway]}
         release: {type: string}
         protocol_version: {type: integer, description: The version of a validator's peer protocol}
+        public_key: {type: string, description: "A validator's key, as in the committees"}
         member_name: {type: string, description: Present if this node is in the committee of the next round}
         counted: {type: boolean, description: "Whether this node's reveal counted in the latest round, if it was a member"}
         wait_reason: {type: string, description: "Why this node does not vote, or why a gateway gets no rounds"}

@@ -95,6 +95,7 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 	}
 	if description.PublicKey != (chain.MemberKey{}) {
 		body.Role = schema.RoleValidator
+		body.PublicKey = description.PublicKey
 	}
 	if index := signers.FindMember(description.PublicKey); index >= 0 && latest.Round > 0 {
 		body.Counted = new(latest.Counted.Has(index))

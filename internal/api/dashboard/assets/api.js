@@ -6,6 +6,7 @@ import { decodeFrames } from "./decode.js";
  * @property {string} state
  * @property {string} role
  * @property {string} [member_name]
+ * @property {string} [public_key]
  * @property {string} [wait_reason]
  * @property {number} [fork_round]
  * @property {boolean} stale
@@ -23,7 +24,7 @@ import { decodeFrames } from "./decode.js";
  * @property {number} max_clock_skew_ms
  * @property {string} network_id
  * @property {string} network_name
- * @typedef {{members: {name: string, weight: number}[], pairs: string[]}} Committee
+ * @typedef {{members: {name: string, public_key: string, weight: number}[], pairs: string[]}} Committee
  * @typedef {Round & {committee: Committee, reveals: Reveals | undefined, byteCount: number}} Snapshot
  * @typedef {{price: string, low: string, high: string}} Quote
  * @typedef {Pick<Round, "round" | "timestampMs" | "committeeHash" | "counted"> & {result: Quote | undefined}} Point
@@ -35,6 +36,30 @@ const LARGE_RESPONSE_TIMEOUT_MS = 20_000;
 
 /** @type {Map<string, Committee>} */
 const committees = new Map();
+
+/** The node started from a checkpoint after the requested round. */
+class PrunedError extends Error {
+  /** @param {string} message @param {number} firstRound */
+  constructor(message, firstRound) {
+    super(message);
+    this.firstRound = firstRound;
+  }
+}
+
+/**
+ * Calls `fetchFrom` with `round`, and again with the node's first round if that is later.
+ * @template T
+ * @param {number} round
+ * @param {(round: number) => Promise<T>} fetchFrom
+ */
+export async function fetchFromStoredRound(round, fetchFrom) {
+  try {
+    return await fetchFrom(round);
+  } catch (error) {
+    if (error instanceof PrunedError) return fetchFrom(error.firstRound);
+    throw error;
+  }
+}
 
 /** @param {ArrayBuffer} body @returns {unknown} Undefined if `body` is not JSON. */
 function parseJson(body) {
@@ -62,7 +87,9 @@ async function fetchBody(path, signal, timeoutMs = TIMEOUT_MS) {
   }
   if (response.ok) return body;
 
-  const answer = /** @type {{error?: {message: string}} | undefined} */ (parseJson(body));
+  const answer = /** @type {{error?: {code: string, message: string, next_round?: number}} | undefined} */ (parseJson(body));
+  if (answer?.error?.code === "pruned" && answer.error.next_round)
+    throw new PrunedError(answer.error.message, answer.error.next_round);
   throw new Error(answer?.error?.message ?? `HTTP status ${response.status} came back`);
 }
 

@@ -12,9 +12,9 @@ import { judgeOwnReport } from "./report.js";
 const MIN_OVERDUE_MS = 1000;
 const MAX_OVERDUE_MS = 5000;
 
-/** @param {Snapshot} snapshot @param {Status} status @returns {Alert | undefined} */
-function checkPairs(snapshot, status) {
-  const margin = assessMargin(snapshot, status);
+/** @param {Snapshot} snapshot @param {Status} status @param {Snapshot | undefined} revealed @returns {Alert | undefined} */
+function checkPairs(snapshot, status, revealed) {
+  const margin = assessMargin(snapshot, status, revealed);
   const { totalWeight, quorum, leastWeight, spareWeight, weakestPairs, unpricedPairs, missingNames, severity } = margin;
   if (severity === "good") return undefined;
 
@@ -101,14 +101,13 @@ export function assessHealth(node) {
   const status = node.status.currentValue;
   const snapshot = node.currentSnapshot;
   const isValidator = status?.role === "validator";
-  const ownReport =
-    isValidator && snapshot ? judgeOwnReport(status.member_name ?? "This validator", snapshot, node.reveals) : undefined;
+  const ownReport = isValidator && snapshot ? judgeOwnReport(status, snapshot, node.reveals) : undefined;
 
   const statusAlerts = [checkFork, checkConnectivity, checkNodeState, checkProgress].map((check) => status && check(status));
   const alerts = [
     checkRequests(node),
     ...statusAlerts,
-    status && snapshot && checkPairs(snapshot, status),
+    status && snapshot && checkPairs(snapshot, status, node.reveals.value),
     ...(ownReport?.alerts ?? []),
   ]
     .filter((alert) => alert !== undefined)

@@ -1,11 +1,11 @@
-import { fetchPoints, fetchRoundInForce, findResult } from "./api.js";
+import { fetchFromStoredRound, fetchPoints, fetchRoundInForce, findResult } from "./api.js";
 import { computeRatio } from "./format.js";
 
 /**
  * @import { Point, Snapshot } from "./api.js"
  * @typedef {{from: number, to: number}} Range Inclusive round numbers.
  * @typedef {Range & {roundCount: number}} ChartRange With the length that the user selected.
- * @typedef {Range & {points: Point[]}} History Has every round of the range that lists the pair.
+ * @typedef {Range & {pair: string, points: Point[]}} History Has every round of the range that lists the pair.
  * @typedef {{baseRound: number, baseTimestampMs: number, ratios: Map<string, number>}} Changes
  */
 
@@ -41,23 +41,30 @@ export async function fetchHistory(pair, { from, to }, previous, latest, signal)
   const points = reusable.points.filter(({ round }) => round >= from && round <= to);
   const firstMissing = Math.max(from, reusable.to + 1);
   const lastMissing = Math.min(to, latest.previousRound);
-  if (firstMissing <= lastMissing) points.push(...(await fetchPoints(pair, firstMissing, lastMissing, signal)));
+  /** @param {number} first */
+  const fetchMissing = async (first) => (first <= lastMissing ? fetchPoints(pair, first, lastMissing, signal) : []);
+  points.push(...(await fetchFromStoredRound(firstMissing, fetchMissing)));
 
   const { round, timestampMs, committeeHash, counted, committee } = latest;
   if (round >= firstMissing && round <= to && committee.pairs.includes(pair))
     points.push({ round, timestampMs, committeeHash, counted, result: findResult(latest, pair) });
-  return { from, to, points };
+  return { pair, from, to, points };
 }
 
 /**
- * Compares each price of `snapshot` with that of `roundCount` rounds before, or of the first round.
+ * Returns the round `roundCount` rounds before `snapshot`, or the node's first.
  * @param {Snapshot} snapshot
  * @param {number} roundCount
+ * @param {Snapshot | undefined} known Is returned without a request if it is that round.
  * @param {AbortSignal} signal
- * @returns {Promise<Changes>}
  */
-export async function fetchChanges(snapshot, roundCount, signal) {
-  const base = await fetchRoundInForce(Math.max(1, snapshot.round - roundCount), signal);
+export async function fetchChangeBase(snapshot, roundCount, known, signal) {
+  const baseRound = Math.max(1, snapshot.round - roundCount);
+  return known?.round === baseRound ? known : fetchFromStoredRound(baseRound, (round) => fetchRoundInForce(round, signal));
+}
+
+/** @param {Snapshot} snapshot @param {Snapshot} base @returns {Changes} */
+export function computeChanges(snapshot, base) {
   const basePrices = new Map(base.committee.pairs.map((pair, index) => [pair, base.results[index]?.price]));
   /** @type {Changes["ratios"]} */
   const ratios = new Map();

@@ -8,7 +8,7 @@ import { readSelection } from "./selection.js";
 import { renderHealth, renderIdentity } from "./summary.js";
 
 /**
- * @import { Snapshot } from "./api.js"
+ * @import { Snapshot, Status } from "./api.js"
  * @import { Target } from "./target.js"
  */
 
@@ -44,6 +44,13 @@ function refreshSelectedRound(target) {
   return held.value;
 }
 
+/** @param {Target | undefined} target @param {Snapshot | undefined} snapshot @param {Status | undefined} status */
+function isStaleAtTarget(target, snapshot, status) {
+  if (target === undefined || "round" in target || snapshot === undefined || status === undefined) return false;
+  const quoteTimeMs = Math.min(snapshot.timestampMs, status.genesis_time_ms + snapshot.round * status.period_ms);
+  return target.timeMs - quoteTimeMs > 2 * status.period_ms + status.max_clock_skew_ms;
+}
+
 /** Requests what the selection lacks, and renders what has arrived. */
 function updatePage() {
   const status = node.status.value;
@@ -58,7 +65,15 @@ function updatePage() {
   const selection = readSelection(nowMs);
   const isHeld = selection.target !== undefined;
   const snapshot = refreshSelectedRound(selection.target);
-  navigation.render({ ...selection, snapshot, problem: held.problem, latestRound: node.latest.value?.round ?? 0, nowMs });
+  const isStale = isStaleAtTarget(selection.target, snapshot, status);
+  navigation.render({
+    ...selection,
+    snapshot,
+    isStale,
+    problem: held.problem,
+    latestRound: node.latest.value?.round ?? 0,
+    nowMs,
+  });
 
   const isLoading = isHeld && snapshot === undefined && held.problem === "";
   if (!isLoading) shown = snapshot;
@@ -67,7 +82,7 @@ function updatePage() {
 
   const health = assessHealth(node);
   renderHealth(health, isHeld);
-  document.body.classList.toggle("outdated", isLoading || (health.isOutdated && !isHeld));
+  document.body.classList.toggle("outdated", isLoading || isStale || (health.isOutdated && !isHeld));
   document.body.classList.toggle("held", isHeld);
   document.body.classList.toggle("empty", shown === undefined);
 }

@@ -5,7 +5,7 @@ import { MAX_DEVIATION } from "./report.js";
 
 /**
  * @import { Point, Snapshot } from "./api.js"
- * @typedef {{ownName: string | undefined, missingNames: string[]}} Connections This node, and the members that are not connected now.
+ * @typedef {{ownKey: string | undefined, missingNames: string[]}} Connections This node, and the members that are not connected now.
  */
 
 /** The bars' full scale stays between this and MAX_DEVIATION, so that noise looks small and one outlier hides nothing. */
@@ -33,7 +33,7 @@ function renderBar(cell, fraction) {
  * @param {number} pairIndex
  * @param {Connections} connections
  */
-function listEntries(snapshot, pairIndex, { ownName, missingNames }) {
+function listEntries(snapshot, pairIndex, { ownKey, missingNames }) {
   const median = snapshot.results[pairIndex]?.price;
   const entries = snapshot.committee.members.map((member, index) => {
     const code = snapshot.reveals?.get(index)?.[pairIndex];
@@ -42,7 +42,7 @@ function listEntries(snapshot, pairIndex, { ownName, missingNames }) {
     const isMissing = missingNames.includes(member.name);
     const lacksPrice = code === 0 || !hasMember(snapshot.counted, index);
     const isOutlier = Math.abs((ratio ?? 1) - 1) > MAX_DEVIATION;
-    const isOwn = member.name === ownName;
+    const isOwn = member.public_key === ownKey;
     const rank = [isOwn, isMissing, isOutlier, lacksPrice, true].indexOf(true);
     return { ...member, index, price, ratio, isOwn, isMissing, lacksPrice, isOutlier, rank };
   });

@@ -11,12 +11,13 @@ import { parseTarget } from "./target.js";
  * @property {string} [invalidText] The fragment's target, if it is neither a round nor a time.
  * @property {Snapshot | undefined} [snapshot] The round of `target`, or the latest one, once it has loaded.
  * @property {string} [problem] Why `snapshot` has not loaded.
+ * @property {boolean} [isStale] Whether `snapshot` was stale at the time of `target`.
  * @property {number} latestRound
  * @property {number} nowMs
  */
 
 /** @param {NavigationState} state */
-function describeTarget({ target, snapshot, problem, latestRound }) {
+function describeTarget({ target, snapshot, problem, latestRound, isStale }) {
   if (target === undefined) return "";
   const name = "round" in target ? `Round ${formatInteger(target.round)}` : `The round at ${formatDateTime(target.timeMs)}`;
   if (snapshot === undefined) return problem ? `${name} did not load: ${problem}.` : `${name} is loading.`;
@@ -26,7 +27,8 @@ function describeTarget({ target, snapshot, problem, latestRound }) {
 
   const time = formatDateTime(target.timeMs);
   if (snapshot.timestampMs > target.timeMs) return `No round precedes ${time}. Holding the first, ${shown}.`;
-  return `Holding ${shown}, the newest at ${time}${snapshot.round >= latestRound ? " so far" : ""}.`;
+  const warning = isStale ? " Its prices are stale at that time." : "";
+  return `Holding ${shown}, the newest at ${time}${snapshot.round >= latestRound ? " so far" : ""}.${warning}`;
 }
 
 /** The controls that open, hold and step through past rounds. */

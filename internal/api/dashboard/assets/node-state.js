@@ -24,11 +24,11 @@ export class NodeState {
     this.reveals = new Resource(onChange);
   }
 
-  /** The latest round, unless the node has moved on, as after a gap between polls. */
+  /** The latest round, unless the node has moved on, as after a gap between polls, or has lost it. */
   get currentSnapshot() {
     const status = this.status.currentValue;
     const snapshot = this.latest.value;
-    return status && snapshot && snapshot.round >= status.latest_round - 1 ? snapshot : undefined;
+    return status && snapshot && [0, 1].includes(status.latest_round - snapshot.round) ? snapshot : undefined;
   }
 
   pollStatus() {
@@ -38,6 +38,10 @@ export class NodeState {
   /** Requests the round that the status announces. */
   refreshRound() {
     const round = this.status.value?.latest_round;
+    if (round === 0) {
+      this.latest.reset();
+      this.reveals.reset();
+    }
     if (!round) return;
 
     this.latest.refresh("", round, (signal) => fetchRound(round, signal));

@@ -2,7 +2,7 @@ import { fetchReveals, findResult } from "./api.js";
 import { Chart } from "./chart.js";
 import { getElement, setFailureNote, setText } from "./dom.js";
 import { formatPrice } from "./format.js";
-import { fetchChanges, fetchHistory, selectRange } from "./history.js";
+import { computeChanges, fetchChangeBase, fetchHistory, selectRange } from "./history.js";
 import { renderMembers } from "./members.js";
 import { PriceTable } from "./prices.js";
 import { Resource } from "./resource.js";
@@ -11,7 +11,7 @@ import { renderSummary } from "./summary.js";
 
 /**
  * @import { Snapshot } from "./api.js"
- * @import { Changes, ChartRange, History } from "./history.js"
+ * @import { ChartRange, History } from "./history.js"
  * @import { NodeState } from "./node-state.js"
  * @import { Selection } from "./selection.js"
  */
@@ -36,8 +36,10 @@ export class Panels {
   #priceTable;
   /** @type {Resource<Snapshot>} */
   #heldReveals;
-  /** @type {Resource<Changes>} */
-  #changes;
+  /** @type {Resource<Snapshot>} */
+  #changeBase;
+  /** The argument of the last refresh. @type {Snapshot | undefined} */
+  #lastShown;
   /** @type {Resource<History>} */
   #history;
   /** @type {ChartRange | undefined} */
@@ -48,7 +50,7 @@ export class Panels {
     this.#node = node;
     this.#priceTable = new PriceTable(onChange);
     this.#heldReveals = new Resource(onChange);
-    this.#changes = new Resource(onChange);
+    this.#changeBase = new Resource(onChange);
     this.#history = new Resource(onChange);
 
     getElement("member-search", HTMLInputElement).addEventListener("input", onChange);
@@ -61,7 +63,7 @@ export class Panels {
   }
 
   resetChanges() {
-    this.#changes.reset();
+    this.#changeBase.reset();
   }
 
   /** @param {Snapshot} shown @param {Selection} selection */
@@ -75,8 +77,9 @@ export class Panels {
     if (status !== undefined) {
       const roundCount = Math.max(1, Math.round((1000 * windowSeconds) / status.period_ms));
       const scope = `${isHeld ? shown.round : "latest"} ${roundCount}`;
-      this.#changes.refresh(scope, shown.round, (signal) => fetchChanges(shown, roundCount, signal));
+      this.#changeBase.refresh(scope, shown.round, (signal) => fetchChangeBase(shown, roundCount, this.#lastShown, signal));
     }
+    this.#lastShown = shown;
 
     this.#refreshHistory(shown, selection);
   }
@@ -86,12 +89,13 @@ export class Panels {
     const isHeld = selection.target !== undefined;
     const status = this.#node.status.currentValue;
     const pair = resolvePair(selection.pairText, shown.committee.pairs);
-    renderSummary(shown, status, isHeld);
-    this.#priceTable.render(shown, this.#changes.currentValue, pair, selection);
-    setFailureNote("change-note", "Changes", this.#changes.problem);
+    renderSummary(shown, status, isHeld, this.#node.reveals.value);
+    const base = this.#changeBase.currentValue;
+    this.#priceTable.render(shown, base && computeChanges(shown, base), pair, selection);
+    setFailureNote("change-note", "Changes", this.#changeBase.problem);
 
     const result = findResult(shown, pair);
-    const points = this.#history.value?.points ?? [];
+    const points = this.#history.value?.pair === pair ? this.#history.value.points : [];
     setText("pair-name", pair);
     if (result) setText("pair-price", formatPrice(result.price), "figure");
     else setText("pair-price", shown.committee.pairs.includes(pair) ? "No price" : "Not listed", "figure warning");
@@ -100,7 +104,7 @@ export class Panels {
 
     const reveals = isHeld ? this.#heldReveals : this.#node.reveals;
     const missingNames = isHeld ? [] : (status?.missing_members ?? []);
-    renderMembers(reveals.currentValue ?? shown, pair, points, { ownName: status?.member_name, missingNames });
+    renderMembers(reveals.currentValue ?? shown, pair, points, { ownKey: status?.public_key, missingNames });
     setFailureNote("reveal-note", "Reveals", reveals.problem);
   }
 

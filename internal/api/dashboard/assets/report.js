@@ -2,7 +2,7 @@ import { formatPriceCode, hasMember } from "./decode.js";
 import { computeRatio, formatDeviation, formatInteger, formatNames } from "./format.js";
 
 /**
- * @import { Snapshot } from "./api.js"
+ * @import { Snapshot, Status } from "./api.js"
  * @import { Alert } from "./health.js"
  * @import { Resource } from "./resource.js"
  * @typedef {{alerts: Alert[], confirmation?: string}} Verdict It has neither while the reveals load.
@@ -11,8 +11,8 @@ import { computeRatio, formatDeviation, formatInteger, formatNames } from "./for
 /** A report that differs from the median by a greater fraction is an outlier. */
 export const MAX_DEVIATION = 0.01;
 
-/** @param {Snapshot} snapshot @param {string | undefined} name */
-const findMemberIndex = (snapshot, name) => snapshot.committee.members.findIndex((member) => member.name === name);
+/** @param {Snapshot} snapshot @param {string | undefined} key */
+const findMemberIndex = (snapshot, key) => snapshot.committee.members.findIndex((member) => member.public_key === key);
 
 /** @param {string} name @param {Snapshot} snapshot @param {Uint32Array} codes @returns {Alert | undefined} */
 function checkAbstentions(name, { committee }, codes) {
@@ -45,9 +45,8 @@ function checkDeviations(name, { committee, results }, codes) {
   return { severity: "warning", label: "Deviating", title, detail: `Check its sources for ${formatNames(outliers)}.` };
 }
 
-/** @param {string} name @param {Snapshot} snapshot @returns {Alert | undefined} */
-function checkCounted(name, snapshot) {
-  const index = findMemberIndex(snapshot, name);
+/** @param {string} name @param {Snapshot} snapshot @param {number} index @returns {Alert | undefined} */
+function checkCounted(name, snapshot, index) {
   const alert = { label: "Not counted", title: `${name} is not counted.` };
   if (index < 0) return { ...alert, severity: "warning", detail: "It is not a member of the committee." };
   if (hasMember(snapshot.counted, index)) return undefined;
@@ -58,20 +57,24 @@ function checkCounted(name, snapshot) {
 
 /**
  * Judges the report of the validator that serves this page.
- * @param {string} name
+ * @param {Status} status
  * @param {Snapshot} snapshot The latest round.
  * @param {Resource<Snapshot>} reveals A recent round with its reveals.
  * @returns {Verdict}
  */
-export function judgeOwnReport(name, snapshot, { problem, value: revealed }) {
-  const exclusion = checkCounted(name, snapshot);
+export function judgeOwnReport(
+  { member_name: name = "This validator", public_key: key },
+  snapshot,
+  { problem, value: revealed },
+) {
+  const exclusion = checkCounted(name, snapshot, findMemberIndex(snapshot, key));
   if (exclusion) return { alerts: [exclusion] };
   if (problem) {
     const title = `It is unknown whether ${name} reports prices.`;
     return { alerts: [{ severity: "warning", label: "Report unknown", title, detail: `The reveals did not load: ${problem}.` }] };
   }
 
-  const codes = revealed?.reveals?.get(findMemberIndex(revealed, name));
+  const codes = revealed?.reveals?.get(findMemberIndex(revealed, key));
   if (revealed === undefined || codes === undefined) return { alerts: [] };
   const alerts = [checkAbstentions(name, revealed, codes), checkDeviations(name, revealed, codes)].filter((alert) => !!alert);
   if (alerts.length > 0) return { alerts };

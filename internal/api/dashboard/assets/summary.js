@@ -43,10 +43,10 @@ function renderMargin({ totalWeight, quorum, remainingWeight, spareWeight, missi
   bar.style.width = `${(100 * (quorum + spareWeight)) / totalWeight}%`;
 }
 
-/** @param {Snapshot} snapshot @param {Status | undefined} status @param {boolean} isHeld */
-export function renderSummary(snapshot, status, isHeld) {
+/** @param {Snapshot} snapshot @param {Status | undefined} status @param {boolean} isHeld @param {Snapshot | undefined} revealed */
+export function renderSummary(snapshot, status, isHeld, revealed) {
   const { round, timestampMs, results, activationRound, committee } = snapshot;
-  const margin = assessMargin(snapshot, isHeld ? undefined : status);
+  const margin = assessMargin(snapshot, isHeld ? undefined : status, revealed);
   const { totalWeight, unpricedPairs, severity } = margin;
   setText("round-age", status ? `${formatDuration(status.time_ms - timestampMs)} ago` : "");
   setText("round", formatInteger(round));

@@ -5,6 +5,8 @@ const MAX_ROUND = 2 ** 36;
 const MIN_UNIX_SECONDS = 1e9;
 const MIN_UNIX_MILLISECONDS = 1e11;
 const MAX_TIME_MS = 2 ** 47;
+/** The node's clock is known only as of the last status. */
+const MAX_CLOCK_AGE_MS = 10_000;
 const DAY_MS = 86_400_000;
 const DATE = /(?<date>\d{4}-\d\d-\d\d)/.source;
 const TIME_OF_DAY = /(?<hour>\d\d?)(?<rest>:\d\d(?::\d\d(?:\.\d+)?)?)/.source;
@@ -36,7 +38,7 @@ function parseTime(text, nowMs, shownMs) {
   const timeMs = Date.parse(`${day}T${(hour ?? "0").padStart(2, "0")}${rest}Z`) - offsetMs;
   // Date.parse turns February 30 into a day of March.
   if (Number.isNaN(timeMs) || formatDate(Date.parse(day)) !== day) return NaN;
-  return date === undefined && timeMs > nowMs ? timeMs - DAY_MS : timeMs;
+  return date === undefined && timeMs > nowMs + MAX_CLOCK_AGE_MS ? timeMs - DAY_MS : timeMs;
 }
 
 /** @param {string} text @returns {Target | undefined} */

@@ -103,6 +103,7 @@ export class MockNetwork {
       ...{ connected_weight: 0, needed_weight: 0, total_weight: this.names.length, missing_members: [] },
       quorum_weight: Math.floor((2 * this.names.length) / 3) + 1,
       ...{ genesis_time_ms: GENESIS_TIME_MS, period_ms: PERIOD_MS, max_clock_skew_ms: 15_000 },
+      public_key: `key of ${String(this.status.member_name)}`,
       ...this.status,
     };
   }
@@ -136,7 +137,10 @@ export class MockNetwork {
     if (resource === "status") return JSON.stringify(this.#createStatus());
     if (resource === "rounds") return this.#encodeRange(name, searchParams);
     if (resource === "committees")
-      return JSON.stringify({ members: this.names.map((memberName) => ({ name: memberName, weight: 1 })), pairs: this.pairs });
+      return JSON.stringify({
+        members: this.names.map((memberName) => ({ name: memberName, public_key: `key of ${memberName}`, weight: 1 })),
+        pairs: this.pairs,
+      });
     const path = pathname === "/" ? "/index.html" : pathname;
     response.setHeader("Content-Type", CONTENT_TYPES[extname(path)] ?? "");
     return readFile(new URL(`../../../../internal/api/dashboard${path}`, import.meta.url));
