@@ -4,4 +4,4 @@
 - **Found by:** an independent tester (a model)
 - **Test:** `TestSyncingNodeDeniesNothing` (`internal/api`)
 
-`syncing_node_misanswers_time_range` got round 4 for the times of rounds 12 to 14. The search clamps to the tip, and only `not_published` was turned into `syncing`. A range with `from_ms` that is not final is now `syncing` until the node has caught up.
+`syncing_node_misanswers_time_range` got round 4 for the times of rounds 12 to 14. The search clamps to the tip, and only `not_published` was turned into `syncing`. A range whose `from_ms` follows the newest stored round is now `syncing` until the node has caught up.

@@ -33,7 +33,7 @@ type termIndex struct {
 	extendedAt time.Time
 }
 
-func (t *termIndex) hasAllListings() bool { return t.oldestHash.IsZero() }
+func (t *termIndex) hasAllListings() bool { return t.oldestHash.IsZero() && !t.hasGap }
 
 // listing is the history of one pair.
 type listing struct {
@@ -243,9 +243,11 @@ func (h *committeeHistory) indexNextTerm(index *termIndex, latest *chain.Header)
 	if err != nil {
 		return err
 	}
-	newestHash, nextRound := latest.NextCommitteeHash, nextHeight/2
+	newestHash, nextRound := latest.NextCommitteeHash, latest.Round+1
 	if handover != nil {
 		newestHash, nextRound = handover.Header.NextCommitteeHash, handover.Header.Round+1
+	} else if later, err := h.store.RoundAtHeight(nextHeight); err == nil {
+		nextRound = later.Header.Round
 	}
 	next, err := h.findSuccessor(index.committee.Hash(), newestHash)
 	if err != nil {

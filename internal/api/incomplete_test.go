@@ -36,6 +36,7 @@ func TestSyncingNodeDeniesNothing(t *testing.T) {
 		t.Run(path, func(t *testing.T) { getResponse(t, node.URL+path).requireError(t, 503, schema.CodeSyncing) })
 	}
 	getResponse(t, node.URL+"/v1/prices/LATER-USD?round=8").requireError(t, 404, schema.CodeUnknownPair)
+	require.Equal(t, 200, getResponse(t, fmt.Sprint(node.URL, "/v1/rounds?from_ms=", latest.TimestampMs-1)).status)
 }
 
 func TestNodeFromACheckpointDeniesNothingBeforeIt(t *testing.T) {
@@ -116,4 +117,17 @@ func TestRangeOverADamagedRoundIsRefusedOrEndsBeforeIt(t *testing.T) {
 	partial := getResponse(t, node.URL+"/v1/rounds?from=1&limit=25&format=binary")
 	assert.Equal(t, getResponse(t, node.URL+"/v1/rounds?from=1&limit=19&format=binary").body, partial.body)
 	assert.Equal(t, "no-store", partial.header.Get("Cache-Control"))
+}
+
+func TestDamagedHandoverMisdatesNoListing(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	network.AddRound(chaintest.Options{Round: 100})
+	handover := network.HandOver(0, []string{"BTC-USD", "NEW-USD"})
+	network.AddRounds(2)
+	node := network.StartNode(t, apitest.NodeOptions{})
+	toggleDamage(t, node, handover)
+	for _, path := range []string{"/v1/rounds/100?pairs=NEW-USD", "/v1/prices/NEW-USD?round=100", "/v1/rounds?limit=1&pairs=NEW-USD"} {
+		getResponse(t, node.URL+path).requireError(t, 503, schema.CodeUnavailable)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -128,6 +129,7 @@ func (s *Server) serveRange(w http.ResponseWriter, r *request) error {
 }
 
 func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query rangeQuery, selected representation) error {
+	latestTimestampMs := s.store.LatestHeader().TimestampMs
 	var span heightSpan
 	var isFinal bool
 	err := s.workers.RunStep(r.Context(), func() (err error) {
@@ -137,11 +139,11 @@ func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query range
 	if err != nil && (!r.wasRecovered || !errors.Is(err, store.ErrNotPublished)) {
 		return err
 	}
-	if !r.wasRecovered && !isFinal && query.fromMs != noTime {
+	if !r.wasRecovered && query.fromMs > latestTimestampMs {
 		// The round at that time may be one that this node still lacks.
 		return errSyncing
 	}
-	if intactCount, err := s.countIntactRounds(r.Context(), span); err != nil {
+	if intactCount, err := s.countIntactRounds(r.Context(), span, selected.pairs); err != nil {
 		// The readers of binary ranges continue after the last round received, and a repair needs the intact ones.
 		if !selected.isBinary || intactCount == 0 {
 			return err
@@ -162,18 +164,22 @@ func (s *Server) respondWithRange(w http.ResponseWriter, r *request, query range
 }
 
 // countIntactRounds returns how many rounds precede the first unreadable one, and its error. Later, an error cannot change the status.
-func (s *Server) countIntactRounds(ctx context.Context, span heightSpan) (intactCount uint64, err error) {
-	for intactCount < span.count && err == nil {
-		err = s.workers.RunStep(ctx, func() error {
-			for resultCount := 0; resultCount < chunkResultCount && intactCount < span.count; intactCount++ {
-				round, _, err := s.rounds.readRound(span.getHeight(intactCount))
-				if err != nil {
-					return err
-				}
-				resultCount += max(referencePairCount, len(round.Results))
-			}
-			return nil
+func (s *Server) countIntactRounds(ctx context.Context, span heightSpan, pairs []string) (intactCount uint64, err error) {
+	var checkedHash chain.Hash
+	for ; intactCount < span.count; intactCount++ {
+		var round *chain.Round
+		var committee *chain.Committee
+		err = s.workers.RunStep(ctx, func() (err error) {
+			round, committee, err = s.rounds.readRound(span.getHeight(intactCount))
+			return err
 		})
+		if err == nil && round.Header.CommitteeHash != checkedHash {
+			checkedHash = round.Header.CommitteeHash
+			_, err = s.loadListings(ctx, committee, round.Header.Round, pairs)
+		}
+		if err != nil {
+			break
+		}
 	}
 	return intactCount, err
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/store"
 )
 
@@ -82,12 +83,25 @@ func (s *Server) loadRound(ctx context.Context, number uint64, selected represen
 
 // loadIndexFor returns the index that writeOpenRound needs, which is nil if round lists every selected pair.
 func (s *Server) loadIndexFor(ctx context.Context, round *encodedRound, selected representation) (*termIndex, error) {
-	for _, pair := range selected.pairs {
-		if round.committee.FindPair(pair) < 0 {
-			return s.history.loadIndex(ctx)
+	return s.loadListings(ctx, round.committee, round.Header.Round, selected.pairs)
+}
+
+// loadListings returns nil if committee lists all pairs, and store.ErrDamaged if damage may hide an earlier listing of one.
+func (s *Server) loadListings(ctx context.Context, committee *chain.Committee, round uint64, pairs []string) (index *termIndex, err error) {
+	for _, pair := range pairs {
+		if committee.FindPair(pair) >= 0 {
+			continue
+		}
+		if index == nil {
+			if index, err = s.history.loadIndex(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if index.hasGap && index.classifyUnlisted(pair, round) == schema.CodeUnknownPair {
+			return nil, store.ErrDamaged
 		}
 	}
-	return nil, nil
+	return index, nil
 }
 
 // writeRound writes a JSON object or a frame.
