@@ -1,0 +1,33 @@
+package operations_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/home"
+)
+
+func TestHomeBackupStartsAValidatorWithAPolicyAndSeeds(t *testing.T) {
+	t.Parallel()
+	n, members := launchNetwork(t)
+	member := members[0]
+	member.stopNode()
+	config, err := home.ReadConfig(member.homeDirectory)
+	require.NoError(t, err)
+	config.Feed.PolicyFile = "policy.toml"
+	config.Peer.Seeds = []string{"seed.json"}
+	require.NoError(t, home.WriteConfig(member.homeDirectory, config))
+	writeFile(t, filepath.Join(member.homeDirectory, "policy.toml"), "version = 1\n")
+	writeFile(t, filepath.Join(member.homeDirectory, "seed.json"), readFile(t, members[1].homeDirectory, "member.json"))
+
+	member.runBlock("Install", 0)
+	require.NoError(t, os.RemoveAll(member.homeDirectory))
+	member.runScript(`mkdir "$ORACLE_HOME" && tar -xf home.tar -C "$ORACLE_HOME"`)
+	require.NoDirExists(t, filepath.Join(member.homeDirectory, "data"))
+	require.NoDirExists(t, filepath.Join(member.homeDirectory, "admin"))
+	member.startNode()
+	member.waitForFullRound(n.genesis.Committee.Hash())
+}
