@@ -63,7 +63,7 @@ func BenchmarkSaveState(b *testing.B) {
 					entries[index] = entry{symbol: pair, Book: liveness.Book{Bid: price, Ask: price}}
 				}
 				for _, polled := range f.sources {
-					polled.table.applyResponse(entries, time.Now().Add(-age), time.Minute)
+					polled.table.applyResponse(&response{entries: entries, startedAt: time.Now().Add(-age)}, time.Minute)
 				}
 			}
 
@@ -91,7 +91,7 @@ func BenchmarkParseResponse(b *testing.B) {
 			b.SetBytes(int64(len(body)))
 			for b.Loop() {
 				entries, _ = format.parseEntries(entries[:0], body)
-				table.applyResponse(entries, time.Now(), time.Minute)
+				table.applyResponse(&response{entries: entries, startedAt: time.Now()}, time.Minute)
 			}
 			require.GreaterOrEqual(b, len(table.quotes), 400)
 		})

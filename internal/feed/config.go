@@ -160,6 +160,12 @@ func (c *SourceConfig) compile(previous []SourceConfig) error {
 	return nil
 }
 
+// isSameVendor also holds if the vendor of one source spells the domain or host behind the other's default.
+func (c *SourceConfig) isSameVendor(other *SourceConfig) bool {
+	shortenName := func(vendor string) string { return identifyVendor(&url.URL{Host: vendor}) }
+	return c.Vendor == other.Vendor || shortenName(c.Vendor) == other.Vendor || c.Vendor == shortenName(other.Vendor)
+}
+
 // identifyVendor returns "binance" for api.binance.com and data-api.binance.vision. An IP address or
 // an unqualified host is usually a proxy or a simulator with one path per vendor. The result may then
 // hold a secret part of the path, so it is never displayed.

@@ -33,6 +33,9 @@ const (
 
 var rateLimitPattern = regexp.MustCompile(`(?i)\b429\b|too many requests|rate.?limit`)
 
+// errorKeys are the numeric members of an error body, which the default format would read as symbols.
+var errorKeys = []string{"code", "error", "status"}
+
 // entry is one quote of a response or a stream.
 type entry struct {
 	// symbol may alias the response body.
@@ -86,7 +89,9 @@ func (f *ResponseFormat) isErrorBody(root gjson.Result, entries []entry) bool {
 	if strings.EqualFold(root.Get("status").Str, "error") || root.Get("success").Type == gjson.False {
 		return true
 	}
-	hasQuotes := slices.ContainsFunc(entries, func(parsed entry) bool { return parsed.dropReason == liveness.StateNone })
+	hasQuotes := slices.ContainsFunc(entries, func(parsed entry) bool {
+		return parsed.dropReason == liveness.StateNone && !slices.Contains(errorKeys, parsed.symbol)
+	})
 	return !hasQuotes && (hasContent(root.Get("error")) || hasContent(root.Get("code")))
 }
 

@@ -97,8 +97,8 @@ func FuzzParseEntries(f *testing.F) {
 			require.Equal(t, failure != nil, len(entries) == 0)
 			require.True(t, failure != nil || json.Valid(bytes.TrimPrefix(body, []byte("\ufeff"))))
 			table, now := quoteTable{quotes: map[string]*quote{}}, time.Now()
-			table.applyResponse(entries, now, time.Minute)
-			table.applyResponse(entries, now.Add(time.Second), time.Minute)
+			table.applyResponse(&response{entries: entries, startedAt: now}, time.Minute)
+			table.applyResponse(&response{entries: entries, startedAt: now.Add(time.Second)}, time.Minute)
 			for _, parsed := range entries {
 				require.True(t, parsed.dropReason != liveness.StateNone || min(parsed.Bid, parsed.Ask) >= minValue &&
 					max(parsed.Bid, parsed.Ask) <= maxValue)

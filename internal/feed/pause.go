@@ -56,7 +56,7 @@ func (f *Feed) isRefreshing() bool {
 			polled.table.mutex.Unlock()
 		}
 		hasFailed := polled.failure != nil && !polled.history.retryAt.Before(f.resumedAt)
-		if !isRefreshed && !hasFailed {
+		if !isRefreshed && !hasFailed && polled.history.latency < maxRefreshWait {
 			return true
 		}
 	}

@@ -31,9 +31,10 @@ func (f *Feed) claimPoll(polled *source) (now time.Time, delay time.Duration) {
 	defer f.mutex.Unlock()
 	now = time.Now()
 	f.detectSuspension(now)
-	polled.dueAt = f.schedule.findNextPoll(&polled.history, now)
+	polled.dueAt, polled.isStandbyPoll = f.schedule.planPoll(&polled.history, now)
 	if polled.history.startedAt.Before(f.resumedAt) {
 		polled.dueAt = f.schedule.findEarliestPoll(&polled.history)
+		polled.isStandbyPoll = false
 	}
 	if delay = polled.dueAt.Sub(now); delay <= 0 {
 		polled.history.startedAt = now
@@ -57,15 +58,30 @@ func (f *Feed) pollSource(ctx context.Context, polled *source, startedAt time.Ti
 	f.logTransition(polled, f.recordPoll(polled, startedAt, failure), failure)
 }
 
+// getMaxPollInterval requires f.mutex.
+func (f *Feed) getMaxPollInterval(polled *source) time.Duration {
+	return f.getWindow(polled) + f.getGrace(polled)
+}
+
 func (f *Feed) applyResponse(polled *source, startedAt time.Time) {
 	f.mutex.Lock()
-	maxPollInterval := f.getWindow(polled) + f.getGrace(polled)
+	maxPollInterval := f.getMaxPollInterval(polled)
 	f.mutex.Unlock()
 
-	table := &polled.table
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	table.applyResponse(polled.entries, startedAt, maxPollInterval)
+	received := &response{polled.entries, startedAt, time.Since(startedAt)}
+	polled.table.mutex.Lock()
+	defer polled.table.mutex.Unlock()
+	if polled.isStandbyPoll {
+		polled.standby = received.clone()
+		return
+	}
+	f.recordResponse(polled, received, maxPollInterval)
+}
+
+// recordResponse requires the mutex of the source's table.
+func (f *Feed) recordResponse(polled *source, received *response, maxPollInterval time.Duration) {
+	polled.standby = nil
+	polled.table.applyResponse(received, maxPollInterval)
 	for _, q := range polled.plannedQuotes {
 		if q.dropReason != liveness.StateNone && q.dropReason != liveness.StateUnlisted {
 			f.metrics.droppedQuotes.WithLabelValues(polled.config.Name, q.dropReason.String()).Inc()

@@ -114,3 +114,50 @@ func TestSlowParsingIsNoPauseOfTheProcess(t *testing.T) {
 		require.Zero(t, time.Since(startedAt))
 	})
 }
+
+func TestErrorCodeIsNoQuote(t *testing.T) {
+	for body, expected := range map[string]string{
+		`{"code": 429, "msg": "Too many requests"}`: "rate_limited", `{"error": "expired key", "status": 401}`: "vendor_error",
+	} {
+		_, failure := (&ResponseFormat{}).parseEntries(nil, []byte(body))
+		require.NotNil(t, failure, body)
+		require.Equal(t, expected, failure.reason)
+	}
+}
+
+// The return of a member with a fast clock can move a round's start forward by twice the skew.
+func TestSampleThatComesEarlyHasAPrice(t *testing.T) {
+	const period = 30 * time.Second
+	for lead := time.Second; lead < period; lead += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			f := StartMockFeed(t, period, Config{}, MockVendors{"a": addLatency(400*time.Millisecond, serveBitcoin(100))})
+			requireRounds(t, f, "BTC-USD", 100, 100)
+			f.ExpectSample(time.Now().Add(period))
+			time.Sleep(period - lead)
+			requirePrice(t, 100, f.Sample([]string{"BTC-USD"})[0])
+		})
+	}
+}
+
+func TestVendorThatIsNamedByItsDomainHasOneVote(t *testing.T) {
+	for vendor, isSame := range map[string]bool{"exchange": true, "Exchange.test": true, "api.exchange.test": true, "other.test": false} {
+		f, err := New(Config{Sources: []SourceConfig{
+			{Name: "a", URL: "http://api.exchange.test/"}, {Name: "b", URL: "http://127.0.0.1/", Vendor: vendor},
+		}}, Options{Period: time.Second})
+		require.NoError(t, err)
+		assert.Equal(t, isSame, f.settings.sources[0].vendor == f.settings.sources[1].vendor, vendor)
+	}
+}
+
+func TestSourceThatCannotAnswerInTimeIsNotAwaitedAfterAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := StartMockFeed(t, 30*time.Second, Config{}, MockVendors{"a": addLatency(500*time.Millisecond, serveBitcoin(100))})
+		requireRounds(t, f, "BTC-USD", 100)
+		resumedAt := time.Now()
+		f.mutex.Lock()
+		f.resumedAt = resumedAt
+		f.mutex.Unlock()
+		f.WaitUntilRefreshed()
+		require.Zero(t, time.Since(resumedAt))
+	})
+}

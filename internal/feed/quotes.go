@@ -62,10 +62,11 @@ func (t *quoteTable) applyObservation(q *quote, observation *liveness.Observatio
 }
 
 // applyResponse takes a longer time than maxPollInterval between two observations of a quote as a gap.
-func (t *quoteTable) applyResponse(entries []entry, polledAt time.Time, maxPollInterval time.Duration) {
+func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Duration) {
+	entries, polledAt := polled.entries, polled.startedAt
 	t.responseCount++
 	t.ObservedAt = toInstant(polledAt)
-	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt, Latency: time.Since(polledAt)}
+	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt, Latency: polled.latency}
 	listedCount := 0
 	for index := range entries {
 		received := &entries[index]

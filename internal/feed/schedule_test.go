@@ -23,7 +23,9 @@ func TestPollsPrecedeTheSampleAndAvoidAgreement(t *testing.T) {
 			// A node may announce a sample just after it has taken it.
 			f.ExpectSample(time.Now())
 			offsets := recorder.takeOffsets(previousSample)
-			require.Contains(t, []int{2, 3}, len(offsets))
+			require.Len(t, offsets, map[time.Duration]int{
+				time.Second: 2, 2 * time.Second: 2, 3 * time.Second: 2, 10 * time.Second: 4, 30 * time.Second: 5,
+			}[period])
 			require.GreaterOrEqual(t, offsets[0], 600*time.Millisecond)
 			require.InDelta(t, period-200*time.Millisecond, offsets[len(offsets)-1], float64(10*time.Millisecond))
 		}

@@ -15,14 +15,17 @@ type source struct {
 	// Exactly one of endpoint and client is set.
 	endpoint *endpoint
 	client   *stream.Client
-	// entries belongs to the polling goroutine.
-	entries    []entry
-	reschedule wakeup.Signal
+	// entries and isStandbyPoll belong to the polling goroutine.
+	isStandbyPoll bool
+	entries       []entry
+	reschedule    wakeup.Signal
 
-	// table.mutex, which may be locked while Feed.mutex is held, also guards plannedQuotes and openQuotes.
+	// table.mutex, which may be locked while Feed.mutex is held, also guards plannedQuotes, openQuotes and standby.
 	table         quoteTable
 	plannedQuotes []*quote
 	openQuotes    []*liveness.Quote
+	// standby is newer than the quotes in table, or nil.
+	standby *response
 
 	// Feed.mutex guards the remaining fields.
 	history pollHistory

@@ -22,6 +22,9 @@ var coinbaseProtocol = protocol{
 	decode: decodeCoinbase,
 }
 
+// maxCoinbaseReordering lets a batch of changes be dated just before the snapshot that it follows.
+const maxCoinbaseReordering = 250 * time.Millisecond
+
 type coinbaseMessage struct {
 	Type      string    `json:"type"`
 	Reason    string    `json:"reason"`
@@ -59,6 +62,10 @@ func decodeCoinbase(d *Decoder, text []byte) error {
 	case message.Type == "heartbeat":
 		// Its time says nothing about the age of the book.
 		state.receivedAt = d.receivedAt
+	case message.Type != "snapshot" && message.Type != "l2update":
+	case !message.Timestamp.IsZero() && state.sentAt.Sub(message.Timestamp) > maxCoinbaseReordering:
+		// The book needs every change, so an older one can be neither skipped nor applied.
+		d.discardState(state, ReasonOutOfOrder)
 	case message.Type == "snapshot":
 		snapshot, err := newBook(message.Bids, message.Asks)
 		if err != nil {
@@ -66,7 +73,7 @@ func decodeCoinbase(d *Decoder, text []byte) error {
 		}
 		d.setBook(state, snapshot)
 		return d.quoteBook(state, message.Timestamp)
-	case message.Type == "l2update" && state.book != nil:
+	case state.book != nil:
 		if err := d.applyCoinbaseChanges(state.book, message.Changes); err != nil {
 			return err
 		}
@@ -94,6 +101,11 @@ func (d *Decoder) applyCoinbaseChanges(target *book, changes [][3]string) error 
 func (d *Decoder) quoteBook(state *symbolState, timestamp time.Time) error {
 	if d.levelCount > maxLevelCount {
 		return errBookTooLarge
+	}
+
+	if timestamp.After(state.sentAt) {
+		state.sentAt = timestamp
+		state.sequencedAt = d.receivedAt
 	}
 
 	bid, ask := getLastLevel(state.book.bids), getLastLevel(state.book.asks)

@@ -130,14 +130,15 @@ func (d *Decoder) Decode(message []byte, receivedAt time.Time) error {
 }
 
 // acceptUpdate returns nil for a symbol that is not subscribed, and for an update that is out of order.
-// A lower sequence number with a later sentAt is a restart of the vendor's service.
+// A lower sequence number with a later sentAt is a restart of the vendor's service. Without a sequence number, sentAt gives the order.
 func (d *Decoder) acceptUpdate(symbol string, sequence uint64, sentAt time.Time) *symbolState {
 	state := d.symbols[symbol]
 	if state == nil {
 		return nil
 	}
 
-	if sequence < state.sequence && !sentAt.After(state.sentAt) {
+	isDatedEarlier := sequence == 0 && !sentAt.IsZero() && sentAt.Before(state.sentAt)
+	if isDatedEarlier || sequence < state.sequence && !sentAt.After(state.sentAt) {
 		state.outOfOrderCount++
 		if state.outOfOrderCount == maxOutOfOrderCount {
 			d.discardState(state, ReasonOutOfOrder)

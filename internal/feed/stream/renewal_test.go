@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,4 +128,15 @@ func TestConnectionWithoutQuotesReplacesNoWorkingOne(t *testing.T) {
 		assert.NotContains(t, test.getState().withdrawals, test.symbols[0])
 		assert.Len(t, test.getState().quotes, 2)
 	})
+}
+
+func TestUpdateWithAnEarlierTimestampReplacesNoQuote(t *testing.T) {
+	for _, protocol := range []string{"kraken", "coinbase"} {
+		older := strings.Replace(fmt.Sprintf(quoteFormats[protocol], "100", "101"), "08:00:00", "07:59:50", 1)
+		state, err := decodeMessages(t, protocol, fmt.Sprintf(quoteFormats[protocol], "80", "81"), older)
+		require.NoError(t, err)
+		for _, quote := range state.quotes {
+			assert.Equal(t, 80.0, quote.Bid, protocol)
+		}
+	}
 }
