@@ -31,6 +31,10 @@ func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 					}
 					return map[string]any{"time": virtualStart.Add(cacheAge), "rates": rates}
 				}))})
+				if source := config.Sources[0]; source.MinInterval.Duration > 0 && source.MaxAge.Duration == 0 {
+					// A poll at the instant of a sample could precede or follow it.
+					time.Sleep(time.Microsecond)
+				}
 				for elapsed := time.Duration(0); elapsed < freezeAfter+12*time.Minute; {
 					price := SampleNextRound(f, pairs...)[0]
 					switch elapsed = time.Since(virtualStart); {
