@@ -1,0 +1,11 @@
+# SO16b: Kraken's ticker may omit changes of size
+
+- **State:** open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there.
+- **Found by:** an independent tester (a model)
+- **Test:** expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`)
+
+`sources/kraken_ticker_omits_size_changes` assumes that the trigger `bbo` fires only for a new price. A constant USDT-USD is then `frozen` at Kraken.
+
+Kraken's reference page for the ticker speaks of a change in the best price levels, and does not say whether a level includes its size. So the reading is neither confirmed nor refuted, and no live exchange was reachable.
+
+No fix was tried. The channel `book` would settle it, but needs a new adapter with checksums, which could not be tested against the vendor either. The error is an abstention, never a wrong price.
