@@ -75,9 +75,10 @@ func signCommit(name string, parent *proof.Header, commit proof.Commit) proof.Co
 
 // defects alters what the members report, and what a quorum certifies.
 type defects struct {
-	editReveal  func(round int64, reveal *proof.Reveal)
-	editResults func(round int64, results []proof.Result)
-	editHeader  func(header *proof.Header)
+	maxClockSkewMs int64
+	editReveal     func(round int64, reveal *proof.Reveal)
+	editResults    func(round int64, results []proof.Result)
+	editHeader     func(header *proof.Header)
 	// withholder names a member that never reveals.
 	withholder string
 	// unsealed names, by round, a member whose commit is left out.
@@ -113,6 +114,7 @@ func buildFixture(defects defects) *fixture {
 	f := &fixture{bodies: map[int64]*roundBody{},
 		timeline: Timeline{FormatVersion: 1, WarmUpMs: periodMs + 1, Departing: []string{"d"}, Joining: []string{"e"}}}
 	f.Genesis = proof.Genesis{NetworkName: "test", GenesisTimeMs: genesisMs, PeriodMs: periodMs, EpochRounds: 2, Committee: *committee}
+	f.Genesis.MaxClockSkewMs = defects.maxClockSkewMs
 	f.Nodes = []record.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}, {Name: "gateway", IsGateway: true}}
 	partition := Interval{getTime(3, 400), getTime(7, 900)}
 	outage := Interval{getTime(13, -clockStepMs), getTime(14, 900)}

@@ -151,11 +151,20 @@ func (v *verifier) checkFreshness(promise *Promise) {
 			continue
 		}
 
-		mayBeSyncing := slices.ContainsFunc(v.listFaults(Interval{answer.body.TimestampMs, answer.ReceivedMs}), func(fault *Fault) bool {
+		// A gateway also waits for the rounds that faster clocks can have certified before its start.
+		earliestStartMs, isGateway := answer.body.TimestampMs, slices.ContainsFunc(v.nodes, func(node record.Node) bool {
+			return node.Name == answer.Node && node.IsGateway
+		})
+		if isGateway {
+			earliestStartMs -= 2 * v.genesis.MaxClockSkewMs
+		}
+		mayBeLaunching := isGateway && earliestStartMs <= v.genesis.SampleTimeMs(1) &&
+			!slices.ContainsFunc(recoveries[answer.Node], Interval{0, answer.SentMs}.contains)
+		mayBeSyncing := slices.ContainsFunc(v.listFaults(Interval{earliestStartMs, answer.ReceivedMs}), func(fault *Fault) bool {
 			return fault.restartsProcess() && fault.Effect != Degraded && slices.Contains(fault.Nodes, answer.Node) &&
 				!slices.ContainsFunc(recoveries[answer.Node], Interval{fault.Possible[1], answer.SentMs}.contains)
 		})
-		if !mayBeSyncing {
+		if !mayBeSyncing && !mayBeLaunching {
 			promise.expect(!answer.IsStale, "%s: a value of age %d ms is marked stale", describe{answer.Event}, ageMs)
 		}
 	}

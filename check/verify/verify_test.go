@@ -416,6 +416,29 @@ func TestRestartedNodeMayBeStaleWhileItSyncs(t *testing.T) {
 	require.Empty(t, verifyFixture(t, f).ListViolated())
 }
 
+func TestStartedGatewayMayBeStaleForTwiceTheSkewWhileItSyncs(t *testing.T) {
+	for _, test := range []struct {
+		state                    string
+		maxClockSkewMs           int64
+		hasRestarted, isViolated bool
+	}{
+		{state: "syncing", maxClockSkewMs: periodMs},
+		{state: "observer", maxClockSkewMs: periodMs, isViolated: true},
+		{state: "syncing", maxClockSkewMs: periodMs / 4, isViolated: true},
+		{state: "syncing", maxClockSkewMs: periodMs / 4, hasRestarted: true},
+	} {
+		f := buildFixture(defects{maxClockSkewMs: test.maxClockSkewMs})
+		if test.hasRestarted {
+			addFault(f, Down, Interval{getTime(2, -800), getTime(2, -790)}, "gateway")
+		}
+		f.add(record.Event{Kind: record.Status, Node: "gateway", SentMs: getTime(2, 150), ReceivedMs: getTime(2, 151),
+			Body: `{"state": "` + test.state + `"}`})
+		latest := f.find(record.Latest, 2)
+		latest.Node, latest.IsStale = "gateway", true
+		require.Equal(t, test.isViolated, slices.Contains(verifyFixture(t, f).ListViolated(), "freshness"), "%+v", test)
+	}
+}
+
 func TestSamplingIsNotShownWithoutMeasuredSamples(t *testing.T) {
 	f := buildFixture(defects{})
 	f.timeline.Samples = nil

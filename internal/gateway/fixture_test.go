@@ -39,8 +39,16 @@ type testGateway struct {
 	stop    func()
 }
 
+// newExactClockNetwork tolerates no clock skew. Its clock stops at the newest round, so no later round ends a gateway's recovery.
+func newExactClockNetwork(genesisTime time.Time) *apitest.Network {
+	network := apitest.NewNetwork(4, 3, genesisTime)
+	network.Genesis.MaxClockSkewMs = 0
+	network.Tip.Header = network.Genesis.Header()
+	return network
+}
+
 func newNetwork(roundCount int) *apitest.Network {
-	network := apitest.NewNetwork(4, 3, time.Now())
+	network := newExactClockNetwork(time.Now())
 	network.AddRounds(roundCount)
 	return network
 }

@@ -133,7 +133,8 @@ func TestWipedGatewayServesNoLatestRoundUntilItHasCaughtUp(t *testing.T) {
 
 func TestWipedGatewayServesALaggingUpstreamAsStale(t *testing.T) {
 	t.Parallel()
-	network := newNetwork(4)
+	network := apitest.NewNetwork(4, 3, time.Now())
+	network.AddRounds(4)
 	lagging := network.StartNode(t, apitest.NodeOptions{})
 	network.AddRounds(12)
 	gateway := newGateway(t, network, lagging.URL).start()
@@ -141,6 +142,7 @@ func TestWipedGatewayServesALaggingUpstreamAsStale(t *testing.T) {
 	_, body := gateway.get("/v1/rounds/latest")
 	require.Contains(t, body, `"stale":true`)
 	gateway.waitForResponse("/v1/rounds/16", http.StatusServiceUnavailable, "syncing")
+	network.AddRounds(int(2 * network.Genesis.MaxClockSkewMs / network.Genesis.PeriodMs))
 	lagging.Sync(t)
 	gateway.waitForTip()
 }
@@ -300,7 +302,7 @@ func TestClientFollowsAHandoverAtAGatewayFromTheSameCheckpoint(t *testing.T) {
 func TestCheckpointPinsAnExistingStore(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(0)
-	fork := apitest.NewNetwork(4, 3, network.Now())
+	fork := newExactClockNetwork(network.Now())
 	fork.AddRound(chaintest.Options{Round: 2})
 	network.AddRounds(3)
 	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL).start()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,10 +23,16 @@ const (
 // recoverFromUpstreams decides when the latest round may be served after a start, so that clients
 // see no regression after a lost or old disk: once the store holds the newest round of every
 // upstream that answers. It is stale until one of these upstreams has itself recovered, and until
-// the store holds the round that was scheduled last before the start. Nothing later can have been
-// served before, whereas the upstreams that answer may all lag.
+// the store holds the last round that it can have served before the start,
+// because the upstreams that answer may all lag.
 func (g *gateway) recoverFromUpstreams(ctx context.Context) {
-	scheduledRound := g.genesis.RoundAt(g.now().UnixMilli())
+	startMs := g.now().UnixMilli()
+	scheduledRound := g.genesis.RoundAt(startMs)
+	// The quorum's clocks can be ahead by the skew, and this one behind by it. A start before the launch does not wait.
+	var lastServableRound uint64
+	if scheduledRound > 0 {
+		lastServableRound = g.genesis.RoundAt(startMs + 2*g.genesis.MaxClockSkewMs)
+	}
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		changed, pollInterval := g.store.Changed(), statusPollInterval
 		if g.canServeLatest.Load() {
@@ -38,13 +45,16 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 			statuses = g.waitForClaimedRounds(ctx)
 		}
 		latestRound := g.store.LatestHeader().Round
-		for _, status := range statuses {
-			if status.State != api.StateSyncing && status.LatestRound <= latestRound && latestRound >= scheduledRound {
-				g.isRecovered.Store(true)
-				g.canServeLatest.Store(true)
-				g.logger.Info("caught up with the upstreams", "latest_round", latestRound)
-				return
-			}
+		isCaughtUp := latestRound >= scheduledRound && slices.ContainsFunc(statuses, func(status *client.Status) bool {
+			return status.State != api.StateSyncing && status.LatestRound <= latestRound
+		})
+		if isCaughtUp {
+			g.isRecovered.Store(latestRound >= lastServableRound)
+			g.canServeLatest.Store(true)
+		}
+		if g.isRecovered.Load() {
+			g.logger.Info("caught up with the upstreams", "latest_round", latestRound)
+			return
 		}
 		if time.Since(startedAt) >= recoveryTimeout && !g.canServeLatest.Load() {
 			g.canServeLatest.Store(true)
