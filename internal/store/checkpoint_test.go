@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // restartFromCheckpoint replaces the data directory with one that starts at f.rounds[position].
@@ -53,4 +56,25 @@ func TestCheckpointMarkerHidesNoEarlierRound(t *testing.T) {
 			require.ErrorIs(t, err, ErrNotFound)
 		}
 	}
+}
+
+func TestLastPriceOfARelistedPairIsNotTakenFromBeforeTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.appendRounds(make([]chaintest.Options, 3)...)
+	require.NoError(t, f.store.writeCheckpoints([]checkpoint{newCheckpoint(&f.rounds[1].Header)}))
+	abstain := func(int, int) chain.Price { return chain.NoPrice }
+	for _, pairCount := range []int{1, 2} {
+		next := f.NewCommittee(0, 4, chaintest.NewPairs(pairCount))
+		for f.Tip.Header.CommitteeHash != next.Hash() {
+			options := chaintest.Options{Price: abstain}
+			if f.Tip.Committee != next {
+				options.Approve = next
+			}
+			f.appendRounds(options)
+		}
+	}
+	f.reopen()
+	_, err := f.store.LastPriced("T1-USD", f.store.LatestHeight())
+	require.ErrorIs(t, err, ErrNotFound)
 }

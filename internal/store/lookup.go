@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -152,7 +151,12 @@ func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 		}
 		index = 0
 		if pairIndex := committee.FindPair(pair); pairIndex >= 0 {
-			index = cmp.Or(stored.lastPriced[pairIndex], s.findIndexAcrossCheckpoint(stored.index()))
+			if index = stored.lastPriced[pairIndex]; index == 0 {
+				index, err = s.findIndexBeforeCheckpoint(pair, stored.index(), committee)
+			}
+		}
+		if err != nil {
+			return nil, err
 		}
 		if index == 0 {
 			return nil, fmt.Errorf("price of %.50q up to round %d: %w", pair, stored.round.Header.Round, ErrNotFound)
@@ -163,14 +167,25 @@ func (s *Store) LastPriced(pair string, height uint64) (*chain.Round, error) {
 	}
 }
 
-// findIndexAcrossCheckpoint returns where the search for a price continues if the record at index knows none, or 0.
-func (s *Store) findIndexAcrossCheckpoint(index uint64) uint64 {
+// findIndexBeforeCheckpoint returns where the search for a price continues if the record at index, of committee, knows none.
+// It returns 0 unless the listing of pair reaches back to one of laterCheckpoints.
+func (s *Store) findIndexBeforeCheckpoint(pair string, index uint64, committee *chain.Committee) (uint64, error) {
 	for _, later := range slices.Backward(s.laterCheckpoints) {
-		if later.index <= index {
-			return min(later.index, index-1)
+		if later.index > index {
+			continue
 		}
+		first, err := s.getRecord(s.tip.Load(), later.index)
+		for err == nil && committee.FindPair(pair) >= 0 {
+			if committee.Hash() == first.round.Header.CommitteeHash {
+				return later.index - 1, nil
+			}
+			if committee, err = s.Committee(committee.PreviousHash); isLost(err) {
+				err = fmt.Errorf("a committee before height %d: %w", 2*index, ErrDamaged)
+			}
+		}
+		return 0, err
 	}
-	return 0
+	return 0, nil
 }
 
 func (s *Store) getFirstIntactRecord(current *tip, indexes []uint64) (stored *record, err error) {
