@@ -49,6 +49,10 @@ func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrus
 			err = errors.Join(err, fmt.Errorf("%s: %w", url, cmp.Or(ingest.RecordProvenFork(rounds, fetchErr), fetchErr)))
 		}
 	}
+	if latest := rounds.LatestHeader(); r.trusted != nil && latest.Height < r.trusted.Header.Height {
+		err = errors.Join(err, fmt.Errorf("the newest stored round is %d, and checkpoint file %s has round %d: add a URL that has it",
+			latest.Round, h.CheckpointFile, r.trusted.Header.Round))
+	}
 	err = errors.Join(err, rounds.CheckDroppedTail(), r.fetchPendingCommittee(ctx, urls))
 	return rounds.LatestHeader(), errors.Join(err, rounds.Close())
 }

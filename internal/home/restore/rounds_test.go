@@ -15,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -185,4 +186,19 @@ func TestRestoreFindsAForkBeforeTheHandoverOfOneBranch(t *testing.T) {
 		require.NoError(t, restoreFrom(t, h, branches[0].StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})))
 		require.ErrorIs(t, restoreFrom(t, h, branches[1].StartNode(t, apitest.NodeOptions{WithoutTranscripts: true})), store.ErrFork)
 	}
+}
+
+func TestRestoreFailsWhileTheStoreEndsBeforeItsCheckpoint(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(2)
+	h, lagging := newHome(t, network), network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, restoreFrom(t, h, lagging))
+	network.AddRounds(2)
+	h.CheckpointFile = filepath.Join(t.TempDir(), "checkpoint.json")
+	terms := []client.Term{{FirstRound: 1, CommitteeHash: network.Genesis.Committee.Hash()}}
+	trusted := client.Checkpoint{FormatVersion: 1, Header: *network.Tip.Header, Terms: terms}
+	require.NoError(t, jsonfile.Write(h.CheckpointFile, trusted, 0o600))
+
+	require.ErrorContains(t, restoreFrom(t, h, lagging), "has round 4")
+	require.NoError(t, restoreFrom(t, h, lagging, network.StartNode(t, apitest.NodeOptions{})))
 }
