@@ -10,9 +10,11 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/blocksync/verification"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/store/ingest"
 )
 
 const bootstrapRetryInterval = 200 * time.Millisecond
@@ -21,6 +23,9 @@ const bootstrapRetryInterval = 200 * time.Millisecond
 // it never trusts an earlier committee, or the lost committees of the newest round. It returns nil if ctx ends first.
 // It sets peerConfig.DuplicateReports, because a refusal holds for the process and not only for one p2p.Network.
 func (d *driver) bootstrapStore(ctx context.Context, h *home.Home, peerConfig *p2p.Config) (err error) {
+	if err := d.storeApprovedCommittees(h); err != nil {
+		return err
+	}
 	trusted := d.store.LatestHeader()
 	if trusted.Height == 0 && d.checkpoint != nil && d.checkpoint.Header.Height > 0 {
 		trusted = &d.checkpoint.Header
@@ -102,4 +107,13 @@ func (d *driver) storeTrustedRound(round *chain.Round, committees []*chain.Commi
 		return nil
 	}
 	return d.store.StartAt(round)
+}
+
+// storeApprovedCommittees supplies the committee that a backup lacks if it overlapped a handover. No peer may have that document.
+func (d *driver) storeApprovedCommittees(h *home.Home) error {
+	documents, err := admin.ReadApprovals(h.Directory)
+	if err != nil {
+		return err
+	}
+	return ingest.StoreCommittees(d.store, documents)
 }
