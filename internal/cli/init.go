@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -18,7 +19,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
 const checkpointFileName = "checkpoint.json"
@@ -114,6 +114,22 @@ func (o *initOptions) loadRoots() (genesis *chain.Genesis, checkpoint *client.Ch
 	return genesis, checkpoint, err
 }
 
+// encodeRoots returns the file of each root of trust that is not nil.
+func encodeRoots(genesis *chain.Genesis, checkpoint *client.Checkpoint) (files []home.PublicFile, err error) {
+	addFile := func(name string, value any) {
+		content, encodeErr := json.MarshalIndent(value, "", "  ")
+		files = append(files, home.PublicFile{Name: name, Content: append(content, '\n')})
+		err = errors.Join(err, encodeErr)
+	}
+	if genesis != nil {
+		addFile(home.GenesisFileName, genesis)
+	}
+	if checkpoint != nil {
+		addFile(checkpointFileName, checkpoint)
+	}
+	return files, err
+}
+
 func (o *initOptions) createHome(command *cobra.Command) error {
 	genesis, checkpoint, err := o.loadRoots()
 	if err != nil {
@@ -122,7 +138,11 @@ func (o *initOptions) createHome(command *cobra.Command) error {
 
 	config, identity := o.newConfig(), home.Identity{Name: o.name}
 	_, _ = rand.Read(identity.Seed[:]) // It never fails.
-	if err := home.Create(o.directory, config, identity); err != nil {
+	files, err := encodeRoots(genesis, checkpoint)
+	if err != nil {
+		return err
+	}
+	if err := home.Create(o.directory, config, identity, files...); err != nil {
 		return err
 	}
 	output, genesisPath := command.OutOrStdout(), filepath.Join(o.directory, home.GenesisFileName)
@@ -138,14 +158,8 @@ func (o *initOptions) createHome(command *cobra.Command) error {
 		return nil
 	}
 
-	if err := jsonfile.Write(genesisPath, genesis, 0o644); err != nil {
-		return err
-	}
 	checkpointPath := filepath.Join(o.directory, checkpointFileName)
-	if checkpoint != nil {
-		return jsonfile.Write(checkpointPath, checkpoint, 0o644)
-	}
-	if client.CheckRootAge(genesis, genesis.Header(), client.DefaultMaxCheckpointAge, time.Now()) != nil {
+	if checkpoint == nil && client.CheckRootAge(genesis, genesis.Header(), client.DefaultMaxCheckpointAge, time.Now()) != nil {
 		fmt.Fprintf(output, "- The network is over 14 days old: create %s with `oracle checkpoint`, and set checkpoint = %q in %s.\n",
 			checkpointPath, checkpointFileName, home.ConfigFileName)
 	}

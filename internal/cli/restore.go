@@ -15,7 +15,7 @@ const overrideWarning = `THIS CAN FORK THE CHAIN. A validator that has lost its 
 certify a round that it no longer has. With the override it votes anyway. If anyone holds a later round
 than this node, the network then certifies a second, contradicting one.
 Use it only if the network is halted, no lost disk can be recovered, and every operator has fetched the
-newest round of every gateway with "oracle restore". It applies to the next start only.`
+newest round of every gateway with "oracle restore". It applies to the next start and the next round only.`
 
 func newRestoreCommand() *cobra.Command {
 	var directory, checkpointFile string
@@ -67,6 +67,7 @@ func newOverrideCommand() *cobra.Command {
 	registerHomeFlag(command, &directory)
 	latestRound := command.Flags().Uint64(roundFlag, 0,
 		"the newest `round` that the operators have found anywhere; it must be this node's newest")
+	urls := command.Flags().StringArray("url", nil, "API URL of a node, which must answer and have no later round (repeatable)")
 	command.RunE = func(*cobra.Command, []string) error {
 		fmt.Fprintln(command.OutOrStdout(), overrideWarning)
 		loaded, err := home.Load(directory)
@@ -82,7 +83,7 @@ func newOverrideCommand() *cobra.Command {
 			fmt.Fprintf(command.OutOrStdout(), "\nNewest round: %d (height %d, hash %s)\n", header.Round, header.Height, header.Hash())
 			return errors.New("nothing was changed: compare that round with the other operators, and confirm it with --" + roundFlag)
 		}
-		if err := restore.OverrideLostVotes(loaded, *latestRound, logger); err != nil {
+		if err := restore.OverrideLostVotes(command.Context(), loaded, *latestRound, *urls, logger); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "\nThe next start of this node continues the chain after round %d.\n", *latestRound)

@@ -180,20 +180,26 @@ func ReadConfig(directory string) (*Config, error) {
 // WriteConfig validates config, and creates or replaces config.toml in directory. The mode is
 // 0600 because sources can hold API keys.
 func WriteConfig(directory string, config *Config) error {
-	if err := config.Validate(); err != nil {
-		return err
-	}
-	data, err := toml.Marshal(config)
+	data, err := config.encode()
 	if err != nil {
 		return err
-	}
-	if config.Role == RoleValidator && len(config.Feed.Sources) == 0 {
-		data = append(data, exampleSources...)
 	}
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
 	return renameio.WriteFile(filepath.Join(directory, ConfigFileName), data, 0o600, renameio.WithTempDir(directory))
+}
+
+// encode validates c, and returns the content of config.toml.
+func (c *Config) encode() ([]byte, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	data, err := toml.Marshal(c)
+	if c.Role == RoleValidator && len(c.Feed.Sources) == 0 {
+		data = append(data, exampleSources...)
+	}
+	return data, err
 }
 
 // ResolveDataDirectory returns the data directory of the home at homeDirectory.

@@ -12,13 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home/membership"
-	"github.com/pico-markets/oracle/internal/store/wal"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
@@ -87,53 +85,6 @@ func (h *Home) RequireRole(role Role) error {
 		return fmt.Errorf("%s: role is %q, this command needs %q", filepath.Join(h.Directory, ConfigFileName), h.Config.Role, role)
 	}
 	return nil
-}
-
-// Identity is a new validator's name and secret, uniformly random seed.
-type Identity struct {
-	Name string
-	Seed [32]byte
-}
-
-// Create writes a new home, all but its genesis file. identity is ignored for a gateway. It
-// overwrites nothing. A validator gets an empty, intact log, which is true only of a key that
-// has never voted.
-func Create(directory string, config *Config, identity Identity) error {
-	if err := config.Validate(); err != nil {
-		return err
-	}
-	dataDirectory := config.ResolveDataDirectory(directory)
-	for _, path := range []string{filepath.Join(directory, KeyFileName), filepath.Join(directory, ConfigFileName)} {
-		if _, err := os.Lstat(path); err == nil {
-			return fmt.Errorf("%s: %w: a home is initialized only once, also after a loss of its data", path, fs.ErrExist)
-		}
-	}
-	if entries, _ := os.ReadDir(dataDirectory); len(entries) > 0 {
-		return fmt.Errorf("data directory %s is not empty", dataDirectory)
-	}
-	if config.Role == RoleValidator {
-		if err := createValidator(directory, dataDirectory, config, identity); err != nil {
-			return err
-		}
-	}
-	return WriteConfig(directory, config)
-}
-
-func createValidator(directory, dataDirectory string, config *Config, identity Identity) error {
-	record, err := membership.SignRecord(chain.NewPrivateKey(identity.Seed), identity.Name, config.Peer.AdvertisedAddress)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(os.MkdirAll(directory, 0o750), os.MkdirAll(dataDirectory, 0o750)); err != nil {
-		return err
-	}
-	if err := createKey(filepath.Join(directory, KeyFileName), identity.Seed); err != nil {
-		return err
-	}
-	if err := jsonfile.Write(filepath.Join(directory, MemberFileName), record, 0o644); err != nil {
-		return err
-	}
-	return wal.Create(dataDirectory)
 }
 
 // RenewRecord signs the member record again, with the configured address.

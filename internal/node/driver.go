@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -14,8 +13,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/feed"
-	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -45,42 +42,11 @@ type driver struct {
 	hasRenewedRoot bool
 	// feedCommittees are the next and pending committees whose pairs the feed has.
 	feedCommittees [2]chain.Hash
-	// recordBuffer is reused by writeLog, because the record of a frozen set holds every reveal.
-	recordBuffer []byte
+	logState
 }
 
 func (d *driver) readClocks() replica.Instant {
 	return replica.Instant{Monotonic: time.Since(d.origin), Wall: d.options.Now()}
-}
-
-// restoreMachine creates the machine from the state on disk.
-func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error) {
-	config := replica.Config{
-		Genesis: h.Genesis, Signer: h.Key, Verifier: chain.StandardVerifier{}, Sample: d.feed.Sample, Random: rand.Reader, History: d.store,
-	}
-	for index, encoded := range recovery.Records {
-		record := new(wire.Record)
-		if err := proto.Unmarshal(encoded, record); err != nil {
-			return fmt.Errorf("write-ahead log record %d has a valid checksum and an unknown format: %w", index, err)
-		}
-		config.Log = append(config.Log, record)
-	}
-	if config.IsLogLost = recovery.IsLost; recovery.IsLost {
-		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason",
-			recovery.Reason)
-	}
-	if config.IsVoteLossOverridden, err = restore.ConsumeOverride(h.DataDirectory); err != nil {
-		return err
-	} else if config.IsVoteLossOverridden {
-		d.logger.Warn("the operator has overridden lost votes for this start, which can fork the chain", "latest_round",
-			d.store.LatestHeader().Round)
-	}
-	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
-		return err
-	}
-	d.status = newStatusTracker(h.Genesis, d.store, d.logger, d.machine.Status())
-	d.updateFeedPairs()
-	return nil
 }
 
 // run steps the machine until ctx ends or a write fails.
@@ -162,6 +128,9 @@ func (d *driver) performOutput(output *replica.Output) error {
 	}
 	if err := d.writeLog(output.Records, output.ResetLog); err != nil {
 		return fmt.Errorf("write the write-ahead log: %w", err)
+	}
+	if err := d.confirmCopiedLog(); err != nil {
+		return err
 	}
 	if output.Mesh != nil {
 		d.network.SetMesh(output.Mesh)
@@ -263,28 +232,6 @@ func (d *driver) checkRootAge() error {
 		return nil
 	}
 	return checkpoint.CheckAge(d.genesis, d.store.LatestHeader(), d.checkpoint, d.options.Now())
-}
-
-func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
-	if len(records) == 0 && !isReset {
-		return nil
-	}
-	encoded := make([][]byte, len(records))
-	d.recordBuffer = d.recordBuffer[:0]
-	for index, record := range records {
-		start := len(d.recordBuffer)
-		d.recordBuffer, err = proto.MarshalOptions{}.MarshalAppend(d.recordBuffer, record)
-		if err != nil {
-			return err
-		}
-		encoded[index] = d.recordBuffer[start:]
-	}
-
-	defer d.metrics.observeLogSync(time.Now())
-	if isReset {
-		return d.log.Reset(encoded)
-	}
-	return d.log.Append(encoded)
 }
 
 // sendEnvelopes marshals each message once, whatever the number of its recipients.

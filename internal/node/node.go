@@ -25,7 +25,6 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/checkpoint"
-	"github.com/pico-markets/oracle/internal/store/wal"
 	"github.com/pico-markets/oracle/internal/support/version"
 )
 
@@ -45,7 +44,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, rounds.Close()) }()
-	log, recovery, err := wal.Open(h.DataDirectory)
+	log, recovery, err := h.OpenLog()
 	if err != nil {
 		return err
 	}

@@ -27,12 +27,12 @@ func TestExpiredGenesisNeedsTheOptOut(t *testing.T) {
 
 func TestOverrideOfLostVotesAppliesToOneStart(t *testing.T) {
 	f, logger := newFixture(t), slog.New(slog.DiscardHandler)
-	require.ErrorContains(t, restore.OverrideLostVotes(f.home, 5, logger), "the newest stored round is 0, not 5")
-	require.NoError(t, restore.OverrideLostVotes(f.home, 0, logger))
+	require.ErrorContains(t, restore.OverrideLostVotes(t.Context(), f.home, 5, nil, logger), "the newest stored round is 0, not 5")
+	require.NoError(t, restore.OverrideLostVotes(t.Context(), f.home, 0, nil, logger))
 	for _, isExpected := range []bool{true, false} {
 		f.start()
 		require.Equal(t, isExpected, f.machine.config.IsVoteLossOverridden)
-		require.ErrorContains(t, restore.OverrideLostVotes(f.home, 0, logger), "stop the node first")
+		require.ErrorContains(t, restore.OverrideLostVotes(t.Context(), f.home, 0, nil, logger), "stop the node first")
 		f.shutDown()
 	}
 }

@@ -103,13 +103,15 @@ func (o *operator) renewCheckpoint(trusted *operator) {
 	require.NoError(o.t, home.WriteConfig(o.homeDirectory, config))
 }
 
-func (o *operator) overrideLostVotes() {
+func (o *operator) overrideLostVotes() { o.runScript(o.newOverrideScript()) }
+
+func (o *operator) newOverrideScript() string {
 	output, err := o.tryScript(getBlock(o.t, "Override lost votes", "sh", 0))
 	require.Error(o.t, err)
 	require.True(o.t, strings.HasPrefix(output, "THIS CAN FORK THE CHAIN"), output)
 	require.Contains(o.t, output, "nothing was changed")
-	o.runScript("ROUND=" + regexp.MustCompile(`Newest round: (\d+)`).FindStringSubmatch(output)[1] +
-		"\n" + getBlock(o.t, "Override lost votes", "sh", 1))
+	return "ROUND=" + regexp.MustCompile(`Newest round: (\d+)`).FindStringSubmatch(output)[1] +
+		"\n" + getBlock(o.t, "Override lost votes", "sh", 1)
 }
 
 // requireOneChain checks that the gateway, which has kept all rounds, accepts new ones.
@@ -184,7 +186,9 @@ func TestOverrideReplacesALostNewestRound(t *testing.T) {
 	stopNetwork(members, gateway)
 	damageNewestRound(members)
 	for _, member := range members {
-		member.overrideLostVotes()
+		script := member.newOverrideScript()
+		member.expectFailure(script, "the override is refused")
+		member.runScript(strings.Replace(script, ` --url "$GATEWAY_URL"`, "", 1))
 	}
 	startNodes(members...)
 	members[0].waitForFullRound(n.genesis.Committee.Hash())

@@ -103,7 +103,7 @@ func findRole(descriptor protoreflect.FieldDescriptor) role {
 
 var byteRoles = map[string]role{
 	"entry": entryRole, "commit": entryRole, "entries": entriesRole, "fingerprints": fingerprintsRole, "subscriptions": subscriptionsRole,
-	"hash": hashRole, "block_hash": hashRole,
+	"hash": hashRole, "block_hash": hashRole, "seal_hash": hashRole, "round_hash": hashRole,
 	"members": bitmapRole, "entry_request": bitmapRole, "state_request": bitmapRole,
 	"share": shareRole, "shares": sharesRole, "signers": signersRole, "signature": signatureRole,
 	"committee": committeeRole, "committees": committeeRole, "committee_request": committeeHashRole,

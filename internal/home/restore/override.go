@@ -2,20 +2,26 @@
 package restore
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/store/checkpoint"
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
-// overrideFileName is in the data directory, so that an override cannot outlive a later loss of it.
+// overrideFileName is a disk.BoundFile in the data directory, so that no backup of it is valid.
 const overrideFileName = "override-lost-votes"
 
 // openStore fails while the node runs.
@@ -41,29 +47,86 @@ func ReadLatestHeader(h *home.Home, logger *slog.Logger) (*chain.Header, error) 
 	return rounds.LatestHeader(), rounds.Close()
 }
 
-// OverrideLostVotes lets the next start of the node vote where it may have voted before, which can
-// fork the chain. latestRound must be the newest stored round.
-func OverrideLostVotes(h *home.Home, latestRound uint64, logger *slog.Logger) (err error) {
+// OverrideLostVotes lets the next start of the node vote in the round after latestRound, where it may have voted before.
+// That can fork the chain. latestRound must be the newest stored round, and no node of urls may have a later one.
+func OverrideLostVotes(ctx context.Context, h *home.Home, latestRound uint64, urls []string, logger *slog.Logger) (err error) {
 	rounds, err := openStore(h, logger)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, rounds.Close()) }()
-	if storedRound := rounds.LatestHeader().Round; storedRound != latestRound {
-		return fmt.Errorf("the newest stored round is %d, not %d: if a node has a later round, fetch it with `oracle restore`",
-			storedRound, latestRound)
+	// A refusal must not leave an earlier override in effect.
+	if _, _, err := ConsumeOverride(h, rounds.LatestHeader(), nil); err != nil {
+		return err
 	}
-	return os.WriteFile(filepath.Join(h.DataDirectory, overrideFileName), nil, disk.FileMode)
+	if err := rounds.CheckDroppedTail(); errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: they may be intact, so repair the disk first", err)
+	}
+	tip := rounds.LatestHeader()
+	if tip.Round != latestRound {
+		return fmt.Errorf("the newest stored round is %d, not %d: if a node has a later round, fetch it with `oracle restore`",
+			tip.Round, latestRound)
+	}
+	trusted, err := checkpoint.LoadRoot(h.CheckpointFile, h.Genesis, rounds, time.Now(), true)
+	if err != nil {
+		return err
+	}
+	if refusal := explainLaterCheckpoint(tip, trusted); refusal != "" {
+		return errors.New("the override is refused: " + refusal)
+	}
+	for _, url := range urls {
+		if err := checkNoLaterRound(ctx, h.Genesis, url, latestRound); err != nil {
+			return fmt.Errorf("the override is refused: %s: %w", url, err)
+		}
+	}
+	return disk.WriteBoundFile(filepath.Join(h.DataDirectory, overrideFileName), encodeOverride(h, tip))
 }
 
-// ConsumeOverride reports whether OverrideLostVotes was called since the last start, and durably
-// forgets that. The caller holds the lock of dataDirectory.
-func ConsumeOverride(dataDirectory string) (isOverridden bool, err error) {
-	err = os.Remove(filepath.Join(dataDirectory, overrideFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+// explainLaterCheckpoint returns "" unless trusted, which may be nil, proves a round after tip.
+func explainLaterCheckpoint(tip *chain.Header, trusted *client.Checkpoint) string {
+	if trusted == nil || trusted.Header.Height <= tip.Height {
+		return ""
 	}
-	return true, disk.SyncPath(dataDirectory)
+	return fmt.Sprintf("the checkpoint has round %d, which follows round %d: fetch it with `oracle restore`",
+		trusted.Header.Round, tip.Round)
+}
+
+// checkNoLaterRound needs no proof, because a false claim only refuses the override.
+func checkNoLaterRound(ctx context.Context, genesis *chain.Genesis, url string, latestRound uint64) error {
+	reader, err := client.New(client.Options{Genesis: genesis, Endpoints: []string{url}, TrustExpiredCheckpoint: true})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	status, err := reader.GetStatus(ctx)
+	if err == nil && status.LatestRound > latestRound {
+		return fmt.Errorf("its newest round is %d, which follows round %d: fetch it with `oracle restore`", status.LatestRound, latestRound)
+	}
+	return err
+}
+
+func encodeOverride(h *home.Home, tip *chain.Header) []byte {
+	key, hash := h.Key.PublicKey(), tip.Hash()
+	return slices.Concat(key[:], hash[:])
+}
+
+// ConsumeOverride reports whether OverrideLostVotes was called for tip since the last start, and durably forgets that.
+// refusal says why an override that it has found does not apply. trusted may be nil.
+// The caller holds the lock of the data directory.
+func ConsumeOverride(h *home.Home, tip *chain.Header, trusted *client.Checkpoint) (isOverridden bool, refusal string, err error) {
+	path := filepath.Join(h.DataDirectory, overrideFileName)
+	file, err := disk.ReadBoundFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, "", nil
+	case err != nil:
+		refusal = "its file is unreadable, or of another release"
+	case !file.IsOriginal:
+		refusal = "its file was copied, restored or given another owner or mode"
+	case !bytes.Equal(file.Content, encodeOverride(h, tip)):
+		refusal = fmt.Sprintf("it was not confirmed for this key and round %d, the newest stored one", tip.Round)
+	default:
+		refusal = explainLaterCheckpoint(tip, trusted)
+	}
+	return refusal == "", refusal, disk.RemoveBoundFile(path)
 }

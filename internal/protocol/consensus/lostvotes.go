@@ -32,13 +32,39 @@ func (i *Instance) ProvesLostVote(peer int, votes []*wire.Vote) bool {
 			continue
 		}
 
-		_, isValid := i.aggregateVotes([]*receivedVote{{Vote: vote, member: i.config.Self, message: message}})
-		if !isValid {
-			i.markOffender(peer)
-		}
-		return isValid
+		return i.verifyOwnVote(peer, vote, message)
 	}
 	return false
+}
+
+// AdoptVotes applies and records the valid ones among votes, which peer attributes to this member, so that it never
+// contradicts them. It skips those that conflict with a vote in the log.
+func (i *Instance) AdoptVotes(peer int, votes []*wire.Vote) {
+	for _, message := range votes {
+		vote, ok := message.Parse()
+		if !ok || vote.View < i.getFirstView() || i.isOwnVote(vote) || i.conflictsWithOwnVote(vote) {
+			continue
+		}
+		if !i.verifyOwnVote(peer, vote, message) {
+			return
+		}
+		i.RestoreVote(message)
+		i.config.Effects.RecordVote(message, i.config.GetBlock(vote.BlockHash))
+	}
+}
+
+// verifyOwnVote marks peer as an offender unless this member has signed message.
+func (i *Instance) verifyOwnVote(peer int, vote chain.Vote, message *wire.Vote) bool {
+	_, isValid := i.aggregateVotes([]*receivedVote{{Vote: vote, member: i.config.Self, message: message}})
+	if !isValid {
+		i.markOffender(peer)
+	}
+	return isValid
+}
+
+func (i *Instance) conflictsWithOwnVote(vote chain.Vote) bool {
+	state := i.views[vote.View]
+	return state != nil && state.findConflict(i.config.Self, vote) != nil
 }
 
 func (i *Instance) isOwnVote(vote chain.Vote) bool {

@@ -15,6 +15,8 @@ type receivedVote struct {
 	// isVerifiedInGroup votes are never discarded, so their sum stays valid even if single
 	// shares only cancel each other.
 	isVerifiedInGroup bool
+	// isContradicted is true once a conflict with this vote was reported.
+	isContradicted bool
 }
 
 // tally holds the votes of one kind in one view.
@@ -97,13 +99,25 @@ func (i *Instance) ReceiveVote(member int, message *wire.Vote) {
 	}
 }
 
+// findConflict returns a vote of member that conflicts with vote, or nil.
+func (s *viewState) findConflict(member int, vote chain.Vote) *receivedVote {
+	for kind := range s.tallies {
+		if earlier := s.tallies[kind].getVote(member); earlier != nil && earlier.ConflictsWith(vote) {
+			return earlier
+		}
+	}
+	return nil
+}
+
 func (i *Instance) addVote(v *receivedVote) {
 	state := i.getView(v.View)
-	for kind := range state.tallies {
-		if earlier := state.tallies[kind].getVote(v.member); earlier != nil && earlier.ConflictsWith(v.Vote) {
+	if earlier := state.findConflict(v.member, v.Vote); earlier != nil {
+		// Every state answer repeats the vote. A stalled height that needs the member must be able to pardon it.
+		if !earlier.isContradicted {
+			earlier.isContradicted = true
 			i.reportConflict(earlier, v)
-			return
 		}
+		return
 	}
 
 	// A repeated vote must not add its weight again.

@@ -41,14 +41,10 @@ func (b *Block) GetTranscript() *chain.Transcript {
 
 // FindTranscript returns the inputs of a certified round, or nil unless the pool holds its seal and counted reveals.
 func (p *Pool) FindTranscript(header *chain.Header) *chain.Transcript {
-	if p.IsSeal() || p.seal.Height+1 != header.Height || !p.Members.Contains(header.Counted) {
+	if p.IsSeal() || p.seal.Hash() != header.SealHash || !p.Members.Contains(header.Counted) {
 		return nil
 	}
-	block := p.build(header.Counted, nil)
-	if block.Hash != header.Hash() {
-		return nil
-	}
-	return block.GetTranscript()
+	return p.build(header.Counted, nil).GetTranscript()
 }
 
 // Candidate is an unverified, well-formed description of a block. Each is built at most once.

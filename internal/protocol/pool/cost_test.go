@@ -109,3 +109,13 @@ func TestInvalidRevealIsNeitherAddedNorBuiltInto(t *testing.T) {
 		),
 	)
 }
+
+func TestCommitThatDiffersOnlyInItsSignatureIsNotVerified(t *testing.T) {
+	f, counter := newFixture(chaintest.Options{}), new(signatureCounter)
+	pool := NewCommitPool(f.tip, counter, nil)
+	for range 3 {
+		f.addEntries(t, pool, 0)
+		f.Seal.Commits[0].Signature[0]++
+	}
+	require.Equal(t, 1, counter.checkCount)
+}

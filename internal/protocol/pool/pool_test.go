@@ -185,3 +185,27 @@ func TestSecondSignatureOfOneCommitIsNoConflict(t *testing.T) {
 	f.Seal.Commits[0].Signature[0]++
 	f.addEntries(t, pool, 0)
 }
+
+func TestTranscriptOfACertifiedRoundNeedsItsSealAndCountedReveals(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	require.Nil(t, f.newCommitPool().FindTranscript(&f.round.Header))
+	pool := NewRevealPool(f.tip, f.Seal)
+	f.addEntries(t, pool, 0, 1, 2, 3, 4, 5)
+	require.Nil(t, pool.FindTranscript(&f.round.Header))
+	f.addEntries(t, pool, 6)
+	require.Equal(t, f.Encode(), pool.FindTranscript(&f.round.Header).Encode())
+	require.Nil(t, pool.FindTranscript(&newFixture(chaintest.Options{Round: 2}).round.Header))
+}
+
+func TestCommitWithASecondSignatureDoesNotHideAConflict(t *testing.T) {
+	f, conflictCount := newFixture(chaintest.Options{}), 0
+	pool := NewCommitPool(f.tip, acceptingVerifier{}, func(_, _ *chain.Commit) { conflictCount++ })
+	f.addEntries(t, pool, 0)
+	f.Seal.Commits[0].Signature[0]++
+	f.addEntries(t, pool, 0)
+	require.NoError(t, pool.insert(&Entry{Encoded: f.Seal.Commits[0].Encode(), Commit: &f.Seal.Commits[0]}))
+	require.Zero(t, conflictCount)
+	f.Seal.Commits[0].Round++
+	f.addEntries(t, pool, 0)
+	require.Equal(t, 1, conflictCount)
+}

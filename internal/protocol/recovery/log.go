@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -15,9 +16,11 @@ import (
 type Log struct {
 	// startHeight is the lowest height whose records are kept.
 	startHeight uint64
+	// publicKey has signed the records, which follow the round of parentHash. Each is empty if the log does not name it.
+	publicKey, parentHash []byte
 	// lostBelowHeight is the lowest height at which this member cannot have lost a vote, or 0.
 	lostBelowHeight uint64
-	// highestVoteHeight is the height of the newest vote in the log at the start.
+	// highestVoteHeight is the height of the newest vote that was logged.
 	highestVoteHeight uint64
 	// unreplayed records are for heights that have not been entered since the start.
 	unreplayed []*wire.Record
@@ -36,18 +39,31 @@ func loadLog(records []*wire.Record) (l Log) {
 		if start := record.GetStart(); start != nil {
 			l.startHeight = record.GetHeight()
 			l.lostBelowHeight = start.GetLostBelowHeight()
+			l.publicKey = start.GetPublicKey()
+			l.parentHash = start.GetParentHash()
 			continue
 		}
-		if record.GetVote() != nil {
-			l.highestVoteHeight = max(l.highestVoteHeight, record.GetHeight())
-		}
+		l.noteVote(record)
 		l.unreplayed = append(l.unreplayed, record)
 	}
 	return l
 }
 
+func (l *Log) noteVote(record *wire.Record) {
+	if record.GetVote() != nil {
+		l.highestVoteHeight = max(l.highestVoteHeight, record.GetHeight())
+	}
+}
+
+// lacksVote reports whether the certificate of round has a vote of member self that the log should hold, and does not.
+func (l *Log) lacksVote(round *chain.Round, self int) bool {
+	height := round.Header.Height
+	return height >= l.startHeight && height > l.highestVoteHeight && round.Certificate.Signers.Has(self)
+}
+
 // Append has record, and all deferred ones, synced before this step's messages are sent.
 func (l *Log) Append(record *wire.Record) {
+	l.noteVote(record)
 	l.unwritten = append(l.unwritten, l.deferred...)
 	l.unwritten = append(l.unwritten, record)
 	l.deferred = nil
@@ -56,8 +72,9 @@ func (l *Log) Append(record *wire.Record) {
 // Defer has record synced with the next one that is appended.
 func (l *Log) Defer(record *wire.Record) { l.deferred = append(l.deferred, record) }
 
-// Reset drops the records below height. The driver stores the rounds below it first.
-func (l *Log) Reset(height uint64) {
+// Reset drops the records below height, and those that follow another round than that of parentHash. The driver stores
+// the rounds below height first.
+func (l *Log) Reset(height uint64, parentHash chain.Hash) {
 	for _, record := range l.unwritten {
 		// A start record may name a round that is not stored yet.
 		if record.GetStart() == nil {
@@ -65,12 +82,27 @@ func (l *Log) Reset(height uint64) {
 		}
 	}
 
-	l.startHeight = max(l.startHeight, height)
+	if height == l.startHeight && len(l.parentHash) > 0 && !bytes.Equal(l.parentHash, parentHash[:]) {
+		l.AbandonBranch(height, parentHash)
+	}
+	if height >= l.startHeight {
+		l.startHeight = height
+		l.parentHash = parentHash[:]
+	}
 	l.unreplayed = slices.DeleteFunc(l.unreplayed, func(record *wire.Record) bool { return record.GetHeight() < l.startHeight })
 
 	l.replacement = append([]*wire.Record{l.newStartRecord()}, l.unreplayed...)
 	l.unwritten = nil
 	l.deferred = nil
+}
+
+// AbandonBranch drops the records from before the restart, and starts the log at height, after the round of parentHash.
+func (l *Log) AbandonBranch(height uint64, parentHash chain.Hash) {
+	l.startHeight = height
+	l.parentHash = parentHash[:]
+	l.highestVoteHeight = 0
+	l.unreplayed = nil
+	l.replacement = []*wire.Record{l.newStartRecord()}
 }
 
 // TakePrecedingWrites returns the records to sync before this step's rounds are stored, whose certificates may hold those votes.
@@ -105,7 +137,13 @@ func (l *Log) TakeRecords(height uint64) (records []*wire.Record) {
 }
 
 func (l *Log) newStartRecord() *wire.Record {
-	return &wire.Record{Height: l.startHeight, Body: &wire.Record_Start{Start: &wire.LogStart{LostBelowHeight: l.lostBelowHeight}}}
+	start := &wire.LogStart{LostBelowHeight: l.lostBelowHeight, PublicKey: l.publicKey, ParentHash: l.parentHash}
+	return &wire.Record{Height: l.startHeight, Body: &wire.Record_Start{Start: start}}
+}
+
+// NewInitialRecord returns the only record in the log of a key that has never run.
+func NewInitialRecord(key chain.MemberKey) *wire.Record {
+	return (&Log{publicKey: key[:]}).newStartRecord()
 }
 
 // NewFrozenRecord returns the record of a frozen set, with all its entries.

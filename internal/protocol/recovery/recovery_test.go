@@ -18,6 +18,13 @@ const (
 
 var committee = chaintest.NewBuilder(4, 1, 1000).Tip.Committee
 
+func newRecovery(records []*wire.Record, isLogLost, isOverridden bool, height uint64) *Recovery {
+	return New(Config{
+		Records: records, IsLogLost: isLogLost, IsOverridden: isOverridden, Nonce: nonce,
+		PublicKey: committee.Members[0].PublicKey, Tip: &chain.Header{Height: height - 1},
+	})
+}
+
 func newAnswer(height, nonce uint64, hasLostVotes bool) *wire.Message {
 	return &wire.Message{
 		Height: height,
@@ -29,7 +36,7 @@ func deliverAnswers(r *Recovery, answer *wire.Message, members ...int) {
 	for _, member := range members {
 		r.ReceiveAnswer(committee.Members[member].PublicKey, answer)
 	}
-	r.Advance(committee, 0, height)
+	r.Advance(committee, 0, height, false)
 }
 
 func newStart(height, lostBelowHeight uint64) *wire.Record {
@@ -45,7 +52,7 @@ func TestIntactMemberVotesOnceAQuorumWithItHasAnswered(t *testing.T) {
 		"other nonce": newAnswer(height, nonce+1, false), "ahead": newAnswer(height+1, nonce, false),
 		"lost votes": newAnswer(height, nonce, true),
 	} {
-		r := New([]*wire.Record{newStart(height, 0)}, false, false, height, nonce)
+		r := newRecovery([]*wire.Record{newStart(height, 0)}, false, false, height)
 		deliverAnswers(r, newAnswer(height-1, nonce, false), 1)
 		deliverAnswers(r, last, 2)
 		require.False(t, r.CanVote(height), name)
@@ -60,14 +67,14 @@ func TestIntactMemberVotesOnceAQuorumWithItHasAnswered(t *testing.T) {
 }
 
 func TestMemberWithoutItsLogNeedsAQuorumOfOthersAndSkipsTwoHeights(t *testing.T) {
-	r := New(nil, true, false, height, nonce)
-	r.Reset(height)
+	r := newRecovery(nil, true, false, height)
+	r.Reset(height, chain.Hash{})
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
 	require.False(t, r.IsDone())
 	require.Contains(t, r.ExplainWait(height), "lost its votes, and waits for answers")
 	deliverAnswers(r, newAnswer(height, nonce, false), 3)
 	records, _ := r.TakeWrites()
-	restarted := New(records, false, false, height, nonce)
+	restarted := newRecovery(records, false, false, height)
 	deliverAnswers(restarted, newAnswer(height, nonce, false), 1, 2, 3)
 	for _, r := range []*Recovery{r, restarted} {
 		require.False(t, r.CanVote(height+1))
@@ -77,40 +84,16 @@ func TestMemberWithoutItsLogNeedsAQuorumOfOthersAndSkipsTwoHeights(t *testing.T)
 }
 
 func TestMemberDoesNotVoteBelowTheStartOfItsLog(t *testing.T) {
-	r := New([]*wire.Record{newStart(height+2, 0)}, false, false, height, nonce)
-	r.Reset(height)
+	r := newRecovery([]*wire.Record{newStart(height+2, 0)}, false, false, height)
+	r.Reset(height, chain.Hash{})
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
 	require.False(t, r.CanVote(height+1))
 	require.Contains(t, r.ExplainWait(height), "round of height 6 is lost")
 	require.True(t, r.CanVote(height+2))
 }
 
-func TestOverrideCoversOnlyTheLossesOfThisHandshake(t *testing.T) {
-	r := New([]*wire.Record{newStart(height+2, 0)}, true, true, height, nonce)
-	r.MarkVotesLost()
-	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
-	require.True(t, r.CanVote(height))
-	r.MarkVotesLost()
-	r.MarkVotesLost()
-	require.False(t, r.CanVote(height+100))
-	records, _ := r.TakeWrites()
-	require.Len(t, records, 1)
-}
-
-func TestLateAnswerUndoesNoOverrideAtItsHeight(t *testing.T) {
-	late := committee.Members[3].PublicKey
-	for answerHeight, isChecked := range map[uint64]bool{height: false, height + 1: true} {
-		r := New(nil, true, true, height, nonce)
-		deliverAnswers(r, newAnswer(height, nonce, false), 1)
-		require.NotNil(t, r.GetAnswer(committee.Members[1].PublicKey, height))
-		deliverAnswers(r, newAnswer(height, nonce, false), 2)
-		require.True(t, r.ReceiveAnswer(late, newAnswer(answerHeight, nonce, false)))
-		require.Equal(t, isChecked, r.GetAnswer(late, answerHeight) != nil, "height %d", answerHeight)
-	}
-}
-
 func TestOneLateAnswerPerPeerIsKept(t *testing.T) {
-	r := New(nil, false, false, height, nonce)
+	r := newRecovery(nil, false, false, height)
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
 	late := committee.Members[3].PublicKey
 	require.True(t, r.ReceiveAnswer(late, newAnswer(height, nonce, false)))
@@ -133,7 +116,7 @@ func TestOwnSignatureThatTheLogLacksProvesAnOldDisk(t *testing.T) {
 		"other signers":   {nil, 0b1110, false, false},
 		"since the start": {nil, 0b0111, true, false},
 	} {
-		r := New(test.log, false, false, height, nonce)
+		r := newRecovery(test.log, false, false, height)
 		r.isDone = test.isDone
 		r.ObserveRound(
 			&chain.Round{Header: chain.Header{Height: 6}, Certificate: chain.Certificate{Signers: chain.Bitmap{test.signers}}},
@@ -150,7 +133,7 @@ func TestHandoverWithinTheSkippedHeightsRepeatsTheCount(t *testing.T) {
 		next                chain.Hash
 		expectsNewHandshake bool
 	}{{8, chain.Hash{1}, true}, {7, chain.Hash{1}, false}, {8, chain.Hash{}, false}} {
-		r := New([]*wire.Record{newStart(5, test.lostBelowHeight)}, false, false, height, nonce)
+		r := newRecovery([]*wire.Record{newStart(5, test.lostBelowHeight)}, false, false, height)
 		deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
 		r.ObserveRound(&chain.Round{Header: chain.Header{Height: 6, NextCommitteeHash: test.next}}, 0)
 		require.Equal(t, test.expectsNewHandshake, !r.CanVote(100), "%+v", test)
@@ -158,15 +141,15 @@ func TestHandoverWithinTheSkippedHeightsRepeatsTheCount(t *testing.T) {
 }
 
 func TestRoundsStoredWithoutTheLogRepeatTheCount(t *testing.T) {
-	require.True(t, New([]*wire.Record{newStart(5, 8)}, false, false, 7, nonce).HasLostVotes(100))
-	require.False(t, New([]*wire.Record{newStart(5, 8)}, false, false, 5, nonce).HasLostVotes(100))
-	require.False(t, New([]*wire.Record{newStart(5, 5)}, false, false, 7, nonce).HasLostVotes(100))
+	require.True(t, newRecovery([]*wire.Record{newStart(5, 8)}, false, false, 7).HasLostVotes(100))
+	require.False(t, newRecovery([]*wire.Record{newStart(5, 8)}, false, false, 5).HasLostVotes(100))
+	require.False(t, newRecovery([]*wire.Record{newStart(5, 5)}, false, false, 7).HasLostVotes(100))
 }
 
 func TestResetKeepsTheRecordsThatAreNotYetReplayed(t *testing.T) {
-	r := New([]*wire.Record{newVote(4), newVote(5), newVote(6)}, false, false, height, nonce)
+	r := newRecovery([]*wire.Record{newVote(4), newVote(5), newVote(6)}, false, false, height)
 	r.Defer(newVote(3))
-	r.Reset(5)
+	r.Reset(5, chain.Hash{})
 	require.Equal(t, []*wire.Record{newVote(5)}, r.TakeRecords(5))
 	require.Empty(t, r.TakeRecords(5))
 	r.Defer(newVote(7))
@@ -174,13 +157,67 @@ func TestResetKeepsTheRecordsThatAreNotYetReplayed(t *testing.T) {
 	r.Defer(newVote(9))
 	records, isReset := r.TakeWrites()
 	require.True(t, isReset)
-	require.Equal(t, []*wire.Record{newStart(5, 0), newVote(5), newVote(6), newVote(7), newVote(8)}, records)
+	expectedStart := (&Log{startHeight: 5, publicKey: committee.Members[0].PublicKey[:], parentHash: make([]byte, 32)}).newStartRecord()
+	require.Equal(t, []*wire.Record{expectedStart, newVote(5), newVote(6), newVote(7), newVote(8)}, records)
 }
 
 func TestHandshakeStaysDoneUnderTheNextCommittee(t *testing.T) {
-	r := New(nil, false, false, height, nonce)
+	r := newRecovery(nil, false, false, height)
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
 	require.True(t, r.IsDone())
-	r.Advance(chaintest.NewBuilder(10, 1, 1000).Tip.Committee, 0, height+2)
+	r.Advance(chaintest.NewBuilder(10, 1, 1000).Tip.Committee, 0, height+2, false)
 	require.True(t, r.IsDone())
+}
+
+func TestQuorumThatNeedsACopiedLogWaitsForEveryMember(t *testing.T) {
+	confirmed, unconfirmed := newAnswer(height, nonce, false), newAnswer(height, nonce, false)
+	unconfirmed.GetRecoveryResponse().IsUnconfirmed = true
+	for isOwnLogCopied, answer := range map[bool]*wire.Message{true: confirmed, false: unconfirmed} {
+		r := New(Config{IsLogCopied: isOwnLogCopied, Nonce: nonce, Tip: &chain.Header{Height: height - 1}})
+		deliverAnswers(r, answer, 1, 2)
+		require.False(t, r.IsDone())
+		require.Equal(t, isOwnLogCopied, r.IsUnconfirmed())
+		require.Equal(t, isOwnLogCopied, r.NewRequest(committee.Members[1].PublicKey, height) == nil)
+
+		deliverAnswers(r, newAnswer(height, nonce, true), 3)
+		require.True(t, r.CanVote(height))
+		require.False(t, r.IsUnconfirmed())
+		r.ObserveRound(newRound(height+1, true), 0)
+		require.False(t, r.CanVote(height+2))
+	}
+}
+
+func TestNodeIsRecoveredOnlyPastTheRoundsThatItMayHaveServed(t *testing.T) {
+	r := newRecovery([]*wire.Record{newStart(height+2, 0)}, false, false, height)
+	require.False(t, r.IsRecovered(height+2))
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
+	require.False(t, r.IsRecovered(height))
+	require.True(t, r.IsRecovered(height+2))
+
+	for doneHeight, isRecovered := range map[uint64]bool{height: true, height + 1: false} {
+		r := newRecovery(nil, false, false, height)
+		deliverAnswers(r, newAnswer(doneHeight, nonce, false), 1, 2)
+		r.Advance(committee, 0, doneHeight, false)
+		require.Equal(t, isRecovered, r.IsRecovered(doneHeight))
+		require.True(t, r.IsRecovered(doneHeight+1))
+	}
+}
+
+func TestMemberWithoutItsLogDoesNotCompleteAConfirmedQuorum(t *testing.T) {
+	large := chaintest.NewBuilder(7, 1, 1000).Tip.Committee
+	r := newRecovery(nil, true, false, height)
+	for member := 1; member <= 5; member++ {
+		answer := newAnswer(height, nonce, false)
+		answer.GetRecoveryResponse().IsUnconfirmed = member == 5
+		r.ReceiveAnswer(large.Members[member].PublicKey, answer)
+	}
+	require.False(t, r.Advance(large, 0, height, false))
+	require.True(t, r.Advance(large, 0, height, true))
+}
+
+func TestConfirmedHandshakeEndsTheCheckOfCertificates(t *testing.T) {
+	r := newRecovery(nil, false, false, height)
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2)
+	r.ObserveRound(newRound(height+1, true), 0)
+	require.True(t, r.CanVote(height+2))
 }

@@ -55,8 +55,13 @@ type Config struct {
 	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
 	// first Output with ResetLog, or another restart would take it for intact.
 	IsLogLost bool
-	// IsVoteLossOverridden is the operator's decision to vote although earlier votes may be lost. It can fork the chain.
+	// IsLogCopied is true if the log may be an old copy. The driver must leave it so until Status.IsRecovered.
+	IsLogCopied bool
+	// IsVoteLossOverridden is the operator's decision to vote in the round that follows History, although earlier
+	// votes may be lost. It can fork the chain.
 	IsVoteLossOverridden bool
+	// OverrideRefusal says why the driver has refused the operator's override, or is empty.
+	OverrideRefusal string
 }
 
 // Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of
@@ -153,11 +158,11 @@ const (
 // Status is a snapshot of a replica.
 type Status struct {
 	State State
-	// IsRecovered is true once a quorum has answered since the start, and the replica has reached their heights.
+	// IsRecovered is true once a quorum has answered since the start, and the replica holds every round that it may have served.
 	IsRecovered bool
 	// IsFetching is true while rounds that a peer claims to have are being fetched.
 	IsFetching bool
-	// WaitReason says why this member does not vote at the height in progress. It is empty if it does.
+	// WaitReason says why this member does not vote at the height in progress, or cannot finish it. It is empty otherwise.
 	WaitReason string
 	Height     uint64
 	View       uint32

@@ -2,8 +2,48 @@ package replica
 
 import (
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/recovery"
+	"github.com/pico-markets/oracle/internal/protocol/round"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
+
+// startRecovery loads the log, and checks it against the newest rounds that were stored without it, as `oracle restore` does.
+func (r *Replica) startRecovery() {
+	tipHeight := r.tip.Header.Height
+	config := recovery.Config{
+		Records: r.config.Log, IsLogLost: r.config.IsLogLost, IsLogCopied: r.config.IsLogCopied,
+		IsOverridden: r.config.IsVoteLossOverridden, OverrideRefusal: r.config.OverrideRefusal,
+		PublicKey: r.key, Tip: r.tip.Header, Nonce: r.drawRandom(),
+	}
+	if config.IsOverridden && tipHeight != r.storedHeight {
+		config.IsOverridden = false
+		config.OverrideRefusal = "its round is unreadable"
+	}
+	r.recovery = recovery.New(config)
+	r.config.Log = nil
+
+	for height := tipHeight; r.recovery.CoversStoredRound(height) && tipHeight-height < round.ExclusionHeights; height -= heightsPerRound {
+		stored, err := r.config.History.RoundAtHeight(height)
+		if err != nil {
+			continue
+		}
+		if committee, err := r.loadDocument(stored.Header.CommitteeHash); err == nil {
+			r.recovery.CheckCertificate(stored, committee.FindMember(r.key))
+		}
+	}
+}
+
+// advanceRecovery bounds the wait for the answers of all members, which one stopped or faulty member could prolong forever.
+func (r *Replica) advanceRecovery() {
+	hasTimedOut := r.allMembersAwaitedAt != 0 && r.clock.HasReached(r.allMembersAwaitedAt+r.getOverdueTime())
+	r.current.signing.AdvanceRecovery(hasTimedOut)
+
+	if r.recovery.AwaitsAllMembers() {
+		r.clock.SetOnce(&r.allMembersAwaitedAt)
+	} else {
+		r.allMembersAwaitedAt = 0
+	}
+}
 
 func (r *Replica) requestRecovery(p *peers.Peer) {
 	request := r.recovery.NewRequest(p.Key, r.current.number)
@@ -14,7 +54,7 @@ func (r *Replica) requestRecovery(p *peers.Peer) {
 
 // repeatRecoveryRequests has its own timer, because that of a height restarts with each round that is synced.
 func (r *Replica) repeatRecoveryRequests() {
-	if r.recovery.IsDone() {
+	if !r.recovery.NeedsAnswers() {
 		return
 	}
 
@@ -40,6 +80,10 @@ func (r *Replica) answerRecoveryRequest(p *peers.Peer, request *wire.Message) {
 func (r *Replica) receiveRecoveryAnswer(p *peers.Peer, message *wire.Message) {
 	if !p.IsInMesh {
 		r.reportDrop(wire.DropNonMember)
+		return
+	}
+	if r.confirmation.isAnsweredBy(message) {
+		r.receiveConfirmation(p, message)
 		return
 	}
 	isAdmitted := r.peers.Admit(p, peers.ReplyBlock)

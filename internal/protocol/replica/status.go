@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -15,6 +16,7 @@ func (r *Replica) newStatus() *wire.Message {
 		IsPassive:     r.isPassive(),
 		WallTimeMs:    r.wall.UnixMilli(),
 		TipRound:      r.tip.Header.Round,
+		SealHash:      r.current.sealHash,
 		IsAggregator:  r.roles.IsAggregator,
 		Subscriptions: r.roles.Subscriptions,
 	}
@@ -48,9 +50,9 @@ func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 func (r *Replica) Status() Status {
 	return Status{
 		State:       r.findState(),
-		IsRecovered: r.recovery.IsDone(),
+		IsRecovered: r.recovery.IsRecovered(r.current.number),
 		IsFetching:  r.syncClient.IsFetching(),
-		WaitReason:  r.recovery.ExplainWait(r.current.number),
+		WaitReason:  r.explainWait(),
 		Height:      r.current.number,
 		View:        r.current.agreement.View(),
 		Committee:   r.members.Committee,
@@ -58,6 +60,27 @@ func (r *Replica) Status() Status {
 		ClockOffset: r.measureClockOffset(),
 		RoundTrip:   r.members.Timing.Unit,
 		Approvals:   r.getApprovalStatus(),
+	}
+}
+
+func (r *Replica) explainWait() string {
+	h := r.current
+	if reason := r.recovery.ExplainWait(h.number); reason != "" || h.pool.IsSeal() {
+		return reason
+	}
+
+	block := h.signing.GetDecidedBlock()
+	committee := r.members.Committee
+	switch {
+	case committee.ReachesThird(committee.SumWeights(r.members.Select(h.isOnOtherSeal))):
+		return fmt.Sprintf("after an override, a third of the weight has decided another seal at height %d", h.number-1)
+	case block == nil:
+		return ""
+	case r.documents.byHash[block.Round.Header.NextCommitteeHash] == nil:
+		return fmt.Sprintf("round %d hands over to committee %s, whose document no member has supplied yet",
+			h.round, block.Round.Header.NextCommitteeHash)
+	default:
+		return fmt.Sprintf("round %d is overdue, and this node waits for a quorum to confirm its decision", h.round)
 	}
 }
 

@@ -1,8 +1,6 @@
 package signing
 
 import (
-	"bytes"
-
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -12,6 +10,13 @@ import (
 func (h *Height) NewRecoveryAnswer(peer chain.MemberKey, nonce uint64) *wire.Message {
 	// After a loss this node's height may have gone back, so its answer must not count towards peer's quorum.
 	answer := &wire.RecoveryResponse{Nonce: nonce, HasLostVotes: h.config.Recovery.HasLostVotes(h.number)}
+	answer.IsUnconfirmed = h.config.Recovery.IsUnconfirmed()
+
+	roundHash := h.tip.Header.Hash()
+	if block := h.GetDecidedBlock(); block != nil && block.Round != nil {
+		roundHash = block.Hash
+	}
+	answer.RoundHash = roundHash[:]
 
 	if member := h.tip.Committee.FindMember(peer); member >= 0 {
 		answer.Votes = h.Agreement.FindVotes(member)
@@ -29,6 +34,21 @@ func (h *Height) ReceiveRecoveryAnswer(peer chain.MemberKey, message *wire.Messa
 		h.checkRecoveryAnswer(peer)
 	}
 	return isRequested
+}
+
+// AdvanceRecovery ends the handshake if the answers allow it; see recovery.Recovery.Advance.
+func (h *Height) AdvanceRecovery(hasTimedOut bool) {
+	hasEnded := h.config.Recovery.Advance(h.tip.Committee, h.self, h.number, hasTimedOut)
+	if hasEnded && h.config.Recovery.IsOverridden() {
+		h.checkEarlierAnswers()
+	}
+}
+
+// ReceiveCertificate passes a certificate that member forwarded to the agreement, unless an override excludes it.
+func (h *Height) ReceiveCertificate(member int, certificate *wire.Certificate) {
+	if h.config.Recovery.AcceptsCertificates(h.tip.Committee.Members[member].PublicKey, h.number) {
+		h.Agreement.ReceiveCertificate(member, certificate)
+	}
 }
 
 // checkEarlierAnswers checks the answers for this height that arrived before it was entered.
@@ -52,14 +72,30 @@ func (h *Height) checkRecoveryAnswer(peer chain.MemberKey) {
 	}
 	if isLossProven {
 		h.config.Recovery.MarkVotesLost()
+		// Only an override still signs.
+		if h.canSign() {
+			h.adoptCommit()
+			h.Agreement.AdoptVotes(member, answer.GetVotes())
+		}
+	}
+}
+
+// adoptCommit logs the own commit that a peer has returned, because a second one would be an equivocation. Its report is lost.
+func (h *Height) adoptCommit() {
+	if entry := h.Pool.GetEntry(h.self); entry != nil && h.Pool.IsSeal() && !h.HasCommitted() {
+		h.logCommit(&wire.OwnCommit{Commit: entry.Encoded})
 	}
 }
 
 // provesLostCommit reports whether encoded is a valid commit of this member that the log lacks.
 func (h *Height) provesLostCommit(encoded []byte) bool {
-	if !h.Pool.IsSeal() || bytes.Equal(encoded, h.ownCommit.GetCommit()) {
+	if !h.Pool.IsSeal() {
 		return false
 	}
-	entry, _, err := h.Pool.Add(encoded)
-	return err == nil && entry.Member == h.self
+	first, _, err := h.Pool.Add(encoded)
+	if err != nil || first.Member != h.self {
+		return false
+	}
+	// Other bytes prove nothing: Pool does not verify a repetition, whose signature any peer could alter.
+	return !h.HasCommitted() || h.Pool.HasEquivocated(h.self)
 }

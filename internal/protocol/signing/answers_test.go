@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
@@ -49,6 +50,8 @@ func TestOnlyAnUnloggedOwnSignatureInAnAnswerProvesALoss(t *testing.T) {
 	logged.Agreement.Nullify()
 	unloggedVotes := []*wire.Vote{logged.signVote(0, 1, chain.Vote{Kind: chain.Nullify, View: 1})}
 	commits := logged.others.Seal.Commits
+	altered := *logged.Pool.GetEntry(0).Commit
+	altered.Signature[0]++
 
 	for name, test := range map[string]struct {
 		sender int
@@ -58,6 +61,7 @@ func TestOnlyAnUnloggedOwnSignatureInAnAnswerProvesALoss(t *testing.T) {
 		"logged commit and vote": {1, &wire.RecoveryResponse{Commit: logged.GetOwnEntry(), Votes: logged.sentVotes}, false},
 		"unlogged vote":          {1, &wire.RecoveryResponse{Votes: unloggedVotes}, true},
 		"unlogged commit":        {1, &wire.RecoveryResponse{Commit: commits[0].Encode()}, true},
+		"altered signature":      {1, &wire.RecoveryResponse{Commit: altered.Encode()}, false},
 		"commit of another":      {1, &wire.RecoveryResponse{Commit: commits[1].Encode()}, false},
 		"unsigned commit":        {1, &wire.RecoveryResponse{Commit: (&chain.Commit{Round: 1}).Encode()}, false},
 		"answer of a non-member": {observerID, &wire.RecoveryResponse{Votes: unloggedVotes}, false},
@@ -139,10 +143,70 @@ func TestOwnRevealInAnAnswerProvesNoLoss(t *testing.T) {
 	for member := 1; member <= 2; member++ {
 		f.receiveAnswer(member, 1, &wire.RecoveryResponse{})
 	}
-	f.recovery.Advance(f.tip.Committee, 0, 1)
+	f.recovery.Advance(f.tip.Committee, 0, 1, false)
 	f.decideSeal()
 	f.enterPriceHeight()
 	require.NotEmpty(t, f.GetOwnEntry())
 	require.True(t, f.receiveAnswer(3, 2, &wire.RecoveryResponse{Commit: f.GetOwnEntry()}))
 	require.False(t, f.recovery.HasLostVotes(2))
+}
+
+func TestOverriddenMemberAdoptsItsCommitAndVotesFromEarlyAndLateAnswers(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		f := startConfiguredNode(0, recovery.Config{IsLogLost: true, IsOverridden: true})
+		commit, vote := f.others.Seal.Commits[0].Encode(), f.signVote(0, 1, nullify)
+		f.receiveAnswer(1, 1, &wire.RecoveryResponse{Votes: []*wire.Vote{vote}})
+		f.receiveAnswer(2, 1, &wire.RecoveryResponse{})
+		require.Empty(t, f.sentVotes)
+		require.True(t, f.getAnswer(1).GetIsUnconfirmed())
+		f.AdvanceRecovery(isLate)
+		f.receiveAnswer(3, 1, &wire.RecoveryResponse{Commit: commit})
+		f.AdvanceRecovery(false)
+
+		require.Equal(t, []*wire.Vote{vote}, f.sentVotes)
+		require.Equal(t, commit, f.GetOwnEntry())
+		require.False(t, f.commitReport(2))
+		require.True(t, f.Agreement.Nullify())
+	}
+}
+
+func TestAdoptionKeepsTheLoggedReport(t *testing.T) {
+	f := startConfiguredNode(0, recovery.Config{IsLogLost: true, IsOverridden: true}).finishRecovery()
+	f.decideSeal()
+	f.adoptCommit()
+	require.NotEmpty(t, f.GetReveal())
+	f.enterPriceHeight()
+	f.adoptCommit()
+	require.False(t, f.HasCommitted())
+}
+
+func TestAnswerNamesTheNewestDecidedRound(t *testing.T) {
+	f := newFixture()
+	require.Equal(t, f.tip.Header.Hash(), chain.Hash(f.getAnswer(1).GetRoundHash()))
+	f.decideSeal()
+	require.Equal(t, f.tip.Header.Hash(), chain.Hash(f.getAnswer(1).GetRoundHash()))
+	f.enterPriceHeight()
+	blockHash := f.Pool.BuildAll().Hash
+	f.certify(chain.Finalize, blockHash)
+	require.Equal(t, blockHash, chain.Hash(f.getAnswer(1).GetRoundHash()))
+}
+
+func TestOverriddenMemberIgnoresTheSealCertificateOfASilentMember(t *testing.T) {
+	decided := newFixture()
+	decided.decideSeal()
+	f := startConfiguredNode(0, recovery.Config{IsLogLost: true, IsOverridden: true})
+	f.receiveAnswer(1, 1, &wire.RecoveryResponse{})
+	f.receiveAnswer(2, 1, &wire.RecoveryResponse{})
+	f.AdvanceRecovery(true)
+
+	f.ReceiveCertificate(3, decided.Agreement.Decision().Message)
+	require.Nil(t, f.Agreement.Decision())
+	f.ReceiveCertificate(2, decided.Agreement.Decision().Message)
+	require.NotNil(t, f.Agreement.Decision())
+}
+
+func TestCommitOfAnotherMemberProvesNoLossBeforeTheOwnCommit(t *testing.T) {
+	f := startNode(0, nil, false)
+	f.receiveAnswer(1, 1, &wire.RecoveryResponse{Commit: f.others.Seal.Commits[1].Encode()})
+	require.False(t, f.recovery.HasLostVotes(1))
 }

@@ -37,11 +37,16 @@ type fixture struct {
 
 // startNode returns node id before any recovery answer.
 func startNode(id int, disk []*wire.Record, isLogLost bool) *fixture {
-	f := &fixture{id: id, builder: chaintest.NewBuilder(memberCount, 1, 1000), disk: disk}
+	return startConfiguredNode(id, recovery.Config{Records: disk, IsLogLost: isLogLost})
+}
+
+func startConfiguredNode(id int, config recovery.Config) *fixture {
+	f := &fixture{id: id, builder: chaintest.NewBuilder(memberCount, 1, 1000), disk: config.Records}
 	tip := f.builder.Tip
 	f.round, f.others = f.builder.Extend(chaintest.Options{})
 
-	f.recovery = recovery.New(disk, isLogLost, false, 1, nonce)
+	config.PublicKey, config.Tip, config.Nonce = getKey(id), tip.Header, nonce
+	f.recovery = recovery.New(config)
 	readRandom := func(destination []byte) { rand.Read(destination) }
 	f.state = NewState(
 		Config{Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, ReadRandom: readRandom, Recovery: f.recovery},
@@ -64,7 +69,7 @@ func (f *fixture) finishRecovery() *fixture {
 	for member := 1; member < memberCount; member++ {
 		f.receiveAnswer(member, f.number, &wire.RecoveryResponse{})
 	}
-	f.recovery.Advance(f.tip.Committee, f.self, f.number)
+	f.AdvanceRecovery(false)
 	return f
 }
 

@@ -91,10 +91,14 @@ func (h *Height) Commit(round uint64, report chain.Reveal) bool {
 	report.SampledAtMs = min(report.SampledAtMs, h.tip.Genesis.SampleTimeMs(round))
 
 	commit := h.tip.SignCommit(h.config.Signer, round, &report)
-	h.ownCommit = &wire.OwnCommit{Commit: commit.Encode(), Reveal: report.Encode()}
-	h.config.Recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: h.ownCommit}})
-	h.addOwnEntry(h.ownCommit.GetCommit())
+	h.logCommit(&wire.OwnCommit{Commit: commit.Encode(), Reveal: report.Encode()})
 	return true
+}
+
+func (h *Height) logCommit(commit *wire.OwnCommit) {
+	h.ownCommit = commit
+	h.config.Recovery.Append(&wire.Record{Height: h.number, Body: &wire.Record_OwnCommit{OwnCommit: commit}})
+	h.addOwnEntry(commit.GetCommit())
 }
 
 // Freeze fixes and logs this member's set as the entries of members, and reports whether the rules allowed it.

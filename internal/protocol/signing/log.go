@@ -3,6 +3,7 @@ package signing
 import (
 	"slices"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/pool"
 	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -41,6 +42,10 @@ func (h *Height) logBlock(block *pool.Block) {
 // replayLog restores the height from the records that were written before the restart.
 func (h *Height) replayLog() {
 	records := h.config.Recovery.TakeRecords(h.number)
+	if slices.ContainsFunc(records, h.isCommitOfOtherBranch) {
+		h.config.Recovery.AbandonBranch(h.number, h.tip.Header.Hash())
+		return
+	}
 
 	// Logged blocks leave out the frozen entries, so those must be the first in Pool.
 	frozenIndex := slices.IndexFunc(records, func(record *wire.Record) bool { return record.GetFrozen() != nil })
@@ -61,6 +66,12 @@ func (h *Height) replayLog() {
 			h.restoreVote(body.Vote)
 		}
 	}
+}
+
+// isCommitOfOtherBranch finds the records of a dropped branch in a log that names no parent: the tip has passed their round.
+func (h *Height) isCommitOfOtherBranch(record *wire.Record) bool {
+	commit, err := chain.DecodeCommit(record.GetOwnCommit().GetCommit())
+	return err == nil && commit.Round <= h.tip.Header.Round
 }
 
 // restoreFrozenSet treats a set that cannot be rebuilt as lost votes: freezing another

@@ -62,6 +62,7 @@ func TestFrozenSetIsRestoredFromAnyIndexOfTheLog(t *testing.T) {
 
 func TestMalformedVoteAndVoteOfAnotherKeyAreNotRestored(t *testing.T) {
 	f := newVotedFixture()
+	f.disk[0].GetStart().PublicKey = nil
 	require.Empty(t, startNode(observerID, f.disk, false).Agreement.DescribeState())
 
 	f.disk[len(f.disk)-1].GetVote().Share = nil
@@ -85,5 +86,17 @@ func TestCommitOfAnotherKeyIsNoOwnEntry(t *testing.T) {
 	f := newFixture()
 	f.commitReport(1)
 	f.syncLog()
+	f.disk[0].GetStart().PublicKey = nil
 	require.Nil(t, startNode(1, f.disk, false).GetOwnEntry())
+}
+
+// Release 4f00945 kept such a commit after an override, in a log that names no parent.
+func TestCommitForARoundThatTheTipHasReachedIsDropped(t *testing.T) {
+	f := newFixture()
+	f.commitReport(0)
+	f.Agreement.Nullify()
+	restarted := f.restart()
+	require.Empty(t, restarted.Agreement.DescribeState())
+	require.True(t, restarted.commitReport(1))
+	require.Equal(t, restarted.GetOwnEntry(), restarted.restart().GetOwnEntry())
 }

@@ -41,7 +41,7 @@ func (s *State) ExtendChain(round *chain.Round, next *chain.Committee) chain.Tip
 // offenders is shared by the heights of one committee; see consensus.Config.
 func (s *State) EnterSealHeight(offenders chain.Bitmap, effects Effects) *Height {
 	number := s.tip.SealHeight()
-	s.config.Recovery.Reset(number)
+	s.config.Recovery.Reset(number, s.tip.Header.Hash())
 
 	committeeHash := s.tip.Committee.Hash()
 	commits := pool.NewCommitPool(s.tip, s.config.Verifier, func(first, second *chain.Commit) {

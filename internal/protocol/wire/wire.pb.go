@@ -414,7 +414,9 @@ type Status struct {
 	// A bitmap of up to 8 members. The heaviest live ones get every vote of those views, and forward the certificates to the sender.
 	Subscriptions []byte `protobuf:"bytes,7,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	// The sender's newest published round.
-	TipRound      uint64 `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
+	TipRound uint64 `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
+	// The seal that the sender has decided after tip_round, if any.
+	SealHash      []byte `protobuf:"bytes,15,opt,name=seal_hash,json=sealHash,proto3" json:"seal_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,13 @@ func (x *Status) GetTipRound() uint64 {
 		return x.TipRound
 	}
 	return 0
+}
+
+func (x *Status) GetSealHash() []byte {
+	if x != nil {
+		return x.SealHash
+	}
+	return nil
 }
 
 // Block describes a block by its members. The receiver rebuilds it and compares the hash.
@@ -1075,8 +1084,12 @@ type RecoveryResponse struct {
 	// The sender's log is missing or provably old.
 	HasLostVotes bool `protobuf:"varint,2,opt,name=has_lost_votes,json=hasLostVotes,proto3" json:"has_lost_votes,omitempty"`
 	// The requester's own votes and commit at the message's height, as far as the sender holds them.
-	Votes         []*Vote `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
-	Commit        []byte  `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	Votes  []*Vote `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	Commit []byte  `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The sender's log is a copy or its loss is overridden, and its own handshake has not ended.
+	IsUnconfirmed bool `protobuf:"varint,5,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// The newest round that the sender has decided. It is stored if its height is below the message's.
+	RoundHash     []byte `protobuf:"bytes,6,opt,name=round_hash,json=roundHash,proto3" json:"round_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1148,20 @@ func (x *RecoveryResponse) GetVotes() []*Vote {
 func (x *RecoveryResponse) GetCommit() []byte {
 	if x != nil {
 		return x.Commit
+	}
+	return nil
+}
+
+func (x *RecoveryResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *RecoveryResponse) GetRoundHash() []byte {
+	if x != nil {
+		return x.RoundHash
 	}
 	return nil
 }
@@ -1301,8 +1328,12 @@ type LogStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Votes may have been lost at heights below this one; 0 if none were.
 	LostBelowHeight uint64 `protobuf:"varint,1,opt,name=lost_below_height,json=lostBelowHeight,proto3" json:"lost_below_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The member whose votes the log holds. A log without it belongs to any key.
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The round that precedes the record's height. A log without it belongs to any branch.
+	ParentHash    []byte `protobuf:"bytes,3,opt,name=parent_hash,json=parentHash,proto3" json:"parent_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogStart) Reset() {
@@ -1340,6 +1371,20 @@ func (x *LogStart) GetLostBelowHeight() uint64 {
 		return x.LostBelowHeight
 	}
 	return 0
+}
+
+func (x *LogStart) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *LogStart) GetParentHash() []byte {
+	if x != nil {
+		return x.ParentHash
+	}
+	return nil
 }
 
 type OwnCommit struct {
@@ -1426,7 +1471,7 @@ const file_wire_proto_rawDesc = "" +
 	"\rrelay_request\x18\x16 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\frelayRequest\x12F\n" +
 	"\x0epartial_quorum\x18\x17 \x01(\v2\x1d.oracle.wire.v2.PartialQuorumH\x00R\rpartialQuorumB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xd1\x01\n" +
+	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xee\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
@@ -1435,7 +1480,8 @@ const file_wire_proto_rawDesc = "" +
 	"wallTimeMs\x12#\n" +
 	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\x12$\n" +
 	"\rsubscriptions\x18\a \x01(\fR\rsubscriptions\x12\x1b\n" +
-	"\ttip_round\x18\b \x01(\x04R\btipRoundJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"s\n" +
+	"\ttip_round\x18\b \x01(\x04R\btipRound\x12\x1b\n" +
+	"\tseal_hash\x18\x0f \x01(\fR\bsealHashJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"s\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
@@ -1482,12 +1528,15 @@ const file_wire_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\fR\x05round\x12\x1e\n" +
 	"\n" +
 	"transcript\x18\x02 \x01(\fR\n" +
-	"transcript\"\x92\x01\n" +
+	"transcript\"\xd8\x01\n" +
 	"\x10RecoveryResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12$\n" +
 	"\x0ehas_lost_votes\x18\x02 \x01(\bR\fhasLostVotes\x12*\n" +
 	"\x05votes\x18\x03 \x03(\v2\x14.oracle.wire.v2.VoteR\x05votes\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\fR\x06commit\"\xe3\x02\n" +
+	"\x06commit\x18\x04 \x01(\fR\x06commit\x12%\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\x12\x1d\n" +
+	"\n" +
+	"round_hash\x18\x06 \x01(\fR\troundHash\"\xe3\x02\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x120\n" +
 	"\x05start\x18\x02 \x01(\v2\x18.oracle.wire.v2.LogStartH\x00R\x05start\x12:\n" +
@@ -1497,9 +1546,13 @@ const file_wire_proto_rawDesc = "" +
 	"\x05block\x18\x05 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\x05block\x12*\n" +
 	"\x04vote\x18\x06 \x01(\v2\x14.oracle.wire.v2.VoteH\x00R\x04vote\x12?\n" +
 	"\vcertificate\x18\a \x01(\v2\x1b.oracle.wire.v2.CertificateH\x00R\vcertificateB\x06\n" +
-	"\x04body\"6\n" +
+	"\x04body\"v\n" +
 	"\bLogStart\x12*\n" +
-	"\x11lost_below_height\x18\x01 \x01(\x04R\x0flostBelowHeight\";\n" +
+	"\x11lost_below_height\x18\x01 \x01(\x04R\x0flostBelowHeight\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1f\n" +
+	"\vparent_hash\x18\x03 \x01(\fR\n" +
+	"parentHash\";\n" +
 	"\tOwnCommit\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x16\n" +
 	"\x06reveal\x18\x02 \x01(\fR\x06revealB7Z5github.com/pico-markets/oracle/internal/protocol/wireb\x06proto3"

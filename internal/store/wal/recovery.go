@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,27 +13,55 @@ import (
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
-func readDirectory(directory string) (records [][]byte, end position, err error) {
+// errUnwritable stops a start without discarding the log, whose content may be intact.
+var errUnwritable = errors.New("cannot sync the log")
+
+// isLost reports whether err means that a file is missing, damaged or unreadable.
+func isLost(err error) bool {
+	if errors.Is(err, errUnwritable) {
+		return false
+	}
+	return errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+func readDirectory(directory string) (recovery Recovery, end position, err error) {
 	var slots [2][]byte
 	for slot, name := range slotNames {
-		path := filepath.Join(directory, name)
-		// A killed process can leave its last batch in the page cache only.
-		if err := disk.SyncAndEvict(path, 0); err != nil {
-			return nil, position{}, err
-		}
-
-		slots[slot], err = os.ReadFile(path)
-		if errors.Is(err, syscall.EIO) {
-			return nil, position{}, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
-		} else if err != nil {
-			return nil, position{}, err
+		if slots[slot], err = readSlot(filepath.Join(directory, name)); err != nil {
+			return Recovery{}, position{}, err
 		}
 	}
 	watermark, err := os.ReadFile(filepath.Join(directory, watermarkName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, position{}, err
+		return Recovery{}, position{}, err
 	}
-	return recoverRecords(slots, watermark)
+
+	identity, err := disk.ReadBoundFile(filepath.Join(directory, identityName))
+	if err != nil && !isLost(err) {
+		return Recovery{}, position{}, err
+	}
+	hasIdentity := !errors.Is(err, fs.ErrNotExist)
+
+	recovery = Recovery{IsCopied: hasIdentity && !identity.IsOriginal, CopiedAt: identity.CopiedAt}
+	if recovery.Records, end, err = recoverRecords(slots, watermark); err != nil {
+		return Recovery{}, position{}, err
+	}
+	// Without the watermark, a damaged last batch would pass for a torn one. Releases without the identity file created a log without it.
+	if _, _, err := parsePosition(watermark); err != nil && (hasIdentity || len(watermark) > 0 || end.generation > 0) {
+		return Recovery{}, position{}, fmt.Errorf("watermark of the write-ahead log: %w", err)
+	}
+	return recovery, end, nil
+}
+
+// readSlot returns only durable content. A killed process, or a failed sync, can leave a batch in the page cache alone.
+func readSlot(path string) ([]byte, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(disk.SyncAndEvict(path, 0), disk.RewriteTail(path, math.MaxInt64)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnwritable, err)
+	}
+	return os.ReadFile(path)
 }
 
 // recoverRecords returns the records of the newest generation, up to the first invalid batch.

@@ -1,9 +1,9 @@
 // Package wal is a write-ahead log of opaque records. Append and Reset are atomic, and each costs
-// one write and one fdatasync on blocks that are already allocated.
+// two synced writes on blocks that are already allocated.
 //
 // The log alternates between two slot files: Reset starts the next generation in the other one.
-// A third file holds the watermark, the end of the synced batches. It is written after each sync
-// and left to the kernel's writeback, so it may lag but never leads.
+// A third file holds the watermark, the end of the synced batches. It is synced after each batch,
+// so it covers every write that has returned, and never leads.
 package wal
 
 import (
@@ -13,13 +13,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 const (
 	directoryName = "wal"
+	newSuffix     = ".new"
 	watermarkName = "watermark"
+	// identityName is a disk.BoundFile. A log that has it also has a synced watermark.
+	identityName = "identity"
 	// preallocatedSize holds one round of 120 members and 400 pairs. A slot that grows keeps its blocks.
 	preallocatedSize = 512 << 10
 )
@@ -38,6 +43,12 @@ type Recovery struct {
 	IsLost bool
 	// Reason says why the log is lost.
 	Reason string
+	// IsUnreadable is true if the log is lost to a read error, so a later Open may find it intact.
+	IsUnreadable bool
+	// IsCopied is true if the files may be an old copy. Every Open reports that until Confirm succeeds.
+	IsCopied bool
+	// CopiedAt is that of disk.BoundFile.
+	CopiedAt time.Time
 }
 
 // Log is an open write-ahead log. It is not safe for concurrent use.
@@ -53,23 +64,31 @@ type Log struct {
 	err error
 }
 
-// Create makes an empty, intact log in dataDirectory. It fails if there is a log already.
-func Create(dataDirectory string) error {
+// Create makes an intact log of records in dataDirectory. It fails if there is a log already.
+func Create(dataDirectory string, records ...[]byte) error {
 	directory := filepath.Join(dataDirectory, directoryName)
 	if _, err := os.Stat(directory); err == nil {
 		return fmt.Errorf("create write-ahead log %s: %w", directory, fs.ErrExist)
 	}
-	_, err := replaceDirectory(dataDirectory, nil)
+	_, err := replaceDirectory(dataDirectory, records)
 	return err
 }
+
+// Remove durably deletes the log in dataDirectory.
+func Remove(dataDirectory string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dataDirectory, directoryName)), disk.SyncPath(dataDirectory))
+}
+
+// IsLogEntry reports whether name, an entry of a data directory, is the log or the remains of an interrupted Create.
+func IsLogEntry(name string) bool { return name == directoryName || name == directoryName+newSuffix }
 
 // Open reads the log in dataDirectory and drops a torn tail. The caller holds the directory's lock.
 // A missing or corrupt log is no error: see Recovery.
 func Open(dataDirectory string) (*Log, Recovery, error) {
 	log := &Log{dataDirectory: dataDirectory}
-	records, end, err := readDirectory(filepath.Join(dataDirectory, directoryName))
-	if errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		return log, Recovery{IsLost: true, Reason: err.Error()}, nil
+	recovery, end, err := readDirectory(filepath.Join(dataDirectory, directoryName))
+	if isLost(err) {
+		return log, Recovery{IsLost: true, Reason: err.Error(), IsUnreadable: errors.Is(err, syscall.EIO)}, nil
 	}
 	if err == nil {
 		err = log.openFiles(end)
@@ -77,7 +96,12 @@ func Open(dataDirectory string) (*Log, Recovery, error) {
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log in %s: %w", dataDirectory, err)
 	}
-	return log, Recovery{Records: records}, nil
+	return log, recovery, nil
+}
+
+// Confirm records that the log's files are the current ones.
+func (l *Log) Confirm() error {
+	return l.keepError(disk.WriteBoundFile(filepath.Join(l.dataDirectory, directoryName, identityName), nil))
 }
 
 // Append adds records as one atomic batch, and returns once it is durable.
@@ -157,18 +181,28 @@ func (l *Log) setEnd(end position) error {
 }
 
 func (l *Log) openFiles(end position) error {
+	directory := filepath.Join(l.dataDirectory, directoryName)
 	for _, name := range append(slotNames[:], watermarkName) {
-		file, err := os.OpenFile(filepath.Join(l.dataDirectory, directoryName, name), os.O_WRONLY|os.O_CREATE, disk.FileMode)
+		flags := os.O_WRONLY | os.O_CREATE
+		if name == watermarkName {
+			// disk.WriteSynced would erase the previous watermark after a failed sync.
+			flags |= syscall.O_DSYNC
+		}
+		file, err := os.OpenFile(filepath.Join(directory, name), flags, disk.FileMode)
 		if err != nil {
 			return errors.Join(err, l.Close())
 		}
 		l.files = append(l.files, file)
 	}
 	// A killed process can leave its rename in the page cache only.
-	if err := disk.SyncPath(l.dataDirectory); err != nil {
+	err := errors.Join(disk.SyncPath(l.dataDirectory), disk.SyncPath(directory), l.setEnd(end))
+	if _, statErr := os.Stat(filepath.Join(directory, identityName)); err == nil && errors.Is(statErr, fs.ErrNotExist) {
+		err = l.Confirm()
+	}
+	if err != nil {
 		return errors.Join(err, l.Close())
 	}
-	return l.setEnd(end)
+	return nil
 }
 
 // replaceDirectory installs a new log with one rename, so that a crash leaves the log lost or
@@ -181,7 +215,7 @@ func replaceDirectory(dataDirectory string, records [][]byte) (position, error) 
 		return position{}, err
 	}
 	directory := filepath.Join(dataDirectory, directoryName)
-	newDirectory, lostDirectory := directory+".new", directory+".lost"
+	newDirectory, lostDirectory := directory+newSuffix, directory+".lost"
 	if err := errors.Join(os.RemoveAll(newDirectory), os.RemoveAll(lostDirectory), disk.MakeDirectory(newDirectory)); err != nil {
 		return position{}, err
 	}
@@ -189,12 +223,17 @@ func replaceDirectory(dataDirectory string, records [][]byte) (position, error) 
 		// Zeros are written because fallocate leaves extents whose first write needs a journal commit.
 		padded := make([]byte, max(len(content), preallocatedSize))
 		copy(padded, content)
-		path := filepath.Join(newDirectory, slotNames[slot])
-		if err := errors.Join(os.WriteFile(path, padded, disk.FileMode), disk.SyncPath(path)); err != nil {
+		if err := writeSyncedFile(filepath.Join(newDirectory, slotNames[slot]), padded); err != nil {
 			return position{}, err
 		}
 	}
-	if err := disk.SyncPath(newDirectory); err != nil {
+	end := start.advance(len(batch))
+	watermarkPath := filepath.Join(newDirectory, watermarkName)
+	if err := writeSyncedFile(watermarkPath, disk.AppendFrame(nil, end.encode())); err != nil {
+		return position{}, err
+	}
+	// This also syncs newDirectory.
+	if err := disk.WriteBoundFile(filepath.Join(newDirectory, identityName), nil); err != nil {
 		return position{}, err
 	}
 	if err := os.Rename(directory, lostDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -203,5 +242,9 @@ func replaceDirectory(dataDirectory string, records [][]byte) (position, error) 
 	if err := os.Rename(newDirectory, directory); err != nil {
 		return position{}, err
 	}
-	return start.advance(len(batch)), disk.SyncPath(dataDirectory)
+	return end, disk.SyncPath(dataDirectory)
+}
+
+func writeSyncedFile(path string, content []byte) error {
+	return errors.Join(os.WriteFile(path, content, disk.FileMode), disk.SyncPath(path))
 }

@@ -1,0 +1,92 @@
+package home
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/store/wal"
+)
+
+func openLog(t *testing.T, home *Home) wal.Recovery {
+	t.Helper()
+	require.NoError(t, os.MkdirAll(home.DataDirectory, 0o750))
+	log, recovery, err := home.OpenLog()
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	return recovery
+}
+
+func TestInterruptedCreateCanBeRepeated(t *testing.T) {
+	// These are the writes of Create, last first.
+	names := []string{KeyFileName, ConfigFileName, GenesisFileName, MemberFileName, "data/wal"}
+	genesis, second := PublicFile{GenesisFileName, []byte("{}")}, Identity{Name: "alice", Seed: [32]byte{2}}
+	for index := range names {
+		directory := t.TempDir()
+		require.NoError(t, Create(directory, newValidatorConfig(), identity, genesis))
+		for _, name := range names[:index+1] {
+			require.NoError(t, os.Rename(filepath.Join(directory, name), filepath.Join(directory, name+".new")))
+		}
+
+		require.NoError(t, Create(directory, newValidatorConfig(), second, genesis), names[index])
+		key := chain.NewPrivateKey(second.Seed).PublicKey()
+		records, err := membership.ReadRecords(filepath.Join(directory, MemberFileName))
+		require.NoError(t, err)
+		require.Equal(t, key, records[0].Address.PublicKey)
+		found, err := readLog(filepath.Join(directory, "data"))
+		require.NoError(t, err)
+		require.Equal(t, key[:], findInitialKey(found))
+	}
+}
+
+func TestFailedCreateLeavesNoKey(t *testing.T) {
+	directory := t.TempDir()
+	require.ErrorIs(t, Create(directory, newValidatorConfig(), identity, PublicFile{"missing/file", []byte("{}")}), fs.ErrNotExist)
+	require.NoError(t, Create(directory, newValidatorConfig(), identity))
+}
+
+func TestCreateOverwritesNoFile(t *testing.T) {
+	for _, name := range []string{KeyFileName, ConfigFileName, GenesisFileName, MemberFileName} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("previous"), 0o600))
+		require.ErrorIs(t, Create(directory, newValidatorConfig(), identity, PublicFile{GenesisFileName, []byte("{}")}), fs.ErrExist, name)
+		require.NoDirExists(t, filepath.Join(directory, "data"))
+	}
+}
+
+func TestInitialLogMovesToTheConfiguredDataDirectoryOnce(t *testing.T) {
+	for _, isCopiedByOperator := range []bool{false, true} {
+		home, err := Load(createHome(t, newValidatorConfig()))
+		require.NoError(t, err)
+		home.Genesis.GenesisTimeMs = time.Now().Add(time.Hour).UnixMilli()
+		defaultDirectory := home.DataDirectory
+		home.DataDirectory = t.TempDir()
+		if isCopiedByOperator {
+			require.NoError(t, os.CopyFS(home.DataDirectory, os.DirFS(defaultDirectory)))
+		}
+		require.False(t, openLog(t, home).IsLost)
+
+		require.NoError(t, os.RemoveAll(home.DataDirectory))
+		require.True(t, openLog(t, home).IsLost)
+	}
+}
+
+func TestInitialLogThatIsCopiedAfterTheLaunchIsLost(t *testing.T) {
+	for launchDelay, isLost := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
+		for _, dataName := range []string{"data", "other"} {
+			home, err := Load(createHome(t, newValidatorConfig()))
+			require.NoError(t, err)
+			home.Genesis.GenesisTimeMs = time.Now().Add(launchDelay).UnixMilli()
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, os.DirFS(home.Directory)))
+			home.Directory, home.DataDirectory = directory, filepath.Join(directory, dataName)
+			require.Equal(t, isLost, openLog(t, home).IsLost, "%s, launch in %v", dataName, launchDelay)
+		}
+	}
+}

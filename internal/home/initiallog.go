@@ -1,0 +1,92 @@
+package home
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/recovery"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/store/wal"
+)
+
+// createInitialLog writes the log which states that key has never voted. It replaces the initial log of another key.
+func createInitialLog(dataDirectory string, key chain.MemberKey) error {
+	record, err := proto.Marshal(recovery.NewInitialRecord(key))
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dataDirectory, 0o750); err != nil {
+		return err
+	}
+	existing, err := readLog(dataDirectory)
+	if err == nil && findInitialKey(existing) != nil {
+		err = wal.Remove(dataDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	return wal.Create(dataDirectory, record)
+}
+
+func readLog(dataDirectory string) (wal.Recovery, error) {
+	log, found, err := wal.Open(dataDirectory)
+	if err != nil {
+		return found, err
+	}
+	return found, log.Close()
+}
+
+// findInitialKey returns the key of a log that createInitialLog has written and no node has used, or nil.
+func findInitialKey(found wal.Recovery) []byte {
+	var record wire.Record
+	if len(found.Records) != 1 || proto.Unmarshal(found.Records[0], &record) != nil || record.GetHeight() != 0 {
+		return nil
+	}
+	return record.GetStart().GetPublicKey()
+}
+
+// OpenLog opens the write-ahead log of a validator. The caller holds the lock of h.DataDirectory.
+func (h *Home) OpenLog() (*wal.Log, wal.Recovery, error) {
+	if err := h.moveInitialLog(); err != nil {
+		return nil, wal.Recovery{}, fmt.Errorf("move the log of `oracle init` to storage.data_directory: %w", err)
+	}
+	log, found, err := wal.Open(h.DataDirectory)
+	if h.isRestoredInitialLog(found) {
+		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the unused log of `oracle init` was copied after the network's launch"}
+	}
+	return log, found, err
+}
+
+// isRestoredInitialLog finds a backup from before the first start. If every member put one back, they would all agree on height 1.
+func (h *Home) isRestoredInitialLog(found wal.Recovery) bool {
+	return findInitialKey(found) != nil && found.CopiedAt.UnixMilli() > h.Genesis.SampleTimeMs(1)
+}
+
+// moveInitialLog follows a change of storage.data_directory before the first start. The initial log must not stay in
+// the default directory, where a later loss of the configured one would find it again.
+func (h *Home) moveInitialLog() error {
+	source := NewConfig(RoleValidator).ResolveDataDirectory(h.Directory)
+	// A directory in which a node has started, such as h.DataDirectory, holds more than the log.
+	if entries, _ := os.ReadDir(source); len(entries) != 1 || source == filepath.Clean(h.DataDirectory) {
+		return nil
+	}
+	found, err := readLog(source)
+	key := h.Key.PublicKey()
+	if err != nil || !bytes.Equal(findInitialKey(found), key[:]) {
+		return err
+	}
+
+	if !h.isRestoredInitialLog(found) {
+		if err := wal.Create(h.DataDirectory, found.Records...); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return wal.Remove(source)
+}

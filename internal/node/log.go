@@ -1,0 +1,108 @@
+package node
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/restore"
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/store/wal"
+)
+
+// logState is what the driver keeps between writes of the write-ahead log.
+type logState struct {
+	// isLogCopied is true until the peers have confirmed a log that may be an old copy.
+	isLogCopied bool
+	// isLogUnreadable keeps the files until this member signs. Until then they are current, should the disk recover.
+	isLogUnreadable bool
+	// postponedRecords are the newest start records that isLogUnreadable has kept from the disk.
+	postponedRecords []*wire.Record
+	// recordBuffer is reused by writeLog, because the record of a frozen set holds every reveal.
+	recordBuffer []byte
+}
+
+// restoreMachine creates the machine from the state on disk.
+func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error) {
+	config := replica.Config{
+		Genesis: h.Genesis, Signer: h.Key, Verifier: chain.StandardVerifier{}, Sample: d.feed.Sample, Random: rand.Reader, History: d.store,
+	}
+	for index, encoded := range recovery.Records {
+		record := new(wire.Record)
+		if err := proto.Unmarshal(encoded, record); err != nil {
+			return fmt.Errorf("write-ahead log record %d has a valid checksum and an unknown format: %w", index, err)
+		}
+		config.Log = append(config.Log, record)
+	}
+	if config.IsLogLost = recovery.IsLost; recovery.IsLost {
+		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason",
+			recovery.Reason)
+	}
+	config.IsLogCopied = recovery.IsCopied
+	d.logState = logState{isLogCopied: recovery.IsCopied, isLogUnreadable: recovery.IsUnreadable}
+	config.IsVoteLossOverridden, config.OverrideRefusal, err = restore.ConsumeOverride(h, d.store.LatestHeader(), d.checkpoint)
+	if err != nil {
+		return err
+	}
+	if config.OverrideRefusal != "" {
+		d.logger.Warn("the override of lost votes is refused", "reason", config.OverrideRefusal)
+	}
+	if config.IsVoteLossOverridden {
+		d.logger.Warn("the operator has overridden lost votes for this start, which can fork the chain", "latest_round",
+			d.store.LatestHeader().Round)
+	}
+	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
+		return err
+	}
+	d.status = newStatusTracker(h.Genesis, d.store, d.logger, d.machine.Status())
+	d.updateFeedPairs()
+	return nil
+}
+
+func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
+	if len(records) == 0 && !isReset {
+		return nil
+	}
+	if d.isLogUnreadable {
+		if !slices.ContainsFunc(records, func(record *wire.Record) bool { return record.GetStart() == nil }) {
+			d.postponedRecords = records
+			return nil
+		}
+		if !isReset {
+			records = slices.Concat(d.postponedRecords, records)
+		}
+		isReset = true
+		d.isLogUnreadable = false
+	}
+
+	encoded := make([][]byte, len(records))
+	d.recordBuffer = d.recordBuffer[:0]
+	for index, record := range records {
+		start := len(d.recordBuffer)
+		d.recordBuffer, err = proto.MarshalOptions{}.MarshalAppend(d.recordBuffer, record)
+		if err != nil {
+			return err
+		}
+		encoded[index] = d.recordBuffer[start:]
+	}
+
+	defer d.metrics.observeLogSync(time.Now())
+	if isReset {
+		return d.log.Reset(encoded)
+	}
+	return d.log.Append(encoded)
+}
+
+func (d *driver) confirmCopiedLog() error {
+	if !d.isLogCopied || !d.machine.Status().IsRecovered {
+		return nil
+	}
+	d.isLogCopied = false
+	return d.log.Confirm()
+}

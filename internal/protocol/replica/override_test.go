@@ -1,0 +1,305 @@
+package replica_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// The steps of a round on a diskNetwork, from the commit.
+const (
+	sealFinalizeStep = 2
+	revealStep       = 3
+	priceVoteStep    = 4
+	publicationStep  = 5
+)
+
+// overrideTimeout is how long an override waits for a silent member.
+const overrideTimeout = 2 * period
+
+func TestOverrideAtEachStepResumesWithoutForkOrEvidence(t *testing.T) {
+	for _, test := range []struct{ memberCount, lostCount, overriddenCount int }{{4, 2, 1}, {4, 3, 2}, {4, 3, 3}, {5, 4, 4}, {4, 4, 3}} {
+		for step := range publicationStep + 1 {
+			t.Run(fmt.Sprintf("%+v step %d", test, step), func(t *testing.T) {
+				t.Parallel()
+				n, lost := newDiskNetwork(t, test.memberCount), sim.ListNodes(0, test.lostCount)
+				n.runIntoRound(step)
+				// The other members go one step further, but are no quorum.
+				n.stopNodes(lost[test.lostCount-2:]...)
+				n.runFor(time.Second)
+				n.loseLogs(lost...)
+				n.restoreRounds(lost...)
+
+				n.startNodes(startOverridden, lost[:test.overriddenCount]...)
+				n.startNodes(startPlain, lost[test.overriddenCount:]...)
+				n.requireHeight(10, 6*period)
+				require.NoError(t, n.findFork())
+				require.Empty(t, n.evidence)
+				require.Equal(t, test.memberCount, n.nodes[0].rounds[4].Header.Counted.Count())
+			})
+		}
+	}
+}
+
+// Node 4 is paused with the messages of step in its sockets. It resumes before, during or after the overridden round.
+func TestPausedMemberNeitherForksNorHaltsAnOverride(t *testing.T) {
+	delays := []time.Duration{time.Second, overrideTimeout + period}
+	for stepCount := range 12 {
+		delays = append(delays, overrideTimeout+time.Duration(stepCount-2)*linkDelay)
+	}
+	for step := sealFinalizeStep; step <= priceVoteStep; step++ {
+		for _, delay := range delays {
+			t.Run(fmt.Sprintf("step %d delay %v", step, delay), func(t *testing.T) {
+				t.Parallel()
+				n, lost := newDiskNetwork(t, 5), sim.ListNodes(0, 4)
+				n.runIntoRound(step)
+				n.nodes[4].isPaused = true
+				n.loseLogs(lost...)
+				n.startNodes(startOverridden, lost...)
+				n.runFor(delay)
+
+				n.resumeNode(4)
+				// A quorum of votes that is not overdue yet completes round 2, after which the operators override again.
+				if step == priceVoteStep && delay == time.Second {
+					n.runFor(5 * time.Second)
+					require.Contains(t, n.getWaitReason(0), "the override is refused")
+					n.stopNodes(lost...)
+					n.startNodes(startOverridden, lost...)
+				}
+				n.requireHeight(10, 7*period)
+				require.NoError(t, n.findFork())
+			})
+		}
+	}
+}
+
+func TestOverrideEndsWithItsStart(t *testing.T) {
+	for name, startedIDs := range map[string][]int{"before the handshake": {0}, "after the handshake": {0, 1, 2, 3}} {
+		n := newDiskNetwork(t, 4)
+		n.loseLogs(0, 1, 2, 3)
+		n.startNodes(startOverridden, startedIDs...)
+		n.runFor(5 * time.Second)
+		n.stopNodes(0)
+		n.startNodes(startPlain, 0)
+		n.runFor(5 * time.Second)
+		require.Contains(t, n.getWaitReason(0), "has lost its votes", name)
+	}
+}
+
+func TestRestartAfterTheOverriddenRoundNeedsNoOverride(t *testing.T) {
+	n, all := newDiskNetwork(t, 4), sim.ListNodes(0, 4)
+	n.loseLogs(all...)
+	n.startNodes(startOverridden, all...)
+	n.requireHeight(4, 2*period)
+	n.stopNodes(all...)
+	n.startNodes(startPlain, all...)
+	n.requireHeight(6, 2*period)
+}
+
+// Node 3 connects after the three overridden members have answered each other.
+func TestLaterRoundOfAPeerRefusesTheOverride(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	restoreDisks := n.backUpDisks(0, 1, 2)
+	n.requireHeight(6, 3*period)
+	restoreDisks()
+	n.loseLogs(0, 1, 2)
+	n.stopNodes(3)
+	n.startNodes(startOverridden, 0, 1, 2)
+	n.runFor(10 * time.Second)
+	require.Contains(t, n.getWaitReason(0), "state of every member")
+
+	n.startNodes(startPlain, 3)
+	require.False(t, n.reachesHeight(8, 5*period))
+	require.NoError(t, n.findFork())
+	require.Contains(t, n.getWaitReason(2), "the override is refused: a peer holds the later round 2")
+}
+
+func TestOverrideOfALostRoundDropsTheLogOfItsBranch(t *testing.T) {
+	for step := range publicationStep {
+		n, all := newDiskNetwork(t, 4), sim.ListNodes(0, 4)
+		n.runIntoRound(step)
+		n.stopNodes(all...)
+		for _, node := range n.nodes {
+			node.rounds = nil
+		}
+		n.startNodes(startOverridden, 0, 1, 2)
+		n.startNodes(startPlain, 3)
+		n.requireHeight(4, 3*period)
+		require.Equal(t, 4, n.nodes[0].rounds[1].Header.Counted.Count(), "step %d", step)
+	}
+}
+
+func TestRepeatedOverrideOfOneRoundResumes(t *testing.T) {
+	for step := range 2 * publicationStep {
+		t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
+			t.Parallel()
+			n := newDiskNetwork(t, 4)
+			n.runIntoRound(1)
+			for range 2 {
+				n.loseLogs(0, 1, 2)
+				n.runFor(time.Second)
+				n.restoreRounds(0, 1, 2)
+				n.startNodes(startOverridden, 0, 1, 2)
+				n.runFor(time.Duration(step) * linkDelay)
+			}
+			n.requireHeight(8, 6*period)
+			require.NoError(t, n.findFork())
+		})
+	}
+}
+
+func TestCopiedLogsOfAllMembersNeedNoOverride(t *testing.T) {
+	for startedCount, timeout := range map[int]time.Duration{4: 5 * time.Second, 3: overrideTimeout + period} {
+		n := newDiskNetwork(t, 4)
+		n.runIntoRound(revealStep)
+		n.stopNodes(0, 1, 2, 3)
+		n.startNodes(startCopied, sim.ListNodes(0, startedCount)...)
+		n.requireHeight(4, timeout)
+		require.Empty(t, n.evidence)
+	}
+}
+
+// startOldLogs starts three of four members from old copies of their disks, and stops the fourth.
+func startOldLogs(t *testing.T) *diskNetwork {
+	n := newDiskNetwork(t, 4)
+	restoreDisks := n.backUpDisks(0, 1, 2)
+	n.requireHeight(6, 3*period)
+	restoreDisks()
+	n.stopNodes(3)
+	n.startNodes(startCopied, 0, 1, 2)
+	return n
+}
+
+func TestOldLogsOnAQuorumWaitForTheIntactMember(t *testing.T) {
+	n := startOldLogs(t)
+	n.runFor(period)
+	n.startNodes(startPlain, 3)
+	n.runFor(5 * period)
+	require.NoError(t, n.findFork())
+	require.Contains(t, n.getWaitReason(0), "has lost its votes")
+}
+
+func TestRestoredRoundsRevealAnOldLog(t *testing.T) {
+	n := startOldLogs(t)
+	n.stopNodes(0, 1, 2)
+	n.restoreRounds(0, 1, 2)
+	n.startNodes(startPlain, 0, 1, 2)
+	require.False(t, n.reachesHeight(8, 5*period))
+	require.Contains(t, n.getWaitReason(0), "has lost its votes")
+}
+
+// Node 0 completes round 2 with its own vote, serves it, and loses it before that vote reaches the others.
+func TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt(t *testing.T) {
+	for _, isLogLost := range []bool{false, true} {
+		n := newDiskNetwork(t, 4)
+		n.isDropped = func(_, to int, message *wire.Message) bool {
+			class, _ := sim.Classify(message)
+			return to != 0 && message.GetHeight() == 4 && class >= sim.ClassProposal && class <= sim.ClassFinalization ||
+				message.GetPartialQuorum() != nil
+		}
+		require.True(t, n.runUntil(2*period, func() bool { return n.nodes[0].LatestHeight() == 4 }))
+		n.stopNodes(0)
+		n.nodes[0].rounds = n.nodes[0].rounds[:1]
+		if isLogLost {
+			n.loseLogs(0)
+		}
+
+		isDropped := n.isDropped
+		n.isDropped = func(from, _ int, message *wire.Message) bool { return isDropped(from, 1, message) }
+		n.startNodes(startPlain, 0)
+		isRecovered := func() bool { return n.nodes[0].machine.Status().IsRecovered }
+		require.False(t, n.runUntil(10*time.Second, isRecovered))
+		n.isDropped = nil
+		require.True(t, n.runUntil(period, isRecovered))
+		require.EqualValues(t, 4, n.nodes[0].LatestHeight())
+	}
+}
+
+// Member 3 has decided a seal with the lost votes. It returns as member 2 finalizes a new seal with the overridden members.
+func TestKnownOldSealThatArrivesDuringTheFinalizationOfANewOneHaltsTheChain(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	n.stopNodes(2)
+	require.True(t, n.runUntil(2*period, func() bool { return n.nodes[3].machine.Status().Height == 4 }))
+	n.nodes[3].isPaused = true
+	n.loseLogs(0, 1)
+	n.startNodes(startOverridden, 0, 1)
+	n.startNodes(startPlain, 2)
+	n.isDropped = func(from, to int, message *wire.Message) bool {
+		kind := max(message.GetVote().GetKind(), message.GetCertificate().GetKind(), message.GetPartialQuorum().GetKind())
+		return from != 3 && to == 2 && kind == uint32(chain.Finalize)
+	}
+	require.True(t, n.runUntil(4*period, func() bool { return n.nodes[0].machine.Status().Height == 4 }))
+	n.resumeNode(3)
+	n.runFor(time.Second)
+	n.isDropped = nil
+
+	var violation error
+	if !n.reachesHeight(4, 10*period) {
+		require.Contains(t, n.getWaitReason(0), "has decided another seal")
+		violation = errors.New(n.getWaitReason(0))
+		// This is the remedy in docs/recovery.md.
+		n.loseLogs(0, 1, 2, 3)
+		n.startNodes(startOverridden, 0, 1, 2)
+		n.startNodes(startPlain, 3)
+	}
+	n.requireHeight(6, 3*period)
+	require.NoError(t, n.findFork())
+	knownbug.ExpectFailure(t, "OP14", violation)
+}
+
+func TestKnownLostLogsOnAThirdHaltTheChain(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	n.loseLogs(0, 1)
+	n.startNodes(startPlain, 0, 1)
+	var violation error
+	if !n.reachesHeight(4, 20*period) {
+		violation = errors.New("no round in 20 periods, although every member runs: " + n.getWaitReason(0))
+	}
+	knownbug.ExpectFailure(t, "KP1", violation)
+}
+
+func TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped(t *testing.T) {
+	n := startOldLogs(t)
+	n.runFor(overrideTimeout + period)
+	knownbug.ExpectFailure(t, "KP3", n.findFork())
+}
+
+func TestKnownOverrideDropsARoundThatNoReachableNodeHolds(t *testing.T) {
+	n := startOldLogs(t)
+	n.loseLogs(0, 1, 2)
+	n.startNodes(startOverridden, 0, 1, 2)
+	n.runFor(overrideTimeout + period)
+	knownbug.ExpectFailure(t, "KE16", n.findFork())
+}
+
+// A partition leaves the original of member 0 with member 1, and a copy of its home with members 2 and 3.
+func TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	restoreDisk := n.backUpDisks(0)
+	n.isDropped = func(from, to int, message *wire.Message) bool {
+		return from < 2 != (to < 2) && message.GetStatus() == nil
+	}
+	n.runIntoRound(1)
+
+	restoreDisk()
+	n.isDropped = func(from, to int, _ *wire.Message) bool { return from == 1 || to == 1 }
+	n.startNodes(startCopied, 0)
+	n.runUntil(overrideTimeout+period, func() bool { return len(n.nodes[0].log) > 1 })
+	n.isDropped = nil
+	n.resumeNode(1)
+	n.runFor(period)
+
+	var violation error
+	if len(n.evidence) > 0 {
+		violation = fmt.Errorf("member %d signed conflicting messages at height %d", n.evidence[0].Member, n.evidence[0].Height)
+	}
+	knownbug.ExpectFailure(t, "KP19", violation)
+}

@@ -1,0 +1,75 @@
+package wal
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func runScript(t *testing.T, directory, script string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "sh", "-ec", script)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestCopiedLogKeepsItsRecordsAndIsReportedUntilConfirmed(t *testing.T) {
+	for _, script := range []string{
+		"rm -r data; mv backup data", "rm -r data; cp -pR backup data", "cp -pR backup/. data", "chmod -R g+r data",
+		"rm data/wal/identity.marker", ": > data/wal/identity",
+	} {
+		t.Run(script, func(t *testing.T) {
+			log, dataDirectory := createLog(t)
+			require.NoError(t, log.Append(makeRecords("vote")))
+			// The delay exceeds the resolution of ctime.
+			runScript(t, filepath.Dir(dataDirectory), "sleep 0.05; cp -pR data backup; "+script)
+			for range 2 {
+				var recovery Recovery
+				log, recovery = openLog(t, dataDirectory)
+				require.True(t, recovery.IsCopied)
+				require.Equal(t, makeRecords("vote"), recovery.Records)
+				require.NoError(t, log.Reset(recovery.Records))
+			}
+			require.NoError(t, log.Confirm())
+			require.NoError(t, os.Rename(dataDirectory, dataDirectory+".moved"))
+			requireRecords(t, dataDirectory+".moved", makeRecords("vote"))
+		})
+	}
+}
+
+func TestLogOfAReleaseWithoutTheIdentityFileIsIntact(t *testing.T) {
+	_, dataDirectory := createLog(t)
+	runScript(t, dataDirectory, "rm wal/identity* wal/watermark")
+	require.NoError(t, requireRecords(t, dataDirectory, nil).Reset(makeRecords("vote")))
+	runScript(t, dataDirectory, "rm wal/identity*")
+	requireRecords(t, dataDirectory, makeRecords("vote"))
+}
+
+func TestDamagedWatermarkDoesNotHideADamagedSlot(t *testing.T) {
+	for _, script := range []string{": > watermark", "rm watermark", "echo damaged > watermark; rm identity*"} {
+		log, dataDirectory := createLog(t)
+		require.NoError(t, log.Reset(makeRecords("vote")))
+		runScript(t, filepath.Join(dataDirectory, directoryName), ": > slot-1; "+script)
+		_, recovery := openLog(t, dataDirectory)
+		require.True(t, recovery.IsLost, script)
+	}
+}
+
+// The clean pages of a failed sync reach the disk only if they are written again.
+func TestOpenRewritesTheSlots(t *testing.T) {
+	_, dataDirectory := createLog(t)
+	oldTime := time.Unix(1_000_000, 0)
+	for _, name := range slotNames {
+		path := filepath.Join(dataDirectory, directoryName, name)
+		require.NoError(t, os.Chtimes(path, oldTime, oldTime))
+		requireRecords(t, dataDirectory, nil)
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.True(t, info.ModTime().After(oldTime), name)
+	}
+}
