@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -67,7 +68,9 @@ func newAverageCommand() *cobra.Command {
 				return printJSON(command.OutOrStdout(), averageOutput{average, newReadError(err)}, err)
 			}
 			if average != nil {
-				printAverage(command.OutOrStdout(), average, errors.Is(err, client.ErrStale))
+				output := bufio.NewWriter(command.OutOrStdout())
+				printAverage(output, average, errors.Is(err, client.ErrStale))
+				return errors.Join(err, output.Flush())
 			}
 			return err
 		},

@@ -30,9 +30,10 @@ func newCheckpointCommand() *cobra.Command {
 			})
 			// In a halt, the checkpoint is still as new as it can be.
 			if header := &checkpoint.Header; header.Round > 0 && (err == nil || errors.Is(err, client.ErrStale)) {
-				fmt.Fprintf(command.OutOrStdout(), "File:       %s\nRound:      %d at %s\nHash:       %s\nCommittee:  %s\n",
+				_, writeErr := fmt.Fprintf(command.OutOrStdout(), "File:       %s\nRound:      %d at %s\nHash:       %s\nCommittee:  %s\n",
 					reader.options.CheckpointFile, header.Round, formatTimestamp(header.TimestampMs),
 					header.Hash(), header.NextCommitteeHash)
+				return errors.Join(err, writeErr)
 			}
 			return err
 		},

@@ -32,9 +32,9 @@ func newExportCommand() *cobra.Command {
 				if err := jsonfile.Create(path, bundle, 0o644); err != nil {
 					return err
 				}
-				fmt.Fprintf(command.OutOrStdout(), "Wrote round %d with %d reveals and %d handovers to %s\n",
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote round %d with %d reveals and %d handovers to %s\n",
 					round, len(bundle.Transcript.Reveals), len(bundle.Handovers), path)
-				return nil
+				return err
 			})
 		},
 	}

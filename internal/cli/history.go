@@ -43,8 +43,8 @@ func newHistoryCommand() *cobra.Command {
 		},
 	}
 	reader.register(command)
-	command.Flags().Uint64Var(&options.from, "from", 0, "the first round (default: 99 before the last, or the node's first)")
-	command.Flags().Uint64Var(&options.to, "to", 0, "the last round (default: the latest)")
+	command.Flags().Var((*decimalFlag)(&options.from), "from", "the first round (default: 99 before the last, or the node's first)")
+	command.Flags().Var((*decimalFlag)(&options.to), "to", "the last round (default: the latest)")
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print one JSON object per line")
 	return command
 }

@@ -19,7 +19,7 @@ import (
 func newMembersCommand() *cobra.Command {
 	var reader readerFlags
 	var from, to uint64
-	var riskRoundCount uint64
+	riskRoundCount := uint64(defaultRiskRoundCount)
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "members",
@@ -63,9 +63,9 @@ func newMembersCommand() *cobra.Command {
 		},
 	}
 	reader.register(command)
-	command.Flags().Uint64Var(&from, "from", 0, "the first round (default: 99 before the last)")
-	command.Flags().Uint64Var(&to, "to", 0, "the last round (default: the latest)")
-	command.Flags().Uint64Var(&riskRoundCount, "risk-rounds", defaultRiskRoundCount,
+	command.Flags().Var((*decimalFlag)(&from), "from", "the first round (default: 99 before the last)")
+	command.Flags().Var((*decimalFlag)(&to), "to", "the last round (default: the latest)")
+	command.Flags().Var((*decimalFlag)(&riskRoundCount), "risk-rounds",
 		"how many of the last rounds to search for correlated failures; 0 skips the search")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command

@@ -69,15 +69,16 @@ func newPriceCommand() *cobra.Command {
 				return printJSON(command.OutOrStdout(), output, err)
 			}
 			if output.pairOutput != nil && output.Status == schema.StatusPriced {
-				fmt.Fprintf(command.OutOrStdout(), "%s  weight %d/%d  %s\n", formatResult(output.pairOutput),
+				_, writeErr := fmt.Fprintf(command.OutOrStdout(), "%s  weight %d/%d  %s\n", formatResult(output.pairOutput),
 					output.CountedWeight, output.TotalWeight,
 					formatRound(output.Round, output.TimestampMs, errors.Is(err, client.ErrStale)))
+				return errors.Join(err, writeErr)
 			}
 			return err
 		},
 	}
 	reader.register(command)
-	command.Flags().Uint64Var(&round, "round", 0, "a past round instead of the latest")
+	command.Flags().Var((*decimalFlag)(&round), "round", "a past round instead of the latest")
 	command.Flags().Var(&at, "at", "the newest round at this time, such as 2027-01-08T09:30:00Z")
 	command.Flags().BoolVar(&isLastPriced, "last-priced", false, "if the pair is no_price or delisted, print its newest price")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, also for an error")

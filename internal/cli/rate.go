@@ -62,14 +62,16 @@ func newRateCommand() *cobra.Command {
 				return printJSON(command.OutOrStdout(), rateOutput{rate, newReadError(err)}, err)
 			}
 			if rate != nil {
-				fmt.Fprintf(command.OutOrStdout(), "%s %s  low %s  high %s  %s\n= %s\n", pair, rate.Value, rate.Low, rate.High,
+				_, writeErr := fmt.Fprintf(command.OutOrStdout(),
+					"%s %s  low %s  high %s  %s\n= %s\n", pair, rate.Value, rate.Low, rate.High,
 					formatRound(rate.Round, rate.TimestampMs, isStale), formatLegs(rate.Legs))
+				return errors.Join(err, writeErr)
 			}
 			return err
 		},
 	}
 	reader.register(command)
-	command.Flags().Uint64Var(&round, "round", 0, "a past round instead of the latest")
+	command.Flags().Var((*decimalFlag)(&round), "round", "a past round instead of the latest")
 	command.Flags().Var(&at, "at", "the newest round at this time, such as 2027-01-08T09:30:00Z")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, also for an error")
 	command.MarkFlagsMutuallyExclusive("round", "at")

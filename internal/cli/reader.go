@@ -35,6 +35,7 @@ func newReaderCommands() []*cobra.Command {
 
 func (f *readerFlags) register(command *cobra.Command) {
 	f.options.OnCheckpointError = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "oracle: warning:", err) }
+	command.PreRun = makeOutputInterruptible
 	flags := command.Flags()
 	flags.StringSliceVar(&f.options.Endpoints, "url", nil, "API URL of a validator or gateway; repeat it for failover")
 	flags.StringVar(&f.genesisFile, "genesis", "", "the network's genesis file")

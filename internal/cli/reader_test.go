@@ -236,3 +236,28 @@ func TestFailedCheckpointWriteFailsOnlyTheCheckpointCommand(t *testing.T) {
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	f.requireOutput("checkpoint"+flags, os.ErrNotExist)
 }
+
+func TestRoundFlagsAreDecimal(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.network.AddRounds(6)
+	f.node.Sync(t)
+	for _, commandLine := range []string{
+		"price BTC-USD --round 012", "rate USD-BTC --round 012", "history BTC-USD --from 012 --to 012", "watch --from 012 --count 1",
+	} {
+		f.requireOutput(commandLine, nil, "round 12 ")
+	}
+	f.requireOutput("members --from 011 --to 012", nil, "Rounds 11 to 12")
+}
+
+func TestPairThatWasAddedAndRemovedIsDelistedInEveryCommand(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.network.HandOver(4, chaintest.NewPairs(5))
+	f.network.HandOver(4, chaintest.NewPairs(2))
+	f.network.AddRounds(2)
+	f.node.Sync(t)
+	f.requireOutput("checkpoint", nil)
+	round := f.network.Tip.Header.Round
+	f.requireOutput("watch T4-USD", client.ErrDelisted)
+	f.requireOutput(fmt.Sprintf("watch T4-USD --count 1 --from %d", round), nil, "T4-USD delisted")
+	f.requireOutput(fmt.Sprintf("history T4-USD --from %d", round), client.ErrDelisted, "T4-USD delisted")
+}

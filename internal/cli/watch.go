@@ -57,8 +57,8 @@ func newWatchCommand() *cobra.Command {
 		},
 	}
 	reader.register(command)
-	command.Flags().Uint64Var(&options.from, "from", 0, "the first round (default: the latest)")
-	command.Flags().Uint64Var(&options.count, "count", 0, "stop after this many rounds (default: never)")
+	command.Flags().Var((*decimalFlag)(&options.from), "from", "the first round (default: the latest)")
+	command.Flags().Var((*decimalFlag)(&options.count), "count", "stop after this many rounds (default: never)")
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print one JSON object per line")
 	return command
 }
@@ -82,11 +82,15 @@ func (o *watchOptions) watchRounds(ctx context.Context, oracle *client.Client, o
 			return err
 		}
 		for _, pair := range o.pairs {
-			if _, err := snapshot.GetHistoricalPrice(pair); index == 0 && o.from == 0 && errors.Is(err, client.ErrNotListed) {
+			if index > 0 || snapshot.Committee.FindPair(pair) >= 0 {
+				continue
+			}
+			// Unlike the snapshot, the client searches for a delisting.
+			if _, err := oracle.GetPriceAt(ctx, pair, snapshot.Header.Round); o.from == 0 {
 				return err
 			}
 		}
-		if err := o.printRound(output, snapshot, isStale); err != nil {
+		if err := o.printRound(output, snapshot, isStale); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
