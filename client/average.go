@@ -94,7 +94,11 @@ func (c *Client) fetchWindowPart(ctx context.Context, e *endpoint, window averag
 	var results []pairResult
 	for len(results) < MaxRangeRounds && (parent == nil || parent.TimestampMs < window.toMs) {
 		page, err := c.fetchWindowPage(ctx, e, window, parent)
-		if err != nil {
+		switch isAfterShortPage := len(results) > 0; {
+		// A timeout would earn a longer attempt. An endpoint that catches up may have stored rounds before the window since its last page.
+		case isAfterShortPage && (ctx.Err() != nil || err == nil && page[0].header.TimestampMs <= window.fromMs):
+			return nil, newUnprovenError(parent, window.toMs)
+		case err != nil:
 			return nil, err
 		}
 		for _, result := range page {

@@ -202,3 +202,22 @@ func TestDamagedCheckpointRaisesNoFork(t *testing.T) {
 		}
 	})
 }
+
+func TestSubscribeAfterAParentOfAnotherBranchRaisesAFork(t *testing.T) {
+	t.Parallel()
+	for parentRound, branch := range map[uint64]*apitest.Network{5: newBranch(4, 5), 20: newHandoverBranch(4, 4)} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newNetwork(int(parentRound + parentRound/5))
+			host := newMemoryHost(network)
+			if branch.Tip.Header.Round > parentRound {
+				host = newMemoryHost(branch).overridePath("/v1/rounds/latest", host)
+			}
+			oracle := newMemoryClient(t, network, client.Options{}, host)
+			requireLatestRound(t, oracle, network.Tip.Header.Round)
+			subscription := oracle.SubscribeAfter(t.Context(), &branch.Rounds[parentRound].Header)
+			defer subscription.Close()
+			_, err := subscription.Next(newContext(t))
+			require.ErrorIs(t, err, client.ErrFork, "parent %d", parentRound)
+		})
+	}
+}

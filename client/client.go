@@ -26,7 +26,7 @@ const (
 const (
 	// maxConcurrentReads bounds the reads other than that of the latest round. Further ones wait.
 	maxConcurrentReads = 32
-	// maxReadConnections adds the read of the latest round, a probe, the poll of the views, a search for
+	// maxReadConnections adds the read of the latest round, a probe, a poll, a search for
 	// delistings and one check of each kind. With fewer, slow history would keep the latest round waiting for a connection.
 	maxReadConnections = maxConcurrentReads + 4 + int(checkKindCount)
 	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
@@ -72,17 +72,16 @@ type Client struct {
 	saver           *checkpointSaver
 	// These hold one element per running read, and per subscription that is connecting.
 	readSlots, connectSlots chan struct{}
-	// readClient is nil if the caller supplied the HTTP client.
-	readClient *http.Client
 
 	// roundReads has the key latestRoundKey for the latest round.
 	roundReads sharedReads[uint64, *Snapshot]
 	lastPrices lastPriceCache
 	delistings delistingCache
 	views      viewSet
+	polls      pollState
 	// hasLatestReadFailed describes the last read of the latest round.
 	hasLatestReadFailed atomic.Bool
-	// refreshedAt is when a read of history last tried to advance the checkpoint.
+	// refreshedAt is when a read of history or a subscription last tried to advance the checkpoint.
 	refreshedAt atomic.Pointer[time.Time]
 }
 
@@ -126,15 +125,13 @@ func New(options Options) (*Client, error) {
 	}
 	c.lastPrices.entries = map[string]lastPriceEntry{}
 	c.delistings.answeredHashes = map[*endpoint]chain.Hash{}
+	c.polls.nextTimes = map[*endpoint]time.Time{}
 
-	streamClient := options.HTTPClient
-	if streamClient == nil {
-		c.readClient = newHTTPClient(options.RequestTimeout, maxReadConnections)
-		streamClient = newHTTPClient(options.RequestTimeout, 0)
-	}
+	streamClient := cmp.Or(options.HTTPClient, newHTTPClient(options.RequestTimeout, 0))
 	endpoints := make([]*endpoint, len(options.Endpoints))
 	for index, baseURL := range options.Endpoints {
-		endpoints[index], err = newEndpoint(baseURL, cmp.Or(c.readClient, streamClient), streamClient, options.RequestTimeout)
+		readClient := cmp.Or(options.HTTPClient, newHTTPClient(options.RequestTimeout, maxReadConnections))
+		endpoints[index], err = newEndpoint(baseURL, readClient, streamClient, options.RequestTimeout)
 		if err != nil {
 			return nil, err
 		}
@@ -153,8 +150,10 @@ func newHTTPClient(timeout time.Duration, maxConnections int) *http.Client {
 // Close writes the checkpoint file and closes idle connections. Subscriptions and views are closed separately.
 func (c *Client) Close() error {
 	c.tasks.stop()
-	if c.readClient != nil {
-		c.readClient.CloseIdleConnections()
+	if c.options.HTTPClient == nil {
+		for _, e := range c.pool.endpoints {
+			e.readClient.CloseIdleConnections()
+		}
 	}
 	return c.saver.save(context.Background())
 }

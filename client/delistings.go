@@ -113,34 +113,43 @@ func (c *Client) getDelistings(ctx context.Context, header *chain.Header) ([]Pai
 // collectDelistings waits for one answer, and then for HedgeDelay. Later answers serve later
 // calls, and an endpoint that has failed is asked again after RequestTimeout.
 func (c *Client) collectDelistings(ctx context.Context, header *chain.Header) error {
-	askEndpoint := func(ctx context.Context, e *endpoint) ([]PairListing, error) {
-		pairs, err := c.fetchDelistings(ctx, e, header.Round)
-		if err == nil {
-			c.delistings.addAnswer(e, header.CommitteeHash, pairs)
-		}
-		return pairs, err
-	}
 	if len(c.delistings.listMissingEndpoints(c.pool.endpoints, header.CommitteeHash)) == len(c.pool.endpoints) {
-		if _, err := tryEndpoints(ctx, c, smallRead, askEndpoint); err != nil {
+		_, err := tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (struct{}, error) {
+			return struct{}{}, c.loadDelistings(ctx, e, header)
+		})
+		if err != nil {
 			return err
 		}
 	}
+	if done := c.startDelistingSearch(header); done != nil {
+		waitForTask(ctx, done, c.options.HedgeDelay)
+	}
+	return nil
+}
 
+// startDelistingSearch asks the endpoints that have not answered as of header. It returns nil if no search is due.
+func (c *Client) startDelistingSearch(header *chain.Header) <-chan struct{} {
 	missing := c.delistings.listMissingEndpoints(c.pool.endpoints, header.CommitteeHash)
 	if len(missing) == 0 || !c.delistings.beginSearch(header.CommitteeHash, c.options.RequestTimeout) {
 		return nil
 	}
-	done := c.tasks.start(func(ctx context.Context) {
+	return c.tasks.start(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 		defer cancel()
 		var requests sync.WaitGroup
 		for _, e := range missing {
-			requests.Go(func() { _, _ = askEndpoint(ctx, e) })
+			requests.Go(func() { _ = c.loadDelistings(ctx, e, header) })
 		}
 		requests.Wait()
 	})
-	waitForTask(ctx, done, c.options.HedgeDelay)
-	return nil
+}
+
+func (c *Client) loadDelistings(ctx context.Context, e *endpoint, header *chain.Header) error {
+	pairs, err := c.fetchDelistings(ctx, e, header.Round)
+	if err == nil {
+		c.delistings.addAnswer(e, header.CommitteeHash, pairs)
+	}
+	return err
 }
 
 // fetchDelistings checks each delisting before round against the committees on both sides of its handover.

@@ -44,8 +44,6 @@ type endpoint struct {
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
 	committeeReads sharedReads[chain.Hash, *chain.Committee]
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]
-	// viewPolls has one key, so that all views of a client share one request.
-	viewPolls sharedReads[struct{}, *Snapshot]
 	// responseCount counts the responses that were read to their end.
 	responseCount atomic.Uint64
 }
@@ -126,8 +124,13 @@ func getErrorCode(err error) string {
 func (e *endpoint) get(ctx context.Context, path, entityTag string, read func(*http.Response) error) error {
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
+	start, responseCount := time.Now(), e.responseCount.Load()
 	response, err := e.open(ctx, e.readClient, path, entityTag)
 	if err != nil {
+		// A firewall that has lost its state drops the data of every open connection, and each would cost another read.
+		if ctx.Err() != nil && time.Since(start) >= min(DefaultHedgeDelay, e.timeout)/2 && e.responseCount.Load() == responseCount {
+			e.readClient.CloseIdleConnections()
+		}
 		return err
 	}
 	defer response.Body.Close()

@@ -40,6 +40,15 @@ func readRounds(body io.Reader, limit int) ([]*chain.Round, error) {
 	return rounds, nil
 }
 
+// reachesPageBytes reports whether readRounds stops after rounds.
+func reachesPageBytes(rounds []*chain.Round) bool {
+	byteCount := 0
+	for _, round := range rounds {
+		byteCount += len(round.Encode())
+	}
+	return byteCount >= maxPageBytes
+}
+
 // frameReader decodes a binary response. Its errors match io.EOF at the end of the response.
 type frameReader struct {
 	reader  *bufio.Reader

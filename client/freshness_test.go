@@ -104,3 +104,33 @@ func TestReadOfAPublishedRoundDoesNotShareAnEarlierRefusal(t *testing.T) {
 		})
 	}
 }
+
+func TestLatestReadAsksOtherEndpointsForAnOverdueRound(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newProductionNetwork()
+		network.AddRounds(3)
+		oracle := newMemoryClient(t, network, client.Options{}, newHostUpToRound(network, 1), hangRequest, newMemoryHost(network))
+		start := time.Now()
+		requireLatestRound(t, oracle, 3)
+		require.LessOrEqual(t, time.Since(start), client.DefaultHedgeDelay)
+	})
+}
+
+func TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(1)
+		network.AddRound(chaintest.Options{Round: 60})
+		var latestRound atomic.Uint64
+		latestRound.Store(1)
+		oracle := newMemoryClient(t, network, client.Options{}, func(request *http.Request) (*http.Response, error) {
+			defer time.Sleep(roundTrip)
+			return newHostUpToRound(network, latestRound.Load())(request)
+		})
+		go func() { _, _ = oracle.GetLatestRound(t.Context()) }()
+		synctest.Wait()
+		latestRound.Store(60)
+		requireLatestRound(t, oracle, 60)
+	})
+}

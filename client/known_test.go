@@ -83,3 +83,29 @@ func TestKnownRecentlyRetiredKeysRaiseAForkAlarm(t *testing.T) {
 		knownbug.ExpectFailure(t, "KP11", err)
 	})
 }
+
+func TestKnownOnlyEndpointHidesNewRounds(t *testing.T) {
+	t.Parallel()
+	network := newProductionNetwork()
+	network.AddRounds(3)
+	snapshot, err := newMemoryClient(t, network, client.Options{}, newHostUpToRound(network, 1)).GetLatestRound(t.Context())
+	require.NoError(t, err)
+	var violation error
+	if snapshot.Header.Round != 3 {
+		violation = fmt.Errorf("the latest round is %d, expected 3", snapshot.Header.Round)
+	}
+	knownbug.ExpectFailure(t, "KE20", violation)
+}
+
+func TestKnownSnapshotCallsADelistedPairUnknown(t *testing.T) {
+	t.Parallel()
+	network := newNetworkWithDelisting()
+	snapshot, err := newClient(t, network, newOptionsWithCheckpoint(t, network), startNode(t, network).URL).GetLatestRound(t.Context())
+	require.NoError(t, err)
+	_, violation := snapshot.GetPrice("T4-USD")
+	require.ErrorIs(t, violation, client.ErrNotListed)
+	if errors.Is(violation, client.ErrDelisted) {
+		violation = nil
+	}
+	knownbug.ExpectFailure(t, "KE25", violation)
+}

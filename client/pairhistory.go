@@ -32,8 +32,10 @@ func (c *Client) GetPriceHistory(ctx context.Context, pair string, from uint64, 
 	if err := cmp.Or(err, checkRange(from, limit)); err != nil {
 		return nil, err
 	}
-	results, err := readHistory(ctx, c, selectReadKind(limit), func(ctx context.Context, e *endpoint) ([]pairResult, error) {
-		return c.fetchPairRange(ctx, e, pair, from, limit)
+	getHeader := func(result pairResult) *chain.Header { return result.header }
+	results, err := readPage(ctx, c, limit, getHeader, func(ctx context.Context, e *endpoint) ([]pairResult, bool, error) {
+		results, err := c.fetchPairRange(ctx, e, pair, from, limit)
+		return results, len(results) == limit, err
 	})
 	if err != nil {
 		return nil, err

@@ -67,3 +67,16 @@ func TestHistoryOfADelistedPairIsDelisted(t *testing.T) {
 	_, err = newClient(t, network, options, url).GetRecentAverage(newContext(t), "T4-USD", time.Second)
 	require.ErrorIs(t, err, client.ErrDelisted)
 }
+
+func TestViewLearnsTheDelistingsBeforeItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetworkWithDelisting()
+	options := newOptionsWithCheckpoint(t, network)
+	options.RequestTimeout = time.Minute
+	view := newClient(t, network, options, startNode(t, network).URL).OpenView(t.Context())
+	defer view.Close()
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		_, err := view.GetPrice("T4-USD")
+		require.ErrorIs(collect, err, client.ErrDelisted)
+	}, 30*time.Second, 10*time.Millisecond)
+}

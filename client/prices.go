@@ -153,6 +153,9 @@ func (c *Client) searchLastPrice(ctx context.Context, e *endpoint, pair string, 
 			newest = cmp.Or(price, newest)
 			from = result.header.Round + 1
 		}
+		if from < latestRound && len(results) < MaxRangeRounds {
+			return nil, fmt.Errorf("%w: the range ends before round %d, and round %d is verified", ErrUnavailable, from, latestRound)
+		}
 	}
 	if newest != nil {
 		return newest, nil

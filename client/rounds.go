@@ -39,8 +39,10 @@ func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
 // readLatestRound returns the latest round, whatever its age. All concurrent callers share one
 // request, so the load on the endpoints does not depend on the rate of reads.
 func (c *Client) readLatestRound(ctx context.Context) (*Snapshot, error) {
+	// A halt may have ended between the start of a running request and this call.
+	isFinal := func(snapshot *Snapshot, err error) bool { return err != nil || !c.isStale(&snapshot.Header) }
 	for minRound := c.trust.newestRound.Load(); ; {
-		snapshot, err := c.roundReads.share(ctx, latestRoundKey, c.findLatestRound)
+		snapshot, err := c.roundReads.shareOrRepeat(ctx, latestRoundKey, isFinal, c.findLatestRound)
 		// A request that began before this call may have asked for less.
 		if err != nil || snapshot.Header.Round >= minRound {
 			return snapshot, err
@@ -55,21 +57,22 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 	}
 	var newest *Snapshot
 	var newestMutex sync.Mutex
-	_, err := tryEndpoints(ctx, c, latestRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
+	source, err := tryEndpoints(ctx, c, latestRead, func(ctx context.Context, e *endpoint) (*endpoint, error) {
 		snapshot, isFresh, err := c.fetchLatestRound(ctx, e)
 		if err != nil {
 			return nil, err
 		}
 		newestMutex.Lock()
 		defer newestMutex.Unlock()
-		if newest == nil || snapshot.Header.Round > newest.Header.Round {
-			newest = snapshot
-		}
+		newest = selectNewer(newest, snapshot)
 		if !isFresh {
 			return nil, fmt.Errorf("round %d is %w", snapshot.Header.Round, ErrStale)
 		}
-		return snapshot, nil
+		return e, nil
 	})
+	if err == nil {
+		newest = c.findNewerRound(ctx, source, newest)
+	}
 	if fork := c.trust.getFork(); fork != nil {
 		return nil, fork
 	}
@@ -112,9 +115,8 @@ func (c *Client) prepareHistoryRead(ctx context.Context) error {
 	if err := c.trust.checkRoot(nil); err != nil {
 		return err
 	}
-	last := c.refreshedAt.Load()
 	now := c.now()
-	if !c.isStale(&c.trust.current.Load().Header) || last != nil && now.Sub(*last) < rootRefreshInterval {
+	if !c.isRootRefreshDue(c.refreshedAt.Load()) {
 		return nil
 	}
 	// The read of history may succeed where this one fails.
@@ -123,6 +125,22 @@ func (c *Client) prepareHistoryRead(ctx context.Context) error {
 	}
 	c.refreshedAt.Store(&now)
 	return nil
+}
+
+func (c *Client) isRootRefreshDue(refreshedAt *time.Time) bool {
+	isRecent := refreshedAt != nil && c.now().Sub(*refreshedAt) < min(rootRefreshInterval, c.trust.maxAge/4)
+	return !isRecent && c.isStale(&c.trust.current.Load().Header)
+}
+
+// startRootRefresh advances an aging root of trust in the background, because a subscription that replays old rounds does not.
+func (c *Client) startRootRefresh() {
+	rootAge := c.now().Sub(time.UnixMilli(c.genesis.SampleTimeMs(c.trust.current.Load().Header.Round)))
+	if c.options.TrustExpiredCheckpoint || rootAge < c.trust.maxAge/4 {
+		return
+	}
+	if last := c.refreshedAt.Load(); c.isRootRefreshDue(last) && c.refreshedAt.CompareAndSwap(last, new(c.now())) {
+		c.tasks.start(func(ctx context.Context) { _, _ = c.readLatestRound(ctx) })
+	}
 }
 
 // checkMinRound rejects an unverified latest round below minRound, with the *ForkError if it proves one.
@@ -165,13 +183,39 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 	if err := checkRange(from, limit); err != nil {
 		return nil, err
 	}
-	return readHistory(ctx, c, selectReadKind(limit), func(ctx context.Context, e *endpoint) ([]*Snapshot, error) {
+	getHeader := func(snapshot *Snapshot) *chain.Header { return &snapshot.Header }
+	return readPage(ctx, c, limit, getHeader, func(ctx context.Context, e *endpoint) ([]*Snapshot, bool, error) {
 		rounds, err := e.getRounds(ctx, formatRangePath(from, limit), limit)
 		if err != nil {
-			return nil, fmt.Errorf("round %d: %w", from, err)
+			return nil, false, fmt.Errorf("round %d: %w", from, err)
 		}
-		return c.verifyRange(ctx, e, from, rounds)
+		snapshots, err := c.verifyRange(ctx, e, from, rounds)
+		return snapshots, len(rounds) == limit || reachesPageBytes(rounds), err
 	})
+}
+
+// readPage also asks the next endpoint after a page that is not full and ends below a verified round, and then returns
+// the longest one. An endpoint could otherwise make a caller spend a timeout on each round.
+func readPage[T any](
+	ctx context.Context, c *Client, limit int, getHeader func(T) *chain.Header,
+	fetchPage func(context.Context, *endpoint) (page []T, isFull bool, err error),
+) ([]T, error) {
+	var longest []T // Only a bulkRead writes it, whose attempts never overlap.
+	page, err := readHistory(ctx, c, selectReadKind(limit), func(ctx context.Context, e *endpoint) ([]T, error) {
+		newestRound := c.trust.newestRound.Load()
+		page, isFull, err := fetchPage(ctx, e)
+		if err != nil || isFull || len(c.pool.endpoints) == 1 || getHeader(page[len(page)-1]).Round >= newestRound {
+			return page, err
+		}
+		if len(page) > len(longest) {
+			longest = page
+		}
+		return nil, fmt.Errorf("the successor of round %d is %w", getHeader(page[len(page)-1]).Round, ErrNotPublished)
+	})
+	if err != nil && longest != nil && ctx.Err() == nil && c.trust.checkRoot(nil) == nil {
+		return longest, nil
+	}
+	return page, err
 }
 
 func readHistory[T any](ctx context.Context, c *Client, kind readKind, attempt attemptFunc[T]) (value T, err error) {

@@ -49,7 +49,8 @@ func (s *Subscription) followStream(e *endpoint) error {
 	connection := &stream{
 		Subscription: s, endpoint: e, nextRound: s.from,
 		rounds: make(chan receivedRound, maxBatchRounds), bufferedBytes: semaphore.NewWeighted(maxBatchBytes),
-		lag: lagMonitor{window: e.timeout}, returnTime: time.Now().Add(addJitter(s.returnDelay)),
+		lag:        lagMonitor{window: e.timeout, period: s.client.genesis.Period()},
+		returnTime: time.Now().Add(addJitter(s.returnDelay)),
 	}
 	if s.parent != nil {
 		connection.nextRound = s.parent.Round + 1
@@ -78,10 +79,10 @@ func (s *stream) follow(path string) error {
 
 	for {
 		start := time.Now()
-		batch := s.receiveBatch(s.computeSilenceTimeout())
+		batch := s.waitForBatch()
 		if len(batch) == 0 && s.nextRound != 0 && s.endpoint.streamedRound.Load() >= s.nextRound {
 			// Another subscription has that round from this endpoint, so the link is only congested.
-			batch = s.receiveBatch(s.endpoint.timeout)
+			batch, _ = s.receiveBatch(s.endpoint.timeout)
 		}
 		if len(batch) == 0 {
 			cancel(errSilent)
@@ -142,7 +143,7 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	c.advanceCheckpoint(s.ctx, e, last)
 	c.saver.saveIfDue(s.ctx)
 
-	isLagging := s.lag.recordBatch(isStale, time.Duration(len(rounds))*c.genesis.Period())
+	isLagging := s.lag.recordBatch(len(rounds), isStale, s.hasAlternative())
 	switch {
 	case isStale && s.skipsBacklog:
 		return errStaleStream
@@ -207,19 +208,24 @@ func (c *Client) advanceCheckpoint(ctx context.Context, e *endpoint, round *chai
 	})
 }
 
-// lagMonitor detects an endpoint that keeps a subscriber stale by sending each round just before
-// the silence timeout. waitTime excludes the time spent waiting for the consumer.
-type lagMonitor struct{ window, waitTime, chainTime time.Duration }
+// hasAlternative reports whether the next round is known to exist, and another endpoint could deliver it.
+func (s *stream) hasAlternative() bool {
+	return len(s.client.pool.endpoints) > 1 && s.client.trust.newestRound.Load() >= max(s.nextRound, 1)
+}
 
-// recordBatch reports whether stale rounds have arrived at under twice the chain's rate for a whole window.
-func (m *lagMonitor) recordBatch(isStale bool, chainTime time.Duration) (isLagging bool) {
-	m.chainTime += chainTime
-	if isStale && m.waitTime < m.window {
-		return false
+// waitForBatch is receiveBatch under the silence timeout, which it shortens once the next round is known to exist.
+func (s *stream) waitForBatch() []*chain.Round {
+	start, timeout := time.Now(), s.computeSilenceTimeout()
+	for elapsed := time.Duration(0); ; elapsed = time.Since(start) {
+		s.client.pollIfOverdue()
+		if s.hasAlternative() {
+			timeout = min(timeout, max(s.client.computeOverdueDelay(), elapsed+minOverdueDelay)+s.extraDelay)
+		}
+		batch, isOpen := s.receiveBatch(min(timeout-elapsed, minOverdueDelay))
+		if len(batch) > 0 || !isOpen || time.Since(start) >= timeout {
+			return batch
+		}
 	}
-	isLagging = isStale && m.chainTime < 2*m.waitTime
-	*m = lagMonitor{window: m.window}
-	return isLagging
 }
 
 // computeSilenceTimeout returns how long to wait for the next round before trying another endpoint.
@@ -258,21 +264,21 @@ func (s *stream) readRounds(ctx context.Context, path string) error {
 }
 
 // receiveBatch returns the rounds that have arrived, or none after timeout or the end of the stream.
-func (s *stream) receiveBatch(timeout time.Duration) []*chain.Round {
-	var batch []*chain.Round
+func (s *stream) receiveBatch(timeout time.Duration) (batch []*chain.Round, isOpen bool) {
 	addRound := func(received receivedRound) {
 		batch = append(batch, received.round)
 		s.bufferedBytes.Release(received.byteCount)
 	}
 	select {
 	case received, isOpen := <-s.rounds:
-		if isOpen {
-			addRound(received)
+		if !isOpen {
+			return nil, false
 		}
+		addRound(received)
 	case <-time.After(timeout):
 	}
 	for range len(s.rounds) {
 		addRound(<-s.rounds)
 	}
-	return batch
+	return batch, true
 }

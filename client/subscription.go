@@ -25,7 +25,7 @@ const (
 
 var (
 	errSilent      = fmt.Errorf("%w: the next round is overdue", ErrUnavailable)
-	errLagging     = fmt.Errorf("%w: the stream is stale and is not catching up", ErrUnavailable)
+	errLagging     = fmt.Errorf("%w: the stream is behind and catches up too slowly", ErrUnavailable)
 	errStaleStream = fmt.Errorf("%w: its latest round is stale", ErrUnavailable)
 	// errReturning ends a healthy stream.
 	errReturning = errors.New("a preferred endpoint has recovered")
@@ -109,6 +109,7 @@ func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
 	}
 	if batch := s.pending; len(batch) > 0 {
 		s.pending = nil
+		s.client.startRootRefresh()
 		return batch, nil
 	}
 	select {
@@ -116,6 +117,7 @@ func (s *Subscription) NextBatch(ctx context.Context) ([]*Snapshot, error) {
 		if !isOpen {
 			return nil, s.err
 		}
+		s.client.startRootRefresh()
 		return batch, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()

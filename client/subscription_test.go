@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -200,4 +201,25 @@ func TestNextReportsStaleRoundsAndContinues(t *testing.T) {
 	subscription.Close()
 	_, err = subscription.Next(ctx)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestSubscriptionThatReplaysHistoryKeepsItsRootCurrent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newLiveNetwork(time.Minute, 40)
+		options := client.Options{Now: time.Now, MaxCheckpointAge: 10 * time.Minute}
+		oracle := newMemoryClient(t, network, options, newLiveHost(network, getNoDelay))
+		for round := range uint64(19) {
+			time.Sleep(time.Minute)
+			requireLatestRound(t, oracle, round+2)
+		}
+		subscription := oracle.Subscribe(t.Context(), 1)
+		defer subscription.Close()
+		for range 15 {
+			_, err := subscription.Next(t.Context())
+			require.ErrorIs(t, err, client.ErrStale)
+			time.Sleep(time.Minute)
+		}
+		requireLatestRound(t, oracle, 35)
+	})
 }

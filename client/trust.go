@@ -37,6 +37,8 @@ type trustStore struct {
 	newestRound atomic.Uint64
 	// earlyRound is the newest round that was verified while it lay in the future, or nil.
 	earlyRound atomic.Pointer[roundArrival]
+	// minLatencyArrival is that of the round that was verified soonest after its sample time, or nil.
+	minLatencyArrival atomic.Pointer[roundArrival]
 	// fork is set once, and forked then ends.
 	fork       atomic.Pointer[ForkError]
 	forked     context.Context
@@ -53,6 +55,11 @@ type trustStore struct {
 type roundArrival struct {
 	round      uint64
 	verifiedAt time.Time
+}
+
+// extrapolateTime returns when round arrives with the same latency.
+func (a *roundArrival) extrapolateTime(genesis *chain.Genesis, round uint64) time.Time {
+	return a.verifiedAt.Add(convertMs(genesis.SampleTimeMs(round) - genesis.SampleTimeMs(a.round)))
 }
 
 func newTrustStore(options Options) (*trustStore, error) {
@@ -148,7 +155,11 @@ func (t *trustStore) acceptHeader(source proofSource, header *chain.CertifiedHea
 		e.suppliedHeight.Store(header.Height)
 	}
 	t.insertHeader(header)
-	t.recordArrival(header.Round, t.now())
+	now := t.now()
+	t.recordArrival(header.Round, now)
+	if known := t.minLatencyArrival.Load(); known == nil || now.Before(known.extrapolateTime(t.genesis, header.Round)) {
+		t.minLatencyArrival.Store(&roundArrival{header.Round, now})
+	}
 	t.newestRound.Store(max(t.newestRound.Load(), header.Round))
 	if isNewest {
 		current = &Checkpoint{checkpointFormatVersion, header.Header, header.Certificate, current.Terms}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -97,8 +98,9 @@ func (v *verifier) verifySuccessors(
 	snapshots := make([]*Snapshot, 0, len(rounds))
 	for len(rounds) > 0 {
 		committee, err := v.loadCommittee(ctx, source, parent.NextCommitteeHash)
-		if err != nil && rounds[0].Header.CheckParent(parent) != nil {
-			// Another branch may never have had that committee.
+		// Another branch may never have had that committee, and a caller's parent may be on another branch than the checkpoint.
+		first := &rounds[0].Header
+		if err != nil && first.CheckParent(parent) != nil || v.trust.current.Load().checkCommittee(first) != nil {
 			err = cmp.Or(v.findFork(ctx, source, new(chain.NewCertifiedHeader(rounds[0]))), err)
 		}
 		if err != nil {
@@ -141,14 +143,26 @@ func (v *verifier) findForkAfter(
 	round *chain.Round,
 ) error {
 	header := new(chain.NewCertifiedHeader(round))
-	switch {
-	case !v.trust.isContradicted(&round.Header):
+	contradictsParent := chain.CheckSameChain(parent, &round.Header) != nil
+	if !contradictsParent && !v.trust.isContradicted(&round.Header) {
 		return nil
-	// The checkpoint may not have reached the committee of a parent that the caller supplied.
-	case header.Round > parent.Round && header.Verify(v.networkID, committee, &header.Certificate) == nil:
-		return v.trust.acceptHeader(source, header)
 	}
-	return v.findFork(ctx, source, header)
+	var err error
+	// The checkpoint may not have reached the committee of a parent that the caller supplied.
+	if header.Round <= parent.Round || header.CommitteeHash != committee.Hash() {
+		committee, err = v.findCommittee(ctx, source, &round.Header)
+	}
+	if err == nil {
+		err = v.verifyHeader(source, committee, header)
+	}
+	if err == nil && contradictsParent && parent.Height > 0 {
+		// The trust store lacks parent, which it has evicted or which contradicted a verified header.
+		err = v.trust.recordContradiction(&chain.CertifiedHeader{Header: *parent, HeaderHash: parent.Hash()}, header)
+	}
+	if errors.Is(err, ErrFork) {
+		return err
+	}
+	return nil
 }
 
 // verifyLinkedRounds verifies rounds of one committee whose links from parent on are checked.

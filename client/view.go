@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // maxHaltReportInterval bounds the time for which WaitForRound blocks during a halt.
@@ -56,46 +53,26 @@ func (c *Client) OpenView(ctx context.Context) *View {
 	return v
 }
 
-// followRounds returns once the subscription and the polls have ended.
+// followRounds returns once the subscription has ended. That waits for one endpoint at a time, and one can use up several timeouts.
 func (v *View) followRounds() {
-	var polls sync.WaitGroup
-	defer polls.Wait()
-	defer v.subscription.cancel()
-	if endpoints := v.subscription.client.pool.endpoints; len(endpoints) > 1 {
-		for _, e := range endpoints {
-			polls.Go(func() { v.pollEndpoint(v.subscription.ctx, e) })
-		}
-	}
-
-	for batch := range v.subscription.batches {
-		v.subscription.client.views.storeSnapshot(batch[len(batch)-1])
-	}
-}
-
-// pollEndpoint asks e for its latest round while the view's next round is overdue. The subscription
-// waits for one endpoint at a time, and that one can use up several timeouts.
-func (v *View) pollEndpoint(ctx context.Context, e *endpoint) {
 	c := v.subscription.client
-	overdueDelay := c.computeOverdueDelay()
-	for delay := overdueDelay; ctxtime.Sleep(ctx, delay); {
-		overdueTime := time.UnixMilli(c.genesis.SampleTimeMs(v.state.Load().getRound() + 1)).Add(overdueDelay)
-		// The bound covers a step of the wall clock.
-		delay = min(overdueTime.Sub(c.now()), overdueDelay)
-		if delay > 0 {
-			continue
-		}
-
-		delay = overdueDelay
-		snapshot, err := e.viewPolls.share(ctx, struct{}{}, func(ctx context.Context) (*Snapshot, error) {
-			ctx, cancel := context.WithTimeout(ctx, e.timeout)
-			defer cancel()
-			snapshot, _, err := c.fetchLatestRound(ctx, e)
-			return snapshot, err
-		})
-		// The subscription reports the failures of endpoints.
-		if err == nil {
-			c.views.storeSnapshot(snapshot)
-			c.saver.saveIfDue(ctx)
+	pollChecks := time.NewTicker(pollCheckInterval)
+	defer pollChecks.Stop()
+	for committeeHash := c.genesis.Committee.Hash(); ; {
+		select {
+		case batch, isOpen := <-v.subscription.batches:
+			if !isOpen {
+				return
+			}
+			latest := batch[len(batch)-1]
+			c.views.storeSnapshot(latest)
+			// A read of the view makes no request, so it can tell a delisted pair only from earlier answers.
+			if latest.Header.CommitteeHash != committeeHash {
+				committeeHash = latest.Header.CommitteeHash
+				c.startDelistingSearch(&latest.Header)
+			}
+		case <-pollChecks.C:
+			c.pollIfOverdue()
 		}
 	}
 }

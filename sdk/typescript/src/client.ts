@@ -16,13 +16,14 @@ import {
   type SubscribeOptions,
 } from "./options.js";
 import { type PairListing, readPairs } from "./pairs.js";
-import { readAverage, readRoundAtTime, readRounds } from "./ranges.js";
+import { OverduePolls } from "./polls.js";
+import { readAverage, readRoundAtTime } from "./ranges.js";
 import type { Rate } from "./rate.js";
 import { Reader } from "./reader.js";
 import { readLatestRound } from "./reads.js";
 import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./schema.js";
 import type { Price, Snapshot } from "./snapshot.js";
-import { Subscription } from "./subscription.js";
+import { Subscription, type SubscriptionContext } from "./subscription.js";
 import { TrustState } from "./trust.js";
 import { Verifier } from "./verifier.js";
 import { LocalView } from "./view.js";
@@ -54,7 +55,7 @@ function createTrustState(options: ClientOptions): TrustState {
 /** Reads from untrusted nodes, and returns only what it has verified. Any read can throw ForkError or CheckpointExpiredError. */
 export class OracleClient {
   readonly #verifier: Verifier;
-  readonly #pool: EndpointPool;
+  readonly #subscriptionContext: SubscriptionContext;
   readonly #reader: Reader;
   readonly #views = new ViewSet();
   readonly #delistings: DelistingSearch;
@@ -74,7 +75,7 @@ export class OracleClient {
     // A search for a fork must not cost a read more than a silent endpoint does.
     const verifier = new Verifier(createTrustState(options), shortDelayMs / 2);
     this.#verifier = verifier;
-    this.#pool = new EndpointPool(endpoints, {
+    const pool = new EndpointPool(endpoints, {
       hedgeDelaysMs,
       requestTimeoutMs,
       getTermCount: () => verifier.trust.terms.length,
@@ -82,7 +83,9 @@ export class OracleClient {
       probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
       verifyForks: (source) => verifier.checkForkReport(source),
     });
-    this.#reader = new Reader(verifier, this.#pool, this.#views);
+    const polls = new OverduePolls(verifier, endpoints, this.#views);
+    this.#reader = new Reader(verifier, pool, this.#views, polls, shortDelayMs);
+    this.#subscriptionContext = { verifier, pool, polls, reader: this.#reader };
     this.#delistings = new DelistingSearch(verifier, endpoints, this.#reader, shortDelayMs);
   }
 
@@ -97,7 +100,7 @@ export class OracleClient {
 
   /** Starts to keep the newest round in memory, for synchronous reads. Close the view after use. */
   openView(options: Pick<RoundOptions, "pairs"> = {}): LocalView {
-    return new LocalView(this.#verifier, this.#pool, this.#views, parsePairs(options.pairs), this.#requestTimeoutMs);
+    return new LocalView(this.#subscriptionContext, this.#views, parsePairs(options.pairs), this.#requestTimeoutMs);
   }
 
   /**
@@ -106,7 +109,7 @@ export class OracleClient {
    */
   subscribe(options: SubscribeOptions = {}): AsyncGenerator<Snapshot, never> {
     const from = options.from === undefined ? undefined : checkInteger("from", options.from, MAX_ROUND);
-    return new Subscription(this.#verifier, this.#pool, { from, pairs: parsePairs(options.pairs) }).readSnapshots(options.signal);
+    return new Subscription(this.#subscriptionContext, { from, pairs: parsePairs(options.pairs) }).readSnapshots(options.signal);
   }
 
   /** Returns the newest round, never older than one verified before the call. Throws StaleError if no endpoint has a fresh one. */
@@ -124,7 +127,7 @@ export class OracleClient {
     checkInteger("from", from, MAX_ROUND);
     checkInteger("limit", limit, MAX_RANGE_ROUNDS);
     const pairs = parsePairs(options.pairs);
-    return this.#reader.runRead("range", options.signal, (source) => readRounds(this.#verifier, source, from, limit, pairs));
+    return this.#reader.getRounds(from, limit, pairs, options.signal);
   }
 
   /**
@@ -168,13 +171,14 @@ export class OracleClient {
   /** Returns the newest priced result under its own round, also of a delisted pair. If it is stale, a StaleError carries its round. */
   async getLastPrice(pairText: string, { signal }: ReadOptions = {}): Promise<Price> {
     const pair = parsePair(pairText);
+    const minPricedRound = this.#verifier.getNewestPricedRound(pair);
     let snapshot = await this.#reader.getRound("latest", [pair], signal).catch((error: unknown) => {
       // On a slow clock, an older price could pass as fresh.
       if (error instanceof StaleError && error.code === "stale") return error.snapshot;
       throw error;
     });
     if (snapshot.findHistoricalPrice(pair) === undefined)
-      snapshot = await this.#reader.getLastPricedRound(pair, snapshot, signal);
+      snapshot = await this.#reader.getLastPricedRound(pair, snapshot, minPricedRound, signal);
     await this.#delistings.findDelisting(snapshot, pair, signal);
     return snapshot.getPrice(pair);
   }

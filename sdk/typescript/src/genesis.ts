@@ -10,6 +10,7 @@ export class Genesis {
   readonly networkId: string;
   readonly committee: Committee;
   readonly periodMs: number;
+  readonly maxClockSkewMs: number;
   /** A price with a greater age is stale. */
   readonly maxAgeMs: number;
   /** A round whose sample time is further ahead of the local clock is in the future. */
@@ -26,6 +27,7 @@ export class Genesis {
     this.#document = document;
     this.committee = new Committee(document.committee);
     this.periodMs = document.period_ms;
+    this.maxClockSkewMs = document.max_clock_skew_ms;
     this.maxAgeMs = 2 * document.period_ms + document.max_clock_skew_ms;
     this.maxLeadMs = document.period_ms + document.max_clock_skew_ms;
     const parameters = [document.genesis_time_ms, document.period_ms, document.epoch_rounds, document.max_clock_skew_ms];

@@ -1,9 +1,11 @@
 import pLimit from "p-limit";
 import { setBounded } from "./bounded-map.js";
-import { raceSignal } from "./cancellation.js";
-import type { Source } from "./endpoint.js";
+import { raceSignal, sleep } from "./cancellation.js";
+import type { Endpoint, Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "./errors.js";
 import type { EndpointPool, ReadKind } from "./failover.js";
+import type { OverduePolls } from "./polls.js";
+import { readRounds } from "./ranges.js";
 import { readLastPricedRound, readLatestRound, readRound } from "./reads.js";
 import { SharedRequests } from "./shared-requests.js";
 import type { Snapshot } from "./snapshot.js";
@@ -32,6 +34,8 @@ export class Reader {
     private readonly verifier: Verifier,
     private readonly pool: EndpointPool,
     private readonly views: ViewSet,
+    private readonly polls: OverduePolls,
+    private readonly hedgeDelayMs: number,
   ) {}
 
   /** Runs `read` on one endpoint after another, once a slot is free. */
@@ -42,7 +46,7 @@ export class Reader {
   ): Promise<Value> {
     const { trust } = this.verifier;
     trust.checkUsable();
-    if (kind !== "latest") await this.#refreshCheckpoint(signal);
+    if (kind !== "latest") await this.refreshCheckpoint(signal);
 
     const runInQueue = kind === "latest" ? this.#queues.latest : this.#queues.history;
     const value = await raceSignal(
@@ -63,11 +67,41 @@ export class Reader {
     }
   }
 
+  /**
+   * Also asks the next endpoint after a short page that ends below a verified round, and then returns the longest one.
+   * An endpoint could otherwise make a caller spend a timeout on each round.
+   */
+  async getRounds(
+    from: number,
+    limit: number,
+    pairs: string[] | undefined,
+    signal: AbortSignal | undefined,
+  ): Promise<Snapshot[]> {
+    let longest: Snapshot[] = [];
+    return this.runRead("range", signal, async (source) => {
+      const { newestRound } = this.verifier;
+      const page = await readRounds(this.verifier, source, from, limit, pairs);
+      const nextRound = (page.at(-1)?.round ?? 0) + 1;
+      if (page.length === limit || nextRound > newestRound || !this.polls.hasAlternative(nextRound)) return page;
+      if (page.length > longest.length) longest = page;
+      throw new NotPublishedError(`round ${nextRound} is not published`);
+    }).catch((error: unknown) => {
+      this.verifier.trust.checkNotForked();
+      if (error instanceof EndpointError && longest.length > 0) return longest;
+      throw error;
+    });
+  }
+
   /** Returns the newest round that prices `pair`, given that `latest` does not, or `latest` if no endpoint knows one. */
-  async getLastPricedRound(pair: string, latest: Snapshot, signal: AbortSignal | undefined): Promise<Snapshot> {
+  async getLastPricedRound(
+    pair: string,
+    latest: Snapshot,
+    minPricedRound: number,
+    signal: AbortSignal | undefined,
+  ): Promise<Snapshot> {
     let denialCount = 0;
     return this.runRead("lookup", signal, async (source) => {
-      const snapshot = await readLastPricedRound(this.verifier, source, pair, latest);
+      const snapshot = await readLastPricedRound(this.verifier, source, pair, latest, minPricedRound);
       if (snapshot !== undefined) return snapshot;
       // The denial is unsigned, so the other endpoints are asked too.
       denialCount++;
@@ -114,8 +148,11 @@ export class Reader {
     // The failure of a request that began before the call may be outdated.
     const wasRunning = this.#requests.has(key);
     return this.#requests.join(key, callerSignal, sendRequest).catch((error: unknown) => {
-      const mayBeOutdated = error instanceof NotPublishedError || error instanceof UnavailableError;
-      if (!wasRunning || !mayBeOutdated || round === "latest") throw error;
+      const mayBeOutdated =
+        round === "latest"
+          ? error instanceof StaleError
+          : error instanceof NotPublishedError || error instanceof UnavailableError;
+      if (!wasRunning || !mayBeOutdated) throw error;
       return this.#requests.join(key, callerSignal, sendRequest);
     });
   }
@@ -124,7 +161,11 @@ export class Reader {
     const { verifier } = this;
     const known = pairs ? undefined : this.#cachedRounds.get(verifier.newestRound);
     try {
-      return await this.runRead("latest", signal, (source) => readLatestRound(verifier, source, pairs, known));
+      const { endpoint, answer } = await this.runRead("latest", signal, async (source) => ({
+        endpoint: source.endpoint,
+        answer: await readLatestRound(verifier, source, pairs, known),
+      }));
+      return this.polls.isOverdue(answer.round + 1) ? await this.#findNewerRound(endpoint, answer, pairs, signal) : answer;
     } catch (error) {
       // Only its endpoint has flagged this round as stale, and no other has a better answer. The local clock decides.
       if (error instanceof StaleError && !error.snapshot.isStale) return error.snapshot;
@@ -132,11 +173,29 @@ export class Reader {
     }
   }
 
+  /** Waits up to a hedge delay for a newer round than the fresh `answer` of `endpoint`. */
+  async #findNewerRound(
+    endpoint: Endpoint,
+    answer: Snapshot,
+    pairs: string[] | undefined,
+    signal: AbortSignal,
+  ): Promise<Snapshot> {
+    let newest = answer;
+    const polls = this.polls.startPolls(pairs, endpoint, signal).map(async (poll) => {
+      const snapshot = await poll;
+      if (snapshot !== undefined && snapshot.round > newest.round) newest = snapshot;
+    });
+    await sleep(this.hedgeDelayMs, signal, Promise.all(polls));
+    this.verifier.trust.checkNotForked();
+    newest.checkAge();
+    return newest;
+  }
+
   /** Reads the latest round if it can, so that a client which reads only history does not keep an old checkpoint. */
-  async #refreshCheckpoint(signal: AbortSignal | undefined): Promise<void> {
+  async refreshCheckpoint(signal: AbortSignal | undefined): Promise<void> {
     const { trust, genesis, probePairs } = this.verifier;
     if (trust.ageMs <= genesis.maxAgeMs || performance.now() < this.#nextRefreshTimeMs) return;
-    this.#nextRefreshTimeMs = performance.now() + CHECKPOINT_REFRESH_INTERVAL_MS;
+    this.#nextRefreshTimeMs = performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, trust.options.maxCheckpointAgeMs / 4);
     await this.#requestRound("latest", probePairs, signal).catch((error: unknown) => {
       if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
     });

@@ -1,6 +1,6 @@
 import type { Committee } from "./committee.js";
 import { hasApiCode, type Query, type Source } from "./endpoint.js";
-import { SkippedError, StaleError, UnverifiableError } from "./errors.js";
+import { SkippedError, StaleError, UnavailableError, UnverifiableError } from "./errors.js";
 import { checkFirstFrom } from "./header.js";
 import { computeMaxLength } from "./json.js";
 import { readRounds } from "./ranges.js";
@@ -103,22 +103,23 @@ export async function readRound(
 /**
  * Returns the newest round that prices `pair`, given that `latest` does not, or undefined if the endpoint knows none.
  * It verifies every round that may still be fresh. For an older one it takes the endpoint's word, and throws StaleError.
+ * `minPricedRound` is the newest priced round that was verified before `latest` was requested, or 0.
  */
 export async function readLastPricedRound(
   verifier: Verifier,
   source: Source,
   pair: string,
   latest: Snapshot,
+  minPricedRound: number,
 ): Promise<Snapshot | undefined> {
   const { genesis, options } = verifier.trust;
-  const minPricedRound = verifier.getNewestPricedRound(pair);
   const isPriced = (candidate: Snapshot) => candidate.findHistoricalPrice(pair) !== undefined;
   const from = Math.max(1, genesis.getRoundAt(options.now() - genesis.maxAgeMs));
   let snapshot: Snapshot | undefined;
   if (from <= latest.previousRound) {
     const recentRounds = await readRounds(verifier, source, from, latest.previousRound - from + 1, [pair]);
     if ((recentRounds.at(-1)?.round ?? 0) < latest.previousRound)
-      throw new UnverifiableError(`range from round ${from} ends before round ${latest.previousRound}`);
+      throw new UnavailableError(`range from round ${from} ends before round ${latest.previousRound}`);
     snapshot = recentRounds.findLast(isPriced);
   }
   try {

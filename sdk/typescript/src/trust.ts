@@ -60,6 +60,8 @@ export class TrustState {
   readonly #storedHeaders: Set<TrustedHeader>;
   /** The newest round that was verified while it lay in the future. That time bounds the true sample time of all rounds up to it. */
   #earlyRound: { round: number; verified_at_ms: number } | undefined;
+  /** No round is verified before its sample time, so the network's time is at least this far ahead of the monotonic clock. */
+  #minClockOffsetMs = -Infinity;
   #fork: ForkError | undefined;
 
   constructor(
@@ -94,6 +96,11 @@ export class TrustState {
   get ageMs(): number {
     const { genesis, newestHeader } = this;
     return this.options.now() - (newestHeader.round > 0 ? genesis.getQuoteTimeMs(newestHeader) : genesis.getSampleTimeMs(0));
+  }
+
+  /** How slow the local clock is known to be, up to the tolerated skew. */
+  get clockErrorMs(): number {
+    return Math.min(Math.max(performance.now() + this.#minClockOffsetMs - this.options.now(), 0), this.genesis.maxClockSkewMs);
   }
 
   getCheckpoint(): Checkpoint {
@@ -205,6 +212,7 @@ export class TrustState {
     if (header.round >= this.#newestHeader.round) this.#newestHeader = header;
     setBounded(this.#recentHeaders, header.hash, header, MAX_RECENT_HEADER_COUNT);
     this.#recordArrival(header.round);
+    this.#minClockOffsetMs = Math.max(this.#minClockOffsetMs, this.genesis.getSampleTimeMs(header.round) - performance.now());
   }
 
   /** Takes two valid certificates that contradict each other, and stops the client. */

@@ -1,10 +1,10 @@
 import { sleep } from "./cancellation.js";
 import { StaleError, UnavailableError } from "./errors.js";
-import type { EndpointPool, Failure } from "./failover.js";
+import type { Failure } from "./failover.js";
 import { Notifier } from "./notifier.js";
 import type { Rate } from "./rate.js";
 import type { Price, Snapshot } from "./snapshot.js";
-import { Subscription } from "./subscription.js";
+import { Subscription, type SubscriptionContext } from "./subscription.js";
 import type { Verifier } from "./verifier.js";
 import type { ViewSet } from "./view-set.js";
 
@@ -24,15 +24,15 @@ export class LocalView {
   readonly #updates = new Notifier();
   readonly #subscription: Subscription;
 
-  constructor(verifier: Verifier, pool: EndpointPool, views: ViewSet, pairs: string[] | undefined, requestTimeoutMs: number) {
-    this.#verifier = verifier;
+  constructor(context: SubscriptionContext, views: ViewSet, pairs: string[] | undefined, requestTimeoutMs: number) {
+    this.#verifier = context.verifier;
     this.#requestTimeoutMs = requestTimeoutMs;
     const onFailure = (failure: Failure) => {
       this.#lastFailure = failure;
       // A view that is opened during a halt reports the halt, not a lack of endpoints.
       if (failure.error instanceof StaleError) views.storeSnapshot(failure.error.snapshot);
     };
-    this.#subscription = new Subscription(verifier, pool, { pairs, skipsBacklog: true, onFailure });
+    this.#subscription = new Subscription(context, { pairs, skipsBacklog: true, onFailure });
     void this.#followRounds(views, pairs);
   }
 

@@ -25,8 +25,12 @@ test("a list of certified headers that are no handovers does not block the event
     now: () => genesis.getSampleTimeMs(HEADER_COUNT),
   });
   let [lastTickMs, maxBlockedMs] = [performance.now(), 0];
+  let lastUsage = process.cpuUsage();
   const timer = setInterval(() => {
-    maxBlockedMs = Math.max(maxBlockedMs, performance.now() - lastTickMs);
+    // Time in which the process was not scheduled is not the client's.
+    const { user, system } = process.cpuUsage(lastUsage);
+    maxBlockedMs = Math.max(maxBlockedMs, Math.min(performance.now() - lastTickMs, (user + system) / 1000));
+    lastUsage = process.cpuUsage();
     lastTickMs = performance.now();
   }, 10);
   context.after(() => {
@@ -47,25 +51,21 @@ test("a list of certified headers that are no handovers does not block the event
 });
 
 test("an average leaves an endpoint that sends one round per page", async (context) => {
-  const requestTimeoutMs = 500;
   const numbers = Array.from({ length: 31 }, (_, index): [number] => [index + 1]);
   const rounds = extendChain(genesis.header, firstCommittee, numbers);
   const honest = await startMockNode(context, rounds);
+  let pageCount = 0;
   const dishonest = await startMockNode(context, rounds, {
-    intercept: (url, response) => {
-      if (!url.searchParams.has("to_ms")) return false;
-      url.searchParams.set("limit", "1");
-      void sleep(0.7 * requestTimeoutMs)
-        .then(async () => response.end(await (await fetch(honest + url.pathname + url.search)).text()))
-        .catch(() => response.destroy()); // The last request can outlive the honest node.
-      return true;
+    intercept: ({ searchParams }) => {
+      if (!searchParams.has("to_ms")) return false;
+      pageCount++;
+      searchParams.set("limit", "1");
+      return false;
     },
   });
-  const { client } = createClient([dishonest, honest], { requestTimeoutMs, now: () => genesis.getSampleTimeMs(31) });
-  const startMs = performance.now();
+  const { client } = createClient([dishonest, honest], { now: () => genesis.getSampleTimeMs(31) });
   await client.getRecentAverage("OLD-USD", 30 * genesis.periodMs);
-  const durationMs = Math.round(performance.now() - startMs);
-  assert.ok(durationMs < 4 * requestTimeoutMs, `an average over 30 rounds took ${durationMs} ms`);
+  assert.equal(pageCount, 1, "each page can cost a request timeout");
 });
 
 test("long-retired keys cannot answer for a current time", async (context) => {

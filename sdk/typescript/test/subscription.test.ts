@@ -2,10 +2,13 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { Genesis } from "../src/genesis.js";
 import type { OracleClient, SubscribeOptions } from "../src/index.js";
 import type { Round } from "../src/schema.js";
 import {
+  createCommittee,
   extendChain,
+  firstCommittee,
   forgePrices,
   genesis,
   genesisText,
@@ -15,6 +18,8 @@ import {
   round3,
   round6,
   round8,
+  signRound,
+  secondCommittee,
   validChain,
 } from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
@@ -88,16 +93,19 @@ test("subscription to the latest round rejects a stale or replayed start", async
   assert.match(getItem(second.errors, 0).message, /replayed round 1/);
 });
 
-test("subscription returns to the preferred endpoint once that works again", async (context) => {
+test("subscription returns to the preferred endpoint once that works again", { timeout: 60_000 }, async (context) => {
   const rounds = [round8, ...extendChain(round8, thirdCommittee, [[9], [10]])];
   const streams: string[] = [];
+  let lastReadName = "";
   const startNode = (name: string, isDown: () => boolean) =>
     startMockNode(context, rounds, {
-      intercept: (_, response) => isDown() && sendError(response, 503, "overloaded"),
-      sendEvents: async (events, response) => {
+      intercept: ({ pathname }, response) => {
+        if (pathname === "/v1/rounds/latest") lastReadName = name;
+        return isDown() && sendError(response, 503, "overloaded");
+      },
+      sendEvents: (events, response) => {
         streams.push(name);
-        response.write(events[0]);
-        for (const event of events.slice(1)) response.write(await setTimeout(400, event));
+        response.write(events.join(""));
       },
     });
   const endpoints = [await startNode("preferred", () => streams.length === 0), await startNode("other", () => false)];
@@ -107,7 +115,8 @@ test("subscription returns to the preferred endpoint once that works again", asy
   for await (const { round } of client.subscribe({ from: 8 })) {
     deliveredRounds.push(round);
     if (round === 10) break;
-    await setTimeout(100); // Outlasts the first backoff.
+    // A read goes to the preferred endpoint once that has passed its probe.
+    while (lastReadName !== "preferred") await client.getLatestRound({ signal: context.signal });
   }
   assert.deepEqual(deliveredRounds, [8, 9, 10]);
   assert.deepEqual(streams, ["other", "preferred"]);
@@ -168,4 +177,108 @@ test("a view resumes on a gateway that restarted from a later checkpoint", async
     snapshot = await view.waitForRound(3).catch(() => undefined);
   }
   assert.equal(snapshot.round, 8);
+});
+
+test("a view retries after a malformed first answer", async (context) => {
+  let streamCount = 0;
+  const url = await startMockNode(context, validChain, {
+    sendEvents: (events, response) =>
+      streamCount++ === 0 ? response.end("<html>Maintenance</html>\n") : response.write(events.join("")),
+  });
+  const view = createClient([url], { requestTimeoutMs: 60_000 }).client.openView();
+  context.after(() => {
+    view.close();
+  });
+  assert.equal((await view.waitForRound()).round, 8);
+});
+
+test("a subscription omits a delisted pair that its endpoint refuses, until it is listed again", async (context) => {
+  const relisting = createCommittee(31, ["NIL-USD", "OLD-USD"], secondCommittee.hash);
+  const handover = signRound(round3, 6, secondCommittee, { next: relisting });
+  const rounds = [round1, round2];
+  const url = await startMockNode(context, rounds, {
+    committees: [secondCommittee, relisting],
+    intercept: ({ pathname, search }, response) =>
+      pathname === "/v1/stream" && search.includes("OLD-USD") && rounds.length === 4 && sendError(response, 404, "unknown_pair"),
+    sendEvents: (events, response) => response.end(events.join("")),
+  });
+  const results: [number, string | undefined][] = [];
+  const options = { from: 2, pairs: ["NIL-USD", "OLD-USD"], signal: AbortSignal.timeout(60_000) };
+  for await (const snapshot of createClient([url]).client.subscribe(options)) {
+    results.push([snapshot.round, snapshot.findHistoricalPrice("OLD-USD")?.value]);
+    if (snapshot.round === 2) rounds.push(round3, handover);
+    if (snapshot.round === 6) rounds.push(signRound(handover, 7, relisting));
+    if (snapshot.round === 7) break;
+  }
+  assert.deepEqual(results, [
+    [2, "2"],
+    [3, undefined],
+    [6, undefined],
+    [7, "7"],
+  ]);
+});
+
+test("a subscription that replays history keeps its root of trust current", { timeout: 60_000 }, async (context) => {
+  let nowMs = genesis.getSampleTimeMs(8);
+  const checkpoint = await createCheckpoint(context, [round1, round2, round3]);
+  const { client } = createClient([await startMockNode(context, validChain)], {
+    checkpoint,
+    maxCheckpointAgeMs: 600,
+    now: () => nowMs,
+  });
+  const subscription = client.subscribe({ from: 1, signal: context.signal });
+  await subscription.next();
+  while (!client.exportCheckpoint().includes('"round":8')) await setTimeout(5, undefined, { signal: context.signal });
+  nowMs += 200;
+  assert.equal((await collectUntil(subscription, ({ round }) => round === 8)).length, 5);
+});
+
+// On the client's clock, round 2 is due in 10 minutes. Only a poll of the second endpoint shows it before the test's timeout.
+for (const usesView of [true, false]) {
+  test(
+    `a slow clock does not keep a ${usesView ? "view" : "subscription"} on a stopped endpoint`,
+    { timeout: 60_000 },
+    async (context) => {
+      const text = genesisText.replace('"max_clock_skew_ms":50', '"max_clock_skew_ms":700000');
+      const { header, networkId } = new Genesis(text);
+      const overrides = { header: { network_id: networkId } };
+      const rounds = extendChain(header, firstCommittee, [
+        [1, overrides],
+        [2, overrides],
+      ]);
+      const endpoints = [await startMockNode(context, rounds.slice(0, 1)), await startMockNode(context, rounds)];
+      const { client } = createClient(endpoints, { genesis: text, now: () => genesis.getSampleTimeMs(2) - 600_000 });
+      if (usesView) {
+        const view = client.openView();
+        context.after(() => {
+          view.close();
+        });
+        assert.equal((await view.waitForRound(1, { signal: context.signal })).round, 2);
+      } else {
+        const snapshots = await collectUntil(client.subscribe({ from: 1, signal: context.signal }), ({ round }) => round === 2);
+        assert.equal(snapshots.length, 2);
+      }
+    },
+  );
+}
+
+test("a subscription leaves an endpoint that keeps it behind with fresh rounds", { timeout: 60_000 }, async (context) => {
+  const rounds = extendChain(
+    genesis.header,
+    firstCommittee,
+    Array.from({ length: 40 }, (_, index): [number] => [index + 1]),
+  );
+  const slow = await startMockNode(context, rounds, {
+    sendEvents: async (events, response) => {
+      for (const event of events) if (!response.closed) response.write(await setTimeout(500, event));
+    },
+  });
+  let streamCount = 0;
+  const current = await startMockNode(context, rounds, {
+    sendEvents: (events, response) => [streamCount++, response.write(events.join(""))],
+  });
+  const { client } = createClient([slow, current], { now: () => genesis.getSampleTimeMs(1), requestTimeoutMs: 3000 });
+  await client.getRound(40);
+  assert.equal((await collectUntil(client.subscribe({ from: 1 }), ({ round }) => round === 40)).length, 40);
+  assert.ok(streamCount > 0, "the subscription has stayed on the slow endpoint");
 });
