@@ -82,7 +82,18 @@ func newLightNewMemberAttack() (*sim.Config, *script) {
 func TestLightNewMemberCountsInItsFirstRoundBesideProbes(t *testing.T) {
 	skipUnlessLong(t)
 	t.Parallel()
+	requireLightNewMemberCounted(t, 4000)
+}
+
+func TestLightNewMemberCountsInItsFirstRoundAt8000Pairs(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	requireLightNewMemberCounted(t, 8000)
+}
+
+func requireLightNewMemberCounted(t *testing.T, pairCount int) {
 	config, _ := newLightNewMemberAttack()
+	config.Committees[0].PairCount, config.Committees[1].PairCount = pairCount, pairCount
 	result := runAttack(t, config)
 	handover := result.FindRound(3)
 	first := result.FindRound(4)

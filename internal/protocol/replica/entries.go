@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -23,7 +24,8 @@ func (r *Replica) advancePacer() {
 		r.output.Events = append(r.output.Events, Event{Kind: EventPulse, Height: h.number, Round: pulse})
 	}
 	if h.pool.IsSeal() && !h.signing.HasCommitted() {
-		h.round = max(pulse, r.tip.Header.Round+1)
+		// Beside commits of more than W/3, the honest members can form no quorum for a later pulse.
+		h.round = max(cmp.Or(h.collector.GetCommitRound(), pulse), r.tip.Header.Round+1)
 	}
 }
 
@@ -64,6 +66,10 @@ func (r *Replica) sampleAndCommit() {
 		return
 	}
 	sampleAt := r.pacer.GetSampleTime(r.wall)
+	// The others may have committed for a skipped round. A member that has fetched the parent learns that from its state request.
+	if r.decided[0] == nil && h.round > r.tip.Header.Round+1 {
+		sampleAt = max(sampleAt, h.enteredAt+r.members.Timing.Unit)
+	}
 	r.clock.ScheduleAt(sampleAt)
 	if !r.clock.HasReached(sampleAt) {
 		return

@@ -35,6 +35,10 @@ type Pacer struct {
 	resumeEndAt               time.Duration
 	// expiredPulse preceded the publication of a parent, and was below its resumeRound.
 	expiredPulse uint64
+	// collectingSince is pulseAt as of the own commit.
+	collectingSince time.Duration
+	// isPulseSuperseded means that the own clock and tick are in a later round, and that no round has commits of more than W/3.
+	isPulseSuperseded bool
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
@@ -91,21 +95,26 @@ func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	}
 	echoRound = min(echoRound, p.ownTick)
 
-	pulse := max(quorumRound, progress.CommitRound)
-	isNew := pulse > max(p.pulse, progress.ParentRound)
-	isStale := pulse != progress.CommitRound && p.isStale(pulse, echoRound, wall)
-	if isNew && !isStale {
+	pulse := progress.CommitRound
+	if quorumRound > pulse && !p.isStale(quorumRound, echoRound, wall) {
+		pulse = quorumRound
+	}
+	if pulse > max(p.pulse, progress.ParentRound) {
 		p.recordEcho(pulse)
 		p.recordPulse(pulse, wall)
 	} else {
 		p.recordEcho(echoRound)
 	}
+	if !progress.HasCommitted {
+		p.collectingSince = p.pulseAt
+	}
+	p.isPulseSuperseded = p.pulse < min(p.ownTick, p.getRoundAt(wall)) && progress.CommitRound == 0
 }
 
 // HasPulsed reports whether there is a round to commit for. A pulse expires if this member could not commit for a whole
 // period, usually because the parent had stalled. Its round is past its deadline, and would delay the current one.
 func (p *Pacer) HasPulsed(progress Progress) bool {
-	isInUse := progress.HasCommitted || progress.CommitRound == p.pulse
+	isInUse := progress.HasCommitted || progress.CommitRound != 0
 	isExpired := p.pulse == p.expiredPulse || p.members.Clock.HasReached(p.pulseAt+p.genesis.Period())
 	return p.pulse > progress.ParentRound && (isInUse || !isExpired)
 }
@@ -146,8 +155,9 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 	clock := p.members.Clock
 	timing := p.members.Timing
 
-	// Members that missed the pulse move on to later rounds, and a stalled seal needs their commits.
-	stalledAt := p.pulseAt + p.genesis.Period() + stalledUnitCount*timing.Unit
+	// Members that missed the pulse move on to later rounds, and a stalled seal needs their commits. A later
+	// pulse does not restart this wait, because it may expire at the member whose commit is needed.
+	stalledAt := p.collectingSince + p.genesis.Period() + stalledUnitCount*timing.Unit
 	isCollectingCommits := p.HasPulsed(progress) && !clock.HasReached(stalledAt)
 	if progress.IsSealed || isCollectingCommits {
 		return 0
@@ -254,6 +264,10 @@ func (p *Pacer) GetSampleTime(wall time.Time) time.Duration {
 	sampleAt := p.echoAt + p.members.Timing.Lead
 	if !p.usesWholeLead {
 		sampleAt = min(sampleAt, p.toMonotonic(p.echoRound, wall))
+	}
+	// After an outage, faulty ticks can complete the old pulse here and the later one elsewhere. A member commits once per height.
+	if p.isPulseSuperseded {
+		sampleAt = max(sampleAt, p.pulseAt+p.members.Timing.LateRound)
 	}
 	return max(sampleAt, p.pulseAt)
 }

@@ -83,7 +83,7 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		Unit:           unit,
 		Lead:           min(max(baseLead, leadPerMember*members), period/3),
 		CatchUp:        min(12*unit, period/8),
-		MaxCatchUp:     period / 4,
+		MaxCatchUp:     period / 2,
 		LateRound:      min(8*unit, period/2),
 		Grace:          unit,
 		MaxGrace:       max(unit, longestRoundTrip+margin),

@@ -14,5 +14,6 @@ func TestCatchUpTimeGrowsOnlyForLargeRounds(t *testing.T) {
 	require.Equal(t, 12*timing.Unit, timing.GetCatchUpTime(memberCount, 400))
 	require.InDelta(t, 6.5, timing.GetCatchUpTime(memberCount, 4000).Seconds(), 0.1)
 	require.InDelta(t, 6.6, NewTiming(period, 0, 300).GetCatchUpTime(300, 400).Seconds(), 0.1)
-	require.Equal(t, period/4, timing.GetCatchUpTime(memberCount, 8000))
+	require.InDelta(t, 10.4, timing.GetCatchUpTime(memberCount, 8000).Seconds(), 0.1)
+	require.Equal(t, period/2, timing.GetCatchUpTime(memberCount, 16000))
 }

@@ -1,0 +1,85 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// runReturnOfANeededMember has node 3 of 4 miss round 2, and return at returnAt. Node 2 crashes between its tick
+// and its commit for round 3. It requires a round within 5 s of the return, and round 5 on time.
+func runReturnOfANeededMember(t *testing.T, returnAt time.Duration, faults ...sim.Fault) *sim.Result {
+	const downAt = 3 * period / 2
+	config := sim.NewConfig(4)
+	config.Rounds, config.Liveness, config.GetDelay = 7, sim.LivenessNone, sim.NewUniformDelay(30*time.Millisecond)
+	config.Faults = append([]sim.Fault{
+		{At: downAt, Duration: returnAt - downAt, Nodes: []int{3}, Effect: sim.Crash{}},
+		{At: 3*period - 150*time.Millisecond, Nodes: []int{2}, Effect: sim.Crash{}},
+	}, faults...)
+	result := runAttack(t, &config)
+
+	require.Less(t, result.Rounds[2].StoredAt[0]-returnAt, 5*time.Second)
+	require.NotNil(t, result.FindRound(5), "round 5 is skipped")
+	require.False(t, result.FindRound(5).HasNoPrice())
+	require.Less(t, getPriceAge(result.FindRound(5)), 5*time.Second)
+	return result
+}
+
+func TestReturningMemberJoinsTheCommitsOfAStalledRound(t *testing.T) {
+	for lead := 500 * time.Millisecond; lead < period; lead = lead * 3 / 2 {
+		t.Run(fmt.Sprint(lead), func(t *testing.T) {
+			require.False(t, runReturnOfANeededMember(t, 5*period-lead).Rounds[2].HasNoPrice())
+		})
+	}
+}
+
+// Node 1 is down from its tick for round 3 until round 4, so only node 0 has committed when node 3 completes the pulse of round 4.
+func TestPulseAfterTheOwnCommitDoesNotStopTheTicks(t *testing.T) {
+	for lead := 500 * time.Millisecond; lead < period/2; lead = lead * 3 / 2 {
+		t.Run(fmt.Sprint(lead), func(t *testing.T) {
+			crash := sim.Fault{At: 3*period - 150*time.Millisecond, Duration: 4 * period / 3, Nodes: []int{1}, Effect: sim.Crash{}}
+			runReturnOfANeededMember(t, 5*period-lead, crash)
+		})
+	}
+}
+
+// checkPricesAfterOutage has 4 of 10 members out for 5 periods, from seed/20 of a period after round 3.
+// Clocks are exact. The 3 faulty members send only random ticks, so the quorum needs every honest one.
+func checkPricesAfterOutage(t *testing.T, effect sim.Effect, seed uint64) error {
+	config := newShortPeriodAttack(period, seed)
+	config.Rounds = 14
+	clear(config.ClockOffsets)
+	outageAt := 3*period + time.Duration(seed)*period/20
+	config.Faults = []sim.Fault{{At: outageAt, Duration: 5 * period, Nodes: sim.ListNodes(0, 4), Effect: effect}}
+	for _, published := range runAttack(t, config).Rounds {
+		if published.HasNoPrice() {
+			return fmt.Errorf("%T, seed %d: round %d has no price", effect, seed, published.Round.Header.Round)
+		}
+	}
+	return nil
+}
+
+// These outages start between two rounds, and nobody commits during them.
+func TestFaultyTicksCannotSplitTheCommitsAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed < 20; seed++ {
+		require.NoError(t, checkPricesAfterOutage(t, sim.Crash{}, seed))
+		require.NoError(t, checkPricesAfterOutage(t, sim.Pause{}, seed))
+	}
+}
+
+// Honest members of at most W/3 commit before the outage ends, and cannot commit again for the round that the others choose.
+func TestCommitsOfAMinorityDuringAnOutageCostNoPrices(t *testing.T) {
+	t.Parallel()
+	violation := checkPricesAfterOutage(t, sim.Pause{}, 0)
+	for seed := range uint64(20) {
+		violation = errors.Join(violation, checkPricesAfterOutage(t, sim.Partition{}, seed))
+	}
+	knownbug.ExpectFailure(t, "KP4", violation)
+}
