@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pico-markets/oracle/internal/protocol/replica"
@@ -18,7 +20,8 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 		samples <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), valueType, value)
 	}
 	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value, nil) }
-	status, stats, connectivity := c.status.get(), c.network.GetStats(), c.measureConnectivity()
+	status, stats := c.status.get(), c.network.GetStats()
+	connectivity := measureConnectivity(status.Committee, c.self, c.network.GetPeers())
 	totalWeight := status.Committee.TotalWeight()
 	for _, state := range []replica.State{replica.StateSyncing, replica.StateActive, replica.StateObserver, replica.StateRetired} {
 		emit(prometheus.GaugeValue, "oracle_state", "1 for the node's current state.", convertFlag(state == status.State),
@@ -39,8 +42,8 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 		convertFlag(connectivity.duplicateAddress != "" || c.status.isDuplicate()))
 	emitGauge("oracle_total_weight", "Weight of the committee.", float64(totalWeight))
 	emitGauge("oracle_quorum_margin_ratio",
-		"Share of the total weight that can disconnect before the quorum is lost; negative without a quorum.",
-		(float64(connectivity.connectedWeight)-float64(status.Committee.QuorumWeight()))/float64(totalWeight))
+		"Share of the total weight that can stop voting before the quorum is lost; negative without a quorum.",
+		(float64(sumVotingWeight(&status.Status, &connectivity))-float64(status.Committee.QuorumWeight()))/float64(totalWeight))
 	emitGauge("oracle_clock_offset_seconds", "The local wall clock minus the weighted median of the members' clocks.",
 		status.ClockOffset.Seconds())
 	emitGauge("oracle_quorum_round_trip_seconds", "The unit of all timeouts: the round trip within which a quorum answers.",
@@ -59,6 +62,16 @@ func (c *stateCollector) Collect(samples chan<- prometheus.Metric) {
 		emit(prometheus.CounterValue, "oracle_p2p_connection_failures_total", "Peer connections refused or closed, by reason.",
 			float64(count), prometheus.Labels{"reason": reason})
 	}
+}
+
+func sumVotingWeight(status *replica.Status, connectivity *connectivity) uint64 {
+	weight := connectivity.connectedWeight
+	for index := range status.NonVoting.All() {
+		if member := &status.Committee.Members[index]; !slices.Contains(connectivity.missingMembers, member) {
+			weight -= member.Weight
+		}
+	}
+	return weight
 }
 
 func convertFlag(isSet bool) float64 {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -47,7 +48,7 @@ type statusTracker struct {
 	// waitLogAt is when to log Status.WaitReason. It is zero while the member votes.
 	waitLogAt    time.Time
 	loggedHeight uint64
-	// progressedAt is the start, or when the replica last entered a height.
+	// progressedAt is the start, or when the replica last entered a height or changed IsBehind.
 	progressedAt time.Time
 	// requests each receive the next snapshot, and have a buffer for it.
 	requests []chan<- replica.Status
@@ -87,8 +88,11 @@ func (t *statusTracker) setIsolationReason(reason string) {
 func (t *statusTracker) addIsolationReason(waitReason string) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return strings.Trim(waitReason+"; "+t.isolationReason, "; ")
+	return joinReasons(waitReason, t.isolationReason)
 }
+
+// joinReasons accepts empty reasons.
+func joinReasons(first, second string) string { return strings.Trim(first+"; "+second, "; ") }
 
 func (t *statusTracker) setDuplicateReason(reason string) {
 	t.mutex.Lock()
@@ -126,13 +130,17 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 	}
 	t.refreshedAt = time.Now()
 	next := snapshot{Status: machine.Status()}
-	if next.Height != previous.Height {
+	if next.Height != previous.Height || next.IsBehind != previous.IsBehind {
 		t.progressedAt = t.refreshedAt
 	}
 	isStalled := t.refreshedAt.Sub(t.progressedAt) >= catchUpTimeout
 	next.canServeLatest = previous.canServeLatest || next.IsRecovered || isStalled ||
 		!next.IsFetching && t.refreshedAt.Sub(t.startedAt) >= recoveryTimeout
 	next.WaitReason = t.explainEmptyStore(next.WaitReason)
+	if latest := t.store.LatestHeader(); isStalled && next.IsBehind && latest.Height > 0 {
+		next.WaitReason = joinReasons(next.WaitReason, fmt.Sprintf("the members are ahead, and none has supplied the round after %d: "+
+			"if they all started at later checkpoints, move the data directory away and start from one too", latest.Round))
+	}
 	t.mutex.Lock()
 	t.current = next
 	t.mutex.Unlock()

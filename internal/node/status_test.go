@@ -51,3 +51,23 @@ func newStalledTracker(t *testing.T, status replica.Status) (*statusTracker, *sc
 	tracker.progressedAt = tracker.startedAt
 	return tracker, &scriptedMachine{status: status}
 }
+
+func TestStalledCatchUpNamesTheMissingRound(t *testing.T) {
+	t.Parallel()
+	tracker, machine := newStalledTracker(t, replica.Status{IsBehind: true})
+	tracker.refresh(machine)
+	require.Contains(t, tracker.getAPIStatus().WaitReason, "none has supplied the round after 1")
+}
+
+func TestQuorumMarginOmitsConnectedMembersThatDoNotVote(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.waitForMetric("oracle_quorum_margin_ratio -0.25")
+	// Member 1 is connected, and member 2 is not.
+	f.machine.update(func() {
+		f.machine.status.NonVoting = chain.NewBitmap(4)
+		f.machine.status.NonVoting.Set(1)
+		f.machine.status.NonVoting.Set(2)
+	})
+	f.waitForMetric("oracle_quorum_margin_ratio -0.5")
+}

@@ -58,12 +58,6 @@ func (n *Network) GetPeers() map[chain.MemberKey]PeerStatus {
 	return peers
 }
 
-// IsAnswering is PeerStatus.IsAnswering for any peer, also outside the mesh.
-func (n *Network) IsAnswering(peer chain.MemberKey) bool {
-	c := n.getConnection(peer)
-	return c != nil && !c.isUnresponsive(getMonotonicTime())
-}
-
 // updatePeerRecord keeps nothing about outsiders.
 func (n *Network) updatePeerRecord(peer chain.MemberKey, update func(*peerRecord)) {
 	n.mutex.Lock()

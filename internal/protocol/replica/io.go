@@ -174,4 +174,8 @@ type Status struct {
 	// RoundTrip bounds a round trip between timely members, with processing. Timeouts scale with it.
 	RoundTrip time.Duration
 	Approvals ApprovalStatus
+	// NonVoting holds the members, this one included, that run but do not vote.
+	NonVoting chain.Bitmap
+	// IsBehind is true while an honest member is more than a round ahead.
+	IsBehind bool
 }

@@ -176,3 +176,12 @@ func TestStatusWithOversizedSubscriptionsIsDropped(t *testing.T) {
 		require.Equal(t, isDropExpected, isDropped, "%d bytes", size)
 	}
 }
+
+func TestSilentAndPassiveMembersAreNonVoting(t *testing.T) {
+	network := newLockstepNetwork(t, [lockstepMemberCount][]*wire.Record{})
+	network.isDropped = func(from int, _ *wire.Message) bool { return from == 3 }
+	network.runUntilHeight(t, 3)
+	passive := &wire.Message{Height: 3, Body: &wire.Message_Status{Status: &wire.Status{IsPassive: true}}}
+	network.replicas[0].Receive(network.now, network.keys[1], passive)
+	require.Equal(t, []int{1, 3}, slices.Collect(network.replicas[0].Status().NonVoting.All()))
+}

@@ -60,6 +60,8 @@ func (r *Replica) Status() Status {
 		ClockOffset: r.measureClockOffset(),
 		RoundTrip:   r.members.Timing.Unit,
 		Approvals:   r.getApprovalStatus(),
+		NonVoting:   r.findNonVoting(),
+		IsBehind:    r.isBehind(),
 	}
 }
 
