@@ -1,4 +1,4 @@
-# CO4, HI3, OP3: validators approve a committee of hung members while they report the approval as withheld
+# CO4, HI3, OP3, OP29: validators approve a committee of hung members while they report the approval as withheld
 
 - **State:** fixed
 - **Found by:** three independent testers (models)
