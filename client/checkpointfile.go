@@ -101,6 +101,10 @@ func (f checkpointFile) acquireLock(ctx context.Context) (*flock.Flock, error) {
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
 	lock := flock.New(f.path + ".lock")
+	// A free lock needs no time, so ctx may have ended.
+	if isLocked, _ := lock.TryLock(); isLocked {
+		return lock, nil
+	}
 	if _, err := lock.TryLockContext(ctx, lockRetryInterval); err != nil {
 		return nil, fmt.Errorf("lock checkpoint file %s: %w", f.path, err)
 	}

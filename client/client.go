@@ -148,14 +148,18 @@ func newHTTPClient(timeout time.Duration, maxConnections int) *http.Client {
 }
 
 // Close writes the checkpoint file and closes idle connections. Subscriptions and views are closed separately.
-func (c *Client) Close() error {
+func (c *Client) Close() error { return c.CloseContext(context.Background()) }
+
+// CloseContext is Close, but waits for another process's lock of the checkpoint file only until ctx ends.
+// It completes a write that has begun.
+func (c *Client) CloseContext(ctx context.Context) error {
 	c.tasks.stop()
 	if c.options.HTTPClient == nil {
 		for _, e := range c.pool.endpoints {
 			e.readClient.CloseIdleConnections()
 		}
 	}
-	return c.saver.save(context.Background())
+	return c.saver.save(ctx)
 }
 
 // Checkpoint returns what the client has verified so far.

@@ -45,19 +45,19 @@ func newAverageCommand() *cobra.Command {
 				from.Time = to.Add(-window)
 			}
 			var average *chain.Average
-			var latest *client.Snapshot
 			err := reader.runWithClient(func(oracle *client.Client) (err error) {
 				if !hasFrom && !hasTo {
-					if latest, err = readLatestRoundOfAnyAge(command.Context(), oracle); err != nil {
+					latest, err := readLatestRoundOfAnyAge(command.Context(), oracle)
+					if err != nil {
 						return err
 					}
+					reader.checkAge = latest.CheckAge
 					to.Time = time.UnixMilli(latest.Header.TimestampMs)
 					from.Time = to.Add(-window)
 				}
 				average, err = oracle.GetAverage(command.Context(), args[0], from.Time, to.Time)
 				return err
 			})
-			err = recheckAge(latest, err)
 			if incomplete, ok := errors.AsType[*client.GapError](err); ok {
 				average = incomplete.Average
 			}

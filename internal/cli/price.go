@@ -59,11 +59,11 @@ func newPriceCommand() *cobra.Command {
 				default:
 					price, err = oracle.GetPrice(ctx, args[0])
 				}
+				if err == nil && !hasRound && !command.Flags().Changed("at") {
+					reader.checkAge = func() error { return checkPriceAge(reader.options.Genesis, price) }
+				}
 				return err
 			})
-			if err == nil && !hasRound && !command.Flags().Changed("at") {
-				err = checkPriceAge(reader.options.Genesis, price)
-			}
 			output := newPriceOutput(price, err, hasRound)
 			if isJSON {
 				return printJSON(command.OutOrStdout(), output, err)

@@ -34,7 +34,7 @@ func newRateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var snapshot, latest *client.Snapshot
+			var snapshot *client.Snapshot
 			err = reader.runWithClient(func(oracle *client.Client) (err error) {
 				switch ctx := command.Context(); {
 				case command.Flags().Changed("round"):
@@ -43,11 +43,12 @@ func newRateCommand() *cobra.Command {
 					snapshot, err = oracle.GetRoundAtTime(ctx, at.Time)
 				default:
 					snapshot, err = oracle.GetLatestRound(ctx)
-					latest = snapshot
+					if err == nil {
+						reader.checkAge = snapshot.CheckAge
+					}
 				}
 				return err
 			})
-			err = recheckAge(latest, err)
 			stale, isStale := errors.AsType[*client.StaleError](err)
 			if isStale {
 				snapshot = stale.Snapshot

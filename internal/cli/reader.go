@@ -15,9 +15,6 @@ import (
 	"github.com/pico-markets/oracle/client"
 )
 
-// checkpointWriteTimeout bounds the delay of a command's output by its last checkpoint write.
-const checkpointWriteTimeout = time.Second
-
 // readerFlags are shared by the commands that read from nodes through the SDK.
 type readerFlags struct {
 	options         client.Options
@@ -25,6 +22,10 @@ type readerFlags struct {
 	hasNoCheckpoint bool
 	// needsCheckpointWrite makes a failed write an error. Otherwise a full disk must not fail a verified read.
 	needsCheckpointWrite bool
+	// pendingClose is set while a slow checkpoint write continues after runWithClient.
+	pendingClose <-chan error
+	// checkAge is set by a command that has read a fresh latest value, and fails once that is stale.
+	checkAge func() error
 }
 
 // newReaderCommands returns the commands that read from nodes.
@@ -36,6 +37,8 @@ func newReaderCommands() []*cobra.Command {
 func (f *readerFlags) register(command *cobra.Command) {
 	f.options.OnCheckpointError = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "oracle: warning:", err) }
 	command.PreRun = makeOutputInterruptible
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error { return f.finishClose(run(command, args)) }
 	flags := command.Flags()
 	flags.StringSliceVar(&f.options.Endpoints, "url", nil, "API URL of a validator or gateway; repeat it for failover")
 	flags.StringVar(&f.genesisFile, "genesis", "", "the network's genesis file")
@@ -80,37 +83,7 @@ func (f *readerFlags) runWithClient(run func(*client.Client) error) (err error) 
 		return err
 	}
 	err = run(oracle)
-
-	closeErr := f.closeClient(oracle)
-	if closeErr == nil || f.needsCheckpointWrite || errors.Is(closeErr, client.ErrFork) {
-		return errors.Join(err, closeErr)
-	}
-	f.options.OnCheckpointError(closeErr)
-	return err
-}
-
-// closeClient abandons a slow checkpoint write, unless the command exists for that write. The file is replaced atomically.
-func (f *readerFlags) closeClient(oracle *client.Client) error {
-	if f.needsCheckpointWrite {
-		return oracle.Close()
-	}
-	result := make(chan error, 1)
-	go func() { result <- oracle.Close() }()
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(checkpointWriteTimeout):
-		return fmt.Errorf("checkpoint file %s was not written within %s: the disk is slow, or another process holds its lock",
-			f.options.CheckpointFile, checkpointWriteTimeout)
-	}
-}
-
-// recheckAge takes the result of a read from the round latest, which may have become stale during runWithClient.
-func recheckAge(latest *client.Snapshot, readErr error) error {
-	if latest == nil || errors.Is(readErr, client.ErrFork) {
-		return readErr
-	}
-	return errors.Join(latest.CheckAge(), readErr)
+	return f.recheckAge(errors.Join(err, f.closeClient(oracle)))
 }
 
 // readError is the "error" field of the JSON output of a failed read.

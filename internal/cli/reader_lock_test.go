@@ -1,12 +1,13 @@
 package cli_test
 
 import (
+	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/client"
@@ -35,12 +36,18 @@ func TestCommandsCheckTheAgeAfterABoundedCheckpointWrite(t *testing.T) {
 			f, start := &readerFixture{t, network.StartNode(t, apitest.NodeOptions{}), network.WriteGenesis(t), network}, time.Now()
 			f.requireOutput(commandLine+" --checkpoint "+path, client.ErrStale, "STALE")
 			require.Less(t, time.Since(start), 10*time.Second, "the command has waited for the timeout of the lock")
-
-			// The abandoned write continues in this process, and must end before its directory is removed.
-			require.NoError(t, lock.Close())
-			require.EventuallyWithT(t, func(collect *assert.CollectT) {
-				assert.FileExists(collect, path+".reserve")
-			}, time.Minute, time.Millisecond)
 		})
 	}
+}
+
+func TestCommandCompletesASlowCheckpointWriteAfterItsOutput(t *testing.T) {
+	f, path := newReaderFixture(t, time.Now()), filepath.Join(t.TempDir(), "checkpoint.json")
+	// The write reads this file first, and blocks until the pipe has a writer.
+	require.NoError(t, syscall.Mkfifo(path+".pending", 0o600))
+	err := f.runWithOutput(t.Context(), "price BTC-USD --checkpoint "+path, func(data []byte) (int, error) {
+		time.AfterFunc(100*time.Millisecond, func() { _ = os.WriteFile(path+".pending", []byte(`{"format_version":1}`), 0o600) })
+		return len(data), nil
+	})
+	require.NoError(t, err)
+	require.FileExists(t, path)
 }
