@@ -221,3 +221,17 @@ func TestSubscribeAfterAParentOfAnotherBranchRaisesAFork(t *testing.T) {
 		})
 	}
 }
+
+func TestPostponedBranchCheckOfATypeScriptCheckpointIsRepeated(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		branch := newBranch(4, 5, 6, 7, 8)
+		options := newOptionsWithCheckpoint(t, branch)
+		var exported map[string]any
+		require.NoError(t, jsonfile.Read(options.CheckpointFile, &exported))
+		exported["pending"] = map[string]any{"headers": []chain.CertifiedHeader{chain.NewCertifiedHeader(newNetwork(5).Rounds[5])}}
+		require.NoError(t, jsonfile.Write(options.CheckpointFile, exported, 0o600))
+		_, err := newMemoryClient(t, branch, options, newMemoryHost(branch)).GetLatestRound(t.Context())
+		require.EqualValues(t, 5, requireFork(t, branch, err).Trusted.Round)
+	})
+}

@@ -1,0 +1,13 @@
+# KP11: Leaked keys of a recently retired quorum raise the fork alarm
+
+- **State:** no fix possible. For 14 days, leaked keys of a retired quorum can stop a client or gateway with a fork alarm.
+- **Found by:** an earlier review (a model)
+- **Test:** `TestKnownRecentlyRetiredKeysRaiseAForkAlarm` (`client`)
+
+**Symptom.** Within 14 days of their retirement, a quorum's keys certify a second branch. A client or gateway that sees it stops. KE18 covers their forged history.
+
+**Cause.** A certificate does not show when it was signed.
+
+**Why no fix exists.** Take two executions. In one, the committee forks during its term, and the client sees the second branch only after the handover. In the other, its keys leak and sign the same branch later. Signatures are deterministic, so the client receives the same bytes at the same times. Ignoring them misses the real fork (CL9), and accepting them stops the client in both. A halt is the lesser failure. I checked this argument of the triage independently.
+
+**Bound.** Keys that retired over 14 days ago raise no alarm, and no retired keys certify a current price for a client that has seen the handover.
