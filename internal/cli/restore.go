@@ -65,7 +65,8 @@ func newOverrideCommand() *cobra.Command {
 		PreRun: warnAboutOwner,
 	}
 	registerHomeFlag(command, &directory)
-	latestRound := command.Flags().Uint64(roundFlag, 0,
+	latestRound := new(uint64)
+	command.Flags().Var((*decimalFlag)(latestRound), roundFlag,
 		"the newest `round` that the operators have found anywhere; it must be this node's newest")
 	urls := command.Flags().StringArray("url", nil, "API URL of a node, which must answer and have no later round (repeatable)")
 	command.RunE = func(*cobra.Command, []string) error {

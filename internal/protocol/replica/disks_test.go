@@ -232,7 +232,9 @@ func (n *diskNetwork) runFor(duration time.Duration) {
 
 // runIntoRound runs until stepCount steps after node 0 has logged its next commit.
 func (n *diskNetwork) runIntoRound(stepCount int) {
-	require.True(n.t, n.runUntil(2*period, func() bool { return len(n.nodes[0].log) > 1 }))
+	require.True(n.t, n.runUntil(4*period, func() bool {
+		return slices.ContainsFunc(n.nodes[0].log, func(record *wire.Record) bool { return record.GetOwnCommit() != nil })
+	}))
 	for range stepCount {
 		n.runStep(linkDelay)
 	}

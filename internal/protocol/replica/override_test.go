@@ -49,36 +49,49 @@ func TestOverrideAtEachStepResumesWithoutForkOrEvidence(t *testing.T) {
 	}
 }
 
-// Node 4 is paused with the messages of step in its sockets. It resumes before, during or after the overridden round.
-func TestPausedMemberNeitherForksNorHaltsAnOverride(t *testing.T) {
-	delays := []time.Duration{time.Second, overrideTimeout + period}
-	for stepCount := range 12 {
-		delays = append(delays, overrideTimeout+time.Duration(stepCount-2)*linkDelay)
-	}
-	for step := sealFinalizeStep; step <= priceVoteStep; step++ {
-		for _, delay := range delays {
-			t.Run(fmt.Sprintf("step %d delay %v", step, delay), func(t *testing.T) {
-				t.Parallel()
-				n, lost := newDiskNetwork(t, 5), sim.ListNodes(0, 4)
-				n.runIntoRound(step)
-				n.nodes[4].isPaused = true
-				n.loseLogs(lost...)
-				n.startNodes(startOverridden, lost...)
-				n.runFor(delay)
+// overrideBesidePausedMember pauses node 4 with the messages of step in its sockets, and overrides the lost logs of the others.
+func overrideBesidePausedMember(t *testing.T, step int) *diskNetwork {
+	n := newDiskNetwork(t, 5)
+	n.runIntoRound(step)
+	n.nodes[4].isPaused = true
+	n.loseLogs(0, 1, 2, 3)
+	n.startNodes(startOverridden, 0, 1, 2, 3)
+	return n
+}
 
-				n.resumeNode(4)
-				// A quorum of votes that is not overdue yet completes round 2, after which the operators override again.
-				if step == priceVoteStep && delay == time.Second {
-					n.runFor(5 * time.Second)
-					require.Contains(t, n.getWaitReason(0), "the override is refused")
-					n.stopNodes(lost...)
-					n.startNodes(startOverridden, lost...)
-				}
-				n.requireHeight(10, 7*period)
-				require.NoError(t, n.findFork())
-			})
+// Node 4 resumes during or after the overridden round, and at first reaches only reachedCount members.
+func TestPausedMemberNeitherForksNorHaltsAnOverride(t *testing.T) {
+	for pauseStep := sealFinalizeStep; pauseStep <= priceVoteStep; pauseStep++ {
+		for resumeStep := range publicationStep + 2 {
+			for _, reachedCount := range []int{1, 4} {
+				t.Run(fmt.Sprintf("pause at %d, resume at %d, reach %d", pauseStep, resumeStep, reachedCount), func(t *testing.T) {
+					t.Parallel()
+					n := overrideBesidePausedMember(t, pauseStep)
+					n.runIntoRound(resumeStep)
+					n.isDropped = func(from, to int, _ *wire.Message) bool { return from == 4 && to >= reachedCount }
+					n.resumeNode(4)
+					n.runFor(time.Second)
+
+					n.isDropped = nil
+					n.requireHeight(10, 5*period)
+					require.NoError(t, n.findFork())
+				})
+			}
 		}
 	}
+}
+
+func TestRoundThatAPausedMemberCompletesInTimeNeedsASecondOverride(t *testing.T) {
+	n := overrideBesidePausedMember(t, priceVoteStep)
+	n.runFor(time.Second)
+	n.resumeNode(4)
+	n.runFor(5 * time.Second)
+	require.Contains(t, n.getWaitReason(0), "the override is refused")
+
+	n.stopNodes(0, 1, 2, 3)
+	n.startNodes(startOverridden, 0, 1, 2, 3)
+	n.requireHeight(8, 3*period)
+	require.NoError(t, n.findFork())
 }
 
 func TestOverrideEndsWithItsStart(t *testing.T) {
@@ -292,7 +305,7 @@ func TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit(t *testing.T) {
 	restoreDisk()
 	n.isDropped = func(from, to int, _ *wire.Message) bool { return from == 1 || to == 1 }
 	n.startNodes(startCopied, 0)
-	n.runUntil(overrideTimeout+period, func() bool { return len(n.nodes[0].log) > 1 })
+	n.runIntoRound(0)
 	n.isDropped = nil
 	n.resumeNode(1)
 	n.runFor(period)

@@ -118,3 +118,10 @@ func TestSecondCommitOfAMemberIsEvidence(t *testing.T) {
 	require.Len(t, f.evidence, 1)
 	require.NoError(t, f.evidence[0].Verify(chain.StandardVerifier{}, f.tip.Header.NetworkID, f.tip.Committee))
 }
+
+func TestOwnApprovalsAreThoseOfTheCommittedReport(t *testing.T) {
+	f, approvals := newFixture(), []chain.Hash{{1}}
+	require.Empty(t, f.ListOwnApprovals())
+	f.Commit(1, chain.Reveal{Approvals: approvals, Prices: []chain.Price{chain.MinPrice}})
+	require.Equal(t, approvals, f.restart().ListOwnApprovals())
+}
