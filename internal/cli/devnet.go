@@ -47,7 +47,8 @@ func newDevnetCommand() *cobra.Command {
 	flags.IntVar(&settings.Gateways, "gateways", 1, "gateways")
 	flags.IntVar(&settings.Pairs, "pairs", 400, "pairs")
 	flags.DurationVar(&settings.Period.Duration, "period", 2*time.Second, "interval between rounds")
-	flags.Uint64Var(&settings.EpochRounds, "epoch-rounds", 10, "rounds between the points at which the committee can change")
+	settings.EpochRounds = 10
+	flags.Var((*decimalFlag)(&settings.EpochRounds), "epoch-rounds", "rounds between the points at which the committee can change")
 	flags.StringVar(&options.Directory, "dir", "", "directory to create or resume (default: a temporary one, removed on exit)")
 	flags.StringVar(&options.MarketFile, "market", "",
 		"market file of a new devnet, with faults or recordings (default: healthy streaming vendors)")
