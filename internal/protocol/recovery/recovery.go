@@ -66,7 +66,8 @@ func New(config Config) *Recovery {
 	r.publicKey = config.PublicKey[:]
 
 	// Rounds that were stored without the log may hold a handover, which voids the bound; see ObserveRound.
-	isBoundVoid := r.startHeight < r.lostBelowHeight && r.startHeight < config.Tip.Height+1
+	firstRoundHeight := r.startHeight + 1
+	isBoundVoid := firstRoundHeight <= config.Tip.Height && firstRoundHeight+1 < r.lostBelowHeight
 	if config.IsLogLost || isBoundVoid {
 		r.lostBelowHeight = unknownHeight
 	}

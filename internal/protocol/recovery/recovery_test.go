@@ -141,6 +141,7 @@ func TestHandoverWithinTheSkippedHeightsRepeatsTheCount(t *testing.T) {
 }
 
 func TestRoundsStoredWithoutTheLogRepeatTheCount(t *testing.T) {
+	require.False(t, newRecovery([]*wire.Record{newStart(5, 7)}, false, false, 7).HasLostVotes(7), "the bound ends with that round")
 	require.True(t, newRecovery([]*wire.Record{newStart(5, 8)}, false, false, 7).HasLostVotes(100))
 	require.False(t, newRecovery([]*wire.Record{newStart(5, 8)}, false, false, 5).HasLostVotes(100))
 	require.False(t, newRecovery([]*wire.Record{newStart(5, 5)}, false, false, 7).HasLostVotes(100))

@@ -274,3 +274,10 @@ func (n *diskNetwork) findFork() error {
 }
 
 func (n *diskNetwork) getWaitReason(id int) string { return n.nodes[id].machine.Status().WaitReason }
+
+func (n *diskNetwork) findEquivocation() error {
+	if len(n.evidence) == 0 {
+		return nil
+	}
+	return fmt.Errorf("member %d signed conflicting messages at height %d", n.evidence[0].Member, n.evidence[0].Height)
+}

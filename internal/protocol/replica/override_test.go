@@ -268,6 +268,15 @@ func TestKnownOldSealThatArrivesDuringTheFinalizationOfANewOneHaltsTheChain(t *t
 	knownbug.ExpectFailure(t, "OP14", violation)
 }
 
+func TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence(t *testing.T) {
+	n := overrideBesidePausedMember(t, 0)
+	n.runIntoRound(0)
+	n.resumeNode(4)
+	n.requireHeight(8, 4*period)
+	require.NoError(t, n.findFork())
+	knownbug.ExpectFailure(t, "OP17", n.findEquivocation())
+}
+
 func TestKnownLostLogsOnAThirdHaltTheChain(t *testing.T) {
 	n := newDiskNetwork(t, 4)
 	n.loseLogs(0, 1)
@@ -309,10 +318,5 @@ func TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit(t *testing.T) {
 	n.isDropped = nil
 	n.resumeNode(1)
 	n.runFor(period)
-
-	var violation error
-	if len(n.evidence) > 0 {
-		violation = fmt.Errorf("member %d signed conflicting messages at height %d", n.evidence[0].Member, n.evidence[0].Height)
-	}
-	knownbug.ExpectFailure(t, "KP19", violation)
+	knownbug.ExpectFailure(t, "KP19", n.findEquivocation())
 }
