@@ -1,0 +1,16 @@
+# KE16: an override can drop a certified round
+
+- **State:** partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask.
+- **Found by:** a review of the journal and the manual (a model)
+- **Test:** `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`)
+
+**How it showed.** `TestOverrideReplacesALostNewestRound` followed the manual, and forked from a running gateway.
+
+**Cause.** The command compared only the operator's number with the own store.
+
+**Fix.** It asks each `--url`, and reads the checkpoint. The started node waits for every member, and any later round ends the override.
+A validator's `--trust-expired-checkpoint` ends with its first current round. Old logs are [KP3](bug-KP3-old-copy-of-the-log.md).
+
+**What remains** is the choice of [KP1](bug-KP1-lost-votes-on-a-third.md), which the override leaves to the operators. `--url` is optional, because a network need not have a gateway.
+
+**Cost.** After a refusal, the operators override again at the later round.

@@ -1,0 +1,14 @@
+# KP19: a copy of a validator replaces a paused or partitioned original
+
+- **State:** open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty.
+- **Found by:** a review of the journal and the manual (a model)
+- **Test:** `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`)
+
+**How it shows.** The original commits on one side of a partition, and a copy of its home on the other. When the partition ends, the peers hold evidence.
+
+**Attempt.** A copied log no longer counts towards its own quorum: it waits for a quorum of other members, for all of them, or for two periods.
+Any of them that holds a newer signature stops it. That narrows the case, and the test shows that it remains.
+
+**Why it stays open.** The copy and its peers cannot tell a dead original from a partitioned one, and the documented host move must resume.
+Exiting until the operator deletes the log would turn a move of a third of the weight into KP1. Fencing each height by session would need a quorum's answer before every commit, a new signing rule; it was not built.
+Below a third of the weight, a duplicate causes evidence and no fork.

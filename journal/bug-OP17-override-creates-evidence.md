@@ -1,0 +1,15 @@
+# OP17: a recovery left evidence against honest members
+
+- **State:** partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones.
+- **Found by:** an independent tester (a model)
+- **Test:** `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`)
+
+**How it showed.** `operator/override_creates_evidence`: `/v1/evidence` held two commits of the restored member.
+
+**Cause.** It ignored the own commit and votes that its peers returned.
+
+**Fix.** It verifies, adopts and logs them. A conflicting vote also makes its sender an offender only once, because each state answer repeats it, and a stalled quorum may need that member.
+
+**What remains.** The member cannot know a commit that only a silent peer holds. The second commit is then a real equivocation.
+
+**Cost.** An adopted commit has no report, so that round can wait half a period for reveals and have no prices.
