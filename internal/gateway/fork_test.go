@@ -96,3 +96,16 @@ func TestGatewayTakesOverAForkFromBeforeItsCheckpoint(t *testing.T) {
 	current.Sync(t)
 	gateway.start().waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
 }
+
+func TestGatewayTakesOverAForkAfterItsNewestRound(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	upstream := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newGateway(t, network, upstream.URL).start()
+	gateway.waitForTip()
+	gateway.stop()
+	network.AddRounds(3)
+	upstream.Sync(t)
+	require.ErrorIs(t, upstream.Store.RecordFork(newBranch(network).AddRound(chaintest.Options{Round: 3})), store.ErrFork)
+	gateway.start().waitForResponse("/v1/rounds/latest", http.StatusServiceUnavailable, `"fork"`)
+}
