@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an earlier review (a model)
-- **Test:** `TestOpenRewritesTheNewestRounds` (`internal/store`), `TestRewriteMakesTheCleanPagesOfAFailedSyncDurable` (`internal/store/disk`)
+- **Test:** `TestOpenRewritesTheNewestRounds` (`internal/store`), `TestRewriteMakesTheCleanPagesOfAFailedSyncDurable` (`internal/store/disk`), `TestOpenRewritesTheSlots` (`internal/store/wal`)
 
 **Cause.** A failed sync leaves clean pages that the disk lacks. A start evicted them, which is advisory on Linux, and does nothing on ZFS
 or elsewhere.

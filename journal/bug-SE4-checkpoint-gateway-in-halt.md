@@ -10,3 +10,5 @@ Shown by `serving/checkpoint_gateway_in_halt` and `operator/gateway_from_checkpo
 
 **Fix.** It shares `ingest.FetchCheckpointRound` with `restore`. `TestStartsAfterACheckpoint` had required 410 for that round, and now
 requires the round.
+
+An alert on `oracle_latest_round == 0` covers a node without any round, which exports no age.

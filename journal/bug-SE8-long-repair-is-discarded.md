@@ -11,5 +11,5 @@
 **Fix.** A peer that lacks the next round is not asked for it again, and the staged rounds wait 15 minutes for the peer that sent them. Runs
 take turns request by request, so that the wait blocks no other.
 
-The holder's rate limit remains, so the script's 13 MB are not complete when it ends after 130 s; it shows only that nothing is discarded. A
-restart still discards staged rounds.
+The holder's rate limit remains. The script ends after 130 s, before the repair; a copy that waits longer saw the 13 MB complete after 224 s.
+A restart still discards staged rounds.
