@@ -81,7 +81,8 @@ func newProposeCommand() *cobra.Command {
 	flags.StringSliceVar(&weights, "weight", nil, "set weights, as `NAME=WEIGHT`; every new name needs one")
 	flags.StringSliceVar(&change.AddedPairs, "add-pair", nil, "list these `pairs`")
 	flags.StringSliceVar(&change.RemovedPairs, "remove-pair", nil, "delist these `pairs`")
-	flags.Uint64Var(&change.ExpiryRound, "expiry-round", 0, "the latest activation `round` (default: the first epoch start after 7 days)")
+	flags.Var((*decimalFlag)(&change.ExpiryRound), "expiry-round",
+		"the latest activation `round` (default: the first epoch start after 7 days)")
 	flags.StringVar(&outputFile, "out", "proposal.json", "the `file` to create")
 	return attachAdminSession(command, func(session *adminSession, _ []string) (err error) {
 		if !flags.Changed("expiry-round") {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/p2p"
 )
 
@@ -53,7 +54,11 @@ func summarizeFailures(errs []error) (count int, suffix string) {
 
 // collectAddresses returns the address that the node would dial for each key.
 func (e *examination) collectAddresses() map[chain.MemberKey]chain.AddressRecord {
-	saved, _ := p2p.ReadAddressFile(filepath.Join(e.home.DataDirectory, p2p.AddressFileName)) // The node ignores a bad file too.
+	var saved []chain.AddressRecord
+	for _, directory := range []string{e.home.DataDirectory, admin.GetDirectory(e.home.Directory)} {
+		records, _ := p2p.ReadAddressFile(filepath.Join(directory, p2p.AddressFileName)) // The node ignores a corrupt file too.
+		saved = append(saved, records...)
+	}
 	addresses := map[chain.MemberKey]chain.AddressRecord{}
 	for _, record := range slices.Concat(e.home.Genesis.Addresses, e.home.Seeds, saved) {
 		if previous, isKnown := addresses[record.PublicKey]; !isKnown || record.Sequence > previous.Sequence {

@@ -78,3 +78,9 @@ func TestRevokeReportsTheOutcomeOfACommittedApproval(t *testing.T) {
 	require.ErrorContains(t, err, "can still count")
 	require.NotContains(t, output, "Revoked")
 }
+
+func TestPaddedExpiryRoundIsDecimal(t *testing.T) {
+	flags := newProposeCommand().Flags()
+	require.NoError(t, flags.Set("expiry-round", "012"))
+	require.Equal(t, "12", flags.Lookup("expiry-round").Value.String())
+}
