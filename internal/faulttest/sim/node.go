@@ -96,7 +96,8 @@ func (n *node) findTime(elapsed time.Duration) time.Duration {
 func (s *simulation) getTruePrices(pairs []string) []chain.Price {
 	prices := make([]chain.Price, len(pairs))
 	for pair := range prices {
-		prices[pair] = basePrice + chain.Price(pair*100_003) + chain.Price(s.now/s.config.Period%1000*10*priceNoise)
+		// The modulus keeps the prices of chain.MaxPairs pairs below chain.MaxPrice.
+		prices[pair] = basePrice + chain.Price(pair%10_000*100_003) + chain.Price(s.now/s.config.Period%1000*10*priceNoise)
 	}
 	return prices
 }
