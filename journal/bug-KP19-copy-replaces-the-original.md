@@ -6,8 +6,8 @@
 
 **How it shows.** The original commits on one side of a partition, and a copy of its home on the other. When the partition ends, the peers hold evidence.
 
-**Attempt.** A copied log no longer counts towards its own quorum: it waits for a quorum of other members, for all of them, or for two periods.
-Any of them that holds a newer signature stops it. That narrows the case, and the test shows that it remains.
+**Attempt.** A copied log did not count towards its own quorum until every member had answered, or two periods had passed.
+The test still failed, and a plain host move stalled a bare quorum ([CO22](bug-CO22-host-move-delays-quorum.md)), so that wait now needs copies of a third of the weight.
 
 **Why it stays open.** The copy and its peers cannot tell a dead original from a partitioned one, and the documented host move must resume.
 Exiting until the operator deletes the log would turn a move of a third of the weight into KP1. Fencing each height by session would need a quorum's answer before every commit, a new signing rule; it was not built.

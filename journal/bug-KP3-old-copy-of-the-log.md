@@ -6,7 +6,7 @@
 
 **How it showed.** A quorum that started from old disks answered each other, and certified a second chain before an intact member connected.
 
-**Fix.** `wal/identity` shows a copy. A quorum that needs copied logs waits for every member, and a later round then proves the loss.
+**Fix.** `wal/identity` shows a copy. A quorum with copied logs of a third of the weight waits for every member, and a later round then proves the loss.
 A start also checks the newest rounds that `oracle restore` has stored, which used to bypass that proof.
 
 **Rejected.** Treating a copy as lost: a `chown` or a host move on a third of the weight would end in the override.
@@ -14,4 +14,4 @@ A start also checks the newest rounds that `oracle restore` has stored, which us
 **Why the rest cannot be fixed.** "Three of four moved hosts, and the fourth is dead" and "three were rolled back, and the fourth is unreachable" give the same files and messages.
 The first must resume. A snapshot of the device does not even differ from a reboot.
 
-**Cost.** After a copy, `chown` or `chmod`, a quorum that needs that member waits two periods, and at least 20 s, while another member is silent.
+**Cost.** After a copy, `chown` or `chmod` on a third of the weight at once, the network waits two periods, and at least 20 s, while another member is silent.

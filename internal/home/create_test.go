@@ -1,6 +1,7 @@
 package home
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home/membership"
 	"github.com/pico-markets/oracle/internal/store/wal"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func openLog(t *testing.T, home *Home) wal.Recovery {
@@ -89,4 +91,35 @@ func TestInitialLogThatIsCopiedAfterTheLaunchIsLost(t *testing.T) {
 			require.Equal(t, isLost, openLog(t, home).IsLost, "%s, launch in %v", dataName, launchDelay)
 		}
 	}
+}
+
+func TestInitialLogThatReappearsAfterTheFirstStartIsLost(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	home.Genesis.GenesisTimeMs = time.Now().Add(time.Hour).UnixMilli()
+	hiddenDirectory := home.DataDirectory + ".hidden"
+	require.NoError(t, os.Rename(home.DataDirectory, hiddenDirectory))
+	require.NoError(t, os.CopyFS(home.DataDirectory, os.DirFS(hiddenDirectory)))
+	for range 2 {
+		require.False(t, openLog(t, home).IsLost)
+	}
+
+	require.NoError(t, os.RemoveAll(home.DataDirectory))
+	require.NoError(t, os.Rename(hiddenDirectory, home.DataDirectory))
+	for range 2 {
+		require.True(t, openLog(t, home).IsLost)
+	}
+}
+
+func TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(home.Directory)))
+	home.Directory, home.DataDirectory = directory, filepath.Join(directory, "data")
+	var violation error
+	if found := openLog(t, home); found.IsLost {
+		violation = errors.New("a key that has never run cannot vote: " + found.Reason)
+	}
+	knownbug.ExpectFailure(t, "CO21", violation)
 }

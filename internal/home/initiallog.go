@@ -13,8 +13,12 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/store/wal"
 )
+
+// startMarkerPrefix and a public key name an empty directory in the home, which exists once that key has run.
+const startMarkerPrefix = "admin/started-"
 
 // createInitialLog writes the log which states that key has never voted. It replaces the initial log of another key.
 func createInitialLog(dataDirectory string, key chain.MemberKey) error {
@@ -58,10 +62,41 @@ func (h *Home) OpenLog() (*wal.Log, wal.Recovery, error) {
 		return nil, wal.Recovery{}, fmt.Errorf("move the log of `oracle init` to storage.data_directory: %w", err)
 	}
 	log, found, err := wal.Open(h.DataDirectory)
-	if h.isRestoredInitialLog(found) {
-		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the unused log of `oracle init` was copied after the network's launch"}
+	if err != nil {
+		return nil, wal.Recovery{}, err
 	}
-	return log, found, err
+	if found, err = h.retireInitialLog(log, found); err != nil {
+		return nil, wal.Recovery{}, errors.Join(err, log.Close())
+	}
+	return log, found, nil
+}
+
+// retireInitialLog records the key's first start outside the data directory, and reports an initial log as lost if the
+// key may have run. A volume that is mounted over the data directory hides that log, until the volume is lost.
+func (h *Home) retireInitialLog(log *wal.Log, found wal.Recovery) (wal.Recovery, error) {
+	markerPath := filepath.Join(h.Directory, startMarkerPrefix+h.Key.PublicKey().String())
+	_, err := os.Stat(markerPath)
+	hasStarted := err == nil
+	if !hasStarted && !errors.Is(err, fs.ErrNotExist) {
+		return found, err
+	}
+
+	switch {
+	case findInitialKey(found) == nil:
+	case hasStarted:
+		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the log is the unused one of `oracle init`, but this key has run"}
+	case h.isRestoredInitialLog(found):
+		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the unused log of `oracle init` was copied after round 1 was due"}
+	default:
+		// A second record marks the log as used. Otherwise a start that fails after the marker's write would lose it.
+		if err := log.Append(found.Records); err != nil {
+			return found, err
+		}
+	}
+	if hasStarted {
+		return found, nil
+	}
+	return found, disk.MakeDirectory(markerPath)
 }
 
 // isRestoredInitialLog finds a backup from before the first start. If every member put one back, they would all agree on height 1.

@@ -45,6 +45,10 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 			recovery.Reason)
 	}
 	config.IsLogCopied = recovery.IsCopied
+	// The other reasons name local paths, which the API must not show.
+	if recovery.IsCopied {
+		config.LogLossReason = recovery.Reason
+	}
 	d.logState = logState{isLogCopied: recovery.IsCopied, isLogUnreadable: recovery.IsUnreadable}
 	config.IsVoteLossOverridden, config.OverrideRefusal, err = restore.ConsumeOverride(h, d.store.LatestHeader(), d.checkpoint)
 	if err != nil {

@@ -183,8 +183,8 @@ func (r *Recovery) hasConfirmedAnswer(peer chain.MemberKey, height uint64) bool 
 // this call ended it. A quorum that decided height+1 would share an honest member with them, so this member cannot have
 // voted above height+1. self is its index in committee, or -1.
 //
-// Unconfirmed members may all lack the same rounds. A quorum that needs them also needs the answer of every other
-// member, until hasTimedOut.
+// Unconfirmed members may all lack the same rounds. If they have a third of the weight, a quorum that needs them
+// also needs the answer of every other member, until hasTimedOut.
 func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, hasTimedOut bool) bool {
 	if r.isDone {
 		return false
@@ -199,11 +199,13 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, 
 		return weight
 	}
 	isIntact := !r.HasLostVotes(height)
-	hasQuorum := committee.IsQuorum(sumWeights(isIntact, r.hasCountedAnswer))
-	hasConfirmedQuorum := committee.IsQuorum(sumWeights(isIntact && !r.isLogCopied, r.hasConfirmedAnswer))
+	countedWeight := sumWeights(isIntact, r.hasCountedAnswer)
+	confirmedWeight := sumWeights(isIntact && !r.isLogCopied, r.hasConfirmedAnswer)
+	hasQuorum := committee.IsQuorum(countedWeight)
+	hasConfirmedQuorum := committee.IsQuorum(confirmedWeight)
 	hasAllAnswers := sumWeights(true, r.hasReachedAnswer) == committee.TotalWeight()
 
-	isComplete := hasConfirmedQuorum || hasAllAnswers
+	isComplete := !committee.ReachesThird(countedWeight-confirmedWeight) || hasAllAnswers
 	if r.IsOverridden() {
 		// No answer returns the frozen set, on which a fast finality may rest. After the timeout, every member
 		// has this round confirmed before it stores it.

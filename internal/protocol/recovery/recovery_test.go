@@ -170,12 +170,13 @@ func TestHandshakeStaysDoneUnderTheNextCommittee(t *testing.T) {
 	require.True(t, r.IsDone())
 }
 
-func TestQuorumThatNeedsACopiedLogWaitsForEveryMember(t *testing.T) {
+func TestQuorumThatNeedsCopiedLogsOfAThirdWaitsForEveryMember(t *testing.T) {
 	confirmed, unconfirmed := newAnswer(height, nonce, false), newAnswer(height, nonce, false)
 	unconfirmed.GetRecoveryResponse().IsUnconfirmed = true
 	for isOwnLogCopied, answer := range map[bool]*wire.Message{true: confirmed, false: unconfirmed} {
 		r := New(Config{IsLogCopied: isOwnLogCopied, Nonce: nonce, Tip: &chain.Header{Height: height - 1}})
-		deliverAnswers(r, answer, 1, 2)
+		deliverAnswers(r, answer, 1)
+		deliverAnswers(r, unconfirmed, 2)
 		require.False(t, r.IsDone())
 		require.Equal(t, isOwnLogCopied, r.IsUnconfirmed())
 		require.Equal(t, isOwnLogCopied, r.NewRequest(committee.Members[1].PublicKey, height) == nil)
@@ -204,16 +205,17 @@ func TestNodeIsRecoveredOnlyPastTheRoundsThatItMayHaveServed(t *testing.T) {
 	}
 }
 
-func TestMemberWithoutItsLogDoesNotCompleteAConfirmedQuorum(t *testing.T) {
+func TestHandshakeWaitsOnlyIfItNeedsUnconfirmedMembersOfAThird(t *testing.T) {
 	large := chaintest.NewBuilder(7, 1, 1000).Tip.Committee
-	r := newRecovery(nil, true, false, height)
-	for member := 1; member <= 5; member++ {
-		answer := newAnswer(height, nonce, false)
-		answer.GetRecoveryResponse().IsUnconfirmed = member == 5
-		r.ReceiveAnswer(large.Members[member].PublicKey, answer)
+	for unconfirmedCount, isDone := range map[int]bool{2: true, 3: false} {
+		r := newRecovery(nil, true, false, height)
+		for member := 1; member <= 5; member++ {
+			answer := newAnswer(height, nonce, false)
+			answer.GetRecoveryResponse().IsUnconfirmed = member <= unconfirmedCount
+			r.ReceiveAnswer(large.Members[member].PublicKey, answer)
+		}
+		require.Equal(t, isDone, r.Advance(large, 0, height, false))
 	}
-	require.False(t, r.Advance(large, 0, height, false))
-	require.True(t, r.Advance(large, 0, height, true))
 }
 
 func TestConfirmedHandshakeEndsTheCheckOfCertificates(t *testing.T) {

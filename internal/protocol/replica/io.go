@@ -55,6 +55,8 @@ type Config struct {
 	// IsLogLost is true if the log was missing or corrupt. The driver must leave it so until the
 	// first Output with ResetLog, or another restart would take it for intact.
 	IsLogLost bool
+	// LogLossReason, if not empty, is added to Status.WaitReason while the votes are lost.
+	LogLossReason string
 	// IsLogCopied is true if the log may be an old copy. The driver must leave it so until Status.IsRecovered.
 	IsLogCopied bool
 	// IsVoteLossOverridden is the operator's decision to vote in the round that follows History, although earlier

@@ -180,6 +180,14 @@ func TestCopiedLogsOfAllMembersNeedNoOverride(t *testing.T) {
 	}
 }
 
+func TestOneCopiedLogDoesNotDelayABareQuorum(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	n.runIntoRound(revealStep)
+	n.stopNodes(0, 3)
+	n.startNodes(startCopied, 0)
+	n.requireHeight(4, 5*time.Second)
+}
+
 // startOldLogs starts three of four members from old copies of their disks, and stops the fourth.
 func startOldLogs(t *testing.T) *diskNetwork {
 	n := newDiskNetwork(t, 4)

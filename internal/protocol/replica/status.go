@@ -67,6 +67,9 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) explainWait() string {
 	h := r.current
+	if r.config.LogLossReason != "" && r.recovery.HasLostVotes(h.number) {
+		return r.recovery.ExplainWait(h.number) + "; " + r.config.LogLossReason
+	}
 	if reason := r.recovery.ExplainWait(h.number); reason != "" || h.pool.IsSeal() {
 		return reason
 	}
