@@ -4,6 +4,6 @@
 - **Found by:** an independent tester (a model)
 - **Test:** `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`)
 
-`operator/four_file_backup_does_not_start` restored the four files that the manual listed. They lack the policy, seeds and API keys that `config.toml` names. The manual now says to back up the whole home without `data/` and `admin/` (OP28).
+`operator/four_file_backup_does_not_start` restored the four files that the manual listed. They lack the policy, seeds and API keys that `config.toml` names. The manual now says to back up the whole home without `data/` and the approvals (OP28).
 
 Starting without a missing policy was rejected, because its exclusions and units prevent wrong prices. The original script has the old list built in, so it was adapted to the manual.

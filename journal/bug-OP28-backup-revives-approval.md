@@ -4,4 +4,4 @@
 - **Found by:** an independent tester (a model)
 - **Test:** `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`)
 
-`backup_restores_revoked_approval` showed a regression of the fix for OP19: the whole home includes `admin/approvals.json`. The documented command now excludes `admin/`.
+`backup_restores_revoked_approval` showed a regression of the fix for OP19: the whole home includes `admin/approvals.json`. The documented command now excludes that file.

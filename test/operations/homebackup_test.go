@@ -22,12 +22,14 @@ func TestHomeBackupStartsAValidatorWithAPolicyAndSeeds(t *testing.T) {
 	require.NoError(t, home.WriteConfig(member.homeDirectory, config))
 	writeFile(t, filepath.Join(member.homeDirectory, "policy.toml"), "version = 1\n")
 	writeFile(t, filepath.Join(member.homeDirectory, "seed.json"), readFile(t, members[1].homeDirectory, "member.json"))
+	approvalsPath := filepath.Join(member.homeDirectory, "admin", "approvals.json")
+	writeFile(t, approvalsPath, `{"format_version": 1, "documents": []}`)
 
 	member.runBlock("Install", 0)
 	require.NoError(t, os.RemoveAll(member.homeDirectory))
 	member.runScript(`mkdir "$ORACLE_HOME" && tar -xf home.tar -C "$ORACLE_HOME"`)
 	require.NoDirExists(t, filepath.Join(member.homeDirectory, "data"))
-	require.NoDirExists(t, filepath.Join(member.homeDirectory, "admin"))
+	require.NoFileExists(t, approvalsPath)
 	member.startNode()
 	member.waitForFullRound(n.genesis.Committee.Hash())
 }
