@@ -30,6 +30,7 @@ func TestHomeBackupStartsAValidatorWithAPolicyAndSeeds(t *testing.T) {
 	member.runScript(`mkdir "$ORACLE_HOME" && tar -xf home.tar -C "$ORACLE_HOME"`)
 	require.NoDirExists(t, filepath.Join(member.homeDirectory, "data"))
 	require.NoFileExists(t, approvalsPath)
+	member.renewCheckpoint(members[1])
 	member.startNode()
 	member.waitForFullRound(n.genesis.Committee.Hash())
 }
