@@ -29,6 +29,7 @@ func TestSyncingNodeDeniesNothing(t *testing.T) {
 	latest := network.Tip.Header
 	for _, path := range []string{
 		"/v1/prices/LATER-USD", "/v1/prices/LATER-USD?last_priced=true", "/v1/prices/NEW-USD?last_priced=true", "/v1/rates/LATER-BTC",
+		"/v1/rounds/latest?pairs=LATER-USD",
 		fmt.Sprint("/v1/prices/LATER-USD?time_ms=", latest.TimestampMs+5000),
 		fmt.Sprint("/v1/rounds?from_ms=", latest.TimestampMs+5000),
 		fmt.Sprint("/v1/handovers?committee=", latest.CommitteeHash),

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
@@ -153,6 +154,11 @@ func (s *Server) serveLatestRound(w http.ResponseWriter, r *request) error {
 	round, age, err := s.getLatestRound(minRound)
 	if err != nil {
 		return err
+	}
+	isListed := func(pair string) bool { return round.committee.FindPair(pair) >= 0 }
+	if !r.wasRecovered && selected.pairs != nil && !slices.ContainsFunc(selected.pairs, isListed) {
+		// A later round may list them. Beside a listed pair, a refusal would hide that pair's last price in a halt.
+		return errSyncing
 	}
 	return s.respondWithRound(w, r, round, selected, age)
 }

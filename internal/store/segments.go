@@ -154,6 +154,10 @@ func (s *segmentSet) readFrame(index uint64, frame *[]byte) error {
 	if !isFound {
 		return fs.ErrNotExist
 	}
+	return s.readSegmentFrame(source, index, frame)
+}
+
+func (s *segmentSet) readSegmentFrame(source segment, index uint64, frame *[]byte) error {
 	file, err := os.Open(s.getPath(source))
 	if err != nil {
 		return err
@@ -172,7 +176,7 @@ func (s *segmentSet) writeRecords(records []*record) error {
 	for _, stored := range records {
 		frame := stored.encode()
 		next, isFound := s.findSegment(stored.index())
-		isNew := !isFound || next.recordSize != int64(len(frame))
+		isNew := !isFound || next.recordSize != int64(len(frame)) || next != target && s.endsBefore(next, stored.index())
 		if isNew {
 			next = segment{stored.index(), int64(len(frame))}
 		}
@@ -191,6 +195,13 @@ func (s *segmentSet) writeRecords(records []*record) error {
 		frames = append(frames, frame...)
 	}
 	return s.writeFrames(target, firstIndex, frames)
+}
+
+// endsBefore reports whether a record at index would leave a hole in target. The hole may stand for lost files, whose repair
+// would hide that record.
+func (s *segmentSet) endsBefore(target segment, index uint64) bool {
+	info, err := os.Stat(s.getPath(target))
+	return err == nil && info.Size() < target.getOffset(index)
 }
 
 func (s *segmentSet) writeFrames(target segment, firstIndex uint64, frames []byte) error {

@@ -234,8 +234,13 @@ func (s *Store) startPeriodicTask(ctx context.Context, name string, interval tim
 
 // IsUnlocked reports whether it is certain that no process has dataDirectory open. An Open at the same instant can fail.
 func IsUnlocked(dataDirectory string) bool {
-	lock := flock.New(filepath.Join(dataDirectory, lockName), flock.SetFlag(os.O_RDONLY))
-	defer lock.Close()
-	isFree, err := lock.TryRLock()
-	return isFree || errors.Is(err, os.ErrNotExist)
+	for _, path := range []string{filepath.Join(dataDirectory, lockName), dataDirectory} {
+		lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
+		isFree, err := lock.TryRLock()
+		_ = lock.Close() // The process's exit releases it too.
+		if !isFree && !errors.Is(err, os.ErrNotExist) {
+			return false
+		}
+	}
+	return true
 }

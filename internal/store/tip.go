@@ -35,6 +35,11 @@ func (s *Store) loadTip() error {
 	if err := s.segments.rewriteTail(); err != nil {
 		return err
 	}
+	if newest != nil {
+		if newest, err = s.segments.adoptHiddenRecords(newest); err != nil {
+			return err
+		}
+	}
 	current := &tip{header: s.options.Genesis.Header(), replaced: make(chan struct{})}
 	if newest == nil {
 		err = s.removeCheckpoints()
@@ -78,6 +83,11 @@ func findNewestHeader(dataDirectory string, isUsable func(*chain.Header) bool) (
 	newest, _, err := segments.findNewestRecord(isUsable)
 	if newest == nil {
 		return nil, err
+	}
+	for hidden := range segments.iterateHiddenRecords(newest) {
+		if isUsable(&hidden.round.Header) {
+			newest = hidden
+		}
 	}
 	return &newest.round.Header, nil
 }

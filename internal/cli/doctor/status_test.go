@@ -47,6 +47,7 @@ func TestGatewayIsNotRunningIfAnotherNodeAnswersOnItsPort(t *testing.T) {
 
 	rounds, err := store.Open(loaded.DataDirectory, store.Options{Genesis: network.Genesis})
 	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(loaded.DataDirectory, "lock")))
 	require.Regexp(t, "^ok running", examineHome(t, loaded.Directory)["node"])
 	require.NoError(t, rounds.Close())
 	require.Regexp(t, "^FAIL not running", examineHome(t, loaded.Directory)["node"])
