@@ -22,7 +22,9 @@ type confirmation struct {
 	// isStoredByPeer is as good as a quorum, because sync accepts a round from any one peer.
 	isStoredByPeer bool
 	nonce          uint64
-	nextRequestAt  time.Duration
+	// expiresAt ends the validity of nonce and its answers, on whichever of the driver's clocks reaches it first.
+	expiresAt     Instant
+	nextRequestAt time.Duration
 }
 
 // getOverdueTime returns how long after its parent a round needs confirmation. An override waits as long for a silent
@@ -48,15 +50,11 @@ func (r *Replica) isOverdue(round uint64) bool {
 // confirmRound reports whether the decided price block of round may be stored, and otherwise requests confirmations.
 func (r *Replica) confirmRound(round uint64) bool {
 	c := &r.confirmation
-	if c.confirmers == nil {
-		if !r.isOverdue(round) {
-			return true
-		}
-		c.nonce = r.drawRandom()
-		c.confirmers = r.members.NewBitmap()
-		if r.members.Self >= 0 {
-			c.confirmers.Set(r.members.Self)
-		}
+	if c.confirmers == nil && !r.isOverdue(round) {
+		return true
+	}
+	if c.confirmers == nil || r.isConfirmationExpired() {
+		r.renewConfirmation()
 	}
 	if c.isStoredByPeer || r.members.Committee.IsQuorum(r.members.Committee.SumWeights(c.confirmers)) {
 		return true
@@ -70,6 +68,25 @@ func (r *Replica) confirmRound(round uint64) bool {
 	}
 	r.clock.ScheduleAt(c.nextRequestAt)
 	return false
+}
+
+func (r *Replica) isConfirmationExpired() bool {
+	expiresAt := r.confirmation.expiresAt
+	return r.clock.Now+r.clockOrigin >= expiresAt.Monotonic || r.wall.UnixMilli() >= expiresAt.Wall.UnixMilli()
+}
+
+// renewConfirmation discards all answers, and makes a request with a new nonce due at once. A member that answers the
+// nonce and then loses its log waits getOverdueTime under an override, so the answer expires before it votes again.
+func (r *Replica) renewConfirmation() {
+	lifetime := r.getOverdueTime()
+	r.confirmation = confirmation{
+		confirmers: r.members.NewBitmap(),
+		nonce:      r.drawRandom(),
+		expiresAt:  Instant{Monotonic: r.clock.Now + r.clockOrigin + lifetime, Wall: r.wall.Add(lifetime)},
+	}
+	if r.members.Self >= 0 {
+		r.confirmation.confirmers.Set(r.members.Self)
+	}
 }
 
 func (c *confirmation) isAnsweredBy(message *wire.Message) bool {
