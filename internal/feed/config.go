@@ -63,6 +63,7 @@ type SourceConfig struct {
 
 	// hasDefaultTimestampPath is true if TimestampPath is that of Preset, which may be empty.
 	hasDefaultTimestampPath bool
+	hasDefaultVendor        bool
 }
 
 // ResponseFormat locates the quotes in a response. Paths use GJSON syntax.
@@ -148,6 +149,7 @@ func (c *SourceConfig) compile(previous []SourceConfig) error {
 	if err != nil {
 		return err
 	}
+	c.hasDefaultVendor = c.Vendor == ""
 	c.Vendor = strings.ToLower(cmp.Or(c.Vendor, identifyVendor(address)))
 	for _, other := range previous {
 		if other.Name == c.Name {
@@ -163,7 +165,8 @@ func (c *SourceConfig) compile(previous []SourceConfig) error {
 // isSameVendor also holds if the vendor of one source spells the domain or host behind the other's default.
 func (c *SourceConfig) isSameVendor(other *SourceConfig) bool {
 	shortenName := func(vendor string) string { return identifyVendor(&url.URL{Host: vendor}) }
-	return c.Vendor == other.Vendor || shortenName(c.Vendor) == other.Vendor || c.Vendor == shortenName(other.Vendor)
+	return c.Vendor == other.Vendor || other.hasDefaultVendor && shortenName(c.Vendor) == other.Vendor ||
+		c.hasDefaultVendor && c.Vendor == shortenName(other.Vendor)
 }
 
 // identifyVendor returns "binance" for api.binance.com and data-api.binance.vision. An IP address or

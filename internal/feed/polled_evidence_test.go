@@ -161,3 +161,9 @@ func TestSourceThatCannotAnswerInTimeIsNotAwaitedAfterAPause(t *testing.T) {
 		require.Zero(t, time.Since(resumedAt))
 	})
 }
+
+func TestDistinctExplicitVendorsHaveOneVoteEach(t *testing.T) {
+	f, err := New(ParseConfig(t, FormatSources("a\nvendor = 'binance'", "b\nvendor = 'binance.us'")), Options{Period: time.Second})
+	require.NoError(t, err)
+	assert.NotEqual(t, f.settings.sources[0].vendor, f.settings.sources[1].vendor)
+}

@@ -13,7 +13,7 @@ const unitPrefix = `(100+|1M)`
 var (
 	unitPrefixPattern = regexp.MustCompile(`^` + unitPrefix + `$`)
 	// ambiguousUnitPattern applies to a symbol whose currencies are replaced by NUL. It matches SHIB1000USDT, 1000XBT, 10JPY and kPEPE.
-	ambiguousUnitPattern = regexp.MustCompile(`(^|\D)(100+|1[KM])(\D|$)|\b(10|K)\x00`)
+	ambiguousUnitPattern = regexp.MustCompile(`(^|\D)(100+|1[KM])(\D|$)|(^|[^A-Z0-9])(10|K)\x00`)
 )
 
 // hasUnitPrefix reports whether symbol is plainSymbol after a number of units.

@@ -42,7 +42,7 @@ func TestUnitPrefixAppliesToTheCurrencyThatFollowsIt(t *testing.T) {
 }
 
 func TestSymbolWithAnAmbiguousUnitIsRefused(t *testing.T) {
-	for _, symbol := range []string{"SHIB1000USDT", "1000SHB-USDT", "kSHIB", "10SHIB-USDT", "1KSHIBUSDT"} {
+	for _, symbol := range []string{"SHIB1000USDT", "1000SHB-USDT", "kSHIB", "SPOT_kSHIB_USDT", "10SHIB-USDT", "1KSHIBUSDT"} {
 		keys := "a\nsymbols.SHIB-USDT = {market = 'SHIB-USDT', symbol = '" + symbol + "'"
 		config := ParseConfig(t, FormatSources(keys+"}"))
 		assert.ErrorContains(t, config.Validate(), "set unit_multiplier", symbol)

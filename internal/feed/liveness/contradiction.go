@@ -39,10 +39,32 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 		return true
 	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
 		return false
-	case isCurrent && other.isOutlierFrom(v):
+	case isCurrent && (other.isOutlierFrom(v) || other.isErratic(d.orderedAt)):
 		return false
 	}
 	return !d.wasRefuted(isCurrent)
+}
+
+// minErraticReversalCount exceeds the reversals of a crash with its rebound.
+const minErraticReversalCount = 3
+
+// isErratic reports whether the midpoint has often reversed a move of over departureRatio shortly before now. Such a vendor always has
+// a move that the others have yet to refute.
+func (v *Vote) isErratic(now Instant) bool {
+	var reversalCount int
+	var lastStep float64
+	for index, current := range v.moves.moves[1:] {
+		previous := v.moves.moves[index]
+		if now.Sub(current.at) >= defaultMaxLiveSilence || isWithin(current.midpoint, previous.midpoint, departureRatio) {
+			continue
+		}
+		step := current.midpoint - previous.midpoint
+		if step*lastStep < 0 {
+			reversalCount++
+		}
+		lastStep = step
+	}
+	return reversalCount >= minErraticReversalCount
 }
 
 // findDistance returns the distance between other at otherAt and own at ownAt, which is positive in the direction of d.distance.
@@ -93,8 +115,9 @@ func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
 	if other.isNarrow(tolerance) || other.moves == v.moves {
 		return false
 	}
-	if _, isKnown := other.findValue(v.validAt); !isKnown && other.Reading.State == StateWideSpread {
-		return true
+	hasEvictedMoves := len(other.moves.moves) == maxMoveCount
+	if _, isKnown := other.findValue(v.validAt); !isKnown && (hasEvictedMoves || other.Reading.State == StateWideSpread) {
+		return !v.isCurrent
 	}
 	return slices.ContainsFunc(other.moves.moves, func(earlier move) bool {
 		if earlier.at <= v.validAt || other.halfSpread < minWideningRatio*earlier.halfSpread {
