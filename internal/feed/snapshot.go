@@ -86,16 +86,16 @@ func (f *Feed) clearRefutedSuspicions(taken *snapshot, sourceIndex int, isSample
 	var check liveness.FreezeCheck
 	for _, planned := range taken.plan.pairs {
 		var frozen *liveness.Reading
-		var newOrderAfter liveness.Instant
+		var updatedAfter liveness.Instant
 		for index := range planned.inputs {
 			reading := &taken.readings[planned.inputs[index].readingIndex]
-			newOrderAfter = max(newOrderAfter, reading.NewOrderAfter)
+			updatedAfter = max(updatedAfter, reading.UpdatedAfter)
 			if planned.inputs[index].sourceIndex == sourceIndex && reading.ShowsFreeze {
 				frozen = reading
 			}
 		}
 		if frozen != nil {
-			check.AddPair(frozen, newOrderAfter)
+			check.AddPair(frozen, updatedAfter)
 		}
 	}
 	if !check.IsRefuted() {
