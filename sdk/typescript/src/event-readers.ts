@@ -50,11 +50,12 @@ export class LatestEventReader implements EventReader {
     return this.#lastEvent;
   }
 
-  /** Resolves once the events that have begun to arrive are processed, or the reader is closed. */
+  /** Resolves once the events that have begun to arrive are processed, or the reader is closed. A failed connection may have lost events. */
   async waitForBacklog(): Promise<void> {
     await this.#drainConnection();
     const eventCount = this.#receivedCount + Number(this.#isPartial);
-    while (this.#processedCount < eventCount) await this.#changes.waitForChange();
+    while (this.#processedCount < eventCount || (this.#error !== undefined && this.#processedCount !== Infinity))
+      await this.#changes.waitForChange();
   }
 
   close(): void {

@@ -5,6 +5,7 @@ import { type EventReader, LatestEventReader, OrderedEventReader } from "./event
 import { combineFailures, type EndpointPool, type Failure } from "./failover.js";
 import { checkExtends, checkFirstFrom } from "./header.js";
 import { parseResponse } from "./json.js";
+import { Notifier } from "./notifier.js";
 import type { OverduePolls } from "./polls.js";
 import type { Reader } from "./reader.js";
 import { readLatestRound, verifyLatestRound } from "./reads.js";
@@ -43,6 +44,8 @@ export interface SubscriptionOptions {
 export class Subscription {
   #lastHeader: TrustedHeader | undefined;
   #latestEvents: LatestEventReader | undefined;
+  /** Exists from the end of a connection until the next round is yielded. */
+  #reconnection: Notifier | undefined;
   /** Unlisted pairs that an endpoint has refused. One that started from a checkpoint may not know a delisted pair. */
   #omittedPairs: string[] = [];
   #yieldedCount = 0;
@@ -75,9 +78,14 @@ export class Subscription {
     }
   }
 
-  /** With `skipsBacklog`, resolves once the rounds that have begun to arrive are yielded, or their connection has ended. */
+  /**
+   * With `skipsBacklog`, resolves once the rounds that have begun to arrive are yielded. A connection that has ended, as by a
+   * timeout while the event loop was blocked, loses its backlog: if a later round is due, this waits for the next connection.
+   */
   async waitForBacklog(): Promise<void> {
     await this.#latestEvents?.waitForBacklog();
+    const { genesis, options, clockErrorMs } = this.context.verifier.trust;
+    if (options.now() + clockErrorMs >= genesis.getSampleTimeMs(this.#nextRound ?? 1)) await this.#reconnection?.waitForChange();
   }
 
   /** Throws if `failures` before the first round show a wrong genesis file or pair, which no retry corrects. Later, it omits unlisted pairs. */
@@ -204,6 +212,8 @@ export class Subscription {
         if (verifier.trust.ageMs > verifier.trust.options.maxCheckpointAgeMs / 4)
           void reader.refreshCheckpoint(source.signal).catch(() => undefined);
         yield pairs !== undefined && this.#omittedPairs.length > 0 ? snapshot.selectPairs(pairs) : snapshot;
+        this.#reconnection?.notifyWaiters();
+        this.#reconnection = undefined;
         source.signal?.throwIfAborted();
         if (lagTimeMs > source.endpoint.requestTimeoutMs || (isOld && !isFirstEvent && waitMs > genesis.periodMs / 2))
           throw new UnavailableError(`round ${snapshot.round} took ${Math.round(waitMs)} ms, too slow to catch up`);
@@ -213,6 +223,7 @@ export class Subscription {
         }
       }
     } finally {
+      this.#reconnection ??= new Notifier();
       this.#latestEvents?.close();
       scope.close();
     }

@@ -9,7 +9,7 @@ import type { Verifier } from "./verifier.js";
 import type { ViewSet } from "./view-set.js";
 
 const MAX_HALT_REPORT_INTERVAL_MS = 5000;
-/** Bounds the delay of a held round by an endpoint that begins to send the next one and stalls. */
+/** Bounds the delay of a held round by an endpoint that begins to send the next one and stalls, or by a reconnection. */
 const MAX_BACKLOG_WAIT_MS = 1000;
 
 /** Keeps the newest verified round in memory, through one subscription. Its reads are synchronous and send no request. */

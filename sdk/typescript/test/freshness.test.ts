@@ -2,6 +2,9 @@ import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import type { ServerResponse } from "node:http";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import type { EventChunk } from "../src/endpoint.js";
+import { LatestEventReader } from "../src/event-readers.js";
 import type { Round } from "../src/schema.js";
 import { extendChain, firstCommittee, genesis, round1, signRound, validChain } from "./support/chain.js";
 import { createCheckpoint, createClient, formatEvents, sendError, startMockNode, startServer } from "./support/mock-node.js";
@@ -49,6 +52,30 @@ test("waitForRound reads the socket before it returns a held round", { timeout }
   await view.waitForRound(1);
   publishRounds(laterRounds.slice(1));
   assert.equal((await view.waitForRound(1)).round, 4);
+});
+
+test("waitForRound waits for the next connection if the held round's successor is due", { timeout }, async (context) => {
+  const connections = new EventEmitter();
+  const acceptStream = async () => ((await once(connections, "stream")) as [ServerResponse])[0];
+  const url = await startMockNode(context, [round1], { sendEvents: (_, response) => connections.emit("stream", response) });
+  const view = createClient([url], { now: () => genesis.getSampleTimeMs(3), requestTimeoutMs: timeout }).client.openView();
+  context.after(() => {
+    view.close();
+  });
+  const firstStream = await acceptStream();
+  firstStream.write(formatEvents([round1]).join(""));
+  await view.waitForRound();
+  firstStream.end();
+  const secondStream = await acceptStream();
+  assert.equal((await view.waitForRound()).round, 1, "the wait for a silent connection is bounded");
+
+  // A slow pairing on a loaded machine must not reach that bound.
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const snapshot = view.waitForRound();
+  context.mock.timers.reset();
+  await setTimeout(100);
+  secondStream.write(formatEvents(laterRounds.slice(-1)).join(""));
+  assert.equal((await snapshot).round, 4);
 });
 
 for (const pairs of [undefined, ["NIL-USD"]]) {
@@ -141,4 +168,16 @@ test("an endpoint that failed to report its delistings is asked again", { timeou
   const readClock = performance.now.bind(performance);
   context.mock.method(performance, "now", () => readClock() + 60_000);
   assert.equal((await client.getPairs()).length, 3);
+});
+
+test("the backlog of a failed connection lasts until its reader is closed", async () => {
+  const chunks = (async function* () {
+    for (;;) yield await Promise.reject<EventChunk>(new Error("timeout"));
+  })();
+  const reader = new LatestEventReader(chunks);
+  const backlog = reader.waitForBacklog();
+  await assert.rejects(reader.readEvent(), /timeout/);
+  assert.equal(await Promise.race([backlog, setTimeout(50, "waiting")]), "waiting");
+  reader.close();
+  await backlog;
 });
