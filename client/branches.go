@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/pico-markets/oracle/chain"
 )
@@ -14,18 +16,17 @@ const maxRefusedChecks = 4
 
 // checkBranches compares the chain of e with the trusted headers, if its unverified header cannot show a fork by itself:
 // it skips ahead of the checkpoint, or its committee contradicts the verified handovers.
-func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain.Header) error {
-	ctx, cancel := context.WithTimeout(ctx, computeCheckWait(e))
-	defer cancel()
+func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain.Header) (err error) {
 	checkpoint := v.trust.current.Load()
 	trusted := &checkpoint.Header
 	if v.trust.hasInheritedChecks && !e.hasAwaitedChecks.Load() {
 		// A short-lived process would exit before the answers, as its predecessor did.
-		err := v.runCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
-		e.hasAwaitedChecks.Store(true)
-		if errors.Is(err, ErrFork) {
-			return err
-		}
+		done, deadline := v.startPostponedChecks(e), time.Now().Add(computeCheckWait(e))
+		defer func() {
+			waitForTask(ctx, done, time.Until(deadline))
+			e.hasAwaitedChecks.Store(true)
+			err = cmp.Or(v.trust.getFork(), err)
+		}()
 	} else if header.Height > trusted.Height {
 		v.repeatBranchChecks(e)
 	}
@@ -40,35 +41,68 @@ func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain
 // checkBranch returns an error if e shows another round in place of trusted. A refusal only postpones
 // the check, because a dishonest endpoint could as well send trusted.
 func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
-	err := v.runCheck(ctx, e, branchCheck, func(ctx context.Context) error {
+	compareTrusted := func(ctx context.Context) error {
 		err := v.compareRound(ctx, e, trusted)
 		if err == nil {
 			e.matchedHeight.Store(trusted.Height)
 		}
 		return err
-	})
-	if errors.Is(err, ErrUnverifiable) {
+	}
+	if err := v.runCheck(ctx, e, branchCheck, compareTrusted); errors.Is(err, ErrUnverifiable) {
 		return err
 	}
 
 	// err cannot show this: the check may still run, or runCheck has joined that of another header.
-	if e.matchedHeight.Load() != trusted.Height {
-		return v.trust.postponedChecks.addHeader(trusted)
+	if e.matchedHeight.Load() == trusted.Height {
+		return nil
 	}
-	return nil
+	err := v.trust.postponedChecks.addHeader(trusted)
+	if err == nil {
+		return nil
+	}
+	// The list is full, so only the answer lets the read continue.
+	_ = v.shareCheck(ctx, e, branchCheck, compareTrusted)
+	if e.matchedHeight.Load() == trusted.Height {
+		return nil
+	}
+	return cmp.Or(v.trust.getFork(), err)
 }
 
 // repeatBranchChecks starts the postponed checks that e has not answered. The checkpoint may have
 // advanced along another branch since, and no later check would expose that.
 func (v *verifier) repeatBranchChecks(e *endpoint) {
-	if len(v.trust.postponedChecks.listUnanswered(e)) == 0 {
-		return
+	if len(v.trust.postponedChecks.listUnanswered(e)) > 0 {
+		v.startPostponedChecks(e)
 	}
+}
 
-	v.tasks.start(func(ctx context.Context) {
-		// The trust store records a fork.
-		_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
-	})
+func (v *verifier) startPostponedChecks(e *endpoint) (done <-chan struct{}) {
+	return v.tasks.start(func(ctx context.Context) { v.runPostponedChecks(ctx, e) })
+}
+
+// runPostponedChecks makes one pass over the checks, or joins the running one. The trust store records a fork.
+func (v *verifier) runPostponedChecks(ctx context.Context, e *endpoint) {
+	_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
+}
+
+// CompleteForkChecks sends the unanswered fork checks to the endpoint that supplied the newest header, and waits
+// for at most RequestTimeout, or until ctx ends. It returns a *ForkError that is proved during the call, and else nil.
+// A short-lived process calls it before it uses a price, because Close cancels the checks.
+func (c *Client) CompleteForkChecks(ctx context.Context) error {
+	if c.trust.getFork() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
+	defer cancel()
+	height := c.trust.current.Load().Header.Height
+	for _, e := range c.pool.endpoints {
+		if height > 0 && e.suppliedHeight.Load() == height {
+			// The first call may join a pass that began before the last check was postponed.
+			c.runPostponedChecks(ctx, e)
+			c.runPostponedChecks(ctx, e)
+		}
+	}
+	return c.trust.getFork()
 }
 
 // comparePostponedRounds returns the *ForkError, or nil. Its order is random, so that

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"os"
 	"reflect"
 	"sync"
 	"time"
@@ -109,6 +110,11 @@ func (s *checkpointSaver) save(ctx context.Context) error {
 	}
 	// The checks come first, because the new checkpoint may be on another branch than their headers.
 	err = t.file.updatePending(func(stored pendingState) pendingState {
+		// An operator deletes the checkpoint of an abandoned branch, whose checks would repeat the alarm.
+		if _, err := os.Stat(t.file.path); errors.Is(err, fs.ErrNotExist) {
+			stored.Headers = nil
+		}
+		t.confirmRemovedChecks(stored)
 		t.importPending(stored, t.file.getPendingPath())
 		pending = t.exportPending()
 		return pending

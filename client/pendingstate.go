@@ -80,6 +80,16 @@ func (t *trustStore) importPending(state pendingState, path string) {
 	t.recordArrival(state.EarlyRound.Round, time.UnixMilli(state.EarlyRound.VerifiedAtMs))
 }
 
+// confirmRemovedChecks keeps this process from restoring the checks that another one has removed from the pending file.
+func (t *trustStore) confirmRemovedChecks(stored pendingState) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.postponedChecks.markConfirmed(func(hash chain.Hash) bool {
+		return t.storedPaths[hash] == t.file.getPendingPath() &&
+			!slices.ContainsFunc(stored.Headers, func(header trustedHeader) bool { return header.HeaderHash == hash })
+	})
+}
+
 func (t *trustStore) exportPending() (state pendingState) {
 	now := t.now()
 	for _, header := range t.postponedChecks.listUnconfirmed(t.genesis.RoundAt(now.Add(-t.maxAge).UnixMilli())) {

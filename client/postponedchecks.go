@@ -85,6 +85,14 @@ func (p *postponedChecks) listHeaders(isSelected func(*postponedCheck) bool) (he
 	return headers
 }
 
+func (p *postponedChecks) markConfirmed(isConfirmed func(headerHash chain.Hash) bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, check := range p.checks {
+		check.isConfirmed = check.isConfirmed || isConfirmed(check.trusted.HeaderHash)
+	}
+}
+
 func (p *postponedChecks) recordAnswer(trusted *chain.CertifiedHeader, e *endpoint, isConfirmed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type readerFlags struct {
 	pendingClose <-chan error
 	// checkAge is set by a command that has read a fresh latest value, and fails once that is stale.
 	checkAge func() error
+	// getContext returns the command's context, which a signal ends.
+	getContext func() context.Context
 }
 
 // newReaderCommands returns the commands that read from nodes.
@@ -36,6 +39,7 @@ func newReaderCommands() []*cobra.Command {
 
 func (f *readerFlags) register(command *cobra.Command) {
 	f.options.OnCheckpointError = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "oracle: warning:", err) }
+	f.getContext = command.Context
 	command.PreRun = makeOutputInterruptible
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error { return f.finishClose(run(command, args)) }
@@ -83,7 +87,7 @@ func (f *readerFlags) runWithClient(run func(*client.Client) error) (err error) 
 		return err
 	}
 	err = run(oracle)
-	return f.recheckAge(errors.Join(err, f.closeClient(oracle)))
+	return f.recheckAge(errors.Join(err, oracle.CompleteForkChecks(f.getContext()), f.closeClient(oracle)))
 }
 
 // readError is the "error" field of the JSON output of a failed read.

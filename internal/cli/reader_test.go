@@ -202,6 +202,24 @@ func TestDefaultCheckpointDetectsAFork(t *testing.T) {
 	f.requireOutput("price BTC-USD --no-checkpoint", nil, "round 9")
 }
 
+func TestCommandWaitsForASlowForkCheck(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.requireOutput("price BTC-USD", nil)
+	f.network.Tip.Header, f.network.Rounds[7] = &f.network.Rounds[4].Header, nil
+	for round := uint64(9); round <= 12; round++ {
+		f.network.AddRound(chaintest.Options{Round: round})
+	}
+	f.node = f.network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/rounds/7" {
+				time.Sleep(1500 * time.Millisecond)
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	f.requireOutput("price BTC-USD --json --timeout 1m", client.ErrFork, `{"error":{"code":"fork"`)
+}
+
 func TestOldGenesisFileNeedsAnExplicitOptOutOnce(t *testing.T) {
 	f := newReaderFixture(t, time.Now().Add(-30*24*time.Hour))
 	f.network.AddRound(chaintest.Options{Round: f.network.Genesis.RoundAt(time.Now().UnixMilli())})
