@@ -91,6 +91,9 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	if err := r.installNodes(); err != nil {
 		return err
 	}
+	if err := r.unbindInitialLogs(); err != nil {
+		return err
+	}
 	if r.supervisor, err = devnet.NewSupervisor(); err != nil {
 		return err
 	}
@@ -259,4 +262,20 @@ func (r *runner) getGenesisFile(current *node) string {
 
 func (r *runner) getOutputPath(suffix string) string {
 	return filepath.Join(r.OutputDirectory, r.host.Name+"-"+suffix)
+}
+
+// unbindInitialLogs keeps the logs that are installed before the schedule starts from counting as restored copies.
+// No node has run yet, but the time of the genesis file may have passed.
+func (r *runner) unbindInitialLogs() (err error) {
+	if time.Now().UnixMilli() >= r.deployment.GenesisTimeMs {
+		return nil
+	}
+	for _, current := range r.nodes {
+		paths, globErr := filepath.Glob(filepath.Join(current.home, "data", "wal", "identity*"))
+		err = errors.Join(err, globErr)
+		for _, path := range paths {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
 }
