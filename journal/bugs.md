@@ -26,6 +26,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | partly fixed. Old logs on a third of the weight can still fork the chain if they come from a disk snapshot, or if no validator with a later round answers within two periods. | `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped` (`internal/protocol/replica`) |
 | [KP4](bug-KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestPulseOfASkippedRoundCannotCauseNoPrice`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/faulttest/sim`) |
 | [KP5](bug-KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. By calculation, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one; that case was never run, and has no test. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs` (`internal/faulttest/sim`, with `-long`) |
+| [KP6, KP7, KP8, KP10, KP12, KP13, KP14, KP15, KP16, KP17, KP21, KE20](bug-KP6-protocol-limits.md) | late, skipped or unpriced rounds, a halted handover, and exhausted connections | open. Floods, withheld reveals, lagging members and short periods delay or unprice rounds, and a handover halts if the new quorum stops. | only `TestKnownOnlyEndpointHidesNewRounds` (`client`), for KE20 |
 | [KP9](bug-KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | no fix possible. After a halt or a clock step of over 14 days, operators must renew the checkpoint or start once with `--trust-expired-checkpoint`. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
 | [KP11](bug-KP11-retired-keys-raise-alarm.md) | Leaked keys of a recently retired quorum raise the fork alarm | no fix possible. For 14 days, leaked keys of a retired quorum can stop a client or gateway with a fork alarm. | `TestKnownRecentlyRetiredKeysRaiseAForkAlarm` (`client`) |
 | [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty. | `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`) |
