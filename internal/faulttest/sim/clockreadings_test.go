@@ -9,32 +9,46 @@ import (
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// One honest clock steps 15 s forward between two rounds, when no status is due. The faulty members echo each of its ticks.
-func TestStepOfOneClockSkipsRoundsOnlyAtShortPeriods(t *testing.T) {
-	const skew = 15 * time.Second
-	for testPeriod, expectedSkipCount := range map[time.Duration]int{3 * time.Second: 4, period: 0} {
-		config, s := newAttack(10, 3)
-		config.Period = testPeriod
-		config.Rounds = 12
-		config.Liveness = sim.LivenessNone
-		config.Faults = []sim.Fault{{At: 2*testPeriod + testPeriod/2, Nodes: []int{0}, Effect: sim.ClockStep{Min: skew, Max: skew}}}
-		s.isDelivered = func(int, int, *wire.Message) bool { return false }
-		s.observeMessage = func(from int, message *wire.Message) {
-			if from != 0 || message.GetStatus() == nil {
-				return
-			}
-			for _, node := range s.faulty {
-				s.sendToHonest(node, message)
-			}
-		}
+func TestStepOfOneClockSkipsNoRoundAtTheDefaultPeriod(t *testing.T) {
+	require.Zero(t, countSkippedRoundsAfterClockStep(t, period))
+}
 
-		result := runAttack(t, config)
-		skipCount := int(result.Rounds[len(result.Rounds)-1].Round.Header.Round) - len(result.Rounds)
-		require.Equal(t, expectedSkipCount, skipCount, "period %v; docs/guarantees.md states this limit", testPeriod)
-		require.Empty(t, listUnpricedRounds(result), "period %v", testPeriod)
+func TestKnownStepOfOneClockSkipsRoundsAtAShortPeriod(t *testing.T) {
+	skipCount := countSkippedRoundsAfterClockStep(t, 3*time.Second)
+	require.LessOrEqual(t, skipCount, 4)
+	var violation error
+	if skipCount > 0 {
+		violation = fmt.Errorf("%d rounds are skipped at a period of 3 s, expected 0", skipCount)
 	}
+	knownbug.ExpectFailure(t, "KP16", violation)
+}
+
+// countSkippedRoundsAfterClockStep steps one honest clock 15 s forward between two rounds, when no status is due.
+// The faulty members echo each of its ticks.
+func countSkippedRoundsAfterClockStep(t *testing.T, testPeriod time.Duration) int {
+	t.Helper()
+	const skew = 15 * time.Second
+	config, s := newAttack(10, 3)
+	config.Period = testPeriod
+	config.Rounds = 12
+	config.Liveness = sim.LivenessNone
+	config.Faults = []sim.Fault{{At: 2*testPeriod + testPeriod/2, Nodes: []int{0}, Effect: sim.ClockStep{Min: skew, Max: skew}}}
+	s.isDelivered = func(int, int, *wire.Message) bool { return false }
+	s.observeMessage = func(from int, message *wire.Message) {
+		if from != 0 || message.GetStatus() == nil {
+			return
+		}
+		for _, node := range s.faulty {
+			s.sendToHonest(node, message)
+		}
+	}
+
+	result := runAttack(t, config)
+	require.Empty(t, listUnpricedRounds(result), "period %v", testPeriod)
+	return int(result.Rounds[len(result.Rounds)-1].Round.Header.Round) - len(result.Rounds)
 }
 
 // A quorum pauses during the handover, so the next round is due when that is published. The handover drops that round's

@@ -1,0 +1,241 @@
+package sim_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
+	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// checkNodeCounted returns an error if published, a round of committee, does not count the report of node.
+func checkNodeCounted(t *testing.T, published *sim.RoundResult, committee *chain.Committee, node int) error {
+	t.Helper()
+	require.NotNil(t, published, "the round is unpublished")
+	if header := published.Round.Header; !header.Counted.Has(committee.FindMember(sim.NewMemberKey(node))) {
+		return fmt.Errorf("round %d does not count node %d", header.Round, node)
+	}
+	return nil
+}
+
+func checkDuration(name string, actual, limit time.Duration) error {
+	if actual > limit {
+		return fmt.Errorf("%s is %v, expected at most %v", name, actual, limit)
+	}
+	return nil
+}
+
+// This is TestLargeRevealsReachManyLightVoters with nearly all faulty weight on 15 members.
+func TestKnownWithheldRevealsFailHonestLeaders(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	size := networkSize{cappedMemberCount, 4000, 99}
+	config := revealAttack{size: size, seed: 7, isRevealDelivered: isForOneHolder, requestInterval: time.Second}.newConfig()
+	config.Committees[0].Weights = slices.Concat(slices.Repeat([]uint64{39951}, 3), slices.Repeat([]uint64{1}, 18),
+		slices.Repeat([]uint64{3990}, 15), slices.Repeat([]uint64{1}, 84))
+	result, err := sim.Run(*config)
+	require.NoError(t, err)
+
+	var violation error
+	if result.Violation != nil {
+		require.Equal(t, sim.InvariantProgress, result.Violation.Invariant, result.Violation.Detail)
+		violation = result.Violation
+	}
+	require.Less(t, getPriceAge(result.FindRound(2)), period)
+	knownbug.ExpectFailure(t, "KP6", violation)
+}
+
+// Node 0 restarts missedRoundCount rounds behind, just after node 1 has crashed, so the quorum needs it. No member is Byzantine.
+func TestKnownCatchUpOfANeededMemberExceedsAPeriod(t *testing.T) {
+	t.Parallel()
+	const missedRoundCount, shortPeriod = 600, 3 * time.Second
+	const restartAt = (missedRoundCount + 1) * shortPeriod
+	config := sim.NewConfig(4)
+	config.Period, config.Rounds, config.Liveness = shortPeriod, missedRoundCount+30, sim.LivenessNone
+	config.BandwidthMbit = sim.OrdinaryBandwidthMbit
+	config.Committees[0].PairCount = 400
+	config.Faults = []sim.Fault{
+		{At: time.Second, Duration: restartAt - time.Second, Nodes: []int{0}, Effect: sim.Crash{}},
+		{At: restartAt - time.Second, Nodes: []int{1}, Effect: sim.Crash{}},
+	}
+	result := runAttack(t, &config)
+	require.Greater(t, len(result.Rounds), missedRoundCount, "the chain does not resume")
+	recoveryTime := result.Rounds[missedRoundCount].StoredAt[2] - restartAt
+	knownbug.ExpectFailure(t, "KP8", checkDuration("the recovery time", recoveryTime, shortPeriod))
+}
+
+// Nodes 4 and 5, half of the next committee, crash after the change is scheduled. The whole first committee keeps running.
+func TestKnownHandoverToAStoppedQuorumHalts(t *testing.T) {
+	const nodeCount = 6
+	config := sim.NewConfig(nodeCount)
+	config.Committees = []sim.Committee{sim.NewCommittee(nodeCount, sim.ListNodes(0, 4)), sim.NewCommittee(nodeCount, sim.ListNodes(2, 6))}
+	config.Rounds, config.Liveness = 20, sim.LivenessNone
+	config.Faults = []sim.Fault{{Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: 1}}}
+	control := runAttack(t, &config)
+	require.NotNil(t, control.FindRound(config.Rounds))
+	crashAt := findHandover(t, control).SampledAt - period/2
+	config.Faults = append(config.Faults, sim.Fault{At: crashAt, Nodes: []int{4, 5}, Effect: sim.Crash{}})
+
+	result := runAttack(t, &config)
+	var violation error
+	if last := result.Rounds[len(result.Rounds)-1].Round.Header; last.Round < config.Rounds {
+		require.True(t, last.IsHandover())
+		violation = fmt.Errorf("the chain halts at the handover in round %d, expected %d rounds", last.Round, config.Rounds)
+	}
+	knownbug.ExpectFailure(t, "KP10", violation)
+}
+
+// Between two rounds, one non-member requests the stored rounds in ascending order, which avoids the limit on repeats.
+func TestKnownHistoryRequestsSaturateAnUplink(t *testing.T) {
+	t.Parallel()
+	const target, requester, roundCount, duration = 0, 4, 100, 5 * time.Second
+	const startAt, maxRateMbit = roundCount*period + 5*time.Second, sim.OrdinaryBandwidthMbit / 2
+	config, s := networkSize{5, 4000, 1}.newAttack()
+	config.Committees[0].Weights[requester] = 0
+	config.Rounds = roundCount
+	s.onStart = func() {
+		for round := range uint64(roundCount) {
+			request := newHistoryRequest()
+			request.Height += 2 * round
+			s.Schedule(startAt+time.Duration(round)*duration/roundCount, func() { s.Send(requester, target, request) })
+		}
+	}
+	byteCount := 0
+	config.Intercept = func(packet sim.Packet) time.Duration {
+		if packet.From == target && packet.To == requester && packet.SentAt >= startAt && packet.SentAt < startAt+duration {
+			byteCount += proto.Size(packet.Message)
+		}
+		return 0
+	}
+	runAttack(t, config)
+
+	var violation error
+	if rateMbit := 8 * float64(byteCount) / 1e6 / duration.Seconds(); rateMbit > maxRateMbit {
+		violation = fmt.Errorf("one non-member draws %.1f Mbit/s, expected at most %d", rateMbit, maxRateMbit)
+	}
+	knownbug.ExpectFailure(t, "KP12", violation)
+}
+
+// Around the sample time of round 2, each of 39 faulty members sends the target 480 KiB/s, which is within its read limit.
+func TestKnownDownlinkFloodExcludesAMember(t *testing.T) {
+	t.Parallel()
+	const target = 0
+	config, s := networkSize{cappedMemberCount, 2, 39}.newAttack()
+	config.Liveness = sim.LivenessNone
+	s.onStart = func() {
+		s.repeatFromAllFaulty(target, 2*period-4*time.Second, 2*period+time.Second, 250*time.Millisecond,
+			&wire.Message{Height: 2, Body: &wire.Message_RelayRequest{RelayRequest: &wire.Block{Entries: [][]byte{make([]byte, 120<<10)}}}})
+	}
+	result := runAttack(t, config)
+	require.NoError(t, checkNodeCounted(t, result.FindRound(1), result.Committees[0], target))
+	knownbug.ExpectFailure(t, "KP13", checkNodeCounted(t, result.FindRound(2), result.Committees[0], target))
+}
+
+// A pause of 500 ms at the sample time of round 2 models a saturated core. No member is Byzantine.
+func TestKnownShortProcessStallExcludesAMember(t *testing.T) {
+	const target = 0
+	config := sim.NewConfig(10)
+	config.GetDelay = sim.NewUniformDelay(10 * time.Millisecond)
+	config.Faults = []sim.Fault{{At: 2*period - 50*time.Millisecond, Duration: 500 * time.Millisecond,
+		Nodes: []int{target}, Effect: sim.Pause{}}}
+	result := runAttack(t, &config)
+	require.NoError(t, checkNodeCounted(t, result.FindRound(3), result.Committees[0], target))
+	knownbug.ExpectFailure(t, "KP14", checkNodeCounted(t, result.FindRound(2), result.Committees[0], target))
+}
+
+// The period is 2 s, and round trips of 320 ms are within budget. The faulty members appear nearest, equivocate and send bad reveals.
+func TestKnownShortPeriodMissesDeadlines(t *testing.T) {
+	config := sim.NewConfig(10)
+	config.Period, config.Rounds, config.Liveness = 2*time.Second, 12, sim.LivenessProgress
+	config.GetDelay = sim.NewUniformDelay(160 * time.Millisecond)
+	config.ForgeRoundTrip = forgeZeroRoundTrip
+	countMissedDeadlines := func() (missCount int) {
+		result := runAttack(t, &config)
+		for round := uint64(1); round <= config.Rounds; round++ {
+			if published := result.FindRound(round); published == nil || published.StoredAt[0] > config.GetSampleTime(round+1) {
+				missCount++
+			}
+		}
+		return missCount
+	}
+	require.Zero(t, countMissedDeadlines(), "missed deadlines without the attack")
+	config.Byzantine = sim.ListNodes(7, 10)
+	config.Plan.Behaviors = []byzantine.Behavior{byzantine.Equivocate, byzantine.BadReveal}
+
+	var violation error
+	if missCount := countMissedDeadlines(); missCount > 0 {
+		violation = fmt.Errorf("%d of %d rounds are late or skipped at a period of %v", missCount, config.Rounds, config.Period)
+	}
+	knownbug.ExpectFailure(t, "KP15", violation)
+}
+
+// This is TestNewMembersCountInARoundThatFollowsTheHandoverAtOnce with a one-way delay of 160 ms at a period of 3 s.
+func TestKnownDistantNewMemberMissesItsFirstRound(t *testing.T) {
+	t.Parallel()
+	const nodeCount, memberCount, delay = 14, 12, 160 * time.Millisecond
+	config := sim.NewConfig(nodeCount)
+	config.Committees = []sim.Committee{
+		sim.NewCommittee(nodeCount, sim.ListNodes(0, memberCount)),
+		sim.NewCommittee(nodeCount, sim.ListNodes(nodeCount-memberCount, nodeCount)),
+	}
+	config.Period, config.Rounds, config.Liveness = 3*time.Second, 14, sim.LivenessNone
+	config.GetDelay = sim.NewUniformDelay(delay)
+	approval := sim.Fault{Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: 1}}
+	config.Faults = []sim.Fault{approval}
+	sampledAt := findHandover(t, runAttack(t, &config)).SampledAt
+
+	var violation error
+	for pausedAt := sampledAt; pausedAt < sampledAt+5*delay; pausedAt += delay {
+		config.Faults = []sim.Fault{approval, {At: pausedAt, Duration: config.Period, Nodes: sim.ListNodes(0, 9), Effect: sim.Pause{}}}
+		result := runAttack(t, &config)
+		handoverRound := findHandover(t, result).Round.Header.Round
+		index := slices.IndexFunc(result.Rounds, func(published sim.RoundResult) bool {
+			return published.Round.Header.Round > handoverRound
+		})
+		require.Positive(t, index, "no round follows the handover")
+		for node := memberCount; node < nodeCount; node++ {
+			violation = errors.Join(violation, checkNodeCounted(t, &result.Rounds[index], result.Committees[1], node))
+		}
+	}
+	knownbug.ExpectFailure(t, "KP17", violation)
+}
+
+// A quorum pauses for 12 s while the ticks of round 2 are in flight.
+func TestKnownRoundAfterAnOutageIsSampledLate(t *testing.T) {
+	config := sim.NewConfig(10)
+	config.Period, config.Rounds, config.Liveness = 3*time.Second, 10, sim.LivenessNone
+	var maxDelay time.Duration
+	for phase := -300 * time.Millisecond; phase <= 100*time.Millisecond; phase += 50 * time.Millisecond {
+		config.Faults = []sim.Fault{{At: 2*config.Period + phase, Duration: 12 * time.Second,
+			Nodes: sim.ListNodes(0, 7), Effect: sim.Pause{}}}
+		for _, published := range runAttack(t, &config).Rounds {
+			maxDelay = max(maxDelay, published.SampledAt-config.GetSampleTime(published.Round.Header.Round))
+		}
+	}
+	knownbug.ExpectFailure(t, "KP21", checkDuration("the delay of the samples after their scheduled time", maxDelay, config.Period))
+}
+
+// Three of ten members lose their disks after their commits of round 2, and restart 1 s later without their reveals.
+func TestKnownPriceHeightWaitsForWipedMembers(t *testing.T) {
+	config := sim.NewConfig(10)
+	config.Liveness = sim.LivenessNone
+	config.Faults = []sim.Fault{
+		// Node 9 misses the seal, so the remaining reveals have less than quorum weight.
+		{At: 2*period - time.Second, Duration: 3 * time.Second, Nodes: []int{9}, Effect: sim.Pause{}},
+		{At: 2*period - time.Second, Duration: time.Second, Nodes: sim.ListNodes(0, 3),
+			Effect: sim.Crash{Disk: sim.DiskWiped, Step: sim.StepRecords, Trigger: sim.Trigger{After: sim.ClassReveal}}},
+	}
+	published := runAttack(t, &config).FindRound(2)
+	require.NotNil(t, published)
+	require.Less(t, getPriceAge(published), period)
+	knownbug.ExpectFailure(t, "KP21", checkDuration("the price age of round 2", getPriceAge(published), period/4))
+}

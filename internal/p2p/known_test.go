@@ -1,0 +1,25 @@
+package p2p
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// Each outsider slot is held from a different address, and then a follower requests one.
+func TestKnownOutsidersExhaustConnectionSlots(t *testing.T) {
+	pool := &newAdmission(defaultLimits).outsiders
+	source := netip.MustParseAddr("127.1.0.0")
+	for range defaultLimits.outsiderCount {
+		pool.acquire(&slot{source: source, evict: func() {}}, defaultLimits.outsiderCount)
+		source = source.Next()
+	}
+
+	var violation error
+	pool.acquire(&slot{source: source, evict: func() {
+		violation = fmt.Errorf("the follower is refused while %d outsiders hold one slot each", defaultLimits.outsiderCount)
+	}}, defaultLimits.outsiderCount)
+	knownbug.ExpectFailure(t, "KP12", violation)
+}
