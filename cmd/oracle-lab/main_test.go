@@ -22,6 +22,7 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/porttest"
 )
 
 // mainVariable makes the test binary act as oracle-lab, also as its own children.
@@ -130,12 +131,9 @@ func TestByzantineRejectsBadFlags(t *testing.T) {
 
 func TestHostsAndCheck(t *testing.T) {
 	t.Parallel()
-	// One block of the reservation is contiguous, unless another program holds a port in it.
-	reservation, err := devnet.ReservePorts(5*devnet.PortsPerNode + 1)
-	require.NoError(t, err)
-	defer reservation.Release()
+	firstPort := porttest.ReserveRange(t)
 	directory, genesisTime := t.TempDir(), strconv.FormatInt(time.Now().Unix()+5, 10)
-	vendorAddress := devnet.JoinAddress(devnet.LoopbackHost, reservation.Ports[5*devnet.PortsPerNode])
+	vendorAddress := devnet.JoinAddress(devnet.LoopbackHost, firstPort+5*devnet.PortsPerNode)
 	vendors := newCommand(t, "vendors", "testdata/hosts.toml", "--genesis-time", genesisTime, "--listen", vendorAddress)
 	require.NoError(t, vendors.Start())
 	var hosts []*exec.Cmd
@@ -144,7 +142,7 @@ func TestHostsAndCheck(t *testing.T) {
 		outputs = append(outputs, filepath.Join(directory, fmt.Sprint("out", index)))
 		hosts = append(hosts, newCommand(t, "host", "testdata/hosts.toml", "--hosts", "127.0.0.1,127.0.0.1", "--host-index",
 			strconv.Itoa(index), "--genesis-time", genesisTime,
-			"--first-port", strconv.Itoa(reservation.Ports[0]), "--data", filepath.Join(directory, fmt.Sprint("data", index)), "--out",
+			"--first-port", strconv.Itoa(firstPort), "--data", filepath.Join(directory, fmt.Sprint("data", index)), "--out",
 			outputs[index]))
 		if index == 0 {
 			hosts[index].Args = append(hosts[index].Args, "--vendors", vendorAddress)

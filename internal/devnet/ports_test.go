@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pico-markets/oracle/internal/testsupport/porttest"
 )
 
 func TestConcurrentReservationsAreDisjoint(t *testing.T) {
@@ -34,15 +36,26 @@ func TestResumeKeepsPortsOnlyIfAllAreFree(t *testing.T) {
 	first, isUnchanged, err := current.reservePorts()
 	require.NoError(t, err)
 	require.False(t, isUnchanged)
+	require.Equal(t, first.Ports, current.Ports)
 	_, err = reserveSamePorts(first.Ports)
 	require.Error(t, err, "the ports are unbound, but reserved")
 	first.Release()
 
+	// Another process can reserve the released ports, so the network resumes in a block that ReservePorts never uses.
+	lockPort := (porttest.ReserveRange(t)/portsPerBlock + 1) * portsPerBlock
+	for index := range current.Ports {
+		current.Ports[index] = lockPort + 1 + index
+	}
+	storedPorts := slices.Clone(current.Ports)
+	resumed, err := reserveSamePorts(storedPorts)
+	require.NoError(t, err)
+	resumed.Release()
+
 	second, isUnchanged, err := current.reservePorts()
 	require.NoError(t, err)
 	require.True(t, isUnchanged)
-	require.Equal(t, first.Ports, second.Ports)
-	listener, err := net.Listen("tcp", JoinAddress(LoopbackHost, first.Ports[5]))
+	require.Equal(t, storedPorts, second.Ports)
+	listener, err := net.Listen("tcp", JoinAddress(LoopbackHost, storedPorts[5]))
 	require.NoError(t, err)
 	defer listener.Close()
 	second.Release()
@@ -52,5 +65,5 @@ func TestResumeKeepsPortsOnlyIfAllAreFree(t *testing.T) {
 	defer third.Release()
 	require.False(t, isUnchanged)
 	require.Equal(t, third.Ports, current.Ports)
-	require.NotContains(t, third.Ports, first.Ports[5])
+	require.NotContains(t, third.Ports, storedPorts[5])
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,6 +15,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/deploy"
 	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/testsupport/porttest"
 	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
@@ -29,19 +28,6 @@ func runCommand(ctx context.Context, arguments ...string) (string, error) {
 	return output.String(), err
 }
 
-// findFreePorts returns the first of count consecutive free ports below those that the other tests reserve.
-func findFreePorts(count int) int {
-	first := 2000 + rand.IntN(7000)
-	for port := first; port < first+count; port++ {
-		if listener, err := net.Listen("tcp", fmt.Sprintf(":%d", port)); err == nil {
-			listener.Close()
-		} else {
-			first = port + 1
-		}
-	}
-	return first
-}
-
 func TestHostsFollowTheSchedule(t *testing.T) {
 	const hostCount = 11
 	directory := t.TempDir()
@@ -52,7 +38,7 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	_, err := runCommand(t.Context(), append([]string{
 		"generate", "--programs", directory, "--standbys=1", "--gateways=1", "--pairs=21", "--periods=1s", "--genesis-delay=0s",
 		"--schedule=testdata/schedule.toml", "--old-oracle", oldProgram,
-		fmt.Sprintf("--first-port=%d", findFreePorts(7*hostCount)), deploymentDirectory,
+		fmt.Sprintf("--first-port=%d", porttest.ReserveRange(t)), deploymentDirectory,
 	}, slices.Repeat([]string{"127.0.0.1"}, hostCount)...)...)
 	require.NoError(t, err)
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/pico-markets/oracle/check/record"
 	"github.com/pico-markets/oracle/check/verify"
+	"github.com/pico-markets/oracle/internal/testsupport/porttest"
 	"github.com/pico-markets/oracle/internal/testsupport/testbuild"
 )
 
@@ -112,7 +113,7 @@ func TestRehearsalOnADevnet(t *testing.T) {
 	}
 
 	recordFile, gatewayURL := filepath.Join(directory, "record"), nodes[4].URL
-	liarAddress := fmt.Sprintf("127.0.0.1:%d", findFreePorts(1))
+	liarAddress := fmt.Sprintf("127.0.0.1:%d", porttest.ReserveRange(t))
 	recordCommand := newRootCommand()
 	recordCommand.SetArgs([]string{
 		"record", devnet.GenesisFile, writeJSON(t, filepath.Join(directory, "nodes.json"), nodes), recordFile,
@@ -134,6 +135,8 @@ func TestRehearsalOnADevnet(t *testing.T) {
 	halt := verify.Interval{time.Now().Add(time.Second).UnixMilli()}
 	time.Sleep(4 * time.Second)
 	halt[1] = time.Now().UnixMilli()
+	// The interval includes its last millisecond, and a resumed node answers its queued reads within one.
+	time.Sleep(time.Until(time.UnixMilli(halt[1] + 1)))
 	require.NoError(t, syscall.Kill(devnet.Nodes[1].PID, syscall.SIGCONT))
 	startProcess(t, devnet.Nodes[0].Command...)
 	waitForRounds(t, nodes, 3)
