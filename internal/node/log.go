@@ -44,6 +44,9 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		d.logger.Warn("the write-ahead log is lost: this member does not vote until its earlier votes cannot matter", "reason",
 			recovery.Reason)
 	}
+	if d.checkpoint != nil {
+		config.CheckpointHeight = d.checkpoint.Header.Height
+	}
 	config.IsLogCopied = recovery.IsCopied
 	// The other reasons name local paths, which the API must not show.
 	if recovery.IsCopied {

@@ -24,11 +24,18 @@ func TestHomeBackupStartsAValidatorWithAPolicyAndSeeds(t *testing.T) {
 	writeFile(t, filepath.Join(member.homeDirectory, "seed.json"), readFile(t, members[1].homeDirectory, "member.json"))
 	approvalsPath := filepath.Join(member.homeDirectory, "admin", "approvals.json")
 	writeFile(t, approvalsPath, `{"format_version": 1, "documents": []}`)
+	logDirectories := []string{"wal", "ssd/data/wal", "ssd/data/wal.lost", "ssd/data/wal.new"}
+	for _, directory := range logDirectories {
+		require.NoError(t, os.MkdirAll(filepath.Join(member.homeDirectory, directory), 0o700))
+	}
 
 	member.runBlock("Install", 0)
 	require.NoError(t, os.RemoveAll(member.homeDirectory))
 	member.runScript(`mkdir "$ORACLE_HOME" && tar -xf home.tar -C "$ORACLE_HOME"`)
 	require.NoDirExists(t, filepath.Join(member.homeDirectory, "data"))
+	for _, directory := range logDirectories {
+		require.NoDirExists(t, filepath.Join(member.homeDirectory, directory))
+	}
 	require.NoFileExists(t, approvalsPath)
 	member.renewCheckpoint(members[1])
 	member.startNode()

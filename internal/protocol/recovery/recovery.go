@@ -24,6 +24,8 @@ type Config struct {
 	PublicKey       chain.MemberKey
 	// Tip is the newest stored round.
 	Tip *chain.Header
+	// CheckpointHeight is a height that is known to be certified, or 0.
+	CheckpointHeight uint64
 	// Nonce must be unpredictable.
 	Nonce uint64
 }
@@ -35,6 +37,8 @@ type Recovery struct {
 	override
 	nonce   uint64
 	answers map[chain.MemberKey]*wire.Message
+	// checkpointHeight is Config.CheckpointHeight.
+	checkpointHeight uint64
 	// isLogCopied ends with the first handshake.
 	isLogCopied bool
 	// uncheckedHeight is the highest height whose stored round may hold an own vote that an intact log lacks.
@@ -51,6 +55,7 @@ type Recovery struct {
 // New loads the log.
 func New(config Config) *Recovery {
 	r := &Recovery{Log: loadLog(config.Records), nonce: config.Nonce, answers: map[chain.MemberKey]*wire.Message{}}
+	r.checkpointHeight = config.CheckpointHeight
 	r.isLogCopied = config.IsLogCopied
 	r.overrideRefusal = config.OverrideRefusal
 	if config.IsOverridden {
@@ -89,9 +94,10 @@ func (r *Recovery) AwaitsAllMembers() bool { return r.awaitsAllMembers }
 // CanVote reports whether the log holds every vote that this member may have cast at height.
 func (r *Recovery) CanVote(height uint64) bool { return r.isDone && !r.HasLostVotes(height) }
 
-// HasLostVotes reports whether votes at height may be lost, or were dropped with their stored round.
+// HasLostVotes reports whether votes at height may be lost, or were dropped with their stored round. A height up to the
+// checkpoint is decided, and a node that lacks its round may run on an old copy of its disk.
 func (r *Recovery) HasLostVotes(height uint64) bool {
-	return !r.IsOverridden() && height < max(r.lostBelowHeight, r.startHeight)
+	return height <= r.checkpointHeight || !r.IsOverridden() && height < max(r.lostBelowHeight, r.startHeight)
 }
 
 // IsHistoryMissing reports whether this node has lost a round that it stored at height or above.
@@ -117,6 +123,8 @@ func (r *Recovery) findWaitReason(height uint64) string {
 		return ""
 	case r.IsHistoryMissing(height):
 		return fmt.Sprintf("the stored round of height %d is lost, and no peer has supplied it yet", r.startHeight-1)
+	case height <= r.checkpointHeight:
+		return fmt.Sprintf("the checkpoint has height %d, and no peer has supplied the rounds up to it yet", r.checkpointHeight)
 	case r.awaitsAllMembers:
 		return "the quorum needs members with an override or a copied log, so this node waits a limited time for the state of every member"
 	case !r.HasLostVotes(height):

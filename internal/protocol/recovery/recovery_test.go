@@ -224,3 +224,16 @@ func TestConfirmedHandshakeEndsTheCheckOfCertificates(t *testing.T) {
 	r.ObserveRound(newRound(height+1, true), 0)
 	require.True(t, r.CanVote(height+2))
 }
+
+func TestMemberVotesOnlyAboveItsCheckpoint(t *testing.T) {
+	for _, isOverridden := range []bool{false, true} {
+		r := New(Config{IsOverridden: isOverridden, CheckpointHeight: height + 1, Nonce: nonce, Tip: &chain.Header{Height: height - 1}})
+		deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
+		require.True(t, r.IsDone())
+		for _, decidedHeight := range []uint64{height, height + 1} {
+			require.False(t, r.CanVote(decidedHeight))
+			require.Contains(t, r.ExplainWait(decidedHeight), "the checkpoint has height 6")
+		}
+		require.True(t, r.CanVote(height+2))
+	}
+}

@@ -30,6 +30,8 @@ type diskNetwork struct {
 	// certified has every round that any node has stored, by height.
 	certified map[uint64][]chain.Hash
 	evidence  []*chain.Evidence
+	// checkpointHeight is the Config.CheckpointHeight of later starts.
+	checkpointHeight uint64
 }
 
 type link [2]int
@@ -39,9 +41,10 @@ func newLink(id, peerID int) link { return link{min(id, peerID), max(id, peerID)
 // diskNode implements replica.History.
 type diskNode struct {
 	emptyHistory
-	rounds    []*chain.Round
-	log       []*wire.Record
-	isLogLost bool
+	rounds     []*chain.Round
+	log        []*wire.Record
+	isLogLost  bool
+	committees []*chain.Committee
 
 	// machine is nil while the node is stopped.
 	machine *replica.Replica
@@ -55,6 +58,15 @@ func (n *diskNode) LatestHeight() uint64 { return 2 * uint64(len(n.rounds)) }
 
 func (n *diskNode) RoundAtHeight(height uint64) (*chain.Round, error) {
 	return n.rounds[height/2-1], nil
+}
+
+func (n *diskNode) Committee(hash chain.Hash) (*chain.Committee, error) {
+	for _, committee := range n.committees {
+		if committee.Hash() == hash {
+			return committee, nil
+		}
+	}
+	return nil, errNotStored
 }
 
 type startMode int
@@ -91,7 +103,7 @@ func (n *diskNetwork) startNodes(mode startMode, ids ...int) {
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
 			Sample:  func([]string) []chain.Price { return []chain.Price{chain.MinPrice} },
 			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost,
-			IsLogCopied: mode == startCopied, IsVoteLossOverridden: mode == startOverridden,
+			IsLogCopied: mode == startCopied, IsVoteLossOverridden: mode == startOverridden, CheckpointHeight: n.checkpointHeight,
 		}, n.now)
 		require.NoError(n.t, err)
 		n.resumeNode(id)
@@ -188,6 +200,7 @@ func (n *diskNetwork) runStep(maxInterval time.Duration) {
 func (n *diskNetwork) performOutput(id int, output *replica.Output) {
 	node := n.nodes[id]
 	node.wakeAt = output.WakeAt
+	node.committees = append(node.committees, output.Committees...)
 	for _, published := range output.Rounds {
 		header := &published.Round.Header
 		node.rounds = append(node.rounds, published.Round)

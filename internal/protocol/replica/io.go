@@ -64,6 +64,8 @@ type Config struct {
 	IsVoteLossOverridden bool
 	// OverrideRefusal says why the driver has refused the operator's override, or is empty.
 	OverrideRefusal string
+	// CheckpointHeight is the height of the node's checkpoint, or 0. The member never votes at or below it.
+	CheckpointHeight uint64
 }
 
 // Output lists effects. The driver performs steps 1 to 4 in order, and stops the node if one of

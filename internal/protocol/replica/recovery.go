@@ -13,7 +13,7 @@ func (r *Replica) startRecovery() {
 	config := recovery.Config{
 		Records: r.config.Log, IsLogLost: r.config.IsLogLost, IsLogCopied: r.config.IsLogCopied,
 		IsOverridden: r.config.IsVoteLossOverridden, OverrideRefusal: r.config.OverrideRefusal,
-		PublicKey: r.key, Tip: r.tip.Header, Nonce: r.drawRandom(),
+		PublicKey: r.key, Tip: r.tip.Header, CheckpointHeight: r.config.CheckpointHeight, Nonce: r.drawRandom(),
 	}
 	if config.IsOverridden && tipHeight != r.storedHeight {
 		config.IsOverridden = false
