@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -12,6 +13,7 @@ import (
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
 	"github.com/pico-markets/oracle/internal/support/version"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 // connectivityInterval collects the connections of a start-up into few scans of the committee.
@@ -22,8 +24,6 @@ type connectivity struct {
 	// connectedWeight includes this member, and neededWeight is what it lacks of a quorum.
 	connectedWeight, neededWeight uint64
 	missingMembers                []*chain.Member
-	// hasAnsweringMember is true if another member has accepted this process.
-	hasAnsweringMember bool
 	// duplicateAddress is set if another process runs with this node's key, and isDuplicate if the
 	// peers have kept that one. Both need reports of over a third of the weight, so one of them is honest.
 	duplicateAddress string
@@ -37,7 +37,6 @@ func measureConnectivity(committee *chain.Committee, self chain.MemberKey, peers
 	for index := range committee.Members {
 		member := &committee.Members[index]
 		peer := peers[member.PublicKey]
-		c.hasAnsweringMember = c.hasAnsweringMember || peer.IsAnswering
 		if peer.IsAnswering || member.PublicKey == self {
 			c.connectedWeight += member.Weight
 		} else {
@@ -87,6 +86,18 @@ type peerMonitor struct {
 	self    chain.MemberKey
 	network *p2p.Network
 	status  *statusTracker
+	// wasAccepted is true once a member has accepted this process. Until then its committee may be a retired one, in
+	// which the refusers have no weight. accepted wakes run.
+	wasAccepted atomic.Bool
+	accepted    wakeup.Signal
+}
+
+// observeMessage records an acceptance. An open connection proves none: sender may still be pinging another process with this key.
+func (m *peerMonitor) observeMessage(sender chain.MemberKey) {
+	if !m.wasAccepted.Load() && m.status.get().Committee.FindMember(sender) >= 0 {
+		m.wasAccepted.Store(true)
+		m.accepted.Notify()
+	}
 }
 
 func (m *peerMonitor) measureConnectivity() connectivity {
@@ -107,14 +118,12 @@ func (m *peerMonitor) describeNode() api.Description {
 
 // run logs each change, and suspends a duplicate.
 func (m *peerMonitor) run(ctx context.Context) {
-	// Until a member has accepted this process, its committee may be a retired one, in which the refusers have no weight.
-	wasAccepted := false
 	for previous := (connectivity{neededWeight: 1}); ctxtime.Sleep(ctx, connectivityInterval); {
 		current := m.measureConnectivity()
 		if current.isDuplicate != previous.isDuplicate {
 			m.updateSuspension(&current)
 		}
-		wasAccepted = wasAccepted || current.hasAnsweringMember
+		wasAccepted := m.wasAccepted.Load()
 		m.network.ExcludeRefusers(current.isDuplicate || !wasAccepted)
 		m.status.setIsolationReason(m.explainIsolation(&current, wasAccepted))
 		m.logChanges(&previous, &current)
@@ -123,6 +132,7 @@ func (m *peerMonitor) run(ctx context.Context) {
 		select {
 		case <-m.network.PeersChanged():
 		case <-m.status.committeeChanged:
+		case <-m.accepted:
 		case <-ctx.Done():
 		}
 	}

@@ -92,3 +92,23 @@ func TestRefusedNodeOnlySyncsUntilALaterCommitteeOutweighsTheRefusals(t *testing
 	f.machine.emit(&replica.Output{Messages: newEnvelopes(3)})
 	require.EqualValues(t, 3, receiveFrom(t, f.peer.received).GetHeight())
 }
+
+// The node can register a connection before its peer refuses it. Member 1 is connected and silent, and member 2 has refused.
+func TestOnlyAMessageOfAMemberEndsTheExclusionOfRefusers(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.machine.emit(&replica.Output{Mesh: []chain.MemberKey{nodeKey, peerKey, chaintest.NewKey(2).PublicKey()}})
+	f.waitForMetric("oracle_p2p_mesh_peers 2")
+	const missingAddressReason, refusalReason = "no address is known for", "1 of the peers have refused this process"
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, missingAddressReason)
+
+	outsider, _ := f.startPeer(9, f.signOwnAddress())
+	f.waitUntil("the outsider's connection", func() bool { return outsider.GetStats().ConnectedMembers == 1 })
+	require.NoError(t, sendEnvelopes(outsider.Network, replica.Envelope{To: []chain.MemberKey{nodeKey}, Message: newEnvelopes(1)[0].Message}))
+	f.waitUntil("the outsider's message", f.machine.check(func() bool { return len(f.machine.received) == 1 }))
+	sendDuplicateRefusal(t, chaintest.NewKey(2), f.signOwnAddress())
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, refusalReason)
+
+	f.sendToNode(newEnvelopes(1)[0].Message)
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, missingAddressReason)
+}

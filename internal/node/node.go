@@ -26,6 +26,7 @@ import (
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/checkpoint"
 	"github.com/pico-markets/oracle/internal/support/version"
+	"github.com/pico-markets/oracle/internal/support/wakeup"
 )
 
 // Run runs the validator of h. It returns nil once ctx has ended and everything is closed, and an
@@ -99,7 +100,7 @@ func (o *Options) applyDefaults(h *home.Home) {
 
 // serve runs the protocol loop and everything around it, until ctx ends or one of them fails.
 func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, listeners *listeners, registry *prometheus.Registry) error {
-	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status}
+	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status, accepted: wakeup.New()}
 	apiServer, err := api.New(api.Options{
 		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
 		Limits: h.Config.NewAPILimits(), Describe: monitor.describeNode,
@@ -112,7 +113,7 @@ func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, 
 		apiHandler = d.options.WrapHandler(apiHandler)
 	}
 	repairer := &repairer{store: d.store, logger: d.logger}
-	peerConfig.Listener, peerConfig.Handler = listeners.peer, &receiver{d.inbox, repairer, d.metrics}
+	peerConfig.Listener, peerConfig.Handler = listeners.peer, &receiver{d.inbox, repairer, monitor, d.metrics}
 	d.network, err = p2p.Start(peerConfig)
 	if err != nil {
 		return err

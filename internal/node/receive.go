@@ -16,6 +16,7 @@ var maxUnrequestedBytes = p2p.GetReadLimits(time.Second, chain.MaxMembers, true)
 type receiver struct {
 	inbox    *inbox
 	repairer *repairer
+	monitor  *peerMonitor
 	metrics  *metrics
 }
 
@@ -32,6 +33,7 @@ func (r *receiver) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 }
 
 func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
+	r.monitor.observeMessage(peer)
 	switch message, err := decodeMessage(payload); {
 	case err != nil, len(payload) > maxUnrequestedBytes && !isHistoryReply(message):
 		r.metrics.countDrop(wire.DropMalformed)
