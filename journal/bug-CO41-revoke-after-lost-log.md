@@ -1,7 +1,16 @@
-# CO41: `revoke` succeeds falsely after a lost log
+# CO41: `revoke` succeeded falsely after a lost log
 
-- **State:** open. After a lost vote log, a revoked approval can still count in the round in progress.
+- **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** none yet
+- **Test:** `TestRevokeReportsTheOutcomeOfACommittedApproval` (`internal/cli`), `TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished` (`internal/protocol/replica`), `TestOwnCommitThatTheLogLacksProvesALossAtThePriceHeight` (`internal/protocol/signing`)
 
-After the loss of `data/`, the replica reports no committed approval, so `revoke` printed "Revoked" and the change was scheduled. There was no time for a fix.
+**How it showed.** `network/revoke_after_lost_log`: after the loss of `data/`, `revoke` printed "Revoked", and the round in progress then scheduled the change.
+
+**Cause.** A log without a commit was taken for a member that had not committed.
+
+**Fix.** While the votes of the round's seal height are lost, overridden or unconfirmed, the status says `commit_unknown`. `revoke` then waits, and fails, as for a signed approval.
+
+**What failed.** An old copy of the log still passed if the peers answered from the price height, because those answers hold no commit. Such a member also voted at that height.
+An own commit that the seal height holds and the log lacks now proves the loss. That rule only stops a member whose log is provably old, so agreement, progress and inclusion are unchanged for the others.
+
+**Cost.** For up to two rounds after the loss of the log, `revoke` can exit with 1 although the approval does not count.

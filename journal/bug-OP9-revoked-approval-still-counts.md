@@ -14,4 +14,4 @@ The status is read on the protocol loop, after the revocation and after the step
 
 **Rejected.** Withholding the reveal. It may have left already, and a bare quorum would lose the round's prices. The script therefore needed a change: it now accepts a failing `revoke`.
 
-**Cost.** `revoke` can take a period. A node that has lost its vote log cannot know its commit of the round in progress.
+**Cost.** `revoke` can take a period. A lost vote log is [CO41](bug-CO41-revoke-after-lost-log.md).

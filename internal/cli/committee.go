@@ -206,8 +206,9 @@ func newRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke HASH", Short: "Withdraw an approval; a change that is already pending still activates",
 		Long: "Withdraw an approval. A change that is already pending still activates.\n" +
-			"If the validator has signed the approval for the round in progress, the command waits for that round,\n" +
-			"and fails if the round schedules the change or does not end within a period and " + revocationMargin.String() + ".",
+			"If the validator has signed the approval for the round in progress, or has lost its vote log, the command\n" +
+			"waits for that round, and fails if the round schedules the change or does not end within a period and " +
+			revocationMargin.String() + ".",
 		Args: withUsage(cobra.ExactArgs(1)),
 	}
 	return attachAdminSession(command, func(session *adminSession, args []string) (err error) {
@@ -234,10 +235,10 @@ func (s *adminSession) revokeApproval(ctx context.Context, hash chain.Hash) (err
 	if s.status, err = s.client.Revoke(ctx, hash); err != nil || wasPending {
 		return err
 	}
-	for deadline := time.Now().Add(s.genesis.Period() + revocationMargin); slices.Contains(s.status.CommittedApprovals, hash); {
+	for deadline := time.Now().Add(s.genesis.Period() + revocationMargin); s.status.CanCountApproval(hash); {
 		if time.Now().After(deadline) || !ctxtime.Sleep(ctx, pollInterval) {
-			return fmt.Errorf("later reports omit the approval of %s, but it can still count: this validator has signed it for "+
-				"the round in progress; run `oracle committee status` after that round", hash)
+			return fmt.Errorf("later reports omit the approval of %s, but it can still count: this validator %s it for "+
+				"the round in progress; run `oracle committee status` after that round", hash, describeCommit(s.status))
 		}
 		if s.status, err = s.client.GetStatus(ctx); err != nil {
 			return err
@@ -247,6 +248,13 @@ func (s *adminSession) revokeApproval(ctx context.Context, hash chain.Hash) (err
 		return fmt.Errorf("the round in progress had the approval of %s, and has scheduled the change, which cannot be canceled", hash)
 	}
 	return nil
+}
+
+func describeCommit(status *admin.Status) string {
+	if status.IsCommitUnknown {
+		return "lacks a current vote log, and may have signed"
+	}
+	return "has signed"
 }
 
 func newCommitteeStatusCommand() *cobra.Command {

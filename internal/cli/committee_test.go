@@ -19,7 +19,7 @@ import (
 )
 
 // runRevoke revokes an approval that is committed for round 1. That round ends after the revocation, unless isStalled.
-func runRevoke(t *testing.T, isStalled, isScheduled bool) (output string, err error) {
+func runRevoke(t *testing.T, isLogLost, isStalled, isScheduled bool) (output string, err error) {
 	builder, directory := chaintest.NewBuilder(4, 1, 1), t.TempDir()
 	genesis, document := builder.Tip.Genesis, builder.NewCommittee(0, 4, chaintest.NewPairs(2))
 	require.NoError(t, jsonfile.Write(filepath.Join(directory, home.GenesisFileName), genesis, 0o600))
@@ -41,7 +41,9 @@ func runRevoke(t *testing.T, isStalled, isScheduled bool) (output string, err er
 			if isRevoked.Load() && requestCount.Add(1) == 2 && !isStalled {
 				err = rounds.Append(round)
 			}
-			if rounds.LatestHeight() == 0 {
+			if isLogLost {
+				status.Approvals.IsCommitUnknown = rounds.LatestHeight() == 0
+			} else if rounds.LatestHeight() == 0 {
 				status.Approvals.Committed = []chain.Hash{document.Hash()}
 			}
 			return status, err
@@ -66,17 +68,22 @@ func runRevoke(t *testing.T, isStalled, isScheduled bool) (output string, err er
 
 func TestRevokeReportsTheOutcomeOfACommittedApproval(t *testing.T) {
 	t.Parallel()
-	output, err := runRevoke(t, false, false)
-	require.NoError(t, err)
-	require.Regexp(t, `^Revoked .*\nRound: +1\n`, output)
+	for name, isLogLost := range map[string]bool{"intact log": false, "lost log": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			output, err := runRevoke(t, isLogLost, false, false)
+			require.NoError(t, err)
+			require.Regexp(t, `^Revoked .*\nRound: +1\n`, output)
 
-	output, err = runRevoke(t, false, true)
-	require.ErrorContains(t, err, "has scheduled the change")
-	require.NotContains(t, output, "Revoked")
+			output, err = runRevoke(t, isLogLost, false, true)
+			require.ErrorContains(t, err, "has scheduled the change")
+			require.NotContains(t, output, "Revoked")
 
-	output, err = runRevoke(t, true, false)
-	require.ErrorContains(t, err, "can still count")
-	require.NotContains(t, output, "Revoked")
+			output, err = runRevoke(t, isLogLost, true, false)
+			require.ErrorContains(t, err, "can still count")
+			require.NotContains(t, output, "Revoked")
+		})
+	}
 }
 
 func TestPaddedExpiryRoundIsDecimal(t *testing.T) {

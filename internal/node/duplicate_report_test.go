@@ -104,11 +104,12 @@ func TestOnlyAMessageOfAMemberEndsTheExclusionOfRefusers(t *testing.T) {
 
 	outsider, _ := f.startPeer(9, f.signOwnAddress())
 	f.waitUntil("the outsider's connection", func() bool { return outsider.GetStats().ConnectedMembers == 1 })
-	require.NoError(t, sendEnvelopes(outsider.Network, replica.Envelope{To: []chain.MemberKey{nodeKey}, Message: newEnvelopes(1)[0].Message}))
+	message := newEnvelopes(1)[0].Message
+	require.NoError(t, sendEnvelopes(outsider.Network, replica.Envelope{To: []chain.MemberKey{nodeKey}, Message: message}))
 	f.waitUntil("the outsider's message", f.machine.check(func() bool { return len(f.machine.received) == 1 }))
 	sendDuplicateRefusal(t, chaintest.NewKey(2), f.signOwnAddress())
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, refusalReason)
 
-	f.sendToNode(newEnvelopes(1)[0].Message)
+	f.sendToNode(message)
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, missingAddressReason)
 }

@@ -49,6 +49,8 @@ type Status struct {
 	Approvals       []Approval `json:"approvals"`
 	// CommittedApprovals are in this node's signed report for the round in progress, where they count even if revoked.
 	CommittedApprovals []chain.Hash `json:"committed_approvals,omitempty"`
+	// IsCommitUnknown means that the log may lack such a report, so any earlier approval can count in the round in progress.
+	IsCommitUnknown bool `json:"commit_unknown,omitempty"`
 	// DuplicateAddress is advertised by a second process with this node's key, which the peers have recently seen.
 	DuplicateAddress string `json:"duplicate_address,omitempty"`
 }
@@ -71,6 +73,11 @@ type Readiness struct {
 	ConnectedWeight uint64   `json:"connected_weight"`
 	QuorumWeight    uint64   `json:"quorum_weight"`
 	MissingMembers  []string `json:"missing_members"`
+}
+
+// CanCountApproval reports whether the round in progress can count this node's approval of hash, even if that is revoked.
+func (s *Status) CanCountApproval(hash chain.Hash) bool {
+	return s.IsCommitUnknown || slices.Contains(s.CommittedApprovals, hash)
 }
 
 // CheckDocument returns why document can never activate, or nil.
@@ -118,7 +125,8 @@ func (s *Server) readStatus(ctx context.Context) (*Status, error) {
 	}
 	status := &Status{LatestRound: header.Round, Committee: committee, CommitteeHash: committee.Hash(),
 		PendingHash: header.PendingCommitteeHash, ActivationRound: header.ActivationRound,
-		Approvals: []Approval{}, CommittedApprovals: replicaStatus.Approvals.Committed, DuplicateAddress: s.options.FindDuplicate()}
+		Approvals: []Approval{}, CommittedApprovals: replicaStatus.Approvals.Committed,
+		IsCommitUnknown: replicaStatus.Approvals.IsCommitUnknown, DuplicateAddress: s.options.FindDuplicate()}
 	transcript, transcriptErr := store.Transcript(header.Round)
 	for _, document := range s.documents {
 		approval := Approval{Hash: document.Hash(), ExpiryRound: document.ExpiryRound}

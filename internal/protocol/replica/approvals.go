@@ -25,6 +25,8 @@ type ApprovalStatus struct {
 	IsFollowing map[chain.MemberKey]bool
 	// Committed are the approvals that the round in progress can count, even if they have been withdrawn.
 	Committed []chain.Hash
+	// IsCommitUnknown is true if this member may have signed a report for the round in progress that its log lacks.
+	IsCommitUnknown bool
 }
 
 // SetApprovals implements Machine.
@@ -107,7 +109,8 @@ func (r *Replica) isProposedMember(key chain.MemberKey) bool {
 }
 
 func (r *Replica) getApprovalStatus() ApprovalStatus {
-	var status ApprovalStatus
+	isLogIncomplete := r.recovery.HasLostVotes(r.tip.SealHeight()) || r.recovery.IsOverridden()
+	status := ApprovalStatus{IsCommitUnknown: isLogIncomplete || r.recovery.IsUnconfirmed()}
 	if seal := r.findHeight(r.tip.SealHeight()); seal != nil {
 		status.Committed = seal.signing.ListOwnApprovals()
 	}

@@ -79,3 +79,24 @@ func TestWithdrawnApprovalIsCommittedUntilItsRoundIsPublished(t *testing.T) {
 	}
 	require.Empty(t, member.Status().Approvals.Committed)
 }
+
+func TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished(t *testing.T) {
+	for _, mode := range []startMode{startPlain, startOverridden, startCopied} {
+		for step := range publicationStep {
+			n := newDiskNetwork(t, 4)
+			restoreDisk := n.backUpDisks(0)
+			n.runIntoRound(step)
+			require.False(t, n.nodes[0].machine.Status().Approvals.IsCommitUnknown)
+			if mode == startCopied {
+				restoreDisk()
+			} else {
+				n.loseLogs(0)
+			}
+
+			n.startNodes(mode, 0)
+			isCommitKnown := func() bool { return !n.nodes[0].machine.Status().Approvals.IsCommitUnknown }
+			require.True(t, n.runUntil(4*period, isCommitKnown), "mode %d, step %d", mode, step)
+			require.GreaterOrEqual(t, n.nodes[0].LatestHeight(), uint64(4), "mode %d, step %d", mode, step)
+		}
+	}
+}

@@ -80,6 +80,13 @@ func (h *Height) checkRecoveryAnswer(peer chain.MemberKey) {
 	}
 }
 
+// checkOwnCommit finds an old copy of the disk by an own commit in Pool that the log lacks. No answer from the price height has it.
+func (h *Height) checkOwnCommit() {
+	if h.self >= 0 && h.Pool.GetEntry(h.self) != nil && !h.HasCommitted() && !h.config.Recovery.HasLostVotes(h.number) {
+		h.config.Recovery.MarkVotesLost()
+	}
+}
+
 // adoptCommit logs the own commit that a peer has returned, because a second one would be an equivocation. Its report is lost.
 func (h *Height) adoptCommit() {
 	if entry := h.Pool.GetEntry(h.self); entry != nil && h.Pool.IsSeal() && !h.HasCommitted() {

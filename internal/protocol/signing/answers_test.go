@@ -210,3 +210,23 @@ func TestCommitOfAnotherMemberProvesNoLossBeforeTheOwnCommit(t *testing.T) {
 	f.receiveAnswer(1, 1, &wire.RecoveryResponse{Commit: f.others.Seal.Commits[1].Encode()})
 	require.False(t, f.recovery.HasLostVotes(1))
 }
+
+func TestOwnCommitThatTheLogLacksProvesALossAtThePriceHeight(t *testing.T) {
+	for name, test := range map[string]struct {
+		id        int
+		isLogLost bool
+		members   []int
+		isLoss    bool
+	}{
+		"unlogged commit":   {0, false, []int{0, 1, 2}, true},
+		"commits of others": {0, false, []int{1, 2, 3}, false},
+		"known loss":        {0, true, []int{0, 1, 2}, false},
+		"observer":          {observerID, false, []int{0, 1, 2}, false},
+	} {
+		f := startNode(test.id, nil, test.isLogLost).finishRecovery()
+		f.addCommits(test.members...)
+		f.certify(chain.Finalize, f.Pool.BuildAll().Hash)
+		f.enterPriceHeight()
+		require.Equal(t, test.isLoss, f.recovery.HasLostVotes(100), name)
+	}
+}

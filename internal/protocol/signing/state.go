@@ -64,6 +64,7 @@ func (s *State) EnterPriceHeight(parent *Height, effects Effects) *Height {
 	// The records of the price height can be replayed only on top of this seal, which no peer may hold after a common restart.
 	sealBlock := parent.GetDecidedBlock()
 	parent.logBlock(sealBlock)
+	parent.checkOwnCommit()
 
 	h := s.newHeight(parent.number+1, pool.NewRevealPool(s.tip, sealBlock.Seal), parent.offenders, effects)
 	h.addOwnEntry(parent.GetReveal())
