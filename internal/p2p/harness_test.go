@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ type testNode struct {
 	t testing.TB
 	// readGate blocks Receive while it is locked.
 	readGate sync.RWMutex
+	// receiveCount includes the calls of Receive that readGate blocks.
+	receiveCount atomic.Int64
 
 	mutex         sync.Mutex
 	connected     map[chain.MemberKey]bool
@@ -167,6 +170,7 @@ func (n *testNode) SetRoundTrip(peer chain.MemberKey, roundTrip time.Duration) {
 }
 
 func (n *testNode) Receive(peer chain.MemberKey, payload []byte) {
+	n.receiveCount.Add(1)
 	n.readGate.RLock()
 	defer n.readGate.RUnlock()
 	n.mutex.Lock()
@@ -207,7 +211,9 @@ func withShortTimeouts(_ *Config, limits *limits) {
 // stopAnswering blocks the node's reader of the connection to peer, which stays open.
 func (n *testNode) stopAnswering(peer *testNode) (resume func()) {
 	resume = n.blockReads()
+	previousCount := n.receiveCount.Load()
 	peer.sendTo(n, nil)
+	waitUntil(n.t, "a blocked reader", func() bool { return n.receiveCount.Load() > previousCount })
 	return resume
 }
 

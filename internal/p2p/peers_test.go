@@ -10,16 +10,21 @@ import (
 )
 
 func TestPeerIsAnsweringOnlyWhileItReads(t *testing.T) {
-	observer, peer := startPair(t, withShortTimeouts)
+	observer := startNode(t, 0, withShortTimeouts)
+	peer := startNode(t, 1, withAddresses(observer), withoutPings)
+	observer.SetMesh(getKeys(0, 1))
+	peer.SetMesh(getKeys(0, 1))
+	waitUntilConnected(t, observer, peer)
 	getStatus := func() PeerStatus { return observer.GetPeers()[peer.self] }
 	firstAnswerAt := getStatus().LastAnswerAt
 	waitUntil(t, "an answer on the idle connection", func() bool {
 		return getStatus().LastAnswerAt.Sub(firstAnswerAt) > 10*time.Millisecond
 	})
 
-	// Without a mesh the peer sends no pings of its own.
-	peer.SetMesh(nil)
 	resume := peer.stopAnswering(observer)
+	// The marker follows the peer's last pong, which would otherwise end the unresponsive state if it arrived late.
+	peer.sendTo(observer, []byte("marker"))
+	observer.waitForMessages(1)
 	waitUntil(t, "an unresponsive peer", func() bool { return !getStatus().IsAnswering })
 	assert.True(t, observer.isConnected(peer.self))
 	assert.Zero(t, observer.GetStats().ConnectedMembers)
