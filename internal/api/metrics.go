@@ -31,7 +31,8 @@ func newMetrics(registry, public *prometheus.Registry) *metrics {
 		subscribers: prometheus.NewGauge(prometheus.GaugeOpts{Name: "oracle_api_subscribers", Help: "Open streams."}),
 
 		refusedConnections: newCounter("oracle_api_refused_connections_total", "Connections refused at the limit."),
-		abortedConnections: newCounter("oracle_api_aborted_connections_total", "Connections reset because the client did not read."),
+		abortedConnections: newCounter("oracle_api_aborted_connections_total",
+			"Connections reset because the client did not read, or to admit another address."),
 		droppedSubscribers: newCounter("oracle_api_dropped_subscribers_total", "Streams closed because the subscriber did not read."),
 	}
 	for _, collector := range []prometheus.Collector{

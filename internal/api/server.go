@@ -11,7 +11,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
@@ -19,6 +18,7 @@ import (
 	"github.com/pico-markets/oracle/internal/api/httpserver"
 	"github.com/pico-markets/oracle/internal/api/telemetry"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
 // Options configure a Server. Genesis, Store and Status are required.
@@ -64,7 +64,7 @@ type Server struct {
 
 	workers         *httpserver.Workers
 	bulkSlots       *httpserver.Slots
-	subscriberSlots *semaphore.Weighted
+	subscriberSlots slotpool.Pool
 	fanOut          fanOut
 }
 
@@ -104,10 +104,9 @@ func New(options Options) (*Server, error) {
 		},
 		committeeBodies: newLRU[chain.Hash, []byte](4),
 		roundStats:      newLRU[uint64, *roundStats](statsCapacity), roundStatsCapacity: statsCapacity,
-		workers:         httpserver.NewWorkers(limits.Workers, limits.WorkerDutyPercent),
-		bulkSlots:       httpserver.NewSlots(limits.MaxBulkRequests),
-		fanOut:          fanOut{queues: map[<-chan struct{}]*waiterQueue{}},
-		subscriberSlots: semaphore.NewWeighted(int64(limits.MaxSubscribers)),
+		workers:   httpserver.NewWorkers(limits.Workers, limits.WorkerDutyPercent),
+		bulkSlots: httpserver.NewSlots(limits.MaxBulkRequests),
+		fanOut:    fanOut{queues: map[<-chan struct{}]*waiterQueue{}},
 	}
 	s.history = newCommitteeHistory(&options, s.workers)
 	public := options.Registry

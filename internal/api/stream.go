@@ -70,10 +70,11 @@ func (s *Server) runStream(w http.ResponseWriter, r *request) error {
 	if r.err != nil {
 		return r.err
 	}
-	if !s.subscriberSlots.TryAcquire(1) {
+	slot := httpserver.GetConnection(r.Context()).NewSlot()
+	if !s.subscriberSlots.TryAcquire(slot, s.options.Limits.MaxSubscribers) {
 		return newOverloadError(fmt.Sprintf("%d subscribers", s.options.Limits.MaxSubscribers))
 	}
-	defer s.subscriberSlots.Release(1)
+	defer s.subscriberSlots.Release(slot)
 	if err := s.checkPairsExist(stream.prioritizeSteps(r.Context()), stream.selected.pairs); err != nil {
 		return err
 	}

@@ -1,16 +1,14 @@
 package p2p
 
 import (
-	"net"
 	"net/netip"
-	"slices"
-	"sort"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
 // Handshake rates. A source pays for handshakes that prove no key of the mesh, and a key for those
@@ -33,8 +31,8 @@ const (
 // admission bounds the resources of inbound handshakes and of peers outside the mesh. Outbound
 // handshakes bypass it, so even a node whose listener is overrun reaches every member.
 type admission struct {
-	handshakes, outsiders          slotPool
-	memberReplies, outsiderReplies slotPool
+	handshakes, outsiders          slotpool.Pool
+	memberReplies, outsiderReplies slotpool.Pool
 	sources                        limiterTable[netip.Addr]
 	keys                           limiterTable[chain.MemberKey]
 	memberAddressAnswers           limiterTable[chain.MemberKey]
@@ -47,9 +45,9 @@ func newAdmission(limits limits) *admission {
 	a := &admission{
 		outsiderReads: rate.NewLimiter(rate.Limit(limits.allOutsidersReadRate), limits.allOutsidersReadRate),
 		// A stalled handshake or reply is the oldest one, whereas an established outsider is worth keeping.
-		handshakes:             slotPool{evictsOldest: true},
-		memberReplies:          slotPool{evictsOldest: true},
-		outsiderReplies:        slotPool{evictsOldest: true},
+		handshakes:             slotpool.Pool{EvictsOldest: true},
+		memberReplies:          slotpool.Pool{EvictsOldest: true},
+		outsiderReplies:        slotpool.Pool{EvictsOldest: true},
 		sources:                limiterTable[netip.Addr]{rate: SourceHandshakeRate, burst: sourceHandshakeBurst},
 		keys:                   limiterTable[chain.MemberKey]{rate: keyHandshakeRate, burst: keyHandshakeBurst},
 		memberAddressAnswers:   limiterTable[chain.MemberKey]{rate: addressAnswerRate, burst: addressAnswerBurst},
@@ -65,80 +63,7 @@ func (a *admission) admitAddressAnswer(c *connection) bool {
 	if c.isMember.Load() {
 		return a.memberAddressAnswers.getLimiter(c.peer).Allow()
 	}
-	return a.outsiderAddressAnswers.getLimiter(c.slot.source).Allow()
-}
-
-// getSource returns the remote IPv4 address or IPv6 /64 prefix of conn.
-func getSource(conn net.Conn) netip.Addr {
-	address, _ := conn.RemoteAddr().(*net.TCPAddr)
-	source := address.AddrPort().Addr().Unmap()
-	if source.Is6() {
-		return netip.PrefixFrom(source, 64).Masked().Addr()
-	}
-	return source
-}
-
-// slot is one connection's share of a slotPool.
-type slot struct {
-	source netip.Addr
-	// requestedAt orders the slots of a source. Equal ones are in order of acquisition.
-	requestedAt time.Duration
-	// evict frees the slot's resources without blocking.
-	evict func()
-}
-
-// slotPool shares a limited number of slots fairly among sources.
-type slotPool struct {
-	evictsOldest bool
-
-	mutex    sync.Mutex
-	bySource map[netip.Addr][]*slot
-	count    int
-}
-
-// acquire adds s, possibly again. Above limit it evicts a slot of the source that holds the most, which can be s.
-func (p *slotPool) acquire(s *slot, limit int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.bySource == nil {
-		p.bySource = map[netip.Addr][]*slot{}
-	}
-	held := p.bySource[s.source]
-	p.bySource[s.source] = slices.Insert(held, sort.Search(len(held), func(index int) bool {
-		return held[index].requestedAt > s.requestedAt
-	}), s)
-	if p.count++; p.count <= limit {
-		return
-	}
-	largest := p.bySource[s.source]
-	for _, slots := range p.bySource {
-		if len(slots) > len(largest) || p.evictsOldest && len(slots) == len(largest) && slots[0].source != s.source {
-			largest = slots
-		}
-	}
-	victim := largest[len(largest)-1]
-	if p.evictsOldest {
-		victim = largest[0]
-	}
-	p.remove(victim)
-	victim.evict()
-}
-
-// release frees s if it is still held.
-func (p *slotPool) release(s *slot) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.remove(s)
-}
-
-func (p *slotPool) remove(s *slot) {
-	slots := p.bySource[s.source]
-	remaining := slices.DeleteFunc(slots, func(held *slot) bool { return held == s })
-	if p.count -= len(slots) - len(remaining); len(remaining) > 0 {
-		p.bySource[s.source] = remaining
-	} else {
-		delete(p.bySource, s.source)
-	}
+	return a.outsiderAddressAnswers.getLimiter(c.slot.Source).Allow()
 }
 
 // limiterTable holds one token bucket per key, and starts over when it has too many.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
 // A frame is a kind (1 byte), a payload size (3), a timestamp (4), an echo (4) and the payload.
@@ -61,7 +62,7 @@ type connection struct {
 	socket                 socket
 	tls                    *tls.Conn
 	clock                  roundTripClock
-	slot                   slot
+	slot                   slotpool.Slot
 	isMember               atomic.Bool
 	// replyCredits counts the large messages that the peer was asked for, last at replyRequestedAt.
 	replyCredits, replyRequestedAt atomic.Int64
@@ -83,7 +84,7 @@ type connection struct {
 func (n *Network) newConnection(conn net.Conn, peer chain.MemberKey, source netip.Addr) *connection {
 	c := &connection{network: n, peer: peer, closed: make(chan struct{}), finished: make(chan struct{})}
 	c.socket.initialize(conn)
-	c.slot = slot{source: source, evict: func() {
+	c.slot = slotpool.Slot{Source: source, Evict: func() {
 		c.close(failureAdmission.wrap("all %d slots for outsiders are taken", n.limits.outsiderCount))
 	}}
 	return c

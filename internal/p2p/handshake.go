@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
 // A connection starts in three steps:
@@ -35,14 +36,14 @@ func newCertificate(key *chain.PrivateKey) (tls.Certificate, error) {
 
 // admitHandshake runs on the accepting goroutine, and an eviction closes its socket before it returns.
 // So the slots bound the open files, however fast connections arrive.
-func (n *Network) admitHandshake(conn net.Conn) *slot {
-	handshakeSlot := &slot{source: getSource(conn), evict: func() { conn.Close() }}
-	n.admission.handshakes.acquire(handshakeSlot, n.limits.handshakeCount+int(n.meshSize.Load()))
+func (n *Network) admitHandshake(conn net.Conn) *slotpool.Slot {
+	handshakeSlot := &slotpool.Slot{Source: slotpool.GetSource(conn), Evict: func() { conn.Close() }}
+	n.admission.handshakes.Acquire(handshakeSlot, n.limits.handshakeCount+int(n.meshSize.Load()))
 	return handshakeSlot
 }
 
-func (n *Network) establishInbound(conn net.Conn, handshakeSlot *slot) {
-	defer n.admission.handshakes.release(handshakeSlot)
+func (n *Network) establishInbound(conn net.Conn, handshakeSlot *slotpool.Slot) {
+	defer n.admission.handshakes.Release(handshakeSlot)
 	var peer chain.MemberKey
 	err := n.runHandshake(conn, func(ctx context.Context) (err error) {
 		if peer, err = n.readPreamble(conn, handshakeSlot); err != nil {
@@ -52,7 +53,7 @@ func (n *Network) establishInbound(conn net.Conn, handshakeSlot *slot) {
 		if err == nil && n.getDialer(peer) != nil {
 			n.admission.keys.takeToken(peer)
 		} else {
-			n.admission.sources.takeToken(handshakeSlot.source)
+			n.admission.sources.takeToken(handshakeSlot.Source)
 		}
 		return err
 	})
@@ -95,7 +96,7 @@ func (n *Network) runHandshake(conn net.Conn, handshake func(context.Context) er
 }
 
 // readPreamble returns the key that the dialer claims, if the rate limits admit its handshake.
-func (n *Network) readPreamble(conn net.Conn, handshakeSlot *slot) (peer chain.MemberKey, err error) {
+func (n *Network) readPreamble(conn net.Conn, handshakeSlot *slotpool.Slot) (peer chain.MemberKey, err error) {
 	var preamble [len(preambleMagic) + len(peer)]byte
 	if _, err := io.ReadFull(conn, preamble[:]); err != nil {
 		return peer, err
@@ -108,7 +109,7 @@ func (n *Network) readPreamble(conn net.Conn, handshakeSlot *slot) (peer chain.M
 		return peer, errors.New("the dialer claims this node's own key")
 	case n.isExcluded(peer):
 		return peer, errExcluded
-	case !n.admission.sources.hasToken(handshakeSlot.source) || !n.admission.keys.hasToken(peer):
+	case !n.admission.sources.hasToken(handshakeSlot.Source) || !n.admission.keys.hasToken(peer):
 		return peer, failureAdmission.wrap("too many handshakes")
 	}
 	return peer, nil
@@ -116,7 +117,7 @@ func (n *Network) readPreamble(conn net.Conn, handshakeSlot *slot) (peer chain.M
 
 // authenticate runs TLS and the hello exchange until ctx ends, and registers the connection.
 func (n *Network) authenticate(ctx context.Context, conn net.Conn, peer chain.MemberKey, isOutbound bool) (err error) {
-	source := getSource(conn)
+	source := slotpool.GetSource(conn)
 	if conn = newDirectConn(conn); n.config.WrapConn != nil {
 		conn = n.config.WrapConn(conn, peer)
 	}

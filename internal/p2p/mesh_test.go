@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -229,17 +228,6 @@ func TestOutsidersAndIdleHandshakesCannotCrowdOutAMember(t *testing.T) {
 	member.SetMesh(getKeys(0, 1))
 	waitUntilConnected(t, node, member)
 	waitUntil(t, "two outsiders", func() bool { return node.GetStats().ConnectedOutsiders == 2 })
-}
-
-func TestSlotPoolEvictsFromTheLargestSource(t *testing.T) {
-	var pool slotPool
-	var evicted []string
-	for index, source := range []string{"192.0.2.1", "192.0.2.1", "192.0.2.1", "192.0.2.1", "192.0.2.2"} {
-		pool.acquire(&slot{source: netip.MustParseAddr(source), evict: func() {
-			evicted = append(evicted, fmt.Sprint(source, "#", index))
-		}}, 3)
-	}
-	assert.Equal(t, []string{"192.0.2.1#3", "192.0.2.1#2"}, evicted)
 }
 
 func TestLimiterTableSeparatesKeys(t *testing.T) {

@@ -212,7 +212,7 @@ func (n *Network) register(c, replaceable *connection) (existingConnection *conn
 	c.isMember.Store(n.mesh[c.peer] != nil)
 	if previous != nil {
 		previous.close(errSuperseded)
-		n.admission.outsiders.release(&previous.slot)
+		n.admission.outsiders.Release(&previous.slot)
 	}
 	n.connections[c.peer] = c
 	n.updateMembership(c)
@@ -234,9 +234,9 @@ func (n *Network) isArbiter(peer chain.MemberKey) bool { return slices.Compare(n
 func (n *Network) updateMembership(c *connection) {
 	if c.isMember.Load() {
 		n.addresses.put(&c.address)
-		n.admission.outsiders.release(&c.slot)
+		n.admission.outsiders.Release(&c.slot)
 	} else {
-		n.admission.outsiders.acquire(&c.slot, n.limits.outsiderCount)
+		n.admission.outsiders.Acquire(&c.slot, n.limits.outsiderCount)
 	}
 }
 
@@ -258,7 +258,7 @@ func (n *Network) serve(c, previous *connection) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.connections[c.peer] == c {
-		n.admission.outsiders.release(&c.slot)
+		n.admission.outsiders.Release(&c.slot)
 		delete(n.connections, c.peer)
 		if d := n.mesh[c.peer]; d != nil {
 			d.record.release, d.record.lastAnswerAt, d.record.refusedVersion = c.release, time.Duration(c.receivedAt.Load()), 0

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
 // memberSlotBytes is the unit in which members share allMembersReplyBytes. They are charged by size,
@@ -19,8 +21,8 @@ type largeReply struct {
 	// size counts discarded bytes too.
 	size int
 	// pool holds slot up to slotCount times.
-	pool      *slotPool
-	slot      slot
+	pool      *slotpool.Pool
+	slot      slotpool.Slot
 	slotCount int
 
 	mutex sync.Mutex
@@ -31,10 +33,10 @@ type largeReply struct {
 // newLargeReply takes ownership of prefix, the bytes that have already arrived.
 func (c *connection) newLargeReply(prefix []byte) *largeReply {
 	r := &largeReply{connection: c, size: len(prefix), pool: &c.network.admission.memberReplies, chunks: [][]byte{prefix}}
-	r.slot = slot{evict: r.discard, requestedAt: time.Duration(c.replyRequestedAt.Load())}
+	r.slot = slotpool.Slot{Evict: r.discard, RequestedAt: time.Duration(c.replyRequestedAt.Load())}
 	// Members share one source, so the oldest request is evicted and not the largest reply.
 	if !c.isMember.Load() {
-		r.pool, r.slot.source = &c.network.admission.outsiderReplies, c.slot.source
+		r.pool, r.slot.Source = &c.network.admission.outsiderReplies, c.slot.Source
 	}
 	return r
 }
@@ -65,7 +67,7 @@ func (r *largeReply) reserveSlots() {
 		count, limit = r.size/memberSlotBytes+1, n.limits.allMembersReplyBytes/memberSlotBytes
 	}
 	for ; r.slotCount < count && r.getChunks() != nil; r.slotCount++ {
-		r.pool.acquire(&r.slot, limit)
+		r.pool.Acquire(&r.slot, limit)
 	}
 }
 
@@ -94,6 +96,6 @@ func (r *largeReply) finish() error {
 // release accepts a nil r.
 func (r *largeReply) release() {
 	if r != nil {
-		r.pool.release(&r.slot)
+		r.pool.Release(&r.slot)
 	}
 }

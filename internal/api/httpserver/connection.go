@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
 const (
@@ -30,6 +32,7 @@ type connectionKey struct{}
 type Connection struct {
 	net.Conn
 	server *Server
+	slot   *slotpool.Slot
 	// unchargedCPUTime is the estimated CPU time, in nanoseconds, that has not been charged yet.
 	unchargedCPUTime atomic.Int64
 	// writeStart is the server's uptime at the start of the chunk being written, or 0.
@@ -42,6 +45,14 @@ type Connection struct {
 func GetConnection(ctx context.Context) *Connection {
 	connection, _ := ctx.Value(connectionKey{}).(*Connection)
 	return connection
+}
+
+// NewSlot returns a slot of the client's address, whose eviction resets the connection.
+func (c *Connection) NewSlot() *slotpool.Slot {
+	if c == nil {
+		return &slotpool.Slot{}
+	}
+	return &slotpool.Slot{Source: slotpool.GetSource(c.Conn), Evict: c.abort}
 }
 
 // SetExempt stops or resumes the charging of writes. Only output whose rate clients cannot raise may be exempt.

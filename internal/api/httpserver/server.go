@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
+	"github.com/pico-markets/oracle/internal/support/slotpool"
 )
 
 const (
@@ -48,7 +49,7 @@ const (
 	ConnectionOpened Event = iota
 	ConnectionClosed
 	ConnectionRefused
-	// ConnectionAborted precedes the ConnectionClosed of a client that did not read.
+	// ConnectionAborted precedes the ConnectionClosed of a client that did not read, or whose slot another address took.
 	ConnectionAborted
 )
 
@@ -78,6 +79,8 @@ type Server struct {
 	requestLimiter, acceptLimiter *rate.Limiter
 	// A deferrable request holds deferralSlot while it waits for requestLimiter, so that at most one precedes any other request.
 	deferralSlot, refusalSlots *semaphore.Weighted
+
+	connectionSlots slotpool.Pool
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -148,7 +151,7 @@ func (s *Server) waitForRate(r *http.Request) error {
 }
 
 // Accept refuses connections beyond MaxConnections at once, so that clients fail over instead of
-// waiting in the accept queue. It fails only when the listener is closed.
+// waiting in the accept queue, unless it can reset one of an address that holds more. It fails only when the listener is closed.
 func (s *Server) Accept() (net.Conn, error) {
 	for {
 		if s.acceptLimiter != nil {
@@ -171,11 +174,12 @@ func (s *Server) Accept() (net.Conn, error) {
 }
 
 func (s *Server) admitConnection(connection *Connection) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.connections) >= s.options.MaxConnections {
+	connection.slot = connection.NewSlot()
+	if !s.connectionSlots.TryAcquire(connection.slot, s.options.MaxConnections) {
 		return false
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.connections[connection] = struct{}{}
 	s.options.OnEvent(ConnectionOpened)
 	return true
@@ -183,6 +187,7 @@ func (s *Server) admitConnection(connection *Connection) bool {
 
 func (s *Server) trackConnection(connection net.Conn, state http.ConnState) {
 	if state == http.StateClosed || state == http.StateHijacked {
+		s.connectionSlots.Release(connection.(*Connection).slot)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, connection.(*Connection))
