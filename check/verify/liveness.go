@@ -144,7 +144,7 @@ func (v *verifier) checkStaleness(promise *Promise) {
 // checkFreshness forbids the stale flag on a fresh latest value at a healthy node. A node that has restarted since
 // the value's timestamp cannot know that it served no later one, and may set it until it reports that it has caught up.
 func (v *verifier) checkFreshness(promise *Promise) {
-	recoveries := v.listRecoveries()
+	recoveries, launchTimesMs := v.listRecoveries(), v.listLaunchTimes()
 	for _, answer := range v.listLatestAnswers() {
 		ageMs := answer.ReceivedMs - answer.body.TimestampMs
 		if ageMs >= v.getStalenessLimitMs()-clockMarginMs || !v.isHealthy(answer.Node, getInterval(answer.Event)) {
@@ -158,7 +158,7 @@ func (v *verifier) checkFreshness(promise *Promise) {
 		if isGateway {
 			earliestStartMs -= 2 * v.genesis.MaxClockSkewMs
 		}
-		mayBeLaunching := isGateway && earliestStartMs <= v.genesis.SampleTimeMs(1) &&
+		mayBeLaunching := isGateway && earliestStartMs <= launchTimesMs[answer.Node] &&
 			!slices.ContainsFunc(recoveries[answer.Node], Interval{0, answer.SentMs}.contains)
 		mayBeSyncing := slices.ContainsFunc(v.listFaults(Interval{earliestStartMs, answer.ReceivedMs}), func(fault *Fault) bool {
 			return fault.restartsProcess() && fault.Effect != Degraded && slices.Contains(fault.Nodes, answer.Node) &&
@@ -168,6 +168,20 @@ func (v *verifier) checkFreshness(promise *Promise) {
 			promise.expect(!answer.IsStale, "%s: a value of age %d ms is marked stale", describe{answer.Event}, ageMs)
 		}
 	}
+}
+
+// listLaunchTimes returns, by node, the latest time at which it can have started: that of its first answer, or of round 1.
+func (v *verifier) listLaunchTimes() map[string]int64 {
+	timesMs := map[string]int64{}
+	for _, node := range v.nodes {
+		timesMs[node.Name] = v.genesis.SampleTimeMs(1)
+	}
+	for _, event := range slices.Concat(v.events[record.Status], v.events[record.Latest]) {
+		if event.StatusCode != 0 {
+			timesMs[event.Node] = min(timesMs[event.Node], event.ReceivedMs)
+		}
+	}
+	return timesMs
 }
 
 // listRecoveries returns, by node, the requests for a status whose state was not syncing.

@@ -39,21 +39,21 @@ type testGateway struct {
 	stop    func()
 }
 
-// newExactClockNetwork tolerates no clock skew. Its clock stops at the newest round, so no later round ends a gateway's recovery.
-func newExactClockNetwork(genesisTime time.Time) *apitest.Network {
-	network := apitest.NewNetwork(4, 3, genesisTime)
-	network.Genesis.MaxClockSkewMs = 0
-	network.Tip.Header = network.Genesis.Header()
-	return network
-}
-
 func newNetwork(roundCount int) *apitest.Network {
-	network := newExactClockNetwork(time.Now())
+	network := apitest.NewNetwork(4, 3, time.Now())
 	network.AddRounds(roundCount)
 	return network
 }
 
+// newGateway dates each start twice the skew earlier, because the clock of network stops at its newest round,
+// and no later one would end the recovery. newRecoveringGateway does not.
 func newGateway(t testing.TB, network *apitest.Network, upstreams ...string) *testGateway {
+	gateway := newRecoveringGateway(t, network, upstreams...)
+	gateway.options.startTimeOffset = -2 * time.Duration(network.Genesis.MaxClockSkewMs) * time.Millisecond
+	return gateway
+}
+
+func newRecoveringGateway(t testing.TB, network *apitest.Network, upstreams ...string) *testGateway {
 	reservation, err := devnet.ReservePorts(2)
 	require.NoError(t, err)
 	t.Cleanup(reservation.Release)

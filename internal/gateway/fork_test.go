@@ -18,7 +18,7 @@ import (
 
 // newBranch returns another chain of the same network, which shares its first round.
 func newBranch(network *apitest.Network) *apitest.Network {
-	branch := newExactClockNetwork(time.UnixMilli(network.Genesis.GenesisTimeMs))
+	branch := apitest.NewNetwork(4, 3, time.UnixMilli(network.Genesis.GenesisTimeMs))
 	branch.AddRounds(1)
 	return branch
 }

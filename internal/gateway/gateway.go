@@ -44,6 +44,9 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// WrapHandler wraps the handler of the API listener, for fault injection.
 	WrapHandler func(http.Handler) http.Handler
+
+	// startTimeOffset lets a test whose clock stops at the newest round date the start earlier.
+	startTimeOffset time.Duration
 }
 
 type gateway struct {
@@ -53,6 +56,7 @@ type gateway struct {
 	isExpiredTrusted atomic.Bool
 	store            *store.Store
 	now              func() time.Time
+	startTime        time.Time
 	logger           *slog.Logger
 	metrics          *metrics
 
@@ -99,6 +103,7 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	g.startTime = g.now().Add(options.startTimeOffset)
 	httpClient := newHTTPClient(options.Dial)
 	defer httpClient.CloseIdleConnections()
 	if err := g.createUpstreams(h.Config.Gateway.Upstreams, httpClient); err != nil {

@@ -133,8 +133,7 @@ func TestWipedGatewayServesNoLatestRoundUntilItHasCaughtUp(t *testing.T) {
 
 func TestWipedGatewayServesALaggingUpstreamAsStale(t *testing.T) {
 	t.Parallel()
-	network := apitest.NewNetwork(4, 3, time.Now())
-	network.AddRounds(4)
+	network := newNetwork(4)
 	lagging := network.StartNode(t, apitest.NodeOptions{})
 	network.AddRounds(12)
 	gateway := newGateway(t, network, lagging.URL).start()
@@ -142,7 +141,6 @@ func TestWipedGatewayServesALaggingUpstreamAsStale(t *testing.T) {
 	_, body := gateway.get("/v1/rounds/latest")
 	require.Contains(t, body, `"stale":true`)
 	gateway.waitForResponse("/v1/rounds/16", http.StatusServiceUnavailable, "syncing")
-	network.AddRounds(int(2 * network.Genesis.MaxClockSkewMs / network.Genesis.PeriodMs))
 	lagging.Sync(t)
 	gateway.waitForTip()
 }
@@ -269,7 +267,17 @@ func TestStartsAfterACheckpoint(t *testing.T) {
 	gateway.waitForRounds(checkpointRound, checkpointRound)
 	gateway.waitForResponse(fmt.Sprint("/v1/rounds/", checkpointRound-1), http.StatusGone, "pruned")
 
-	network.AddRound(chaintest.Options{Round: uint64(client.DefaultMaxCheckpointAge/time.Second) + 100})
+	// The checkpoint expires, and the stored chain does not.
+	const maxAgeRounds = uint64(client.DefaultMaxCheckpointAge / time.Second)
+	for _, round := range []uint64{maxAgeRounds / 2, maxAgeRounds + 100} {
+		network.AddRound(chaintest.Options{Round: round})
+		validator.Sync(t)
+		gateway.waitForTip()
+	}
+	gateway.stop()
+	gateway.start().requireHistory(checkpointRound + 1)
+
+	network.AddRound(chaintest.Options{Round: 2*maxAgeRounds + 200})
 	validator.Sync(t)
 	gateway.waitForResponse("/v1/status", http.StatusOK, "root of trust has expired")
 	gateway.stop()
@@ -302,7 +310,7 @@ func TestClientFollowsAHandoverAtAGatewayFromTheSameCheckpoint(t *testing.T) {
 func TestCheckpointPinsAnExistingStore(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(0)
-	fork := newExactClockNetwork(network.Now())
+	fork := apitest.NewNetwork(4, 3, network.Now())
 	fork.AddRound(chaintest.Options{Round: 2})
 	network.AddRounds(3)
 	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL).start()

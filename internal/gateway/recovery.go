@@ -26,13 +26,10 @@ const (
 // the store holds the last round that it can have served before the start,
 // because the upstreams that answer may all lag.
 func (g *gateway) recoverFromUpstreams(ctx context.Context) {
-	startMs := g.now().UnixMilli()
+	startMs := g.startTime.UnixMilli()
 	scheduledRound := g.genesis.RoundAt(startMs)
-	// The quorum's clocks can be ahead by the skew, and this one behind by it. A start before the launch does not wait.
-	var lastServableRound uint64
-	if scheduledRound > 0 {
-		lastServableRound = g.genesis.RoundAt(startMs + 2*g.genesis.MaxClockSkewMs)
-	}
+	// The quorum's clocks can be ahead by the skew, and this one behind by it.
+	lastServableRound := g.genesis.RoundAt(startMs + 2*g.genesis.MaxClockSkewMs)
 	for startedAt := time.Now(); ctx.Err() == nil; {
 		changed, pollInterval := g.store.Changed(), statusPollInterval
 		if g.canServeLatest.Load() {

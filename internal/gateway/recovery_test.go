@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,36 +10,59 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/api/apitest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// isOlderRoundFresh starts a wiped gateway that may have served servedRound, with an upstream that lacks that round.
-// The quorum's clocks are 15 s ahead, and the gateway's is 15 s behind.
-func isOlderRoundFresh(t *testing.T, servedRound int) bool {
-	network := apitest.NewNetwork(4, 3, time.Now())
-	network.AddRounds(servedRound - 1)
-	lagging := network.StartNode(t, apitest.NodeOptions{})
-	network.AddRounds(1)
-	gateway := newGateway(t, network, lagging.URL)
-	gateway.options.Now = func() time.Time { return network.Now().Add(-30 * time.Second) }
-	gateway.start().waitForResponse(fmt.Sprint("/v1/rounds/latest?min_round=", servedRound-1), http.StatusOK, "")
-	_, body := gateway.get("/v1/rounds/latest")
-
-	lagging.Sync(t)
-	gateway.waitForTip()
-	return !strings.Contains(body, `"stale":true`)
+// requireStaleRound waits for round as the latest one, and gives the recovery time to end too early.
+func (g *testGateway) requireStaleRound(round int) {
+	g.t.Helper()
+	g.waitForResponse(fmt.Sprint("/v1/rounds/latest?min_round=", round), http.StatusOK, "")
+	require.Never(g.t, func() bool {
+		_, body := g.get("/v1/rounds/latest")
+		return !strings.Contains(body, `"stale":true`)
+	}, 5*statusPollInterval, pollInterval, "round %d is served as fresh", round)
 }
 
+// The gateway may have served servedRound. The quorum's clocks are 15 s ahead, and the gateway's is 15 s behind,
+// so at round 20 it precedes the launch.
 func TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale(t *testing.T) {
 	t.Parallel()
-	require.False(t, isOlderRoundFresh(t, 40))
+	for _, servedRound := range []int{20, 40} {
+		network := newNetwork(servedRound - 1)
+		lagging := network.StartNode(t, apitest.NodeOptions{})
+		network.AddRounds(1)
+		gateway := newRecoveringGateway(t, network, lagging.URL)
+		gateway.options.Now = func() time.Time { return network.Now().Add(-30 * time.Second) }
+		gateway.start().requireStaleRound(servedRound - 1)
+		lagging.Sync(t)
+		gateway.waitForTip()
+	}
 }
 
-func TestKnownGatewayWhoseClockPrecedesTheLaunchServesALaggingUpstreamAsFresh(t *testing.T) {
+func TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if isOlderRoundFresh(t, 20) {
-		violation = errors.New("round 19 is served as fresh after round 20")
+	network := newNetwork(4)
+	upstream := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newRecoveringGateway(t, network, upstream.URL)
+	// The first start has an empty store, and the second an intact one.
+	for range 2 {
+		gateway.start().requireStaleRound(len(network.Rounds))
+		network.AddRounds(int(2*network.Genesis.MaxClockSkewMs/network.Genesis.PeriodMs) - 1)
+		upstream.Sync(t)
+		gateway.requireStaleRound(len(network.Rounds))
+		network.AddRounds(1)
+		upstream.Sync(t)
+		gateway.waitForTip()
+		gateway.stop()
 	}
-	knownbug.ExpectFailure(t, "KE13", violation)
+}
+
+func TestGatewayThatStartsTwiceTheSkewBeforeTheLaunchServesRoundOneAsFresh(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(0)
+	network.AdvanceClock(-30 * time.Second)
+	upstream := network.StartNode(t, apitest.NodeOptions{})
+	gateway := newRecoveringGateway(t, network, upstream.URL).start()
+	network.AddRounds(1)
+	upstream.Sync(t)
+	gateway.waitForTip()
 }
