@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
@@ -64,20 +64,30 @@ func TestRepairAndEvidenceFromAnUpstreamThatStartedAtACheckpoint(t *testing.T) {
 	}
 	require.NoError(t, evidence.Verify(chain.StandardVerifier{}, network.Genesis.NetworkID(), network.Tip.Committee))
 	network.AddRounds(10)
-	upstream := network.StartNode(t, apitest.NodeOptions{FirstRound: checkpointRound})
-	require.NoError(t, upstream.Store.PutEvidence(evidence))
-	gateway := newGateway(t, network, upstream.URL)
+	gateway := newGateway(t, network, network.StartNode(t, apitest.NodeOptions{FirstRound: checkpointRound}).URL)
 	gateway.options.CheckpointFile = checkpointFile
 	gateway.start().requireHistory(checkpointRound + 1)
 	gateway.stop()
 
-	damageRound(t, gateway, 4, 10)
-	status, body := waitForSuccess(gateway.start(), fmt.Sprint("/v1/rounds/", checkpointRound+5), 12*time.Second)
-	assert.Equal(t, http.StatusOK, status, "the upstream has the damaged round: %s", body)
-	assert.Eventually(t, func() bool {
-		_, body := gateway.get("/v1/evidence")
-		return bytes.Contains([]byte(body), []byte("member_index"))
-	}, 3*time.Second, pollInterval, "the upstream has valid evidence against a current member")
+	// The first request of each kind must suffice.
+	var repairCount, evidenceCount atomic.Int32
+	damagedRound := checkpointRound + 5
+	upstream := network.StartNode(t, apitest.NodeOptions{FirstRound: checkpointRound, Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			isRepair := r.URL.Query().Get("from") == fmt.Sprint(damagedRound)
+			if isRepair && repairCount.Add(1) > 1 || r.URL.Path == "/v1/evidence" && evidenceCount.Add(1) > 1 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	require.NoError(t, upstream.Store.PutEvidence(evidence))
+	gateway.home.Config.Gateway.Upstreams = []string{upstream.URL}
+	damageRound(t, gateway, 5, 11)
+	gateway.start().waitForRounds(damagedRound, damagedRound)
+	require.Positive(t, repairCount.Load())
+	gateway.waitForResponse("/v1/evidence", http.StatusOK, "member_index")
 }
 
 func TestUpstreamThatLacksTheNextRoundIsReported(t *testing.T) {

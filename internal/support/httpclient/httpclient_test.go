@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -79,12 +80,15 @@ func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
 //nolint:bodyclose // The request fails.
 func TestUnfinishedTLSHandshakeIsClosed(t *testing.T) {
 	t.Parallel()
-	local, remote := net.Pipe()
-	dial := func(context.Context, string, string) (net.Conn, error) { return local, nil }
-	_, err := sendRequest(t.Context(), NewTransport(Options{Timeout: testTimeout / 2, Dial: dial}), "https://127.0.0.1")
-	require.ErrorContains(t, err, "TLS handshake timeout")
-	_, err = remote.Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
+	// In real time, a pause of the process could let the request's deadline overtake the handshake's.
+	synctest.Test(t, func(t *testing.T) {
+		local, remote := net.Pipe()
+		dial := func(context.Context, string, string) (net.Conn, error) { return local, nil }
+		_, err := sendRequest(t.Context(), NewTransport(Options{Timeout: testTimeout / 2, Dial: dial}), "https://127.0.0.1")
+		require.ErrorContains(t, err, "TLS handshake timeout")
+		_, err = remote.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	})
 }
 
 func TestDialEndsAfterTimeout(t *testing.T) {

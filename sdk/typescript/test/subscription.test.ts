@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Genesis } from "../src/genesis.js";
 import type { OracleClient, SubscribeOptions } from "../src/index.js";
-import type { Round } from "../src/schema.js";
+import type { Checkpoint, Round } from "../src/schema.js";
 import {
   createCommittee,
   extendChain,
@@ -96,13 +96,9 @@ test("subscription to the latest round rejects a stale or replayed start", async
 test("subscription returns to the preferred endpoint once that works again", { timeout: 60_000 }, async (context) => {
   const rounds = [round8, ...extendChain(round8, thirdCommittee, [[9], [10]])];
   const streams: string[] = [];
-  let lastReadName = "";
   const startNode = (name: string, isDown: () => boolean) =>
     startMockNode(context, rounds, {
-      intercept: ({ pathname }, response) => {
-        if (pathname === "/v1/rounds/latest") lastReadName = name;
-        return isDown() && sendError(response, 503, "overloaded");
-      },
+      intercept: (_, response) => isDown() && sendError(response, 503, "overloaded"),
       sendEvents: (events, response) => {
         streams.push(name);
         response.write(events.join(""));
@@ -115,8 +111,10 @@ test("subscription returns to the preferred endpoint once that works again", { t
   for await (const { round } of client.subscribe({ from: 8 })) {
     deliveredRounds.push(round);
     if (round === 10) break;
-    // A read goes to the preferred endpoint once that has passed its probe.
-    while (lastReadName !== "preferred") await client.getLatestRound({ signal: context.signal });
+    await setTimeout(100); // Outlasts the first backoff, so the subscription starts the probe when it resumes.
+    // While the subscription is suspended, only the probe can verify round 10.
+    while (round === 9 && (JSON.parse(client.exportCheckpoint()) as Checkpoint).header.round < 10)
+      await setTimeout(5, undefined, { signal: context.signal });
   }
   assert.deepEqual(deliveredRounds, [8, 9, 10]);
   assert.deepEqual(streams, ["other", "preferred"]);

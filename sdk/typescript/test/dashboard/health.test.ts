@@ -14,6 +14,25 @@ const setHidden = (page: Page, isHidden: boolean) =>
     document.dispatchEvent(new Event("visibilitychange"));
   }`);
 
+/** Reloads the page with a `fetch` that counts a request as pending until the page has processed its whole response. */
+async function countPendingRequests(page: Page): Promise<void> {
+  await page.addInitScript(`{
+    window.pendingCount = 0;
+    const originalFetch = fetch;
+    window.fetch = async (...parameters) => {
+      pendingCount++;
+      try {
+        const response = await originalFetch(...parameters);
+        const body = await response.arrayBuffer();
+        return Object.assign(response, { arrayBuffer: async () => body });
+      } finally {
+        setTimeout(() => pendingCount--);
+      }
+    };
+  }`);
+  await page.reload();
+}
+
 test("broken sources give a warning, and unpriced pairs a red banner", async (context) => {
   const network = new MockNetwork();
   const page = await network.openPage(context, browser);
@@ -146,12 +165,13 @@ test("a halt shows the overdue round, the missing members and the needed weight,
 test("a hidden tab sends nothing, and returns to current prices without a false alert", async (context) => {
   const network = new MockNetwork();
   const page = await network.openPage(context, browser, "#?change=0");
+  await countPendingRequests(page);
   await waitForText(page, "#change-detail", "round 1,324");
   await waitForText(page, "#member-rows", "bps");
   await page.locator("#chart .median").waitFor({ state: "attached" });
   await setHidden(page, true);
   assert.match(await page.title(), /^Paused/);
-  await setTimeout(500);
+  while ((await page.evaluate<number>("pendingCount")) > 0) await setTimeout(10, undefined, { signal: context.signal });
   const { requestCount } = network;
   network.latestRound += 50;
   await setTimeout(3500);
