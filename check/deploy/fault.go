@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"slices"
+
 	"github.com/pico-markets/oracle/check/verify"
 	"github.com/pico-markets/oracle/internal/faulttest/lab/scenario"
 )
@@ -101,3 +103,10 @@ type Fault struct {
 
 // AppliesTo reports whether the fault hits the nodes of network.
 func (f *Fault) AppliesTo(network string) bool { return f.Network == "" || f.Network == network }
+
+// OverlapsWipe reports whether some host loses its data directory during fault.
+func (d *Deployment) OverlapsWipe(fault Fault) bool {
+	return slices.ContainsFunc(d.Faults, func(other Fault) bool {
+		return other.Kind == Wipe && other.BeginMs <= fault.EndMs && fault.BeginMs <= other.EndMs
+	})
+}

@@ -62,6 +62,27 @@ func TestScheduledWeights(t *testing.T) {
 	}
 }
 
+// A host overrides lost votes after such a fault, which must not hide a halt within the budget.
+func TestOnlyTheByzantinePhaseBeyondTheBudgetOverlapsAWipe(t *testing.T) {
+	deployment := buildFullDeployment(t, "full", 1)
+	var names []string
+	for _, fault := range deployment.Faults {
+		if (fault.Kind == Byzantine || fault.Kind == Outsider) && deployment.OverlapsWipe(fault) {
+			names = append(names, fault.Name)
+			require.Contains(t, fault.Behaviors, "withhold_certificates")
+		}
+	}
+	require.Equal(t, []string{"byzantine@345"}, names)
+}
+
+func TestSlowSubscriberRunsBesideWrongClocksAndByzantineMembers(t *testing.T) {
+	deployment := buildFullDeployment(t, "short", 1)
+	const roundTimeMs = 90_000
+	require.Greater(t, sumShare(deployment, false, "30s", roundTimeMs, SlowSubscriber), 0.35)
+	require.Greater(t, sumShare(deployment, false, "30s", roundTimeMs, ClockStep), 0.4)
+	require.Greater(t, sumShare(deployment, false, "30s", roundTimeMs, Byzantine), 0.2)
+}
+
 func TestFullScheduleHasEveryKindUnderAUniqueName(t *testing.T) {
 	missing, names := maps.Clone(kinds), map[string]bool{}
 	for _, fault := range buildFullDeployment(t, "full", 1).Faults {

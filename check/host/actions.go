@@ -48,7 +48,7 @@ func (r *runner) getActions(fault deploy.Fault) (apply func(context.Context) err
 		}, func() error { return nil }
 	}
 	byzantineActions := [2]nodeAction{r.restartWith(func(current *node) error { return r.setByzantineCommand(current, fault) }),
-		r.restartWith(r.restoreHonestCommand)}
+		r.restartWith(func(current *node) error { return r.restoreHonestCommand(current, fault) })}
 	actions, isInjected := map[deploy.Kind][2]nodeAction{
 		deploy.Pause:     {(*node).Pause, (*node).Resume},
 		deploy.Crash:     {crashWith(nil), (*node).Start},
@@ -157,10 +157,14 @@ func (r *runner) setByzantineCommand(current *node, fault deploy.Fault) error {
 
 var newestRoundPattern = regexp.MustCompile(`Newest round: (\d+)`)
 
-// restoreHonestCommand also runs the operator's override. A Byzantine member signs votes that its log lacks, and would count
-// as having lost them. It is faulty at those heights anyway, so the override adds no faulty weight.
-func (r *runner) restoreHonestCommand(current *node) error {
+// restoreHonestCommand ends the Byzantine fault. Such a member signs votes that its log lacks, and counts as having lost them.
+// Beside lost disks that can exceed a third and halt the chain, so only then does it run the operator's override.
+// It is faulty at those heights anyway, so the override adds no faulty weight.
+func (r *runner) restoreHonestCommand(current *node, fault deploy.Fault) error {
 	current.byzantineCommand = nil
+	if !r.deployment.OverlapsWipe(fault) {
+		return nil
+	}
 
 	// Without a round, the command prints the newest one and fails.
 	arguments := []string{"override-lost-votes", "--home", current.home}

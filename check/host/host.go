@@ -91,9 +91,6 @@ func Run(ctx context.Context, deployment *deploy.Deployment, options Options) er
 	if err := r.installNodes(); err != nil {
 		return err
 	}
-	if err := r.unbindInitialLogs(); err != nil {
-		return err
-	}
 	if r.supervisor, err = devnet.NewSupervisor(); err != nil {
 		return err
 	}
@@ -216,14 +213,18 @@ func (r *runner) scheduleFault(fault deploy.Fault) {
 		}})
 }
 
-// timeAction runs action, and returns its interval on a clock that ignores clock steps.
+// readClockMs returns Unix milliseconds on a clock that ignores clock steps.
+func (r *runner) readClockMs() int64 {
+	return r.deployment.GenesisTimeMs + r.scheduler.GetElapsed().Milliseconds()
+}
+
+// timeAction runs action, and returns its interval.
 func (r *runner) timeAction(fault deploy.Fault, action func() error) verify.Interval {
-	readClock := func() int64 { return r.deployment.GenesisTimeMs + r.scheduler.GetElapsed().Milliseconds() }
-	beginMs := readClock()
+	beginMs := r.readClockMs()
 	if err := action(); err != nil {
 		r.addError(fmt.Errorf("fault %s: %w", fault.Name, err))
 	}
-	return verify.Interval{beginMs, readClock()}
+	return verify.Interval{beginMs, r.readClockMs()}
 }
 
 func toDuration(milliseconds int64) time.Duration {
@@ -262,20 +263,4 @@ func (r *runner) getGenesisFile(current *node) string {
 
 func (r *runner) getOutputPath(suffix string) string {
 	return filepath.Join(r.OutputDirectory, r.host.Name+"-"+suffix)
-}
-
-// unbindInitialLogs keeps the logs that are installed before the schedule starts from counting as restored copies.
-// No node has run yet, but the time of the genesis file may have passed.
-func (r *runner) unbindInitialLogs() (err error) {
-	if time.Now().UnixMilli() >= r.deployment.GenesisTimeMs {
-		return nil
-	}
-	for _, current := range r.nodes {
-		paths, globErr := filepath.Glob(filepath.Join(current.home, "data", "wal", "identity*"))
-		err = errors.Join(err, globErr)
-		for _, path := range paths {
-			err = errors.Join(err, os.Remove(path))
-		}
-	}
-	return err
 }

@@ -33,7 +33,7 @@ func (r *runner) runSubscriberProbe(ctx context.Context, current *node) error {
 	header, err := fetchLatestHeader(ctx, current)
 	if err == nil {
 		r.logProbe(current, verify.SlowSubscriberProbe,
-			probeSlowSubscriber(ctx, current.url, current.genesis.Committee.Pairs, header.Round, stallDuration))
+			probeSlowSubscriber(ctx, current.url, current.genesis.Committee.Pairs, header.Round, stallDuration, r.readClockMs))
 	}
 	return err
 }

@@ -68,7 +68,10 @@ func readEvent(stream *bufio.Reader) (header proof.Header, err error) {
 }
 
 // probeSlowSubscriber leaves a stream unread until stall has passed since the round after lastRound.
-func probeSlowSubscriber(ctx context.Context, url string, pairs []string, lastRound int64, stall time.Duration) error {
+// readClockMs must ignore steps of the host's clock.
+func probeSlowSubscriber(
+	ctx context.Context, url string, pairs []string, lastRound int64, stall time.Duration, readClockMs func() int64,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	url += "/v1/stream"
@@ -76,7 +79,7 @@ func probeSlowSubscriber(ctx context.Context, url string, pairs []string, lastRo
 	if err != nil {
 		return err
 	}
-	if err := followStream(ctx, url, lastRound, stall); err != nil {
+	if err := followStream(ctx, url, lastRound, stall, readClockMs); err != nil {
 		return fmt.Errorf("next to a slow subscriber: %w", err)
 	}
 	// A dropped stream ends after its buffered data, and any other lasts until this timer fires.
@@ -98,7 +101,7 @@ func probeSlowSubscriber(ctx context.Context, url string, pairs []string, lastRo
 }
 
 // followStream requires timely events, from the round after lastRound until duration has passed since it.
-func followStream(ctx context.Context, url string, lastRound int64, duration time.Duration) error {
+func followStream(ctx context.Context, url string, lastRound int64, duration time.Duration, readClockMs func() int64) error {
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := openStream(streamContext, http.DefaultClient, url, lastRound)
@@ -112,7 +115,7 @@ func followStream(ctx context.Context, url string, lastRound int64, duration tim
 		} else if err != nil {
 			return err
 		}
-		if delay := time.Since(time.UnixMilli(header.TimestampMs)); delay > maxDeliveryDelay {
+		if delay := toDuration(readClockMs() - header.TimestampMs); delay > maxDeliveryDelay {
 			return fmt.Errorf("round %d arrived after %s, expected at most %s", header.Round, delay, maxDeliveryDelay)
 		}
 		if eventCount == 0 {

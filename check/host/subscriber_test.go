@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// readTrueClockMs differs from the host's clock, as after a step of 15 s back.
+func readTrueClockMs() int64 { return time.Now().Add(15 * time.Second).UnixMilli() }
+
 // mockStream sends one event on each stream. Only the slow subscriber names pairs.
 type mockStream struct {
 	previousRound       int
@@ -22,7 +25,7 @@ func (m mockStream) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	fmt.Fprintf(writer, "data: {\"round\": %d, \"previous_round\": %d, \"timestamp_ms\": %d}\n\n",
-		m.previousRound+1, m.previousRound, time.Now().Add(-m.eventAge).UnixMilli())
+		m.previousRound+1, m.previousRound, readTrueClockMs()-m.eventAge.Milliseconds())
 	writer.(http.Flusher).Flush()
 	<-request.Context().Done()
 }
@@ -32,7 +35,7 @@ func TestSlowSubscriberProbeDetectsEachDefect(t *testing.T) {
 	runProbe := func(stream mockStream) error {
 		server := httptest.NewServer(stream)
 		defer server.Close()
-		return probeSlowSubscriber(t.Context(), server.URL, []string{"BTC-USD"}, lastRound, time.Second)
+		return probeSlowSubscriber(t.Context(), server.URL, []string{"BTC-USD"}, lastRound, time.Second, readTrueClockMs)
 	}
 	require.NoError(t, runProbe(mockStream{previousRound: lastRound}))
 	require.ErrorContains(t, runProbe(mockStream{previousRound: lastRound, keepsSlowSubscriber: true}), "was not dropped")

@@ -47,6 +47,11 @@ func TestHostsFollowTheSchedule(t *testing.T) {
 	require.NoError(t, readStrictJSON(deploymentFile, &deployment))
 	// A host that starts after this time installs no log of votes, and generating the homes can take any time.
 	deployment.GenesisTimeMs = time.Now().Add(3 * time.Second).UnixMilli()
+	var genesis map[string]json.RawMessage
+	genesisFile := filepath.Join(deploymentDirectory, "1s", "genesis.json")
+	require.NoError(t, readStrictJSON(genesisFile, &genesis))
+	genesis["genesis_time_ms"] = fmt.Append(nil, deployment.GenesisTimeMs)
+	writeJSON(t, genesisFile, genesis)
 	beginCount := 0
 	for _, fault := range deployment.Faults {
 		if !fault.IsUnlogged {

@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -314,6 +315,32 @@ func TestWrongPricesAreMeasured(t *testing.T) {
 	require.Positive(t, report.WrongfulLiquidations)
 	require.Equal(t, []float64{1.0 / 36, 1.0 / 36}, []float64{report.NoPriceFraction, report.AvoidableNoPriceFraction})
 	require.Equal(t, 10*pairCount, report.FrozenPricesPublished)
+}
+
+func TestDispersionExcusesNoWrongfulLiquidation(t *testing.T) {
+	const dispersion = `[load]
+accounts = 100000
+[[fault]]
+round = 1
+kind = "vendor_dispersion"
+vendors = [0, 1, 2]
+spread_bps = 2000
+`
+	for priceFactor, isOutsideRange := range map[float64]bool{0.95: false, 0.7: true} {
+		f := newFixture(t, dispersion)
+		f.publishRounds(roundCount, chaintest.Options{Price: func(_, pair int) chain.Price {
+			truth := f.market.TruePrices(time.UnixMilli(genesisTimeMs))[pair]
+			if pair > 0 {
+				return truth
+			}
+			price, err := chain.ParsePrice(fmt.Sprintf("%.2f", priceFactor*truth.Float64()))
+			require.NoError(t, err)
+			return price
+		}})
+		report := f.check(t)
+		require.Positive(t, report.WrongfulLiquidations)
+		require.Equal(t, isOutsideRange, report.WrongfulAtEveryVenue > 0, "factor %g", priceFactor)
+	}
 }
 
 func TestFailuresBesidesViolations(t *testing.T) {

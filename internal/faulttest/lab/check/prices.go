@@ -99,21 +99,24 @@ func (c *checker) auditLiquidations(book *engine.Book, r *round, truths [][]chai
 	for _, truth := range truths {
 		trueValues = append(trueValues, convertPrices(truth))
 	}
-	wrongfulCount, missedCount := book.Audit(input, result, c.getToleranceBps(r), trueValues...)
+	wrongfulCount, missedCount := book.Audit(input, result, liquidationToleranceBps, trueValues...)
 	c.report.WrongfulLiquidations += wrongfulCount
 	c.report.MissedLiquidations += missedCount
+	if offsetBps := c.getVenueOffsetBps(r); offsetBps > 0 {
+		wrongfulCount, _ = book.Audit(input, result, liquidationToleranceBps+offsetBps, trueValues...)
+	}
+	c.report.WrongfulAtEveryVenue += wrongfulCount
 	return nil
 }
 
-// getToleranceBps adds half of an active dispersion, because every price within the venues' range is then a true one.
-func (c *checker) getToleranceBps(r *round) float64 {
-	toleranceBps := float64(liquidationToleranceBps)
+// getVenueOffsetBps returns how far the active dispersions move a venue from the true price.
+func (c *checker) getVenueOffsetBps(r *round) (offsetBps float64) {
 	for _, o := range c.plan.FilterOccurrences(market.KindVendorDispersion) {
 		if o.IsActive(r.sampled) {
-			toleranceBps += o.SpreadBps / 2
+			offsetBps += o.SpreadBps / 2
 		}
 	}
-	return toleranceBps
+	return offsetBps
 }
 
 // measureQuoteLead reads the age of the published prices from the market's probe. A move that

@@ -59,6 +59,7 @@ type Report struct {
 	PriceErrorBps            Distribution `json:"price_error_bps"`
 	SamplingSpreadMs         Distribution `json:"sampling_spread_ms"`
 	WrongfulLiquidations     int          `json:"wrongful_liquidations"`
+	WrongfulAtEveryVenue     int          `json:"wrongful_at_every_venue"`
 	MissedLiquidations       int          `json:"missed_liquidations"`
 	RecoveryMs               float64      `json:"recovery_ms"`
 	Reads                    int          `json:"reads"`
