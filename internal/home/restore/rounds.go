@@ -146,11 +146,13 @@ func (r *restorer) fetchNewRounds(ctx context.Context, url string) error {
 	if err := r.startAtCheckpoint(ctx, source, reader); err != nil {
 		return err
 	}
-	if err := r.compareChains(ctx, source, status); err != nil {
-		return err
+	// If the comparison fails, later rounds that extend the stored chain still prove that the chains agree.
+	comparisonErr := r.compareChains(ctx, source, status)
+	if comparisonErr != nil && (errors.Is(comparisonErr, store.ErrFork) || status.LatestRound <= r.store.LatestHeader().Round) {
+		return comparisonErr
 	}
 	if err := r.followRounds(streamCtx, reader, status.LatestRound); err != nil {
-		return cmp.Or(context.Cause(streamCtx), err)
+		return errors.Join(comparisonErr, cmp.Or(context.Cause(streamCtx), err))
 	}
 
 	if r.store.LatestHeight() == 0 {

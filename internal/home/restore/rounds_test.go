@@ -1,8 +1,13 @@
 package restore_test
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/home"
@@ -201,4 +207,31 @@ func TestRestoreFailsWhileTheStoreEndsBeforeItsCheckpoint(t *testing.T) {
 
 	require.ErrorContains(t, restoreFrom(t, h, lagging), "has round 4")
 	require.NoError(t, restoreFrom(t, h, lagging, network.StartNode(t, apitest.NodeOptions{})))
+}
+
+func TestRestoreFetchesTheRoundsAfterOneThatTheSourceHasLost(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(6)
+	h, notAhead := newHome(t, network), network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, restoreFrom(t, h, notAhead))
+	network.AddRounds(4)
+	ahead := network.StartNode(t, apitest.NodeOptions{})
+	loseRound6 := func(node *apitest.Node) *apitest.Node {
+		target, err := url.Parse(node.URL)
+		require.NoError(t, err)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/v1/rounds" || request.URL.Query().Get("from") != "6" {
+				httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+				return
+			}
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(writer).Encode(schema.ErrorResponse{Error: &schema.Error{Code: schema.CodeUnavailable, Message: "damaged"}})
+		}))
+		t.Cleanup(server.Close)
+		return &apitest.Node{URL: server.URL}
+	}
+
+	require.ErrorContains(t, restoreFrom(t, h, loseRound6(notAhead)), "damaged", "nothing shows that the chains agree")
+	require.NoError(t, restoreFrom(t, h, loseRound6(ahead)))
+	requireStoredRounds(t, h, network, 1)
 }
