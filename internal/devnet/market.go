@@ -11,6 +11,9 @@ import (
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
+// recommendedVendorCount is that of docs/sources.md. With fewer vendors, many thin pairs lack two narrow books.
+const recommendedVendorCount = 5
+
 // loadMarketConfig returns the market of the directory, or of Options.MarketFile, or else a
 // streaming one. isStored is true for the first.
 func loadMarketConfig(options Options, pairCount int) (config market.Config, isStored bool, err error) {
@@ -30,6 +33,7 @@ func loadMarketConfig(options Options, pairCount int) (config market.Config, isS
 	config = market.NewStreamingConfig()
 	// A pair has no price until a validator has seen it change, which takes minutes for the quietest books.
 	config.Pairs, config.MaxQuietMs = pairCount, 1000
+	config.SourcesPerValidator = recommendedVendorCount
 	return config, false, nil
 }
 

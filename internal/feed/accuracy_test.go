@@ -45,6 +45,8 @@ type bookTest struct {
 	market *market.Market
 	feed   *feed.Feed
 	pairs  []string
+	// model has the books that startFeed serves.
+	model *safetyModel
 }
 
 func newBookTest(t *testing.T, config market.Config) *bookTest {
@@ -55,6 +57,7 @@ func newBookTest(t *testing.T, config market.Config) *bookTest {
 
 func (b *bookTest) startFeed(t *testing.T, period time.Duration, vendorCount int, isLastTrade bool) {
 	text, handlers := "", feed.MockVendors{}
+	b.model = newSafetyModel(vendorCount, len(b.pairs), period)
 	for vendor := range vendorCount {
 		text += feed.FormatSources(fmt.Sprintf("v%d\n%s", vendor, bookFormat))
 		handlers[fmt.Sprint("v", vendor)] = serveView(b.market.NewView(vendor, 0), b.pairs, func(index int, quote *market.Quote) {
@@ -62,6 +65,8 @@ func (b *bookTest) startFeed(t *testing.T, period time.Duration, vendorCount int
 			if isLastTrade && !b.market.IsPegged(index) {
 				quote.Bid, quote.Ask, quote.BidSize = quote.Last, quote.Last, 0
 			}
+			quote.AskSize = 0
+			b.model.recordBook(vendor, index, quote)
 		})
 	}
 	b.startConfiguredFeed(t, period, text, handlers)
@@ -82,12 +87,21 @@ func (b *bookTest) measureRounds(count int) *accuracy {
 	return result
 }
 
-// Changed requirement: last trades had a floor of 99.9%, while an old trade could outvote a move and stayed live for 10 minutes.
-func getMinPricedShare(isLastTrade bool) float64 {
-	if isLastTrade {
-		return 0.9913
+// measureSafeRounds follows startFeed, and requires that no price is unsafe. An abstention counts as unpriced if rightVendors have a
+// safe price, whatever the others show.
+func (b *bookTest) measureSafeRounds(t *testing.T, count int, rightVendors []int) *accuracy {
+	result := &accuracy{}
+	for range count {
+		prices := feed.SampleNextRound(b.feed, b.pairs...)
+		for index, truth := range b.market.TruePrices(time.Now()) {
+			books := b.model.listBooks(index, allVendors[:len(b.model.books)])
+			books.requireSafeOrUnpriced(t, prices[index])
+			result.addResultIfSafe(prices[index], truth.Float64(), truth.Float64(), func() bool {
+				return b.model.listBooks(index, rightVendors).hasSafePrice(books)
+			})
+		}
 	}
-	return 0.999
+	return result
 }
 
 // TestHealthyPairsArePricedAtRealUpdateRates asserts no error bound for last trades, which are too old for one.
@@ -107,10 +121,11 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					}
 					test := newBookTest(t, config)
 					test.startFeed(t, period, 3, isLastTrade)
-					start := test.measureRounds(int(5 * time.Minute / period))
-					steady := test.measureRounds(map[bool]int{true: 1200, false: 40}[*isLong])
+					start := test.measureSafeRounds(t, int(5*time.Minute/period), allVendors[:3])
+					steady := test.measureSafeRounds(t, map[bool]int{true: 1200, false: 40}[*isLong], allVendors[:3])
 					t.Logf("%s: first 5 minutes: %s; then: %s", t.Name(), start, steady)
-					require.GreaterOrEqual(t, steady.getPricedShare(), getMinPricedShare(isLastTrade))
+					require.GreaterOrEqual(t, steady.getPricedShare(), map[bool]float64{false: 0.999, true: 0.995}[isLastTrade])
+					require.Less(t, steady.getUnsafeShare(), map[bool]float64{false: 0.13, true: 0.08}[isLastTrade])
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
 					}
@@ -187,7 +202,9 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 				books.startFeed(t, period, 5, false)
 				books.measureRounds(healthyRoundCount)
 				// A few pairs lack a price without any fault, when a busy book pauses and its history is short.
-				require.LessOrEqual(t, books.measureRounds(4).unpricedCount, 4, "%s spreads, %+v", spreads, fault)
+				result := books.measureSafeRounds(t, 4, allVendors[1:5])
+				t.Logf("%s, %s spreads: %s", fault.Kind, spreads, result)
+				require.LessOrEqual(t, result.unpricedCount, 4, "%s spreads, %+v", spreads, fault)
 			})
 		}
 	}

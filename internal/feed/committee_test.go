@@ -23,6 +23,9 @@ type committeeTest struct {
 	views   []*market.View
 	sent    [][]market.Quote
 	members []*member
+	model   *safetyModel
+	// unpricedCount includes the abstentions on pairs without a safe price.
+	unpricedCount int
 }
 
 type member struct {
@@ -31,12 +34,26 @@ type member struct {
 	// isSubscribed is false until the member has received its snapshots.
 	isSubscribed   bool
 	stateDirectory string
+	startedAt      time.Time
+}
+
+// awaitsOrders reports whether a vendor without snapshots may have shown a move before the member's start, and the orders since then
+// do not bound the price.
+func (m *member) awaitsOrders(books bookSet) bool {
+	subscribedAt := m.startedAt.Add(committeeStep)
+	for index := range books {
+		if _, protocol, _ := feed.GetStream(m.feed, index); protocol == "binance" && books[index].orderedAt.Before(subscribedAt) {
+			return !books.boundsPrice(books.findMedian(), maxErrorBps-safetyMarginBps, subscribedAt)
+		}
+	}
+	return false
 }
 
 func newCommitteeTest(t *testing.T, config market.Config, period time.Duration) *committeeTest {
 	simulator, err := market.New(config)
 	require.NoError(t, err)
 	c := &committeeTest{market: simulator, period: period, sent: make([][]market.Quote, config.Vendors)}
+	c.model = newSafetyModel(config.Vendors, config.Pairs, period)
 	for vendor := range config.Vendors {
 		c.views = append(c.views, simulator.NewView(vendor, 0))
 		c.sent[vendor] = slices.Clone(c.views[vendor].ComputeQuotes(time.Now()))
@@ -49,7 +66,7 @@ func (c *committeeTest) startMember(t *testing.T, validatorIndex int, stateDirec
 	started, err := feed.New(c.market.FeedConfig("http://127.0.0.1", validatorIndex), options)
 	require.NoError(t, err)
 	started.SetPairs(c.market.Pairs())
-	return &member{feed: started, stateDirectory: stateDirectory, vendors: c.market.ValidatorVendors(validatorIndex)}
+	return &member{feed: started, stateDirectory: stateDirectory, vendors: c.market.ValidatorVendors(validatorIndex), startedAt: time.Now()}
 }
 
 func (c *committeeTest) runUntil(end time.Time) {
@@ -69,6 +86,7 @@ func (c *committeeTest) publishQuotes(vendor int) {
 	quotes := c.views[vendor].ComputeQuotes(now)
 	var allIndexes, changedIndexes []int
 	for index, quote := range quotes {
+		c.model.recordBook(vendor, index, &quotes[index])
 		allIndexes = append(allIndexes, index)
 		if sent := c.sent[vendor][index]; quote.Bid != sent.Bid || quote.Ask != sent.Ask || quote.BidSize != sent.BidSize {
 			changedIndexes = append(changedIndexes, index)
@@ -100,13 +118,20 @@ func (c *committeeTest) publishQuotes(vendor int) {
 	}
 }
 
-// countAbstentions samples every member in each of roundCount rounds.
-func (c *committeeTest) countAbstentions(roundCount int) (abstentionCount int) {
+// countAbstentions samples every member in each of roundCount rounds. It omits the pairs without a safe price.
+func (c *committeeTest) countAbstentions(t *testing.T, roundCount int) (abstentionCount int) {
 	for range roundCount {
 		c.runUntil(time.Now().Add(c.period))
 		for _, sampled := range c.members {
 			prices := sampled.feed.Sample(c.market.Pairs())
-			abstentionCount += len(slices.DeleteFunc(prices, func(price chain.Price) bool { return price != chain.NoPrice }))
+			c.unpricedCount += len(prices) - countPriced(prices)
+			for index, price := range prices {
+				books := c.model.listBooks(index, sampled.vendors)
+				books.requireSafeOrUnpriced(t, price)
+				if price == chain.NoPrice && books.hasSafePrice(books) && !sampled.awaitsOrders(books) {
+					abstentionCount++
+				}
+			}
 		}
 	}
 	return abstentionCount
@@ -129,9 +154,10 @@ func TestQuietPairsStayPricedAcrossAPowerLoss(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := startCommitteeTest(t)
-		require.Greater(t, c.countAbstentions(5), 200, "abstentions in the first five rounds without history")
-		c.countAbstentions(15)
-		abstentionCount := c.countAbstentions(60)
+		c.countAbstentions(t, 5)
+		require.Greater(t, c.unpricedCount, 200, "abstentions in the first five rounds without history")
+		c.countAbstentions(t, 15)
+		abstentionCount := c.countAbstentions(t, 60)
 		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4", abstentionCount)
 		require.Less(t, abstentionCount, 96)
 
@@ -142,7 +168,7 @@ func TestQuietPairsStayPricedAcrossAPowerLoss(t *testing.T) {
 		for index, stopped := range c.members {
 			c.members[index] = c.startMember(t, index, stopped.stateDirectory)
 		}
-		abstentionCount = c.countAbstentions(5)
+		abstentionCount = c.countAbstentions(t, 5)
 		t.Logf("%d of 8,000 reports were abstentions in the first five rounds after the restart", abstentionCount)
 		require.Less(t, abstentionCount, 40)
 	})
@@ -167,8 +193,11 @@ func TestStreamsThatFreezeShortlyBeforeASamplePriceNothing(t *testing.T) {
 					c.members = append(c.members, c.startMember(t, index, ""))
 				}
 
-				require.Less(t, c.countAbstentions(2), 40, "abstentions in 3,200 reports before the freeze")
-				require.Equal(t, 4*config.Pairs, c.countAbstentions(1))
+				require.Less(t, c.countAbstentions(t, 2), 40, "abstentions in 3,200 reports before the freeze")
+				c.runUntil(time.Now().Add(period))
+				for _, sampled := range c.members {
+					require.Zero(t, countPriced(sampled.feed.Sample(c.market.Pairs())))
+				}
 			})
 		})
 	}

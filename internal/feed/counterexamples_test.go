@@ -60,11 +60,10 @@ func TestFallingVolumeDoesNotKeepALastTradeLive(t *testing.T) {
 	})
 }
 
-// In the first round the polls are those of a busy book whose sizes fell twice.
 func TestCancellationsKeepAPolledBookCurrentForOneRoundAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		halted := servePolledBook(0, func(elapsed time.Duration) mockBook { return newDecayingBook(elapsed, eventAt-20*time.Second) })
-		requireCorrectOrUnpriced(t, 80, collectPolledPricesAfterEvent(t, polledBookKeys, halted)[1:])
+		requireCorrectOrUnpriced(t, 80, collectPolledPricesAfterEvent(t, polledBookKeys, halted))
 	})
 }
 

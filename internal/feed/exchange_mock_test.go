@@ -41,8 +41,10 @@ type mockBook struct {
 }
 
 // newBook returns a book with a spread of 2 bps, whose size changes once per changeInterval of elapsed.
+// Every 5 minutes that change also narrows it slightly, because constant prices expire.
 func newBook(price float64, elapsed, changeInterval time.Duration) mockBook {
-	return mockBook{bid: price * 0.9999, ask: price * 1.0001, size: float64(1 + elapsed/changeInterval)}
+	narrowing := 1e-6 * float64(elapsed.Truncate(changeInterval)/(5*time.Minute))
+	return mockBook{bid: price * (0.9999 + narrowing), ask: price * (1.0001 - narrowing), size: float64(1 + elapsed/changeInterval)}
 }
 
 // mockExchange serves one of the five WebSocket protocols in memory.

@@ -73,8 +73,10 @@ func (g *gapTest) sampleAt(elapsed time.Duration) chain.Price {
 }
 
 // newStreamQuote returns a narrow book whose last new order was at orderedAt.
+// Every 5 minutes an order also narrows it slightly, because constant prices expire.
 func newStreamQuote(price float64, orderedAt time.Duration) stream.Quote {
-	return stream.Quote{Bid: price * 0.9999, Ask: price * 1.0001, BidSize: 1 + orderedAt.Seconds(), AskSize: 1}
+	narrowing := 1e-6 * float64(orderedAt/(5*time.Minute))
+	return stream.Quote{Bid: price * (0.9999 + narrowing), Ask: price * (1.0001 - narrowing), BidSize: 1 + orderedAt.Seconds(), AskSize: 1}
 }
 
 // During a downtime, two quiet books follow a fall to 90 and freeze. The busy third then falls further, or recovers.

@@ -74,10 +74,10 @@ func TestTradeJustBeforeACrashOutvotesItForOneRoundAtMost(t *testing.T) {
 		f := StartMockFeed(t, period, Config{}, MockVendors{
 			"a": thin, "b": thin, "c": switchAfter(crashAt, serveBitcoin(100), serveBitcoin(80)),
 		})
-		for range crashAt/period + 1 {
+		for range crashAt / period {
 			SampleNextRound(f, "BTC-USD")
 		}
-		requireRounds(t, f, "BTC-USD", 0, 0, 0, 0)
+		requireRounds(t, f, "BTC-USD", 0, 0, 0, 0, 0)
 	})
 }
 

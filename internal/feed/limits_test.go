@@ -102,7 +102,7 @@ func TestMoveThatAClockErrorMisdatesIsOutvotedForAtMostFourMinutes(t *testing.T)
 		config := ParseConfig(t, FormatSources("a"+paths, "b"+paths, "c"+paths))
 		f := StartMockFeed(t, gapPeriod, config, MockVendors{"a": frozen, "b": frozen, "c": serveDated(80, fellAt, 0)})
 		requirePricedAt(t, f, 10*time.Minute)
-		requireBoundedWrongPrice(t, f, fellAt, true)
+		requireBoundedWrongPrice(t, f, fellAt, false)
 	})
 }
 
@@ -134,7 +134,7 @@ func TestMoveThatACrashForgetsIsOutvotedForAtMostFourMinutes(t *testing.T) {
 					require.NoError(t, os.WriteFile(path, saved, disk.FileMode))
 				}
 
-				requireBoundedWrongPrice(t, StartFeed(t, config, options), fellAt, c.isCrash && c.hasFailed)
+				requireBoundedWrongPrice(t, StartFeed(t, config, options), fellAt, false)
 			})
 		})
 	}

@@ -19,9 +19,10 @@ var allVendors = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
 
 // marketTest connects one validator's feed to the simulator, on synctest's clock.
 type marketTest struct {
-	market *market.Market
-	feed   *feed.Feed
-	pairs  []string
+	market             *market.Market
+	feed               *feed.Feed
+	pairs              []string
+	allowsUnpricedPegs bool
 }
 
 func startMarketTest(t *testing.T, period time.Duration, validatorIndex int, faults ...market.Fault) *marketTest {
@@ -31,7 +32,7 @@ func startMarketTest(t *testing.T, period time.Duration, validatorIndex int, fau
 	require.NoError(t, err)
 	options := feed.Options{Period: period, Transport: feed.HandlerTransport{Handler: simulator.NewHandler()}}
 	return &marketTest{
-		simulator, feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", validatorIndex), options), market.Pairs(config.Pairs),
+		simulator, feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", validatorIndex), options), market.Pairs(config.Pairs), false,
 	}
 }
 
@@ -41,6 +42,9 @@ func (m *marketTest) requireRound(t *testing.T, abstainedIndexes ...int) {
 	t.Helper()
 	prices := feed.SampleNextRound(m.feed, m.pairs...)
 	for index, truth := range m.market.TruePrices(time.Now()) {
+		if m.allowsUnpricedPegs && m.market.IsPegged(index) && prices[index] == chain.NoPrice {
+			continue
+		}
 		if slices.Contains(abstainedIndexes, index) {
 			require.Equal(t, chain.NoPrice, prices[index], m.pairs[index])
 		} else if !(math.Abs(prices[index].Float64()/truth.Float64()-1) < 20e-4) {
@@ -97,7 +101,9 @@ func TestOneFaultyVendorDoesNotMoveTheReport(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				fault.Vendors, fault.Start = []int{vendor}, time.Now().Add(40*time.Second)
 				test := startMarketTest(t, 30*time.Second, 0, fault)
-				for range 10 {
+				for round := range 10 {
+					// Until its next new order, a book cannot be told from one that froze before the bias. Only pegged ones lack that.
+					test.allowsUnpricedPegs = fault.Kind == market.KindVendorBias && round == 1
 					test.requireRound(t)
 				}
 				require.NotZero(t, test.market.FaultStatuses()[0].ResponseCount)

@@ -38,7 +38,8 @@ func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 				for elapsed := time.Duration(0); elapsed < freezeAfter+12*time.Minute; {
 					price := SampleNextRound(f, pairs...)[0]
 					switch elapsed = time.Since(virtualStart); {
-					case config.Sources[0].MaxAge.Duration == 0 && polls.getAge() > 30*time.Second:
+					case config.Sources[0].MaxAge.Duration == 0 &&
+						max(polls.getAge(), (elapsed-polls.getAge())%time.Minute) > 30*time.Second:
 						requirePrice(t, 0, price)
 					case elapsed > 90*time.Second && elapsed <= freezeAfter:
 						requirePrice(t, 100, price)
@@ -55,8 +56,10 @@ func TestMaxAgeBoundsTheTimestampOfAQuietQuote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := ParseConfig(t, FormatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'", "b"))
 		quiet := serveQuotes(func() map[string]any {
+			// The only trade is seen by the second poll.
+			price := 1 + min(time.Since(virtualStart), time.Millisecond).Seconds()/100
 			return map[string]any{
-				"X-USD": map[string]any{"p": 1, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()},
+				"X-USD": map[string]any{"p": price, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()},
 			}
 		})
 		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": quiet, "b": serveMoving(map[string]float64{"X-USD": 1})})
@@ -138,10 +141,12 @@ func TestSymbolFormatMayOmitACurrency(t *testing.T) {
 
 func TestQuietQuoteVotesUntilMaxUnchanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b"))
-		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2)})
-		requireRounds(t, f, "BTC-USD", 100.1, 100.1, 100.1)
-		require.Equal(t, []State{StateLive, liveness.StateQuiet}, listStates(f))
-		requireRounds(t, f, "BTC-USD", 0)
+		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b", "c"))
+		f := StartMockFeed(t, 30*time.Second, config,
+			MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2), "c": serveBitcoin(100.2)})
+		requireRounds(t, f, "BTC-USD", 100.2, 100.2, 100.2)
+		require.Equal(t, []State{StateLive, liveness.StateQuiet, StateLive}, listStates(f))
+		requireRounds(t, f, "BTC-USD", 100.1)
+		require.Equal(t, liveness.StateUnchanged, listStates(f)[1])
 	})
 }

@@ -49,6 +49,8 @@ type randomCase struct {
 	restartRound int
 	// downtime, if set, precedes the restart, which then keeps the history of the quotes.
 	downtime time.Duration
+	// isBusy means that every book is right and has recent orders.
+	isBusy bool
 }
 
 func drawCase(seed uint64) *randomCase {
@@ -212,6 +214,7 @@ func (c *randomCase) addChangeOfUnit() {
 // addOutageAndLatency makes the vendors busy and slow, and fails one of them from some time on.
 func (c *randomCase) addOutageAndLatency() {
 	c.config.MaxQuietMs = 250
+	c.isBusy = true
 	for index := range c.vendors {
 		clear(c.vendors[index].isUnlisted)
 		c.vendors[index].latency = time.Duration(c.random.Int64N(int64(maxRandomLatency)))
@@ -239,9 +242,11 @@ func (c *randomCase) serveVendors(t *testing.T, test *bookTest) (feed.Config, fe
 	return feed.ParseConfig(t, text), handlers
 }
 
+func (v randomVendor) hasFailed() bool { return !v.failsAt.IsZero() && time.Now().After(v.failsAt) }
+
 func (v randomVendor) addTransportFaults(handler http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		if !v.failsAt.IsZero() && time.Now().After(v.failsAt) {
+		if v.hasFailed() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}

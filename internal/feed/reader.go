@@ -26,6 +26,8 @@ type sourceReader struct {
 	sourceAge time.Duration
 	// expiredState is StateFailed or liveness.StateExpired.
 	expiredState State
+	// hasResponseTimestamp means that a timestamp dates the whole response, and not the last change of a quote.
+	hasResponseTimestamp bool
 }
 
 // getWindow returns the time for which a change at current is recent. It requires f.mutex.
@@ -47,6 +49,7 @@ func (f *Feed) newSourceReader(current *source, now time.Time) sourceReader {
 	reader := sourceReader{
 		Reader: current.table.NewReader(timing), wallTime: now, maxObservationAge: f.schedule.getMaxAge(&current.history),
 		sourceAge: timing.Now.Sub(current.table.ObservedAt), expiredState: liveness.StateExpired,
+		hasResponseTimestamp: current.config.ResponseTimestampPath != "",
 	}
 	if timing.IsStream {
 		reader.maxObservationAge = maxHeartbeatAge
@@ -77,6 +80,8 @@ func (r *sourceReader) findExclusion(planned *input) State {
 	case age > r.maxObservationAge || age > cmp.Or(maxAge, defaultMaxResponseAge):
 		return r.expiredState
 	case maxAge > 0 && !q.Timestamp().IsZero() && r.wallTime.Sub(q.Timestamp()) > maxAge:
+		return liveness.StateStaleTimestamp
+	case r.hasResponseTimestamp && r.wallTime.Sub(q.Timestamp())-age > max(maxAge, liveness.MaxTimestampOffset):
 		return liveness.StateStaleTimestamp
 	}
 	return liveness.StateNone

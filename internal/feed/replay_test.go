@@ -84,10 +84,27 @@ func (v recordedVendor) serveDelayed(delay time.Duration, factor float64) http.H
 	}
 }
 
+// recordDelayed passes the quotes of serveDelayed to model.
+func (v recordedVendor) recordDelayed(
+	model *safetyModel, vendorIndex int, pairs []string, delay time.Duration, factor float64,
+) http.HandlerFunc {
+	serve := v.serveDelayed(delay, factor)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		for index, pair := range pairs {
+			if tick := v[pair].findTick(time.Now().Add(-delay)); tick != nil {
+				model.recordBook(vendorIndex, index, &market.Quote{Bid: tick.Bid * factor, Ask: tick.Ask * factor, BidSize: tick.BidSize})
+			}
+		}
+		serve(writer, request)
+	}
+}
+
 // accuracy accumulates the results of samples that should all have a price.
 type accuracy struct {
 	errorsBps     []float64
 	unpricedCount int
+	// unsafeCount is the number of further abstentions, for which the test's model has no safe price.
+	unsafeCount int
 }
 
 // addResult measures the distance of price from the range between low and high.
@@ -99,8 +116,22 @@ func (a *accuracy) addResult(price chain.Price, low, high float64) {
 	a.errorsBps = append(a.errorsBps, 1e4*max(0, 1-price.Float64()/low, price.Float64()/high-1))
 }
 
+// addResultIfSafe is addResult, except for an abstention on a pair without a safe price.
+func (a *accuracy) addResultIfSafe(price chain.Price, low, high float64, hasSafePrice func() bool) {
+	if price == chain.NoPrice && !hasSafePrice() {
+		a.unsafeCount++
+	} else {
+		a.addResult(price, low, high)
+	}
+}
+
 func (a *accuracy) getPricedShare() float64 {
 	return float64(len(a.errorsBps)) / float64(len(a.errorsBps)+a.unpricedCount)
+}
+
+// getUnsafeShare lets a test bound the abstentions that its model excuses.
+func (a *accuracy) getUnsafeShare() float64 {
+	return float64(a.unsafeCount) / float64(len(a.errorsBps)+a.unpricedCount+a.unsafeCount)
 }
 
 func (a *accuracy) getErrorBps(quantile float64) float64 {
@@ -112,8 +143,8 @@ func (a *accuracy) getErrorBps(quantile float64) float64 {
 }
 
 func (a *accuracy) String() string {
-	return fmt.Sprintf("%.3f%% of %d priced, error p99 %.1f bps, max %.1f bps",
-		100*a.getPricedShare(), len(a.errorsBps)+a.unpricedCount, a.getErrorBps(0.99), a.getErrorBps(1))
+	return fmt.Sprintf("%.3f%% of %d priced, error p99 %.1f bps, max %.1f bps, %d more without a safe price",
+		100*a.getPricedShare(), len(a.errorsBps)+a.unpricedCount, a.getErrorBps(0.99), a.getErrorBps(1), a.unsafeCount)
 }
 
 // findLongestGap returns the ticks around the longest pause of a series.
@@ -148,13 +179,19 @@ func (r *fxReplay) findRange(pair string) (low, high float64) {
 
 func (r *fxReplay) measure(t *testing.T, period time.Duration, policy string) (open accuracy, pricedAfterClose time.Duration) {
 	pairs := []string{"EUR-USD", "NZD-USD"}
+	model := newSafetyModel(2, len(pairs), period)
 	f := feed.StartMockFeed(t, period, feed.ParseConfig(t, policy+feed.FormatSources("fxcm\n"+bookFormat, "oanda\n"+bookFormat)),
-		feed.MockVendors{"fxcm": r.vendors["fxcm"].serveDelayed(0, 1), "oanda": r.vendors["oanda"].serveDelayed(0, 1)})
+		feed.MockVendors{
+			"fxcm":  r.vendors["fxcm"].recordDelayed(model, 0, pairs, 0, 1),
+			"oanda": r.vendors["oanda"].recordDelayed(model, 1, pairs, 0, 1),
+		})
 	for time.Until(r.end) > period {
 		for index, price := range feed.SampleNextRound(f, pairs...) {
 			if now := time.Now(); !now.After(r.closedAt) || !now.Before(r.openedAt) {
+				books := model.listBooks(index, allVendors[:2])
+				books.requireSafeOrUnpriced(t, price)
 				low, high := r.findRange(pairs[index])
-				open.addResult(price, low, high)
+				open.addResultIfSafe(price, low, high, func() bool { return books.hasSafePrice(books) })
 			} else if price != chain.NoPrice && r.openedAt.Sub(now) > time.Minute {
 				pricedAfterClose = now.Sub(r.closedAt)
 			}
@@ -191,6 +228,7 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 				open, pricedAfterClose := replay.measure(t, test.period, test.policy)
 				t.Logf("%s: open: %s; last price %s after the last tick of Friday", t.Name(), &open, pricedAfterClose.Round(time.Second))
 				require.GreaterOrEqual(t, open.getPricedShare(), 0.999)
+				require.Less(t, open.getUnsafeShare(), 0.006)
 				require.LessOrEqual(t, open.getErrorBps(1), 2.0)
 				require.LessOrEqual(t, pricedAfterClose,
 					map[bool]time.Duration{true: time.Minute, false: 4 * time.Minute}[test.policy != ""])
@@ -204,16 +242,22 @@ type depegReplay struct {
 	venue recordedVendor
 	// rates has the convert_via pair of each venue's BTC-USD.
 	rates [3]string
+	// model is indexed like depegMarkets.
+	model *safetyModel
 }
 
-var depegPairs = []string{"BTC-USD", "USDC-USD", "USDT-USD"}
+var (
+	depegMarkets = []string{"BTC-USD", "USDC-USD", "USDT-USD", "BTC-USDC", "BTC-USDT"}
+	depegPairs   = depegMarkets[:3]
+)
 
 func (r depegReplay) startFeed(t *testing.T, period time.Duration) *feed.Feed {
 	var config string
 	handlers := feed.MockVendors{}
 	for index, rate := range r.rates {
 		config += feed.FormatSources(fmt.Sprintf("v%d\n%ssymbols.BTC-USD.convert_via = %q", index, bookFormat, rate))
-		handlers[fmt.Sprint("v", index)] = r.venue.serveDelayed(time.Duration(index)*time.Second, 1+float64(index-1)*1e-4)
+		delay := time.Duration(index) * time.Second
+		handlers[fmt.Sprint("v", index)] = r.venue.recordDelayed(r.model, index, depegMarkets, delay, 1+float64(index-1)*1e-4)
 	}
 	return feed.StartMockFeed(t, period, feed.ParseConfig(t, config), handlers)
 }
@@ -235,17 +279,46 @@ func (r depegReplay) listTruths(t *testing.T) (truths []chain.Decimal) {
 	return truths
 }
 
-// hasRecentChange reports whether the bar of pair differs from an earlier one within the limit for a pair frozen at every vendor.
-func (r depegReplay) hasRecentChange(pair string) bool {
-	const maxFreezeDuration = 4 * time.Minute
-	last := r.findBar(pair)
-	for age := time.Minute; age <= maxFreezeDuration; age += time.Minute {
-		earlier := r.venue[pair].findTick(time.Now().Add(-age))
-		if earlier == nil || earlier.Bid != last.Bid || earlier.BidSize != last.BidSize {
-			return true
+// hasSafePrice requires for BTC-USD that all venues agree, and that two have a safe price.
+func (r depegReplay) hasSafePrice(pairIndex int) bool {
+	if pairIndex > 0 {
+		return r.findBook(depegPairs[pairIndex]).isSafe
+	}
+	var values []float64
+	safeCount := 0
+	for _, rate := range r.rates {
+		book := r.convertBook(rate)
+		values = append(values, book.Bid)
+		if book.isSafe {
+			safeCount++
 		}
 	}
-	return false
+	return safeCount >= 2 && slices.Max(values)/slices.Min(values) < maxAgreedRatio
+}
+
+// depegBook is the book of the first venue. isSafe applies to those of all three.
+type depegBook struct {
+	servedBook
+	isSafe bool
+}
+
+func (r depegReplay) findBook(name string) depegBook {
+	books := r.model.listBooks(slices.Index(depegMarkets, name), allVendors[:3])
+	return depegBook{books[0], books.hasSafePrice(books)}
+}
+
+// convertBook returns BTC-USD through ratePair, which may be empty. That is safe if neither factor has moved since the other's last order.
+func (r depegReplay) convertBook(ratePair string) depegBook {
+	if ratePair == "" {
+		return r.findBook("BTC-USD")
+	}
+	name := "BTC-" + strings.TrimSuffix(ratePair, "-USD")
+	book, rate := r.findBook(name), r.findBook(ratePair)
+	earlier := r.venue[name].findTick(rate.orderedAt)
+	book.isSafe = book.isSafe && rate.isSafe && book.orderedAt.After(rate.priceChangedAt) &&
+		earlier != nil && computeRatio(earlier.Bid, book.Bid) < 1.001
+	book.Bid *= rate.Bid
+	return book
 }
 
 // depegResult has the accuracy of each of depegPairs, and that of USDC-USD while it is over 50 bps from its peg.
@@ -254,19 +327,6 @@ type depegResult struct {
 	depegged      accuracy
 	lowestUSDC    chain.Price
 	wrongfulCount int
-	// In changedUSDCCount of sampleCount samples USDC-USD has a recent change, and in changedBothCount BTC-USDC has one too.
-	sampleCount, changedUSDCCount, changedBothCount float64
-}
-
-func (d *depegResult) countChanges(replay depegReplay) {
-	d.sampleCount++
-	if !replay.hasRecentChange("USDC-USD") {
-		return
-	}
-	d.changedUSDCCount++
-	if replay.hasRecentChange("BTC-USDC") {
-		d.changedBothCount++
-	}
 }
 
 func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
@@ -281,15 +341,18 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 	result := &depegResult{lowestUSDC: chain.MaxPrice}
 	for number := uint64(1); time.Until(end) > period; number++ {
 		prices := feed.SampleNextRound(f, depegPairs...)
-		result.countChanges(r)
 		truths := r.listTruths(t)
 		round := engine.Round{Number: number, Pairs: depegPairs}
 		for index, truth := range truths {
-			result.pairs[index].addResult(prices[index], truth.Float64(), truth.Float64())
+			result.pairs[index].addResultIfSafe(prices[index], truth.Float64(), truth.Float64(),
+				func() bool { return r.hasSafePrice(index) })
+			if index > 0 {
+				r.model.listBooks(index, allVendors[:3]).requireSafeOrUnpriced(t, prices[index])
+			}
 			round.Prices = append(round.Prices, prices[index].Value())
 		}
 		if usdc := truths[1].Float64(); usdc < 0.995 {
-			result.depegged.addResult(prices[1], usdc, usdc)
+			result.depegged.addResultIfSafe(prices[1], usdc, usdc, func() bool { return r.hasSafePrice(1) })
 		}
 		if prices[1] != chain.NoPrice {
 			result.lowestUSDC = min(result.lowestUSDC, prices[1])
@@ -303,38 +366,33 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 	return result
 }
 
-// Changed requirement: the floors were 99.9% for USDC, and 99.9% and 95% for BTC, while a pegged pair needed no evidence. Before the
-// depeg, USDC-USD often has no trade for over 4 minutes, and in bars that equals a freeze at every vendor.
-//
-// The floor of 83.9% for BTC from USDC alone was measured with that exemption, and contradicts the limit of 4 minutes: fewer samples
-// than that have a change of both USDC-USD and BTC-USDC within it. In some of those, the rate has moved since the last trade of
-// BTC-USDC, which is the input of TestThinConvertedQuotesAreNotMultipliedByALaterRate.
+// Bars often have no safe price. USDC-USD has no trade for over 4 minutes, which equals a freeze at every vendor, and a rate and the
+// quote that it converts move in an unknown order within their minute.
 func TestReplayOfTheDepegRecording(t *testing.T) {
 	vendors, start, end := readRecording(t, "depeg-2023-03.csv.gz")
 	require.Len(t, vendors, 1)
 	venue := slices.Collect(maps.Values(vendors))[0]
 	for name, test := range map[string]struct {
-		rates          [3]string
-		minPricedShare float64
+		rates                          [3]string
+		minPricedShare, maxUnsafeShare float64
 	}{
-		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.989},
-		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.77},
+		"three markets": {[3]string{"", "USDT-USD", "USDC-USD"}, 0.999, 0.06},
+		"only USDC":     {[3]string{"USDC-USD", "USDC-USD", "USDC-USD"}, 0.95, 0.47},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				result := depegReplay{venue, test.rates}.measure(t, start, end)
+				result := depegReplay{venue, test.rates, newSafetyModel(3, len(depegMarkets), 30*time.Second)}.measure(t, start, end)
 				t.Logf("BTC: %s; USDC: %s; while depegged: %s; USDT: %s",
 					&result.pairs[0], &result.pairs[1], &result.depegged, &result.pairs[2])
 				require.Zero(t, result.wrongfulCount)
 				require.InDelta(t, 0.8633, result.lowestUSDC.Float64(), 1e-4)
 				require.Less(t, result.pairs[0].getErrorBps(1), 50.0)
 				require.Greater(t, result.pairs[0].getPricedShare(), test.minPricedShare)
-				maxUSDCShare := result.changedUSDCCount / result.sampleCount
-				maxConvertedShare := result.changedBothCount / result.sampleCount
-				t.Logf("changed within 4 minutes: USDC-USD %.1f%%, with BTC-USDC %.1f%%", 100*maxUSDCShare, 100*maxConvertedShare)
-				require.Greater(t, result.pairs[1].getPricedShare(), 0.99*maxUSDCShare)
-				require.Less(t, maxConvertedShare, 0.839)
+				require.Less(t, result.pairs[0].getUnsafeShare(), test.maxUnsafeShare)
+				require.Greater(t, result.pairs[1].getPricedShare(), 0.999)
+				require.Less(t, result.pairs[1].getUnsafeShare(), 0.19)
+				require.Less(t, result.depegged.getUnsafeShare(), 0.08)
 				require.Greater(t, result.depegged.getPricedShare(), 0.97)
 			})
 		})

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestSampleCombinesLiveSources(t *testing.T) {
@@ -52,9 +54,11 @@ func TestSupersededQuoteConfirmsOnlyASmallMove(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const period = 30 * time.Second
 			f := StartMockFeed(t, period, Config{}, MockVendors{
-				"a": switchAfter(2*period, serveBitcoin(100), serveBitcoin(laterPrice)), "b": serveConstant("BTC-USD", 100),
+				"a": switchAfter(2*period, serveBitcoin(100), serveBitcoin(laterPrice)),
+				"b": switchAfter(period*3/4, serveConstant("BTC-USD", 99.999), serveConstant("BTC-USD", 100)),
 			})
 			requireRounds(t, f, "BTC-USD", 100, 100, expected)
+			require.Equal(t, "superseded", listStates(f)[1].String())
 		})
 	}
 }

@@ -86,16 +86,16 @@ func (f *Feed) clearRefutedSuspicions(taken *snapshot, sourceIndex int, isSample
 	var check liveness.FreezeCheck
 	for _, planned := range taken.plan.pairs {
 		var frozen *liveness.Reading
-		var updatedAfter liveness.Instant
+		var newOrderAfter liveness.Instant
 		for index := range planned.inputs {
 			reading := &taken.readings[planned.inputs[index].readingIndex]
-			updatedAfter = max(updatedAfter, reading.UpdatedAfter)
+			newOrderAfter = max(newOrderAfter, reading.NewOrderAfter)
 			if planned.inputs[index].sourceIndex == sourceIndex && reading.ShowsFreeze {
 				frozen = reading
 			}
 		}
 		if frozen != nil {
-			check.AddPair(frozen, updatedAfter)
+			check.AddPair(frozen, newOrderAfter)
 		}
 	}
 	if !check.IsRefuted() {

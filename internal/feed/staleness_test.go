@@ -215,6 +215,9 @@ func TestThinVenuesDoNotOutvoteAMoveThatTheyHaveNotSeen(t *testing.T) {
 		for range 11*time.Minute/period + 2 {
 			price, elapsed := SampleNextRound(f, "BTC-USD")[0], time.Since(virtualStart)
 			switch {
+			case elapsed <= time.Minute:
+				// The thin venues have had no trade yet.
+				requirePrice(t, 0, price)
 			case elapsed < crashAfter:
 				requirePrice(t, 100, price)
 			case elapsed <= 11*time.Minute:

@@ -33,15 +33,29 @@ func startStreamTest(t *testing.T, registry prometheus.Registerer, faults ...mar
 		feed.Options{Period: streamPeriod, Registry: registry, Transport: markettest.NewTransport(t, test.market.NewHandler())})
 	test.feed.SetPairs(test.pairs)
 	test.measureRounds(2)
-	test.requirePricedRounds(t, 1)
+	test.requirePricedRounds(t, 1, 3)
 	return test
 }
 
-func (b *bookTest) requirePricedRounds(t *testing.T, count int) {
+// requirePricedRounds requires a price for each pair that has a safe one at the first vendorCount vendors, which most pairs must.
+// It returns the number of prices in the last round.
+func (b *bookTest) requirePricedRounds(t *testing.T, count, vendorCount int) (pricedCount int) {
 	t.Helper()
-	result := b.measureRounds(count)
+	var result accuracy
+	for range count {
+		prices := feed.SampleNextRound(b.feed, b.pairs...)
+		pricedCount = countPriced(prices)
+		truePrices := b.market.TruePrices(time.Now())
+		for index, books := range b.listBusyBooks(allVendors[:vendorCount]) {
+			books.requireSafeOrUnpriced(t, prices[index])
+			truth := truePrices[index].Float64()
+			result.addResultIfSafe(prices[index], truth, truth, func() bool { return books.hasSafePrice(books) })
+		}
+	}
 	require.Zero(t, result.unpricedCount)
+	require.LessOrEqual(t, result.getUnsafeShare(), 0.25)
 	require.Less(t, result.getErrorBps(1), 10.0)
+	return pricedCount
 }
 
 func TestMoveJustBeforeTheSampleIsStreamedIntoTheReport(t *testing.T) {
@@ -49,7 +63,7 @@ func TestMoveJustBeforeTheSampleIsStreamedIntoTheReport(t *testing.T) {
 		test := startStreamTest(t, nil, market.Fault{
 			Kind: market.KindPriceJump, Factor: 0.5, Start: time.Time{}.Add(streamPeriod - 100*time.Millisecond),
 		})
-		test.requirePricedRounds(t, 1)
+		test.requirePricedRounds(t, 1, 3)
 	})
 }
 
@@ -67,7 +81,7 @@ func TestFrozenStreamsHaveNoPriceAlsoAfterAReconnection(t *testing.T) {
 			})
 		require.Empty(t, test.measureRounds(5).errorsBps)
 		test.measureRounds(1)
-		test.requirePricedRounds(t, 1)
+		test.requirePricedRounds(t, 1, 3)
 	})
 }
 
@@ -76,14 +90,14 @@ func TestFailedStreamIsShownAndOutvoted(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			registry := prometheus.NewRegistry()
 			test := startStreamTest(t, registry, market.Fault{Kind: market.KindVendorOutage, Vendors: []int{2}, Mode: mode})
-			test.requirePricedRounds(t, 4)
+			pricedCount := test.requirePricedRounds(t, 4, 2)
 			inspection := test.feed.Inspect()
 			require.Len(t, inspection.ListFailedSources(), 1, mode)
 			require.Equal(t, []string{"vendor-2"}, []string{inspection.ListFailedSources()[0].Name}, mode)
 			require.Zero(t, inspection.Pairs[0].SurvivedFailures)
 			require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(fmt.Sprintf(
-				"# HELP %s %s\n# TYPE %[1]s gauge\n%[1]s 8\n", "oracle_feed_fragile_pairs",
-				"Priced pairs of the last sample that the outage of one vendor would leave without a price.")),
+				"# HELP %s %s\n# TYPE %[1]s gauge\n%[1]s %[3]d\n", "oracle_feed_fragile_pairs",
+				"Priced pairs of the last sample that the outage of one vendor would leave without a price.", pricedCount)),
 				"oracle_feed_fragile_pairs"))
 		})
 	}
@@ -97,7 +111,7 @@ func TestRelistedPairIsSubscribedAgain(t *testing.T) {
 		test.feed.SetPairs(test.pairs)
 		require.Equal(t, chain.NoPrice, test.feed.Sample(test.pairs)[0])
 		test.measureRounds(1)
-		test.requirePricedRounds(t, 1)
+		test.requirePricedRounds(t, 1, 3)
 	})
 }
 
@@ -116,7 +130,7 @@ func TestThirdFreezeOfStreamsIsDetected(t *testing.T) {
 			feed.Options{Period: streamPeriod, Transport: markettest.NewTransport(t, test.market.NewHandler())})
 		test.feed.SetPairs(test.pairs)
 		test.measureRounds(29)
-		test.requirePricedRounds(t, 1)
+		test.requirePricedRounds(t, 1, 3)
 		test.measureRounds(1)
 		require.Empty(t, test.measureRounds(3).errorsBps)
 	})

@@ -79,33 +79,34 @@ func sampleQuietPairAfterEvent(t *testing.T, vendors ...vendorMove) chain.Price 
 	return price
 }
 
-// In every case the first vendor moves X-USD, and the four others have not changed it since. Only the busy pairs differ.
-func TestBusyPairsTellAWrongVendorFromACrash(t *testing.T) {
+// In every case the first vendor moves X-USD, and the four others have not changed it since. Whatever the busy pairs show,
+// that move may be real.
+func TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs(t *testing.T) {
 	lowVendor := vendorMove{busyPrice: 97, quietPrice: 97, movedCount: busyPairCount}
 	follower := vendorMove{busyPrice: 97, movedCount: busyPairCount}
 	frozen := vendorMove{isFrozen: true}
-	for name, test := range map[string]struct {
-		vendors  [5]vendorMove
-		isPriced bool
-	}{
-		"the others go on at the old prices": {[5]vendorMove{lowVendor}, true},
-		"the others follow":                  {[5]vendorMove{lowVendor, follower, follower, follower, follower}, false},
-		"the others are frozen":              {[5]vendorMove{lowVendor, frozen, frozen, frozen, frozen}, false},
-		"only one other goes on":             {[5]vendorMove{lowVendor, frozen, frozen, frozen}, false},
-		"two vendors are outvoted":           {[5]vendorMove{lowVendor, {busyPrice: 103, movedCount: busyPairCount}}, false},
-		"the move exceeds the error":         {[5]vendorMove{{busyPrice: 97, quietPrice: 95, movedCount: busyPairCount}}, false},
-		"the move opposes the error":         {[5]vendorMove{{busyPrice: 97, quietPrice: 103, movedCount: busyPairCount}}, false},
-		"few pairs are outvoted":             {[5]vendorMove{{busyPrice: 97, quietPrice: 97, movedCount: 9}}, false},
+	for name, vendors := range map[string][5]vendorMove{
+		"the others go on at the old prices": {lowVendor},
+		"the others follow":                  {lowVendor, follower, follower, follower, follower},
+		"the others are frozen":              {lowVendor, frozen, frozen, frozen, frozen},
+		"only one other goes on":             {lowVendor, frozen, frozen, frozen},
+		"two vendors are outvoted":           {lowVendor, {busyPrice: 103, movedCount: busyPairCount}},
+		"the move exceeds the error":         {{busyPrice: 97, quietPrice: 95, movedCount: busyPairCount}},
+		"the move opposes the error":         {{busyPrice: 97, quietPrice: 103, movedCount: busyPairCount}},
+		"few pairs are outvoted":             {{busyPrice: 97, quietPrice: 97, movedCount: 9}},
+		"the vendor has wild outliers":       {{busyPrice: 0.1, quietPrice: 60, movedCount: busyPairCount}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				price := sampleQuietPairAfterEvent(t, test.vendors[:]...)
-				if test.isPriced {
-					require.InDelta(t, 100, price.Float64(), 0.01)
-				} else {
-					require.Equal(t, chain.NoPrice, price)
-				}
-			})
+			synctest.Test(t, func(t *testing.T) { require.Equal(t, chain.NoPrice, sampleQuietPairAfterEvent(t, vendors[:]...)) })
+		})
+	}
+}
+
+func TestWildOutliersOnManyPairsLeaveAQuietPairPriced(t *testing.T) {
+	for _, quietPrice := range []float64{0.1, 20, 1e6} {
+		synctest.Test(t, func(t *testing.T) {
+			wild := vendorMove{busyPrice: 0.1, quietPrice: quietPrice, movedCount: 9}
+			require.InDelta(t, 100, sampleQuietPairAfterEvent(t, wild, vendorMove{}, vendorMove{}).Float64(), 0.01)
 		})
 	}
 }

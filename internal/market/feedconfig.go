@@ -60,6 +60,11 @@ func (m *Market) FeedConfig(marketURL string, validatorIndex int) feed.Config {
 		}
 		config.Sources = append(config.Sources, source)
 	}
+	for index, pair := range m.pairs {
+		if m.IsPegged(index) && !isStablecoin(index) {
+			config.PeggedPairs = append(config.PeggedPairs, pair)
+		}
+	}
 	if len(config.Sources) == 1 {
 		config.MinSources = 1
 	}

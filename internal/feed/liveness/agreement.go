@@ -94,3 +94,8 @@ func (r centralRange) getRelativeWidth(votes []Vote) float64 {
 	}
 	return rateWidth + (r.upper.price-r.lower.price)/r.getCenter()
 }
+
+// getMaxWidth returns the stricter QuoteLimits.MaxWidth of the owners of both ends.
+func (r centralRange) getMaxWidth(votes []Vote) float64 {
+	return min(votes[r.lower.index].maxWidth, votes[r.upper.index].maxWidth)
+}

@@ -15,8 +15,8 @@ type PairLimits struct {
 	MinSources int
 	// Tolerance is the relative distance from a single price that a vote accepts: half of max_disagreement_bps.
 	Tolerance float64
-	// MaxWidth bounds the relative width of the intersection of the books that set a price.
-	MaxWidth float64
+	// IsPegged exempts the pair from defaultMaxConstantPrice.
+	IsPegged bool
 }
 
 // Decision is the result of a pair's votes. The other fields are zero unless Outcome is OutcomePriced.
@@ -28,6 +28,8 @@ type Decision struct {
 	SupportCount int
 	// margin is the relative distance by which one vendor may have moved Value beyond the others' quotes.
 	margin float64
+	// lowerBound and upperBound enclose the true price if at most one vendor is wrong. They are zero unless boundPrice has run.
+	lowerBound, upperBound float64
 }
 
 // Ballot decides one pair at a time, and reuses its memory.
@@ -35,6 +37,8 @@ type Ballot struct {
 	// Votes has one element for each source of the pair, at most 32. Decide updates their states.
 	Votes   []Vote
 	Dissent Dissent
+	// UnguardedDecision is the result of the last Decide before guardDecision, whose abstentions must not hide an outvoted vendor.
+	UnguardedDecision Decision
 
 	// merged has one vote per vendor, of which voters is the prefix that can vote. supporters is a subset of merged.
 	merged, voters []Vote
@@ -44,6 +48,11 @@ type Ballot struct {
 
 // Decide applies the steps of "How a price is decided" in docs/sources.md to b.Votes.
 func (b *Ballot) Decide(limits PairLimits) Decision {
+	b.UnguardedDecision = b.decidePair(limits)
+	return b.guardDecision(b.UnguardedDecision, limits)
+}
+
+func (b *Ballot) decidePair(limits PairLimits) Decision {
 	decision, hasSuperseded := b.decideVotes(limits)
 	switch {
 	case !hasSuperseded || decision.Outcome == OutcomePriced:
@@ -79,6 +88,8 @@ func (b *Ballot) confirmSmallMove(tolerance float64) Decision {
 		}
 		price := min(max(voter.Value, v.low), v.high)
 		if isWithin(price, voter.Value, 1+maxConfirmationShift*tolerance) && !b.isSuperseded(v, price, tolerance) {
+			b.merged = append(b.merged[:1], *v)
+			b.supporters = 0b11
 			return Decision{Outcome: OutcomePriced, Value: price, Vendors: voter.Vendors | v.Vendors, SupportCount: 2}
 		}
 	}
@@ -172,7 +183,7 @@ func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
 	central := findCentralRange(b.voters, selected, &b.sides)
 	price, isAccepted := central.findPrice(b.voters, selected)
 	switch {
-	case isAccepted && central.getRelativeWidth(b.voters) <= limits.MaxWidth:
+	case isAccepted && central.getRelativeWidth(b.voters) <= central.getMaxWidth(b.voters):
 		return price, OutcomePriced
 	case b.isInCrash():
 		// The majority rests on wide books. One wrong vendor causes that as well as a crash does, but moves no other vendor.
@@ -186,7 +197,7 @@ func (b *Ballot) findPrice(limits PairLimits) (float64, Outcome) {
 func (b *Ballot) removeDisputedSupporters() {
 	for index := range b.voters {
 		v := &b.voters[index]
-		if v.moves.logJumpSum != 0 && slices.ContainsFunc(b.Votes, func(other Vote) bool { return v.isDisputedBy(&other) }) {
+		if len(v.moves.jumps) > 0 && slices.ContainsFunc(b.Votes, func(other Vote) bool { return v.isDisputedBy(&other) }) {
 			b.supporters &^= 1 << index
 		}
 	}
@@ -232,7 +243,7 @@ func (b *Ballot) removeCrossedSupporters(price, tolerance float64) {
 	}
 }
 
-// removeUnprovenSupporters keeps a restart from making a frozen quote the second vendor for long. Such a quote can still dissent.
+// removeUnprovenSupporters keeps a quote without a recent new order from being the second vendor. It can still dissent.
 func (b *Ballot) removeUnprovenSupporters() {
 	for index := range b.merged {
 		if b.merged[index].isUnproven {
@@ -249,7 +260,7 @@ func (b *Ballot) hasLiveSupporter() bool {
 	}
 	for index := range b.voters {
 		v := &b.voters[index]
-		if b.supporters.contains(index) && v.State == StateLive && v.UpdatedAfter >= suspectBefore {
+		if b.supporters.contains(index) && v.State == StateLive && v.NewOrderAfter >= suspectBefore {
 			return true
 		}
 	}

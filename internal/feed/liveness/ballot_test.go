@@ -13,7 +13,7 @@ import (
 
 const testNow = Instant(time.Hour)
 
-var testLimits = PairLimits{MinSources: 2, Tolerance: 40e-4, MaxWidth: 100e-4}
+var testLimits = PairLimits{MinSources: 2, Tolerance: 40e-4}
 
 // decideBooks takes one busy book per vendor, as a bid and an ask.
 func decideBooks(books ...[2]float64) Decision {
@@ -30,7 +30,7 @@ func decideBooks(books ...[2]float64) Decision {
 
 		reading := &Reading{}
 		reader := source.NewReader(Timing{Now: testNow, Window: time.Minute})
-		reader.ReadQuote(reading, &q, &QuoteLimits{MaxHalfSpread: 100e-4}, StateNone)
+		reader.ReadQuote(reading, &q, &QuoteLimits{MaxHalfSpread: 100e-4, MaxWidth: 100e-4}, StateNone)
 		ballot.Votes = append(ballot.Votes, Vote{Reading: reading, Value: reading.Midpoint, State: reading.State, Vendors: 1 << index})
 	}
 	return ballot.Decide(testLimits)
@@ -42,8 +42,10 @@ func TestBooksSetThePriceByTheirWidth(t *testing.T) {
 		outcome Outcome
 		price   float64
 	}{
-		"narrow inside two wide":    {[][2]float64{{99.99, 100.01}, {98.1, 100.01}, {98.1, 100.01}}, OutcomePriced, 100},
-		"wide with a small overlap": {[][2]float64{{98.5, 100.1}, {99.9, 101.5}}, OutcomePriced, 100},
+		"narrow inside two wide":    {[][2]float64{{99.99, 100.01}, {98.1, 100.01}, {98.1, 100.01}}, OutcomeWideSpread, 0},
+		"narrow inside a moderate":  {[][2]float64{{99.99, 100.01}, {99.6, 100.01}, {98.1, 100.01}}, OutcomePriced, 100},
+		"moderate with an overlap":  {[][2]float64{{99.6, 100.1}, {99.9, 100.4}}, OutcomePriced, 100},
+		"wide with a small overlap": {[][2]float64{{98.5, 100.1}, {99.9, 101.5}}, OutcomeWideSpread, 0},
 		"wide with a large overlap": {[][2]float64{{99.2, 100.8}, {99.1, 100.9}}, OutcomeWideSpread, 0},
 		"wide without an overlap":   {[][2]float64{{99, 99.9}, {100.1, 101}}, OutcomeDisagreement, 0},
 		"two narrow inside a wide":  {[][2]float64{{99.3, 99.31}, {100.7, 100.71}, {99.1, 100.9}}, OutcomeDisagreement, 0},

@@ -17,6 +17,8 @@ type Codec struct {
 	ExactSavedAt Instant
 	// IsDecoder selects the direction. A decoder sets IsInvalid if Data is too short or has a value out of range.
 	IsDecoder, IsInvalid bool
+	// IsVersion1 makes a decoder migrate that format.
+	IsVersion1 bool
 }
 
 func (c *Codec) codeInteger(value *int64) {
@@ -135,7 +137,11 @@ func (c *Codec) CodeSource(s *Source) {
 		c.codeInstants(&s.measuredAt[scale])
 	}
 	c.codeDurations(&s.timeout)
-	c.codeFlags(&s.keepsTimestamps, &s.change.isInGap, &s.hasEarlyTimestamps)
+	if c.IsVersion1 {
+		c.decodeVersion1Flags(s)
+	} else {
+		c.codeFlags(&s.keepsTimestamps, &s.change.isInGap)
+	}
 	c.codeSilences(&s.silences)
 	c.codeDelayMeter(&s.delayMeter)
 }
@@ -157,31 +163,72 @@ func (c *Codec) codeDelayMeter(m *delayMeter) {
 
 // CodeQuote encodes a quote that has an observation, or decodes into a zero value.
 func (c *Codec) CodeQuote(q *Quote) {
-	c.codeFloats(&q.book.Bid, &q.book.Ask, &q.book.Sizes[0], &q.book.Sizes[1])
-	c.codeInstants(&q.ObservedAt, &q.update.after, &q.update.seenAt, &q.change.after, &q.change.seenAt,
-		&q.newOrderAfter, &q.validAt, &q.frozenBy, &q.constantSince)
-	c.codeDurations(&q.timeout, &q.delay.absolute, &q.delay.lag, &q.delay.clockLead)
-	c.codeFlags(&q.showsFreeze, &q.hasEventTimes, &q.update.isInGap, &q.change.isInGap)
-	c.CodeCount(&q.passiveUpdateCount, math.MaxInt32)
-	c.codeTimestamp(&q.timestamp)
+	if c.IsDecoder {
+		q.moves = &moveHistory{}
+	}
+	if c.IsVersion1 {
+		c.decodeVersion1Quote(q)
+		return
+	}
 
+	c.codeEvidence(&q.evidence)
+	c.codeInstants(&q.ObservedAt, &q.constantSince, &q.restoredAt)
+	c.codeDurations(&q.delay.absolute, &q.delay.lag, &q.delay.clockLead, &q.delay.age)
+	c.codeFlags(&q.hasEventTimes)
+	c.codeTimestamp(&q.timestamp)
+	c.codeRegularity(q)
+	c.codeSilences(&q.silences)
+	c.codeSilences(&q.newOrderSilences)
+	codeSlice(c, &q.departures, 0, maxDepartureCount, func(departed *departure) {
+		c.codeEvidence(&departed.evidence)
+		c.codeInstants(&departed.at)
+	})
+
+	c.codeInstants(&q.moves.movedAt, &q.moves.crashedAt, &q.moves.crashOrigin.at)
+	c.codeFloats(&q.moves.crashOrigin.midpoint, &q.moves.crashOrigin.halfSpread)
+	codeSlice(c, &q.moves.jumps, 0, maxJumpCount, func(current *jump) {
+		c.codeInstants(&current.at)
+		c.codeFloats(&current.logRatio)
+	})
+	c.codeMoves(q)
+}
+
+// codeSlice codes minLength to maxLength elements. An encoder does not write to elements, which readings may share.
+func codeSlice[Element any](c *Codec, elements *[]Element, minLength, maxLength int, codeElement func(*Element)) {
+	extraLength := max(0, len(*elements)-minLength)
+	c.CodeCount(&extraLength, maxLength-minLength)
+	if length := minLength + extraLength; c.IsDecoder && length > 0 {
+		*elements = make([]Element, length)
+	}
+	for index := range *elements {
+		codeElement(&(*elements)[index])
+	}
+}
+
+func (c *Codec) codeEvidence(e *evidence) {
+	c.codeFloats(&e.book.Bid, &e.book.Ask, &e.book.Sizes[0], &e.book.Sizes[1])
+	c.codeInstants(&e.update.after, &e.update.seenAt, &e.change.after, &e.change.seenAt, &e.newOrder.after, &e.newOrder.seenAt,
+		&e.validAt, &e.priceChangedAfter, &e.frozenBy)
+	c.codeDurations(&e.timeout, &e.newOrderTimeout)
+	c.codeFlags(&e.showsFreeze, &e.update.isInGap, &e.change.isInGap, &e.newOrder.isInGap)
+	c.CodeCount(&e.passiveUpdateCount, math.MaxInt32)
+	c.codeFingerprints(e)
+}
+
+func (c *Codec) codeFingerprints(e *evidence) {
+	c.CodeCount(&e.fingerprintIndex, fingerprintCount-1)
+	for index := range e.fingerprints {
+		c.codeWord(&e.fingerprints[index])
+	}
+}
+
+func (c *Codec) codeRegularity(q *Quote) {
 	for scale := range q.regularity {
 		share := math.Float32bits(q.regularity[scale].activeShare)
 		c.codeWord(&share)
 		q.regularity[scale].activeShare = math.Float32frombits(share)
 		c.CodeCount(&q.regularity[scale].windowCount, regularityWindowCount)
 	}
-	c.CodeCount(&q.fingerprintIndex, fingerprintCount-1)
-	for index := range q.fingerprints {
-		c.codeWord(&q.fingerprints[index])
-	}
-	c.codeSilences(&q.silences)
-
-	if c.IsDecoder {
-		q.moves = &moveHistory{}
-	}
-	c.codeMoves(q.moves)
-	q.moveMidpoint = q.moves.moves[len(q.moves.moves)-1].midpoint
 }
 
 func (c *Codec) codeSilences(h *silenceHistory) {
@@ -192,20 +239,15 @@ func (c *Codec) codeSilences(h *silenceHistory) {
 	}
 }
 
-// codeMoves does not write to h in an encoder, because readings share it.
-func (c *Codec) codeMoves(h *moveHistory) {
-	c.codeInstants(&h.movedAt, &h.crashedAt, &h.jumpedAt, &h.crashOrigin.at)
-	c.codeFloats(&h.crashOrigin.midpoint, &h.logJumpSum)
-
-	lastIndex := max(0, len(h.moves)-1)
-	c.CodeCount(&lastIndex, maxMoveCount-1)
-	if c.IsDecoder {
-		h.moves = make([]move, lastIndex+1)
-	}
-	for index := range h.moves {
-		c.codeInstants(&h.moves[index].at)
-		c.codeFloats(&h.moves[index].midpoint)
-	}
+func (c *Codec) codeMoves(q *Quote) {
+	codeSlice(c, &q.moves.moves, 1, maxMoveCount, func(current *move) {
+		c.codeInstants(&current.at)
+		c.codeFloats(&current.midpoint)
+		if !c.IsVersion1 {
+			c.codeFloats(&current.halfSpread)
+		}
+	})
+	q.moveMidpoint = q.moves.moves[len(q.moves.moves)-1].midpoint
 }
 
 // CodeAgreement encodes a, or decodes into a zero value.

@@ -25,7 +25,8 @@ func fillFields(value reflect.Value, counter *int64) {
 		fillFields(value.Elem(), counter)
 	case kind == reflect.Slice || kind == reflect.Array:
 		if kind == reflect.Slice {
-			value.Set(reflect.MakeSlice(value.Type(), maxMoveCount, maxMoveCount))
+			length := map[string]int{"move": maxMoveCount, "jump": maxJumpCount, "departure": maxDepartureCount}[value.Type().Elem().Name()]
+			value.Set(reflect.MakeSlice(value.Type(), length, length))
 		}
 		for index := range value.Len() {
 			fillFields(value.Index(index), counter)
@@ -65,7 +66,13 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.ObservedAt = 0
 	saved.source.SymbolCount = 0
 	saved.source.delay = delay{}
+	saved.source.commonDelay = delay{}
+	saved.source.updateTimestamp = time.Time{}
 	saved.source.delayMeter.agreedWallOffset = 0
 	saved.source.delayMeter.hasAgreed = false
+	saved.quote.hasOrderSinceStart = false
+	for index := range saved.quote.departures {
+		saved.quote.departures[index].hasOrderSinceStart = false
+	}
 	require.Equal(t, saved, restored)
 }

@@ -3,8 +3,9 @@ package liveness
 import "time"
 
 const (
-	// MaxTimestampOffset is how far a new timestamp may be from the local clock, which may be 15 s off.
+	// MaxTimestampOffset is how far a new timestamp may be from the local clock, which may be maxClockSkew off.
 	MaxTimestampOffset = 30 * time.Second
+	maxClockSkew       = 15 * time.Second
 	// maxStreamLag is how much later than its fastest message a stream may deliver an update.
 	maxStreamLag = 3 * time.Second
 	// The local clock and a vendor's agree once the age of its fastest update has been within maxAgreedAge for minAgreementTime.
@@ -21,9 +22,23 @@ type delay struct {
 	absolute, lag time.Duration
 	// clockLead is the part of absolute by which the local wall clock has stepped forward since it agreed with the vendor's.
 	clockLead time.Duration
+	// age is absolute plus the time since the previous observation.
+	age time.Duration
+}
+
+// isStale reports whether the update was older than maxAge. The time of an event may be older by the interval since the previous
+// observation, unless the remainder exceeds what a skewed clock and a raised maxAge explain.
+func (d delay) isStale(maxAge time.Duration, isEventTime bool) bool {
+	return d.age > maxAge && (!isEventTime || d.absolute > maxAge-MaxTimestampOffset+maxClockSkew)
 }
 
 func (d delay) getMax() time.Duration { return max(0, d.absolute-d.clockLead, d.lag) }
+
+// getMin returns the delay that both measures show, which neither a skewed clock nor one wrong timestamp causes.
+func (d delay) getMin() time.Duration { return min(d.absolute, d.lag) }
+
+// getTimestampLead returns how far the timestamp of the source's fastest update was ahead of the local wall clock.
+func (d delay) getTimestampLead() time.Duration { return max(0, d.lag-d.absolute) }
 
 // delayMeter measures the delays of one source's updates, across steps of either clock.
 type delayMeter struct {
@@ -41,7 +56,7 @@ type delayMeter struct {
 func (m *delayMeter) measureDelay(observation *Observation) delay {
 	age := observation.WallTime.Sub(observation.Timestamp)
 	uncertainty := observation.At.Sub(observation.After)
-	measured := delay{absolute: age - uncertainty}
+	measured := delay{absolute: age - uncertainty, age: age}
 	if measured.absolute > 2*MaxTimestampOffset {
 		// The arithmetic below could overflow.
 		measured.lag = measured.absolute
@@ -49,7 +64,7 @@ func (m *delayMeter) measureDelay(observation *Observation) delay {
 	}
 
 	offset := time.Duration(observation.At) - time.Duration(observation.Timestamp.UnixNano())
-	m.updateMinOffset(observation.At, offset, age)
+	m.updateMinOffset(observation.At, offset)
 	measured.lag = offset - m.minOffset - uncertainty
 
 	m.updateAgreement(observation.At, age-offset)
@@ -61,7 +76,7 @@ func (m *delayMeter) measureDelay(observation *Observation) delay {
 
 func (m *delayMeter) isAgreed() bool { return m.offsetAt.Sub(m.disagreedAt) >= minAgreementTime }
 
-func (m *delayMeter) updateMinOffset(at Instant, offset, age time.Duration) {
+func (m *delayMeter) updateMinOffset(at Instant, offset time.Duration) {
 	if m.offsetAt == 0 {
 		m.minOffset = offset
 		m.offsetAt = at
@@ -69,12 +84,8 @@ func (m *delayMeter) updateMinOffset(at Instant, offset, age time.Duration) {
 	}
 	m.minOffset += at.Sub(m.offsetAt) / clockDriftDivisor
 
-	// Timestamps that step ahead of an agreed clock are wrong, and their return would look like a lag.
-	// Without an agreement, that is the input of a late stream that recovers beside a slow local clock.
-	isAhead := m.isAgreed() && max(age, offset-m.minOffset) < -maxAgreedAge
-	if !isAhead {
-		m.minOffset = min(m.minOffset, offset)
-	}
+	// Timestamps that step ahead count too, because a late stream that recovers beside a slow local clock is the same input.
+	m.minOffset = min(m.minOffset, offset)
 	m.offsetAt = at
 }
 

@@ -31,8 +31,11 @@ func TestStepsOfEitherClockLeaveNoDelay(t *testing.T) {
 	for _, local := range []time.Duration{-15, 0, 15} {
 		for _, vendor := range []time.Duration{-15, 0, 15} {
 			stepped := clockPhase{local: local, vendor: vendor}
-			if vendor <= 0 || local == 0 {
-				require.Zero(t, measureLastDelay(clockPhase{}, stepped, clockPhase{}).getMax(), "after %+v", stepped)
+			if measured := measureLastDelay(clockPhase{}, stepped, clockPhase{}).getMax(); vendor <= 0 {
+				require.Zero(t, measured, "after %+v", stepped)
+			} else {
+				// This is also a late stream that recovers and is late again, beside a slow local clock.
+				require.InDelta(t, float64(vendor), measured.Seconds(), 0.1, "after %+v", stepped)
 			}
 			if vendor <= 0 {
 				require.Zero(t, measureLastDelay(stepped, clockPhase{}).getMax(), "after a start with %+v", stepped)

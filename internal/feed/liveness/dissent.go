@@ -20,6 +20,13 @@ type Dissent struct {
 	// maxExcess and maxShortfall are the relative errors, upward and downward, that the vendor reaches on many pairs.
 	// A larger move in that direction still supersedes.
 	maxExcess, maxShortfall float64
+	// outlierVendors have jumped by over outlierRatio in at least minGroupSize pairs, which the other vendors still price.
+	outlierVendors VendorSet
+}
+
+// explainsOutlier reports whether other is one of many outliers of its vendor.
+func (d Dissent) explainsOutlier(v, other *Vote) bool {
+	return other.Vendors&^d.outlierVendors == 0 && other.isOutlierFrom(v)
 }
 
 // explainsGap reports whether the vendor's error accounts for the distance between other, if it is that vendor's, and v.
@@ -28,7 +35,7 @@ func (d Dissent) explainsGap(v, other *Vote, tolerance float64) bool {
 	if other.Value > v.Value {
 		maxError = d.maxExcess
 	}
-	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= maxError
+	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= maxError || d.explainsOutlier(v, other)
 }
 
 // removeVote returns selected without the vendor's vote, unless no other would be left. It could choose any price inside wide books.
@@ -43,11 +50,11 @@ func (d Dissent) removeVote(votes []Vote, selected voteSet) voteSet {
 
 // ErrorTally finds the Dissent of one sample. Its arrays are indexed by the bit of a vendor.
 type ErrorTally struct {
-	liveCounts [maxVoteCount]int
-	errors     [maxVoteCount][]float64
+	liveCounts, outlierCounts [maxVoteCount]int
+	errors                    [maxVoteCount][]float64
 }
 
-// AddPair takes the votes of a pair after Ballot.Decide, and its result.
+// AddPair takes the votes of a pair after Ballot.Decide, and Ballot.UnguardedDecision.
 func (t *ErrorTally) AddPair(votes []Vote, decision Decision) {
 	var counted VendorSet
 	for index := range votes {
@@ -61,25 +68,36 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision) {
 		t.liveCounts[vendorIndex]++
 		if decision.SupportCount >= 2 && !v.acceptsPrice(decision.Value) {
 			t.errors[vendorIndex] = append(t.errors[vendorIndex], 1-decision.Value/v.Value)
+			if len(v.moves.jumps) > 0 && !isWithin(v.Value, decision.Value, outlierRatio) {
+				t.outlierCounts[vendorIndex]++
+			}
 		}
 	}
 }
 
-// FindDissent returns the zero value if no vendor is outvoted on many pairs, or if exactly two are.
+// FindDissent names no vendor if several are outvoted on many pairs.
 func (t *ErrorTally) FindDissent() (dissent Dissent) {
-	outvotedCount := 0
+	var outvotedCount, dispersedCount int
+	var outlierVendors VendorSet
 	for vendorIndex, errors := range &t.errors {
+		if t.outlierCounts[vendorIndex] >= minGroupSize {
+			outlierVendors |= 1 << vendorIndex
+		}
 		minCount := max(minGroupSize, int(minOutvotedShare*float64(t.liveCounts[vendorIndex])))
 		if len(errors) < minCount {
 			continue
 		}
 
 		outvotedCount++
+		if len(errors)-t.outlierCounts[vendorIndex] >= minCount {
+			dispersedCount++
+		}
 		slices.Sort(errors)
 		dissent = Dissent{vendor: 1 << vendorIndex, maxExcess: errors[len(errors)-minCount], maxShortfall: -errors[minCount-1]}
 	}
-	if outvotedCount == 1 {
-		return dissent
+	if outvotedCount != 1 {
+		dissent = Dissent{isDispersed: dispersedCount >= minDispersedCount}
 	}
-	return Dissent{isDispersed: outvotedCount >= minDispersedCount}
+	dissent.outlierVendors = outlierVendors
+	return dissent
 }

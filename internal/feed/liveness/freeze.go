@@ -109,15 +109,15 @@ func (r *Reader) recordWindow(quotes []*Quote, scale int, window time.Duration) 
 // unprice the pairs that are quiet at those vendors.
 type FreezeCheck struct{ frozenCount, refutedCount float32 }
 
-// AddPair takes a reading of the source with ShowsFreeze, and the latest UpdatedAfter among the readings of its pair.
-func (c *FreezeCheck) AddPair(frozen *Reading, updatedAfter Instant) {
+// AddPair takes a reading of the source with ShowsFreeze, and the latest NewOrderAfter among the readings of its pair.
+func (c *FreezeCheck) AddPair(frozen *Reading, newOrderAfter Instant) {
 	c.frozenCount++
-	if updatedAfter > frozen.suspectBefore {
+	if newOrderAfter > frozen.suspectBefore {
 		c.refutedCount++
 	}
 }
 
-// IsRefuted reports whether other vendors have updated many of the regular pairs that the source froze.
+// IsRefuted reports whether other vendors have new orders in many of the regular pairs that the source froze.
 func (c *FreezeCheck) IsRefuted() bool {
 	return c.refutedCount >= max(minRefutedCount, minRefutedShare*c.frozenCount)
 }

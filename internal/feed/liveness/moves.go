@@ -17,17 +17,14 @@ const (
 	// A vendor is in a crash for crashDuration after its midpoint has moved by crashRatio within that time, in either direction.
 	crashRatio    = 1.02
 	crashDuration = 10 * time.Minute
-	// jumpRatio is the change between two observations that may be a change of unit rather than of price.
-	jumpRatio = 1.25
-	// A vendor that was minUnitRatio away, minDisputeTime after another's jump, was not merely late.
-	minUnitRatio   = 5
-	minDisputeTime = time.Minute
 )
 
 type move struct {
-	at       Instant
-	midpoint float64
+	at                   Instant
+	midpoint, halfSpread float64
 }
+
+func newMove(at Instant, book *Book) move { return move{at, book.getMidpoint(), book.getHalfSpread()} }
 
 // moveHistory is the recent path of a quote's midpoint. It is immutable, so a Reading can share it with its Quote.
 type moveHistory struct {
@@ -35,11 +32,11 @@ type moveHistory struct {
 	moves []move
 	// movedAt estimates the time of the last move after the first observation, or is zero. The times in moves are upper bounds.
 	movedAt Instant
-	// crashedAt dates the last move by crashRatio from crashOrigin, which is at most crashDuration older. jumpedAt dates the last jump.
-	crashedAt, jumpedAt Instant
-	crashOrigin         move
-	// logJumpSum adds up the logarithms of the ratios of all jumps.
-	logJumpSum float64
+	// crashedAt dates the last move by crashRatio from crashOrigin, which is at most crashDuration older.
+	crashedAt   Instant
+	crashOrigin move
+	// jumps is ordered by time.
+	jumps []jump
 }
 
 func newMoveHistory(first move) *moveHistory {
@@ -53,15 +50,14 @@ func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	if added.at.Sub(previous.at) > crashDuration {
 		next.crashOrigin = added
 	} else if added.at.Sub(next.crashOrigin.at) > crashDuration {
-		next.crashOrigin = move{added.at, previous.midpoint}
+		next.crashOrigin = move{added.at, previous.midpoint, previous.halfSpread}
 	}
 	if !isWithin(added.midpoint, next.crashOrigin.midpoint, crashRatio) {
 		next.crashedAt = added.at
 		next.crashOrigin = added
 	}
 	if !isWithin(added.midpoint, previous.midpoint, jumpRatio) {
-		next.jumpedAt = added.at
-		next.logJumpSum += math.Log(added.midpoint / previous.midpoint)
+		next.jumps = appendJump(next.jumps, jump{added.at, math.Log(added.midpoint / previous.midpoint)})
 	}
 	return &next
 }

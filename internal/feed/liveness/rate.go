@@ -22,6 +22,8 @@ type Rate struct {
 	width float64
 	// validAt is the time up to which enough vendors are known to have confirmed the rate.
 	validAt Instant
+	// confirmedAt is the time up to which any supporter is known to have confirmed the rate. It is zero if IsContinued.
+	confirmedAt Instant
 }
 
 // Agreement is the last value of a rate that enough vendors supported. Its zero value means none.
@@ -38,6 +40,7 @@ func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement)
 		decision.Outcome = OutcomeDisagreement
 	}
 
+	decision = b.guardDecision(decision, limits)
 	switch decision.Outcome {
 	case OutcomePriced:
 		rate := b.newRate(decision, limits.Tolerance)
@@ -66,6 +69,7 @@ func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
 		rate.SharedVendors = 0
 		rate.margin = margin
 		rate.validAt = last.at
+		rate.confirmedAt = 0
 	}
 	return rate
 }
@@ -86,6 +90,7 @@ func (b *Ballot) newRate(decision Decision, tolerance float64) Rate {
 			rate.validAt = max(rate.validAt, min(v.getValidAt(v), v.ObservedAt))
 		}
 	}
+	rate.confirmedAt = rate.validAt
 	rate.lastMover = selectLastMover(supporters, tolerance)
 	rate.width = findCentralRange(b.voters, selected, &b.sides).getRelativeWidth(b.voters)
 	if rate.SupportCount == 1 {

@@ -144,26 +144,6 @@ func (v *Vote) isCrossedBy(other *Vote, tolerance float64) bool {
 	return other.getGap(v, other.Value, v.Value, tolerance) > 0 && other.moves.matchesSince(v.getValidAt(other), wasOpposite)
 }
 
-func (v *Vote) getLogJumpSum() float64 {
-	if v.IsInverted {
-		return -v.moves.logJumpSum
-	}
-	return v.moves.logJumpSum
-}
-
-// isDisputedBy reports whether other has recently been active at the price from which v has jumped. That is a change of unit,
-// or a crash that cannot be told from one. A later outage of other does not end the dispute of a unit.
-func (v *Vote) isDisputedBy(other *Vote) bool {
-	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue
-	hasStayed := other.ChangedAfter.Sub(v.moves.jumpedAt) > minDisputeTime && !isWithin(v.Value, other.Value, minUnitRatio)
-	if !isActive && !hasStayed || other.Value == 0 || isWithin(v.Value, other.Value, jumpRatio) {
-		return false
-	}
-	ownJumps, otherJumps := v.getLogJumpSum(), other.getLogJumpSum()
-	distance := math.Log(v.Value / other.Value)
-	return math.Abs(ownJumps) > math.Abs(otherJumps) && math.Abs(distance-ownJumps+otherJumps) < math.Abs(distance)/2
-}
-
 // Exclude makes reason the State of v, unless it had no effect anyway. While v has a Value, it can still supersede others.
 func (v *Vote) Exclude(reason State) {
 	if v.getRank() > 0 {

@@ -1,0 +1,58 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/stream"
+)
+
+// sendThirdVendor delivers a book of X-USD from the last vendor only.
+func (g *gapTest) sendThirdVendor(bid, ask float64) {
+	time.Sleep(time.Millisecond)
+	g.feed.sources[2].table.HandleQuote(stream.Quote{Symbol: "X-USD", Bid: bid, Ask: ask, BidSize: 1, AskSize: 1, ReceivedAt: time.Now()})
+}
+
+func TestVendorWithVaryingErrorsUnpricesNoBusyPair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex == 2 && elapsed > gapPeriod {
+				return newStreamQuote(102+18*random.Float64(), elapsed)
+			}
+			return newStreamQuote(100, elapsed)
+		})
+		for round := range time.Duration(18) {
+			requirePrice(t, 100, g.sampleAt((1+round)*gapPeriod))
+		}
+	})
+}
+
+func TestWideBookWithAFlickeringAskUnpricesNoBusyPair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startGapTest(t, func(_ int, elapsed time.Duration) stream.Quote { return newStreamQuote(100, elapsed) })
+		g.sampleAt(gapPeriod)
+		for index := range 40 {
+			g.sendThirdVendor(99.9, 103+float64(index%2))
+		}
+		requirePrice(t, 100, g.sampleAt(gapPeriod))
+	})
+}
+
+func TestWideBookThatFailsAfterManyMovesRestoresNoFrozenBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fallsAt = 5*time.Minute + 10*time.Second
+		g := startGapTest(t, func(_ int, elapsed time.Duration) stream.Quote {
+			return newStreamQuote(100, elapsed.Truncate(time.Minute))
+		})
+		requirePrice(t, 100, g.sampleAt(fallsAt))
+		g.sendThirdVendor(80, 80.01)
+		for index := range 40 {
+			g.sendThirdVendor(80, 101+float64(index%2))
+		}
+		g.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonInvalidQuote)
+		requirePrice(t, 0, g.sampleAt(fallsAt))
+	})
+}

@@ -1,0 +1,129 @@
+package liveness
+
+import (
+	"math"
+	"slices"
+)
+
+// minWideningRatio exceeds the ordinary variation of a spread.
+const minWideningRatio = 1.5
+
+// divergence describes two votes of which other rejects the whole book of own.
+type divergence struct {
+	own, other *Vote
+	// distance is the logarithm of other.Value/own.Value. Another distance within slack of it counts as the same.
+	distance, slack float64
+	// orderedAt dates the last new order of own.
+	orderedAt Instant
+}
+
+// isContradictedBy reports whether other rejects the whole book of v, and v may have frozen before their distance arose.
+func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
+	if other.getGap(v, other.Value, v.Value, tolerance) <= 0 {
+		return v.wasRejectedBy(other, tolerance)
+	}
+	d := divergence{own: v, other: other, distance: math.Log(other.Value / v.Value), orderedAt: v.validAt}
+	d.slack = min(math.Abs(d.distance)/2, 2*tolerance+other.halfSpread)
+	isCurrent := v.isCurrent
+	if v.hasTimestamps && other.timestampLead-v.timestampLead > maxAgreedAge {
+		// By the clock of other, v is late. A slow local clock would hide that.
+		d.orderedAt = d.orderedAt.Add(v.timestampLead - other.timestampLead)
+		isCurrent = false
+	}
+
+	lastMovedAt := other.moves.moves[len(other.moves.moves)-1].at
+	switch {
+	case other.Reading.State != StateLive && max(other.updatedAt, lastMovedAt) < d.orderedAt:
+		return false
+	case !d.isOwnValueConfirmed():
+		return true
+	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
+		return false
+	case isCurrent && (other.isOutlierFrom(v) || other.isErratic(d.orderedAt)):
+		return false
+	}
+	return !d.wasRefuted(isCurrent)
+}
+
+// minErraticReversalCount exceeds the reversals of a crash with its rebound.
+const minErraticReversalCount = 3
+
+// isErratic reports whether the midpoint has often reversed a move of over departureRatio shortly before now. Such a vendor always has
+// a move that the others have yet to refute.
+func (v *Vote) isErratic(now Instant) bool {
+	var reversalCount int
+	var lastStep float64
+	for index, current := range v.moves.moves[1:] {
+		previous := v.moves.moves[index]
+		if now.Sub(current.at) >= defaultMaxLiveSilence || isWithin(current.midpoint, previous.midpoint, departureRatio) {
+			continue
+		}
+		step := current.midpoint - previous.midpoint
+		if step*lastStep < 0 {
+			reversalCount++
+		}
+		lastStep = step
+	}
+	return reversalCount >= minErraticReversalCount
+}
+
+// findDistance returns the distance between other at otherAt and own at ownAt, which is positive in the direction of d.distance.
+// It returns NaN, for which every comparison is false, if a history starts later.
+func (d *divergence) findDistance(otherAt, ownAt Instant) float64 {
+	otherValue, isOtherKnown := d.other.findValue(otherAt)
+	ownValue, isOwnKnown := d.own.findValue(ownAt)
+	if !isOtherKnown || !isOwnKnown {
+		return math.NaN()
+	}
+	return math.Log(otherValue/ownValue) * math.Copysign(1, d.distance)
+}
+
+// isOwnValueConfirmed is false if the last new order of own was a jump itself, such as the end of an outlier.
+func (d *divergence) isOwnValueConfirmed() bool {
+	value, isKnown := d.own.findValue(d.orderedAt)
+	return isKnown && isWithin(value, d.own.Value, jumpRatio)
+}
+
+// wasRefuted reports whether other has recently shown a move that own did not follow, although it had a later new order. Otherwise
+// a flapping vendor would unprice the pair in every round. That move must equal the present one. If own isCurrent, it may be
+// any move of at least half the size that other has reverted.
+func (d *divergence) wasRefuted(isCurrent bool) bool {
+	size := math.Abs(d.distance)
+	moves := d.other.moves.moves
+	for index, earlier := range moves {
+		if age := d.orderedAt.Sub(earlier.at); age < 0 || age >= defaultMaxLiveSilence {
+			continue
+		}
+		isReverted := isCurrent && slices.ContainsFunc(moves[index+1:], func(later move) bool {
+			return math.Abs(d.findDistance(later.at, earlier.at)) <= d.slack
+		})
+		wasFollowed := d.own.moves.matchesSince(earlier.at, func(at Instant) bool {
+			distance := d.findDistance(earlier.at, at)
+			isApart := math.Abs(distance-size) <= d.slack || isReverted && math.Abs(distance) > size/2
+			return !isApart
+		})
+		if !wasFollowed {
+			return true
+		}
+	}
+	return false
+}
+
+// wasRejectedBy reports whether other has rejected the whole book of v since its last new order, and has widened since.
+// A wider book does not show that the price has returned.
+func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
+	if other.isNarrow(tolerance) || other.moves == v.moves {
+		return false
+	}
+	hasEvictedMoves := len(other.moves.moves) == maxMoveCount
+	if _, isKnown := other.findValue(v.validAt); !isKnown && (hasEvictedMoves || other.Reading.State == StateWideSpread) {
+		return !v.isCurrent
+	}
+	return slices.ContainsFunc(other.moves.moves, func(earlier move) bool {
+		if earlier.at <= v.validAt || other.halfSpread < minWideningRatio*earlier.halfSpread {
+			return false
+		}
+		value, isKnown := other.findValue(earlier.at)
+		return isKnown && math.Abs(value/v.Value-1) > v.halfSpread+max(earlier.halfSpread, tolerance-earlier.halfSpread)
+	})
+}

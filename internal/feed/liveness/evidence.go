@@ -1,0 +1,109 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// departureRatio is the distance between two midpoints up to which an order at one is evidence for the other.
+	departureRatio = 1.005
+	// maxDepartureCount bounds Quote.departures.
+	maxDepartureCount = 4
+)
+
+// evidence is a book with the events that date it. They date only prices near that book.
+type evidence struct {
+	book Book
+	// update is the last difference from the previous Book. change is the last Book that is not in fingerprints, so alternating
+	// caches are updates but no changes. newOrder is the last change that cancellations cannot cause.
+	// Until the first of each, seenAt is the first observation.
+	update, change, newOrder event
+	// timeout counts from change, and newOrderTimeout from newOrder.
+	timeout, newOrderTimeout time.Duration
+	// passiveUpdateCount counts the updates since newOrder, and exceeds maxPassiveUpdateCount if they had a pause.
+	passiveUpdateCount int
+	// validAt is the best lower bound on the time of newOrder at the vendor.
+	validAt Instant
+	// priceChangedAfter dates the last change of the bid or the ask, or is the first observation.
+	priceChangedAfter Instant
+	// hasOrderSinceStart is true once this process has observed a new order outside a gap. It is not saved.
+	hasOrderSinceStart bool
+
+	// frozenBy is a time by which a partial freeze of the source had begun. The next change clears it.
+	frozenBy Instant
+	// showsFreeze is true if the quote was regular when frozenBy was set.
+	showsFreeze bool
+
+	fingerprintIndex int
+	fingerprints     [fingerprintCount]uint32
+}
+
+func (e *evidence) hasFingerprint(book *Book) bool {
+	return slices.Contains(e.fingerprints[:], book.computeFingerprint())
+}
+
+// matchesBook reports whether book is near e.book, and is a repetition or the result of cancellations.
+func (e *evidence) matchesBook(book *Book) bool {
+	return book.isNear(&e.book) && (!book.hasNewOrder(&e.book) || e.hasFingerprint(book))
+}
+
+// departure is the evidence of a quote before its midpoint changed by over departureRatio in one update.
+type departure struct {
+	evidence
+	at Instant
+}
+
+// getEvictionOrder is later for a book that was constant for longer, so that a series of outliers does not evict a frozen book.
+func (d *departure) getEvictionOrder() Instant { return d.at.Add(d.at.Sub(d.newOrder.seenAt)) }
+
+// recordDeparture takes an observation that is not near q.book. If it returns to an earlier book, as after an outlier or from a
+// stuck replica, q gets the evidence of that book back.
+func (q *Quote) recordDeparture(observation *Observation) {
+	departed := departure{q.evidence, observation.At}
+	// A book that has only widened still contains the prices that q.evidence dates.
+	if observation.hasNewOrder(&q.book) {
+		q.restoreEvidence(observation)
+	}
+
+	if len(q.departures) == maxDepartureCount {
+		evictedIndex := 0
+		for index := range q.departures {
+			if q.departures[index].getEvictionOrder() < q.departures[evictedIndex].getEvictionOrder() {
+				evictedIndex = index
+			}
+		}
+		q.departures = slices.Delete(q.departures, evictedIndex, evictedIndex+1)
+	}
+	q.departures = append(q.departures, departed)
+}
+
+// restoreEvidence changes nothing if the Book of observation is new.
+func (q *Quote) restoreEvidence(observation *Observation) {
+	for index := len(q.departures) - 1; index >= 0; index-- {
+		if q.departures[index].matchesBook(&observation.Book) {
+			q.evidence = q.departures[index].evidence
+			q.departures = slices.Delete(q.departures, index, index+1)
+			q.restoredAt = observation.At
+			// A vendor may date the end of an outlier as an event.
+			q.hasEventTimes = false
+			return
+		}
+	}
+	if !q.isChange(observation) {
+		// The book is old, and its evidence is unknown.
+		q.newOrder = event{}
+		q.restoredAt = observation.At
+	}
+}
+
+// findPriceChange returns priceChangedAfter for an observation whose prices differ from q.book. A return to earlier prices has their
+// date, whatever its sizes.
+func (q *Quote) findPriceChange(observation *Observation) Instant {
+	for index := len(q.departures) - 1; index >= 0; index-- {
+		if departed := &q.departures[index]; departed.book.hasSamePrices(&observation.Book) && !observation.isNear(&q.book) {
+			return departed.priceChangedAfter
+		}
+	}
+	return observation.After
+}

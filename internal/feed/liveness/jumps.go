@@ -1,0 +1,81 @@
+package liveness
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// jumpRatio is the change between two observations that may be a change of unit rather than of price.
+	jumpRatio = 1.25
+	// A vendor that was minUnitRatio away, minDisputeTime after another's jump, was not merely late.
+	minUnitRatio   = 5
+	minDisputeTime = time.Minute
+	// outlierRatio is the distance from which a jump of one vendor is taken for an outlier rather than for a crash.
+	outlierRatio = 3
+	// maxJumpCount bounds moveHistory.jumps.
+	maxJumpCount = 8
+)
+
+// jump is a change of the midpoint by over jumpRatio between two observations.
+type jump struct {
+	at       Instant
+	logRatio float64
+}
+
+// appendJump does not overwrite jumps. Beyond maxJumpCount it merges the two that are closest in time, which are usually an outlier
+// and its end, and drops their sum if that is no jump.
+func appendJump(jumps []jump, added jump) []jump {
+	jumps = append(slices.Clip(jumps), added)
+	if len(jumps) <= maxJumpCount {
+		return jumps
+	}
+
+	firstIndex := 0
+	for index := range maxJumpCount {
+		if jumps[index+1].at-jumps[index].at < jumps[firstIndex+1].at-jumps[firstIndex].at {
+			firstIndex = index
+		}
+	}
+	merged := jump{jumps[firstIndex].at, jumps[firstIndex].logRatio + jumps[firstIndex+1].logRatio}
+	if math.Abs(merged.logRatio) <= math.Log(jumpRatio) {
+		return slices.Delete(jumps, firstIndex, firstIndex+2)
+	}
+	return slices.Replace(jumps, firstIndex, firstIndex+2, merged)
+}
+
+// sumJumpsSince returns the logarithm of the factor by which the jumps from start on have changed Value.
+func (v *Vote) sumJumpsSince(start Instant) (logSum float64) {
+	for _, current := range v.moves.jumps {
+		if current.at >= start {
+			logSum += current.logRatio
+		}
+	}
+	if v.IsInverted {
+		return -logSum
+	}
+	return logSum
+}
+
+// isDisputedBy reports whether other has recently been active at a price from which v has jumped. That is a change of unit,
+// or a crash that cannot be told from one. A later outage of other does not end the dispute of a unit.
+func (v *Vote) isDisputedBy(other *Vote) bool {
+	if other.Value == 0 || isWithin(v.Value, other.Value, jumpRatio) {
+		return false
+	}
+	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue ||
+		other.Reading.State == StateFrozen && other.ObservedAt.Sub(other.ChangedAfter) < maxOverdueTime
+	distance := math.Log(v.Value / other.Value)
+	return slices.ContainsFunc(v.moves.jumps, func(first jump) bool {
+		hasStayed := other.ChangedAfter.Sub(first.at) > minDisputeTime && !isWithin(v.Value, other.Value, minUnitRatio)
+		ownJumps, otherJumps := v.sumJumpsSince(first.at), other.sumJumpsSince(first.at)
+		explainsDistance := math.Abs(distance-ownJumps+otherJumps) < math.Abs(distance)/2
+		return (isActive || hasStayed) && explainsDistance && math.Abs(ownJumps) > math.Abs(otherJumps)
+	})
+}
+
+// isOutlierFrom reports whether v has jumped by over outlierRatio from the price of other.
+func (v *Vote) isOutlierFrom(other *Vote) bool {
+	return !isWithin(v.Value, other.Value, outlierRatio) && v.isDisputedBy(other)
+}
