@@ -71,6 +71,8 @@ type Config struct {
 	Activity float64 `toml:"activity"`
 	// MaxQuietMs, if not 0, is the longest time for which a book of ModelBook keeps its sizes.
 	MaxQuietMs int `toml:"max_quiet_ms,omitempty"`
+	// WidenThinPairs makes FeedConfig raise max_spread_bps for the pairs of ModelBook that lack three narrow books.
+	WidenThinPairs bool `toml:"widen_thin_pairs,omitempty"`
 	// Probe makes the price of one pair encode the time, for Market.FindProbeTime.
 	Probe bool `toml:"probe,omitempty"`
 	// MonotonicClock makes the vendors ignore steps of the host's clock after New, as real ones do. Set it for tests that step
