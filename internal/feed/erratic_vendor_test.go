@@ -56,3 +56,15 @@ func TestWideBookThatFailsAfterManyMovesRestoresNoFrozenBooks(t *testing.T) {
 		requirePrice(t, 0, g.sampleAt(fallsAt))
 	})
 }
+
+func TestPolledVendorWithVaryingErrorsUnpricesNoBusyPair(t *testing.T) {
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			erratic := serveQuotes(func() map[string]any { return map[string]any{"BTC-USD": 110 + 140*random.Float64()} })
+			right := serveBitcoin(100)
+			f := StartMockFeed(t, gapPeriod, Config{}, MockVendors{"a": right, "b": right, "c": switchAfter(35*time.Second, right, erratic)})
+			requireRounds(t, f, "BTC-USD", 100, 100, 100, 100, 100, 100)
+		})
+	}
+}

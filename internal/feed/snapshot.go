@@ -15,13 +15,16 @@ type snapshot struct {
 	readings   []liveness.Reading
 	sources    []SourceStatus
 	agreements []liveness.Agreement
-	// dissent is set by decidePairs.
-	dissent liveness.Dissent
+	// decidePairs sets dissent, and replaces impliedAts, which has the liveness.Rate.ImpliedAt of each conversion.
+	dissent    liveness.Dissent
+	impliedAts []liveness.Instant
 }
 
 // clone returns a copy that the next sample does not overwrite.
 func (s *snapshot) clone() *snapshot {
-	return &snapshot{s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements), s.dissent}
+	return &snapshot{
+		s.plan, s.takenAt, slices.Clone(s.readings), slices.Clone(s.sources), slices.Clone(s.agreements), s.dissent, s.impliedAts,
+	}
 }
 
 // takeSnapshot overwrites taken, and requires f.mutex. Only a sample updates the statistics that assume one snapshot per round.
@@ -29,6 +32,7 @@ func (f *Feed) takeSnapshot(taken *snapshot, now time.Time, isSample bool) {
 	taken.plan = f.plan
 	taken.takenAt = now
 	taken.dissent = liveness.Dissent{}
+	taken.impliedAts = make([]liveness.Instant, len(f.plan.conversions))
 	taken.readings = slices.Grow(taken.readings[:0], f.plan.inputCount)[:f.plan.inputCount]
 
 	taken.agreements = taken.agreements[:0]

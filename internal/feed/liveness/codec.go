@@ -19,6 +19,15 @@ type Codec struct {
 	IsDecoder, IsInvalid bool
 	// IsVersion1 makes a decoder migrate that format.
 	IsVersion1 bool
+	// IsFinal means that the process observes nothing after the encoding.
+	IsFinal bool
+}
+
+// CodeHead codes IsFinal, and precedes everything else.
+func (c *Codec) CodeHead() {
+	if !c.IsVersion1 {
+		c.codeFlags(&c.IsFinal)
+	}
 }
 
 func (c *Codec) codeInteger(value *int64) {
@@ -211,6 +220,9 @@ func (c *Codec) codeEvidence(e *evidence) {
 		&e.validAt, &e.priceChangedAfter, &e.frozenBy)
 	c.codeDurations(&e.timeout, &e.newOrderTimeout)
 	c.codeFlags(&e.showsFreeze, &e.update.isInGap, &e.change.isInGap, &e.newOrder.isInGap)
+	if c.IsFinal {
+		c.codeFlags(&e.hasOrderSinceCrash)
+	}
 	c.CodeCount(&e.passiveUpdateCount, math.MaxInt32)
 	c.codeFingerprints(e)
 }
@@ -219,6 +231,11 @@ func (c *Codec) codeFingerprints(e *evidence) {
 	c.CodeCount(&e.fingerprintIndex, fingerprintCount-1)
 	for index := range e.fingerprints {
 		c.codeWord(&e.fingerprints[index])
+		if c.IsVersion1 {
+			e.fingerprintValidAts[index] = e.validAt
+		} else {
+			c.codeInstants(&e.fingerprintValidAts[index])
+		}
 	}
 }
 

@@ -70,9 +70,9 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.updateTimestamp = time.Time{}
 	saved.source.delayMeter.agreedWallOffset = 0
 	saved.source.delayMeter.hasAgreed = false
-	saved.quote.hasOrderSinceStart = false
+	saved.quote.hasOrderSinceCrash = false
 	for index := range saved.quote.departures {
-		saved.quote.departures[index].hasOrderSinceStart = false
+		saved.quote.departures[index].hasOrderSinceCrash = false
 	}
 	require.Equal(t, saved, restored)
 }

@@ -3,6 +3,7 @@ package liveness
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // minWideningRatio exceeds the ordinary variation of a spread.
@@ -39,7 +40,7 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 		return true
 	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
 		return false
-	case isCurrent && (other.isOutlierFrom(v) || other.isErratic(d.orderedAt)):
+	case isCurrent && (other.isOutlierFrom(v) || other.isErratic(d.orderedAt) || d.isLasting(tolerance)):
 		return false
 	}
 	return !d.wasRefuted(isCurrent)
@@ -76,6 +77,18 @@ func (d *divergence) findDistance(otherAt, ownAt Instant) float64 {
 		return math.NaN()
 	}
 	return math.Log(otherValue/ownValue) * math.Copysign(1, d.distance)
+}
+
+// minLastingDissent exceeds the time by which one venue leads another.
+const minLastingDissent = 10 * time.Second
+
+// isLasting reports whether other has rejected own ever since minLastingDissent before its last new order.
+func (d *divergence) isLasting(tolerance float64) bool {
+	return !d.other.moves.matchesSince(d.orderedAt.Add(-minLastingDissent), func(at Instant) bool {
+		otherValue, isOtherKnown := d.other.findValue(at)
+		ownValue, isOwnKnown := d.own.findValue(at)
+		return !isOtherKnown || !isOwnKnown || d.other.getGap(d.own, otherValue, ownValue, tolerance) <= 0
+	})
 }
 
 // isOwnValueConfirmed is false if the last new order of own was a jump itself, such as the end of an outlier.

@@ -27,8 +27,8 @@ type evidence struct {
 	validAt Instant
 	// priceChangedAfter dates the last change of the bid or the ask, or is the first observation.
 	priceChangedAfter Instant
-	// hasOrderSinceStart is true once this process has observed a new order outside a gap. It is not saved.
-	hasOrderSinceStart bool
+	// hasOrderSinceCrash is true after a new order outside a gap. Only a final save keeps it, because a crash loses the later moves.
+	hasOrderSinceCrash bool
 
 	// frozenBy is a time by which a partial freeze of the source had begun. The next change clears it.
 	frozenBy Instant
@@ -37,6 +37,8 @@ type evidence struct {
 
 	fingerprintIndex int
 	fingerprints     [fingerprintCount]uint32
+	// fingerprintValidAts has the validAt that each book of fingerprints had when it was new.
+	fingerprintValidAts [fingerprintCount]Instant
 }
 
 func (e *evidence) hasFingerprint(book *Book) bool {
@@ -94,6 +96,19 @@ func (q *Quote) restoreEvidence(observation *Observation) {
 		// The book is old, and its evidence is unknown.
 		q.newOrder = event{}
 		q.restoredAt = observation.At
+	}
+}
+
+// restoreValidAt gives a repetition of an earlier book the validAt of that book, however near the books in between were.
+// Their orders may have been the errors of a frozen vendor. Without sizes, an active market often repeats a recent price.
+func (q *Quote) restoreValidAt(book *Book) {
+	if index := slices.Index(q.fingerprints[:], book.computeFingerprint()); index >= 0 && book.Sizes != [2]float64{} {
+		q.validAt = min(q.validAt, q.fingerprintValidAts[index])
+	}
+	for index := range q.departures {
+		if departed := &q.departures[index]; departed.book == *book {
+			q.validAt = min(q.validAt, departed.validAt)
+		}
 	}
 }
 

@@ -16,9 +16,9 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 	}
 	valid := b.supporters | b.selectVotes(func(v *Vote) bool { return v.State == StateLive })
 
-	// A source that is unavailable now may have shown a move between the last save and the start of this process.
+	// A source that is unavailable now may have shown a move between the last save and a crash of the validator.
 	if slices.ContainsFunc(b.Votes, func(v Vote) bool { return v.isUnavailable }) {
-		valid &= b.selectVotes(func(v *Vote) bool { return v.hasOrderSinceStart })
+		valid &= b.selectVotes(func(v *Vote) bool { return v.hasOrderSinceCrash })
 	}
 	if (valid & b.supporters).countVotes() < limits.MinSources {
 		return Decision{Outcome: OutcomeTooFewVendors}
@@ -112,6 +112,6 @@ func (v *Vote) hasConfirmedRate(tolerance float64) bool {
 	if v.Rate == nil {
 		return true
 	}
-	midpoint, isKnown := v.moves.findMidpoint(v.Rate.confirmedAt)
+	midpoint, isKnown := v.moves.findMidpoint(max(v.Rate.confirmedAt, v.Rate.ImpliedAt))
 	return isKnown && isWithin(midpoint, v.Midpoint, max(moveRatio, (1+v.getMaxError(tolerance))/moveRatio))
 }

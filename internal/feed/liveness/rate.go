@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// maxImpliedRateError bounds the relative distance between any sides of a direct and a converted book that imply a rate.
+const maxImpliedRateError = 0.001
+
 // Rate is the decision of a convert_via pair.
 type Rate struct {
 	Decision
@@ -22,8 +25,10 @@ type Rate struct {
 	width float64
 	// validAt is the time up to which enough vendors are known to have confirmed the rate.
 	validAt Instant
-	// confirmedAt is the time up to which any supporter is known to have confirmed the rate. It is zero if IsContinued.
+	// confirmedAt is the time up to which any supporter is known to have confirmed the rate. If IsContinued, it is validAt.
 	confirmedAt Instant
+	// ImpliedAt is the time up to which the direct and the converted quotes of some pair are known to have implied the rate, or zero.
+	ImpliedAt Instant
 }
 
 // Agreement is the last value of a rate that enough vendors supported. Its zero value means none.
@@ -69,7 +74,7 @@ func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
 		rate.SharedVendors = 0
 		rate.margin = margin
 		rate.validAt = last.at
-		rate.confirmedAt = 0
+		rate.confirmedAt = last.at
 	}
 	return rate
 }
@@ -87,7 +92,7 @@ func (b *Ballot) newRate(decision Decision, tolerance float64) Rate {
 		if v := &b.voters[index]; b.supporters.contains(index) {
 			supporters = append(supporters, *v)
 			selected |= 1 << index
-			rate.validAt = max(rate.validAt, min(v.getValidAt(v), v.ObservedAt))
+			rate.validAt = max(rate.validAt, v.getConfirmedAt())
 		}
 	}
 	rate.confirmedAt = rate.validAt
@@ -119,4 +124,27 @@ func (b *Ballot) findLastQuote() (value float64) {
 		}
 	}
 	return value
+}
+
+// getConfirmedAt returns the time up to which v is known to reflect its own market.
+func (v *Vote) getConfirmedAt() Instant { return min(v.getValidAt(v), v.ObservedAt) }
+
+// FindImpliedAt returns Rate.ImpliedAt for the pair of the last Decide, which must have priced it.
+// The last vendor of a rate cannot confirm it with its own direct quote.
+func (b *Ballot) FindImpliedAt(rate *Rate) (impliedAt Instant) {
+	for convertedIndex := range b.merged {
+		converted := &b.merged[convertedIndex]
+		if converted.Rate != rate || !b.supporters.contains(convertedIndex) {
+			continue
+		}
+		for directIndex := range b.merged {
+			direct := &b.merged[directIndex]
+			isIndependent := direct.Rate == nil && (rate.SupportCount > 1 || direct.Vendors&rate.Vendors == 0)
+			maxError := math.Abs(converted.Value/direct.Value-1) + converted.halfSpread + direct.halfSpread
+			if isIndependent && b.supporters.contains(directIndex) && maxError <= maxImpliedRateError {
+				impliedAt = max(impliedAt, min(converted.getConfirmedAt(), direct.getConfirmedAt()))
+			}
+		}
+	}
+	return impliedAt
 }
