@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
 )
 
@@ -57,6 +59,8 @@ type safetyModel struct {
 	// books is indexed by vendor and pair.
 	books  [][]bookHistory
 	period time.Duration
+	// polledFeed is nil for streams, and until the feed has started.
+	polledFeed atomic.Pointer[feed.Feed]
 }
 
 func newSafetyModel(vendorCount, pairCount int, period time.Duration) *safetyModel {
@@ -69,7 +73,11 @@ func newSafetyModel(vendorCount, pairCount int, period time.Duration) *safetyMod
 
 func computeRatio(first, second float64) float64 { return max(first/second, second/first) }
 
+// recordBook omits the responses to standby polls, which only a round that starts early uses.
 func (m *safetyModel) recordBook(vendor, pairIndex int, quote *market.Quote) {
+	if polled := m.polledFeed.Load(); polled != nil && feed.IsStandbyPoll(polled, vendor) {
+		return
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	book := &m.books[vendor][pairIndex]
