@@ -39,7 +39,7 @@ func collectPolledPricesAfterEvent(t *testing.T, keys string, stopped http.Handl
 	moving := servePolledBook(0, func(elapsed time.Duration) mockBook {
 		return newBook(selectPrice(elapsed, 100, 80), elapsed, time.Millisecond)
 	})
-	config := feed.ParseConfig(t, feed.FormatSources("moving"+keys, "a"+keys, "b"+keys))
+	config := parsePeggedConfig(t, feed.FormatSources("moving"+keys, "a"+keys, "b"+keys))
 	f := feed.StartMockFeed(t, mockPeriod, config, feed.MockVendors{"moving": moving, "a": stopped, "b": stopped})
 	require.NotZero(t, collectPrices(f, historyRoundCount, "X-USD")[historyRoundCount-1], "price before the event")
 	return collectPrices(f, 20, "X-USD")
@@ -176,7 +176,7 @@ func TestSlowDriftIsNoCrash(t *testing.T) {
 				return book
 			})
 		}
-		config := feed.ParseConfig(t, feed.FormatSources("narrow"+polledBookKeys, "wide"+polledBookKeys, "wrong"+polledBookKeys))
+		config := parsePeggedConfig(t, feed.FormatSources("narrow"+polledBookKeys, "wide"+polledBookKeys, "wrong"+polledBookKeys))
 		f := feed.StartMockFeed(t, mockPeriod, config,
 			feed.MockVendors{"narrow": serve(1, 1), "wide": serve(0.982, 1), "wrong": serve(0.982, 0.982)})
 		collectPrices(f, 121, "X-USD")
@@ -206,7 +206,7 @@ func startMixedFeed(t *testing.T, sources string, vendors feed.MockVendors, exch
 			sources += "convert_via = 'USDT-USD'\n"
 		}
 	}
-	f := feed.StartFeed(t, feed.ParseConfig(t, sources), feed.Options{Period: mockPeriod, Transport: markettest.NewTransport(t, vendors)})
+	f := feed.StartFeed(t, parsePeggedConfig(t, sources), feed.Options{Period: mockPeriod, Transport: markettest.NewTransport(t, vendors)})
 	f.SetPairs([]string{"X-USD", "BUSY-USD"})
 	time.Sleep(mockPushInterval / 2)
 	return f
@@ -298,7 +298,7 @@ func TestFailedVendorDoesNotDisputeAJumpThatItFollowed(t *testing.T) {
 // The true price is 80. One vendor froze X-USD at 100 before the start, and the other wrongly holds 100 while its sizes grow.
 func TestQuoteFrozenBeforeARestartIsNoSecondVendorAfterFourMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := feed.ParseConfig(t, feed.FormatSources("frozen"+polledBookKeys, "wrong"+polledBookKeys))
+		config := parsePeggedConfig(t, feed.FormatSources("frozen"+polledBookKeys, "wrong"+polledBookKeys))
 		f := feed.StartMockFeed(t, mockPeriod, config, feed.MockVendors{
 			"frozen": servePolledBook(0, func(time.Duration) mockBook { return newBook(100, 0, time.Second) }),
 			"wrong":  servePolledBook(0, func(elapsed time.Duration) mockBook { return newBook(100, elapsed, time.Millisecond) }),

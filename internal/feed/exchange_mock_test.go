@@ -41,10 +41,18 @@ type mockBook struct {
 }
 
 // newBook returns a book with a spread of 2 bps, whose size changes once per changeInterval of elapsed.
-// Every 5 minutes that change also narrows it slightly, because constant prices expire.
 func newBook(price float64, elapsed, changeInterval time.Duration) mockBook {
-	narrowing := 1e-6 * float64(elapsed.Truncate(changeInterval)/(5*time.Minute))
-	return mockBook{bid: price * (0.9999 + narrowing), ask: price * (1.0001 - narrowing), size: float64(1 + elapsed/changeInterval)}
+	return mockBook{bid: price * 0.9999, ask: price * 1.0001, size: float64(1 + elapsed/changeInterval)}
+}
+
+// formatPeggedPairs starts a [feed] table. The prices of newBook are constant, and would otherwise expire after 10 minutes.
+func formatPeggedPairs(pairs ...string) string {
+	return fmt.Sprintf("[feed]\npegged_pairs = ['%s']\n", strings.Join(pairs, "', '"))
+}
+
+// parsePeggedConfig is feed.ParseConfig for sources that serve newBook as X-USD and BUSY-USD.
+func parsePeggedConfig(t *testing.T, sources string) feed.Config {
+	return feed.ParseConfig(t, formatPeggedPairs("X-USD", "BUSY-USD")+sources)
 }
 
 // mockExchange serves one of the five WebSocket protocols in memory.
@@ -277,7 +285,7 @@ func (s *mockSession) sendBook(symbol string, book mockBook, isSnapshot bool) {
 // startExchangeFeed streams from exchanges with the settings of the first example of docs/sources.md.
 // It converts through USDT-USD at an exchange that lists a market in USDT.
 func startExchangeFeed(t *testing.T, pairs []string, exchanges ...*mockExchange) *feed.Feed {
-	config := "[feed]\npegged_pairs = ['USDT-USD', 'USDC-USD']\n"
+	config := formatPeggedPairs(pairs...)
 	routes := http.NewServeMux()
 	if len(exchanges) == 1 {
 		config += "min_sources = 1\n"

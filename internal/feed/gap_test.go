@@ -27,16 +27,18 @@ type gapTest struct {
 	// getQuote returns the book of X-USD, and optionally its Timestamp.
 	getQuote       func(vendorIndex int, elapsed time.Duration) stream.Quote
 	stateDirectory string
+	// peggedPairs may keep the constant prices of newStreamQuote for over 10 minutes.
+	peggedPairs []string
 }
 
 func startGapTest(t *testing.T, getQuote func(vendorIndex int, elapsed time.Duration) stream.Quote) *gapTest {
-	g := &gapTest{t: t, getQuote: getQuote, stateDirectory: t.TempDir()}
+	g := &gapTest{t: t, getQuote: getQuote, stateDirectory: t.TempDir(), peggedPairs: []string{"X-USD", "BUSY-USD"}}
 	g.startFeed()
 	return g
 }
 
 func (g *gapTest) startFeed() {
-	var config Config
+	config := Config{Rules: Rules{PeggedPairs: g.peggedPairs}}
 	for _, name := range []string{"a", "b", "c"} {
 		config.Sources = append(config.Sources, SourceConfig{Name: name, Vendor: name, Stream: "okx", URL: "ws://127.0.0.1/" + name})
 	}
@@ -73,10 +75,8 @@ func (g *gapTest) sampleAt(elapsed time.Duration) chain.Price {
 }
 
 // newStreamQuote returns a narrow book whose last new order was at orderedAt.
-// Every 5 minutes an order also narrows it slightly, because constant prices expire.
 func newStreamQuote(price float64, orderedAt time.Duration) stream.Quote {
-	narrowing := 1e-6 * float64(orderedAt/(5*time.Minute))
-	return stream.Quote{Bid: price * (0.9999 + narrowing), Ask: price * (1.0001 - narrowing), BidSize: 1 + orderedAt.Seconds(), AskSize: 1}
+	return stream.Quote{Bid: price * 0.9999, Ask: price * 1.0001, BidSize: 1 + orderedAt.Seconds(), AskSize: 1}
 }
 
 // During a downtime, two quiet books follow a fall to 90 and freeze. The busy third then falls further, or recovers.

@@ -134,7 +134,9 @@ func TestOnlyACrashMakesQuietBooksAwaitAnOrder(t *testing.T) {
 				quiet := serveUntilLastOrder(stopAt-gapPeriod, 100*time.Second)
 				vendors := MockVendors{"a": quiet, "b": quiet, "c": switchAfter(stopAt, serveBitcoin(100), serveOutage)}
 				options := Options{Period: gapPeriod, Transport: HandlerTransport{vendors}, StateDirectory: t.TempDir()}
-				start := func() (*Feed, func()) { return StartStoppableFeed(t, ParseConfig(t, FormatSources("a", "b", "c")), options) }
+				start := func() (*Feed, func()) {
+					return StartStoppableFeed(t, ParseConfig(t, FormatSources("a", "b", "c")), options)
+				}
 
 				f, stop := start()
 				requirePricedAt(t, f, stopAt)

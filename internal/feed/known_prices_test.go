@@ -46,6 +46,8 @@ func TestConstantPriceWithGrowingSizesExpires(t *testing.T) {
 			quote.BidSize += elapsed.Seconds()
 			return quote
 		})
+		g.peggedPairs = nil
+		g.startFeed()
 		requirePrice(t, 100, g.sampleAt(frozenAt+5*time.Minute))
 		g.restartAt(frozenAt + 6*time.Minute)
 		requirePrice(t, 0, g.sampleAt(frozenAt+10*time.Minute+time.Second))

@@ -19,10 +19,9 @@ var allVendors = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
 
 // marketTest connects one validator's feed to the simulator, on synctest's clock.
 type marketTest struct {
-	market             *market.Market
-	feed               *feed.Feed
-	pairs              []string
-	allowsUnpricedPegs bool
+	market *market.Market
+	feed   *feed.Feed
+	pairs  []string
 }
 
 func startMarketTest(t *testing.T, period time.Duration, validatorIndex int, faults ...market.Fault) *marketTest {
@@ -32,7 +31,7 @@ func startMarketTest(t *testing.T, period time.Duration, validatorIndex int, fau
 	require.NoError(t, err)
 	options := feed.Options{Period: period, Transport: feed.HandlerTransport{Handler: simulator.NewHandler()}}
 	return &marketTest{
-		simulator, feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", validatorIndex), options), market.Pairs(config.Pairs), false,
+		simulator, feed.StartFeed(t, config.FeedConfig("http://127.0.0.1", validatorIndex), options), market.Pairs(config.Pairs),
 	}
 }
 
@@ -42,9 +41,6 @@ func (m *marketTest) requireRound(t *testing.T, abstainedIndexes ...int) {
 	t.Helper()
 	prices := feed.SampleNextRound(m.feed, m.pairs...)
 	for index, truth := range m.market.TruePrices(time.Now()) {
-		if m.allowsUnpricedPegs && m.market.IsPegged(index) && prices[index] == chain.NoPrice {
-			continue
-		}
 		if slices.Contains(abstainedIndexes, index) {
 			require.Equal(t, chain.NoPrice, prices[index], m.pairs[index])
 		} else if !(math.Abs(prices[index].Float64()/truth.Float64()-1) < 20e-4) {
@@ -87,6 +83,22 @@ func TestCrashAndDepegAreReportedInTheNextRound(t *testing.T) {
 	}
 }
 
+// listPairsWithoutFinalOrders returns the pegged pairs in which a right vendor has no new order between the last two polls of the next
+// round. If the earlier of these polls is the first to show a bias, such a book cannot be told from one that froze before a depeg.
+func (m *marketTest) listPairsWithoutFinalOrders(wrongVendor int) (indexes []int) {
+	finalPollAt := time.Now().Add(30*time.Second - 200*time.Millisecond)
+	for _, vendor := range m.market.ValidatorVendors(0) {
+		earlierQuotes := m.market.NewView(vendor, 0).ComputeQuotes(finalPollAt.Add(-time.Second))
+		for index, quote := range m.market.NewView(vendor, 0).ComputeQuotes(finalPollAt) {
+			hasNewOrder := quote.BidSize > earlierQuotes[index].BidSize || quote.AskSize > earlierQuotes[index].AskSize
+			if vendor != wrongVendor && m.market.IsPegged(index) && !hasNewOrder {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	return indexes
+}
+
 func TestOneFaultyVendorDoesNotMoveTheReport(t *testing.T) {
 	for _, fault := range []market.Fault{
 		{Kind: market.KindVendorOutage, Mode: market.ModeError},
@@ -101,9 +113,13 @@ func TestOneFaultyVendorDoesNotMoveTheReport(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				fault.Vendors, fault.Start = []int{vendor}, time.Now().Add(40*time.Second)
 				test := startMarketTest(t, 30*time.Second, 0, fault)
-				for round := range 10 {
-					// Until its next new order, a book cannot be told from one that froze before the bias. Only pegged ones lack that.
-					test.allowsUnpricedPegs = fault.Kind == market.KindVendorBias && round == 1
+				test.requireRound(t)
+				if fault.Kind == market.KindVendorBias {
+					test.requireRound(t, test.listPairsWithoutFinalOrders(vendor)...)
+				} else {
+					test.requireRound(t)
+				}
+				for range 8 {
 					test.requireRound(t)
 				}
 				require.NotZero(t, test.market.FaultStatuses()[0].ResponseCount)

@@ -52,20 +52,22 @@ func TestCachedAggregatorIsPricedWithinItsAge(t *testing.T) {
 	}
 }
 
+// The second poll sees the only trade. Without it, the quote may have frozen before the start.
 func TestMaxAgeBoundsTheTimestampOfAQuietQuote(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		config := ParseConfig(t, FormatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'", "b"))
-		quiet := serveQuotes(func() map[string]any {
-			// The only trade is seen by the second poll.
-			price := 1 + min(time.Since(virtualStart), time.Millisecond).Seconds()/100
-			return map[string]any{
-				"X-USD": map[string]any{"p": price, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()},
-			}
+	for tradeAt, expected := range map[time.Duration]float64{time.Millisecond: 1, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			config := ParseConfig(t, FormatSources("a\nprice_path = 'p'\ntimestamp_path = 't'\nmax_age = '100s'", "b"))
+			quiet := serveQuotes(func() map[string]any {
+				price := 1 + min(time.Since(virtualStart), tradeAt).Seconds()/100
+				return map[string]any{
+					"X-USD": map[string]any{"p": price, "t": virtualStart}, "OTHER-USD": map[string]any{"p": addJitter(5), "t": time.Now()},
+				}
+			})
+			f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": quiet, "b": serveMoving(map[string]float64{"X-USD": 1})})
+			requireRounds(t, f, "X-USD", expected, expected, expected, 0)
+			require.Equal(t, []State{StateStaleTimestamp, StateLive}, listStates(f))
 		})
-		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": quiet, "b": serveMoving(map[string]float64{"X-USD": 1})})
-		requireRounds(t, f, "X-USD", 1, 1, 1, 0)
-		require.Equal(t, []State{StateStaleTimestamp, StateLive}, listStates(f))
-	})
+	}
 }
 
 func TestBackupPollReplacesAFailedFinalPoll(t *testing.T) {
@@ -137,6 +139,17 @@ func TestSymbolFormatMayOmitACurrency(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The quote of b may have frozen before the start.
+func TestQuietQuoteWithoutATradeIsNoSecondVendor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := ParseConfig(t, "[feed]\nmax_unchanged = '100s'\n"+FormatSources("a", "b"))
+		f := StartMockFeed(t, 30*time.Second, config, MockVendors{"a": serveBitcoin(100), "b": serveConstant("BTC-USD", 100.2)})
+		requireRounds(t, f, "BTC-USD", 0, 0, 0)
+		require.Equal(t, []State{StateLive, liveness.StateQuiet}, listStates(f))
+		requireRounds(t, f, "BTC-USD", 0)
+	})
 }
 
 func TestQuietQuoteVotesUntilMaxUnchanged(t *testing.T) {

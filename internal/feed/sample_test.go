@@ -63,6 +63,19 @@ func TestSupersededQuoteConfirmsOnlyASmallMove(t *testing.T) {
 	}
 }
 
+// The quote of b may have frozen before the start.
+func TestSupersededQuoteWithoutATradeConfirmsNoMove(t *testing.T) {
+	for _, laterPrice := range []float64{99.5, 99.4} {
+		synctest.Test(t, func(t *testing.T) {
+			const period = 30 * time.Second
+			f := StartMockFeed(t, period, Config{}, MockVendors{
+				"a": switchAfter(2*period, serveBitcoin(100), serveBitcoin(laterPrice)), "b": serveConstant("BTC-USD", 100),
+			})
+			requireRounds(t, f, "BTC-USD", 0, 0, 0)
+		})
+	}
+}
+
 const conversionConfig = `
 [feed]
 pegged_pairs = ["usdt/usd"]

@@ -278,15 +278,14 @@ func TestStateOfAnotherAccountIsNoEvidence(t *testing.T) {
 }
 
 // Vendor y of the rate fails during the downtime, so only the saved agreement lets x continue it.
-// Without that, the converted quotes and the direct quote of x are one vote.
 func TestOldAgreementContinuesNoRate(t *testing.T) {
 	for downtime, expected := range map[time.Duration]float64{time.Minute: 100, time.Hour: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			const converted, rateOnly = "\nconvert_via = 'USDT-USD'\nexclude_pairs = ['USDT-USD']", "\npairs = ['USDT-USD']"
 			tether := serveMoving(map[string]float64{"BTC-USDT": 100})
-			rate := serveDirect(100, 1)
+			rate := serveMoving(map[string]float64{"USDT-USD": 1})
 			vendors := MockVendors{"a": tether, "b": tether, "x": rate, "y": switchAfter(time.Minute, rate, serveStatus(500))}
-			r := &restartTest{t: t, config: ParseConfig(t, FormatSources("a"+converted, "b"+converted, "x", "y"+rateOnly))}
+			r := &restartTest{t: t, config: ParseConfig(t, FormatSources("a"+converted, "b"+converted, "x"+rateOnly, "y"+rateOnly))}
 			r.options = Options{Period: restartPeriod, Transport: HandlerTransport{vendors}, StateDirectory: t.TempDir()}
 			r.startFeed()
 			r.sampleUntil(30 * time.Second)

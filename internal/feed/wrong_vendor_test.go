@@ -70,7 +70,7 @@ func sampleQuietPairAfterEvent(t *testing.T, vendors ...vendorMove) chain.Price 
 		handlers[fmt.Sprint("v", index)] = vendor.serveBooks(pairs)
 	}
 
-	f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, sources), handlers)
+	f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, formatPeggedPairs(pairs...)+sources), handlers)
 	for range historyRoundCount {
 		feed.SampleNextRound(f, pairs...)
 	}
@@ -131,7 +131,7 @@ func TestBookWithoutANewOrderConfirmsNothingWhenItIsOverdue(t *testing.T) {
 					getSize(elapsed), 1+elapsed.Seconds())
 			}
 		}
-		f := feed.StartMockFeed(t, mockPeriod, feed.ParseConfig(t, feed.FormatSources("a"+polledBookKeys, "b"+polledBookKeys)),
+		f := feed.StartMockFeed(t, mockPeriod, parsePeggedConfig(t, feed.FormatSources("a"+polledBookKeys, "b"+polledBookKeys)),
 			feed.MockVendors{
 				"a": serveSize(func(elapsed time.Duration) float64 { return 1 + elapsed.Seconds() }),
 				"b": serveSize(func(elapsed time.Duration) float64 { return 1000 - min(elapsed, 5*time.Minute).Seconds() }),
