@@ -196,6 +196,21 @@ func (c *randomCase) addStoppedVendors() {
 	}
 }
 
+// addStoppedVendorsWithOwnRates is addStoppedVendors, but a vendor whose rate is frozen derives its active USDT books from that rate.
+func (c *randomCase) addStoppedVendorsWithOwnRates() {
+	c.addStoppedVendors()
+	for index := range c.vendors {
+		c.vendors[index].partialFreezeIndex = 0
+	}
+}
+
+// addFaultsAndRestart lets the moves and the faults begin before, during or after the downtime.
+func (c *randomCase) addFaultsAndRestart() {
+	[]func(){c.addWrongVendor, c.addStoppedVendors}[c.random.IntN(2)]()
+	c.restartRound = 1 + c.random.IntN(propertyRoundCount/2)
+	c.downtime = 1 + time.Duration(c.random.Int64N(int64(propertyRoundCount/2*c.period)))
+}
+
 // addChangeOfUnit divides some prices of all vendors but one by 100. A restart would lose the only evidence of that.
 func (c *randomCase) addChangeOfUnit() {
 	start := time.Now().Add(4*c.period + time.Duration(c.random.Int64N(12*int64(c.period))))
