@@ -34,13 +34,17 @@ type member struct {
 	// isSubscribed is false until the member has received its snapshots.
 	isSubscribed   bool
 	stateDirectory string
-	startedAt      time.Time
+	// recoveredAt is the start after a power loss, or zero.
+	recoveredAt time.Time
 }
 
-// awaitsOrders reports whether a vendor without snapshots may have shown a move before the member's start, and the orders since then
-// do not bound the price.
+// awaitsOrders reports whether a vendor without snapshots may have shown a move between the member's last save and its power loss,
+// and the orders since then do not bound the price.
 func (m *member) awaitsOrders(books bookSet) bool {
-	subscribedAt := m.startedAt.Add(committeeStep)
+	if m.recoveredAt.IsZero() {
+		return false
+	}
+	subscribedAt := m.recoveredAt.Add(committeeStep)
 	for index := range books {
 		if _, protocol, _ := feed.GetStream(m.feed, index); protocol == "binance" && books[index].orderedAt.Before(subscribedAt) {
 			return !books.boundsPrice(books.findMedian(), maxErrorBps-safetyMarginBps, subscribedAt)
@@ -66,7 +70,7 @@ func (c *committeeTest) startMember(t *testing.T, validatorIndex int, stateDirec
 	started, err := feed.New(c.market.FeedConfig("http://127.0.0.1", validatorIndex), options)
 	require.NoError(t, err)
 	started.SetPairs(c.market.Pairs())
-	return &member{feed: started, stateDirectory: stateDirectory, vendors: c.market.ValidatorVendors(validatorIndex), startedAt: time.Now()}
+	return &member{feed: started, stateDirectory: stateDirectory, vendors: c.market.ValidatorVendors(validatorIndex)}
 }
 
 func (c *committeeTest) runUntil(end time.Time) {
@@ -149,30 +153,40 @@ func startCommitteeTest(t *testing.T) *committeeTest {
 	return c
 }
 
-// The last save precedes the restart by a whole save interval and 12 s of downtime.
-func TestQuietPairsStayPricedAcrossAPowerLoss(t *testing.T) {
+// requirePricesAcrossARestart restarts every member 27 s after a save, which isFinal after a clean stop.
+func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := startCommitteeTest(t)
 		c.countAbstentions(t, 5)
 		require.Greater(t, c.unpricedCount, 200, "abstentions in the first five rounds without history")
 		c.countAbstentions(t, 15)
+		c.unpricedCount = 0
 		abstentionCount := c.countAbstentions(t, 60)
-		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4", abstentionCount)
+		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
 		require.Less(t, abstentionCount, 96)
 
 		for _, saved := range c.members {
-			feed.SaveState(saved.feed)
+			feed.SaveState(saved.feed, isFinal)
 		}
 		c.runUntil(time.Now().Add(27 * time.Second))
 		for index, stopped := range c.members {
 			c.members[index] = c.startMember(t, index, stopped.stateDirectory)
+			if !isFinal {
+				c.members[index].recoveredAt = time.Now()
+			}
 		}
+		c.unpricedCount = 0
 		abstentionCount = c.countAbstentions(t, 5)
-		t.Logf("%d of 8,000 reports were abstentions in the first five rounds after the restart", abstentionCount)
+		t.Logf("%d of 8,000 reports were abstentions after the restart, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
 		require.Less(t, abstentionCount, 40)
 	})
 }
+
+// The last save precedes the restart by a whole save interval and 12 s of downtime.
+func TestQuietPairsStayPricedAcrossAPowerLoss(t *testing.T) { requirePricesAcrossARestart(t, false) }
+
+func TestQuietPairsStayPricedAcrossACleanRestart(t *testing.T) { requirePricesAcrossARestart(t, true) }
 
 // Every stream freezes every pair shortly before a sample, and still answers pings.
 func TestStreamsThatFreezeShortlyBeforeASamplePriceNothing(t *testing.T) {
