@@ -68,3 +68,39 @@ func TestPolledVendorWithVaryingErrorsUnpricesNoBusyPair(t *testing.T) {
 		})
 	}
 }
+
+func TestWideBookThatFailsAfterAGapRestoresNoFrozenBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fallsAt = 5*time.Minute + 10*time.Second
+		g := startGapTest(t, func(_ int, elapsed time.Duration) stream.Quote {
+			return newStreamQuote(100, elapsed.Truncate(time.Minute))
+		})
+		requirePrice(t, 100, g.sampleAt(fallsAt))
+		g.sendThirdVendor(80, 80.01)
+		g.sendThirdVendor(80, 101)
+		g.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonDisconnected)
+		g.sendThirdVendor(80, 101)
+		g.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonInvalidQuote)
+		requirePrice(t, 0, g.sampleAt(fallsAt))
+	})
+}
+
+// All vendors follow six swings of 1%. Two then freeze 1 s before the sample, and the third falls to 80.
+func TestSwingsOfTheWholeMarketMakeNoVendorErratic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frozenAt = 5 * time.Minute
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex == 2 && elapsed > frozenAt {
+				return newStreamQuote(80, elapsed)
+			}
+			elapsed = min(elapsed, frozenAt)
+			price := 100 + elapsed.Minutes()/1000
+			if elapsed > 2*time.Minute && elapsed < 4*time.Minute && elapsed/(20*time.Second)%2 == 0 {
+				price += elapsed.Minutes()/100 - 1
+			}
+			return newStreamQuote(price, elapsed)
+		})
+		requirePrice(t, 100, g.sampleAt(frozenAt))
+		requirePrice(t, 0, g.sampleAt(frozenAt+time.Second))
+	})
+}

@@ -193,8 +193,11 @@ func (c *Codec) CodeQuote(q *Quote) {
 		c.codeInstants(&departed.at)
 	})
 
-	c.codeInstants(&q.moves.movedAt, &q.moves.crashedAt, &q.moves.crashOrigin.at)
-	c.codeFloats(&q.moves.crashOrigin.midpoint, &q.moves.crashOrigin.halfSpread)
+	c.codeInstants(&q.moves.movedAt, &q.moves.crashedAt, &q.moves.crashOrigin.at, &q.moves.gapEnd)
+	c.codeFloats(&q.moves.crashOrigin.midpoint, &q.moves.crashOrigin.halfSpread, &q.moves.lastStep)
+	for index := range q.moves.reversals {
+		c.codeInstants(&q.moves.reversals[index])
+	}
 	codeSlice(c, &q.moves.jumps, 0, maxJumpCount, func(current *jump) {
 		c.codeInstants(&current.at)
 		c.codeFloats(&current.logRatio)

@@ -36,11 +36,11 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 	switch {
 	case other.Reading.State != StateLive && max(other.updatedAt, lastMovedAt) < d.orderedAt:
 		return false
-	case !d.isOwnValueConfirmed():
+	case !d.isOwnValueConfirmed(isCurrent):
 		return true
 	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
 		return false
-	case isCurrent && (other.isOutlierFrom(v) || other.isErratic(d.orderedAt) || d.isLasting(tolerance)):
+	case isCurrent && (other.isOutlierFrom(v) || d.isErratic() || d.isLasting(tolerance)):
 		return false
 	}
 	return !d.wasRefuted(isCurrent)
@@ -49,21 +49,14 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 // minErraticReversalCount exceeds the reversals of a crash with its rebound.
 const minErraticReversalCount = 3
 
-// isErratic reports whether the midpoint has often reversed a move of over departureRatio shortly before now. Such a vendor always has
-// a move that the others have yet to refute.
-func (v *Vote) isErratic(now Instant) bool {
+// isErratic reports whether other has often reversed a move between the last move and the last new order of own. Such a vendor
+// always has a move that own has yet to refute.
+func (d *divergence) isErratic() bool {
 	var reversalCount int
-	var lastStep float64
-	for index, current := range v.moves.moves[1:] {
-		previous := v.moves.moves[index]
-		if now.Sub(current.at) >= defaultMaxLiveSilence || isWithin(current.midpoint, previous.midpoint, departureRatio) {
-			continue
-		}
-		step := current.midpoint - previous.midpoint
-		if step*lastStep < 0 {
+	for _, reversedAt := range d.other.moves.reversals {
+		if reversedAt > max(d.own.moves.movedAt, d.orderedAt.Add(-defaultMaxLiveSilence), 0) && reversedAt <= d.orderedAt {
 			reversalCount++
 		}
-		lastStep = step
 	}
 	return reversalCount >= minErraticReversalCount
 }
@@ -91,10 +84,11 @@ func (d *divergence) isLasting(tolerance float64) bool {
 	})
 }
 
-// isOwnValueConfirmed is false if the last new order of own was a jump itself, such as the end of an outlier.
-func (d *divergence) isOwnValueConfirmed() bool {
+// isOwnValueConfirmed is false if the last new order of own was a large step itself, such as the end of an outlier.
+// If own isCurrent, that may be a step of a crash.
+func (d *divergence) isOwnValueConfirmed(isCurrent bool) bool {
 	value, isKnown := d.own.findValue(d.orderedAt)
-	return isKnown && isWithin(value, d.own.Value, jumpRatio)
+	return isKnown && (isWithin(value, d.own.Value, crashRatio) || isCurrent && isWithin(value, d.own.Value, jumpRatio))
 }
 
 // wasRefuted reports whether other has recently shown a move that own did not follow, although it had a later new order. Otherwise
@@ -128,15 +122,15 @@ func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
 	if other.isNarrow(tolerance) || other.moves == v.moves {
 		return false
 	}
-	hasEvictedMoves := len(other.moves.moves) == maxMoveCount
-	if _, isKnown := other.findValue(v.validAt); !isKnown && (hasEvictedMoves || other.Reading.State == StateWideSpread) {
+	hasEvictedMoves := len(other.moves.moves) == maxMoveCount && other.moves.moves[0].at > v.validAt
+	if _, isKnown := other.findValue(v.validAt); hasEvictedMoves || !isKnown && other.Reading.State == StateWideSpread {
 		return !v.isCurrent
 	}
 	return slices.ContainsFunc(other.moves.moves, func(earlier move) bool {
 		if earlier.at <= v.validAt || other.halfSpread < minWideningRatio*earlier.halfSpread {
 			return false
 		}
-		value, isKnown := other.findValue(earlier.at)
+		value, isKnown := other.findObservedValue(earlier.at)
 		return isKnown && math.Abs(value/v.Value-1) > v.halfSpread+max(earlier.halfSpread, tolerance-earlier.halfSpread)
 	})
 }

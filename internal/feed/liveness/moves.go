@@ -14,6 +14,9 @@ const (
 	maxPollSkew = 250 * time.Millisecond
 	// maxMoveCount bounds a moveHistory.
 	maxMoveCount = 16
+	// A moveHistory has the reversals of at least maxReversalCount times minReversalInterval, however fast its vendor flaps.
+	maxReversalCount    = 8
+	minReversalInterval = 500 * time.Millisecond
 	// A vendor is in a crash for crashDuration after its midpoint has moved by crashRatio within that time, in either direction.
 	crashRatio    = 1.02
 	crashDuration = 10 * time.Minute
@@ -28,8 +31,10 @@ func newMove(at Instant, book *Book) move { return move{at, book.getMidpoint(), 
 
 // moveHistory is the recent path of a quote's midpoint. It is immutable, so a Reading can share it with its Quote.
 type moveHistory struct {
-	// moves starts with the first observation, or the first after a gap, until that is evicted.
+	// moves starts with the first observation, until that is evicted. It also has the first observation after each gap.
 	moves []move
+	// gapEnd is the end of the last gap, in which the midpoint may have had any value.
+	gapEnd Instant
 	// movedAt estimates the time of the last move after the first observation, or is zero. The times in moves are upper bounds.
 	movedAt Instant
 	// crashedAt dates the last move by crashRatio from crashOrigin, which is at most crashDuration older.
@@ -37,16 +42,29 @@ type moveHistory struct {
 	crashOrigin move
 	// jumps is ordered by time.
 	jumps []jump
+	// reversals are the last times at which a step of over departureRatio was opposite to lastStep, the previous such step.
+	// They are minReversalInterval apart, and the latest is first.
+	reversals [maxReversalCount]Instant
+	lastStep  float64
 }
 
 func newMoveHistory(first move) *moveHistory {
 	return &moveHistory{moves: []move{first}, crashOrigin: first}
 }
 
-// addMove returns a history that shares the array of h.moves, in which it overwrites nothing. previous is the last observation.
-func (h *moveHistory) addMove(added, previous move) *moveHistory {
+// appendMove returns a history that shares the array of h.moves, in which it overwrites nothing.
+func (h *moveHistory) appendMove(added move) *moveHistory {
 	next := *h
 	next.moves = append(next.moves[max(0, len(next.moves)+1-maxMoveCount):], added)
+	return &next
+}
+
+// addMove is appendMove for a new midpoint. previous is the last observation.
+func (h *moveHistory) addMove(added, previous move) *moveHistory {
+	next := h.appendMove(added)
+	if !isWithin(added.midpoint, previous.midpoint, departureRatio) {
+		next.recordStep(added.at, added.midpoint-previous.midpoint)
+	}
 	if added.at.Sub(previous.at) > crashDuration {
 		next.crashOrigin = added
 	} else if added.at.Sub(next.crashOrigin.at) > crashDuration {
@@ -59,14 +77,22 @@ func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	if !isWithin(added.midpoint, previous.midpoint, jumpRatio) {
 		next.jumps = appendJump(next.jumps, jump{added.at, math.Log(added.midpoint / previous.midpoint)})
 	}
-	return &next
+	return next
 }
 
-// resetPath returns a history that starts with first, because the midpoint may have had any value during a gap.
-func (h *moveHistory) resetPath(first move) *moveHistory {
-	next := *h
-	next.moves = []move{first}
-	return &next
+func (h *moveHistory) recordStep(at Instant, step float64) {
+	if step*h.lastStep < 0 && at.Sub(h.reversals[0]) >= minReversalInterval {
+		copy(h.reversals[1:], h.reversals[:])
+		h.reversals[0] = at
+	}
+	h.lastStep = step
+}
+
+// addGap is appendMove for the first observation after a gap.
+func (h *moveHistory) addGap(first move) *moveHistory {
+	next := h.appendMove(first)
+	next.gapEnd = first.at
+	return next
 }
 
 // findMidpoint returns the midpoint of the last move until at. It returns false if the history starts later.

@@ -78,11 +78,19 @@ func (v *Vote) getRank() int {
 	return 0
 }
 
-// findValue returns Value as of at. It returns false if the history of the quote, or of its rate, starts later.
+// findValue returns Value as of at. It returns false if the history of the quote, or of its rate, starts later or has a later gap.
 func (v *Vote) findValue(at Instant) (float64, bool) {
+	if at < v.moves.gapEnd || v.Rate != nil && at < v.Rate.lastMover.moves.gapEnd {
+		return 0, false
+	}
+	return v.findObservedValue(at)
+}
+
+// findObservedValue is findValue without regard to gaps.
+func (v *Vote) findObservedValue(at Instant) (float64, bool) {
 	factor := 1.0
 	if v.Rate != nil {
-		rate, isKnown := v.Rate.lastMover.findValue(at)
+		rate, isKnown := v.Rate.lastMover.findObservedValue(at)
 		if !isKnown {
 			return 0, false
 		}
