@@ -107,8 +107,8 @@ type RoundRow struct {
 
 func newReport(plan *scenario.Plan) *Report {
 	report := &Report{FormatVersion: reportFormatVersion, Violations: []history.Violation{}, Failures: []string{}, Warnings: []string{},
-		SlowestRounds: []RoundBreakdown{},
-		Cases:         map[string]int{}, NotShown: []string{}, CountedWeightByRegion: map[string]float64{},
+		SlowestRounds: []RoundBreakdown{}, Rounds: []RoundRow{},
+		Cases: map[string]int{}, NotShown: []string{}, CountedWeightByRegion: map[string]float64{},
 		PhaseMs: map[string]Distribution{}, FreezeCounts: map[string]int{},
 		RoundTripMs: map[string]float64{}, BehaviorFirings: map[string]uint64{}, Faults: make([]FaultRow, len(plan.Faults))}
 	for _, invariant := range slices.Concat(generalInvariants, faultInvariants) {
