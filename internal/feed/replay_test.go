@@ -322,6 +322,23 @@ func (r depegReplay) convertBook(ratePair string) depegBook {
 	return book
 }
 
+// listConvertedBooks returns each venue's book of a pair of depegPairs. A converted one is as old as the older of its factors.
+func (r depegReplay) listConvertedBooks(pairIndex int) bookSet {
+	books := r.model.listBooks(pairIndex, allVendors[:3])
+	for venue, ratePair := range r.rates {
+		if pairIndex > 0 || ratePair == "" {
+			continue
+		}
+		rate := r.model.listBooks(slices.Index(depegMarkets, ratePair), allVendors[:3])[venue]
+		book := r.model.listBooks(slices.Index(depegMarkets, "BTC-"+strings.TrimSuffix(ratePair, "-USD")), allVendors[:3])[venue]
+		books[venue] = servedBook{
+			Quote:           market.Quote{Bid: book.Bid * rate.Bid, Ask: book.Ask * rate.Ask},
+			possibleOrderAt: slices.MinFunc([]time.Time{book.possibleOrderAt, rate.possibleOrderAt}, time.Time.Compare),
+		}
+	}
+	return books
+}
+
 // depegResult has the accuracy of each of depegPairs, and that of USDC-USD while it is over 50 bps from its peg.
 type depegResult struct {
 	pairs         [3]accuracy
@@ -348,9 +365,7 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 		for index, truth := range truths {
 			result.pairs[index].addResultIfSafe(prices[index], truth.Float64(), truth.Float64(),
 				func() bool { return r.hasSafePrice(index) })
-			if index > 0 {
-				r.model.listBooks(index, allVendors[:3]).requireSafeOrUnpriced(t, prices[index])
-			}
+			r.listConvertedBooks(index).requireSafeOrUnpriced(t, prices[index])
 			round.Prices = append(round.Prices, prices[index].Value())
 		}
 		if usdc := truths[1].Float64(); usdc < 0.995 {
