@@ -125,7 +125,7 @@ func TestRoundsMeetTheirDeadlinesFromFiveSecondsAfterAnOutage(t *testing.T) {
 
 func requireDeadlinesAfterOutage(t *testing.T, memberCount int, testPeriod time.Duration, outage sim.Fault) {
 	t.Helper()
-	const excusedTime = 5 * time.Second
+	excusedTime := min(5*time.Second, testPeriod)
 	firstRound := uint64((outage.At+outage.Duration+excusedTime)/testPeriod) + 1
 	config := sim.NewConfig(memberCount)
 	config.Period = testPeriod

@@ -8,8 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // Round 1 schedules a change of one weight, so each probe's response also carries a committee document of 66 kB.
@@ -26,21 +28,24 @@ func TestLightMemberThatLacksAPublishedRoundCountsWhileAChangeIsPending(t *testi
 	requireLaggingMemberCounted(t, config, s)
 }
 
-// newLightNewMemberAttack has round 3 hand over to a committee that adds laggingMember and replaces all 116 faulty members.
+// newLightNewMemberAttack has round 3 hand over to a committee that adds laggingMember and replaces all faulty members.
+// The committees have 20 heavy faulty members each, and lightCount and nextLightCount of weight 1.
 // The faulty members of both committees and 255 outsiders send probes to the 3 honest holders of that round.
 // Faulty ticks and the fast clock of node 1 start round 4 at once.
-func newLightNewMemberAttack() (*sim.Config, *script) {
-	const holderCount, lightFaultyCount, heavyFaultyCount, outsiderCount = 3, 96, 20, 255
-	const faultyCount, handoverHeight = lightFaultyCount + heavyFaultyCount, 6
-	const nodeCount = cappedMemberCount + faultyCount
-	holderWeights := slices.Repeat([]uint64{66668}, holderCount)
-	faultyWeights := slices.Concat(slices.Repeat([]uint64{1}, lightFaultyCount), slices.Repeat([]uint64{4994}, heavyFaultyCount))
-	zeroWeights := make([]uint64, faultyCount)
+func newLightNewMemberAttack(lightCount, nextLightCount int) *sim.Config {
+	const holderCount, heavyCount, outsiderCount, handoverHeight = 3, 20, 255, 6
+	listHolderWeights := func(count int) []uint64 { return slices.Repeat([]uint64{uint64(66604 + 2*count/3)}, holderCount) }
+	listFaultyWeights := func(count int) []uint64 {
+		return slices.Concat(slices.Repeat([]uint64{1}, count), slices.Repeat([]uint64{4994}, heavyCount))
+	}
+	faultyWeights, nextFaultyWeights := listFaultyWeights(lightCount), listFaultyWeights(nextLightCount)
+	faultyCount := len(faultyWeights) + len(nextFaultyWeights)
+	nodeCount := 1 + holderCount + faultyCount
 
-	config, s := newAttack(nodeCount, 2*faultyCount)
+	config, s := newAttack(nodeCount, faultyCount)
 	config.Committees = []sim.Committee{
-		{Weights: slices.Concat([]uint64{0}, holderWeights, faultyWeights, zeroWeights), PairCount: 4000},
-		{Weights: slices.Concat([]uint64{12}, holderWeights, zeroWeights, faultyWeights), PairCount: 4000},
+		{Weights: slices.Concat([]uint64{0}, listHolderWeights(lightCount), faultyWeights, make([]uint64, len(nextFaultyWeights)))},
+		{Weights: slices.Concat([]uint64{12}, listHolderWeights(nextLightCount), make([]uint64, len(faultyWeights)), nextFaultyWeights)},
 	}
 	config.Faults = []sim.Fault{{At: time.Second, Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: 1}}}
 	config.EpochRounds = 1
@@ -76,7 +81,7 @@ func newLightNewMemberAttack() (*sim.Config, *script) {
 	s.isDelivered = func(_, to int, message *wire.Message) bool {
 		return message.Height < handoverHeight || to != laggingMember
 	}
-	return config, s
+	return config
 }
 
 func TestLightNewMemberCountsInItsFirstRoundBesideProbes(t *testing.T) {
@@ -91,16 +96,28 @@ func TestLightNewMemberCountsInItsFirstRoundAt8000Pairs(t *testing.T) {
 	requireLightNewMemberCounted(t, 8000)
 }
 
+// The committee grows from 23 to 240 members. Only the handover round has many pairs, which keeps the run short.
+func TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	config := newLightNewMemberAttack(0, 216)
+	config.Rounds = 4
+	config.Committees[0].PairCount, config.Committees[1].PairCount = chain.MaxPairs, 2
+	knownbug.ExpectFailure(t, "KP5", checkLightNewMemberCounted(t, config))
+}
+
 func requireLightNewMemberCounted(t *testing.T, pairCount int) {
-	config, _ := newLightNewMemberAttack()
+	config := newLightNewMemberAttack(96, 96)
 	config.Committees[0].PairCount, config.Committees[1].PairCount = pairCount, pairCount
+	require.NoError(t, checkLightNewMemberCounted(t, config))
+}
+
+func checkLightNewMemberCounted(t *testing.T, config *sim.Config) error {
 	result := runAttack(t, config)
 	handover := result.FindRound(3)
-	first := result.FindRound(4)
-	require.NotNil(t, first)
-	t.Logf("laggingMember stores the handover after %v", handover.StoredAt[laggingMember]-handover.StoredAt[1])
-
 	require.True(t, handover.Round.Header.IsHandover())
-	member := result.Committees[1].FindMember(sim.NewMemberKey(laggingMember))
-	require.True(t, first.Round.Header.Counted.Has(member), "round 4 does not count laggingMember")
+	t.Logf("laggingMember stores the handover after %v", handover.StoredAt[laggingMember]-handover.StoredAt[1])
+	violation := checkNodeCounted(t, result.FindRound(4), result.Committees[1], laggingMember)
+	require.Less(t, result.FindRound(4).StoredAt[1], config.GetSampleTime(5), "the wait for laggingMember exceeds the deadline")
+	return violation
 }

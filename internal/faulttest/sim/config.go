@@ -23,7 +23,7 @@ type Config struct {
 	// Rounds is the least number of periods to run. The run continues until Liveness is decided.
 	Rounds   uint64
 	Liveness Liveness
-	// TimelyDelay is the largest one-way delay at which every healthy member's report must count. It defaults to 35 ms.
+	// TimelyDelay is the largest one-way delay at which every healthy member's report must count. It defaults to 165 ms.
 	TimelyDelay time.Duration
 
 	// GetDelay returns the one-way delay between two nodes. Jitter is the largest random addition.

@@ -26,7 +26,6 @@ func newLaggingMemberAttack(faultyCount int) (*sim.Config, *script) {
 	const fastNode, fastClockLead = 1, 11400 * time.Millisecond
 	config, s := networkSize{cappedMemberCount, 4000, faultyCount}.newAttack()
 	config.Rounds = 3
-	config.TimelyDelay = laggingDelay + 5*time.Millisecond
 	config.MaxClockOffset = clockLag
 	config.ClockOffsets = slices.Repeat([]time.Duration{-clockLag}, cappedMemberCount)
 	config.ClockOffsets[fastNode] = fastClockLead

@@ -98,7 +98,7 @@ func (a revealAttack) announceFalseSets(s *script) {
 }
 
 func (a revealAttack) repeatRequests(s *script, stateRequestCount int) {
-	if s.Result().FindRound(2) != nil {
+	if published := s.Result().FindRound(2); published != nil && len(published.StoredAt) == len(s.listHonestNodes()) {
 		return
 	}
 	requests := slices.Concat(newEntryRequests(splitHeight, sim.ListNodes(0, a.size.memberCount)),

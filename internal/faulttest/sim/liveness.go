@@ -13,8 +13,8 @@ const (
 	deadlineRoundCount = 3
 	// maxAwaitedRounds is how far wrong clocks beyond the budget may have taken the chain ahead, for a run to await it.
 	maxAwaitedRounds = 100
-	// defaultTimelyDelay is a third of the replica's shortest grace interval.
-	defaultTimelyDelay = 35 * time.Millisecond
+	// defaultTimelyDelay is half the longest round trip of the budget.
+	defaultTimelyDelay = 165 * time.Millisecond
 	// OrdinaryBandwidthMbit is the lowest cap at which every healthy member's report must count.
 	OrdinaryBandwidthMbit = 100
 	// Faulty members may leave maxCrowdedOutCount of any crowdedOutWindow rounds without a price, by excluding a slow honest member.
@@ -203,12 +203,12 @@ func (s *simulation) areLinksTimely(nodes []*node) bool {
 	for _, from := range nodes {
 		for _, to := range nodes {
 			if s.getDelay(from, to)+s.config.Jitter+s.config.Costs.Sync > cmp.Or(s.config.TimelyDelay, defaultTimelyDelay) ||
-				from.bandwidth.mbit != 0 && from.bandwidth.mbit < OrdinaryBandwidthMbit {
+				from.links[to.index].isIntercepted || from.bandwidth.mbit != 0 && from.bandwidth.mbit < OrdinaryBandwidthMbit {
 				return false
 			}
 		}
 	}
-	return s.config.Intercept == nil && s.config.LossProbability == 0
+	return s.config.LossProbability == 0
 }
 
 // checkPricesArePresent requires a price for each pair that a quorum among nodes could have priced.

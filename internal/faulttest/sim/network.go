@@ -38,6 +38,8 @@ type link struct {
 	// reader and isClosing concern the direction towards this end.
 	reader    reader
 	isClosing bool
+	// isIntercepted means that Config.Intercept has delayed or dropped a packet in this direction.
+	isIntercepted bool
 }
 
 func (s *simulation) getDelay(from, to *node) time.Duration {
@@ -195,6 +197,9 @@ func (s *simulation) sendPacket(from, to *node, packet Packet, byteCount int) {
 
 	if s.config.Intercept != nil {
 		delay := s.config.Intercept(packet)
+		if delay != 0 {
+			end.isIntercepted = true
+		}
 		if delay == Drop {
 			return
 		}

@@ -17,7 +17,7 @@ func TestMemberThatFetchesTheParentCountsInABackToBackRound(t *testing.T) {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprintf("delay %v seed %d", delay, seed), func(t *testing.T) {
 				config, s := newAttack(10, 3)
-				config.Seed, config.Rounds, config.GetDelay, config.TimelyDelay = seed, 12, sim.NewUniformDelay(delay), 165*time.Millisecond
+				config.Seed, config.Rounds, config.GetDelay = seed, 12, sim.NewUniformDelay(delay)
 				config.ForgeRoundTrip, config.MaxClockOffset, config.ClockOffsets = forgeZeroRoundTrip,
 					15*time.Second, make([]time.Duration, 10)
 				for node := range config.ClockOffsets {

@@ -43,7 +43,7 @@ type script struct {
 // newAttack returns a network whose last faultyCount members follow the script.
 func newAttack(memberCount, faultyCount int) (*sim.Config, *script) {
 	config, s := sim.NewConfig(memberCount), &script{faulty: sim.ListNodes(memberCount-faultyCount, memberCount)}
-	config.Byzantine, config.Adversary, config.TimelyDelay = s.faulty, s, 125*time.Millisecond
+	config.Byzantine, config.Adversary = s.faulty, s
 	return &config, s
 }
 

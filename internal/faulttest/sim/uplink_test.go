@@ -76,10 +76,9 @@ func TestEmptyAnnouncementsCannotFailHonestLeaders(t *testing.T) {
 				}
 				return message.Height < attackedHeight
 			}
-			published := runAttack(t, config).FindRound(2)
-			t.Log("view", published.Round.Certificate.View, "age", getPriceAge(published), "counted",
-				published.Round.Header.Counted.Count())
-			require.Less(t, getPriceAge(published), 3*time.Second)
+			result := runAttack(t, config)
+			require.Zero(t, result.Peaks[sim.PeakFailedHonestViews], "failed views with honest leaders")
+			require.Less(t, getPriceAge(result.FindRound(2)), 3*time.Second)
 		})
 	}
 }
