@@ -12,7 +12,8 @@ type sourcePair struct {
 	pair        string
 }
 
-// findAmbiguousInputs returns the inputs whose default symbol also spells another market in use, as ARBUSD does for ARB-USD and AR-BUSD.
+// findAmbiguousInputs returns the inputs whose default symbol also spells another market in use, as ARBUSD does for ARB-USD and AR-BUSD,
+// or that symbols maps to another market.
 func (s *settings) findAmbiguousInputs(pairs []string) (isAmbiguous map[sourcePair]bool, warnings []string) {
 	for _, source := range s.sources {
 		pairs = slices.Concat(pairs, source.mapping.listConversionPairs())
@@ -33,14 +34,29 @@ func (s *settings) findAmbiguousInputs(pairs []string) (isAmbiguous map[sourcePa
 	return isAmbiguous, warnings
 }
 
-// groupMarkets returns the distinct markets of pairs by their default symbols.
+// groupMarkets returns the distinct markets of pairs by their default symbols, and those of m.explicitRoutes by their stated ones.
 func (m *symbolMapping) groupMarkets(pairs []string) map[string][]string {
 	marketsBySymbol := map[string][]string{}
+	addMarket := func(symbol, market string) {
+		if !slices.Contains(marketsBySymbol[symbol], market) {
+			marketsBySymbol[symbol] = append(marketsBySymbol[symbol], market)
+		}
+	}
 	for _, pair := range pairs {
-		found, ok := m.findRoute(pair)
-		if symbol := m.formatSymbol(found.market); ok && !slices.Contains(marketsBySymbol[symbol], found.market) {
-			marketsBySymbol[symbol] = append(marketsBySymbol[symbol], found.market)
+		if found, ok := m.findRoute(pair); ok {
+			addMarket(m.formatSymbol(found.market), found.market)
+		}
+	}
+	for _, explicit := range m.explicitRoutes {
+		if !m.hasLiteralUnit(explicit) {
+			addMarket(explicit.symbol, explicit.market)
 		}
 	}
 	return marketsBySymbol
+}
+
+// hasLiteralUnit reports whether explicit reads a symbol such as 1000SATSUSDT as 1,000 SATS. The pair 1000SATS-USDT agrees with that.
+func (m *symbolMapping) hasLiteralUnit(explicit route) bool {
+	multiplier, err := inferUnitMultiplier(explicit.symbol, explicit.market)
+	return err == nil && multiplier == explicit.unitMultiplier && hasUnitPrefix(explicit.symbol, m.formatSymbol(explicit.market))
 }

@@ -4,15 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/net/publicsuffix"
 
 	"github.com/pico-markets/oracle/internal/support/tomlfile"
 )
@@ -160,31 +155,4 @@ func (c *SourceConfig) compile(previous []SourceConfig) error {
 		}
 	}
 	return nil
-}
-
-// isSameVendor also holds if the vendor of one source spells the domain or host behind the other's default.
-func (c *SourceConfig) isSameVendor(other *SourceConfig) bool {
-	shortenName := func(vendor string) string { return identifyVendor(&url.URL{Host: vendor}) }
-	return c.Vendor == other.Vendor || other.hasDefaultVendor && shortenName(c.Vendor) == other.Vendor ||
-		c.hasDefaultVendor && c.Vendor == shortenName(other.Vendor)
-}
-
-// identifyVendor returns "binance" for api.binance.com and data-api.binance.vision. An IP address or
-// an unqualified host is usually a proxy or a simulator with one path per vendor. The result may then
-// hold a secret part of the path, so it is never displayed.
-func identifyVendor(address *url.URL) string {
-	host := strings.TrimSuffix(strings.ToLower(address.Hostname()), ".")
-	ip := net.ParseIP(host)
-	if domain, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil && ip == nil {
-		label, _, _ := strings.Cut(domain, ".")
-		return label
-	}
-	if ip.IsLoopback() {
-		host = "localhost"
-	}
-	port := address.Port()
-	if port == "80" || port == "443" {
-		port = ""
-	}
-	return net.JoinHostPort(host, port) + path.Clean("/"+address.Path)
 }

@@ -26,8 +26,10 @@ type symbolMapping struct {
 	// At most one of impliedBase and impliedQuote is set, if format omits that currency.
 	impliedBase, impliedQuote string
 	convertVia                string
-	isIncluded, isExcluded    map[string]bool
-	explicitRoutes            map[string]route
+	// isIncluded is nil if every pair is included.
+	isIncluded, isExcluded map[string]bool
+	// explicitRoutes also has the pairs that the source must not price, because they state what a symbol means.
+	explicitRoutes map[string]route
 }
 
 // newSymbolMapping takes a policy whose Symbols has normalized keys.
@@ -37,8 +39,10 @@ func newSymbolMapping(format *ResponseFormat, policy *SourcePolicy) (*symbolMapp
 	if err != nil {
 		return nil, err
 	}
-	if mapping.isIncluded, err = parsePairSet("pairs", policy.Pairs); err != nil {
-		return nil, err
+	if policy.Pairs != nil {
+		if mapping.isIncluded, err = parsePairSet("pairs", policy.Pairs); err != nil {
+			return nil, err
+		}
 	}
 	if mapping.isExcluded, err = parsePairSet("exclude_pairs", policy.ExcludePairs); err != nil {
 		return nil, err
@@ -47,7 +51,8 @@ func newSymbolMapping(format *ResponseFormat, policy *SourcePolicy) (*symbolMapp
 		return nil, err
 	}
 	for _, pair := range slices.Sorted(maps.Keys(policy.Symbols)) {
-		if err := mapping.addRoute(pair, policy.Symbols[pair]); err != nil {
+		// A shared entry need not fit a source that does not price its pair.
+		if err := mapping.addRoute(pair, policy.Symbols[pair]); err != nil && mapping.allowsPair(pair) {
 			return nil, fmt.Errorf("symbols.%q: %w", pair, err)
 		}
 	}
@@ -77,9 +82,6 @@ func (m *symbolMapping) setImpliedCurrency(currency string) error {
 
 // addRoute accepts a mapping only if its currencies multiply out to those of the pair.
 func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
-	if m.isExcluded[pair] {
-		return fmt.Errorf("%s is also in exclude_pairs", pair)
-	}
 	if !(config.UnitMultiplier >= 0) || math.IsInf(config.UnitMultiplier, 0) {
 		return fmt.Errorf("unit_multiplier is %v, expected a positive number", config.UnitMultiplier)
 	}
@@ -126,13 +128,22 @@ func (m *symbolMapping) addRoute(pair string, config SymbolConfig) error {
 	return nil
 }
 
+func (m *symbolMapping) allowsPair(pair string) bool {
+	return !m.isExcluded[pair] && (m.isIncluded == nil || m.isIncluded[pair])
+}
+
+// listMappedPairs returns the allowed pairs of explicitRoutes, sorted.
+func (m *symbolMapping) listMappedPairs() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.explicitRoutes)), func(pair string) bool { return !m.allowsPair(pair) })
+}
+
 // findRoute returns false if the source must not or cannot price pair.
 func (m *symbolMapping) findRoute(pair string) (route, bool) {
+	if !m.allowsPair(pair) {
+		return route{}, false
+	}
 	if explicit, ok := m.explicitRoutes[pair]; ok {
 		return explicit, true
-	}
-	if m.isExcluded[pair] || len(m.isIncluded) > 0 && !m.isIncluded[pair] {
-		return route{}, false
 	}
 	found := route{unitMultiplier: 1}
 	market := pair
@@ -151,8 +162,8 @@ func (m *symbolMapping) findRoute(pair string) (route, bool) {
 
 func (m *symbolMapping) listConversionPairs() []string {
 	pairs := []string{m.convertVia}
-	for _, explicit := range m.explicitRoutes {
-		pairs = append(pairs, explicit.convertVia)
+	for _, pair := range m.listMappedPairs() {
+		pairs = append(pairs, m.explicitRoutes[pair].convertVia)
 	}
 	slices.Sort(pairs)
 	return slices.DeleteFunc(slices.Compact(pairs), func(pair string) bool { return pair == "" })

@@ -12,8 +12,11 @@ const unitPrefix = `(100+|1M)`
 
 var (
 	unitPrefixPattern = regexp.MustCompile(`^` + unitPrefix + `$`)
-	// ambiguousUnitPattern applies to a symbol whose currencies are replaced by NUL. It matches SHIB1000USDT, 1000XBT, 10JPY and kPEPE.
-	ambiguousUnitPattern = regexp.MustCompile(`(^|\D)(100+|1[KM])(\D|$)|(^|[^A-Z0-9])(10|K)\x00`)
+	// ambiguousUnitPattern applies to a symbol whose currencies are replaced by NUL. Its alternatives match SHIB1000USDT and 1000XBT;
+	// 10KSHIB and SHIB1B; and 10JPY, 500SHIB, 1e6SHIB, kPEPE and MPEPE.
+	ambiguousUnitPattern = regexp.MustCompile(`(^|\D)(100+|1[KM])(\D|$)` +
+		`|(^|[^A-Z0-9])10*[KMB](\D|$)` +
+		`|(^|[^A-Z0-9])([2-9]|\d\d+|1E\d+|\d+B|\d*(K|MM?|BN|KILO|MEGA|MILLION))\x00`)
 )
 
 // hasUnitPrefix reports whether symbol is plainSymbol after a number of units.

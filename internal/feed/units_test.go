@@ -21,6 +21,10 @@ func TestUnitPrefixAppliesToTheCurrencyThatFollowsIt(t *testing.T) {
 		"symbols.USDT-SATS = {symbol = '1000SATSUSDT', market = 'SATS-USDT', invert = true}":       1000,
 		"symbols.ETH-USD = {symbol = '1027', market = 'ETH-USD'}":                                  1,
 		"symbols.XAU-USD = {symbol = 'gold', market = 'XAU-USD'}":                                  1,
+		"symbols.BTC-USD = {symbol = 'tBTCUSD', market = 'BTC-USD'}":                               1,
+		"symbols.BTC-USDT = {symbol = 'B-BTC_USDT', market = 'BTC-USDT'}":                          1,
+		"symbols.EUR-USD = {symbol = 'EURUSDm', market = 'EUR-USD'}":                               1,
+		"symbols.MKR-USD = {symbol = '0xe6a1bc', market = 'MKR-USD'}":                              1,
 		"symbol_format = '{QUOTE}-{BASE}'\nsymbols.BTC-KRW = {symbol = '1000KRW-BTC'}":             0.001,
 
 		joined + "symbols.BABYDOGE-USDT = {symbol = '1MBABYDOGEUSDT'}": 1e6,
@@ -42,7 +46,10 @@ func TestUnitPrefixAppliesToTheCurrencyThatFollowsIt(t *testing.T) {
 }
 
 func TestSymbolWithAnAmbiguousUnitIsRefused(t *testing.T) {
-	for _, symbol := range []string{"SHIB1000USDT", "1000SHB-USDT", "kSHIB", "SPOT_kSHIB_USDT", "10SHIB-USDT", "1KSHIBUSDT"} {
+	for _, symbol := range []string{
+		"SHIB1000USDT", "1000SHB-USDT", "kSHIB", "SPOT_kSHIB_USDT", "10SHIB-USDT", "1KSHIBUSDT",
+		"10KSHIBUSDT", "10MSHIBUSDT", "1BSHIBUSDT", "MSHIBUSDT", "SHIB10K-USDT", "1B_SHIB_USDT", "500SHIBUSDT", "1e6SHIB", "MMSHIB",
+	} {
 		keys := "a\nsymbols.SHIB-USDT = {market = 'SHIB-USDT', symbol = '" + symbol + "'"
 		config := ParseConfig(t, FormatSources(keys+"}"))
 		assert.ErrorContains(t, config.Validate(), "set unit_multiplier", symbol)
