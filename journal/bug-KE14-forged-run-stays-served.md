@@ -1,15 +1,21 @@
 # KE14: a stored run of forged rounds stayed served, and could not be repaired
 
-- **State:** partly fixed. Forged rounds that release 0fe89c5 stored in a repair are served until the scrub reaches them; `oracle restore` scans a validator at once.
+- **State:** partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired.
 - **Found by:** an earlier review (a model)
-- **Test:** `TestStoredRunOfExpiredKeysIsReplaced` (`internal/store`), `TestKnownForgedRunIsServedUntilTheScrubReachesIt` (`internal/store`)
+- **Test:** `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`)
 
-**Cause.** The scrub rejected only the last round of the run, and its replacement did not extend the forged parent.
+**Causes.** The scrub rejected only the last round of the run, and its replacement did not extend the forged parent. The run was served
+after each start until the scrub reached it. If a damaged round followed the run, the scrub saw no contradiction, and no repair fitted.
 
 **Fix.** All rounds up to a contradiction by expired keys count as damaged. After each repair, those that a hash links to the newest round
-again are served again.
+again are served again. A start reads all rounds before it serves any, unless `linked-history` records a clean pass, or no committee has
+retired. Only the repairs of 0fe89c5 could store such rounds, so one pass suffices. A repair that links to its successor, but not to its
+stored parent, now completes and rejects that parent.
 
-The window before the scrub remains. Only a read of every later round proves an old one, so closing it would refuse history after each start
-until up to 10 GB per year had been read. That was not built.
+**What remains.** Before a damaged round, forged and authentic rounds are indistinguishable: the link that would tell is the damaged one.
+Refusing them would turn one bad sector into the loss of all earlier history. Round files that are copied by hand into a directory with
+`linked-history` get only the scrub, unless they extend it backwards or the operator deletes that file.
 
-**Cost.** The history before the contradiction is 503 until it has been fetched again, and for good if no node has it.
+**Cost.** The first start after the upgrade is slower. 50,000 rounds of 120 x 400 took 1.5 s from the page cache and 6 s from the disk, on a
+loaded machine; by extrapolation, that is 30 to 125 s per year. The history before a contradiction is 503 until it has been fetched again,
+and for good if no node has it.

@@ -2,11 +2,11 @@
 
 - **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOpenDuringReadErrorsFailsAndChangesNothing` (`internal/store`)
+- **Test:** `TestStartDuringReadErrorsHidesNoRoundAfterwards` (`internal/store`)
 
 `serving/transient_eio_deletes_marker`: verified reads failed afterwards, as in SE2.
 
 **Cause.** That of SE23: an unreadable store looked empty, and an empty store drops its marker. `StartAt` also deleted the marker after a
 failed write.
 
-**Fix.** Such a start fails and changes nothing, and `StartAt` deletes nothing. The cost is that of SE23.
+**Fix.** Such a start keeps the marker, and `StartAt` deletes nothing.

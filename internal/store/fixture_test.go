@@ -73,6 +73,16 @@ func (f *fixture) reopen() {
 	f.store = store
 }
 
+// openWithoutScrub is reopen without a race against the first pass of the scrub.
+func (f *fixture) openWithoutScrub() {
+	f.t.Helper()
+	require.NoError(f.t, f.store.Close())
+	var err error
+	f.store, err = openFiles(f.directory, f.options)
+	require.NoError(f.t, err)
+	f.store.stopBackground = func() {}
+}
+
 func (f *fixture) buildRound(options chaintest.Options) *chain.Round {
 	round, transcript := f.Extend(options)
 	f.rounds, f.transcripts = append(f.rounds, round), append(f.transcripts, transcript)

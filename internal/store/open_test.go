@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,22 +13,32 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-func TestOpenDuringReadErrorsFailsAndChangesNothing(t *testing.T) {
+func TestStartDuringReadErrorsHidesNoRoundAfterwards(t *testing.T) {
 	t.Parallel()
-	for _, hasCheckpoint := range []bool{false, true} {
-		f := newHandoverFixture(t)
-		if hasCheckpoint {
-			f.restartFromCheckpoint(2)
-		}
-		paths, options := f.findFiles("rounds/*"), f.options
-		require.NoError(t, f.store.Close())
+	// The node stores nothing, starts at a later checkpoint, or fetches its first round again.
+	for name, catchUp := range map[string]func(f *fixture) error{
+		"nothing":    func(*fixture) error { return nil },
+		"checkpoint": func(f *fixture) error { return errors.Join(f.store.StartAt(f.rounds[4]), f.store.Append(f.rounds[5])) },
+		"genesis":    func(f *fixture) error { return f.store.Append(f.rounds[:2]...) },
+	} {
+		for _, hasCheckpoint := range []bool{false, true} {
+			f := newHandoverFixture(t)
+			if hasCheckpoint {
+				f.restartFromCheckpoint(2)
+			}
+			paths, firstHeight := f.findFiles("rounds/*"), f.store.FirstHeight()
+			f.options.readAt = func(*os.File, []byte, int64) (int, error) { return 0, syscall.EIO }
+			f.reopen()
+			require.ErrorIs(t, f.store.CheckDroppedTail(), syscall.EIO)
+			require.Equal(t, paths, f.findFiles("rounds/*"))
+			require.NoError(t, catchUp(f), name)
 
-		options.readAt = func(*os.File, []byte, int64) (int, error) { return 0, syscall.EIO }
-		_, err := Open(f.directory, options)
-		require.ErrorIs(t, err, syscall.EIO)
-		require.Equal(t, paths, f.findFiles("rounds/*"))
-		f.reopen()
-		f.requireAllRounds()
+			f.options.readAt = nil
+			f.reopen()
+			require.LessOrEqual(t, f.store.FirstHeight(), firstHeight, name)
+			f.requireAllRounds()
+			f.requireLastPriced("BTC-USD", 12, 9)
+		}
 	}
 }
 

@@ -84,6 +84,9 @@ func (r *RunRepair) AddRounds(rounds []*chain.Round, committees ...*chain.Commit
 		return false, fmt.Errorf("the replacement does not start at the stored height %d", r.GetNextHeight())
 	}
 	rounds = rounds[:min(uint64(len(rounds)), r.tip.record.index()+1-r.nextIndex)]
+	if r.contradictsParent(rounds) {
+		return r.replaceWithoutParent(rounds, committees)
+	}
 	if err := r.verifyRounds(rounds, committees); err != nil {
 		return false, fmt.Errorf("repair from height %d: %w", r.GetNextHeight(), err)
 	}
@@ -115,6 +118,26 @@ func (r *RunRepair) AddRounds(rounds []*chain.Round, committees ...*chain.Commit
 	}
 	err = r.commitRecords(records)
 	return err == nil, err
+}
+
+// contradictsParent reports whether the unverified rounds link to an intact round, but not to the stored parent of the run.
+func (r *RunRepair) contradictsParent(rounds []*chain.Round) bool {
+	if r.parent == nil || r.staged != nil || rounds[0].Header.PreviousHash == r.parent.round.Header.Hash() {
+		return false
+	}
+	linkedCount, err := r.countLinkedRounds(rounds)
+	return err == nil && linkedCount > 0
+}
+
+// replaceWithoutParent completes a run whose damage has hidden the contradiction of its parent from the scrub.
+func (r *RunRepair) replaceWithoutParent(rounds []*chain.Round, committees []*chain.Committee) (isComplete bool, err error) {
+	detached := *r
+	detached.parent = nil
+	defer detached.Close()
+	if isComplete, err = detached.AddRounds(rounds, committees...); isComplete {
+		r.store.reportContradiction(r.parent.round, rounds[0])
+	}
+	return isComplete, err
 }
 
 // Close removes the staged rounds. The next start of the store removes what is left after an error.

@@ -124,7 +124,7 @@ func TestStoredRoundOfExpiredKeysThatItsChildDoesNotNameIsReplaced(t *testing.T)
 		assert.Empty(t, f.store.Forks(), name)
 		_, err = f.store.Round(2)
 		assert.ErrorIs(t, err, ErrDamaged, name)
-		require.NoError(t, f.repairWith(f.rounds[:2]), name)
+		require.NoError(t, f.repairSuffix(f.rounds[1:2]), name)
 		f.requireAllRounds()
 	}
 }
@@ -157,9 +157,62 @@ func TestStoredRunOfExpiredKeysIsReplaced(t *testing.T) {
 	assert.Empty(t, f.store.Forks())
 }
 
-func TestKnownForgedRunIsServedUntilTheScrubReachesIt(t *testing.T) {
+func TestForgedRunIsNotServedAfterAStart(t *testing.T) {
 	t.Parallel()
 	f := newForgedRunFixture(t)
+	for range 2 {
+		f.openWithoutScrub()
+		_, err := f.store.Round(3)
+		require.ErrorIs(t, err, ErrDamaged)
+		require.NoFileExists(t, f.store.getLinkRecordPath())
+	}
+	f.restore()
+	f.openWithoutScrub()
+	f.requireAllRounds()
+	require.FileExists(t, f.store.getLinkRecordPath())
+}
+
+func TestStartReadsAllRoundsOnlyWithoutALinkRecord(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	firstPath, readCount := f.findFiles("rounds/*.rounds")[0], 0
+	f.options.readAt = func(file *os.File, buffer []byte, offset int64) (int, error) {
+		if file.Name() == firstPath && offset == 0 {
+			readCount++
+		}
+		return file.ReadAt(buffer, offset)
+	}
+	f.openWithoutScrub()
+	f.openWithoutScrub()
+	require.Equal(t, 1, readCount)
+}
+
+func TestForgedRunThatTheScrubFindsIsNotServedAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newForgedRunFixture(t)
+	f.store.saveLinkRecord()
+	require.NoError(t, f.store.scrubHistory(t.Context()))
+	f.openWithoutScrub()
+	f.requireNoWrongAnswer()
+}
+
+func TestRepairExposesAForgedRunBeforeADamagedRound(t *testing.T) {
+	t.Parallel()
+	f := newForgedRunFixture(t)
+	f.damageRun(5, 5)
+	require.NoError(t, f.repairWith(f.rounds[4:5]))
+	f.requireNoWrongAnswer()
+	f.restore()
+	f.requireAllRounds()
+	assert.Empty(t, f.store.Forks())
+}
+
+// Without round 5, no stored byte distinguishes the forged rounds 2 to 4 from authentic ones.
+func TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair(t *testing.T) {
+	t.Parallel()
+	f := newForgedRunFixture(t)
+	f.damageRound(5)
+	f.openWithoutScrub()
 	var violation error
 	if round, err := f.store.Round(3); err == nil && round.Header.Hash() != f.rounds[2].Header.Hash() {
 		violation = errors.New("the store returns the forged round 3")

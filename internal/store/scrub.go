@@ -59,8 +59,9 @@ func (s *Store) checkRounds(ctx context.Context, pause time.Duration) error {
 		child = round
 		return 0
 	})
-	if err == nil {
+	if err == nil && child != nil {
 		s.reportLostCommittees(child, nil, committeeErrors)
+		s.saveLinkRecord()
 	}
 	return err
 }
@@ -80,6 +81,7 @@ func (s *Store) reportContradiction(round, child *chain.Round) (isRejected bool)
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	s.segments.lastUnlinkedIndex.Store(max(index, s.segments.lastUnlinkedIndex.Load()))
+	s.removeLinkRecord()
 	s.reportDamage(index, errors.Join(chain.CheckSameChain(&round.Header, &child.Header), err))
 	return true
 }

@@ -107,9 +107,24 @@ type tip struct {
 	replaced chan struct{}
 }
 
-// Open locks dataDirectory, creating it if needed, and finds the newest intact round. It fails if
-// an I/O error leaves no round readable. The lock also protects the write-ahead log.
+// Open locks dataDirectory, creating it if needed, and finds the newest intact round.
+// The lock also protects the write-ahead log.
 func Open(dataDirectory string, options Options) (*Store, error) {
+	s, err := openFiles(dataDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopBackground = cancel
+	s.startPeriodicTask(ctx, "reload unreadable files", reloadInterval, s.reloadUnreadableFiles)
+	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
+	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
+	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
+	return s, nil
+}
+
+// openFiles is Open without the background tasks.
+func openFiles(dataDirectory string, options Options) (*Store, error) {
 	if options.TranscriptRetention < 0 {
 		return nil, fmt.Errorf("transcript retention is %s, expected 0 (forever) or more", options.TranscriptRetention)
 	}
@@ -134,12 +149,6 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", dataDirectory, err), s.releaseLocks())
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	s.stopBackground = cancel
-	s.startPeriodicTask(ctx, "reload unreadable files", reloadInterval, s.reloadUnreadableFiles)
-	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
-	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
-	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
 	return s, nil
 }
 
@@ -184,6 +193,7 @@ func (s *Store) load() (err error) {
 	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers(), s.loadArrival()); err != nil {
 		return err
 	}
+	s.checkUnrecordedLinks()
 	return s.proofs.open(filepath.Join(s.directory, proofIndexName))
 }
 

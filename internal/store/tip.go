@@ -41,9 +41,11 @@ func (s *Store) loadTip() error {
 		}
 	}
 	current := &tip{header: s.options.Genesis.Header(), replaced: make(chan struct{})}
-	if newest == nil {
+	switch {
+	case newest == nil && !errors.Is(dropped.cause, syscall.EIO):
+		// Unreadable rounds may be intact, and then need their marker at the next start.
 		err = s.removeCheckpoints()
-	} else {
+	case newest != nil:
 		current.record, current.header = newest, &newest.round.Header
 		current.checkpoint, s.laterCheckpoints, err = s.loadCheckpoints(newest)
 	}
@@ -80,7 +82,10 @@ func findNewestHeader(dataDirectory string, isUsable func(*chain.Header) bool) (
 	if err != nil {
 		return nil, err
 	}
-	newest, _, err := segments.findNewestRecord(isUsable)
+	newest, dropped, err := segments.findNewestRecord(isUsable)
+	if newest == nil && err == nil && errors.Is(dropped.cause, syscall.EIO) {
+		err = fmt.Errorf("no round in %s is readable: %w", segments.directory, dropped.cause)
+	}
 	if newest == nil {
 		return nil, err
 	}
@@ -92,8 +97,8 @@ func findNewestHeader(dataDirectory string, isUsable func(*chain.Header) bool) (
 	return &newest.round.Header, nil
 }
 
-// findNewestRecord returns the newest intact record that satisfies isUsable. It returns nil without an error only if
-// it has read every record: a caller must not treat an unreadable store as an empty one.
+// findNewestRecord returns the newest intact record that satisfies isUsable. A store without one is empty
+// only if the cause of dropped is no I/O error.
 func (s *segmentSet) findNewestRecord(isUsable func(*chain.Header) bool) (_ *record, dropped droppedTail, _ error) {
 	lastIndex, err := s.syncAndFindLastIndex()
 	if err != nil {
@@ -110,10 +115,6 @@ func (s *segmentSet) findNewestRecord(isUsable func(*chain.Header) bool) (_ *rec
 		case dropped.cause == nil || errors.Is(err, syscall.EIO):
 			dropped = droppedTail{lastIndex, err}
 		}
-	}
-	if errors.Is(dropped.cause, syscall.EIO) {
-		return nil, dropped, fmt.Errorf("no stored round is readable; repair the disk, or move %s away to fetch the rounds again: %w",
-			s.directory, dropped.cause)
 	}
 	return nil, dropped, nil
 }
