@@ -78,3 +78,25 @@ func TestLastPriceOfARelistedPairIsNotTakenFromBeforeTheCheckpoint(t *testing.T)
 	_, err := f.store.LastPriced("T1-USD", f.store.LatestHeight())
 	require.ErrorIs(t, err, ErrNotFound)
 }
+
+func TestRemovalOfABackupWithItsMarkerEndsTheGap(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	f.restartFromCheckpoint(1)
+	backupPaths := []string{f.findFiles("rounds/*.rounds")[0], f.findFiles("rounds/checkpoint-*")[0]}
+	f.restartFromCheckpoint(4)
+	for position, path := range backupPaths {
+		backupPaths[position] = filepath.Join(f.store.segments.directory, filepath.Base(path))
+		require.NoError(t, os.Rename(path, backupPaths[position]))
+	}
+	f.reopen()
+	_, err := f.store.Round(5)
+	require.ErrorIs(t, err, ErrDamaged)
+
+	for _, path := range backupPaths {
+		require.NoError(t, os.Remove(path))
+	}
+	f.reopen()
+	_, err = f.store.Round(5)
+	require.ErrorIs(t, err, ErrPruned)
+}

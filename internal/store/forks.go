@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -45,9 +44,10 @@ func (e *ForkError) GetRound() uint64 { return min(e.Stored.Round, e.Conflicting
 func compareForks(a, b *ForkError) int { return cmp.Compare(a.GetRound(), b.GetRound()) }
 
 type forkSet struct {
-	// writeMutex serializes the writers of sorted, which is copied on write.
+	// writeMutex serializes the writers of sorted, which is copied on write, and guards unsaved.
 	writeMutex sync.Mutex
 	sorted     atomic.Pointer[[]*ForkError]
+	unsaved    []*ForkError
 }
 
 // Forks returns the unresolved forks by increasing round. It does no I/O.
@@ -186,9 +186,9 @@ func (s *Store) saveFork(stored, conflicting *chain.Round) error {
 	if len(forks) >= maxForkCount || slices.ContainsFunc(forks, isSameFork) {
 		return fork
 	}
-	payload, err := json.Marshal(fork)
-	if err == nil {
-		err = s.files.writeSyncedFile(path, payload)
+	err := s.writeFork(fork)
+	if err != nil {
+		s.forks.unsaved = append(s.forks.unsaved, fork)
 	}
 	s.options.Logger.Error("the chain has forked, latest values are refused until an operator resolves it",
 		"file", path, "error", errors.Join(fork, err))

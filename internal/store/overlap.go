@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"os"
 	"slices"
 )
 
@@ -26,11 +27,14 @@ func (s *segmentSet) iterateHiddenRecords(newest *record) iter.Seq[*record] {
 	}
 }
 
-// adoptHiddenRecords appends the records of iterateHiddenRecords, and returns the newest record.
-func (s *segmentSet) adoptHiddenRecords(newest *record) (*record, error) {
+// adoptHiddenRecords appends the records of iterateHiddenRecords below endIndex, and returns the newest record.
+func (s *segmentSet) adoptHiddenRecords(newest *record, endIndex uint64) (*record, error) {
 	var batch []*record
-	for newest = range s.iterateHiddenRecords(newest) {
-		batch = append(batch, newest)
+	for hidden := range s.iterateHiddenRecords(newest) {
+		if hidden.index() >= endIndex {
+			break
+		}
+		newest, batch = hidden, append(batch, hidden)
 		if len(batch) < commitBatchSize {
 			continue
 		}
@@ -40,4 +44,26 @@ func (s *segmentSet) adoptHiddenRecords(newest *record) (*record, error) {
 		batch = nil
 	}
 	return newest, s.writeRecords(batch)
+}
+
+// fillGaps adopts the hidden records after each file that ends before the next one begins.
+func (s *segmentSet) fillGaps() error {
+	sorted := *s.sorted.Load()
+	for position := 1; position < len(sorted); position++ {
+		source, endIndex := sorted[position-1], sorted[position].firstIndex
+		info, err := os.Stat(s.getPath(source))
+		if err != nil {
+			return err
+		}
+		gapIndex := source.firstIndex + uint64(info.Size()/source.recordSize)
+		if gapIndex >= endIndex {
+			continue
+		}
+		if last, err := s.readRecord(gapIndex - 1); err == nil {
+			if _, err := s.adoptHiddenRecords(last, endIndex); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

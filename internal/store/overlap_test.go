@@ -59,3 +59,18 @@ func TestFileOfACheckpointHidesNoLaterRoundOfABackup(t *testing.T) {
 		require.Empty(t, f.store.DamagedHeights())
 	}
 }
+
+func TestFileOfACheckpointHidesNoRoundBeforeALaterFileOfABackup(t *testing.T) {
+	t.Parallel()
+	backup, f := newFixture(t), newFixture(t)
+	backup.appendRounds(make([]chaintest.Options, 8)...)
+	backup.appendRounds(chaintest.Options{Approve: backup.NewCommittee(0, 4, chaintest.NewPairs(3))})
+	backup.appendRounds(make([]chaintest.Options, 8)...)
+	require.Len(t, backup.findFiles("rounds/*.rounds"), 2)
+	f.appendRounds(make([]chaintest.Options, 3)...)
+	f.restartFromCheckpoint(1)
+	checkpointPath := f.findFiles("rounds/*.rounds")[0]
+	require.NoError(t, os.Link(checkpointPath, filepath.Join(backup.store.segments.directory, filepath.Base(checkpointPath))))
+	backup.reopen()
+	backup.requireAllRounds()
+}

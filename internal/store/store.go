@@ -117,6 +117,7 @@ func Open(dataDirectory string, options Options) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
 	s.startPeriodicTask(ctx, "reload unreadable files", reloadInterval, s.reloadUnreadableFiles)
+	s.startPeriodicTask(ctx, "write unsaved forks", reloadInterval, s.writeUnsavedForks)
 	s.startPeriodicTask(ctx, "prune transcripts", pruneInterval, s.pruneTranscripts)
 	s.startPeriodicTask(ctx, "scrub history", scrubInterval, s.scrubHistory)
 	s.startPeriodicTask(ctx, "index proofs", proofIndexInterval, s.IndexProofs)
@@ -160,7 +161,7 @@ func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
 	s.proofs.file.Close()
-	return s.releaseLocks()
+	return errors.Join(s.writeUnsavedForks(context.Background()), s.releaseLocks())
 }
 
 func (s *Store) releaseLocks() error { return errors.Join(s.directoryLock.Close(), s.fileLock.Close()) }
@@ -192,6 +193,9 @@ func (s *Store) load() (err error) {
 	}
 	if err := errors.Join(s.loadEvidence(), s.loadForks(), s.loadHandovers(), s.loadArrival()); err != nil {
 		return err
+	}
+	if err := s.prepareForkReserve(); err != nil {
+		s.options.Logger.Warn("cannot reserve the space for the proof of a fork", "error", err)
 	}
 	s.checkUnrecordedLinks()
 	return s.proofs.open(filepath.Join(s.directory, proofIndexName))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"syscall"
 
@@ -36,8 +37,11 @@ func (s *Store) loadTip() error {
 		return err
 	}
 	if newest != nil {
-		if newest, err = s.segments.adoptHiddenRecords(newest); err != nil {
+		if newest, err = s.segments.adoptHiddenRecords(newest, math.MaxUint64); err != nil {
 			return err
+		}
+		if err := s.segments.fillGaps(); err != nil {
+			s.options.Logger.Warn("cannot copy the rounds that a later file hides", "error", err)
 		}
 	}
 	current := &tip{header: s.options.Genesis.Header(), replaced: make(chan struct{})}
