@@ -317,6 +317,38 @@ func TestWrongPricesAreMeasured(t *testing.T) {
 	require.Equal(t, 10*pairCount, report.FrozenPricesPublished)
 }
 
+func TestOnlyARecentStepOfAStreamExcusesAMissingPrice(t *testing.T) {
+	const scenarioFormat = `[market]
+model = "book"
+streams = true
+vendors = 5
+sources_per_validator = 5
+max_quiet_ms = 200
+[[fault]]
+round = 4
+offset = %q
+kind = "vendor_bias"
+vendors = [0]
+bias_bps = %d
+`
+	for name, test := range map[string]struct {
+		offset      string
+		biasBps     int
+		isAvoidable bool
+	}{
+		"no later order":  {"-250ms", 300, false},
+		"later orders":    {"-1900ms", 300, true},
+		"an agreed price": {"-250ms", 10, true},
+		"an outlier":      {"-250ms", 90_000, true},
+	} {
+		f := newFixture(t, fmt.Sprintf(scenarioFormat, test.offset, test.biasBps))
+		f.publishRounds(3, chaintest.Options{}).publishRounds(4, chaintest.Options{Price: abstainOnPair}).publishRest()
+		report := f.check(t)
+		require.Positive(t, report.NoPriceFraction, name)
+		require.Equal(t, test.isAvoidable, report.AvoidableNoPriceFraction > 0, name)
+	}
+}
+
 func TestDispersionExcusesNoWrongfulLiquidation(t *testing.T) {
 	const dispersion = `[load]
 accounts = 100000

@@ -174,7 +174,7 @@ func (c *checker) findFailedVendors(isRelevant func(*scenario.Occurrence) bool) 
 }
 
 // countAvoidable counts the no_price results for which a healthy honest quorum had two vendors
-// without a fault, or one if that is all that each member reads.
+// from listConfirmedVendors, or one if that is all that each member reads.
 func (c *checker) countAvoidable(r *round) (count int) {
 	if !slices.Contains(r.audit.Prices, chain.NoPrice) {
 		return 0
@@ -186,9 +186,10 @@ func (c *checker) countAvoidable(r *round) (count int) {
 	failed := c.findFailedVendors(func(o *scenario.Occurrence) bool {
 		return interval{o.Start, o.End}.overlaps(interval{r.sampled - quoteLead, r.sampled})
 	})
+	quotes, truePrices := c.computeRecentQuotes(r), c.market.TruePrices(c.genesisTime.Add(r.sampled))
 	for pair, price := range r.audit.Prices {
 		if price == chain.NoPrice && isQuorum(sumWeights(r.committee, func(node int) bool {
-			correct := slices.DeleteFunc(slices.Clone(vendors[node]), func(vendor int) bool { return failed[pair][vendor] })
+			correct := quotes.listConfirmedVendors(vendors[node], failed[pair], pair, truePrices[pair].Float64())
 			return r.isHealthy[node] && len(correct) >= min(2, len(vendors[node]))
 		}), r.committee.TotalWeight) {
 			count++
