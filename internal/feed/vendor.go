@@ -54,7 +54,8 @@ func isHostOfVendor(host, vendor, vendorURL string) bool {
 	domain, label := findDomain(host)
 	presetDomain, _ := findURLDomain(presets[label].url)
 	urlDomain, _ := findURLDomain(vendorURL)
-	return domain != "" && (vendor == domain || vendor == label && slices.Contains([]string{label + ".com", presetDomain, urlDomain}, domain))
+	labelDomains := []string{label + ".com", presetDomain, urlDomain}
+	return domain != "" && (vendor == domain || vendor == label && slices.Contains(labelDomains, domain))
 }
 
 // hasVendorName takes a name in lower case.

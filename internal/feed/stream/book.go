@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
@@ -22,7 +23,11 @@ var errBookTooLarge = &failure{
 // book holds the bids in ascending and the asks in descending order. The best level is last,
 // so that the most frequent changes shift the fewest levels. A level with an invalid size
 // stays in the book, and withdraws the quote only while it is the best.
-type book struct{ bids, asks []level }
+type book struct {
+	bids, asks []level
+	// updatedAt is the latest timestamp of the messages that the book has.
+	updatedAt time.Time
+}
 
 func compareBids(first, second level) int { return cmp.Compare(first[0], second[0]) }
 func compareAsks(first, second level) int { return cmp.Compare(second[0], first[0]) }
@@ -36,7 +41,7 @@ func newBook(bids, asks []level) (*book, error) {
 
 	slices.SortFunc(bids, compareBids)
 	slices.SortFunc(asks, compareAsks)
-	return &book{slices.Clone(bids), slices.Clone(asks)}, nil
+	return &book{bids: slices.Clone(bids), asks: slices.Clone(asks)}, nil
 }
 
 // countLevels returns the allocated levels, and accepts a nil book.

@@ -57,8 +57,13 @@ func decodeBybit(d *Decoder, text []byte) error {
 		if message.Type != "snapshot" {
 			return errMalformed
 		}
-		if state := d.acceptUpdate(data.Symbol, data.UpdateID, toTime(message.SentMs)); state != nil {
-			d.updateQuote(state, getFirstLevel(data.Bids), getFirstLevel(data.Asks), toTime(cmp.Or(message.EngineMs, message.SentMs)))
+		sentAt, engineTime := toTime(message.SentMs), toTime(cmp.Or(message.EngineMs, message.SentMs))
+		// A server that lags sends old updates with a current ts, which must not pass as a restart of the service.
+		if state := d.symbols[data.Symbol]; state != nil && engineTime.Before(state.quote.Timestamp) {
+			sentAt = engineTime
+		}
+		if state := d.acceptUpdate(data.Symbol, data.UpdateID, sentAt); state != nil {
+			d.updateQuote(state, getFirstLevel(data.Bids), getFirstLevel(data.Asks), engineTime)
 		}
 	}
 	return nil

@@ -68,7 +68,7 @@ type Client struct {
 	mutex   sync.Mutex
 	symbols []string
 	shards  []*shard
-	// activeConnections holds at most one connection of each shard, except during a handover.
+	// activeConnections holds at most one connection of each shard, except during a handover, and none that is suspended.
 	activeConnections map[*connection]bool
 }
 

@@ -58,12 +58,13 @@ func decodeCoinbase(d *Decoder, text []byte) error {
 			isRestricted := product.IsCancelOnly || product.IsPostOnly || product.IsDisabled || product.IsAuction
 			d.updateStatus(product.Symbol, product.Status == "online" && !isRestricted)
 		}
+		d.completeStatuses()
 	case state == nil:
 	case message.Type == "heartbeat":
 		// Its time says nothing about the age of the book.
 		state.receivedAt = d.receivedAt
 	case message.Type != "snapshot" && message.Type != "l2update":
-	case !message.Timestamp.IsZero() && state.sentAt.Sub(message.Timestamp) > maxCoinbaseReordering:
+	case state.book != nil && isReordered(message.Timestamp, state.book.updatedAt):
 		// The book needs every change, so an older one can be neither skipped nor applied.
 		d.discardState(state, ReasonOutOfOrder)
 	case message.Type == "snapshot":
@@ -98,17 +99,34 @@ func (d *Decoder) applyCoinbaseChanges(target *book, changes [][3]string) error 
 	return nil
 }
 
+func isReordered(timestamp, latest time.Time) bool {
+	return !timestamp.IsZero() && latest.Sub(timestamp) > maxCoinbaseReordering
+}
+
 func (d *Decoder) quoteBook(state *symbolState, timestamp time.Time) error {
 	if d.levelCount > maxLevelCount {
 		return errBookTooLarge
 	}
 
+	if timestamp.After(state.book.updatedAt) {
+		state.book.updatedAt = timestamp
+	}
 	if timestamp.After(state.sentAt) {
 		state.sentAt = timestamp
 		state.sequencedAt = d.receivedAt
 	}
 
 	bid, ask := getLastLevel(state.book.bids), getLastLevel(state.book.asks)
+	// A book that is older than that of the previous connection is consistent, so it is quoted once it has caught up.
+	if isReordered(timestamp, state.sentAt) && !state.hasLevels(bid, ask) {
+		d.withdrawQuote(state, ReasonOutOfOrder)
+		if state.outOfOrderCount++; state.outOfOrderCount == maxOutOfOrderCount {
+			d.events.requestResync()
+		}
+		return nil
+	}
+	state.outOfOrderCount = 0
+
 	// The channel has no sequence numbers, so a crossed book that matches orders is the only sign of a lost update.
 	if bid[0] > ask[0] && ask[0] > 0 && !state.isHalted {
 		d.events.requestResync()

@@ -81,6 +81,9 @@ func newConnection(owner *shard, symbols []string) *connection {
 		renewal:     wakeup.New(), pong: wakeup.New(), rejection: wakeup.New(), renewalAge: maxAge, resyncAge: minResyncAge,
 	}
 	c.decoder = newDecoder(c.client.protocol, symbols, c)
+	for _, state := range c.decoder.symbols {
+		state.isStatusPending = c.client.protocol.statusRequest != nil
+	}
 	return c
 }
 
@@ -197,6 +200,7 @@ func (c *connection) handleConfirmation(sentAt time.Time, followsRequests bool) 
 	// The withdrawals come first, or the heartbeat would confirm these quotes.
 	c.decoder.discardSilentSymbols(sentAt)
 	c.client.confirmConnection(c, sentAt)
+	c.resumeQuotes(sentAt)
 
 	if followsRequests && c.subscribedAt.IsZero() {
 		c.subscribedAt = time.Now()
@@ -224,6 +228,7 @@ func (c *connection) exchangePing() error {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
 	go c.watchPing(answered, ticker.C)
+	go c.suspendUnlessAnswered(answered, time.Now())
 
 	if c.client.protocol.ping == "" {
 		return c.socket.Ping(c.ctx)

@@ -42,7 +42,7 @@ func (noConnection) countDrop(Reason)             {}
 
 // symbolState is one symbol on one connection.
 type symbolState struct {
-	// quote always has its Symbol. The other fields are valid if hasQuote.
+	// quote always has its Symbol. Unless hasQuote, the other fields are zero or those of the last valid quote.
 	quote    Quote
 	hasQuote bool
 	// withdrawal is why hasQuote is false, and is empty until the first event.
@@ -53,8 +53,10 @@ type symbolState struct {
 	isLikelyListed bool
 	// isHalted is true while the vendor reports that the market matches no orders.
 	isHalted bool
-	// receivedAt is the time of the last message about the symbol, with or without a change.
-	receivedAt time.Time
+	// isStatusPending withholds the quote until the vendor has reported which markets are halted.
+	isStatusPending bool
+	// receivedAt is the time of the last message about the symbol, and changedAt of the last with another book.
+	receivedAt, changedAt time.Time
 
 	// sequence and sentAt order the updates, also across connections. sequencedAt is the receipt of that update.
 	sequence            uint64
@@ -65,7 +67,12 @@ type symbolState struct {
 }
 
 // isQuoted reports whether the last event of the symbol was a quote.
-func (s *symbolState) isQuoted() bool { return s.hasQuote && !s.isHalted }
+func (s *symbolState) isQuoted() bool { return s.hasQuote && !s.isHalted && !s.isStatusPending }
+
+// hasLevels reports whether the last valid quote had bid and ask.
+func (s *symbolState) hasLevels(bid, ask level) bool {
+	return s.quote.hasSameBook(&Quote{Bid: float64(bid[0]), Ask: float64(ask[0]), BidSize: float64(bid[1]), AskSize: float64(ask[1])})
+}
 
 // Decoder turns the messages of one connection into events. It is not safe for concurrent use.
 type Decoder struct {
@@ -78,6 +85,8 @@ type Decoder struct {
 	levelCount int
 	// hasStatuses is set by the first message of the protocol's status channel.
 	hasStatuses bool
+	// isSuspended withholds all events from handler.
+	isSuspended bool
 	// quotedAt is the receipt of the last valid quote of any symbol, or zero.
 	quotedAt time.Time
 	// receivedAt and work belong to the current message. A short message is one unit of work.
@@ -163,6 +172,9 @@ func (d *Decoder) updateQuote(state *symbolState, bid, ask level, timestamp time
 		return
 	}
 
+	if !state.hasLevels(bid, ask) {
+		state.changedAt = d.receivedAt
+	}
 	state.quote = Quote{
 		Symbol: state.quote.Symbol, Bid: float64(bid[0]), Ask: float64(ask[0]), BidSize: float64(bid[1]), AskSize: float64(ask[1]),
 		Sequence: state.sequence, Timestamp: timestamp, ReceivedAt: d.receivedAt,
@@ -193,9 +205,10 @@ func (d *Decoder) discardState(state *symbolState, reason Reason) {
 // publishState sends the symbol's current state to the handler.
 func (d *Decoder) publishState(state *symbolState) {
 	switch {
-	case d.handler == nil:
+	case d.handler == nil || d.isSuspended:
 	case state.isHalted:
 		d.handler.HandleWithdrawal(state.quote.Symbol, ReasonHalted)
+	case state.hasQuote && state.isStatusPending:
 	case state.hasQuote:
 		d.handler.HandleQuote(state.quote)
 	case state.withdrawal != "":
@@ -203,9 +216,28 @@ func (d *Decoder) publishState(state *symbolState) {
 	}
 }
 
+// publishWithheldState dates the quote like a snapshot.
+func (d *Decoder) publishWithheldState(state *symbolState, now time.Time) {
+	state.quote.ReceivedAt = now
+	d.publishState(state)
+}
+
+// completeStatuses follows the updateStatus calls of a message. A market that the first one omits is not halted.
+func (d *Decoder) completeStatuses() {
+	if d.hasStatuses {
+		return
+	}
+	d.hasStatuses = true
+	for _, state := range d.symbols {
+		if state.isStatusPending {
+			state.isStatusPending = false
+			d.publishWithheldState(state, d.receivedAt)
+		}
+	}
+}
+
 // updateStatus records whether a market matches orders.
 func (d *Decoder) updateStatus(symbol string, isTrading bool) {
-	d.hasStatuses = true
 	state := d.symbols[symbol]
 	if state == nil {
 		return

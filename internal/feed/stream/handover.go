@@ -15,12 +15,17 @@ const (
 	maxCurrentLag = pingInterval
 	// maxSequenceAge bounds the time for which a new connection refuses lower sequence numbers, because a vendor may reset them.
 	maxSequenceAge = 2 * time.Minute
+	// maxStatusAge bounds the outage after which a new connection quotes a market before its status has arrived.
+	maxStatusAge = 5 * time.Second
 )
 
-var errMissingQuotes = &failure{reason: ReasonDisconnected, message: "a new connection lacks most quotes of the open one"}
+var (
+	errMissingQuotes = &failure{reason: ReasonDisconnected, message: "a new connection lacks most quotes of the open one"}
+	errLaggingServer = &failure{reason: ReasonOutOfOrder, message: "a new connection lags behind the open one"}
+)
 
 // inheritMarkets copies what previous, which may be nil, has learned about the markets of c. Coinbase sends statuses
-// only at intervals, so a halted market would otherwise be quoted again for some seconds.
+// only at intervals, so no market would otherwise have a quote for some seconds.
 func (c *connection) inheritMarkets(previous *connection) {
 	if previous == nil {
 		return
@@ -30,11 +35,16 @@ func (c *connection) inheritMarkets(previous *connection) {
 	if previous.hasEarlyResync && previous.isActive() {
 		c.resyncAge = min(2*previous.resyncAge, maxResyncAge)
 	}
+	hasRecentStatuses := time.Since(previous.getConfirmedAt()) <= maxStatusAge
 	for symbol, known := range previous.decoder.symbols {
 		if state := c.decoder.symbols[symbol]; state != nil {
 			state.isHalted = known.isHalted
+			if hasRecentStatuses {
+				state.isStatusPending = known.isStatusPending
+			}
 			state.isLikelyListed = known.hasQuote
 			if time.Since(known.sequencedAt) < maxSequenceAge {
+				state.quote = known.quote
 				state.sequence = known.sequence
 				state.sentAt = known.sentAt
 				state.sequencedAt = known.sequencedAt
@@ -47,7 +57,8 @@ func (c *connection) inheritMarkets(previous *connection) {
 // replaceConnection activates next and closes previous, which may be nil. If next fails first, previous stays active.
 // The heartbeat is the oldest of the active connections, so next waits until it would expire none of their quotes.
 func replaceConnection(previous, next *connection) error {
-	for next.client.hasActiveConnection() && time.Since(next.openedAt) < maxHandoverTime && !next.canReplace(previous) {
+	var lag lagCheck
+	for next.client.hasActiveConnection() && time.Since(next.openedAt) < maxHandoverTime && !next.canReplace(previous, &lag) {
 		if !ctxtime.Sleep(next.ctx, handoverCheckInterval) {
 			break
 		}
@@ -55,6 +66,10 @@ func replaceConnection(previous, next *connection) error {
 
 	next.mutex.Lock()
 	defer next.mutex.Unlock()
+	// This also applies if previous has just ended. The next connection then inherits its last sequence numbers.
+	if lag.isBehind {
+		next.fail(errLaggingServer)
+	}
 	if next.lacksMostQuotes(previous) {
 		next.fail(errMissingQuotes)
 	}
@@ -67,8 +82,8 @@ func replaceConnection(previous, next *connection) error {
 	return nil
 }
 
-// canReplace reports whether c has no backlog, and no symbol of previous would lose its quote.
-func (c *connection) canReplace(previous *connection) bool {
+// canReplace reports whether c has no backlog, and no symbol of previous would lose its quote or get an older one.
+func (c *connection) canReplace(previous *connection, lag *lagCheck) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.subscribedAt.IsZero() || time.Since(c.getConfirmedAt()) > maxCurrentLag {
@@ -80,8 +95,13 @@ func (c *connection) canReplace(previous *connection) bool {
 
 	previous.mutex.Lock()
 	defer previous.mutex.Unlock()
-	if !previous.isActive() {
+	if !previous.isActive() || previous.decoder.isSuspended {
 		return true
+	}
+	if previous.isSilent() {
+		lag.isBehind = false
+	} else if !lag.compareConnections(previous, c) {
+		return false
 	}
 	if !c.client.protocol.hasSnapshots && !previous.getConfirmedAt().After(c.subscribedAt) {
 		return false
@@ -109,7 +129,7 @@ func (c *connection) countMissingQuotes(previous *connection) (missingCount, sha
 			continue
 		}
 		sharedCount++
-		if state.outOfOrderCount > 0 || c.client.protocol.hasSnapshots && !state.isAnswered {
+		if state.outOfOrderCount > 0 || c.client.protocol.hasSnapshots && (!state.hasQuote || state.isStatusPending) {
 			missingCount++
 		}
 	}
@@ -144,7 +164,8 @@ func (c *connection) activate(previous *connection) {
 func (c *connection) handOverQuotes(next *connection) map[string]Quote {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isActive() {
+	if !c.isActive() || c.decoder.isSuspended {
+		c.decoder.handler = nil
 		return nil
 	}
 
@@ -157,7 +178,7 @@ func (c *connection) handOverQuotes(next *connection) map[string]Quote {
 		switch {
 		case !state.isQuoted():
 			continue
-		case successor != nil && successor.isAnswered:
+		case successor != nil && successor.isAnswered && !successor.isStatusPending:
 		case successor != nil && isContinuous && successor.outOfOrderCount == 0:
 			successor.quote = state.quote
 			successor.hasQuote = true
@@ -179,14 +200,19 @@ func (c *connection) deactivate() {
 		return
 	}
 
+	c.withdrawQuotes()
+	c.decoder.handler = nil
+	// The withdrawals come first, or another connection's heartbeat would confirm these quotes.
+	c.client.setActive(c, false)
+}
+
+// withdrawQuotes requires c.mutex.
+func (c *connection) withdrawQuotes() {
 	for symbol, state := range c.decoder.symbols {
 		if state.isQuoted() {
 			c.client.handler.HandleWithdrawal(symbol, ReasonDisconnected)
 		}
 	}
-	c.decoder.handler = nil
-	// The withdrawals come first, or another connection's heartbeat would confirm these quotes.
-	c.client.setActive(c, false)
 }
 
 // isActive reports whether the events of c reach the handler. It requires c.mutex.

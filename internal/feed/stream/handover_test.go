@@ -199,3 +199,33 @@ func TestRefusalThatNamesNoSymbolEndsOnlyAConnectionWithoutQuotes(t *testing.T) 
 		})
 	}
 }
+
+// The second of two connections hangs for 8 s, or until its ping times out.
+func TestHungConnectionExpiresOnlyItsOwnQuotes(t *testing.T) {
+	for hangDuration, expectedConnectCount := range map[time.Duration]uint64{8 * time.Second: 2, time.Hour: 3} {
+		runForProtocol(t, "okx", func(t *testing.T, protocol string) {
+			test := newVendorTest(t, protocol, 401, configureQuietBooks)
+			hangAt := time.Now().Add(4 * time.Second)
+			test.start(t, newProxy(t, test.market.NewHandler(), nil, func(ctx context.Context, number int32, message []byte) []byte {
+				if number == 2 && time.Now().After(hangAt) {
+					ctxtime.Sleep(ctx, time.Until(hangAt.Add(hangDuration)))
+				}
+				return message
+			}))
+			time.Sleep(time.Until(hangAt))
+			require.Len(t, test.getState().quotes, len(test.symbols))
+
+			for range 70 {
+				time.Sleep(100 * time.Millisecond)
+				state := test.getState()
+				require.Less(t, time.Since(state.heartbeatAt), 3*time.Second)
+				if state.heartbeatAt.After(hangAt) {
+					require.Contains(t, []int{1, 400}, len(state.quotes))
+				}
+			}
+			time.Sleep(9 * time.Second)
+			test.requireQuotes(t, test.symbols...)
+			assert.Equal(t, expectedConnectCount, test.client.Status().ConnectCount)
+		})
+	}
+}

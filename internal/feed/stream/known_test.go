@@ -13,28 +13,6 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-func TestKnownHungConnectionDelaysTheHeartbeatOfTheOthers(t *testing.T) {
-	runForProtocol(t, "okx", func(t *testing.T, protocol string) {
-		test := newVendorTest(t, protocol, 401, configureQuietBooks)
-		hangAt := time.Now().Add(4 * time.Second)
-		test.start(t, newProxy(t, test.market.NewHandler(), nil, func(ctx context.Context, connectionNumber int32, message []byte) []byte {
-			if connectionNumber == 2 && time.Now().After(hangAt) {
-				<-ctx.Done()
-			}
-			return message
-		}))
-		time.Sleep(time.Until(hangAt))
-		require.Len(t, test.getState().quotes, len(test.symbols))
-		time.Sleep(6 * time.Second)
-
-		var violation error
-		if age := time.Since(test.getState().heartbeatAt); age > 3*time.Second {
-			violation = fmt.Errorf("the working connection's last heartbeat is %s old", age)
-		}
-		knownbug.ExpectFailure(t, "KE24", violation)
-	})
-}
-
 // This vendor sends a ticker only for a new best price, which is one reading of Kraken's documentation.
 func TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity(t *testing.T) {
 	runForProtocol(t, "kraken", func(t *testing.T, protocol string) {

@@ -56,6 +56,7 @@ func decodeKrakenStatuses(d *Decoder, text []byte) error {
 	for _, pair := range message.Data.Pairs {
 		d.updateStatus(pair.Symbol, slices.Contains(krakenTradingStatuses, pair.Status))
 	}
+	d.completeStatuses()
 	return nil
 }
 

@@ -56,7 +56,7 @@ func TestNewConnectionDeliversNoOlderUpdate(t *testing.T) {
 }
 
 // startCoinbaseTest connects to a vendor that ignores a whole request with an unlisted product, and names the first.
-// Each listed product is followed by two unlisted ones in allProducts.
+// Each listed product is followed by two unlisted ones in allProducts. Unless hasStatuses, its status messages list no product.
 func startCoinbaseTest(t *testing.T, hasStatuses bool) (test *vendorTest, allProducts []string) {
 	test = newVendorTest(t, "coinbase", 60, configureQuietBooks)
 	for _, symbol := range test.symbols {
@@ -72,7 +72,7 @@ func startCoinbaseTest(t *testing.T, hasStatuses bool) (test *vendorTest, allPro
 	}
 	dropStatuses := func(_ context.Context, _ int32, message []byte) []byte {
 		if !hasStatuses && bytes.Contains(message, []byte(`"products"`)) {
-			return nil
+			return []byte(`{"type":"status","products":[]}`)
 		}
 		return message
 	}

@@ -26,6 +26,10 @@ func (q *Quote) hasSameBook(other *Quote) bool {
 	return q.Bid == other.Bid && q.Ask == other.Ask && q.BidSize == other.BidSize && q.AskSize == other.AskSize
 }
 
+func (q *Quote) isOlderThan(other *Quote) bool {
+	return !q.hasSameBook(other) && (q.Sequence < other.Sequence || q.Timestamp.Before(other.Timestamp))
+}
+
 // QuoteHandler receives the events of symbols. Calls for one symbol are ordered, but calls from
 // different connections are concurrent. A call delays the connection's next message.
 type QuoteHandler interface {
