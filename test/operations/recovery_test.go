@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/store"
 )
 
 // haltRoundCount rounds without a new one show that a network waits.
@@ -74,16 +76,34 @@ func launchWithGateway(t *testing.T) (n *network, members []*operator, gateway *
 	return n, members, gateway
 }
 
-// stopNetwork stops the members once the gateway has their last round, and returns that round.
+// stopNetwork stops the members, and returns their last round once each of them and the gateway holds it.
 func stopNetwork(members []*operator, gateway *operator) (latestRound uint64) {
-	stopNodes(members[1:]...)
-	members[0].waitForStatus(func(status *client.Status) bool { return status.ConnectedWeight == 10 })
-	// The last votes of the others can still complete a round, which the gateway must get too.
-	time.Sleep(haltRoundCount * members[0].network.genesis.Period())
-	latestRound = members[0].waitForStatus(func(*client.Status) bool { return true }).LatestRound
-	gateway.waitForStatus(func(status *client.Status) bool { return status.LatestRound >= latestRound })
-	members[0].stopNode()
-	return gateway.waitForStatus(func(*client.Status) bool { return true }).LatestRound
+	stopNodes(members...)
+	holder := slices.MaxFunc(members, func(a, b *operator) int { return cmp.Compare(a.readStoredRound(), b.readStoredRound()) })
+	latestRound = holder.readStoredRound()
+	hasLatestRound := func(status *client.Status) bool { return status.LatestRound == latestRound }
+
+	// Two members are no quorum, so they store no further round. The first member is the gateway's upstream.
+	holder.startNode()
+	holder.waitForStatus(hasLatestRound)
+	for index, member := range members {
+		if member != holder && (index == 0 || member.readStoredRound() < latestRound) {
+			member.startNode()
+			member.waitForStatus(hasLatestRound)
+			gateway.waitForStatus(hasLatestRound)
+			member.stopNode()
+		}
+	}
+	gateway.waitForStatus(hasLatestRound)
+	holder.stopNode()
+	return latestRound
+}
+
+func (o *operator) readStoredRound() uint64 {
+	header, err := store.ReadLatestHeader(filepath.Join(o.homeDirectory, "data"))
+	require.NoError(o.t, err)
+	require.NotNil(o.t, header)
+	return header.Round
 }
 
 func (o *operator) removeData(trusted *operator) {
