@@ -10,4 +10,4 @@
 
 **Fix.** The first start marks its log as used, and then creates `admin/started-KEY`. From then on an unused log is lost.
 
-**Cost.** None. The unused log of 4f00945 or earlier names no key, and still passes.
+**Cost.** None. Other hidden logs are [CO51](bug-CO51-hidden-log-counts-as-intact.md).

@@ -2,31 +2,86 @@ package test
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
+func (c *cluster) stop(ids ...int) {
+	c.signal(syscall.SIGTERM, ids...)
+	for _, id := range ids {
+		<-c.processes[id].Done()
+	}
+}
+
+// backUpDirectories copies the directory called name in each home, and returns a function that puts the copies back.
+func (c *cluster) backUpDirectories(name string, ids ...int) (restore func()) {
+	getPath := func(id int) string { return filepath.Join(c.Manifest.Nodes[id].HomeDirectory, name) }
+	for _, id := range ids {
+		output, err := exec.CommandContext(c.t.Context(), "cp", "-pR", getPath(id), getPath(id)+".old").CombinedOutput()
+		require.NoError(c.t, err, "%s", output)
+	}
+	return func() {
+		for _, id := range ids {
+			require.NoError(c.t, os.RemoveAll(getPath(id)))
+			require.NoError(c.t, os.Rename(getPath(id)+".old", getPath(id)))
+		}
+	}
+}
+
+// No peer has a later round, so each validator has only its own files to go by.
+func TestOldLogsOnEveryValidatorDoNotVote(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		directoryName  string
+		stop           func(*cluster, ...int)
+		expectedReason string
+	}{
+		"home with an open log":            {".", (*cluster).kill, "copied while its node was running"},
+		"data directory with a closed log": {"data", (*cluster).stop, "the log is an old copy"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, all := newCluster(t, 4, 0), []int{0, 1, 2, 3}
+			c.start(all...)
+			c.requireProgress(all...)
+			test.stop(c, all...)
+			restore := c.backUpDirectories(test.directoryName, all...)
+			c.start(all...)
+			c.requireProgress(all...)
+			c.kill(all...)
+			restore()
+			c.start(all...)
+			for _, id := range all {
+				reader := c.newClient(id)
+				require.EventuallyWithT(t, func(collect *assert.CollectT) {
+					status, err := reader.GetStatus(t.Context())
+					require.NoError(collect, err)
+					require.Regexp(collect, "has lost its votes.*"+test.expectedReason, status.WaitReason)
+				}, testTimeout, pollInterval)
+			}
+		})
+	}
+}
+
+// The copy of a stopped validator's whole home is what a host move leaves, so it votes.
 func TestOldDisksOnAQuorumRaiseTheAlarmOnTheIntactValidators(t *testing.T) {
 	t.Parallel()
 	c, all := newCluster(t, 7, 0), []int{0, 1, 2, 3, 4, 5, 6}
 	restored, intact := all[:5], all[5:]
 	c.start(all...)
 	c.requireProgress(all...)
-	c.kill(all...)
-	for _, id := range restored {
-		directory := c.Manifest.Nodes[id].DataDirectory
-		require.NoError(t, os.CopyFS(directory+".old", os.DirFS(directory)))
-	}
+	c.stop(all...)
+	restore := c.backUpDirectories(".", restored...)
 	c.start(all...)
 	c.requireProgress(all...)
 	c.requireProgress(all...)
 	c.kill(all...)
-	for _, id := range restored {
-		directory := c.Manifest.Nodes[id].DataDirectory
-		require.NoError(t, os.RemoveAll(directory))
-		require.NoError(t, os.Rename(directory+".old", directory))
-	}
+	restore()
 	c.start(restored...)
 	clear(c.hashes)
 	c.requireProgress(restored...)

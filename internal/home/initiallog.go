@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,8 +18,12 @@ import (
 	"github.com/pico-markets/oracle/internal/store/wal"
 )
 
-// startMarkerPrefix and a public key name an empty directory in the home, which exists once that key has run.
+// startMarkerPrefix and a public key name a directory in the home, which exists once that key has run.
 const startMarkerPrefix = "admin/started-"
+
+// mirrorName is the file in that directory for wal.Log.OpenMirror. It has the log's name, so the documented backup excludes
+// it too: a restored mirror could reject a log that has replaced a lost one since.
+const mirrorName = "wal"
 
 // createInitialLog writes the log which states that key has never voted. It replaces the initial log of another key.
 func createInitialLog(dataDirectory string, key chain.MemberKey) error {
@@ -68,13 +73,29 @@ func (h *Home) OpenLog() (*wal.Log, wal.Recovery, error) {
 	if found, err = h.retireInitialLog(log, found); err != nil {
 		return nil, wal.Recovery{}, errors.Join(err, log.Close())
 	}
+	isOld, err := log.OpenMirror(h.getMirrorPath())
+	if err != nil {
+		return nil, wal.Recovery{}, errors.Join(err, log.Close())
+	}
+	if isOld && !found.IsLost {
+		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the log is an old copy: it lacks votes that this home has cast"}
+	}
 	return log, found, nil
 }
+
+func (h *Home) getStartMarkerPath() string {
+	return filepath.Join(h.Directory, startMarkerPrefix+h.Key.PublicKey().String())
+}
+
+func (h *Home) getMirrorPath() string { return filepath.Join(h.getStartMarkerPath(), mirrorName) }
+
+// isUnusedLegacyLog recognizes the initial log of the releases that name no key. Each of their starts has left a record.
+func isUnusedLegacyLog(found wal.Recovery) bool { return !found.IsLost && len(found.Records) == 0 }
 
 // retireInitialLog records the key's first start outside the data directory, and reports an initial log as lost if the
 // key may have run. A volume that is mounted over the data directory hides that log, until the volume is lost.
 func (h *Home) retireInitialLog(log *wal.Log, found wal.Recovery) (wal.Recovery, error) {
-	markerPath := filepath.Join(h.Directory, startMarkerPrefix+h.Key.PublicKey().String())
+	markerPath := h.getStartMarkerPath()
 	_, err := os.Stat(markerPath)
 	hasStarted := err == nil
 	if !hasStarted && !errors.Is(err, fs.ErrNotExist) {
@@ -82,6 +103,12 @@ func (h *Home) retireInitialLog(log *wal.Log, found wal.Recovery) (wal.Recovery,
 	}
 
 	switch {
+	case isUnusedLegacyLog(found):
+		// Those releases write no marker, so only the time shows that the key has not voted with another log.
+		if time.Now().UnixMilli() >= h.Genesis.SampleTimeMs(1) {
+			const reason = "the log is the unused one of an earlier release's `oracle init`, and round 1 was due before this start"
+			found = wal.Recovery{IsLost: true, IsCopied: true, Reason: reason}
+		}
 	case findInitialKey(found) == nil:
 	case hasStarted:
 		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the log is the unused one of `oracle init`, but this key has run"}

@@ -149,7 +149,9 @@ func newMemberFixture(t testing.TB, builder *chaintest.Builder, id int) *fixture
 	h := &home.Home{Directory: directory, DataDirectory: filepath.Join(directory, "data"), Config: config, Genesis: builder.Tip.Genesis,
 		Key: chaintest.NewKey(id)}
 	require.NoError(t, os.Mkdir(h.DataDirectory, 0o700))
-	require.NoError(t, wal.Create(h.DataDirectory))
+	start, err := proto.Marshal(&wire.Record{Height: 1, Body: &wire.Record_Start{Start: &wire.LogStart{}}})
+	require.NoError(t, err)
+	require.NoError(t, wal.Create(h.DataDirectory, start))
 	return &fixture{t: t, builder: builder, home: h}
 }
 

@@ -101,9 +101,19 @@ func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
 
 	defer d.metrics.observeLogSync(time.Now())
 	if isReset {
-		return d.log.Reset(encoded)
+		err = d.log.Reset(encoded)
+	} else {
+		err = d.log.Append(encoded)
 	}
-	return d.log.Append(encoded)
+	// A start without the data volume signs nothing, and must not outdate the log on that volume.
+	if err == nil && slices.ContainsFunc(records, isSigned) {
+		d.log.UpdateMirror()
+	}
+	return err
+}
+
+func isSigned(record *wire.Record) bool {
+	return record.GetVote() != nil || record.GetOwnCommit() != nil
 }
 
 func (d *driver) confirmCopiedLog() error {

@@ -109,7 +109,7 @@ func TestUnreadableLogIsReplacedOnlyWhenTheMemberSigns(t *testing.T) {
 		return recovery.Records
 	}
 	oldRecords := [][]byte{[]byte("vote")}
-	require.NoError(t, log.Append(oldRecords))
+	require.NoError(t, log.Reset(oldRecords))
 	d := &driver{log: log, metrics: newMetrics(prometheus.NewRegistry(), f.home.Genesis, nil, nodeKey)}
 	d.isLogUnreadable = true
 
@@ -140,4 +140,32 @@ func TestKnownValidatorExitsAfterAnOutageOfOver14Days(t *testing.T) {
 		t.Fatal("the node has neither stored the round nor exited")
 	}
 	knownbug.ExpectFailure(t, "KP9", violation)
+}
+
+// The node starts twice without its data volume, and then with it.
+func TestStartWithoutTheDataVolumeOutdatesItsLogOnlyBySigning(t *testing.T) {
+	start := &wire.Record{Height: 1, Body: &wire.Record_Start{Start: &wire.LogStart{}}}
+	vote := &wire.Record{Height: 1, Body: &wire.Record_Vote{Vote: &wire.Vote{}}}
+	commit := &wire.Record{Height: 1, Body: &wire.Record_OwnCommit{OwnCommit: &wire.OwnCommit{}}}
+	for _, record := range []*wire.Record{start, vote, commit} {
+		f := newFixture(t)
+		runSession := func(records ...*wire.Record) (isLogLost bool) {
+			f.start()
+			f.machine.emit(&replica.Output{Records: records, ResetLog: true, Messages: newEnvelopes(1)})
+			receiveFrom(t, f.peer.received)
+			f.shutDown()
+			return f.machine.config.IsLogLost
+		}
+		require.False(t, runSession(start, vote))
+		volumeDirectory := f.home.DataDirectory
+		f.home.DataDirectory = t.TempDir()
+		require.True(t, runSession(start))
+		require.False(t, runSession(start, record))
+
+		mountPoint := f.home.DataDirectory
+		f.home.DataDirectory = volumeDirectory
+		require.Equal(t, record != start, runSession(start, vote), "%v", record)
+		f.home.DataDirectory = mountPoint
+		require.True(t, runSession(start), "%v", record)
+	}
 }

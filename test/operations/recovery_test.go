@@ -275,14 +275,14 @@ func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 	intact, restored := members[3], members[:3]
 	stopNetwork(members, gateway)
 	for _, member := range restored {
-		member.runScript(`cp -pR "$ORACLE_HOME/data" snapshot`)
+		member.runScript(`cp -pR "$ORACLE_HOME" snapshot`)
 	}
 	startNodes(members...)
 	intact.waitForFullRound(n.genesis.Committee.Hash())
 	gateway.waitForFullRound(n.genesis.Committee.Hash())
 	latestRound := stopNetwork(members, gateway)
 	for _, member := range restored {
-		member.runScript(`rm -r "$ORACLE_HOME/data" && mv snapshot "$ORACLE_HOME/data"`)
+		member.runScript(`rm -r "$ORACLE_HOME" && mv snapshot "$ORACLE_HOME"`)
 	}
 	startNodes(restored...)
 	members[0].waitForStatus(func(status *client.Status) bool { return status.LatestRound > latestRound })

@@ -22,6 +22,8 @@ type BoundFile struct {
 	IsOriginal bool
 	// CopiedAt is zero unless the file has another inode. It is the time of the copy, or of a later chown or chmod.
 	CopiedAt time.Time
+	// IsRecreated proves a copy. It is false after a chown or chmod, and on a file system that only renumbers its inodes.
+	IsRecreated bool
 }
 
 type fileIdentity struct {
@@ -78,11 +80,15 @@ func ReadBoundFile(path string) (BoundFile, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return file, nil
 	}
-	file.IsOriginal = actual == expected
-	if actual.Inode != expected.Inode {
-		file.CopiedAt = time.Unix(0, actual.ChangedAtNs)
+	if file.IsOriginal = actual == expected; file.IsOriginal || err != nil {
+		return file, err
 	}
-	return file, err
+	// A restore can reuse the inode number of the file that it replaces.
+	if actual.Inode != expected.Inode || readBirthTimeNs(path+markerSuffix) > expected.ChangedAtNs {
+		file.CopiedAt = time.Unix(0, actual.ChangedAtNs)
+		file.IsRecreated = actual.ChangedAtNs != expected.ChangedAtNs
+	}
+	return file, nil
 }
 
 // RemoveBoundFile durably removes the bound file at path.

@@ -42,6 +42,13 @@ func readDirectory(directory string) (recovery Recovery, end position, err error
 	}
 	hasIdentity := !errors.Is(err, fs.ErrNotExist)
 
+	if identity.IsRecreated {
+		if isOpen, err := isMarkedOpen(directory); isOpen || err != nil {
+			const reason = "the log was copied while its node was running, or after a crash"
+			return Recovery{IsLost: true, IsCopied: true, Reason: reason}, position{}, err
+		}
+	}
+
 	recovery = Recovery{IsCopied: hasIdentity && !identity.IsOriginal, CopiedAt: identity.CopiedAt}
 	if recovery.Records, end, err = recoverRecords(slots, watermark); err != nil {
 		return Recovery{}, position{}, err

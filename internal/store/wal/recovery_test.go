@@ -26,6 +26,7 @@ func TestCopiedLogKeepsItsRecordsAndIsReportedUntilConfirmed(t *testing.T) {
 		t.Run(script, func(t *testing.T) {
 			log, dataDirectory := createLog(t)
 			require.NoError(t, log.Append(makeRecords("vote")))
+			require.NoError(t, log.Close())
 			// The delay exceeds the resolution of ctime.
 			runScript(t, filepath.Dir(dataDirectory), "sleep 0.05; cp -pR data backup; "+script)
 			for range 2 {
@@ -40,6 +41,44 @@ func TestCopiedLogKeepsItsRecordsAndIsReportedUntilConfirmed(t *testing.T) {
 			requireRecords(t, dataDirectory+".moved", makeRecords("vote"))
 		})
 	}
+}
+
+func TestCopyOfAnOpenLogIsLost(t *testing.T) {
+	for script, isLost := range map[string]bool{
+		"cp -pR data backup; rm -r data; mv backup data": true,
+		// On ext4, the restored files can get the inode numbers of the removed ones.
+		"tar -cf backup.tar data; rm -r data; tar -xf backup.tar": true,
+		"chmod -R g+r data":            false,
+		"mv data moved; mv moved data": false,
+	} {
+		t.Run(script, func(t *testing.T) {
+			// The log stays open, as after a crash.
+			log, dataDirectory := createLog(t)
+			require.NoError(t, log.Append(makeRecords("vote")))
+			runScript(t, filepath.Dir(dataDirectory), "sleep 0.05; "+script)
+			for range 2 {
+				var recovery Recovery
+				log, recovery = openLog(t, dataDirectory)
+				require.Equal(t, isLost, recovery.IsLost)
+				require.Equal(t, isLost, len(recovery.Records) == 0)
+			}
+			require.NoError(t, log.Reset(makeRecords("start")))
+			require.NoError(t, log.Confirm())
+			requireRecords(t, dataDirectory, makeRecords("start"))
+		})
+	}
+}
+
+func TestLogIsOpenAgainAfterItsCopyIsConfirmed(t *testing.T) {
+	const moveScript = "sleep 0.05; cp -pR data copy; rm -r data; mv copy data"
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.Close())
+	runScript(t, filepath.Dir(dataDirectory), moveScript)
+	log, _ = openLog(t, dataDirectory)
+	require.NoError(t, log.Confirm())
+	runScript(t, filepath.Dir(dataDirectory), moveScript)
+	_, recovery := openLog(t, dataDirectory)
+	require.True(t, recovery.IsLost)
 }
 
 func TestLogOfAReleaseWithoutTheIdentityFileIsIntact(t *testing.T) {

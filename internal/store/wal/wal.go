@@ -38,7 +38,7 @@ var ErrLost = errors.New("write-ahead log is lost and must be reset before an ap
 type Recovery struct {
 	// Records are those since the last Reset, in order. They are empty if the log is lost.
 	Records [][]byte
-	// IsLost is true if the log is missing or synced records are damaged. Every Open reports that
+	// IsLost is true if the log is missing, is a copy of an open log, or synced records are damaged. Every Open reports that
 	// until a Reset succeeds.
 	IsLost bool
 	// Reason says why the log is lost.
@@ -56,6 +56,10 @@ type Log struct {
 	dataDirectory string
 	// files are the two slots and the watermark, or nil while the log is lost.
 	files []*os.File
+	// mirror is nil before OpenMirror.
+	mirror *mirror
+	// isMarkedOpen is true while the state file holds stateOpen.
+	isMarkedOpen bool
 	// end is the position of the next batch.
 	end position
 	// buffer is reused, because a batch with a frozen set has 2 MB at 4,000 pairs.
@@ -90,18 +94,13 @@ func Open(dataDirectory string) (*Log, Recovery, error) {
 	if isLost(err) {
 		return log, Recovery{IsLost: true, Reason: err.Error(), IsUnreadable: errors.Is(err, syscall.EIO)}, nil
 	}
-	if err == nil {
-		err = log.openFiles(end)
+	if err == nil && !recovery.IsLost {
+		err = log.openFiles(end, recovery.IsCopied)
 	}
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log in %s: %w", dataDirectory, err)
 	}
 	return log, recovery, nil
-}
-
-// Confirm records that the log's files are the current ones.
-func (l *Log) Confirm() error {
-	return l.keepError(disk.WriteBoundFile(filepath.Join(l.dataDirectory, directoryName, identityName), nil))
 }
 
 // Append adds records as one atomic batch, and returns once it is durable.
@@ -127,17 +126,30 @@ func (l *Log) Reset(records [][]byte) error {
 	}
 	end, err := replaceDirectory(l.dataDirectory, records)
 	if err == nil {
-		err = l.openFiles(end)
+		l.mirror.noteReplacement(end.logID)
+		err = l.openFiles(end, false)
 	}
 	return l.keepError(err)
 }
 
 // Close releases the files. Later writes fail.
 func (l *Log) Close() (err error) {
+	// Like the mirror, the state only classifies copies, so the failure of its write is no failure of the log.
+	if l.isMarkedOpen {
+		_ = l.writeState(stateClosed)
+	}
+	if l.mirror != nil {
+		err = l.mirror.file.Close()
+	}
+	l.mirror, l.isMarkedOpen, l.err = nil, false, fs.ErrClosed
+	return errors.Join(err, l.closeFiles())
+}
+
+func (l *Log) closeFiles() (err error) {
 	for _, file := range l.files {
 		err = errors.Join(err, file.Close())
 	}
-	l.files, l.err = nil, fs.ErrClosed
+	l.files = nil
 	return err
 }
 
@@ -180,7 +192,7 @@ func (l *Log) setEnd(end position) error {
 	return err
 }
 
-func (l *Log) openFiles(end position) error {
+func (l *Log) openFiles(end position, isCopied bool) error {
 	directory := filepath.Join(l.dataDirectory, directoryName)
 	for _, name := range append(slotNames[:], watermarkName) {
 		flags := os.O_WRONLY | os.O_CREATE
@@ -198,6 +210,8 @@ func (l *Log) openFiles(end position) error {
 	err := errors.Join(disk.SyncPath(l.dataDirectory), disk.SyncPath(directory), l.setEnd(end))
 	if _, statErr := os.Stat(filepath.Join(directory, identityName)); err == nil && errors.Is(statErr, fs.ErrNotExist) {
 		err = l.Confirm()
+	} else if err == nil && !isCopied {
+		err = l.writeState(stateOpen)
 	}
 	if err != nil {
 		return errors.Join(err, l.Close())
