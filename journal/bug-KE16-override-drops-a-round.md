@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask.
 - **Found by:** a review of the journal and the manual (a model)
-- **Test:** `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`)
+- **Test:** `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`)
 
 **How it showed.** `TestOverrideReplacesALostNewestRound` followed the manual, and forked from a running gateway.
 
@@ -10,6 +10,10 @@
 
 **Fix.** It asks each `--url`, and reads the checkpoint. The started node waits for every member, and any later round ends the override.
 A validator's `--trust-expired-checkpoint` ends with its first current round. Old logs are [KP3](bug-KP3-old-copy-of-the-log.md).
+
+**A hung disk hid a round from `--url`.** On real processes, strace delayed one node's write of round 4, and its status named round 3. The other validators lost their disks, restored from it
+and overrode. The write then returned, and the node raised the fork alarm, as a validator and as a gateway. The status now has `unwritten_round`, which refuses the override; neither case forks.
+A first version only added a `wait_reason` on validators, which the command does not read.
 
 **What remains** is the choice of [KP1](bug-KP1-lost-votes-on-a-third.md), which the override leaves to the operators. `--url` is optional, because a network need not have a gateway.
 

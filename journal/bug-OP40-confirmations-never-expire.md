@@ -17,4 +17,4 @@ An answer follows its nonce, and an override waits T for a member that is silent
 **Cost.** An overdue round waits while the quorum's round trip is T or more. A lifetime that grows on each expiry would outlast the override's wait, and allow the fork again.
 
 **Limit.** A pause or a hung disk between the check and the write still stores the round late. That is a round whose only holder does not answer,
-as in [KE16](bug-KE16-override-drops-a-round.md). The tester's lead of a buffered sync response was not examined.
+as in [KE16](bug-KE16-override-drops-a-round.md), where `--url` finds it. The tester's lead of a buffered sync response was not examined.

@@ -44,6 +44,8 @@ type Status struct {
 	Members        []MemberStatus `json:"members"`
 	// ConnectionsAgeMs is the time since a validator reported the connections that a gateway relays.
 	ConnectionsAgeMs int64 `json:"connections_age_ms,omitzero"`
+	// UnwrittenRound follows LatestRound. It is a certified round that the node is still writing, or 0.
+	UnwrittenRound uint64 `json:"unwritten_round,omitzero"`
 	// ForkRound is the lowest round of an unresolved fork, or 0.
 	ForkRound uint64 `json:"fork_round,omitzero"`
 }

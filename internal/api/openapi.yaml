@@ -459,6 +459,7 @@ components:
         needed_weight: {type: integer, description: The weight that must still connect for a quorum}
         missing_members: {type: array, items: {type: string}}
         connections_age_ms: {type: integer, description: The time since a validator reported the connections that a gateway relays}
+        unwritten_round: {type: integer, description: A certified round after latest_round that the node is still writing}
         fork_round: {type: integer, description: The lowest round of an unresolved fork}
         members:
           type: array

@@ -104,6 +104,9 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 		index := signers.FindMember(key)
 		return index >= 0 && latest.Counted.Has(index)
 	})
+	if incomingRound := s.store.GetIncomingRound(); incomingRound > latest.Round {
+		body.UnwrittenRound = incomingRound
+	}
 	if forks := s.store.Forks(); len(forks) > 0 {
 		body.ForkRound, body.Stale = forks[0].GetRound(), true
 	}

@@ -120,6 +120,9 @@ func (d *driver) performOutput(output *replica.Output) error {
 	if len(output.Events) > 0 {
 		d.metrics.observeEvents(output.Events, d.options.Now())
 	}
+	if count := len(output.Rounds); count > 0 {
+		d.store.SetIncomingRound(output.Rounds[count-1].Round.Header.Round)
+	}
 	if err := d.writeLog(output.PrecedingRecords, false); err != nil {
 		return fmt.Errorf("write the write-ahead log: %w", err)
 	}

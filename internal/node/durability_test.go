@@ -3,7 +3,10 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +43,36 @@ func TestRoundIsNotStoredBeforeTheVoteThatDecidedIt(t *testing.T) {
 	stored, err := store.ReadLatestHeader(f.home.DataDirectory)
 	require.NoError(t, err)
 	require.Nil(t, stored)
+}
+
+func TestOverrideIsRefusedWhileAURLIsWritingALaterRound(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var isArmed atomic.Bool
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	// The driver reads the clock between the machine's output and the round's write.
+	f.now = func() time.Time {
+		if isArmed.Load() && f.machine.check(func() bool { return len(f.machine.outputs) == 0 })() && isArmed.Swap(false) {
+			close(stalled)
+			<-resume
+		}
+		return time.Now()
+	}
+	f.start()
+	resumeOnce := sync.OnceFunc(func() { close(resume) })
+	defer resumeOnce()
+	round, _ := f.builder.Extend(chaintest.Options{})
+	output := &replica.Output{Rounds: []replica.Published{{Round: round}}, Messages: newEnvelopes(1)}
+	f.machine.update(func() {
+		f.machine.outputs = append(f.machine.outputs, output)
+		isArmed.Store(true)
+	})
+	receiveFrom(t, stalled)
+	overridden := newMemberFixture(t, f.builder, 2)
+	require.ErrorContains(t, overridden.overrideLostVotes("http://"+f.home.Config.API.Listen), "still writing round 1")
+
+	resumeOnce()
+	receiveFrom(t, f.peer.received)
+	_, status := f.get(f.home.Config.API.Listen, "/v1/status")
+	require.NotContains(t, status, "unwritten_round")
 }

@@ -32,6 +32,12 @@ func (s *Store) Append(rounds ...*chain.Round) error {
 	return s.extendTip(current.record, rounds, current.checkpoint)
 }
 
+// SetIncomingRound announces a certified round, if other writes precede its Append.
+func (s *Store) SetIncomingRound(round uint64) { s.incomingRound.Store(round) }
+
+// GetIncomingRound returns the newest round whose write has begun. Behind a hung disk, it can be stored at any later time.
+func (s *Store) GetIncomingRound() uint64 { return s.incomingRound.Load() }
+
 func (s *Store) classifyOldHeader(header *chain.Header) error {
 	stored, err := s.RoundAtHeight(header.Height)
 	if err != nil {
@@ -46,6 +52,7 @@ func (s *Store) classifyOldHeader(header *chain.Header) error {
 
 // extendTip requires appendMutex.
 func (s *Store) extendTip(parent *record, rounds []*chain.Round, start checkpoint) error {
+	s.SetIncomingRound(rounds[len(rounds)-1].Header.Round)
 	records, err := s.newRecords(parent, rounds)
 	if err != nil {
 		return err

@@ -69,6 +69,8 @@ type Store struct {
 	// appendMutex serializes the writers of tip.
 	appendMutex sync.Mutex
 	tip         atomic.Pointer[tip]
+	// incomingRound is the newest round whose write has begun since Open, or 0.
+	incomingRound atomic.Uint64
 	// arrival is that of the newest round.
 	arrival atomic.Pointer[arrival]
 	// droppedTail and laterCheckpoints do not change after Open.

@@ -79,6 +79,7 @@ func TestFailedWriteLeavesTheRoundInvisible(t *testing.T) {
 	require.NoError(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
 	require.ErrorContains(t, f.store.Append(f.buildRound(chaintest.Options{})), "store round 2")
 	require.Equal(t, f.rounds[0], f.store.Latest())
+	require.EqualValues(t, 2, f.store.GetIncomingRound())
 }
 
 func TestLookupByRoundMatchesLinearSearch(t *testing.T) {

@@ -89,6 +89,7 @@ func TestRunningNodeFailsWheneverItIsNotCounted(t *testing.T) {
 		"^FAIL .*does not vote: lost":      {MemberName: "alice", Counted: new(true), WaitReason: "lost"},
 		"^FAIL .*not counted: .*restart":   {MemberName: "alice", Counted: new(false)},
 		"^FAIL .*stale: expired$":          {Stale: true, WaitReason: "expired"},
+		"^FAIL .*round 8 is not written":   {Stale: true, UnwrittenRound: 8},
 		"^FAIL .*stale$":                   {Stale: true},
 		"^FAIL .*7 more; missing: a, b, c": {Stale: true, NeededWeight: 7, MissingMembers: []string{"a", "b", "c"}},
 	} {

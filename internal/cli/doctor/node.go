@@ -33,6 +33,9 @@ func (e *examination) checkNode(context.Context) Finding {
 		return newFinding(SeverityFailure, "%s; it holds proof of a FORK at round %d: see /v1/forks and \"Fork alarm\" in docs/recovery.md",
 			summary, status.ForkRound)
 	case !e.hasLaunched():
+	case status.Stale && status.UnwrittenRound != 0:
+		return newFinding(SeverityFailure, "%s, which is stale; round %d is not written yet: if that persists, check the disk",
+			summary, status.UnwrittenRound)
 	case status.MemberName != "" && status.WaitReason != "":
 		return newFinding(SeverityFailure, "%s; it does not vote: %s", summary, status.WaitReason)
 	case !e.isFirstRoundDue() && status.LatestRound == 0:

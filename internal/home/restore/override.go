@@ -102,6 +102,10 @@ func checkNoLaterRound(ctx context.Context, genesis *chain.Genesis, url string, 
 	if err == nil && status.LatestRound > latestRound {
 		return fmt.Errorf("its newest round is %d, which follows round %d: fetch it with `oracle restore`", status.LatestRound, latestRound)
 	}
+	if err == nil && status.UnwrittenRound > latestRound {
+		return fmt.Errorf("it is still writing round %d, which follows round %d: repair its disk, and fetch it with `oracle restore`",
+			status.UnwrittenRound, latestRound)
+	}
 	return err
 }
 
