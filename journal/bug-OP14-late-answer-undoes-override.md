@@ -1,8 +1,8 @@
 # OP14: two halts after an override
 
-- **State:** partly fixed. If a silent member returns at the moment at which the overridden members finalize a new seal, the chain can still halt; `wait_reason` says so, and the manual has the remedy.
+- **State:** partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestKnownOldSealThatArrivesDuringTheFinalizationOfANewOneHaltsTheChain` (`internal/protocol/replica`)
+- **Test:** `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`)
 
 **How it showed.** `operator/late_answer_undoes_override`: an answer for the price height marked the votes lost again. In a variant the members split over two seals, silently.
 
@@ -11,8 +11,12 @@
 **Fix.** The override covers both heights, and waits for every member's height, so a decided seal is taken over. After its timeout, the member takes no seal certificate
 from a late member that had passed the seal. Statuses name the seal, and the messages of a member on another one are dropped.
 
-**What remains.** An intact third member can take the old seal from the late one while the others finalize the new one. If neither side is a quorum, the price height never decides.
-Two rules were rejected on paper. If a locked member refuses a contradicting finalization, the chain halts when only some are locked. Changing the seal means voting twice at the price height.
+An intact third member could still take the old seal from the late one while the others finalized the new one. It now defers a finalization that contradicts its highest notarization for T.
+Without an override, no other block is notarized from the view of a finalization on, so the rule drops only invalid certificates, and agreement, progress and inclusion are unchanged.
+It changes no vote, and was shown only on replicas in virtual time.
+
+**What remains.** After T, that member takes the old seal. If neither side is a quorum, the price height never decides.
+Two rules were rejected on paper. If a locked member refuses a contradicting finalization for good, the chain halts when only some are locked. Changing the seal means voting twice at the price height.
 
 **Wrong guess.** The first test resumed the member at fixed times, which missed the overridden round, and passed without the two filters. It now resumes at each step.
 

@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -13,6 +15,26 @@ type override struct {
 	overriddenTip *chain.Header
 	// overrideRefusal says why an override does not apply, or is empty.
 	overrideRefusal string
+	// pendingKeys are the other members of the committee that is pending at overriddenTip.
+	pendingKeys []chain.MemberKey
+}
+
+// AwaitPendingMembers adds the members of pending to those that an override waits for. One that has lost its votes can
+// vote right after the handover only if it was answered before that round's seal.
+func (r *Recovery) AwaitPendingMembers(pending *chain.Committee) {
+	r.pendingKeys = nil
+	for _, member := range pending.Members {
+		if !bytes.Equal(member.PublicKey[:], r.publicKey) {
+			r.pendingKeys = append(r.pendingKeys, member.PublicKey)
+		}
+	}
+}
+
+// hasPendingAnswers leaves out a member without its votes that is behind, because it cannot count answers from height yet.
+func (r *Recovery) hasPendingAnswers(height uint64) bool {
+	return !slices.ContainsFunc(r.pendingKeys, func(key chain.MemberKey) bool {
+		return !r.hasCountedAnswer(key, height) && r.GetAnswer(key, height) == nil
+	})
 }
 
 // IsOverridden reports whether this member votes in the round in progress, whatever it has lost.

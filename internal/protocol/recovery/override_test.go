@@ -7,6 +7,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
 // newOverridden returns a member without its log whose overridden handshake has ended without member 3.
@@ -132,4 +133,33 @@ func TestOverrideDropsOnlyTheRecordsThatFollowALostRound(t *testing.T) {
 		require.Equal(t, isKept, len(r.TakeRecords(startHeight+1)) == 1)
 		require.Equal(t, !isKept, restartFromWrites(r, height).HasLostVotes(height+100))
 	}
+}
+
+func TestOverrideWaitsForPendingMembersThatCanCountItsAnswer(t *testing.T) {
+	pending := chaintest.NewBuilder(5, 1, 1000).Tip.Committee
+	for name, test := range map[string]struct {
+		answer *wire.Message
+		isDone bool
+	}{
+		"silent":          {nil, false},
+		"lost":            {newAnswer(height, nonce, true), true},
+		"lost and behind": {newAnswer(height-2, nonce, true), false},
+		"intact":          {newAnswer(height-2, nonce, false), true},
+		"ahead":           {newAnswer(height+2, nonce, false), false},
+	} {
+		r := newRecovery(nil, true, true, height)
+		r.AwaitPendingMembers(pending)
+		r.ReceiveAnswer(pending.Members[4].PublicKey, test.answer)
+		deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
+		require.Equal(t, test.isDone, r.IsDone(), name)
+		require.Equal(t, !test.isDone, r.Advance(committee, 0, height, true), name)
+	}
+}
+
+func TestOverrideCoversALostRoundAndAProofOfLossDuringTheHandshake(t *testing.T) {
+	r := newRecovery([]*wire.Record{newStart(height+2, 0)}, true, true, height)
+	r.MarkVotesLost()
+	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
+	require.True(t, r.CanVote(height))
+	require.True(t, r.CanVote(height+1))
 }

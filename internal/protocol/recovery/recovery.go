@@ -217,7 +217,7 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, 
 	if r.IsOverridden() {
 		// No answer returns the frozen set, on which a fast finality may rest. After the timeout, every member
 		// has this round confirmed before it stores it.
-		isComplete = hasAllAnswers && wire.IsSealHeight(height)
+		isComplete = hasAllAnswers && r.hasPendingAnswers(height) && wire.IsSealHeight(height)
 	}
 	r.isDone = hasQuorum && (isComplete || hasTimedOut)
 	r.isProvisional = r.IsOverridden() || !hasConfirmedQuorum

@@ -41,6 +41,7 @@ func newLink(id, peerID int) link { return link{min(id, peerID), max(id, peerID)
 // diskNode implements replica.History.
 type diskNode struct {
 	emptyHistory
+	key        chain.MemberKey
 	rounds     []*chain.Round
 	log        []*wire.Record
 	isLogLost  bool
@@ -91,13 +92,12 @@ func newDiskNetwork(t *testing.T, memberCount int) *diskNetwork {
 	return n
 }
 
-func (n *diskNetwork) getKey(id int) chain.MemberKey {
-	return n.genesis.Committee.Members[id].PublicKey
-}
+func (n *diskNetwork) getKey(id int) chain.MemberKey { return n.nodes[id].key }
 
 func (n *diskNetwork) startNodes(mode startMode, ids ...int) {
 	for _, id := range ids {
 		node := n.nodes[id]
+		node.key = chaintest.NewKey(id).PublicKey()
 		var err error
 		node.machine, err = replica.New(replica.Config{
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
@@ -161,7 +161,7 @@ func (n *diskNetwork) restoreRounds(ids ...int) {
 func (n *diskNetwork) backUpDisks(ids ...int) (restore func()) {
 	backups := map[int]diskNode{}
 	for _, id := range ids {
-		backups[id] = diskNode{rounds: slices.Clone(n.nodes[id].rounds), log: slices.Clone(n.nodes[id].log)}
+		backups[id] = diskNode{key: n.getKey(id), rounds: slices.Clone(n.nodes[id].rounds), log: slices.Clone(n.nodes[id].log)}
 	}
 	return func() {
 		n.stopNodes(ids...)
@@ -226,7 +226,7 @@ func (n *diskNetwork) performOutput(id int, output *replica.Output) {
 }
 
 func (n *diskNetwork) sendMessage(from int, key chain.MemberKey, message *wire.Message) {
-	to := n.genesis.Committee.FindMember(key)
+	to := slices.IndexFunc(n.nodes, func(node *diskNode) bool { return node.key == key })
 	if n.links[newLink(from, to)] && (n.isDropped == nil || !n.isDropped(from, to, message)) {
 		n.queueInput(to, func(machine *replica.Replica) { machine.Receive(n.now, n.getKey(from), message) })
 	}

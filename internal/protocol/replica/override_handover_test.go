@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,24 +14,66 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// Members 0 to 4 of 7 override. The next committee, members 3 to 6, needs member 5 or 6 for a quorum.
-func TestKnownOverrideOfAHandoverRoundHaltsTheNextCommittee(t *testing.T) {
-	n := newDiskNetwork(t, 7)
-	nextCommittee := chaintest.NewBuilder(7, 1, 1000).NewCommittee(3, 4, chaintest.NewPairs(1))
+// newPendingNetwork returns stopped nodes without logs, whose next round hands over from members 0 to 3 to members 2 to 5.
+func newPendingNetwork(t *testing.T) (n *diskNetwork, handoverHeight uint64) {
+	n = newDiskNetwork(t, 4)
+	n.nodes = append(n.nodes, new(diskNode), new(diskNode))
+	n.startNodes(startPlain, 4, 5)
+	nextCommittee := chaintest.NewBuilder(4, 1, 1000).NewCommittee(2, 4, chaintest.NewPairs(1))
 	for _, node := range n.nodes {
 		node.machine.SetApprovals([]*chain.Committee{nextCommittee})
 	}
 	getTip := func() *chain.Header { return &n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header }
 	require.True(t, n.runUntil(8*period, func() bool { return !getTip().PendingCommitteeHash.IsZero() }))
 	n.requireHeight(getTip().Height, period)
-	handoverHeight := getTip().Height + 2
-
-	n.loseLogs(sim.ListNodes(0, 7)...)
+	n.loseLogs(sim.ListNodes(0, 6)...)
 	n.runFor(12 * period)
-	n.startNodes(startOverridden, sim.ListNodes(0, 5)...)
-	n.requireHeight(handoverHeight, 4*period)
-	require.True(t, getTip().IsHandover())
-	n.startNodes(startPlain, 5, 6)
+	return n, getTip().Height + 2
+}
+
+func TestOverrideOfAHandoverRoundWaitsForTheJoiners(t *testing.T) {
+	for _, test := range []struct {
+		startedIDs []int
+		// lateIDs start after delay.
+		lateIDs []int
+		delay   time.Duration
+	}{
+		{[]int{0}, []int{4, 5}, 3 * time.Second},
+		{[]int{0}, []int{4, 5}, overrideTimeout + period},
+		{nil, []int{4, 5}, overrideTimeout - time.Second},
+		{[]int{0}, []int{5}, 3 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			n, handoverHeight := newPendingNetwork(t)
+			n.startNodes(startOverridden, 1, 2, 3)
+			n.startNodes(startPlain, test.startedIDs...)
+			n.runFor(test.delay)
+			n.startNodes(startPlain, test.lateIDs...)
+			n.requireHeight(handoverHeight+2, 2*overrideTimeout+2*period)
+			require.True(t, n.nodes[3].rounds[handoverHeight/2-1].Header.IsHandover())
+			require.NoError(t, n.findFork())
+		})
+	}
+}
+
+func TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered(t *testing.T) {
+	n, handoverHeight := newPendingNetwork(t)
+	n.startNodes(startOverridden, 1, 2, 3)
+	n.startNodes(startPlain, 0)
+	// The joiners first have to fetch the rounds.
+	n.nodes[4].rounds, n.nodes[5].rounds = nil, nil
+	n.startNodes(startPlain, 4, 5)
+	n.requireHeight(handoverHeight, period)
+	n.requireHeight(handoverHeight+2, 2*period)
+}
+
+func TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain(t *testing.T) {
+	n, handoverHeight := newPendingNetwork(t)
+	n.startNodes(startOverridden, 1, 2, 3)
+	n.startNodes(startPlain, 0)
+	n.requireHeight(handoverHeight, 2*overrideTimeout+period)
+	n.startNodes(startPlain, 4, 5)
 
 	var violation error
 	if !n.reachesHeight(handoverHeight+2, 10*period) {
@@ -39,7 +83,7 @@ func TestKnownOverrideOfAHandoverRoundHaltsTheNextCommittee(t *testing.T) {
 		n.stopNodes(5)
 		n.startNodes(startOverridden, 5)
 	}
-	require.True(t, n.runUntil(6*period, func() bool { return getTip().Height >= handoverHeight+4 }))
+	require.True(t, n.runUntil(6*period, func() bool { return n.nodes[3].LatestHeight() >= handoverHeight+4 }))
 	require.NoError(t, n.findFork())
 	knownbug.ExpectFailure(t, "OP43", violation)
 }

@@ -244,8 +244,9 @@ func TestNodeThatLostAServedRoundIsNotRecoveredWithoutIt(t *testing.T) {
 	}
 }
 
-// Member 3 has decided a seal with the lost votes. It returns as member 2 finalizes a new seal with the overridden members.
-func TestKnownOldSealThatArrivesDuringTheFinalizationOfANewOneHaltsTheChain(t *testing.T) {
+// returnWithOldSeal has member 3 decide a seal with the lost votes, and return as member 2 finalizes a new seal with the
+// overridden members. The votes that a member needs to finalize the new seal are dropped for delay if isDelayed(member).
+func returnWithOldSeal(t *testing.T, delay time.Duration, isDelayed func(id int) bool) *diskNetwork {
 	n := newDiskNetwork(t, 4)
 	n.stopNodes(2)
 	require.True(t, n.runUntil(2*period, func() bool { return n.nodes[3].machine.Status().Height == 4 }))
@@ -253,15 +254,35 @@ func TestKnownOldSealThatArrivesDuringTheFinalizationOfANewOneHaltsTheChain(t *t
 	n.loseLogs(0, 1)
 	n.startNodes(startOverridden, 0, 1)
 	n.startNodes(startPlain, 2)
+	hasFinalized := false
 	n.isDropped = func(from, to int, message *wire.Message) bool {
 		kind := max(message.GetVote().GetKind(), message.GetCertificate().GetKind(), message.GetPartialQuorum().GetKind())
-		return from != 3 && to == 2 && kind == uint32(chain.Finalize)
+		hasFinalized = hasFinalized || from == 2 && kind == uint32(chain.Finalize)
+		return from != 3 && isDelayed(to) && kind == uint32(chain.Finalize)
 	}
-	require.True(t, n.runUntil(4*period, func() bool { return n.nodes[0].machine.Status().Height == 4 }))
+	require.True(t, n.runUntil(4*period, func() bool { return hasFinalized }))
+	n.runFor(2 * linkDelay)
 	n.resumeNode(3)
-	n.runFor(time.Second)
+	n.runFor(delay)
 	n.isDropped = nil
+	return n
+}
 
+func TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred(t *testing.T) {
+	n := returnWithOldSeal(t, period, func(id int) bool { return id == 2 })
+	n.requireHeight(6, 3*period)
+	require.NoError(t, n.findFork())
+}
+
+func TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime(t *testing.T) {
+	n := returnWithOldSeal(t, time.Second, func(int) bool { return true })
+	n.stopNodes(0)
+	n.requireHeight(6, overrideTimeout+4*period)
+	require.NoError(t, n.findFork())
+}
+
+func TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed(t *testing.T) {
+	n := returnWithOldSeal(t, overrideTimeout+period, func(id int) bool { return id == 2 })
 	var violation error
 	if !n.reachesHeight(4, 10*period) {
 		require.Contains(t, n.getWaitReason(0), "has decided another seal")
@@ -310,7 +331,7 @@ func TestKnownOverrideDropsARoundThatNoReachableNodeHolds(t *testing.T) {
 	knownbug.ExpectFailure(t, "KE16", n.findFork())
 }
 
-// A partition leaves the original of member 0 with member 1, and a copy of its home with members 2 and 3.
+// A partition leaves the original of member 0 with member 1, and a copy of its home, taken during a stop, with members 2 and 3.
 func TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit(t *testing.T) {
 	n := newDiskNetwork(t, 4)
 	restoreDisk := n.backUpDisks(0)

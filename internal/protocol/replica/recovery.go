@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
 	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/round"
@@ -35,7 +36,13 @@ func (r *Replica) startRecovery() {
 
 // advanceRecovery bounds the wait for the answers of all members, which one stopped or faulty member could prolong forever.
 func (r *Replica) advanceRecovery() {
-	hasTimedOut := r.allMembersAwaitedAt != 0 && r.clock.HasReached(r.allMembersAwaitedAt+r.getOverdueTime())
+	timeout := r.getOverdueTime()
+	if pending := r.findAwaitedCommittee(); pending != nil {
+		r.recovery.AwaitPendingMembers(pending)
+		// A pending member that starts within one timeout may need another for its own handshake.
+		timeout *= 2
+	}
+	hasTimedOut := r.allMembersAwaitedAt != 0 && r.clock.HasReached(r.allMembersAwaitedAt+timeout)
 	r.current.signing.AdvanceRecovery(hasTimedOut)
 
 	if r.recovery.AwaitsAllMembers() {
@@ -43,6 +50,15 @@ func (r *Replica) advanceRecovery() {
 	} else {
 		r.allMembersAwaitedAt = 0
 	}
+}
+
+// findAwaitedCommittee returns the pending committee during the handshake of an override, or nil.
+func (r *Replica) findAwaitedCommittee() *chain.Committee {
+	pendingHash := r.tip.Header.PendingCommitteeHash
+	if !r.recovery.IsOverridden() || r.recovery.IsDone() || pendingHash.IsZero() {
+		return nil
+	}
+	return r.requireDocument(pendingHash)
 }
 
 func (r *Replica) requestRecovery(p *peers.Peer) {
@@ -61,7 +77,11 @@ func (r *Replica) repeatRecoveryRequests() {
 	r.clock.SetOnce(&r.recoveryRequestedAt)
 	if r.clock.HasReached(r.recoveryRequestedAt + r.members.Timing.Retransmission) {
 		r.recoveryRequestedAt = r.clock.Now
-		for _, p := range r.members.Peers {
+		recipients := r.members.Peers
+		if r.findAwaitedCommittee() != nil {
+			recipients = r.peers.List
+		}
+		for _, p := range recipients {
 			r.requestRecovery(p)
 		}
 	}

@@ -230,3 +230,22 @@ func TestOwnCommitThatTheLogLacksProvesALossAtThePriceHeight(t *testing.T) {
 		require.Equal(t, test.isLoss, f.recovery.HasLostVotes(100), name)
 	}
 }
+
+func TestLateAnswerStopsAnOverriddenMemberOnlyAfterItsRound(t *testing.T) {
+	for answerHeight, isLoss := range map[uint64]bool{1: false, 2: false, 3: true} {
+		f := startConfiguredNode(0, recovery.Config{IsLogLost: true, IsOverridden: true})
+		f.receiveAnswer(1, 1, &wire.RecoveryResponse{})
+		f.receiveAnswer(2, 1, &wire.RecoveryResponse{})
+		f.AdvanceRecovery(true)
+		lostVote := f.signVote(0, answerHeight, chain.Vote{Kind: chain.Nullify, View: 1})
+		require.True(t, f.receiveAnswer(3, answerHeight, &wire.RecoveryResponse{Votes: []*wire.Vote{lostVote}}))
+		require.True(t, f.canSign(), "answer for height %d", answerHeight)
+
+		f.decideSeal()
+		f.enterPriceHeight()
+		require.True(t, f.Agreement.Nullify(), "answer for height %d", answerHeight)
+
+		f.state.ExtendChain(f.round, f.tip.Committee)
+		require.Equal(t, !isLoss, f.state.EnterSealHeight(f.offenders, f).canSign(), "answer for height %d", answerHeight)
+	}
+}
