@@ -70,7 +70,6 @@ func (b *bookTest) startFeed(t *testing.T, period time.Duration, vendorCount int
 		})
 	}
 	b.startConfiguredFeed(t, period, text, handlers)
-	b.model.polledFeed.Store(b.feed)
 }
 
 func (b *bookTest) startConfiguredFeed(t *testing.T, period time.Duration, text string, handlers feed.MockVendors) {

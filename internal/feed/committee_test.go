@@ -36,6 +36,17 @@ type member struct {
 	stateDirectory string
 	// recoveredAt is the start after a power loss, or zero.
 	recoveredAt time.Time
+	// stoppedAt and restartedAt bound the last downtime, or are zero.
+	stoppedAt, restartedAt time.Time
+}
+
+// markUnobservedOrders marks the orders that the member can only date by the start of its downtime.
+func (m *member) markUnobservedOrders(books bookSet) {
+	for index := range books {
+		if book := &books[index]; book.orderedAt.After(m.stoppedAt) && !book.orderedAt.After(m.restartedAt.Add(committeeStep)) {
+			book.unobservedTime = book.orderedAt.Sub(m.stoppedAt)
+		}
+	}
 }
 
 // awaitsOrders reports whether a vendor without snapshots may have shown a move between the member's last save and its power loss,
@@ -132,6 +143,7 @@ func (c *committeeTest) countAbstentions(t *testing.T, roundCount int) (abstenti
 			for index, price := range prices {
 				books := c.model.listBooks(index, sampled.vendors)
 				books.requireSafeOrUnpriced(t, price)
+				sampled.markUnobservedOrders(books)
 				if price == chain.NoPrice && books.hasSafePrice(books) && !sampled.awaitsOrders(books) {
 					abstentionCount++
 				}
@@ -169,9 +181,11 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		for _, saved := range c.members {
 			feed.SaveState(saved.feed, isFinal)
 		}
-		c.runUntil(time.Now().Add(27 * time.Second))
+		stoppedAt := time.Now()
+		c.runUntil(stoppedAt.Add(27 * time.Second))
 		for index, stopped := range c.members {
 			c.members[index] = c.startMember(t, index, stopped.stateDirectory)
+			c.members[index].stoppedAt, c.members[index].restartedAt = stoppedAt, time.Now()
 			if !isFinal {
 				c.members[index].recoveredAt = time.Now()
 			}

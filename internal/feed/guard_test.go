@@ -148,3 +148,35 @@ func TestOnlyACrashMakesQuietBooksAwaitAnOrder(t *testing.T) {
 		})
 	}
 }
+
+// Two quiet books freeze at 100. The third shows 80 for 14 s in the middle of a period, and fails before the polls for the sample.
+func TestMoveThatOnlyAStandbyPollSawSupersedesFrozenBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frozenAt = 5 * time.Minute
+		serveEther := func(getBook func(time.Duration) (price, size float64)) http.HandlerFunc {
+			return serveQuotes(func() map[string]any {
+				elapsed := time.Since(virtualStart)
+				price, size := getBook(elapsed)
+				return map[string]any{
+					"ETH-USD":   map[string]any{"price": price, "size": 1 + size},
+					"OTHER-USD": map[string]any{"price": 5, "size": elapsed.Seconds()},
+				}
+			})
+		}
+		frozen := serveEther(func(elapsed time.Duration) (float64, float64) {
+			return 100, min(elapsed, frozenAt).Truncate(25 * time.Second).Seconds()
+		})
+		moving := serveEther(func(elapsed time.Duration) (float64, float64) {
+			return map[bool]float64{false: 100, true: 80}[elapsed > frozenAt+time.Second], elapsed.Seconds()
+		})
+
+		const paths = "\nprice_path = 'price'\nactivity_paths = ['size']"
+		vendors := MockVendors{"a": frozen, "b": frozen, "c": switchAfter(frozenAt+15*time.Second, moving, serveOutage)}
+		f := StartMockFeed(t, gapPeriod, ParseConfig(t, FormatSources("a"+paths, "b"+paths, "c"+paths)), vendors)
+		for range 9 {
+			SampleNextRound(f, "ETH-USD")
+		}
+		requirePrice(t, 100, SampleNextRound(f, "ETH-USD")[0])
+		requirePrice(t, 0, SampleNextRound(f, "ETH-USD")[0])
+	})
+}

@@ -68,19 +68,9 @@ func (f *Feed) applyResponse(polled *source, startedAt time.Time) {
 	maxPollInterval := f.getMaxPollInterval(polled)
 	f.mutex.Unlock()
 
-	received := &response{polled.entries, startedAt, time.Since(startedAt)}
+	received := &response{polled.entries, startedAt, time.Since(startedAt), polled.isStandbyPoll}
 	polled.table.mutex.Lock()
 	defer polled.table.mutex.Unlock()
-	if polled.isStandbyPoll {
-		polled.standby = received.clone()
-		return
-	}
-	f.recordResponse(polled, received, maxPollInterval)
-}
-
-// recordResponse requires the mutex of the source's table.
-func (f *Feed) recordResponse(polled *source, received *response, maxPollInterval time.Duration) {
-	polled.standby = nil
 	polled.table.applyResponse(received, maxPollInterval)
 	for _, q := range polled.plannedQuotes {
 		if q.dropReason != liveness.StateNone && q.dropReason != liveness.StateUnlisted {

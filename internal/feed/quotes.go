@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -30,6 +31,16 @@ type quoteTable struct {
 	responseCount, planNumber uint64
 	// lastOrder has the quote of each entry of the last response. Vendors keep their order, so it saves most lookups in quotes.
 	lastOrder []*quote
+	// standbyAfter is the poll that preceded the present series of standby polls, or zero.
+	standbyAfter liveness.Instant
+}
+
+// response is the result of one successful poll.
+type response struct {
+	entries   []entry
+	startedAt time.Time
+	latency   time.Duration
+	isStandby bool
 }
 
 func (t *quoteTable) getQuote(symbol string) *quote {
@@ -65,6 +76,11 @@ func (t *quoteTable) applyObservation(q *quote, observation *liveness.Observatio
 func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Duration) {
 	entries, polledAt := polled.entries, polled.startedAt
 	t.responseCount++
+	after := cmp.Or(t.standbyAfter, t.ObservedAt)
+	t.standbyAfter = 0
+	if polled.isStandby {
+		t.standbyAfter = after
+	}
 	t.ObservedAt = toInstant(polledAt)
 	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt, Latency: polled.latency}
 	listedCount := 0
@@ -88,9 +104,10 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 		}
 		observation.Book = received.Book
 		observation.Timestamp = received.timestamp
-		observation.After = current.ObservedAt
-		observation.FollowsGap = current.dropReason == liveness.StateNoMessage || observation.At.Sub(observation.After) > maxPollInterval
+		observation.After = min(current.ObservedAt, cmp.Or(after, current.ObservedAt))
+		observation.FollowsGap = current.dropReason == liveness.StateNoMessage || observation.At.Sub(current.ObservedAt) > maxPollInterval
 		t.applyObservation(current, &observation)
+		t.PostponeEvents(&current.Quote, &observation)
 	}
 
 	t.lastOrder = slices.Delete(t.lastOrder, len(entries), len(t.lastOrder))

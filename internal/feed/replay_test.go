@@ -185,7 +185,6 @@ func (r *fxReplay) measure(t *testing.T, period time.Duration, policy string) (o
 			"fxcm":  r.vendors["fxcm"].recordDelayed(model, 0, pairs, 0, 1),
 			"oanda": r.vendors["oanda"].recordDelayed(model, 1, pairs, 0, 1),
 		})
-	model.polledFeed.Store(f)
 	for time.Until(r.end) > period {
 		for index, price := range feed.SampleNextRound(f, pairs...) {
 			if now := time.Now(); !now.After(r.closedAt) || !now.Before(r.openedAt) {
@@ -351,7 +350,6 @@ func (r depegReplay) measure(t *testing.T, start, end time.Time) *depegResult {
 	const period = 30 * time.Second
 	time.Sleep(time.Until(start.Add(period / 2)))
 	f := r.startFeed(t, period)
-	r.model.polledFeed.Store(f)
 	book, err := engine.GenerateBook(engine.BookConfig{
 		Seed: 1, AccountCount: 20_000, PairZipf: 1.1, Pairs: depegPairs, OpeningPrices: r.listTruths(t),
 	})

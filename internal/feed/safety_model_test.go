@@ -3,15 +3,14 @@ package feed_test
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market"
 )
 
@@ -27,6 +26,8 @@ const (
 	maxAgreedRatio = 1.004
 	// minDissentRatio exceeds the distance between the midpoints of two healthy books.
 	minDissentRatio = 1.02
+	// A book has moved once its bid and its ask have changed by minMoveRatio in one direction.
+	minMoveRatio = 1.002
 )
 
 // servedBook is the last book that a vendor has served. Its times are the earliest that the served books allow, or zero.
@@ -39,6 +40,26 @@ type servedBook struct {
 	firstJumpAt, lastJumpAt time.Time
 	// usualSilence is the time after orderedAt for which a lack of orders suggests no freeze.
 	usualSilence time.Duration
+	// unobservedTime precedes orderedAt if the order fell into a downtime of the reader.
+	unobservedTime time.Duration
+	// path has each change of the bid or the ask.
+	path []servedPrices
+}
+
+type servedPrices struct {
+	servedAt time.Time
+	bid, ask float64
+}
+
+// hasMovedAway reports whether the book has moved since start to where the true price may be over errorBps from price.
+func (b *servedBook) hasMovedAway(price, errorBps float64, start time.Time) bool {
+	nextIndex := sort.Search(len(b.path), func(index int) bool { return b.path[index].servedAt.After(start) })
+	if nextIndex == 0 || computeRatio((b.Bid+b.Ask)/2, price) <= minMoveRatio {
+		return false
+	}
+	bidRatio, askRatio := b.Bid/b.path[nextIndex-1].bid, b.Ask/b.path[nextIndex-1].ask
+	return min(bidRatio, askRatio) > minMoveRatio && b.Ask*(1-errorBps/1e4) > price ||
+		max(bidRatio, askRatio) < 1/minMoveRatio && b.Bid*(1+errorBps/1e4) < price
 }
 
 // bookHistory adds what only recordBook needs.
@@ -59,8 +80,6 @@ type safetyModel struct {
 	// books is indexed by vendor and pair.
 	books  [][]bookHistory
 	period time.Duration
-	// polledFeed is nil for streams, and until the feed has started.
-	polledFeed atomic.Pointer[feed.Feed]
 }
 
 func newSafetyModel(vendorCount, pairCount int, period time.Duration) *safetyModel {
@@ -73,17 +92,16 @@ func newSafetyModel(vendorCount, pairCount int, period time.Duration) *safetyMod
 
 func computeRatio(first, second float64) float64 { return max(first/second, second/first) }
 
-// recordBook omits the responses to standby polls, which only a round that starts early uses.
 func (m *safetyModel) recordBook(vendor, pairIndex int, quote *market.Quote) {
-	if polled := m.polledFeed.Load(); polled != nil && feed.IsStandbyPoll(polled, vendor) {
-		return
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	book := &m.books[vendor][pairIndex]
 	previous := book.servedBook
 	book.Quote = *quote
 	book.servedAt = time.Now()
+	if quote.Bid != previous.Bid || quote.Ask != previous.Ask {
+		book.path = append(book.path, servedPrices{book.servedAt, quote.Bid, quote.Ask})
+	}
 	if !previous.IsListed() {
 		book.visitedBids = map[float64]bool{}
 		book.recentOrders = []time.Time{book.servedAt}
@@ -201,8 +219,13 @@ func (s bookSet) hasSafePrice(allBooks bookSet) bool {
 	// A book that has stopped may show a freeze of all vendors, unless another has had an order since.
 	var stoppedAt, orderedAt time.Time
 	for _, book := range s {
+		// A book may have frozen before another one moved.
+		validAt := book.orderedAt.Add(-book.unobservedTime - time.Second)
+		isSuperseded := slices.ContainsFunc(allBooks, func(other servedBook) bool {
+			return other.Quote != book.Quote && other.hasMovedAway(median, maxErrorBps-safetyMarginBps, validAt)
+		})
 		switch deadline := book.orderedAt.Add(book.usualSilence); {
-		case time.Now().Before(deadline) && !book.orderedAt.Before(start):
+		case time.Now().Before(deadline) && !book.orderedAt.Before(start) && !isSuperseded:
 			active = append(active, book)
 			hasRecentPrice = hasRecentPrice || time.Since(book.priceChangedAt) <= maxPriceAge
 			if book.orderedAt.After(orderedAt) {

@@ -20,12 +20,10 @@ type source struct {
 	entries       []entry
 	reschedule    wakeup.Signal
 
-	// table.mutex, which may be locked while Feed.mutex is held, also guards plannedQuotes, openQuotes and standby.
+	// table.mutex, which may be locked while Feed.mutex is held, also guards plannedQuotes and openQuotes.
 	table         quoteTable
 	plannedQuotes []*quote
 	openQuotes    []*liveness.Quote
-	// standby is newer than the quotes in table, or nil.
-	standby *response
 
 	// Feed.mutex guards the remaining fields.
 	history pollHistory

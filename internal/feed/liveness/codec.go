@@ -227,6 +227,7 @@ func (c *Codec) codeEvidence(e *evidence) {
 		c.codeFlags(&e.hasOrderSinceCrash)
 	}
 	c.CodeCount(&e.passiveUpdateCount, math.MaxInt32)
+	c.CodeCount(&e.repetitionCount, math.MaxInt32)
 	c.codeFingerprints(e)
 }
 

@@ -134,3 +134,26 @@ func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
 		return isKnown && math.Abs(value/v.Value-1) > v.halfSpread+max(earlier.halfSpread, tolerance-earlier.halfSpread)
 	})
 }
+
+// maxRoundingRatio is the distance from a price up to which the midpoint of a wide book may only reflect its tick size.
+const maxRoundingRatio = 1.003
+
+// isLeftBy reports whether the bid and the ask of other have both moved since the last new order of v, to where the true price may
+// be too far from price. A wide book may still overlap v after such a move.
+func (v *Vote) isLeftBy(other *Vote, price, tolerance float64) bool {
+	earlier, isKnown := other.moves.findMove(v.validAt)
+	if v.isCurrent || other.moves == v.moves || !isKnown || isWithin(other.Value, price, maxRoundingRatio) {
+		return false
+	}
+	bidRatio := other.Midpoint * (1 - other.halfSpread) / (earlier.midpoint * (1 - earlier.halfSpread))
+	askRatio := other.Midpoint * (1 + other.halfSpread) / (earlier.midpoint * (1 + earlier.halfSpread))
+	hasRisen, hasFallen := min(bidRatio, askRatio) > moveRatio, max(bidRatio, askRatio) < 1/moveRatio
+	if other.IsInverted {
+		hasRisen, hasFallen = hasFallen, hasRisen
+	}
+
+	maxError := v.getMaxError(tolerance)
+	isRejected := other.getGap(v, other.Value, v.Value, tolerance) > 0
+	return !isRejected && (hasRisen && other.Value*(1+other.halfSpread)*(1-maxError) > price ||
+		hasFallen && other.Value*(1-other.halfSpread)*(1+maxError) < price)
+}

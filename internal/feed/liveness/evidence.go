@@ -23,6 +23,8 @@ type evidence struct {
 	timeout, newOrderTimeout time.Duration
 	// passiveUpdateCount counts the updates since newOrder, and exceeds maxPassiveUpdateCount if they had a pause.
 	passiveUpdateCount int
+	// repetitionCount counts the updates since change.
+	repetitionCount int
 	// validAt is the best lower bound on the time of newOrder at the vendor.
 	validAt Instant
 	// priceChangedAfter dates the last change of the bid or the ask, or is the first observation.
@@ -30,7 +32,7 @@ type evidence struct {
 	// hasOrderSinceCrash is true after a new order outside a gap. Only a final save keeps it, because a crash loses the later moves.
 	hasOrderSinceCrash bool
 
-	// frozenBy is a time by which a partial freeze of the source had begun. The next change clears it.
+	// frozenBy is a time by which a partial freeze of the source had begun. The next new order clears it.
 	frozenBy Instant
 	// showsFreeze is true if the quote was regular when frozenBy was set.
 	showsFreeze bool

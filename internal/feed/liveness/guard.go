@@ -36,6 +36,12 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 		}
 	}
 
+	for index := range b.Votes {
+		if other := &b.Votes[index]; other.Value != 0 {
+			valid &^= b.selectVotes(func(v *Vote) bool { return v.isLeftBy(other, decision.Value, limits.Tolerance) })
+		}
+	}
+
 	supporters := valid & b.supporters
 	isPegged := limits.IsPegged || isWithin(decision.Value, 1, maxParityRatio)
 	switch {
@@ -112,6 +118,6 @@ func (v *Vote) hasConfirmedRate(tolerance float64) bool {
 	if v.Rate == nil {
 		return true
 	}
-	midpoint, isKnown := v.moves.findMidpoint(max(v.Rate.confirmedAt, v.Rate.ImpliedAt))
-	return isKnown && isWithin(midpoint, v.Midpoint, max(moveRatio, (1+v.getMaxError(tolerance))/moveRatio))
+	confirmed, isKnown := v.moves.findMove(max(v.Rate.confirmedAt, v.Rate.ImpliedAt))
+	return isKnown && isWithin(confirmed.midpoint, v.Midpoint, max(moveRatio, (1+v.getMaxError(tolerance))/moveRatio))
 }

@@ -65,7 +65,8 @@ func (v *Vote) isDisputedBy(other *Vote) bool {
 		return false
 	}
 	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue ||
-		other.Reading.State == StateFrozen && other.ObservedAt.Sub(other.ChangedAfter) < maxOverdueTime
+		other.Reading.State == StateFrozen && other.ObservedAt.Sub(other.ChangedAfter) < maxOverdueTime ||
+		other.Reading.State == StateQuiet && other.ObservedAt.Sub(other.moves.movedAt) < defaultMaxLiveSilence
 	distance := math.Log(v.Value / other.Value)
 	return slices.ContainsFunc(v.moves.jumps, func(first jump) bool {
 		hasStayed := other.ChangedAfter.Sub(first.at) > minDisputeTime && !isWithin(v.Value, other.Value, minUnitRatio)

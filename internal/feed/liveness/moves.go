@@ -95,14 +95,14 @@ func (h *moveHistory) addGap(first move) *moveHistory {
 	return next
 }
 
-// findMidpoint returns the midpoint of the last move until at. It returns false if the history starts later.
-func (h *moveHistory) findMidpoint(at Instant) (float64, bool) {
+// findMove returns the last move until at. It returns false if the history starts later.
+func (h *moveHistory) findMove(at Instant) (move, bool) {
 	for index := len(h.moves) - 1; index >= 0; index-- {
 		if h.moves[index].at <= at {
-			return h.moves[index].midpoint, true
+			return h.moves[index], true
 		}
 	}
-	return 0, false
+	return move{}, false
 }
 
 // matchesSince reports whether predicate holds for start, or for the time of a later move.

@@ -55,6 +55,9 @@ type silenceHistory struct {
 
 // addSilence reports whether the buckets have changed.
 func (h *silenceHistory) addSilence(silence time.Duration, endedAt Instant) bool {
+	if silence < 0 {
+		return false
+	}
 	if endedAt.Sub(h.bucketStart) >= silenceBucketWidth {
 		h.bucketStart = endedAt
 		h.bucketCount++

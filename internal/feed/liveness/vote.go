@@ -97,16 +97,16 @@ func (v *Vote) findObservedValue(at Instant) (float64, bool) {
 		factor = rate / v.Rate.lastMover.Value
 	}
 
-	midpoint, isKnown := v.moves.findMidpoint(at)
+	earlier, isKnown := v.moves.findMove(at)
 	switch {
 	case !isKnown:
 		return 0, false
 	case v.moves.moves[len(v.moves.moves)-1].at <= at:
 		return v.Value * factor, true
 	case v.IsInverted:
-		return v.Value * factor * v.Midpoint / midpoint, true
+		return v.Value * factor * v.Midpoint / earlier.midpoint, true
 	}
-	return v.Value * factor * midpoint / v.Midpoint, true
+	return v.Value * factor * earlier.midpoint / v.Midpoint, true
 }
 
 // getValidAt returns the time up to which v is known to reflect the market in which other is quoted.
