@@ -120,9 +120,12 @@ func (i Inspection) SelectPairs(pairs []string) (Inspection, bool) {
 	return i, len(i.Pairs) == len(pairs)
 }
 
-// isSettled reports whether no quote still waits for its first observation or its first change.
+// isSettled reports whether no quote still waits for its first observation or for a change.
 func (i Inspection) isSettled() bool {
-	pendingStates := []State{liveness.StateExpired, liveness.StateNoMessage, liveness.StateUnchanged, liveness.StateQuiet}
+	pendingStates := []State{
+		liveness.StateExpired, liveness.StateNoMessage, liveness.StateUnchanged, liveness.StateQuiet,
+		liveness.StateOverdue, liveness.StateFrozen,
+	}
 	for _, pair := range i.Pairs {
 		if slices.ContainsFunc(pair.Quotes, func(status QuoteStatus) bool { return slices.Contains(pendingStates, status.State) }) {
 			return false

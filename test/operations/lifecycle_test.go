@@ -78,8 +78,7 @@ func followManual(t *testing.T, n *network) {
 	bob.waitForDoctorSuccess(`(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4.*ok +releases +\S+ has weight 40`)
 	bob.createCheckpoint("Get a checkpoint", carol)
 	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +-?\d+.*No members abstain`, bob.runBlock("Choose vendors", 0))
-	// Like doctor, the probe in this block fails while the simulated vendors wait for a core.
-	bob.waitForScriptOutput(getBlock(t, "Upgrade", "sh", 0), fmt.Sprint("protocol ", p2p.ProtocolVersion))
+	require.Contains(t, bob.runBlock("Upgrade", 0), fmt.Sprint("protocol ", p2p.ProtocolVersion))
 
 	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")
 	erin := n.newOperator("erin")
@@ -228,7 +227,7 @@ func TestLaunchCommandsReportMistakes(t *testing.T) {
 	require.Contains(t, alice.runScript("oracle genesis assemble --help"), getBlock(t, "Launch", "toml", 0))
 	alice.runBlock("Launch", 1)
 	alice.editConfig()
-	alice.waitForDoctorSuccess(`ok +node +not running; its listen addresses are free`)
+	require.Regexp(t, `ok +node +not running; its listen addresses are free`, alice.runBlock("Launch", 2))
 	alice.expectFailure(getBlock(t, "Launch", "sh", 1), "genesis.json: file already exists")
 	alice.expectFailure("oracle genesis verify genesis.json --network-id "+strings.Repeat("0", 64), "expected 0000")
 	alice.expectFailure("oracle genesis verfy genesis.json", `unknown command "verfy"`)
