@@ -13,6 +13,7 @@ long:
 # Every accuracy case of the feed. The recorded markets are replayed if MARKET_DATA exists.
 MARKET_DATA = ../shared/market-data
 accuracy:
+	$(if $(wildcard $(MARKET_DATA)),,@echo "OMITTED: the replays of recorded markets, because MARKET_DATA ($(MARKET_DATA)) does not exist")
 	go test ./internal/feed -timeout 30m -long $(if $(wildcard $(MARKET_DATA)),-market-data $(abspath $(MARKET_DATA)))
 
 # A simulation runs on one goroutine, and the two packages of simulator tests take 6 minutes under the race detector.
