@@ -149,7 +149,7 @@ func TestOnlyACrashMakesQuietBooksAwaitAnOrder(t *testing.T) {
 	}
 }
 
-// Two quiet books freeze at 100. The third shows 80 for 14 s in the middle of a period, and fails before the polls for the sample.
+// Two quiet books freeze at 100. The third shows 80 for 16 s in the middle of a period, and then omits the symbol.
 func TestMoveThatOnlyAStandbyPollSawSupersedesFrozenBooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const frozenAt = 5 * time.Minute
@@ -164,14 +164,14 @@ func TestMoveThatOnlyAStandbyPollSawSupersedesFrozenBooks(t *testing.T) {
 			})
 		}
 		frozen := serveEther(func(elapsed time.Duration) (float64, float64) {
-			return 100, min(elapsed, frozenAt).Truncate(25 * time.Second).Seconds()
+			return 100, min(elapsed, frozenAt).Truncate(70 * time.Second).Seconds()
 		})
 		moving := serveEther(func(elapsed time.Duration) (float64, float64) {
-			return map[bool]float64{false: 100, true: 80}[elapsed > frozenAt+time.Second], elapsed.Seconds()
+			return map[bool]float64{false: 100, true: 80}[elapsed > frozenAt+10*time.Second], elapsed.Seconds()
 		})
 
 		const paths = "\nprice_path = 'price'\nactivity_paths = ['size']"
-		vendors := MockVendors{"a": frozen, "b": frozen, "c": switchAfter(frozenAt+15*time.Second, moving, serveOutage)}
+		vendors := MockVendors{"a": frozen, "b": frozen, "c": switchAfter(frozenAt+26*time.Second, moving, serveNarrowBooks(0, nil))}
 		f := StartMockFeed(t, gapPeriod, ParseConfig(t, FormatSources("a"+paths, "b"+paths, "c"+paths)), vendors)
 		for range 9 {
 			SampleNextRound(f, "ETH-USD")
