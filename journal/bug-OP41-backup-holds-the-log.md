@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** `TestOldLogsDoNotVoteBelowTheCheckpoint` (`internal/protocol/replica`), `TestMemberVotesOnlyAboveItsCheckpoint` (`internal/protocol/recovery`), `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`)
+- **Test:** `TestOldLogsDoNotVoteBelowTheCheckpoint` (`internal/protocol/replica`), `TestMemberVotesOnlyAboveItsCheckpoint` (`internal/protocol/recovery`), `TestOverrideBeforeTheCheckpointIsRefused` (`internal/node`), `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`)
 
 **How it showed.** `recovery/backup_holds_renamed_data_directory`: restored validators certified a second round below their renewed checkpoints, and exited.
 
@@ -12,6 +12,6 @@
 A member also counts its votes as lost up to its checkpoint's height, which is decided. The script embeds the earlier command, so it tests this rule.
 Old logs without a later checkpoint are [KP3](bug-KP3-old-copy-of-the-log.md).
 
-**What failed.** Four mutants of the rule survived at first, because only a test of another package covered it.
+**What failed.** Four mutants of the rule survived at first, because only a test of another package covered it. A later review found that no test checked the node passing the height on.
 
 **Cost.** None: a member below its checkpoint has to fetch those rounds before it can serve, and `wait_reason` says so.

@@ -80,6 +80,7 @@ func TestOverrideBeforeTheCheckpointIsRefused(t *testing.T) {
 	f.start()
 	require.False(t, f.machine.config.IsVoteLossOverridden)
 	require.Contains(t, f.machine.config.OverrideRefusal, "the checkpoint has round 2")
+	require.Equal(t, later.Header.Height, f.machine.config.CheckpointHeight)
 	f.shutDown()
 	require.ErrorContains(t, restore.OverrideLostVotes(t.Context(), f.home, 1, nil, logger), "the checkpoint has round 2")
 }
