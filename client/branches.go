@@ -6,8 +6,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -42,9 +44,14 @@ func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain
 // the check, because a dishonest endpoint could as well send trusted.
 func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
 	compareTrusted := func(ctx context.Context) error {
-		err := v.compareRound(ctx, e, trusted)
+		other, err := fetchOtherHeader(ctx, e, trusted)
+		if other != nil {
+			e.contradictedHeight.Store(trusted.Height)
+			return v.proveContradiction(ctx, e, trusted, other)
+		}
 		if err == nil {
-			e.matchedHeight.Store(trusted.Height)
+			e.contradictedHeight.Store(0)
+			e.recordMatch(&trusted.Header)
 		}
 		return err
 	}
@@ -52,7 +59,10 @@ func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.
 		return err
 	}
 
-	// err cannot show this: the check may still run, or runCheck has joined that of another header.
+	// err cannot show these: the check may still run, or runCheck has joined that of another header.
+	if e.contradictedHeight.Load() == trusted.Height {
+		return v.newContradictionError(trusted)
+	}
 	if e.matchedHeight.Load() == trusted.Height {
 		return nil
 	}
@@ -66,6 +76,35 @@ func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.
 		return nil
 	}
 	return cmp.Or(v.trust.getFork(), err)
+}
+
+// checkMinRoundHeader compares the checkpoint with the header that e has attached to a response. That header is
+// unverified, but it rejects only e's own response, and a dishonest endpoint could as well attach a matching one.
+func (v *verifier) checkMinRoundHeader(ctx context.Context, e *endpoint, field string) error {
+	header, trusted := new(chain.CertifiedHeader), v.trust.current.Load().getCertifiedHeader()
+	if err := schema.Decode(strings.NewReader(field), header, 0); err != nil {
+		return newUnverifiableError("header field %s: %w", schema.MinRoundHeader, err)
+	}
+	if trusted.Height == 0 || header.NetworkID != v.networkID {
+		return nil
+	}
+	if chain.CheckSameChain(&trusted.Header, &header.Header) == nil {
+		if header.Height == trusted.Height || header.PreviousHash == trusted.HeaderHash {
+			e.recordMatch(&trusted.Header)
+		}
+		return nil
+	}
+
+	err := v.runCheck(ctx, e, minRoundCheck, func(ctx context.Context) error { return v.proveContradiction(ctx, e, trusted, header) })
+	if errors.Is(err, ErrUnverifiable) {
+		return err
+	}
+	return v.newContradictionError(trusted)
+}
+
+// newContradictionError rejects an answer while the proof of a fork is still missing, and else returns the *ForkError.
+func (v *verifier) newContradictionError(trusted *chain.CertifiedHeader) error {
+	return cmp.Or(v.trust.getFork(), newUnverifiableError("the endpoint contradicts the verified round %d", trusted.Round))
 }
 
 // repeatBranchChecks starts the postponed checks that e has not answered. The checkpoint may have
@@ -85,18 +124,18 @@ func (v *verifier) runPostponedChecks(ctx context.Context, e *endpoint) {
 	_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
 }
 
-// CompleteForkChecks sends the unanswered fork checks to the endpoint that supplied the newest header, and waits
-// for at most RequestTimeout, or until ctx ends. It returns a *ForkError that is proved during the call, and else nil.
-// A short-lived process calls it before it uses a price, because Close cancels the checks.
+// CompleteForkChecks sends the unanswered fork checks to the endpoints that have shown the newest header, and waits
+// for at most RequestTimeout, or until ctx ends. It returns the *ForkError that has stopped the client, or nil.
+// A short-lived process calls it before it uses a price, because Close cancels the checks, and then Snapshot.CheckAge.
 func (c *Client) CompleteForkChecks(ctx context.Context) error {
-	if c.trust.getFork() != nil {
-		return nil
+	if fork := c.trust.getFork(); fork != nil {
+		return fork
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 	defer cancel()
 	height := c.trust.current.Load().Header.Height
 	for _, e := range c.pool.endpoints {
-		if height > 0 && e.suppliedHeight.Load() == height {
+		if height > 0 && e.shownHeight.Load() == height {
 			// The first call may join a pass that began before the last check was postponed.
 			c.runPostponedChecks(ctx, e)
 			c.runPostponedChecks(ctx, e)
@@ -125,15 +164,27 @@ func (v *verifier) comparePostponedRounds(ctx context.Context, e *endpoint) erro
 }
 
 func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
-	round, err := e.getFirstRoundFrom(ctx, trusted.Round)
-	if err != nil || round.Header.Hash() == trusted.Hash() {
+	other, err := fetchOtherHeader(ctx, e, trusted)
+	if other == nil {
 		return err
 	}
-	header := new(chain.NewCertifiedHeader(round))
-	if checkFirstRound(&header.Header, trusted.Round) != nil || chain.CheckSameChain(&trusted.Header, &header.Header) == nil {
-		return newUnverifiableError("answer is for round %d, expected the verified round %d", header.Round, trusted.Round)
-	}
+	return v.proveContradiction(ctx, e, trusted, other)
+}
 
+// fetchOtherHeader returns the unverified, contradicting header that e shows in place of trusted, or nil.
+func fetchOtherHeader(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) (*chain.CertifiedHeader, error) {
+	round, err := e.getFirstRoundFrom(ctx, trusted.Round)
+	switch {
+	case err != nil || round.Header.Hash() == trusted.Hash():
+		return nil, err
+	case checkFirstRound(&round.Header, trusted.Round) != nil || chain.CheckSameChain(&trusted.Header, &round.Header) == nil:
+		return nil, newUnverifiableError("answer is for round %d, expected the verified round %d", round.Header.Round, trusted.Round)
+	}
+	return new(chain.NewCertifiedHeader(round)), nil
+}
+
+// proveContradiction returns the *ForkError, or why header, which contradicts trusted, proves none.
+func (v *verifier) proveContradiction(ctx context.Context, e *endpoint, trusted, header *chain.CertifiedHeader) error {
 	committee, err := v.findBranchCommittee(ctx, e, &header.Header)
 	if err != nil {
 		// A refused handover or committee must not count as an answer.

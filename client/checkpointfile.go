@@ -83,17 +83,23 @@ func (f checkpointFile) load() (*storedCheckpoint, *ForkError, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
+	fork, err := f.loadFork()
+	return checkpoint, fork, err
+}
+
+// loadFork returns nil if the fork file does not exist.
+func (f checkpointFile) loadFork() (*ForkError, error) {
 	var record forkRecord
 	switch err := jsonfile.Read(f.getForkPath(), &record); {
 	case errors.Is(err, fs.ErrNotExist):
-		return checkpoint, nil, nil
+		return nil, nil
 	case err != nil:
-		return nil, nil, fmt.Errorf("read fork file: %w", err)
+		return nil, fmt.Errorf("read fork file: %w", err)
 	case record.FormatVersion != forkFormatVersion:
-		return nil, nil, fmt.Errorf("fork file %s has format_version %d, expected %d",
+		return nil, fmt.Errorf("fork file %s has format_version %d, expected %d",
 			f.getForkPath(), record.FormatVersion, forkFormatVersion)
 	}
-	return checkpoint, &ForkError{chain.CertifiedHeader(record.Trusted), record.Conflicting, f.getForkPath()}, nil
+	return &ForkError{chain.CertifiedHeader(record.Trusted), record.Conflicting, f.getForkPath()}, nil
 }
 
 // acquireLock excludes the writes of other processes until the caller closes the lock.

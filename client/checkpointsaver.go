@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,9 +116,9 @@ func (s *checkpointSaver) save(ctx context.Context) error {
 			stored.Headers = nil
 		}
 		t.confirmRemovedChecks(stored)
-		t.importPending(stored, t.file.getPendingPath())
+		excess := t.importPending(stored, t.file.getPendingPath())
 		pending = t.exportPending()
-		return pending
+		return pendingState{Headers: slices.Concat(pending.Headers, excess), EarlyRound: pending.EarlyRound}
 	})
 	if err == nil && isNewer {
 		err = t.file.save(current)

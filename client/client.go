@@ -70,6 +70,7 @@ type Client struct {
 	isHedgeAdaptive bool
 	pool            *endpointPool
 	saver           *checkpointSaver
+	forkWatcher     forkWatcher
 	// These hold one element per running read, and per subscription that is connecting.
 	readSlots, connectSlots chan struct{}
 
@@ -135,6 +136,7 @@ func New(options Options) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
+		endpoints[index].checkMinRoundHeader = c.checkMinRoundHeader
 	}
 	c.pool = newEndpointPool(endpoints, c.tasks, c.probeEndpoint)
 	return c, nil

@@ -37,8 +37,12 @@ type endpoint struct {
 	streamedRound atomic.Uint64
 	// matchedHeight is that of the last trusted header whose branch check the endpoint has passed.
 	matchedHeight atomic.Uint64
-	// suppliedHeight is that of the last header with which the endpoint has advanced the checkpoint.
-	suppliedHeight atomic.Uint64
+	// shownHeight is that of the newest header that the endpoint has shown while it was, or became, the checkpoint.
+	shownHeight atomic.Uint64
+	// contradictedHeight is that of the trusted header in whose place the endpoint has shown another one, until it passes a check.
+	contradictedHeight atomic.Uint64
+	// checkMinRoundHeader takes the schema.MinRoundHeader of each response that has one. An error rejects the response.
+	checkMinRoundHeader func(ctx context.Context, e *endpoint, field string) error
 	// hasAwaitedChecks is set once a read has waited for the postponed checks of an earlier process.
 	hasAwaitedChecks atomic.Bool
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
@@ -67,6 +71,17 @@ func (e *endpoint) predictLatestLatency() time.Duration {
 	return noHedging
 }
 
+func (e *endpoint) recordShown(height uint64) {
+	for shown := e.shownHeight.Load(); shown < height && !e.shownHeight.CompareAndSwap(shown, height); {
+		shown = e.shownHeight.Load()
+	}
+}
+
+func (e *endpoint) recordMatch(trusted *chain.Header) {
+	e.matchedHeight.Store(trusted.Height)
+	e.recordShown(trusted.Height)
+}
+
 func newEndpoint(baseURL string, readClient, streamClient *http.Client, timeout time.Duration) (*endpoint, error) {
 	parsed, err := url.Parse(strings.TrimRight(baseURL, "/"))
 	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || strings.ContainsAny(baseURL, "?#") {
@@ -91,6 +106,11 @@ func (e *endpoint) open(ctx context.Context, httpClient *http.Client, path, enti
 		return nil, markUnavailable(err)
 	}
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNotModified && entityTag != "" {
+		if field := response.Header.Get(schema.MinRoundHeader); field != "" {
+			if err := e.checkMinRoundHeader(ctx, e, field); err != nil {
+				return nil, errors.Join(err, response.Body.Close())
+			}
+		}
 		return response, nil
 	}
 	defer response.Body.Close()

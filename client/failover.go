@@ -41,6 +41,7 @@ type attemptFunc[T any] func(context.Context, *endpoint) (T, error)
 // tryEndpoints returns the result of the first attempt that succeeds. attempt must not start another read.
 func tryEndpoints[T any](ctx context.Context, c *Client, kind readKind, attempt attemptFunc[T]) (T, error) {
 	var zero T
+	c.loadForkIfDue(ctx)
 	if kind != latestRead {
 		select {
 		case c.readSlots <- struct{}{}:

@@ -49,13 +49,14 @@ func newContext(t testing.TB) context.Context {
 }
 
 // startDishonestNode answers the paths that start with prefix by calling forge, and the others honestly.
+// It omits the header that would answer a branch check in place of forge.
 func startDishonestNode(
 	t *testing.T,
 	network *apitest.Network,
 	prefix string,
 	forge func(w http.ResponseWriter, r *http.Request, honest http.Handler),
 ) string {
-	return network.StartNode(t, apitest.NodeOptions{Wrap: func(honest http.Handler) http.Handler {
+	return network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.HasPrefix(r.URL.Path, prefix) {
 				forge(w, r, honest)

@@ -17,6 +17,7 @@ type checkKind int
 const (
 	branchCheck checkKind = iota
 	repeatedBranchCheck
+	minRoundCheck
 	forkClaimCheck
 	handoverCheck
 	checkKindCount

@@ -3,12 +3,14 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -38,6 +40,7 @@ func TestKnownEndpointHidesItsBranch(t *testing.T) {
 	t.Parallel()
 	network, branch := newNetwork(5), newBranch(4, 5, 6, 7, 8)
 	answers := map[string]memoryHost{"refuses": refuseRequest, "delays": hangRequest, "lies in": newMemoryHost(network)}
+	answers["has pruned the round of"] = func(*http.Request) (*http.Response, error) { return newRefusal(schema.CodePruned) }
 	for name, answerCheck := range answers {
 		synctest.Test(t, func(t *testing.T) {
 			host := newMemoryHost(branch).overridePath("/v1/rounds/5", answerCheck)

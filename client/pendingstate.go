@@ -67,17 +67,22 @@ func (f checkpointFile) updatePending(merge func(stored pendingState) pendingSta
 	}
 }
 
-// importPending adds the state that a process has stored in the file at path.
-func (t *trustStore) importPending(state pendingState, path string) {
+// importPending adds the state that a process has stored in the file at path, and returns the headers that do not fit.
+func (t *trustStore) importPending(state pendingState, path string) (excess []trustedHeader) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, stored := range state.Headers {
 		header := new(chain.CertifiedHeader(stored))
-		if !t.postponedChecks.hasHeader(header) && t.postponedChecks.addHeader(header) == nil {
+		switch {
+		case t.postponedChecks.hasHeader(header):
+		case t.postponedChecks.addHeader(header) == nil:
 			t.markStored(header, path)
+		default:
+			excess = append(excess, stored)
 		}
 	}
 	t.recordArrival(state.EarlyRound.Round, time.UnixMilli(state.EarlyRound.VerifiedAtMs))
+	return excess
 }
 
 // confirmRemovedChecks keeps this process from restoring the checks that another one has removed from the pending file.

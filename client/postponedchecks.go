@@ -22,8 +22,17 @@ type postponedChecks struct {
 type postponedCheck struct {
 	trusted    *chain.CertifiedHeader
 	answeredBy []*endpoint
-	// isConfirmed is set once an endpoint has shown trusted itself.
-	isConfirmed bool
+	// shownBy are the endpoints that have shown trusted itself.
+	shownBy []*endpoint
+	// isConfirmedElsewhere is set once another process has confirmed the check.
+	isConfirmedElsewhere bool
+}
+
+// isConfirmed reports whether an endpoint has shown both trusted and a later checkpoint. One that has only trusted may be
+// on the branch that the checkpoint has left.
+func (c *postponedCheck) isConfirmed() bool {
+	hasLaterCheckpoint := func(e *endpoint) bool { return e.shownHeight.Load() > c.trusted.Height }
+	return c.isConfirmedElsewhere || slices.ContainsFunc(c.shownBy, hasLaterCheckpoint)
 }
 
 func (p *postponedChecks) hasHeader(header *chain.CertifiedHeader) bool {
@@ -67,10 +76,10 @@ func (p *postponedChecks) listUnanswered(e *endpoint) []*chain.CertifiedHeader {
 	return p.listHeaders(func(check *postponedCheck) bool { return !slices.Contains(check.answeredBy, e) })
 }
 
-// listUnconfirmed returns the headers that no endpoint has shown. Below minRound any answer suffices, such as "pruned".
+// listUnconfirmed returns the headers whose checks a later process must repeat. Below minRound any answer suffices, such as "pruned".
 func (p *postponedChecks) listUnconfirmed(minRound uint64) []*chain.CertifiedHeader {
 	return p.listHeaders(func(check *postponedCheck) bool {
-		return !check.isConfirmed && (check.trusted.Round >= minRound || len(check.answeredBy) == 0)
+		return !check.isConfirmed() && (check.trusted.Round >= minRound || len(check.answeredBy) == 0)
 	})
 }
 
@@ -89,15 +98,17 @@ func (p *postponedChecks) markConfirmed(isConfirmed func(headerHash chain.Hash) 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, check := range p.checks {
-		check.isConfirmed = check.isConfirmed || isConfirmed(check.trusted.HeaderHash)
+		check.isConfirmedElsewhere = check.isConfirmedElsewhere || isConfirmed(check.trusted.HeaderHash)
 	}
 }
 
-func (p *postponedChecks) recordAnswer(trusted *chain.CertifiedHeader, e *endpoint, isConfirmed bool) {
+func (p *postponedChecks) recordAnswer(trusted *chain.CertifiedHeader, e *endpoint, isShown bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if check := p.findCheck(trusted); check != nil {
 		check.answeredBy = append(check.answeredBy, e)
-		check.isConfirmed = check.isConfirmed || isConfirmed
+		if isShown {
+			check.shownBy = append(check.shownBy, e)
+		}
 	}
 }

@@ -31,7 +31,7 @@ func requireLatestRound(t *testing.T, oracle *client.Client, expectedRound uint6
 }
 
 func newProxy(t *testing.T, network *apitest.Network) *httputil.ReverseProxy {
-	target, err := url.Parse(startNode(t, network).URL)
+	target, err := url.Parse(network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true}).URL)
 	require.NoError(t, err)
 	return httputil.NewSingleHostReverseProxy(target)
 }
@@ -52,7 +52,7 @@ func TestBranchCheckAfterAFailedOneIsRepeated(t *testing.T) {
 			branch := newBranch(4, 5, 6, 7, 8)
 			var backend atomic.Pointer[httputil.ReverseProxy]
 			recovered := make(chan struct{})
-			node := branch.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+			node := branch.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
 				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					switch proxy := backend.Load(); {
 					case proxy == nil:
@@ -107,7 +107,7 @@ func TestForgedAnswerToARepeatedBranchCheckRaisesNoAlarm(t *testing.T) {
 	forged := cloneRound(t, network.Rounds[5])
 	forged.Header.TimestampMs++
 	var checkCount atomic.Int32
-	node := network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+	node := network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case r.URL.Path != "/v1/rounds/5":
@@ -153,7 +153,7 @@ func TestBranchCheckIsRepeatedAfterARefusedCommittee(t *testing.T) {
 		fmt.Sprintf("/v1/rounds/%d", handover.Round):        new(atomic.Int32),
 		"/v1/committees/" + handover.CommitteeHash.String(): new(atomic.Int32),
 	}
-	node := branch.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+	node := branch.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if count := refusalCounts[r.URL.Path]; count != nil && count.CompareAndSwap(0, 1) {
 				w.WriteHeader(http.StatusServiceUnavailable)

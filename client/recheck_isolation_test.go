@@ -22,7 +22,7 @@ import (
 // startNodeWithHungHistory serves only the latest round. requestCount is the number of requests that it has left unanswered.
 func startNodeWithHungHistory(t *testing.T, network *apitest.Network) (node *apitest.Node, requestCount *atomic.Int32) {
 	requestCount = new(atomic.Int32)
-	return network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+	return network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !strings.HasPrefix(r.URL.Path, "/v1/rounds") || r.URL.Path == "/v1/rounds/latest" {
 				next.ServeHTTP(w, r)

@@ -53,7 +53,7 @@ func TestRefusedBranchCheckIsRepeated(t *testing.T) {
 
 // startRefusingNode refuses each branch check while isOverloaded is set, after a call of beforeRefusal.
 func startRefusingNode(t *testing.T, branch *apitest.Network, isOverloaded *atomic.Bool, beforeRefusal func(path string)) *apitest.Node {
-	return branch.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+	return branch.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !isOverloaded.Load() || r.URL.Path != "/v1/rounds/5" && r.URL.Path != "/v1/rounds/8" {
 				next.ServeHTTP(w, r)

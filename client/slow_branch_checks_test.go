@@ -99,18 +99,23 @@ func TestPendingChecksOfADeletedCheckpointAreDiscarded(t *testing.T) {
 	})
 }
 
+// writePendingChecks stores count different headers with the number of round.
+func writePendingChecks(t *testing.T, options client.Options, round *chain.Round, count int) {
+	headers := make([]chain.CertifiedHeader, count)
+	for index := range headers {
+		headers[index] = chain.NewCertifiedHeader(round)
+		headers[index].TimestampMs += int64(index)
+		headers[index].HeaderHash = headers[index].Hash()
+	}
+	record := map[string]any{"format_version": 1, "pending": map[string]any{"headers": headers}}
+	require.NoError(t, jsonfile.Write(options.CheckpointFile+".pending", record, 0o600))
+}
+
 func TestReadWaitsForASlowBranchCheckThatCannotBePostponed(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options, network := newOptionsWithCheckpoint(t, newNetwork(5)), newNetwork(8)
-		headers := make([]chain.CertifiedHeader, 1024)
-		for index := range headers {
-			headers[index] = chain.NewCertifiedHeader(network.Rounds[3])
-			headers[index].TimestampMs += int64(index)
-			headers[index].HeaderHash = headers[index].Hash()
-		}
-		record := map[string]any{"format_version": 1, "pending": map[string]any{"headers": headers}}
-		require.NoError(t, jsonfile.Write(options.CheckpointFile+".pending", record, 0o600))
+		writePendingChecks(t, options, network.Rounds[3], 1024)
 		host := newMemoryHost(network).overridePath("/v1/rounds/3", refuseRequest).addLatency(1200 * time.Millisecond)
 		requireLatestRound(t, newMemoryClient(t, network, options, host), 8)
 	})

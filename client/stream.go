@@ -109,6 +109,7 @@ func (s *stream) follow(path string) error {
 // deliverRounds verifies rounds and passes them to the consumer. An error ends the stream.
 func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	c, e := s.client, s.endpoint
+	c.loadForkIfDue(s.ctx)
 	start := time.Now()
 	snapshots, err := runWithTimeout(
 		s.ctx,

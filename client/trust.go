@@ -143,16 +143,14 @@ func (t *trustStore) acceptHeader(source proofSource, header *chain.CertifiedHea
 		return markUnverifiable(err)
 	}
 	isNewest := header.Round > current.Header.Round && header.CommitteeHash == current.Header.NextCommitteeHash
-	if e, isOnline := source.(*endpoint); isOnline && isNewest {
+	if e, isOnline := source.(*endpoint); isOnline && (isNewest || header.Height == current.Header.Height) {
 		// A concurrent read may have advanced the checkpoint since the branch check of e.
-		height := current.Header.Height
-		isShown := height == 0 || height == e.matchedHeight.Load() || height == e.suppliedHeight.Load()
-		if !isShown && header.CheckParent(&current.Header) != nil {
+		if isNewest && e.shownHeight.Load() != current.Header.Height && header.CheckParent(&current.Header) != nil {
 			if err := t.postponedChecks.addHeader(current.getCertifiedHeader()); err != nil {
 				return err
 			}
 		}
-		e.suppliedHeight.Store(header.Height)
+		e.recordShown(header.Height)
 	}
 	t.insertHeader(header)
 	now := t.now()

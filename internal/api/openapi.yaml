@@ -222,7 +222,7 @@ paths:
 components:
   parameters:
     Round: {name: round, in: path, required: true, schema: {type: integer, minimum: 1}}
-    MinRound: {name: min_round, in: query, description: Answer 503 behind instead of an older round, schema: *count}
+    MinRound: {name: min_round, in: query, description: "Answer 503 behind instead of an older round. An answer that skips this round has its certified header in the field Oracle-Min-Round", schema: *count}
     Pairs:
       name: pairs
       in: query

@@ -146,7 +146,7 @@ func (s *Server) listRoutes() []route {
 		{"/v1/pairs", []string{"min_round"}, markUrgent(s.servePairs)},
 		{"/v1/committees/{hash}", nil, markUrgent(s.serveCommittee)},
 		{"/v1/handovers", []string{"committee"}, markUrgent(s.serveHandovers)},
-		{"/v1/stream", []string{"from", "min_round", "pairs", "format", "transcripts"}, s.serveStream},
+		{streamPattern, []string{"from", "min_round", "pairs", "format", "transcripts"}, s.serveStream},
 		{"/v1/members/stats", []string{"from", "to"}, s.limitBulk(s.serveMemberStats)},
 		{"/v1/evidence", nil, s.serveEvidence},
 		{"/v1/forks", nil, markUrgent(s.serveForks)},
@@ -165,6 +165,7 @@ func (s *Server) registerRoutes() {
 			request := &request{Request: r, wasRecovered: s.options.Status().IsRecovered}
 			err := request.parseQuery(route.parameters)
 			if err == nil {
+				s.addMinRoundHeader(w, request)
 				err = route.handle(w, request)
 			}
 			if err != nil {

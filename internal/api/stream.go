@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	streamPattern = "/v1/stream"
 	// heartbeatInterval is below the idle timeout of common proxies.
 	heartbeatInterval = 15 * time.Second
 	// recoveryPollInterval applies until a stream from the latest round has started, because a

@@ -209,7 +209,7 @@ func TestCommandWaitsForASlowForkCheck(t *testing.T) {
 	for round := uint64(9); round <= 12; round++ {
 		f.network.AddRound(chaintest.Options{Round: round})
 	}
-	f.node = f.network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
+	f.node = f.network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/v1/rounds/7" {
 				time.Sleep(1500 * time.Millisecond)
@@ -218,6 +218,23 @@ func TestCommandWaitsForASlowForkCheck(t *testing.T) {
 		})
 	}})
 	f.requireOutput("price BTC-USD --json --timeout 1m", client.ErrFork, `{"error":{"code":"fork"`)
+}
+
+func TestPriceThatBecomesStaleDuringTheForkChecksIsReportedAsStale(t *testing.T) {
+	// Round 9 becomes stale in 2.5 s: after the read, and before the timeout of its check.
+	f := newReaderFixture(t, time.Now().Add(-10*time.Minute-8500*time.Millisecond))
+	f.requireOutput("checkpoint", nil, "Round: 7")
+	f.network.AddRounds(2)
+	f.node = f.network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/rounds/7" {
+				<-r.Context().Done()
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	f.requireOutput("price BTC-USD --json --timeout 4s", client.ErrStale, `"round":9,`, `"stale":true`)
 }
 
 func TestOldGenesisFileNeedsAnExplicitOptOutOnce(t *testing.T) {

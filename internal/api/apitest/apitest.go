@@ -113,7 +113,9 @@ type NodeOptions struct {
 	// FirstRound, if not 0, starts the store at that checkpoint.
 	FirstRound         uint64
 	WithoutTranscripts bool
-	Wrap               func(http.Handler) http.Handler
+	// WithoutMinRoundHeader makes a client depend on its separate branch check, as an earlier release does.
+	WithoutMinRoundHeader bool
+	Wrap                  func(http.Handler) http.Handler
 }
 
 // Node is a store with its API on a loopback port.
@@ -152,8 +154,11 @@ func (n *Network) StartNode(t Test, options NodeOptions) *Node {
 	server, err := api.New(options.API)
 	require.NoError(t, err)
 	var handler http.Handler = server
+	if options.WithoutMinRoundHeader {
+		handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { server.ServeHTTP(minRoundFilter{w}, r) })
+	}
 	if options.Wrap != nil {
-		handler = options.Wrap(server)
+		handler = options.Wrap(handler)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan struct{})

@@ -4,23 +4,29 @@ import type { Committee } from "./committee.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, PrunedError, UnverifiableError } from "./errors.js";
 import { findContradiction, isFirstFrom } from "./header.js";
-import { computeMaxLength } from "./json.js";
-import { certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./schema.js";
+import { computeMaxLength, parseResponse } from "./json.js";
+import { type CertifiedHeader, certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./schema.js";
 import { CommitteeNotLoadedError } from "./trust.js";
 import type { Verifier } from "./verifier.js";
 
 /** Ends one pass over the postponed checks, so that it adds little to the load of an overloaded endpoint. */
 const MAX_REFUSED_CHECK_COUNT = 4;
 
+const createContradictionError = ({ round }: TrustedHeader) =>
+  new UnverifiableError(`the endpoint contradicts the verified round ${round}`);
+
 /** Compares the chain of an endpoint with the verified headers, where its answer cannot show a fork by itself. */
 export class BranchChecker {
   readonly #checks: BackgroundChecks;
   readonly #inheritedChecks: BackgroundChecks;
+  readonly #minRoundChecks: BackgroundChecks;
   readonly #repeatedChecks = new BackgroundChecks(0);
+  /** `completeChecks` joins no repeated pass, which may have begun before the last check was postponed. */
+  readonly #finalChecks = new BackgroundChecks(0);
   /** For each endpoint, the height of the last verified header whose branch check it has passed. */
   readonly #matchedHeights = new Map<Endpoint, number>();
-  /** For each endpoint, the height of the last newest header that it has supplied. */
-  readonly #suppliedHeights = new Map<Endpoint, number>();
+  /** For each endpoint, the height of the verified header in whose place it has shown another one, until it passes a check. */
+  readonly #contradictedHeights = new Map<Endpoint, number>();
   /** The endpoints on which a read has waited for the postponed checks of an earlier process. */
   readonly #awaitedEndpoints = new Set<Endpoint>();
 
@@ -29,6 +35,7 @@ export class BranchChecker {
     maxWaitMs: number,
   ) {
     this.#checks = new BackgroundChecks(maxWaitMs);
+    this.#minRoundChecks = new BackgroundChecks(maxWaitMs);
     this.#inheritedChecks = new BackgroundChecks(maxWaitMs);
   }
 
@@ -48,11 +55,45 @@ export class BranchChecker {
     trust.checkNotForked();
   }
 
-  /** Takes a verified `header` that has replaced `previous` as the newest. A concurrent read may have added that after the branch check. */
-  recordAdvance(previous: TrustedHeader, header: Header, endpoint: Endpoint): void {
-    const isShown = [0, this.#matchedHeights.get(endpoint), this.#suppliedHeights.get(endpoint)].includes(previous.height);
-    this.#suppliedHeights.set(endpoint, header.height);
-    if (!isShown && header.previous_round > previous.round) this.verifier.trust.postponedChecks.addHeader(previous);
+  /**
+   * Compares the newest header with the one that an endpoint has attached to a response. That header is unverified,
+   * but it rejects only the endpoint's own response, and one that lies could as well attach a matching one.
+   */
+  async checkMinRoundHeader(field: string, source: Source): Promise<void> {
+    const { trust, genesis } = this.verifier;
+    const header = parseResponse(certifiedHeaderSchema, field, "header field Oracle-Min-Round");
+    const trusted = trust.newestHeader;
+    if (trusted.round === 0 || header.network_id !== genesis.networkId) return;
+    if (findContradiction(trusted, header) === undefined) {
+      if ([header.hash, header.previous_hash].includes(trusted.hash)) this.#recordMatch(trusted, source.endpoint);
+      return;
+    }
+
+    const error = await this.#minRoundChecks.runCheck(source, (checkSource) => this.#proveFork(trusted, header, checkSource));
+    trust.checkNotForked();
+    throw error instanceof UnverifiableError ? error : createContradictionError(trusted);
+  }
+
+  /** Precedes the addition of a verified `header`. A concurrent read may have replaced the newest one since the branch check. */
+  postponeSkippedCheck(header: CertifiedHeader, endpoint: Endpoint): void {
+    const { newestHeader: trusted, postponedChecks } = this.verifier.trust;
+    const skipsAhead =
+      trusted.round > 0 && header.previous_round > trusted.round && findContradiction(trusted, header) === undefined;
+    if (skipsAhead && !postponedChecks.listEndpointsFrom(trusted.height).includes(endpoint)) postponedChecks.addHeader(trusted);
+  }
+
+  /** Sends the unanswered checks to the endpoints that have shown the newest header. The trust state records a fork. */
+  async completeChecks(): Promise<void> {
+    const { newestHeader, postponedChecks } = this.verifier.trust;
+    const completions = postponedChecks.listEndpointsFrom(newestHeader.height).map(async (endpoint) => {
+      await this.#finalChecks.completeCheck({ endpoint, signal: undefined }, (source) => this.#comparePostponedRounds(source));
+    });
+    await Promise.all(completions);
+  }
+
+  #recordMatch(trusted: TrustedHeader, endpoint: Endpoint): void {
+    this.#matchedHeights.set(endpoint, trusted.height);
+    this.verifier.trust.postponedChecks.recordShown(endpoint, trusted.height);
   }
 
   /** The newest header may have advanced along another branch since a check was postponed, and no later check would expose that. */
@@ -68,14 +109,24 @@ export class BranchChecker {
   }
 
   async #compareOrPostpone(trusted: TrustedHeader, source: Source): Promise<void> {
-    const error = await this.#checks.runCheck(source, async (checkSource) => {
-      await this.#compareRound(trusted, checkSource);
-      this.#matchedHeights.set(source.endpoint, trusted.height);
-    });
+    const { trust } = this.verifier;
+    const { endpoint } = source;
+    const compareTrusted = async (checkSource: Source) => {
+      const other = await this.#fetchOtherHeader(trusted, checkSource);
+      this.#contradictedHeights.set(endpoint, other === undefined ? 0 : trusted.height);
+      if (other === undefined) this.#recordMatch(trusted, endpoint);
+      else await this.#proveFork(trusted, other, checkSource);
+    };
+    const isMatched = () => this.#matchedHeights.get(endpoint) === trusted.height;
+    const error = await this.#checks.runCheck(source, compareTrusted);
     if (error instanceof UnverifiableError) throw error;
-    this.verifier.trust.checkNotForked();
-    // The check was refused or still runs, or runCheck has joined that of another header.
-    if (this.#matchedHeights.get(source.endpoint) !== trusted.height) this.verifier.trust.postponedChecks.addHeader(trusted);
+    // With a full list, only the answer lets the read continue.
+    if (!isMatched() && trust.postponedChecks.isFull) await this.#checks.completeCheck(source, compareTrusted);
+    trust.checkNotForked();
+
+    // `error` cannot show these: the check may still run, or runCheck has joined that of another header.
+    if (this.#contradictedHeights.get(endpoint) === trusted.height) throw createContradictionError(trusted);
+    if (!isMatched()) trust.postponedChecks.addHeader(trusted);
   }
 
   /** The order is random, so that no header which the endpoint always refuses blocks the others, in this process or the next. */
@@ -85,8 +136,9 @@ export class BranchChecker {
       const [check] = checks.splice(Math.floor(Math.random() * checks.length), 1);
       if (check === undefined) return;
       try {
-        await this.#compareRound(check.trusted, source);
-        check.isConfirmed = true;
+        const other = await this.#fetchOtherHeader(check.trusted, source);
+        if (other !== undefined) await this.#proveFork(check.trusted, other, source);
+        check.shownBy.add(source.endpoint);
         check.answeredBy.add(source.endpoint);
       } catch (error) {
         if (!(error instanceof EndpointError)) throw error;
@@ -97,22 +149,25 @@ export class BranchChecker {
     }
   }
 
-  /** Returns only if the endpoint's version of the round of `trusted` is `trusted`. */
-  async #compareRound(trusted: TrustedHeader, source: Source): Promise<void> {
-    const { verifier } = this;
-    const query = { from: trusted.round, limit: 1, pairs: verifier.probePairs };
+  /** Returns the unverified, contradicting header that the endpoint shows in place of `trusted`, if any. */
+  async #fetchOtherHeader(trusted: TrustedHeader, source: Source): Promise<CertifiedHeader | undefined> {
+    const query = { from: trusted.round, limit: 1, pairs: this.verifier.probePairs };
     const maxLength = computeMaxLength(1, query.pairs);
     const [round] = (await source.endpoint.getJson(rangeSchema, "rounds", query, source.signal, maxLength)).rounds;
     if (round === undefined) throw new NotPublishedError(`verified round ${trusted.round} is not published`);
     // This needs no pairing check, because an endpoint that lies could as well send `trusted`.
-    if (round.hash === trusted.hash) return;
-    const reason = findContradiction(trusted, round);
-    if (reason === undefined || !isFirstFrom(round, trusted.round))
+    if (round.hash === trusted.hash) return undefined;
+    if (findContradiction(trusted, round) === undefined || !isFirstFrom(round, trusted.round))
       throw new UnverifiableError(`answer is for round ${round.round}, expected the verified round ${trusted.round}`);
+    return v.parse(certifiedHeaderSchema, round);
+  }
 
-    await verifier.checkCertificate(round, await this.#findBranchCommittee(round, source), source);
+  /** Throws ForkError, or why `header`, which contradicts `trusted`, proves none. */
+  async #proveFork(trusted: TrustedHeader, header: CertifiedHeader, source: Source): Promise<never> {
+    const { verifier } = this;
+    await verifier.checkCertificate(header, await this.#findBranchCommittee(header, source), source);
     await verifier.preloadCommittee(trusted, source);
-    verifier.trust.raiseFork(trusted, v.parse(certifiedHeaderSchema, round), reason);
+    return verifier.trust.raiseFork(trusted, header, findContradiction(trusted, header) ?? "");
   }
 
   /**

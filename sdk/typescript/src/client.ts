@@ -1,4 +1,5 @@
 import type { Average } from "./average.js";
+import { sleep } from "./cancellation.js";
 import { DelistingSearch } from "./delistings.js";
 import { Endpoint } from "./endpoint.js";
 import { BeforeFirstRoundError, GapError, StaleError, UnverifiableError } from "./errors.js";
@@ -67,7 +68,9 @@ export class OracleClient {
     this.#requestTimeoutMs = checkInteger("requestTimeoutMs", requestTimeoutMs, MAX_TIMER_MS);
     checkInteger("hedgeDelayMs", hedgeDelayMs, MAX_TIMER_MS);
     if (options.endpoints.length === 0) throw new RangeError("endpoints is empty, expected at least one URL");
-    const endpoints = options.endpoints.map((url) => new Endpoint(url, requestTimeoutMs));
+    const endpoints = options.endpoints.map(
+      (url) => new Endpoint(url, requestTimeoutMs, (field, source) => this.#verifier.branches.checkMinRoundHeader(field, source)),
+    );
 
     const shortDelayMs = Math.min(hedgeDelayMs, requestTimeoutMs);
     // A range can be large, so it is hedged only after a whole timeout.
@@ -96,6 +99,15 @@ export class OracleClient {
   /** Returns the newest verified header and the verified handovers as JSON, for `ClientOptions.checkpoint`. */
   exportCheckpoint(): string {
     return JSON.stringify(this.#verifier.trust.getCheckpoint());
+  }
+
+  /**
+   * Waits up to `requestTimeoutMs` for the unanswered fork checks, and throws the ForkError that has stopped the client.
+   * A short-lived process calls it before it uses a price, and then `Snapshot.checkAge`.
+   */
+  async completeForkChecks({ signal }: ReadOptions = {}): Promise<void> {
+    await sleep(this.#requestTimeoutMs, signal, this.#verifier.branches.completeChecks());
+    this.#verifier.trust.checkNotForked();
   }
 
   /** Starts to keep the newest round in memory, for synchronous reads. Close the view after use. */

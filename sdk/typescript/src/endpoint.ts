@@ -2,7 +2,14 @@ import { createParser } from "eventsource-parser";
 import pLimit, { type LimitFunction } from "p-limit";
 import type * as v from "valibot";
 import { raceSignal, RequestScope, yieldToEventLoop } from "./cancellation.js";
-import { type EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
+import {
+  type EndpointError,
+  NotPublishedError,
+  OracleError,
+  PrunedError,
+  UnavailableError,
+  UnverifiableError,
+} from "./errors.js";
 import { MAX_JSON_LENGTH, MAX_SMALL_LENGTH, quoteText, ResponseBuffer } from "./json.js";
 import { apiErrorSchema } from "./schema.js";
 
@@ -96,6 +103,8 @@ export class Endpoint {
   constructor(
     readonly url: string,
     readonly requestTimeoutMs: number,
+    /** Takes the header field `Oracle-Min-Round` of each response that has one. An error rejects the response. */
+    private readonly checkMinRoundHeader?: (field: string, source: Source) => Promise<void>,
   ) {
     if (!/^https?:\/\/[^?#@]+$/i.test(url) || !URL.canParse(url)) {
       throw new TypeError(`endpoint ${JSON.stringify(url)} is not an http or https URL without credentials, query and fragment`);
@@ -169,6 +178,13 @@ export class Endpoint {
       throw convertTransportError(cause);
     });
     if (!response.ok) throw await readApiError(response, signal);
+    const field = response.headers.get("oracle-min-round");
+    if (field !== null)
+      await this.checkMinRoundHeader?.(field, { endpoint: this, signal }).catch((error: unknown) => {
+        void response.body?.cancel().catch(() => undefined);
+        // `signal` also ends with the timeout of this request.
+        throw error instanceof OracleError ? error : convertTransportError(error);
+      });
     return response;
   }
 }

@@ -7,8 +7,8 @@ const MAX_CHECK_COUNT = 1024;
 interface PostponedCheck {
   trusted: TrustedHeader;
   answeredBy: Set<Endpoint>;
-  /** Set once an endpoint has shown `trusted` itself. */
-  isConfirmed: boolean;
+  /** The endpoints that have shown `trusted` itself. */
+  shownBy: Set<Endpoint>;
 }
 
 /**
@@ -18,6 +18,22 @@ interface PostponedCheck {
 export class PostponedChecks {
   /** In order of insertion. */
   readonly #checks: PostponedCheck[] = [];
+  /** For each endpoint, the height of the last header that it has shown while that was, or became, the newest. */
+  readonly #shownHeights = new Map<Endpoint, number>();
+
+  /** `addHeader` of a further header would throw. */
+  get isFull(): boolean {
+    return this.#checks.length === MAX_CHECK_COUNT && this.#checks.every((check) => check.answeredBy.size === 0);
+  }
+
+  recordShown(endpoint: Endpoint, height: number): void {
+    this.#shownHeights.set(endpoint, Math.max(height, this.#shownHeights.get(endpoint) ?? 0));
+  }
+
+  /** Returns the endpoints that have shown a newest header of at least `minHeight`. */
+  listEndpointsFrom(minHeight: number): Endpoint[] {
+    return [...this.#shownHeights].filter(([, height]) => height >= minHeight).map(([endpoint]) => endpoint);
+  }
 
   /**
    * Evicts only a check that has an answer, so that later failures cannot displace the one that exposes a fork.
@@ -34,7 +50,7 @@ export class PostponedChecks {
         );
       this.#checks.splice(index, 1);
     }
-    this.#checks.push({ trusted, answeredBy: new Set(), isConfirmed: false });
+    this.#checks.push({ trusted, answeredBy: new Set(), shownBy: new Set() });
   }
 
   /** Returns the checks that `endpoint` has not answered, oldest first. */
@@ -42,10 +58,15 @@ export class PostponedChecks {
     return this.#checks.filter((check) => !check.answeredBy.has(endpoint));
   }
 
-  /** Returns the headers that no endpoint has shown. Below `minRound` any answer suffices, such as "pruned". */
+  /** Returns the headers whose checks a later process must repeat. Below `minRound` any answer suffices, such as "pruned". */
   listUnconfirmed(minRound: number): TrustedHeader[] {
     return this.#checks
-      .filter((check) => !check.isConfirmed && (check.trusted.round >= minRound || check.answeredBy.size === 0))
+      .filter((check) => !this.#isConfirmed(check) && (check.trusted.round >= minRound || check.answeredBy.size === 0))
       .map((check) => check.trusted);
+  }
+
+  /** An endpoint that has shown only `trusted`, and no later header, may be on the branch that the client has left. */
+  #isConfirmed({ trusted, shownBy }: PostponedCheck): boolean {
+    return this.listEndpointsFrom(trusted.height + 1).some((endpoint) => shownBy.has(endpoint));
   }
 }

@@ -217,7 +217,9 @@ export class TrustState {
 
   /** Takes two valid certificates that contradict each other, and stops the client. */
   raiseFork(trusted: TrustedHeader, conflicting: TrustedHeader, reason: string): never {
-    const fork = new ForkError(trusted, conflicting, reason);
+    const isInherited = trusted !== this.#rootHeader && this.#storedHeaders.has(trusted);
+    const advice = isInherited ? "; once the operators have chosen a branch, delete the checkpoint's field pending" : "";
+    const fork = new ForkError(trusted, conflicting, reason + advice);
     // Otherwise anybody with the leaked keys of an old committee could stop every client.
     if (this.#hasExpiredKeys(trusted) || this.#hasExpiredKeys(conflicting))
       throw new UnverifiableError(fork.message, { cause: fork });

@@ -31,8 +31,8 @@ export class WrongNetworkError extends UnverifiableError {}
 /** Verifies answers against the trusted state, and fetches the handovers and committees that they depend on. */
 export class Verifier {
   readonly genesis: Genesis;
+  readonly branches: BranchChecker;
   readonly #newestPricedRounds = new Map<string, number>();
-  readonly #branches: BranchChecker;
   readonly #forkReportChecks: BackgroundChecks;
   readonly #delistingChecks: BackgroundChecks;
 
@@ -41,7 +41,7 @@ export class Verifier {
     readonly trust: TrustState,
     maxCheckWaitMs: number,
   ) {
-    this.#branches = new BranchChecker(this, maxCheckWaitMs);
+    this.branches = new BranchChecker(this, maxCheckWaitMs);
     this.#forkReportChecks = new BackgroundChecks(maxCheckWaitMs);
     this.#delistingChecks = new BackgroundChecks(maxCheckWaitMs);
     this.genesis = trust.genesis;
@@ -69,7 +69,7 @@ export class Verifier {
   /** Returns the committee of the header. */
   async verifyHeader(header: CertifiedHeader, source: Source): Promise<Committee> {
     this.#checkNetwork(header);
-    await this.#branches.checkBranch(header, source);
+    await this.branches.checkBranch(header, source);
     return this.#verifyAcrossHandovers(header, source);
   }
 
@@ -87,7 +87,7 @@ export class Verifier {
       const parent = rounds[index - 1];
       if (parent === undefined) {
         this.#checkNetwork(round);
-        await this.#branches.checkBranch(round, source);
+        await this.branches.checkBranch(round, source);
       } else checkExtends(round, parent);
       const isLastOfTerm = isHandover(round) || index === rounds.length - 1;
       // The certificate of a conflicting round is the proof of a fork.
@@ -259,9 +259,9 @@ export class Verifier {
     const isVerified = trust.hasVerified(header.hash);
     if (!isVerified) verifyCertificate(header, committee);
     checkHash(header);
-    const previous = trust.newestHeader;
+    this.branches.postponeSkippedCheck(header, source.endpoint);
     if (!isVerified) trust.addHeader(header);
-    if (header.round > previous.round) this.#branches.recordAdvance(previous, header, source.endpoint);
+    if (header.hash === trust.newestHeader.hash) trust.postponedChecks.recordShown(source.endpoint, header.height);
     return committee;
   }
 
