@@ -99,5 +99,17 @@ func (f *Feed) recordPoll(polled *source, startedAt time.Time, failure *pollErro
 	}
 	history.needsFollowUp = !history.needsFollowUp && startedAt.Sub(history.succeededAt) > f.schedule.window*3/2
 	history.succeededAt = startedAt
+	f.confirmSteps(polled, now)
 	return previousFailure
+}
+
+// confirmSteps reschedules all sources if the last response of polled had many steps. It requires f.mutex.
+func (f *Feed) confirmSteps(polled *source, now time.Time) {
+	polled.table.mutex.Lock()
+	hasManySteps := polled.table.hasManySteps
+	polled.table.mutex.Unlock()
+	if hasManySteps {
+		f.schedule.recordSteps(now)
+		f.rescheduleSources()
+	}
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/pico-markets/oracle/internal/feed/liveness"
 )
 
+// minStepShare exceeds the share of the quotes that step between two polls of a calm market.
+const minStepShare = 0.05
+
 // quote is the history of one symbol at one source.
 type quote struct {
 	// dropReason is liveness.StateNone if the quote is valid and listed.
@@ -31,6 +34,8 @@ type quoteTable struct {
 	responseCount, planNumber uint64
 	// lastOrder has the quote of each entry of the last response. Vendors keep their order, so it saves most lookups in quotes.
 	lastOrder []*quote
+	// hasManySteps is true if the last response had a step in over minStepShare of its quotes.
+	hasManySteps bool
 	// standbyAfter is the poll that preceded the present series of standby polls, or zero.
 	standbyAfter liveness.Instant
 }
@@ -83,7 +88,7 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 	}
 	t.ObservedAt = toInstant(polledAt)
 	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt, Latency: polled.latency}
-	listedCount := 0
+	var listedCount, stepCount int
 	for index := range entries {
 		received := &entries[index]
 		current := t.getEntryQuote(index, received.symbol)
@@ -102,6 +107,9 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 			// The entry is from a lagging cache. The stored one stays until it expires.
 			continue
 		}
+		if current.IsStep(&received.Book) {
+			stepCount++
+		}
 		observation.Book = received.Book
 		observation.Timestamp = received.timestamp
 		observation.After = min(current.ObservedAt, cmp.Or(after, current.ObservedAt))
@@ -112,6 +120,7 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 
 	t.lastOrder = slices.Delete(t.lastOrder, len(entries), len(t.lastOrder))
 	t.SymbolCount = listedCount
+	t.hasManySteps = float64(stepCount) > minStepShare*float64(listedCount)
 	if listedCount < len(t.quotes) {
 		t.removeUnlistedQuotes()
 	}

@@ -20,6 +20,7 @@ const (
 //   - the backup poll, whose quotes are used if the final poll is late, if the period has room for it;
 //   - the final poll, timed to complete just before the sample.
 //
+// A confirming poll precedes the final one if a response since the previous poll's start had many steps.
 // While a sample is overdue, none has been announced or the source fails, polls repeat at the idle interval.
 type schedule struct {
 	period time.Duration
@@ -29,6 +30,8 @@ type schedule struct {
 	expectedAt time.Time
 	// isOverdue is true from the replacement of an estimate that passed without a sample until the next sample.
 	isOverdue bool
+	// steppedAt is the end of the last poll that showed many steps. Only a poll that starts later can date an order after them.
+	steppedAt time.Time
 }
 
 // pollHistory is the part of a source's state that determines its next poll.
@@ -85,6 +88,13 @@ func (s *schedule) recordEstimate(at, now time.Time) {
 	}
 }
 
+// recordSteps ignores steps within backupLead of the last ones, so that a flapping vendor adds at most one poll in that time.
+func (s *schedule) recordSteps(now time.Time) {
+	if now.Sub(s.steppedAt) >= backupLead {
+		s.steppedAt = now
+	}
+}
+
 func (s *schedule) getSpacing(history *pollHistory) time.Duration {
 	return max(history.minInterval, s.getBaseLead()/2)
 }
@@ -128,6 +138,9 @@ func (s *schedule) findNextPoll(history *pollHistory, now time.Time) time.Time {
 		if start := getLater(planned, earliest); isPending(planned) && !getLater(start, now.Add(-tolerance)).After(latest) {
 			return start
 		}
+	}
+	if history.startedAt.Before(s.steppedAt) && !getLater(earliest, now).After(latest) {
+		return earliest
 	}
 	return getLater(final, earliest)
 }
