@@ -63,7 +63,8 @@ func TestPolledVendorWithVaryingErrorsUnpricesNoBusyPair(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			erratic := serveQuotes(func() map[string]any { return map[string]any{"BTC-USD": 110 + 140*random.Float64()} })
 			right := serveBitcoin(100)
-			f := StartMockFeed(t, gapPeriod, Config{}, MockVendors{"a": right, "b": right, "c": switchAfter(35*time.Second, right, erratic)})
+			vendors := MockVendors{"a": right, "b": right, "c": switchAfter(35*time.Second, right, erratic)}
+			f := StartMockFeed(t, gapPeriod, Config{}, vendors)
 			requireRounds(t, f, "BTC-USD", 100, 100, 100, 100, 100, 100)
 		})
 	}
