@@ -45,6 +45,8 @@ type endpoint struct {
 	timeout          time.Duration
 	maxResponseBytes int64
 	body             bytes.Buffer
+	// retryAfter is the header of the last response, which may report an error with status 200.
+	retryAfter time.Duration
 }
 
 // parseEndpoint omits the URL from its errors, because an operator may have put a key in it.
@@ -157,11 +159,13 @@ func newTransport(sources []SourceConfig) *http.Transport {
 func (e *endpoint) fetchBody(ctx context.Context) ([]byte, *pollError) {
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
+	e.retryAfter = 0
 	response, err := e.transport.RoundTrip(e.request.WithContext(ctx))
 	if err != nil {
 		return nil, e.classifyError(ctx, err)
 	}
 	defer response.Body.Close()
+	e.retryAfter = httpclient.ParseRetryAfter(response.Header, maxRetryAfter)
 	if response.StatusCode != http.StatusOK {
 		return nil, newStatusError(response)
 	}
@@ -190,11 +194,7 @@ func (e *endpoint) classifyError(ctx context.Context, err error) *pollError {
 }
 
 func newStatusError(response *http.Response) *pollError {
-	failure := &pollError{
-		reason:     "http_status",
-		message:    fmt.Sprintf("HTTP status %d", response.StatusCode),
-		retryAfter: httpclient.ParseRetryAfter(response.Header, maxRetryAfter),
-	}
+	failure := &pollError{reason: "http_status", message: fmt.Sprintf("HTTP status %d", response.StatusCode)}
 	// Binance reports a ban with status 418.
 	if response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusTeapot {
 		failure.reason = "rate_limited"

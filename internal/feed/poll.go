@@ -54,6 +54,8 @@ func (f *Feed) pollSource(ctx context.Context, polled *source, startedAt time.Ti
 	}
 	if failure == nil {
 		f.applyResponse(polled, startedAt)
+	} else {
+		failure.retryAfter = max(failure.retryAfter, polled.endpoint.retryAfter)
 	}
 	f.logTransition(polled, f.recordPoll(polled, startedAt, failure), failure)
 }

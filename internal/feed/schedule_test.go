@@ -146,6 +146,7 @@ func TestRetryAfterIsHonored(t *testing.T) {
 	for status, header := range map[int]http.Header{
 		http.StatusTooManyRequests: {"Retry-After": {"45"}},
 		http.StatusTeapot:          {"Retry-After": {"45"}},
+		http.StatusOK:              {"Retry-After": {"45"}},
 		http.StatusServiceUnavailable: {"Date": {serverTime.Format(http.TimeFormat)},
 			"Retry-After": {serverTime.Add(45 * time.Second).Format(http.TimeFormat)}},
 	} {
@@ -157,6 +158,7 @@ func TestRetryAfterIsHonored(t *testing.T) {
 					writer.Header().Set(name, header.Get(name))
 				}
 				writer.WriteHeader(status)
+				_, _ = writer.Write([]byte(`{"error": "rate limit exceeded"}`))
 			}
 			f := StartMockFeed(t, 10*time.Second, Config{}, MockVendors{
 				"a": recorder.wrap(switchAfter(time.Second, refuse, serveBitcoin(100))),

@@ -183,7 +183,7 @@ func (c *Codec) CodeQuote(q *Quote) {
 	c.codeEvidence(&q.evidence)
 	c.codeInstants(&q.ObservedAt, &q.constantSince, &q.restoredAt)
 	c.codeDurations(&q.delay.absolute, &q.delay.lag, &q.delay.clockLead, &q.delay.age)
-	c.codeFlags(&q.hasEventTimes)
+	c.codeFlags(&q.hasEventTimes, &q.isInherited)
 	c.codeTimestamp(&q.timestamp)
 	c.codeRegularity(q)
 	c.codeSilences(&q.silences)

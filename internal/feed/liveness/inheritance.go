@@ -1,0 +1,21 @@
+package liveness
+
+import "time"
+
+// MarkInherited follows a change of the quote's endpoint. The history still contradicts other vendors, but the next observation
+// may differ from it without any change of the market, so it starts new evidence.
+func (q *Quote) MarkInherited() {
+	q.isInherited = true
+	q.timestamp = time.Time{}
+}
+
+// replaceEvidence takes the first observation after MarkInherited. It keeps the path of the midpoint, with its jumps.
+func (q *Quote) replaceEvidence(observation *Observation) {
+	inherited := *q
+	*q = Quote{}
+	q.initialize(observation)
+	q.book, q.moves, q.moveMidpoint = inherited.book, inherited.moves, inherited.moveMidpoint
+	if !isWithin(observation.getMidpoint(), q.moveMidpoint, moveRatio) {
+		q.recordMove(observation)
+	}
+}
