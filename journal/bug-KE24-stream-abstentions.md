@@ -1,11 +1,11 @@
 # KE24: streams and outages cause abstentions
 
-- **State:** open. One hung connection of a stream expires all its quotes for up to 10 s, and a depeg or restart while a rate has one vendor can unprice the converted pairs.
+- **State:** partly fixed. A hung connection no longer expires the quotes of the others. A depeg or restart while a rate has one vendor can still unprice the converted pairs.
 - **Found by:** a reviewer of the streams (a model)
-- **Test:** expected failure: `TestKnownHungConnectionDelaysTheHeartbeatOfTheOthers` (`internal/feed/stream`)
+- **Test:** `TestHungConnectionExpiresOnlyItsOwnQuotes` (`internal/feed/stream`); expected failure: `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`)
 
-A source has one heartbeat, the oldest of its connections. A hung connection therefore expires the quotes of the others until its ping times out.
+A source has one heartbeat, the oldest of its connections. A hung connection therefore expired the quotes of the others until its ping timed out. On real processes, a hang of 9 s unpriced a pair of the working connection in 3 rounds of 2 s; now in none.
 
-Closing a connection that falls 2 s behind another was rejected on paper: after a pause of the process, the one with the larger backlog is behind too. A heartbeat for each connection would fix it, and changes how every streamed quote is dated. There was no time for that.
+A connection whose ping is unanswered for 1.75 s, while another has answered a later one, is now suspended: its quotes are withdrawn, and the heartbeat omits it. It stays open, and resumes at the end of its backlog. Closing it was rejected on paper, because after a pause of the process the one with the larger backlog is behind too. The timeout counts ticks, so the pause itself suspends nothing.
 
-The other parts abstain on quotes that are late or unproven, and have no test of their own here: pings over 1.5 s, a backlog after a pause, and a depeg or restart while a rate has one vendor. No adapter has read a live exchange.
+The other parts abstain on quotes that are late or unproven: pings over 1.5 s, a backlog after a pause, and a depeg or restart while a rate has one vendor. No fix was tried, because a price would rest on late data or on one vendor. No adapter has read a live exchange.
