@@ -33,6 +33,8 @@ type Connection struct {
 	net.Conn
 	server *Server
 	slot   *slotpool.Slot
+	// cancelRequests ends the context of its requests. After a pipelined byte, closing the socket would not.
+	cancelRequests context.CancelFunc
 	// unchargedCPUTime is the estimated CPU time, in nanoseconds, that has not been charged yet.
 	unchargedCPUTime atomic.Int64
 	// writeStart is the server's uptime at the start of the chunk being written, or 0.
@@ -130,7 +132,7 @@ func (c *Connection) isBlocked(duration time.Duration) bool {
 	return start != 0 && c.server.getUptime()-time.Duration(start) > duration
 }
 
-// abort resets the connection, which also frees the unsent bytes in the kernel.
+// abort resets the connection, which also frees the unsent bytes in the kernel, and ends its handler.
 func (c *Connection) abort() {
 	if c.isAborted.Swap(true) {
 		return
@@ -140,4 +142,5 @@ func (c *Connection) abort() {
 		_ = socket.SetLinger(0)
 	}
 	c.Close()
+	c.cancelRequests()
 }

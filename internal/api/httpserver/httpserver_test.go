@@ -210,3 +210,33 @@ func TestDeferrableRequestsDelayNoOtherAtTheRateLimit(t *testing.T) {
 		require.Less(t, time.Since(start), 5*time.Millisecond)
 	})
 }
+
+// addressedConn is an in-memory connection from the IPv4 address remoteIP.
+type addressedConn struct {
+	net.Conn
+	remoteIP net.IP
+}
+
+func (c addressedConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.remoteIP} }
+
+// Each displaced connection is pausing for the workers' duty cycle, which no context ends.
+func TestDisplacedConnectionsAreBoundedUntilTheyEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 4 * maxDisplacedConnections
+		workers := NewWorkers(1, 25)
+		listener := startPipeServer(t, Options{MaxConnections: limit, Workers: workers}, nil)
+		workers.reserveCPU(time.Second)
+		for _, remoteIP := range []net.IP{net.IPv4(10, 0, 0, 1), net.IPv4(10, 0, 0, 2)} {
+			for range limit {
+				client, server := net.Pipe()
+				defer client.Close()
+				listener.accepted <- addressedConn{server, remoteIP}
+				go sendRequest(client, "1000000")
+				go func() { _, _ = io.Copy(io.Discard, client) }()
+				synctest.Wait()
+			}
+		}
+		openCount := listener.eventCounts[ConnectionOpened].Load() - listener.eventCounts[ConnectionClosed].Load()
+		require.EqualValues(t, limit+maxDisplacedConnections, openCount)
+	})
+}

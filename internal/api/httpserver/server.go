@@ -35,6 +35,9 @@ const (
 	// acceptRetryDelay follows a failed accept, such as at the system's open-file limit.
 	acceptRetryDelay = 100 * time.Millisecond
 
+	// maxDisplacedConnections bounds those that another address has reset, and whose goroutines have not ended yet.
+	maxDisplacedConnections = 32
+
 	// Beyond maxBlockedWrites, a connection is reset once its client has read nothing for maxOverloadWriteTime.
 	maxBlockedWrites     = 1024
 	maxOverloadWriteTime = 300 * time.Millisecond
@@ -110,6 +113,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn), ConnState: s.trackConnection,
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			ctx, connection.(*Connection).cancelRequests = context.WithCancel(ctx)
 			return context.WithValue(ctx, connectionKey{}, connection)
 		},
 		// Its answer to "OPTIONS *" would bypass the limit on requests.
@@ -175,11 +179,12 @@ func (s *Server) Accept() (net.Conn, error) {
 
 func (s *Server) admitConnection(connection *Connection) bool {
 	connection.slot = connection.NewSlot()
-	if !s.connectionSlots.TryAcquire(connection.slot, s.options.MaxConnections) {
-		return false
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.connections) >= s.options.MaxConnections+maxDisplacedConnections ||
+		!s.connectionSlots.TryAcquire(connection.slot, s.options.MaxConnections) {
+		return false
+	}
 	s.connections[connection] = struct{}{}
 	s.options.OnEvent(ConnectionOpened)
 	return true
