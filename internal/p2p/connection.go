@@ -135,6 +135,9 @@ func (c *connection) readMessages() error {
 	var buffers readBuffers
 	var reportedRoundTrip time.Duration
 	defer func() { buffers.reply.release() }()
+	if err := c.waitForSharedReadRate(); err != nil {
+		return err
+	}
 	c.throttle = c.network.getThrottle(c.peer)
 	proofLimiter := rate.NewLimiter(rate.Every(proofInterval), c.network.limits.proofBurst)
 	for {

@@ -294,6 +294,25 @@ func TestReadRateIsLimitedWithoutLoss(t *testing.T) {
 	}
 }
 
+// Otherwise each reconnection would add a frame to that debt, without a bound.
+func TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate(t *testing.T) {
+	const debtSeconds = 600
+	receiver := startNode(t, 0)
+	limiter, startedAt := receiver.admission.outsiderReads, time.Now()
+	for range debtSeconds {
+		limiter.ReserveN(startedAt, limiter.Burst())
+	}
+	checkedAt := startedAt.Add(debtSeconds * time.Second / 2)
+	expectedTokens := limiter.TokensAt(checkedAt)
+
+	sender := startNode(t, 1, withAddresses(receiver))
+	sender.SetMesh(getKeys(0, 1))
+	waitUntilConnected(t, sender, receiver)
+	sender.sendTo(receiver, []byte{0})
+	time.Sleep(200 * time.Millisecond)
+	assert.InDelta(t, expectedTokens, limiter.TokensAt(checkedAt), 1)
+}
+
 func TestRoundTripIncludesDelayAboveTCP(t *testing.T) {
 	const delay = 30 * time.Millisecond
 	first, second := startPair(t, withWriteHook(func() { time.Sleep(delay) }))

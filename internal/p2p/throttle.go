@@ -66,6 +66,15 @@ func (n *Network) ExemptReply(peer chain.MemberKey) {
 	}
 }
 
+// waitForSharedReadRate delays an outsider's first read by the debt of all outsiders. A frame is charged after it is read,
+// so that debt is then at most one frame per slot, however often outsiders reconnect.
+func (c *connection) waitForSharedReadRate() error {
+	if c.isMember.Load() {
+		return nil
+	}
+	return c.sleepUnlessClosed(reserveTokens(c.network.admission.outsiderReads, time.Now(), 0))
+}
+
 // throttleRead delays the next read while the peer exceeds a rate, which pushes back on the sender
 // through TCP. An error ends the connection.
 func (c *connection) throttleRead(kind frameKind, size int) error {
