@@ -72,6 +72,8 @@ type gateway struct {
 	lastDelivery atomic.Pointer[delivery]
 	// Neither flag returns to false.
 	canServeLatest, isRecovered atomic.Bool
+	// firstFreshRound is set once the gateway has caught up, and only waits for that round.
+	firstFreshRound atomic.Uint64
 }
 
 // Run runs the gateway of h. It returns nil once ctx has ended and everything is closed, and an

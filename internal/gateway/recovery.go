@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +47,7 @@ func (g *gateway) recoverFromUpstreams(ctx context.Context) {
 			return status.State != api.StateSyncing && status.LatestRound <= latestRound
 		})
 		if isCaughtUp {
+			g.firstFreshRound.Store(lastServableRound)
 			g.isRecovered.Store(latestRound >= lastServableRound)
 			g.canServeLatest.Store(true)
 		}
@@ -141,9 +143,12 @@ func (g *gateway) getStatus() api.Status {
 	if g.isRecovered.Load() {
 		return api.Status{State: api.StateObserver, IsRecovered: true, WaitReason: g.describeUpstreamOutage()}
 	}
+	reason := "no upstream has delivered a current round since this gateway started"
+	if round := g.firstFreshRound.Load(); round > g.store.LatestHeader().Round {
+		reason = fmt.Sprintf("this gateway has caught up, and is stale until round %d, twice max_clock_skew after its start", round)
+	}
 	return api.Status{
-		State: api.StateSyncing, RefusesLatest: !g.canServeLatest.Load(),
-		WaitReason: cmp.Or(g.describeUpstreamOutage(), "no upstream has delivered a current round since this gateway started"),
+		State: api.StateSyncing, RefusesLatest: !g.canServeLatest.Load(), WaitReason: cmp.Or(g.describeUpstreamOutage(), reason),
 	}
 }
 

@@ -56,6 +56,13 @@ func TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew(t *testing.T) {
 	}
 }
 
+func TestCaughtUpGatewayNamesTheRoundThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(4)
+	gateway := newRecoveringGateway(t, network, network.StartNode(t, apitest.NodeOptions{}).URL).start()
+	gateway.waitForResponse("/v1/status", http.StatusOK, "has caught up, and is stale until round 34,")
+}
+
 func TestGatewayThatStartsTwiceTheSkewBeforeTheLaunchServesRoundOneAsFresh(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(0)

@@ -96,7 +96,7 @@ export class EndpointPool {
     if (hasApiCode(error, "fork")) await this.options.verifyForks(source);
     signal?.throwIfAborted();
     if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
-    // A working endpoint can lack a round, and the last price of a pair can be stale everywhere.
+    // A working endpoint can lack a round.
     if (isLatestRead || error instanceof UnavailableError || error instanceof UnverifiableError) this.#extendBackoff(endpoint);
     this.options.onEndpointError?.(endpoint.url, error);
     return { endpoint, error };

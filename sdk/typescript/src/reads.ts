@@ -102,7 +102,7 @@ export async function readRound(
 
 /**
  * Returns the newest round that prices `pair`, given that `latest` does not, or undefined if the endpoint knows none.
- * It verifies every round that may still be fresh. For an older one it takes the endpoint's word, and throws StaleError.
+ * It verifies every round that may still be fresh. For an older one it takes the endpoint's word. The caller checks the age.
  * `minPricedRound` is the newest priced round that was verified before `latest` was requested, or 0.
  */
 export async function readLastPricedRound(
@@ -135,6 +135,5 @@ export async function readLastPricedRound(
   if (!isPriced(snapshot)) throw new UnverifiableError(`last_priced round ${snapshot.round} has no price for pair ${pair}`);
   if (snapshot.round < minPricedRound)
     throw new UnverifiableError(`last priced round ${snapshot.round} is older than verified priced round ${minPricedRound}`);
-  snapshot.checkAge();
   return snapshot;
 }

@@ -274,6 +274,14 @@ test("a round that is both stale and unpriced is stale", async (context) => {
   await assert.rejects(client.getPriceAtTime("NIL-USD", round6.timestamp_ms - 1), { code: "stale" });
 });
 
+test("a stale last price needs no answer of a second endpoint", async (context) => {
+  let requestCount = 0;
+  const second = await startMockNode(context, validChain, { intercept: () => ++requestCount < 0 });
+  const { client, errors } = createClient([await startMockNode(context, validChain), second]);
+  await assert.rejects(client.getLastPrice("OLD-USD"), { code: "stale", message: /round 2 / });
+  assert.deepEqual([requestCount, errors], [0, []]);
+});
+
 test("one endpoint's denial does not hide a last price", async (context) => {
   const denyLastPrice: MockOptions = {
     intercept: ({ searchParams }, response) => searchParams.has("last_priced") && sendError(response, 404, "never_priced"),
