@@ -120,3 +120,13 @@ tests:
         exp_samples:
           - {labels: '{pair="BTC-USD"}', value: 1}
           - {labels: '{pair="ETH-USD"}', value: 1}
+
+  # Expected failure KE25: hours 0 to 4 are a gateway's first weekend or a holiday, so this alert is false.
+  - interval: 5m
+    input_series:
+      - {series: 'oracle_pair_no_price{instance="gateway", pair="EUR-USD"}', values: 1x48}
+    promql_expr_test:
+      - expr: count by (pair) (ALERTS{alertname="OraclePairsUnpriced", alertstate="firing"})
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{pair="EUR-USD"}', value: 1}

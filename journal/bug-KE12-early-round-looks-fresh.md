@@ -12,4 +12,6 @@
 
 **What remains.** "Certified an hour early" and "certified on time" have the same bytes, because every clock that signs is wrong in the first case. A client that first sees the round at its date, from a node that did so too or lies, cannot tell them apart. The same holds for reads by time. I checked this argument of the triage, and found no way around it.
 
+A second review (a model) tried two rules on paper. Distrusting the first round after skipped ones fails, because the fast quorum continues with consecutive rounds, and only its last one lies in the future at the halt. Relaying the arrival time from node to node helps no reader whose nodes all came late, and would let one upstream's unsigned claim stop a gateway's latest values.
+
 **Cost.** If a client's own clock was slow beyond the budget and is corrected, the round that it saw meanwhile can stay stale until the next one.

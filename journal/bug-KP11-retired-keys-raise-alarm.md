@@ -10,4 +10,6 @@
 
 **Why no fix exists.** Take two executions. In one, the committee forks during its term, and the client sees the second branch only after the handover. In the other, its keys leak and sign the same branch later. Signatures are deterministic, so the client receives the same bytes at the same times. Ignoring them misses the real fork (CL9), and accepting them stops the client in both. A halt is the lesser failure. I checked this argument of the triage independently.
 
+A second review (a model) confirmed it. No timestamp helps, because the same keys sign it, and no endpoint's word does, because after a real fork each branch has honest nodes. Only keys that cannot sign after their term would, which is another signature scheme.
+
 **Bound.** Keys that retired over 14 days ago raise no alarm, and no retired keys certify a current price for a client that has seen the handover.

@@ -10,6 +10,6 @@ The store now keeps the newest round's arrival on the monotonic clock, and in th
 
 Setting `stale` was not enough, because a new SDK process ignores that unsigned flag. So the node answers latest values with 503 while the timestamp would look fresh to any client, which also protects released SDKs. The round stays readable by number.
 
-"Certified an hour early" and "certified on time" have the same bytes for a node that first sees the round at its time. The halt must stay too: round numbers cannot decrease, so any further round would also be in the future. [KE12](bugs.md) is the SDKs' side.
+"Certified an hour early" and "certified on time" have the same bytes for a node that first sees the round at its time. The halt must stay too: round numbers cannot decrease, so any further round would also be in the future. [KE12](bug-KE12-early-round-looks-fresh.md) is the SDKs' side.
 
 Cost: at 30 s, about 3 minutes without a latest value at the end of such a halt, unless the next round comes first.

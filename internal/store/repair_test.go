@@ -10,6 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // requireNoWrongAnswer accepts the stored value or an error that admits the damage.
@@ -143,6 +144,23 @@ func TestScrubReportsTheRoundThatHandsOverToALostCommittee(t *testing.T) {
 	require.Empty(t, f.store.DamagedHeights())
 	f.reopen()
 	f.requireLastPriced("T1-USD", 10, 2)
+}
+
+func TestKnownReadOfALostCommitteeStartsNoRepair(t *testing.T) {
+	f := newHandoverFixture(t)
+	lost := f.Tip.Committee
+	f.appendRounds(chaintest.Options{Approve: f.NewCommittee(2, 4, lost.Pairs)}, chaintest.Options{Round: 12}, chaintest.Options{})
+	require.NoError(t, f.store.FindDamage(t.Context()))
+	f.openWithoutScrub()
+	for _, path := range f.findFiles("committees/" + lost.Hash().String() + ".*") {
+		require.NoError(t, os.Remove(path))
+	}
+	_, violation := f.store.Committee(lost.Hash())
+	require.ErrorIs(t, violation, ErrNotFound)
+	if len(f.store.DamagedHeights()) > 0 {
+		violation = nil
+	}
+	knownbug.ExpectFailure(t, "KE25", violation)
 }
 
 func TestScrubDiscardsADamagedTranscript(t *testing.T) {
