@@ -1,8 +1,8 @@
 # OP43: an override of a handover round gives one round, and the network halts again
 
-- **State:** partly fixed. If the overridden round is a handover, new members that lost their votes and start only as the override's wait ends, or later, may need a second override.
+- **State:** partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later.
 - **Found by:** an independent tester (a model). Its script was lost, and the case was written again.
-- **Test:** `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`)
+- **Test:** `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`)
 
 **How it showed.** A bare quorum publishes the handover, and the joiners wait with lost votes.
 
@@ -11,9 +11,11 @@
 **Fix.** While a committee is pending, the override also waits for its members. The timeout is 2T, because a joiner that starts within T may need another T for its own handshake.
 On real processes, with T = 20 s, joiners that started 5 s or 30 s after the others halted the chain before the fix, and not after it. At 50 s both halt.
 
+**What failed.** The first version also waited 2T at a price height, where that helps nobody. A tester's random search then saw no progress in its 32 s.
+
 **Agreement, progress and inclusion.** The rule only delays the first vote under an override. A faulty pending member can withhold its answer, which costs 2T once.
 
-**Why the rest cannot be fixed.** A joiner that starts after the handover cannot tell it from an old one after which it has voted. That is [KP1](bug-KP1-lost-votes-on-a-third.md) in the new committee.
+**Why the rest cannot be fixed.** A joiner that is first answered after the seal cannot tell the handover from an old one after which it has voted. That is [KP1](bug-KP1-lost-votes-on-a-third.md) in the new committee.
 `docs/recovery.md` gives the second override.
 
-**Cost.** While a change is pending, an override waits 2T instead of T for a silent member or at a price height.
+**Cost.** While a change is pending, an override waits 2T instead of T for a silent member.

@@ -14,9 +14,9 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// newPendingNetwork returns stopped nodes without logs, whose next round hands over from members 0 to 3 to members 2 to 5.
-func newPendingNetwork(t *testing.T) (n *diskNetwork, handoverHeight uint64) {
-	n = newDiskNetwork(t, 4)
+// scheduleHandover returns running nodes with a pending change from members 0 to 3 to members 2 to 5.
+func scheduleHandover(t *testing.T) *diskNetwork {
+	n := newDiskNetwork(t, 4)
 	n.nodes = append(n.nodes, new(diskNode), new(diskNode))
 	n.startNodes(startPlain, 4, 5)
 	nextCommittee := chaintest.NewBuilder(4, 1, 1000).NewCommittee(2, 4, chaintest.NewPairs(1))
@@ -26,9 +26,30 @@ func newPendingNetwork(t *testing.T) (n *diskNetwork, handoverHeight uint64) {
 	getTip := func() *chain.Header { return &n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header }
 	require.True(t, n.runUntil(8*period, func() bool { return !getTip().PendingCommitteeHash.IsZero() }))
 	n.requireHeight(getTip().Height, period)
+	return n
+}
+
+// newPendingNetwork returns stopped nodes without logs, whose next round is the handover of scheduleHandover.
+func newPendingNetwork(t *testing.T) (n *diskNetwork, handoverHeight uint64) {
+	n = scheduleHandover(t)
 	n.loseLogs(sim.ListNodes(0, 6)...)
 	n.runFor(12 * period)
-	return n, getTip().Height + 2
+	return n, n.nodes[3].LatestHeight() + 2
+}
+
+// overrideAfterSeal has all nodes but 0 lose their logs once the next round is sealed, and returns that round's height.
+func overrideAfterSeal(n *diskNetwork) (height uint64) {
+	height = n.nodes[0].LatestHeight() + 2
+	require.True(n.t, n.runUntil(2*period, func() bool { return n.nodes[0].machine.Status().Height == height }))
+	n.loseLogs(1, 2, 3, 4, 5)
+	n.startNodes(startOverridden, 1, 2, 3)
+	n.startNodes(startPlain, 4, 5)
+	return height
+}
+
+func TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight(t *testing.T) {
+	n := scheduleHandover(t)
+	n.requireHeight(overrideAfterSeal(n), overrideTimeout+period)
 }
 
 func TestOverrideOfAHandoverRoundWaitsForTheJoiners(t *testing.T) {
@@ -74,7 +95,20 @@ func TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain(t *testing.T
 	n.startNodes(startPlain, 0)
 	n.requireHeight(handoverHeight, 2*overrideTimeout+period)
 	n.startNodes(startPlain, 4, 5)
+	expectHaltAfterHandover(t, n, handoverHeight)
+}
 
+func TestKnownOverrideOfASealedHandoverHaltsTheJoiners(t *testing.T) {
+	n := scheduleHandover(t)
+	pending := n.nodes[0].rounds[len(n.nodes[0].rounds)-1].Header
+	n.requireHeight(pending.Height+2*(pending.ActivationRound-pending.Round-2), 12*period)
+	handoverHeight := overrideAfterSeal(n)
+	n.requireHeight(handoverHeight, overrideTimeout+period)
+	require.True(t, n.nodes[3].rounds[handoverHeight/2-1].Header.IsHandover())
+	expectHaltAfterHandover(t, n, handoverHeight)
+}
+
+func expectHaltAfterHandover(t *testing.T, n *diskNetwork, handoverHeight uint64) {
 	var violation error
 	if !n.reachesHeight(handoverHeight+2, 10*period) {
 		require.Contains(t, n.getWaitReason(5), "has lost its votes")

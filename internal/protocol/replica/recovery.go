@@ -52,10 +52,11 @@ func (r *Replica) advanceRecovery() {
 	}
 }
 
-// findAwaitedCommittee returns the pending committee during the handshake of an override, or nil.
+// findAwaitedCommittee returns the pending committee during the handshake of an override, or nil. At a price height, an
+// answer no longer lets a member without its votes vote right after the handover.
 func (r *Replica) findAwaitedCommittee() *chain.Committee {
 	pendingHash := r.tip.Header.PendingCommitteeHash
-	if !r.recovery.IsOverridden() || r.recovery.IsDone() || pendingHash.IsZero() {
+	if !r.recovery.IsOverridden() || r.recovery.IsDone() || pendingHash.IsZero() || !r.current.pool.IsSeal() {
 		return nil
 	}
 	return r.requireDocument(pendingHash)
