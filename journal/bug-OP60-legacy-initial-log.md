@@ -8,7 +8,7 @@
 
 **Cause.** That release's `init` wrote a log without records, which was not recognized as an initial one.
 
-**Fix.** That of [CO51](bug-CO51-hidden-log-counts-as-intact.md): such a log is lost once round 1 is due. The script forks before the fix, and not after it.
+**Fix.** That of [CO51](bug-CO51-hidden-log-counts-as-intact.md): such a log is lost once round 1 is due. The script forks before the fix, and not after it. The variant `operator/old_unused_home_copy_forks`, which unpacks unused homes, passes too.
 
 **Rejected.** Relying on `admin/started-KEY`, which is missing if the volume is lost before the first start of the new release.
 

@@ -139,7 +139,7 @@ func (t *statusTracker) refresh(machine replica.Machine) {
 	next.WaitReason = t.explainEmptyStore(next.WaitReason)
 	if latest := t.store.LatestHeader(); isStalled && next.IsBehind && latest.Height > 0 {
 		next.WaitReason = joinReasons(next.WaitReason, fmt.Sprintf("the members are ahead, and none has supplied the round after %d: "+
-			"if they all started at later checkpoints, move the data directory away and start from one too", latest.Round))
+			"if they all started at later checkpoints, stop this node and fetch the rounds with `oracle restore`", latest.Round))
 	}
 	t.mutex.Lock()
 	t.current = next

@@ -57,7 +57,7 @@ func TestStalledCatchUpNamesTheMissingRound(t *testing.T) {
 	t.Parallel()
 	tracker, machine := newStalledTracker(t, replica.Status{IsBehind: true})
 	tracker.refresh(machine)
-	require.Contains(t, tracker.getAPIStatus().WaitReason, "none has supplied the round after 1")
+	require.Regexp(t, "none has supplied the round after 1: .*oracle restore", tracker.getAPIStatus().WaitReason)
 }
 
 func TestQuorumMarginOmitsConnectedMembersThatDoNotVote(t *testing.T) {

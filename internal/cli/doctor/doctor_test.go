@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/market"
@@ -79,6 +80,26 @@ func TestChecksReportEachFault(t *testing.T) {
 
 	require.Regexp(t, "^FAIL 0 of 5 upstreams", examineHome(t, nodes[5].HomeDirectory)["upstreams"])
 	require.Regexp(t, "^FAIL .*oracle init", examineHome(t, t.TempDir())["home"])
+}
+
+func TestValidatorThatWaitsForItsCheckpointIsNotCalledStopped(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	config := home.NewConfig(home.RoleValidator)
+	config.API.Listen, config.Metrics.Listen, config.Peer.Listen = "127.0.0.1:0", "127.0.0.1:0", listener.Addr().String()
+	builder := chaintest.NewBuilder(4, 1, 1000)
+	genesis, checkpointFile := builder.Tip.Genesis, filepath.Join(t.TempDir(), "checkpoint.json")
+	round, _ := builder.Extend(chaintest.Options{})
+	terms := []client.Term{{FirstRound: 1, CommitteeHash: genesis.Committee.Hash()}}
+	encoded, err := json.Marshal(client.Checkpoint{FormatVersion: 1, Header: round.Header, Terms: terms})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(checkpointFile, encoded, 0o600))
+
+	e := &examination{home: &home.Home{Config: config, Genesis: genesis, DataDirectory: t.TempDir(), CheckpointFile: checkpointFile}}
+	finding := e.checkNode(t.Context())
+	require.Equal(t, SeverityFailure, finding.Severity)
+	require.Contains(t, finding.Detail, "the checkpoint has height 2, and no peer has supplied that round")
 }
 
 func TestRunningNodeFailsWheneverItIsNotCounted(t *testing.T) {

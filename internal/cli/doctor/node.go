@@ -55,6 +55,12 @@ func (e *examination) checkNode(context.Context) Finding {
 func (e *examination) checkStoppedNode() Finding {
 	for _, configured := range e.home.Config.ListListeners() {
 		listener, err := net.Listen("tcp", configured.Address)
+		if err != nil && configured.Key == "peer.listen" {
+			if height := e.findAwaitedHeight(); height > 0 {
+				return newFinding(SeverityFailure, "peer.listen is in use and the API is closed, as while a node fetches its first round: "+
+					"the checkpoint has height %d, and no peer has supplied that round yet", height)
+			}
+		}
 		if err != nil {
 			return newFinding(SeverityFailure, "not running or not answering, and %s is unavailable: %v", configured.Key, err)
 		}

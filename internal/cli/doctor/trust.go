@@ -35,6 +35,18 @@ func (e *examination) readRoot() (root, newest *chain.Header, err error) {
 	return stored, stored, nil
 }
 
+// findAwaitedHeight returns the height of the checkpoint if the store is empty, or 0.
+func (e *examination) findAwaitedHeight() uint64 {
+	if stored, err := store.ReadLatestHeader(e.home.DataDirectory); err != nil || stored != nil {
+		return 0
+	}
+	root, _, err := e.readRoot()
+	if err != nil {
+		return 0
+	}
+	return root.Height
+}
+
 // checkRoot returns the error with which the node would refuse its root of trust.
 func (e *examination) checkRoot() error {
 	_, newest, err := e.readRoot()

@@ -111,6 +111,9 @@ func (r *Recovery) IsUnconfirmed() bool { return r.isLogCopied || r.IsOverridden
 // ExplainWait returns why CanVote is false, or "".
 func (r *Recovery) ExplainWait(height uint64) string {
 	reason := r.findWaitReason(height)
+	if !r.isDone && r.hasAnswerAbove(height+2) {
+		reason += "; a member reports rounds that no peer has supplied yet: if that persists, fetch them with `oracle restore`"
+	}
 	if reason != "" && r.overrideRefusal != "" {
 		return reason + "; the override is refused: " + r.overrideRefusal
 	}
@@ -176,6 +179,15 @@ func (r *Recovery) GetAnswer(peer chain.MemberKey, height uint64) *wire.Recovery
 func (r *Recovery) hasReachedAnswer(peer chain.MemberKey, height uint64) bool {
 	answer := r.answers[peer]
 	return answer != nil && answer.GetHeight() <= height
+}
+
+func (r *Recovery) hasAnswerAbove(height uint64) bool {
+	for _, answer := range r.answers {
+		if answer.GetHeight() > height {
+			return true
+		}
+	}
+	return false
 }
 
 // hasCountedAnswer also leaves out a peer that has lost votes, whose height may have gone back.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -235,5 +236,16 @@ func TestMemberVotesOnlyAboveItsCheckpoint(t *testing.T) {
 			require.Contains(t, r.ExplainWait(decidedHeight), "the checkpoint has height 6")
 		}
 		require.True(t, r.CanVote(height+2))
+	}
+}
+
+func TestWaitReasonNamesTheRoundsThatALaggingMemberLacks(t *testing.T) {
+	for answerHeight, isLagging := range map[uint64]bool{height + 2: false, height + 3: true} {
+		r := newRecovery([]*wire.Record{newStart(height, 0)}, false, false, height)
+		deliverAnswers(r, newAnswer(answerHeight, nonce, false), 1)
+		require.Equal(t, isLagging, strings.Contains(r.ExplainWait(height), "oracle restore"), "answerHeight is %d", answerHeight)
+
+		deliverAnswers(r, newAnswer(height, nonce, false), 2, 3)
+		require.Empty(t, r.ExplainWait(height))
 	}
 }
