@@ -40,8 +40,11 @@ func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain
 	return v.checkBranch(ctx, e, checkpoint.getCertifiedHeader())
 }
 
-// checkBranch returns an error if e shows another round in place of trusted. A refusal only postpones
-// the check, because a dishonest endpoint could as well send trusted.
+// historyReadKey marks the context of a read that may depend on an endpoint's history, unlike one of the latest round.
+type historyReadKey struct{}
+
+// checkBranch returns an error if e shows another round in place of trusted. A read of history also needs
+// e's answer. For other reads, a refusal only postpones the check.
 func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
 	compareTrusted := func(ctx context.Context) error {
 		other, err := fetchOtherHeader(ctx, e, trusted)
@@ -55,7 +58,11 @@ func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.
 		}
 		return err
 	}
-	if err := v.runCheck(ctx, e, branchCheck, compareTrusted); errors.Is(err, ErrUnverifiable) {
+	if ctx.Value(historyReadKey{}) != nil {
+		if err := compareTrusted(ctx); err != nil && !errors.Is(err, ErrPruned) {
+			return err
+		}
+	} else if err := v.runCheck(ctx, e, branchCheck, compareTrusted); errors.Is(err, ErrUnverifiable) {
 		return err
 	}
 

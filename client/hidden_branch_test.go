@@ -128,6 +128,30 @@ func TestEndpointThatContradictsTheCheckpointServesNoPriceBeforeTheProof(t *test
 	}
 }
 
+func TestHistoryReadThatSkipsAheadNeedsItsBranchCheck(t *testing.T) {
+	t.Parallel()
+	branch := newBranch(4, 5, 6, 7, 8)
+	host := newMemoryHost(branch)
+	for expectedErr, serveCheck := range map[error]memoryHost{
+		client.ErrUnavailable: refuseRequest, client.ErrFork: host.addLatency(2 * time.Second),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			oracle := newMemoryClient(t, branch, newOptionsWithCheckpoint(t, newNetwork(5)), host.overridePath("/v1/rounds/5", serveCheck))
+			_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", 8)
+			require.ErrorIs(t, err, expectedErr)
+			require.EqualValues(t, 5, oracle.Checkpoint().Header.Round)
+		})
+	}
+}
+
+func TestHistoryReadSkipsAheadOfAPrunedCheckpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	node := network.StartNode(t, apitest.NodeOptions{FirstRound: 7})
+	_, err := newClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), node.URL).GetRound(newContext(t), 8)
+	require.NoError(t, err)
+}
+
 func TestCompleteForkChecksReportsAForkThatWasProvedBeforeTheCall(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

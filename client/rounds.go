@@ -222,7 +222,7 @@ func readHistory[T any](ctx context.Context, c *Client, kind readKind, attempt a
 	if err := c.prepareHistoryRead(ctx); err != nil {
 		return value, err
 	}
-	return tryEndpoints(ctx, c, kind, attempt)
+	return tryEndpoints(context.WithValue(ctx, historyReadKey{}, true), c, kind, attempt)
 }
 
 func selectReadKind(roundCount int) readKind {

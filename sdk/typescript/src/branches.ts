@@ -118,13 +118,19 @@ export class BranchChecker {
       else await this.#proveFork(trusted, other, checkSource);
     };
     const isMatched = () => this.#matchedHeights.get(endpoint) === trusted.height;
-    const error = await this.#checks.runCheck(source, compareTrusted);
-    if (error instanceof UnverifiableError) throw error;
+    if (source.isHistoryRead === true) {
+      await compareTrusted(source).catch((error: unknown) => {
+        if (!(error instanceof PrunedError)) throw error;
+      });
+    } else {
+      const error = await this.#checks.runCheck(source, compareTrusted);
+      if (error instanceof UnverifiableError) throw error;
+    }
     // With a full list, only the answer lets the read continue.
     if (!isMatched() && trust.postponedChecks.isFull) await this.#checks.completeCheck(source, compareTrusted);
     trust.checkNotForked();
 
-    // `error` cannot show these: the check may still run, or runCheck has joined that of another header.
+    // No error shows these: the check may still run, or runCheck has joined that of another header.
     if (this.#contradictedHeights.get(endpoint) === trusted.height) throw createContradictionError(trusted);
     if (!isMatched()) trust.postponedChecks.addHeader(trusted);
   }

@@ -34,6 +34,8 @@ export type Query = Record<string, number | string[] | string | undefined>;
 export interface Source {
   endpoint: Endpoint;
   signal: AbortSignal | undefined;
+  /** The read may depend on the endpoint's history, unlike one of the latest round. */
+  isHistoryRead?: boolean;
 }
 
 export interface EventChunk {

@@ -50,7 +50,9 @@ export class Reader {
 
     const runInQueue = kind === "latest" ? this.#queues.latest : this.#queues.history;
     const value = await raceSignal(
-      runInQueue(() => this.pool.readWithFailover(kind, signal, read)),
+      runInQueue(() =>
+        this.pool.readWithFailover(kind, signal, (source) => read({ ...source, isHistoryRead: kind !== "latest" })),
+      ),
       signal,
     );
     trust.checkNotForked();

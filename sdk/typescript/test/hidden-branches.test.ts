@@ -80,6 +80,17 @@ test("an endpoint that contradicts the checkpoint serves no price before the pro
   await assert.rejects(client.getLatestRound(), { message: /the endpoint contradicts the verified round 2/ });
 });
 
+test("a read of history that skips ahead needs its branch check, unless that round is pruned", async (context) => {
+  const options = { hedgeDelayMs: 2, now: () => genesis.getSampleTimeMs(2) };
+  const readRound = async (rounds: Round[], mock: MockOptions) =>
+    (await connectClient(context, rounds, mock, options)).getRound(4);
+  await assert.rejects(readRound(otherChain, refuseChecks()), { code: "unavailable" });
+  await assert.rejects(readRound(otherChain, delayChecks(otherRound)), ForkError);
+  await readRound(trustedChain, {
+    intercept: ({ searchParams }, response) => searchParams.has("from") && sendError(response, 410, "pruned"),
+  });
+});
+
 test("an endpoint of the earlier branch confirms no pending check", async (context) => {
   const client = await connectClient(context, [round1, trustedRound], {}, { checkpoint: await createPendingCheckpoint(context) });
   await client.getRound(1);
