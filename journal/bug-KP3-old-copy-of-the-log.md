@@ -24,7 +24,7 @@ A restore can reuse the marker's inode number, so its birth time counts too.
 **Rejected.** Treating every copy as lost: a `chown` or a host move on a third of the weight would end in the override.
 
 **Why the rest cannot be fixed.** "Three of four moved hosts, and the fourth is dead" and "three were rolled back, and the fourth is unreachable" give the same files and messages.
-The first must resume. A snapshot of the device does not even differ from a reboot.
+The first must resume. A snapshot of the device does not even differ from a reboot, and a standby home that was copied before the launch does not differ from a late first start.
 
 **Cost.** After a copy, `chown` or `chmod` on a third of the weight at once, the network waits two periods, and at least 20 s, while another member is silent.
 A log that is moved by a file copy after a crash is lost, although it is current. On a third of the weight, that needs the original disks or an override.

@@ -92,7 +92,8 @@ var (
 
 // ExcludeRefusers starts or ends the exclusion of each peer that has refused this process as a duplicate. An excluded
 // peer is neither dialed nor accepted, so this process cannot take over while the original restarts, and its refusal
-// does not expire. A new Network excludes them, because its caller cannot weigh refusals until it knows the committee.
+// does not expire. While any peer is excluded, this process answers no ping, so it holds no connection against the original.
+// A new Network excludes them, because its caller cannot weigh refusals until it knows the committee.
 func (n *Network) ExcludeRefusers(isExcluding bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -112,6 +113,17 @@ func (n *Network) isExcluded(peer chain.MemberKey) bool {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return n.isExcludedLocked(n.duplicateReports[peer])
+}
+
+func (n *Network) hasExcludedPeer() bool {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	for _, report := range n.duplicateReports {
+		if n.isExcludedLocked(report) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Network) isExcludedLocked(report *DuplicateReport) bool {

@@ -36,7 +36,10 @@ func (c *connection) answerPing(nonce []byte) error {
 	if len(nonce) != len(c.ping.nonce) {
 		return failureMalformed.wrap("ping has %d bytes, expected %d", len(nonce), len(c.ping.nonce))
 	}
-	c.send(frame{framePong, bytes.Clone(nonce)})
+	// Without the pong, the peer's admitSession replaces this process with the one that others have kept.
+	if !c.network.hasExcludedPeer() {
+		c.send(frame{framePong, bytes.Clone(nonce)})
+	}
 	return nil
 }
 
