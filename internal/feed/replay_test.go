@@ -180,6 +180,7 @@ func (r *fxReplay) findRange(pair string) (low, high float64) {
 func (r *fxReplay) measure(t *testing.T, period time.Duration, policy string) (open accuracy, pricedAfterClose time.Duration) {
 	pairs := []string{"EUR-USD", "NZD-USD"}
 	model := newSafetyModel(2, len(pairs), period)
+	model.silenceFactor = 3
 	f := feed.StartMockFeed(t, period, feed.ParseConfig(t, policy+feed.FormatSources("fxcm\n"+bookFormat, "oanda\n"+bookFormat)),
 		feed.MockVendors{
 			"fxcm":  r.vendors["fxcm"].recordDelayed(model, 0, pairs, 0, 1),

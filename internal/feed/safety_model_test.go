@@ -18,8 +18,6 @@ const (
 	maxOrderAge     = 4 * time.Minute
 	maxPriceAge     = 10 * time.Minute
 	recentBookCount = 8
-	// A silence of usualSilenceFactor mean intervals between orders is unremarkable.
-	usualSilenceFactor = 2
 	// safetyMarginBps covers the distance between the model's median and a feed's, which may omit a book.
 	safetyMarginBps = 5
 	// maxAgreedRatio is half of the default max_disagreement_bps.
@@ -80,10 +78,12 @@ type safetyModel struct {
 	// books is indexed by vendor and pair.
 	books  [][]bookHistory
 	period time.Duration
+	// A silence of silenceFactor mean intervals between orders is unremarkable. A larger one makes more prices safe.
+	silenceFactor time.Duration
 }
 
 func newSafetyModel(vendorCount, pairCount int, period time.Duration) *safetyModel {
-	m := &safetyModel{period: period}
+	m := &safetyModel{period: period, silenceFactor: 2}
 	for range vendorCount {
 		m.books = append(m.books, make([]bookHistory, pairCount))
 	}
@@ -118,11 +118,11 @@ func (m *safetyModel) recordBook(vendor, pairIndex int, quote *market.Quote) {
 		book.recentBooks = append(book.recentBooks[max(0, len(book.recentBooks)+1-recentBookCount):], values)
 	}
 	if previous.IsListed() {
-		book.recordChange(&previous, isRepeated, m.period)
+		book.recordChange(&previous, isRepeated, m)
 	}
 }
 
-func (b *bookHistory) recordChange(previous *servedBook, isRepeated bool, period time.Duration) {
+func (b *bookHistory) recordChange(previous *servedBook, isRepeated bool, model *safetyModel) {
 	hasNewOrder := b.BidSize > previous.BidSize || b.AskSize > previous.AskSize
 	if b.Bid != previous.Bid || b.Ask != previous.Ask {
 		hasNewOrder = b.Bid > previous.Bid || b.Ask < previous.Ask
@@ -144,7 +144,7 @@ func (b *bookHistory) recordChange(previous *servedBook, isRepeated bool, period
 		b.orderedAt = previous.servedAt
 		b.orderCount++
 		recentInterval := b.orderedAt.Sub(b.recentOrders[0]) / time.Duration(len(b.recentOrders)-1)
-		b.usualSilence = max(period*4/5, usualSilenceFactor*min(recentInterval, b.orderedAt.Sub(b.firstServedAt)/b.orderCount))
+		b.usualSilence = max(model.period*4/5, model.silenceFactor*min(recentInterval, b.orderedAt.Sub(b.firstServedAt)/b.orderCount))
 	}
 	b.visitedBids[previous.Bid] = true
 }
