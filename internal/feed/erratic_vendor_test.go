@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -103,5 +104,69 @@ func TestSwingsOfTheWholeMarketMakeNoVendorErratic(t *testing.T) {
 		})
 		requirePrice(t, 100, g.sampleAt(frozenAt))
 		requirePrice(t, 0, g.sampleAt(frozenAt+time.Second))
+	})
+}
+
+// The third vendor lists another asset.
+func TestPastOutlierDisputesNoHealthyVendor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex == 2 || vendorIndex == 0 && elapsed == time.Minute {
+				return newStreamQuote(1000, elapsed)
+			}
+			return newStreamQuote(100, elapsed)
+		})
+		requirePrice(t, 100, g.sampleAt(3*time.Minute))
+	})
+}
+
+// Two narrow books have an order every 20 s. The bid of the third alternates, and its book always contains the price.
+func TestFlickeringWideBookLeavesAPairPriced(t *testing.T) {
+	for lowestAsk, expected := range map[float64]float64{100.05: 100, 99.5: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+				quote := newStreamQuote(100, elapsed.Truncate(20*time.Second))
+				if vendorIndex == 2 {
+					quote.Bid, quote.Ask, quote.BidSize = 99.5-float64(elapsed/gapStep%2)/2, 100.5, elapsed.Seconds()
+					if elapsed == 5*time.Minute+2*time.Second {
+						quote.Bid, quote.Ask = lowestAsk-0.1, lowestAsk
+					}
+				}
+				return quote
+			})
+			requirePrice(t, expected, g.sampleAt(5*time.Minute+15*time.Second))
+		})
+	}
+}
+
+// Two narrow books have an order every 10 s. The third vendor is 2 to 6% high on all pairs, with a new error in each message.
+func TestNoisyVendorLeavesBooksWithFewOrdersPriced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		var pairs []string
+		for index := range 10 {
+			pairs = append(pairs, fmt.Sprintf("T%d-USD", index))
+		}
+		f := startGapTest(t, nil).feed
+		f.SetPairs(pairs)
+		for elapsed := gapStep; elapsed < 8*time.Minute; elapsed += gapStep {
+			time.Sleep(gapStep)
+			for vendorIndex, current := range f.sources {
+				for index, pair := range pairs {
+					quote := newStreamQuote(100, (elapsed + time.Duration(index)*time.Second).Truncate(10*time.Second))
+					if vendorIndex == 2 {
+						quote = newStreamQuote(102+4*random.Float64(), elapsed)
+					}
+					quote.Symbol, quote.ReceivedAt = pair, time.Now()
+					current.table.HandleQuote(quote)
+				}
+				current.table.HandleHeartbeat(time.Now())
+			}
+			if elapsed > time.Minute && elapsed%gapPeriod == 0 {
+				for _, price := range f.Sample(pairs) {
+					requirePrice(t, 100, price)
+				}
+			}
+		}
 	})
 }

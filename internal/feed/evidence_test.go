@@ -162,8 +162,9 @@ func TestPolledUpdatesThatAre45SecondsOldSetNoPrice(t *testing.T) {
 	}
 }
 
-// Each response is cached for 5 s. From frozenAt on, two replicas of BTC-USD alternate.
-func TestTimestampsOfACacheDoNotRenewAlternatingReplicas(t *testing.T) {
+// requireNoRenewalByACache caches each response for 5 s. From frozenAt on, two replicas of BTC-USD alternate.
+// One entry stalls with its timestamp from 20 s until stallEnd.
+func requireNoRenewalByACache(t *testing.T, stallEnd time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const frozenAt = 2 * time.Minute
 		vendor := serveQuotes(func() map[string]any {
@@ -171,10 +172,15 @@ func TestTimestampsOfACacheDoNotRenewAlternatingReplicas(t *testing.T) {
 			formatEntry := func(orderedAt time.Duration) map[string]any {
 				return map[string]any{"price": 100 + orderedAt.Seconds()*1e-4, "time": virtualStart.Add(cachedAt)}
 			}
+			stalled := formatEntry(cachedAt)
+			if cachedAt > 20*time.Second && cachedAt < stallEnd {
+				stalled = map[string]any{"price": 7, "time": virtualStart.Add(25 * time.Second)}
+			}
 			return map[string]any{
-				"BTC-USD":   formatEntry(min(cachedAt, frozenAt-cachedAt%(10*time.Second))),
-				"BUSY-USD":  formatEntry(cachedAt),
-				"QUIET-USD": formatEntry(min(cachedAt, 10*time.Second)),
+				"STALLED-USD": stalled,
+				"BTC-USD":     formatEntry(min(cachedAt, frozenAt-cachedAt%(10*time.Second))),
+				"BUSY-USD":    formatEntry(cachedAt),
+				"QUIET-USD":   formatEntry(min(cachedAt, 10*time.Second)),
 			}
 		})
 		const keys = "\nprice_path = 'price'\ntimestamp_path = 'time'"
@@ -183,6 +189,12 @@ func TestTimestampsOfACacheDoNotRenewAlternatingReplicas(t *testing.T) {
 		sampleUntil(f, frozenAt+time.Minute)
 		requireRounds(t, f, "BTC-USD", 0, 0, 0, 0, 0)
 	})
+}
+
+func TestTimestampsOfACacheDoNotRenewAlternatingReplicas(t *testing.T) {
+	for _, stallEnd := range []time.Duration{0, 80 * time.Second, time.Hour} {
+		t.Run(fmt.Sprint("stallEnd=", stallEnd), func(t *testing.T) { requireNoRenewalByACache(t, stallEnd) })
+	}
 }
 
 func TestMaxUnchangedBelowAPeriodApplies(t *testing.T) {

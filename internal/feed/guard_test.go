@@ -152,31 +152,36 @@ func TestOnlyACrashMakesQuietBooksAwaitAnOrder(t *testing.T) {
 // Two quiet books freeze at 100. The third shows 80 for 16 s in the middle of a period, and then omits the symbol.
 func TestMoveThatOnlyAStandbyPollSawSupersedesFrozenBooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const frozenAt = 5 * time.Minute
-		serveEther := func(getBook func(time.Duration) (price, size float64)) http.HandlerFunc {
-			return serveQuotes(func() map[string]any {
-				elapsed := time.Since(virtualStart)
-				price, size := getBook(elapsed)
-				return map[string]any{
-					"ETH-USD":   map[string]any{"price": price, "size": 1 + size},
-					"OTHER-USD": map[string]any{"price": 5, "size": elapsed.Seconds()},
-				}
-			})
-		}
-		frozen := serveEther(func(elapsed time.Duration) (float64, float64) {
-			return 100, min(elapsed, frozenAt).Truncate(70 * time.Second).Seconds()
-		})
-		moving := serveEther(func(elapsed time.Duration) (float64, float64) {
-			return map[bool]float64{false: 100, true: 80}[elapsed > frozenAt+10*time.Second], elapsed.Seconds()
-		})
-
-		const paths = "\nprice_path = 'price'\nactivity_paths = ['size']"
-		vendors := MockVendors{"a": frozen, "b": frozen, "c": switchAfter(frozenAt+26*time.Second, moving, serveNarrowBooks(0, nil))}
-		f := StartMockFeed(t, gapPeriod, ParseConfig(t, FormatSources("a"+paths, "b"+paths, "c"+paths)), vendors)
-		for range 9 {
-			SampleNextRound(f, "ETH-USD")
-		}
-		requirePrice(t, 100, SampleNextRound(f, "ETH-USD")[0])
-		requirePrice(t, 0, SampleNextRound(f, "ETH-USD")[0])
+		frozen := serveBooks(map[string]bookFunction{"ETH-USD": newFrozenBook(100)})
+		moving := serveBooks(map[string]bookFunction{"ETH-USD": newBusyBook(100, 80)})
+		vendors := MockVendors{"a": frozen, "b": frozen, "c": switchAfter(booksFrozenAt+26*time.Second, moving, serveBooks(nil))}
+		requireNoPriceAfterFreeze(t, ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths)), vendors, "ETH-USD", 100)
 	})
+}
+
+// Two books freeze at 100, and the third falls to 80. Both then show 100.3 once, and return with equal or smaller sizes.
+func TestSmallOutliersDoNotRenewAFrozenQuote(t *testing.T) {
+	const frozenAt, outlierAt = 5 * time.Minute, 5*time.Minute + 20*time.Second
+	for _, hasSizes := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasSizes=", hasSizes), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+					if vendorIndex == 2 {
+						return newStreamQuote(map[bool]float64{false: 100, true: 80}[elapsed > frozenAt+10*time.Second], elapsed)
+					}
+					quote := newStreamQuote(100+min(elapsed, frozenAt).Truncate(20*time.Second).Minutes()/1000, 0)
+					if elapsed == outlierAt {
+						quote = newStreamQuote(100.3, 0)
+					}
+					quote.BidSize, quote.AskSize = 0, 0
+					if hasSizes {
+						quote.BidSize = 1000 - max(frozenAt, elapsed).Truncate(10*time.Second).Seconds()
+					}
+					return quote
+				})
+				require.NotZero(t, g.sampleAt(frozenAt))
+				requirePrice(t, 0, g.sampleAt(frozenAt+gapPeriod))
+			})
+		})
+	}
 }

@@ -150,6 +150,7 @@ func (c *Codec) CodeSource(s *Source) {
 		c.decodeVersion1Flags(s)
 	} else {
 		c.codeFlags(&s.keepsTimestamps, &s.change.isInGap)
+		c.codeInstants(&s.refreshedAt)
 	}
 	c.codeSilences(&s.silences)
 	c.codeDelayMeter(&s.delayMeter)
@@ -197,6 +198,10 @@ func (c *Codec) CodeQuote(q *Quote) {
 	c.codeFloats(&q.moves.crashOrigin.midpoint, &q.moves.crashOrigin.halfSpread, &q.moves.lastStep)
 	for index := range q.moves.reversals {
 		c.codeInstants(&q.moves.reversals[index])
+	}
+	for index := range q.moves.evicted {
+		c.codeInstants(&q.moves.evicted[index].start)
+		c.codeFloats(&q.moves.evicted[index].highestBid, &q.moves.evicted[index].lowestAsk)
 	}
 	codeSlice(c, &q.moves.jumps, 0, maxJumpCount, func(current *jump) {
 		c.codeInstants(&current.at)

@@ -40,7 +40,7 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 		return true
 	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
 		return false
-	case isCurrent && (other.isOutlierFrom(v) || d.isErratic() || d.isLasting(tolerance)):
+	case d.isErratic() || isCurrent && (other.isOutlierFrom(v) || d.isLasting(tolerance)):
 		return false
 	}
 	return !d.wasRefuted(isCurrent)
@@ -123,7 +123,9 @@ func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
 		return false
 	}
 	hasEvictedMoves := len(other.moves.moves) == maxMoveCount && other.moves.moves[0].at > v.validAt
-	if _, isKnown := other.findValue(v.validAt); hasEvictedMoves || !isKnown && other.Reading.State == StateWideSpread {
+	_, isKnown := other.findValue(v.validAt)
+	isCovered := hasEvictedMoves && other.moves.gapEnd <= v.validAt && v.hasEvictedBooksOverlapping(other)
+	if (hasEvictedMoves || !isKnown && other.Reading.State == StateWideSpread) && (v.isCurrent || !isCovered) {
 		return !v.isCurrent
 	}
 	return slices.ContainsFunc(other.moves.moves, func(earlier move) bool {

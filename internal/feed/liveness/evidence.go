@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// departureRatio is the distance between two midpoints up to which an order at one is evidence for the other.
-	departureRatio = 1.005
 	// maxDepartureCount bounds Quote.departures.
 	maxDepartureCount = 4
 )
@@ -52,7 +50,7 @@ func (e *evidence) matchesBook(book *Book) bool {
 	return book.isNear(&e.book) && (!book.hasNewOrder(&e.book) || e.hasFingerprint(book))
 }
 
-// departure is the evidence of a quote before its midpoint changed by over departureRatio in one update.
+// departure is the evidence of a quote before an update whose book was not near it.
 type departure struct {
 	evidence
 	at Instant

@@ -26,7 +26,12 @@ type jump struct {
 
 // appendJump does not overwrite jumps. Beyond maxJumpCount it merges the two that are closest in time, which are usually an outlier
 // and its end, and drops their sum if that is no jump.
+// An outlier that ends within minDisputeTime leaves no jump, or its end would explain any later distance to another vendor.
 func appendJump(jumps []jump, added jump) []jump {
+	if lastIndex := len(jumps) - 1; lastIndex >= 0 && added.at.Sub(jumps[lastIndex].at) <= minDisputeTime &&
+		math.Abs(jumps[lastIndex].logRatio+added.logRatio) <= math.Log(crashRatio) {
+		return jumps[:lastIndex]
+	}
 	jumps = append(slices.Clip(jumps), added)
 	if len(jumps) <= maxJumpCount {
 		return jumps

@@ -14,9 +14,11 @@ const (
 	maxPollSkew = 250 * time.Millisecond
 	// maxMoveCount bounds a moveHistory.
 	maxMoveCount = 16
-	// A moveHistory has the reversals of at least maxReversalCount times minReversalInterval, however fast its vendor flaps.
-	maxReversalCount    = 8
+	// A moveHistory has up to maxReversalCount reversals, at least minReversalInterval apart.
+	maxReversalCount    = 16
 	minReversalInterval = 500 * time.Millisecond
+	// minStepRatio exceeds the change between two observations of a calm market.
+	minStepRatio = 1.005
 	// A vendor is in a crash for crashDuration after its midpoint has moved by crashRatio within that time, in either direction.
 	crashRatio    = 1.02
 	crashDuration = 10 * time.Minute
@@ -33,6 +35,8 @@ func newMove(at Instant, book *Book) move { return move{at, book.getMidpoint(), 
 type moveHistory struct {
 	// moves starts with the first observation, until that is evicted. It also has the first observation after each gap.
 	moves []move
+	// evicted summarizes the last moves that are no longer in moves. The newer element is first.
+	evicted [2]moveEnvelope
 	// gapEnd is the end of the last gap, in which the midpoint may have had any value.
 	gapEnd Instant
 	// movedAt estimates the time of the last move after the first observation, or is zero. The times in moves are upper bounds.
@@ -42,7 +46,7 @@ type moveHistory struct {
 	crashOrigin move
 	// jumps is ordered by time.
 	jumps []jump
-	// reversals are the last times at which a step of over departureRatio was opposite to lastStep, the previous such step.
+	// reversals are the last times at which a step of over minStepRatio was opposite to lastStep, the previous such step.
 	// They are minReversalInterval apart, and the latest is first.
 	reversals [maxReversalCount]Instant
 	lastStep  float64
@@ -55,6 +59,9 @@ func newMoveHistory(first move) *moveHistory {
 // appendMove returns a history that shares the array of h.moves, in which it overwrites nothing.
 func (h *moveHistory) appendMove(added move) *moveHistory {
 	next := *h
+	if len(h.moves) == maxMoveCount {
+		next.recordEviction(h.moves[0])
+	}
 	next.moves = append(next.moves[max(0, len(next.moves)+1-maxMoveCount):], added)
 	return &next
 }
@@ -62,7 +69,7 @@ func (h *moveHistory) appendMove(added move) *moveHistory {
 // addMove is appendMove for a new midpoint. previous is the last observation.
 func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	next := h.appendMove(added)
-	if !isWithin(added.midpoint, previous.midpoint, departureRatio) {
+	if !isWithin(added.midpoint, previous.midpoint, minStepRatio) {
 		next.recordStep(added.at, added.midpoint-previous.midpoint)
 	}
 	if added.at.Sub(previous.at) > crashDuration {
@@ -82,10 +89,25 @@ func (h *moveHistory) addMove(added, previous move) *moveHistory {
 
 func (h *moveHistory) recordStep(at Instant, step float64) {
 	if step*h.lastStep < 0 && at.Sub(h.reversals[0]) >= minReversalInterval {
-		copy(h.reversals[1:], h.reversals[:])
+		copy(h.reversals[1:], h.reversals[:h.findRedundantReversal(at)])
 		h.reversals[0] = at
 	}
 	h.lastStep = step
+}
+
+// findRedundantReversal returns the index of an expired reversal, or of the one whose neighbors are closest for its age.
+// The older reversals thus become sparse, and some precede the last order of a quiet book.
+func (h *moveHistory) findRedundantReversal(now Instant) int {
+	redundantIndex, minGapRatio := maxReversalCount-1, math.Inf(1)
+	if oldest := h.reversals[redundantIndex]; oldest == 0 || now.Sub(oldest) > defaultMaxLiveSilence {
+		return redundantIndex
+	}
+	for index := 1; index < maxReversalCount-1; index++ {
+		if gapRatio := float64(h.reversals[index-1]-h.reversals[index+1]) / float64(now-h.reversals[index]); gapRatio < minGapRatio {
+			redundantIndex, minGapRatio = index, gapRatio
+		}
+	}
+	return redundantIndex
 }
 
 // addGap is appendMove for the first observation after a gap.

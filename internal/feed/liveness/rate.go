@@ -16,10 +16,8 @@ type Rate struct {
 	SharedVendors VendorSet
 	// IsContinued means that one vendor is left, which is near the last Agreement.
 	IsContinued bool
-	// LastQuote is the value of the rate's quote that was updated last. Without a price, it lets the converted quotes show a move.
-	LastQuote float64
 
-	// lastMover is the supporting vote that dates the last move of the rate.
+	// lastMover is the supporting vote that dates the last move of the rate. Without a price, it is the vote that was updated last.
 	lastMover Vote
 	// width is that of the intersection of the books that set the rate.
 	width float64
@@ -82,7 +80,7 @@ func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
 func (b *Ballot) newRate(decision Decision, tolerance float64) Rate {
 	rate := Rate{Decision: decision}
 	if decision.Outcome != OutcomePriced {
-		rate.LastQuote = b.findLastQuote()
+		rate.lastMover = b.findLastQuote()
 		return rate
 	}
 
@@ -96,6 +94,7 @@ func (b *Ballot) newRate(decision Decision, tolerance float64) Rate {
 		}
 	}
 	rate.confirmedAt = rate.validAt
+	rate.margin = max(rate.margin, measureUnconfirmedMove(supporters, rate.Value))
 	rate.lastMover = selectLastMover(supporters, tolerance)
 	rate.width = findCentralRange(b.voters, selected, &b.sides).getRelativeWidth(b.voters)
 	if rate.SupportCount == 1 {
@@ -103,6 +102,24 @@ func (b *Ballot) newRate(decision Decision, tolerance float64) Rate {
 		rate.validAt = 0
 	}
 	return rate
+}
+
+// measureUnconfirmedMove returns the largest relative distance from value to the book of a supporter whose last move fewer than two
+// others have outlasted. They may have frozen before it, and the error of the rate then adds to that of the books that it converts.
+func measureUnconfirmedMove(supporters []Vote, value float64) (distance float64) {
+	for moverIndex := range supporters {
+		mover := &supporters[moverIndex]
+		var confirmationCount int
+		for index := range supporters {
+			if index != moverIndex && supporters[index].getValidAt(mover) >= mover.moves.movedAt {
+				confirmationCount++
+			}
+		}
+		if confirmationCount < 2 {
+			distance = max(distance, math.Abs(value/mover.Value-1)-mover.halfSpread)
+		}
+	}
+	return distance
 }
 
 // selectLastMover sorts supporters. It skips the vote that moved last if two others are narrow: the median stays between those two.
@@ -114,16 +131,23 @@ func selectLastMover(supporters []Vote, tolerance float64) Vote {
 	return supporters[0]
 }
 
-// findLastQuote returns 0 if no vote has a value.
-func (b *Ballot) findLastQuote() (value float64) {
+// findLastQuote returns the zero Vote if no vote has a value.
+func (b *Ballot) findLastQuote() (last Vote) {
 	var updatedAfter Instant
 	for index := range b.Votes {
 		if v := &b.Votes[index]; v.Value != 0 && v.UpdatedAfter >= updatedAfter {
-			value = v.Value
+			last = *v
 			updatedAfter = v.UpdatedAfter
 		}
 	}
-	return value
+	return last
+}
+
+// ConvertAtLastQuote applies a rate without a price. v then has no vote, but can still show a move of its own or of that rate.
+func (v *Vote) ConvertAtLastQuote(rate *Rate) {
+	v.Value *= rate.lastMover.Value
+	v.unpricedRate = rate
+	v.Exclude(StateNoConversion)
 }
 
 // getConfirmedAt returns the time up to which v is known to reflect its own market.

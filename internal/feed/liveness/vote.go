@@ -1,6 +1,9 @@
 package liveness
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // VendorSet has one bit per vendor.
 type VendorSet uint32
@@ -10,6 +13,8 @@ type Vote struct {
 	*Reading
 	// Rate converted the vote, or is nil.
 	Rate *Rate
+	// unpricedRate replaces Rate if that has no price.
+	unpricedRate *Rate
 	// Value is 0 if the midpoint is unknown or cannot be converted. Value and State replace those of Reading.
 	Value float64
 	// low and high bound the prices that the vote accepts.
@@ -80,7 +85,7 @@ func (v *Vote) getRank() int {
 
 // findValue returns Value as of at. It returns false if the history of the quote, or of its rate, starts later or has a later gap.
 func (v *Vote) findValue(at Instant) (float64, bool) {
-	if at < v.moves.gapEnd || v.Rate != nil && at < v.Rate.lastMover.moves.gapEnd {
+	if rate := cmp.Or(v.Rate, v.unpricedRate); at < v.moves.gapEnd || rate != nil && at < rate.lastMover.moves.gapEnd {
 		return 0, false
 	}
 	return v.findObservedValue(at)
@@ -89,12 +94,12 @@ func (v *Vote) findValue(at Instant) (float64, bool) {
 // findObservedValue is findValue without regard to gaps.
 func (v *Vote) findObservedValue(at Instant) (float64, bool) {
 	factor := 1.0
-	if v.Rate != nil {
-		rate, isKnown := v.Rate.lastMover.findObservedValue(at)
+	if rate := cmp.Or(v.Rate, v.unpricedRate); rate != nil {
+		earlierRate, isKnown := rate.lastMover.findObservedValue(at)
 		if !isKnown {
 			return 0, false
 		}
-		factor = rate / v.Rate.lastMover.Value
+		factor = earlierRate / rate.lastMover.Value
 	}
 
 	earlier, isKnown := v.moves.findMove(at)

@@ -1,0 +1,42 @@
+package liveness
+
+import "time"
+
+// envelopeDuration is the least time that moveHistory.evicted covers, once a quote has had that many moves.
+const envelopeDuration = 30 * time.Second
+
+// moveEnvelope has the extremes of consecutive moves, of which the first was at start. Its zero value has none.
+type moveEnvelope struct {
+	start                 Instant
+	highestBid, lowestAsk float64
+}
+
+func (h *moveHistory) recordEviction(evicted move) {
+	bid, ask := evicted.midpoint*(1-evicted.halfSpread), evicted.midpoint*(1+evicted.halfSpread)
+	newer := h.evicted[0]
+	if newer.start == 0 || evicted.at.Sub(newer.start) > envelopeDuration {
+		h.evicted = [2]moveEnvelope{{evicted.at, bid, ask}, newer}
+		return
+	}
+	h.evicted[0] = moveEnvelope{newer.start, max(newer.highestBid, bid), min(newer.lowestAsk, ask)}
+}
+
+// hasEvictedBooksOverlapping reports whether every evicted move of other since the last new order of v is known to have overlapped
+// the book of v.
+func (v *Vote) hasEvictedBooksOverlapping(other *Vote) bool {
+	// ratio converts the value of v to the currencies of the market of other.
+	ratio := v.Value / other.Value
+	if other.IsInverted {
+		ratio = 1 / ratio
+	}
+	bid, ask := other.Midpoint*ratio*(1-v.halfSpread), other.Midpoint*ratio*(1+v.halfSpread)
+	for _, envelope := range other.moves.evicted {
+		if envelope.start == 0 || envelope.highestBid > ask || envelope.lowestAsk < bid {
+			return false
+		}
+		if envelope.start <= v.validAt {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,85 @@
+package feed
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	booksFrozenAt = 5 * time.Minute
+	bookPaths     = "\nprice_path = 'price'\nactivity_paths = ['size']"
+)
+
+// bookFunction returns a single price and the time of its last order.
+type bookFunction func(elapsed time.Duration) (price float64, orderedAt time.Duration)
+
+// serveBooks adds a busy symbol, so that the source itself is not frozen.
+func serveBooks(books map[string]bookFunction) http.HandlerFunc {
+	return serveQuotes(func() map[string]any {
+		elapsed := time.Since(virtualStart)
+		entries := map[string]any{"OTHER-USD": map[string]any{"price": 5, "size": elapsed.Seconds()}}
+		for symbol, getBook := range books {
+			price, orderedAt := getBook(elapsed)
+			entries[symbol] = map[string]any{"price": price, "size": 1 + orderedAt.Seconds()}
+		}
+		return entries
+	})
+}
+
+// newFrozenBook has an order every 70 s until booksFrozenAt.
+func newFrozenBook(price float64) bookFunction {
+	return func(elapsed time.Duration) (float64, time.Duration) {
+		return price, min(elapsed, booksFrozenAt).Truncate(70 * time.Second)
+	}
+}
+
+// newBusyBook changes its price 10 s after booksFrozenAt.
+func newBusyBook(before, after float64) bookFunction {
+	return func(elapsed time.Duration) (float64, time.Duration) {
+		if elapsed > booksFrozenAt+10*time.Second {
+			return after, elapsed
+		}
+		return before, elapsed
+	}
+}
+
+// requireNoPriceAfterFreeze requires price at booksFrozenAt, and none in the next round.
+func requireNoPriceAfterFreeze(t *testing.T, config Config, vendors MockVendors, pair string, price float64) {
+	f := StartMockFeed(t, gapPeriod, config, vendors)
+	for range booksFrozenAt/gapPeriod - 1 {
+		SampleNextRound(f, pair)
+	}
+	requirePrice(t, price, SampleNextRound(f, pair)[0])
+	requirePrice(t, 0, SampleNextRound(f, pair)[0])
+}
+
+// DAI and USDT fall together, so DAI-USDT is constant. Two vendors have frozen DAI-USD and the rate.
+func TestMoveOfARateWithoutAPriceSupersedesFrozenBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := serveBooks(map[string]bookFunction{"DAI-USD": newFrozenBook(1), "USDT-USD": newFrozenBook(1)})
+		vendors := MockVendors{
+			"a": frozen, "b": frozen,
+			"c": serveBooks(map[string]bookFunction{"USDT-USD": newBusyBook(1, 0.9)}),
+			"d": serveBooks(map[string]bookFunction{"DAI-USDT": newBusyBook(1, 1)}),
+		}
+		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "d"+bookPaths+convertedKeys))
+		requireNoPriceAfterFreeze(t, config, vendors, "DAI-USD", 1)
+	})
+}
+
+// Two of three vendors freeze the rate, and two of three freeze the converted books. The others fall by 38 bps each.
+func TestErrorsOfAFrozenRateAndFrozenBooksDoNotAddUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozenRate := serveBooks(map[string]bookFunction{"USDT-USD": newFrozenBook(1)})
+		frozenBook := serveBooks(map[string]bookFunction{"ETH-USDT": newFrozenBook(100)})
+		vendors := MockVendors{
+			"a": frozenRate, "b": frozenRate, "c": serveBooks(map[string]bookFunction{"USDT-USD": newBusyBook(1, 0.9962)}),
+			"x": frozenBook, "y": frozenBook, "z": serveBooks(map[string]bookFunction{"ETH-USDT": newBusyBook(100, 99.62)}),
+		}
+		const converted = bookPaths + convertedKeys
+		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "x"+converted, "y"+converted, "z"+converted))
+		requireNoPriceAfterFreeze(t, config, vendors, "ETH-USD", 100)
+	})
+}
