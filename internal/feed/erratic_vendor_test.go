@@ -170,3 +170,22 @@ func TestNoisyVendorLeavesBooksWithFewOrdersPriced(t *testing.T) {
 		}
 	})
 }
+
+// A wide book alternates between two ticks. The two quiet ones freeze, and it falls to 80.
+func TestTicksOfAWideBookMakeItNoNoisyVendor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frozenAt = 5 * time.Minute
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			switch {
+			case vendorIndex < 2:
+				return newStreamQuote(100, min(elapsed, frozenAt).Truncate(20*time.Second))
+			case elapsed > frozenAt+time.Second:
+				return newStreamQuote(80, elapsed)
+			}
+			shift := 0.6 * float64(elapsed/(7*time.Second)%2)
+			return stream.Quote{Bid: 99.2 + shift, Ask: 100.2 + shift, BidSize: elapsed.Seconds(), AskSize: 1}
+		})
+		requirePrice(t, 100, g.sampleAt(frozenAt))
+		requirePrice(t, 0, g.sampleAt(frozenAt+10*time.Second))
+	})
+}

@@ -40,25 +40,10 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 		return true
 	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
 		return false
-	case d.isErratic() || isCurrent && (other.isOutlierFrom(v) || d.isLasting(tolerance)):
+	case other.isNoisy(v, d.orderedAt, tolerance) || isCurrent && (other.isErratic(v, d.orderedAt) || other.isOutlierFrom(v) || d.isLasting(tolerance)):
 		return false
 	}
 	return !d.wasRefuted(isCurrent)
-}
-
-// minErraticReversalCount exceeds the reversals of a crash with its rebound.
-const minErraticReversalCount = 3
-
-// isErratic reports whether other has often reversed a move between the last move and the last new order of own. Such a vendor
-// always has a move that own has yet to refute.
-func (d *divergence) isErratic() bool {
-	var reversalCount int
-	for _, reversedAt := range d.other.moves.reversals {
-		if reversedAt > max(d.own.moves.movedAt, d.orderedAt.Add(-defaultMaxLiveSilence), 0) && reversedAt <= d.orderedAt {
-			reversalCount++
-		}
-	}
-	return reversalCount >= minErraticReversalCount
 }
 
 // findDistance returns the distance between other at otherAt and own at ownAt, which is positive in the direction of d.distance.

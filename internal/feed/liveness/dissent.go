@@ -30,12 +30,14 @@ func (d Dissent) explainsOutlier(v, other *Vote) bool {
 }
 
 // explainsGap reports whether the vendor's error accounts for the distance between other, if it is that vendor's, and v.
+// The error of a noisy quote accounts for any distance.
 func (d Dissent) explainsGap(v, other *Vote, tolerance float64) bool {
 	maxError := d.maxShortfall
 	if other.Value > v.Value {
 		maxError = d.maxExcess
 	}
-	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= maxError || d.explainsOutlier(v, other)
+	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= maxError || d.explainsOutlier(v, other) ||
+		other.isNoisy(v, v.validAt, tolerance)
 }
 
 // removeVote returns selected without the vendor's vote, unless no other would be left. It could choose any price inside wide books.
