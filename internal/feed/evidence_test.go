@@ -163,7 +163,7 @@ func TestPolledUpdatesThatAre45SecondsOldSetNoPrice(t *testing.T) {
 }
 
 // requireNoRenewalByACache caches each response for 5 s. From frozenAt on, two replicas of BTC-USD alternate.
-// One entry stalls with its timestamp from 20 s until stallEnd.
+// The constant entry is the first. Another stalls with its timestamp from 20 s until stallEnd.
 func requireNoRenewalByACache(t *testing.T, stallEnd time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const frozenAt = 2 * time.Minute
@@ -180,7 +180,7 @@ func requireNoRenewalByACache(t *testing.T, stallEnd time.Duration) {
 				"STALLED-USD": stalled,
 				"BTC-USD":     formatEntry(min(cachedAt, frozenAt-cachedAt%(10*time.Second))),
 				"BUSY-USD":    formatEntry(cachedAt),
-				"QUIET-USD":   formatEntry(min(cachedAt, 10*time.Second)),
+				"AAA-USD":     formatEntry(min(cachedAt, 10*time.Second)),
 			}
 		})
 		const keys = "\nprice_path = 'price'\ntimestamp_path = 'time'"

@@ -68,6 +68,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 	saved.source.delay = delay{}
 	saved.source.commonDelay = delay{}
 	saved.source.updateTimestamp = time.Time{}
+	saved.source.repetitionTimestamp = time.Time{}
 	saved.source.delayMeter.agreedWallOffset = 0
 	saved.source.delayMeter.hasAgreed = false
 	saved.quote.hasOrderSinceCrash = false
