@@ -6,7 +6,7 @@
 
 In `early_sample_unprices_round`, clocks were 6 s apart, and a returning member moved the pulse forward. At 30 s nothing was polled for 20 s before the expected sample, a response counts for about 10 s, and the pacer gives 300 ms of notice. Vendors that need 400 ms were all `expired`.
 
-A source is now also polled whenever its quotes would expire before the next planned poll. The first version recorded those polls like any other, and failed `TestPairThatChangesEverySecondIsUnpricedSoonAfterItFreezes`: 32.5 s against 30 s. So a standby response now enters the history only if a sample comes before the next planned poll, and a punctual round sees the same observations as before.
+A source is now also polled whenever its quotes would expire before the next planned poll. The first version recorded those polls like any other, and failed `TestPairThatChangesEverySecondIsUnpricedSoonAfterItFreezes`: 32.5 s against 30 s. The second used a standby response only for an early sample, which caused SO51.
 
 Keeping responses for longer would make prices older, and waiting for a poll would let a slow vendor delay the round.
 

@@ -1,0 +1,7 @@
+# KE21: a fast clock prolongs abstentions
+
+- **State:** open. With a fast clock, or timestamps that were once ahead, the jump of one vendor unprices a pair for longer.
+- **Found by:** earlier reviews of sampling (models)
+- **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`)
+
+It is the input of late vendors, and tolerating it caused KE6.

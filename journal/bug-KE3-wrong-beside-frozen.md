@@ -1,0 +1,9 @@
+# KE3: one wrong vendor beside a frozen one sets the price
+
+- **State:** partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes.
+- **Found by:** earlier reviews of sampling (models)
+- **Test:** `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`)
+
+A quote without a new order in 4 minutes is no longer a second vendor; the limit was an hour. The rest is the input of a healthy thin book, and an expected failure in `TestAmbiguousInputsSetNoWrongPrice`.
+
+In 1,000 new seeds of the generators that combine freezes with outliers, a frozen book confirmed the outlier of another frozen vendor in about 1% of the cases, by up to 27%. An outlier at a new price is a new order, so two vendors are then wrong together.

@@ -1,0 +1,7 @@
+# KE8: vendors that freeze just before a sample outvote a move
+
+- **State:** partly fixed. For one round, they still outvote a jump by a factor over 3, or a vendor that recently flapped.
+- **Found by:** earlier reviews of sampling (models)
+- **Test:** `TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall` (`internal/feed`)
+
+Supporters now need a new order since the dissent. Without the two exemptions, one vendor with wild outliers unprices the network.

@@ -1,0 +1,17 @@
+# SO62: stopped books set the price while the only right book still overlaps them
+
+- **State:** partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 60 bps
+- **Found by:** the property tests
+- **Test:** `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`)
+
+Six of 1,000 new seeds gave errors of 50 to 100 bps. A book no longer counts if, since its last order, both sides of another have moved toward a side that is over 50 bps from the price.
+
+| Variant, with three healthy vendors at 30 s | Safe pairs priced | Seeds left of 8 |
+|---|--:|--:|
+| No rule | 99.97% | 8 |
+| Any such move | 95.4% | 1 |
+| The midpoint is also 30 bps from the price (chosen) | 99.1% | 2 |
+| 40 bps | 99.6% | 4 |
+| 30 bps, and only against books with repetitions or cancellations | 99.9% | 3 |
+
+The seed that only the second variant fixes is KE3, and there another frozen book happened to trigger the rule. The shares are by the tests' model without this rule. The model now has it.

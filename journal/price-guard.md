@@ -1,0 +1,23 @@
+# The price guard
+
+Most wrong prices of the feed shared one cause: something that is no evidence of a current market renewed a quote. The guard keeps the evidence with each book, and abstains unless two current books bound the price. Each bug has its own file.
+
+## The attempt that was undone
+
+72c5ab3 kept evidence with each book, and abstained unless two current books bound the price. 85739d8 corrected it. Both are undone, because the tests failed and a tester (a model) found regressions.
+
+| What failed | State at 85739d8 |
+|---|---|
+| `TestHealthyPairsArePricedAtRealUpdateRates`, `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced`, `TestDevnetHandsOverResumesAndStopsItsChildren` | Fail. Three healthy vendors priced 88.5% |
+| SO49: an outlier that ends in two steps revives frozen books | 100 for 80; `isOwnValueConfirmed` with `crashRatio` abstained |
+| SO40: one vendor with varying errors unprices busy books | Fixed for streams; 7 of 30 with polls |
+| SO41, SO43: a wide book unprices busy books, or restores frozen ones | Fixed |
+| SO42, SO46: converted pairs lose their price with one rate vendor, or in a plain fall | Open |
+| SO44, SO45: a restart unprices quiet pairs; a constant peg expires | Open |
+| Nine changed tests or fixtures were less strict; three hid SO42, SO44 and SO45 | Restored by the undo |
+
+## The second attempt
+
+It started from those commits, restored the nine tests, and fixed each row. Tests that demanded a price without two current books were replaced: they keep their workloads, seeds and floors for the pairs that are safe by a model of the served books (`safety_model_test.go`), and require `no_price` for the others.
+
+A second tester then found SO70 to SO77. After those fixes, seeds 900000 to 900999 of the 12 properties had a price over 50 bps off in 18 distinct seeds, and in none with only one faulty vendor. Eleven cases were traced. In each, every vendor but one had stopped, and a frozen book confirmed an outlier or a replica (KE3), the right book was wide or had not moved (SO62), or no vendor that lists the pair was right (KE5).
