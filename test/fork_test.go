@@ -69,7 +69,7 @@ func TestOldLogsOnEveryValidatorDoNotVote(t *testing.T) {
 }
 
 // The copy of a stopped validator's whole home is what a host move leaves, so it votes.
-func TestOldDisksOnAQuorumRaiseTheAlarmOnTheIntactValidators(t *testing.T) {
+func TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator(t *testing.T) {
 	t.Parallel()
 	c, all := newCluster(t, 7, 0), []int{0, 1, 2, 3, 4, 5, 6}
 	restored, intact := all[:5], all[5:]
@@ -84,10 +84,13 @@ func TestOldDisksOnAQuorumRaiseTheAlarmOnTheIntactValidators(t *testing.T) {
 	restore()
 	c.start(restored...)
 	clear(c.hashes)
-	c.requireProgress(restored...)
+	// Once the restored branch is the longer one, the intact validators look as if they only lagged.
+	for range 6 {
+		c.requireProgress(restored...)
+	}
 
 	c.start(intact...)
-	for _, id := range intact {
+	for _, id := range all {
 		reader := c.newClient(id)
 		require.Eventually(t, func() bool {
 			status, err := reader.GetStatus(t.Context())

@@ -34,3 +34,18 @@ func TestConflictUnderAnotherCommitteeIsTracedToAProvableFork(t *testing.T) {
 	}
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, `"fork_round"`)
 }
+
+func TestLongerBranchComparesTheTipOfALaggingMember(t *testing.T) {
+	f := newFixture(t)
+	branch := *f.builder
+	other, _ := branch.Extend(chaintest.Options{Round: 2})
+	f.start()
+	f.publishRounds(12)
+
+	status := &wire.Status{TipRound: other.Header.Round}
+	f.sendToNode(&wire.Message{Height: other.Header.Height + 1, Body: &wire.Message_Status{Status: status}})
+	require.Equal(t, other.Header.Height, receiveFrom(t, f.peer.received).GetHeight())
+	response := &wire.SyncResponse{IsRepair: true, Rounds: []*wire.SyncedRound{{Round: other.Encode()}}}
+	f.sendToNode(&wire.Message{Body: &wire.Message_SyncResponse{SyncResponse: response}})
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, `"fork_round"`)
+}

@@ -39,6 +39,7 @@ func (r *receiver) Receive(peer chain.MemberKey, payload []byte) {
 		r.metrics.countDrop(wire.DropMalformed)
 	case !message.GetSyncResponse().GetIsRepair():
 		r.repairer.observeResponse(peer, message.GetSyncResponse())
+		r.repairer.observeStatus(peer, message)
 		r.inbox.put(input{kind: inputMessage, peer: peer, message: message}, len(payload))
 	case !r.repairer.offerResponse(peer, message.GetSyncResponse()):
 		r.metrics.countDrop(wire.DropUnsolicited)

@@ -38,8 +38,8 @@ type repairer struct {
 	logger  *slog.Logger
 	pending atomic.Pointer[repairRequest]
 
-	conflicts    conflictSet
-	nextSearchAt time.Time
+	conflicts, laggingTips       conflictSet
+	nextSearchAt, nextLagCheckAt time.Time
 }
 
 type repairRequest struct {
