@@ -2,6 +2,6 @@
 
 - **State:** partly fixed. A lag from the start stays hidden if no current vendor has timestamps.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestRecoveryOfALateStreamHidesNoLaterLag` (`internal/feed`)
+- **Test:** `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`)
 
-Timestamps that stepped ahead were ignored, although a recovery looks the same. They now count, which widens KE21. A supporter is also dated by the clock of the dissenter; that rule and the remainder have no test.
+Timestamps that stepped ahead were ignored, although a recovery looks the same. They now count, which widens KE21. A supporter is also dated by the clock of the dissenter; that rule has no test of its own.

@@ -2,6 +2,6 @@
 
 - **State:** partly fixed. For one round, they still outvote a jump by a factor over 3, or a vendor that recently flapped.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall` (`internal/feed`)
+- **Test:** `TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`)
 
 Supporters now need a new order since the dissent. Without the two exemptions, one vendor with wild outliers unprices the network.

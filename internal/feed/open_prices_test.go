@@ -38,6 +38,43 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 			}
 			return newStreamQuote(100, elapsed)
 		},
+		// Two streams have been 30 s late from the start, which a slow clock hides. The third has no timestamps.
+		"KE6": func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex == 2 {
+				return newStreamQuote(map[bool]float64{false: 100, true: 85}[elapsed > ambiguousFaultAt+time.Second], elapsed)
+			}
+			quote := newStreamQuote(100, elapsed)
+			quote.Timestamp = time.Now()
+			return quote
+		},
+		// The third vendor has flapped before. Here the price falls 1 s before the sample, just after the others have frozen.
+		"KE8": func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			const frozenAt = ambiguousFaultAt + gapPeriod - time.Second
+			if vendorIndex == 2 && (elapsed > frozenAt || elapsed == ambiguousFaultAt) {
+				return newStreamQuote(85, elapsed)
+			}
+			return newStreamQuote(100, min(elapsed, frozenAt))
+		},
+		// Two quiet books freeze, and the third vendor has been noisy.
+		"KE9": func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			switch {
+			case vendorIndex < 2:
+				return newStreamQuote(100, min(elapsed, ambiguousFaultAt).Truncate(time.Minute))
+			case elapsed > ambiguousFaultAt:
+				return newStreamQuote(85, elapsed)
+			}
+			return newStreamQuote(102+float64(elapsed/time.Second%2), elapsed)
+		},
+		// Two quiet books freeze, and then send one error of 10 bps.
+		"SO73": func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			switch {
+			case vendorIndex == 2:
+				return newStreamQuote(map[bool]float64{false: 100, true: 85}[elapsed > ambiguousFaultAt], elapsed)
+			case elapsed > ambiguousFaultAt+20*time.Second:
+				return newStreamQuote(100.1, ambiguousFaultAt)
+			}
+			return newStreamQuote(100, min(elapsed, ambiguousFaultAt).Truncate(time.Minute))
+		},
 	} {
 		t.Run(bugID, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
