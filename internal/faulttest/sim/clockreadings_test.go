@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,19 +17,40 @@ func TestStepOfOneClockSkipsNoRoundAtTheDefaultPeriod(t *testing.T) {
 	require.Zero(t, countSkippedRoundsAfterClockStep(t, period))
 }
 
-func TestKnownStepOfOneClockSkipsRoundsAtAShortPeriod(t *testing.T) {
-	skipCount := countSkippedRoundsAfterClockStep(t, 3*time.Second)
-	require.LessOrEqual(t, skipCount, 4)
+func TestStepOfOneClockSkipsNoRoundAtAShortPeriod(t *testing.T) {
+	require.Zero(t, countSkippedRoundsAfterClockStep(t, 3*time.Second))
+}
+
+// The restarted member has no status of the others yet.
+func TestRestartWithAFastClockSkipsNoRound(t *testing.T) {
+	const shortPeriod = 3 * time.Second
+	restart := sim.Fault{At: 2*shortPeriod + 1400*time.Millisecond, Duration: 200 * time.Millisecond, Nodes: []int{0}, Effect: sim.Crash{}}
+	require.Zero(t, countSkippedRoundsAfterClockStep(t, shortPeriod, restart))
+}
+
+// Each honest clock is 15 s ahead or behind, or exact, at a period of 3 s. Faulty members send random ticks and clock claims.
+func TestKnownClockSpreadSkipsRoundsAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	const shortPeriod, excusedRoundCount = 3 * time.Second, 2
+	config := newShortPeriodAttack(shortPeriod, 56)
+	outage := sim.Fault{At: 48400 * time.Millisecond, Duration: 5 * shortPeriod, Nodes: sim.ListNodes(0, 4), Effect: sim.Pause{}}
+	config.Faults = []sim.Fault{outage}
+	rounds := slices.DeleteFunc(runAttack(t, config).Rounds, func(published sim.RoundResult) bool {
+		return published.StoredAt[5] <= outage.At+outage.Duration
+	})
+
 	var violation error
-	if skipCount > 0 {
-		violation = fmt.Errorf("%d rounds are skipped at a period of 3 s, expected 0", skipCount)
+	for _, published := range rounds[excusedRoundCount:] {
+		if header := published.Round.Header; header.Round != header.PreviousRound+1 {
+			violation = fmt.Errorf("round %d follows round %d", header.Round, header.PreviousRound)
+		}
 	}
 	knownbug.ExpectFailure(t, "KP16", violation)
 }
 
 // countSkippedRoundsAfterClockStep steps one honest clock 15 s forward between two rounds, when no status is due.
 // The faulty members echo each of its ticks.
-func countSkippedRoundsAfterClockStep(t *testing.T, testPeriod time.Duration) int {
+func countSkippedRoundsAfterClockStep(t *testing.T, testPeriod time.Duration, faults ...sim.Fault) int {
 	t.Helper()
 	const skew = 15 * time.Second
 	config, s := newAttack(10, 3)
@@ -36,6 +58,7 @@ func countSkippedRoundsAfterClockStep(t *testing.T, testPeriod time.Duration) in
 	config.Rounds = 12
 	config.Liveness = sim.LivenessNone
 	config.Faults = []sim.Fault{{At: 2*testPeriod + testPeriod/2, Nodes: []int{0}, Effect: sim.ClockStep{Min: skew, Max: skew}}}
+	config.Faults = append(config.Faults, faults...)
 	s.isDelivered = func(int, int, *wire.Message) bool { return false }
 	s.observeMessage = func(from int, message *wire.Message) {
 		if from != 0 || message.GetStatus() == nil {

@@ -33,8 +33,6 @@ type Peer struct {
 	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
 	Status     *wire.Status
 	WallOrigin time.Time
-	// ClockLag is the own wall time at the arrival of Status, minus that of Status. A step of all clocks leaves it valid.
-	ClockLag time.Duration
 	// CurrentStatusAt is the arrival of Status if that named a recent height, or 0. StatusPolledAt is the last request for one.
 	CurrentStatusAt, StatusPolledAt time.Duration
 	// Buffered holds its messages for the next heights.

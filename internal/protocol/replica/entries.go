@@ -36,6 +36,7 @@ func (r *Replica) getProgress() round.Progress {
 		ParentRound:  parent.Round,
 		IsSealed:     !h.pool.IsSeal(),
 		FollowsGap:   parent.Round > parent.PreviousRound+1,
+		IsRecovering: !r.recovery.IsDone(),
 		HasCommitted: h.signing.HasCommitted(),
 		CommitRound:  h.collector.GetCommitRound(),
 	}

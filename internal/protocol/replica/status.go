@@ -40,7 +40,6 @@ func (r *Replica) announceStatus() {
 
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
-	p.ClockLag = r.wall.Sub(time.UnixMilli(p.Status.GetWallTimeMs()))
 	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
 	p.WallOrigin = time.UnixMilli(p.Status.GetWallTimeMs()).Add(oneWayDelay - r.clock.Now - r.clockOrigin)
 	r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)
@@ -110,12 +109,11 @@ func (r *Replica) findState() State {
 
 func (r *Replica) measureClockOffset() time.Duration {
 	var offsets []chain.Weighted[time.Duration]
-	wallOrigin := r.wall.Round(0).Add(-r.clock.Now - r.clockOrigin)
 	for member, p := range r.members.Peers {
 		if member == r.members.Self {
 			offsets = append(offsets, chain.Weighted[time.Duration]{Weight: r.members.GetWeight(member)})
 		} else if p.IsConnected && p.Status != nil {
-			offset := wallOrigin.Sub(p.WallOrigin)
+			offset := r.clock.WallOrigin.Sub(p.WallOrigin)
 			offsets = append(offsets, chain.Weighted[time.Duration]{Value: offset, Weight: r.members.GetWeight(member)})
 		}
 	}

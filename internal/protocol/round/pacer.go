@@ -66,6 +66,8 @@ type Progress struct {
 	IsSealed    bool
 	// FollowsGap means that rounds were skipped before ParentRound.
 	FollowsGap bool
+	// IsRecovering means that this member has started, and still awaits its peers' answers.
+	IsRecovering bool
 	// HasCommitted means that this member has committed for a round after ParentRound.
 	HasCommitted bool
 	// CommitRound has commits of more than W/3, or is 0. An honest member commits only after the
@@ -163,6 +165,11 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 		return 0
 	}
 
+	// A tick is never lowered, so the first one waits for the statuses that limit it. A pulse needs them too.
+	if progress.IsRecovering && !p.hasQuorumOfStatuses() {
+		return 0
+	}
+
 	// A clock that is a period ahead of the slowest must not overtake the round that those are ticking.
 	offset := timing.Lead
 	if p.ownTick > max(progress.ParentRound, p.pulse) || p.HasPulsed(progress) {
@@ -209,20 +216,39 @@ func (p *Pacer) planResume(wall time.Time, progress Progress) {
 
 // findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached. Honest
 // clocks of more than W/3 have reached that time, and faulty claims can lower it only to the slowest honest clock.
-// A member without a status counts with the own clock.
+// It returns 0 without the statuses of a quorum.
 func (p *Pacer) findQuorumLag() time.Duration {
-	lags := make([]chain.Weighted[time.Duration], len(p.members.Peers))
-	for member, peer := range p.members.Peers {
-		lags[member].Weight = p.members.GetWeight(member)
-		if peer.Status != nil {
-			lags[member].Value = peer.ClockLag
-		}
+	lag, hasQuorum := chain.FindWeightedQuantile(p.listClockLags(), p.members.Committee.IsQuorum)
+	if !hasQuorum {
+		return 0
 	}
-	lag, _ := chain.FindWeightedQuantile(lags, p.members.Committee.IsQuorum)
 
-	// ClockLag includes the delay of its status, which one unit covers.
+	// One unit covers the error of a status's estimated delay.
 	unit := p.members.Timing.Unit
 	return min(max(lag, unit)-unit, p.getClockSpread())
+}
+
+func (p *Pacer) hasQuorumOfStatuses() bool {
+	_, hasQuorum := chain.FindWeightedQuantile(p.listClockLags(), p.members.Committee.IsQuorum)
+	return hasQuorum
+}
+
+// listClockLags returns how far the own clock is ahead of each member's with a status. The monotonic clock extrapolates
+// the statuses, so a step of the own wall clock is not taken for a step of all.
+func (p *Pacer) listClockLags() []chain.Weighted[time.Duration] {
+	lags := make([]chain.Weighted[time.Duration], 0, len(p.members.Peers))
+	for member, peer := range p.members.Peers {
+		lag := chain.Weighted[time.Duration]{Weight: p.members.GetWeight(member)}
+		switch {
+		case member == p.members.Self:
+		case peer.Status == nil:
+			continue
+		default:
+			lag.Value = p.members.Clock.WallOrigin.Sub(peer.WallOrigin)
+		}
+		lags = append(lags, lag)
+	}
+	return lags
 }
 
 // countTicks returns the highest rounds that more than W/3, and a quorum, have ticked; or 0 if neither is above the pulse.

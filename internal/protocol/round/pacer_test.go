@@ -158,7 +158,7 @@ func TestRoundAfterTheNextIsTickedOnlyByTheClocksOfAQuorum(t *testing.T) {
 			pacer := newTestPacer()
 			for index, round := range test.peerRounds {
 				pacer.members.Peers[index+1].Status = &wire.Status{}
-				pacer.members.Peers[index+1].ClockLag = getWall(100).Sub(getWall(round))
+				pacer.members.Peers[index+1].WallOrigin = time.Time{}.Add(getWall(round).Sub(getWall(100)))
 			}
 			pacer.Advance(getWall(100), Progress{ParentRound: 90})
 			require.Equal(t, test.expectedTick, pacer.OwnTick())
@@ -168,7 +168,7 @@ func TestRoundAfterTheNextIsTickedOnlyByTheClocksOfAQuorum(t *testing.T) {
 	pacer := newTestPacer()
 	for _, peer := range pacer.members.Peers[1:] {
 		peer.Status = &wire.Status{}
-		peer.ClockLag = getWall(100).Sub(time.UnixMilli(0))
+		peer.WallOrigin = time.Time{}.Add(time.UnixMilli(0).Sub(getWall(100)))
 	}
 	pacer.Advance(getWall(100), Progress{ParentRound: 1})
 	require.EqualValues(t, 70, pacer.OwnTick(), "claims must hold the tick back by twice max_clock_skew at most")

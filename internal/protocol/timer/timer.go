@@ -9,6 +9,8 @@ import "time"
 type Clock struct {
 	Now    time.Duration
 	WakeAt time.Duration
+	// WallOrigin is the own wall time minus the driver's monotonic time. A step of the wall clock moves it.
+	WallOrigin time.Time
 }
 
 // HasReached reports whether at has come.
