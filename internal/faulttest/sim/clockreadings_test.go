@@ -24,8 +24,10 @@ func TestStepOfOneClockSkipsNoRoundAtAShortPeriod(t *testing.T) {
 // The restarted member has no status of the others yet.
 func TestRestartWithAFastClockSkipsNoRound(t *testing.T) {
 	const shortPeriod = 3 * time.Second
-	restart := sim.Fault{At: 2*shortPeriod + 1400*time.Millisecond, Duration: 200 * time.Millisecond, Nodes: []int{0}, Effect: sim.Crash{}}
-	require.Zero(t, countSkippedRoundsAfterClockStep(t, shortPeriod, restart))
+	for duration := 200 * time.Millisecond; duration < 2*time.Second; duration += 400 * time.Millisecond {
+		restart := sim.Fault{At: 2*shortPeriod + 1400*time.Millisecond, Duration: duration, Nodes: []int{0}, Effect: sim.Crash{}}
+		require.Zero(t, countSkippedRoundsAfterClockStep(t, shortPeriod, restart), "restart after %v", duration)
+	}
 }
 
 // Each honest clock is 15 s ahead or behind, or exact, at a period of 3 s. Faulty members send random ticks and clock claims.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/faulttest/byzantine"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
@@ -48,8 +49,43 @@ func TestOutageLeavesNoBacklog(t *testing.T) {
 					lateRounds = append(lateRounds, round)
 				}
 			}
+			for _, round := range slices.Concat(lateRounds, skippedRounds) {
+				require.Less(t, config.GetSampleTime(round), pause.At+duration+shortPeriod, "round %d is due a period after the outage", round)
+			}
 			require.LessOrEqual(t, len(lateRounds), 1, "late rounds: %v", lateRounds)
 			require.LessOrEqual(t, len(lateRounds)+len(skippedRounds), 2, "late: %v, skipped: %v", lateRounds, skippedRounds)
+		})
+	}
+}
+
+// All members crash for 1.6 s. Two faulty ones make a round take 1.6 s, and 1.9 s if it follows its parent at once, so at a period
+// of 2 s a backlog shrinks only slowly.
+func TestShortCrashUnderAttackLeavesNoBacklog(t *testing.T) {
+	t.Parallel()
+	const memberCount = 10
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			config := sim.NewConfig(memberCount)
+			config.Seed, config.Period, config.Rounds, config.Liveness = seed, 2*time.Second, 14, sim.LivenessNone
+			config.Byzantine = []int{1, 6}
+			config.Plan.Behaviors = []byzantine.Behavior{byzantine.Equivocate, byzantine.BadReveal}
+			crashAt := 8450*time.Millisecond + time.Duration(seed)*50*time.Millisecond
+			config.Faults = []sim.Fault{{At: crashAt, Duration: 1600 * time.Millisecond,
+				Nodes: sim.ListNodes(0, memberCount), Effect: sim.Crash{}}}
+
+			lateCount, skippedCount, result := 0, 0, runAttack(t, &config)
+			for round := uint64(1); round <= config.Rounds; round++ {
+				switch published := result.FindRound(round); {
+				case published == nil:
+					skippedCount++
+				case published.StoredAt[0] > config.GetSampleTime(round+1):
+					lateCount++
+				default:
+					lateCount = 0
+				}
+				require.LessOrEqual(t, lateCount, 3, "late rounds since the last timely one, at round %d", round)
+			}
+			require.LessOrEqual(t, skippedCount, 3, "skipped rounds")
 		})
 	}
 }

@@ -3,6 +3,7 @@
 package round
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -33,6 +34,8 @@ type Pacer struct {
 	// resumeRound is the lowest round to tick by the own clock after resumeParent was published, until resumeEndAt.
 	resumeParent, resumeRound uint64
 	resumeEndAt               time.Duration
+	// lateParentAt is when resumeParent was published, if that was after its deadline, and otherwise 0.
+	lateParentAt time.Duration
 	// expiredPulse preceded the publication of a parent, and was below its resumeRound.
 	expiredPulse uint64
 	// collectingSince is pulseAt as of the own commit.
@@ -199,19 +202,41 @@ func (p *Pacer) limitToQuorum(wall time.Time, nextRound uint64) time.Time {
 // round that can still meet its deadline. A later start would make the following rounds late too.
 func (p *Pacer) planResume(wall time.Time, progress Progress) {
 	timing := p.members.Timing
+	backlogDuration := p.measureBacklogRound(wall, progress.ParentRound)
+	roundDuration := cmp.Or(backlogDuration, timing.LateRound)
 	wall = p.limitToQuorum(wall, progress.ParentRound+1)
 	p.resumeParent = progress.ParentRound
 	p.resumeRound = 0
 	// A clock that was ahead at this moment must not withhold the ticks after its correction.
-	p.resumeEndAt = p.members.Clock.Now + timing.LateRound + timing.Lead
-	if progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
-		p.resumeRound = p.getRoundAt(wall.Add(timing.LateRound))
+	p.resumeEndAt = p.members.Clock.Now + roundDuration + timing.Lead
+	if backlogDuration > 0 || progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
+		p.resumeRound = p.getRoundAt(wall.Add(roundDuration))
 	}
 
 	// Members that restarted during the outage saw its pulse later than the others, so its age would split the commits.
 	if p.pulse < p.resumeRound {
 		p.expiredPulse = p.pulse
 	}
+}
+
+// measureBacklogRound records the publication of parentRound. If it and the round before were late, it returns the time
+// between the two. Otherwise it returns 0, as it does for rounds so slow that they would be late after a skip too.
+func (p *Pacer) measureBacklogRound(wall time.Time, parentRound uint64) time.Duration {
+	previousAt := p.lateParentAt
+	p.lateParentAt = 0
+	if p.getRoundAt(wall.Add(-p.findQuorumLag())) <= parentRound {
+		return 0
+	}
+
+	p.lateParentAt = p.members.Clock.Now
+	duration := p.lateParentAt - previousAt
+	timing := p.members.Timing
+	// A round that starts on time waits for neither its ticks nor the catch-up interval.
+	isTooSlow := duration >= p.genesis.Period()+timing.Lead+timing.CatchUp
+	if previousAt == 0 || parentRound != p.resumeParent+1 || isTooSlow {
+		return 0
+	}
+	return min(duration, p.genesis.Period(), stalledUnitCount*timing.Unit)
 }
 
 // findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached. Honest
