@@ -81,7 +81,10 @@ func countSkippedRoundsAfterClockStep(t *testing.T, testPeriod time.Duration, fa
 func TestNewMembersCountInARoundThatFollowsTheHandoverAtOnce(t *testing.T) {
 	t.Parallel()
 	const nodeCount, memberCount = 14, 12
-	for testPeriod, delay := range map[time.Duration]time.Duration{3 * time.Second: 80 * time.Millisecond, period: 160 * time.Millisecond} {
+	for _, test := range []struct{ period, delay time.Duration }{
+		{3 * time.Second, 80 * time.Millisecond}, {3 * time.Second, 160 * time.Millisecond}, {period, 160 * time.Millisecond},
+	} {
+		testPeriod, delay := test.period, test.delay
 		config := sim.NewConfig(nodeCount)
 		config.Committees = []sim.Committee{
 			sim.NewCommittee(nodeCount, sim.ListNodes(0, memberCount)),
@@ -96,7 +99,7 @@ func TestNewMembersCountInARoundThatFollowsTheHandoverAtOnce(t *testing.T) {
 		pausedAt := findHandover(t, runAttack(t, &config)).SampledAt + 3*delay
 
 		for _, duration := range []time.Duration{testPeriod, 4 * testPeriod} {
-			t.Run(fmt.Sprintf("period %v pause %v", testPeriod, duration), func(t *testing.T) {
+			t.Run(fmt.Sprintf("period %v delay %v pause %v", testPeriod, delay, duration), func(t *testing.T) {
 				config.Faults = []sim.Fault{approval, {At: pausedAt, Duration: duration, Nodes: sim.ListNodes(0, 9), Effect: sim.Pause{}}}
 				result := runAttack(t, &config)
 
@@ -108,6 +111,35 @@ func TestNewMembersCountInARoundThatFollowsTheHandoverAtOnce(t *testing.T) {
 					}
 				}
 			})
+		}
+	}
+}
+
+// A quorum pauses for a period of 3 s at each step of the handover round.
+func TestDistantNewMembersCountAfterAPausedHandover(t *testing.T) {
+	t.Parallel()
+	const nodeCount, memberCount, delay = 14, 12, 160 * time.Millisecond
+	config := sim.NewConfig(nodeCount)
+	config.Committees = []sim.Committee{
+		sim.NewCommittee(nodeCount, sim.ListNodes(0, memberCount)),
+		sim.NewCommittee(nodeCount, sim.ListNodes(nodeCount-memberCount, nodeCount)),
+	}
+	config.Period, config.Rounds, config.Liveness = 3*time.Second, 14, sim.LivenessNone
+	config.GetDelay = sim.NewUniformDelay(delay)
+	approval := sim.Fault{Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: 1}}
+	config.Faults = []sim.Fault{approval}
+	sampledAt := findHandover(t, runAttack(t, &config)).SampledAt
+
+	for pausedAt := sampledAt; pausedAt < sampledAt+5*delay; pausedAt += delay {
+		config.Faults = []sim.Fault{approval, {At: pausedAt, Duration: config.Period, Nodes: sim.ListNodes(0, 9), Effect: sim.Pause{}}}
+		result := runAttack(t, &config)
+		handoverRound := findHandover(t, result).Round.Header.Round
+		index := slices.IndexFunc(result.Rounds, func(published sim.RoundResult) bool {
+			return published.Round.Header.Round > handoverRound
+		})
+		require.Positive(t, index, "no round follows the handover")
+		for node := memberCount; node < nodeCount; node++ {
+			require.NoError(t, checkNodeCounted(t, &result.Rounds[index], result.Committees[1], node))
 		}
 	}
 }

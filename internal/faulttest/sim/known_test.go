@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -176,37 +175,6 @@ func TestKnownShortPeriodMissesDeadlines(t *testing.T) {
 		violation = fmt.Errorf("%d of %d rounds are late or skipped at a period of %v", missCount, config.Rounds, config.Period)
 	}
 	knownbug.ExpectFailure(t, "KP15", violation)
-}
-
-// This is TestNewMembersCountInARoundThatFollowsTheHandoverAtOnce with a one-way delay of 160 ms at a period of 3 s.
-func TestKnownDistantNewMemberMissesItsFirstRound(t *testing.T) {
-	t.Parallel()
-	const nodeCount, memberCount, delay = 14, 12, 160 * time.Millisecond
-	config := sim.NewConfig(nodeCount)
-	config.Committees = []sim.Committee{
-		sim.NewCommittee(nodeCount, sim.ListNodes(0, memberCount)),
-		sim.NewCommittee(nodeCount, sim.ListNodes(nodeCount-memberCount, nodeCount)),
-	}
-	config.Period, config.Rounds, config.Liveness = 3*time.Second, 14, sim.LivenessNone
-	config.GetDelay = sim.NewUniformDelay(delay)
-	approval := sim.Fault{Nodes: sim.ListNodes(0, nodeCount), Effect: sim.Approve{Committee: 1}}
-	config.Faults = []sim.Fault{approval}
-	sampledAt := findHandover(t, runAttack(t, &config)).SampledAt
-
-	var violation error
-	for pausedAt := sampledAt; pausedAt < sampledAt+5*delay; pausedAt += delay {
-		config.Faults = []sim.Fault{approval, {At: pausedAt, Duration: config.Period, Nodes: sim.ListNodes(0, 9), Effect: sim.Pause{}}}
-		result := runAttack(t, &config)
-		handoverRound := findHandover(t, result).Round.Header.Round
-		index := slices.IndexFunc(result.Rounds, func(published sim.RoundResult) bool {
-			return published.Round.Header.Round > handoverRound
-		})
-		require.Positive(t, index, "no round follows the handover")
-		for node := memberCount; node < nodeCount; node++ {
-			violation = errors.Join(violation, checkNodeCounted(t, &result.Rounds[index], result.Committees[1], node))
-		}
-	}
-	knownbug.ExpectFailure(t, "KP17", violation)
 }
 
 // A quorum pauses for 12 s while the ticks of round 2 are in flight.

@@ -1,38 +1,61 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// The clock of node 0 is 15 s ahead, and the other honest clocks are 15 s behind. The faulty members tick only
-// even rounds, so each of those starts when its parent is published. They send node 1 nothing but statuses.
+const fetchingNode = 1
+
+// newBackToBackAttack has the clock of node 0 half a period ahead, and the other honest clocks half a period behind. The faulty
+// members tick only even rounds, so each of those starts when its parent is published. They send fetchingNode nothing but statuses.
+func newBackToBackAttack(testPeriod, delay time.Duration, seed uint64) *sim.Config {
+	const fastNode = 0
+	config, s := newAttack(10, 3)
+	config.Seed, config.Period, config.Rounds, config.GetDelay = seed, testPeriod, 12, sim.NewUniformDelay(delay)
+	config.ForgeRoundTrip, config.MaxClockOffset, config.ClockOffsets = forgeZeroRoundTrip, testPeriod/2, make([]time.Duration, 10)
+	for node := range config.ClockOffsets {
+		if config.ClockOffsets[node] = -testPeriod / 2; node == fastNode || s.isFaulty(node) {
+			config.ClockOffsets[node] = testPeriod / 2
+		}
+	}
+	s.isDelivered = func(_, to int, message *wire.Message) bool {
+		if status := message.GetStatus(); status != nil {
+			return status.GetTick()%2 == 0
+		}
+		return to != fetchingNode
+	}
+	return config
+}
+
 func TestMemberThatFetchesTheParentCountsInABackToBackRound(t *testing.T) {
-	const fastNode, targetNode = 0, 1
 	for _, delay := range []time.Duration{50 * time.Millisecond, 110 * time.Millisecond, 160 * time.Millisecond} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprintf("delay %v seed %d", delay, seed), func(t *testing.T) {
-				config, s := newAttack(10, 3)
-				config.Seed, config.Rounds, config.GetDelay = seed, 12, sim.NewUniformDelay(delay)
-				config.ForgeRoundTrip, config.MaxClockOffset, config.ClockOffsets = forgeZeroRoundTrip,
-					15*time.Second, make([]time.Duration, 10)
-				for node := range config.ClockOffsets {
-					if config.ClockOffsets[node] = -15 * time.Second; node == fastNode || s.isFaulty(node) {
-						config.ClockOffsets[node] = 15 * time.Second
-					}
-				}
-				s.isDelivered = func(_, to int, message *wire.Message) bool {
-					if status := message.GetStatus(); status != nil {
-						return status.GetTick()%2 == 0
-					}
-					return to != targetNode
-				}
-				runAttack(t, config)
+				runAttack(t, newBackToBackAttack(period, delay, seed))
 			})
 		}
 	}
+}
+
+func TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod(t *testing.T) {
+	var violation error
+	for seed := range uint64(4) {
+		config := newBackToBackAttack(3*time.Second, 160*time.Millisecond, seed)
+		config.Liveness = sim.LivenessNone
+		result := runAttack(t, config)
+		require.NotEmpty(t, result.Rounds)
+		for index := range result.Rounds {
+			violation = errors.Join(violation, checkNodeCounted(t, &result.Rounds[index], result.Committees[0], fetchingNode))
+		}
+	}
+	knownbug.ExpectFailure(t, "KP17", violation)
 }

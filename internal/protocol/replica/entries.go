@@ -99,7 +99,11 @@ func (r *Replica) getCatchUpTime() time.Duration {
 	if r.tipRound != nil {
 		pairCount = max(pairCount, len(r.tipRound.Results))
 	}
-	return r.members.Timing.GetCatchUpTime(len(r.members.Peers), pairCount)
+	catchUpTime := r.members.Timing.GetCatchUpTime(len(r.members.Peers), pairCount)
+	if r.tip.Header.IsHandover() {
+		return max(catchUpTime, r.members.Timing.HandoverCatchUp)
+	}
+	return catchUpTime
 }
 
 // freezeOrRepairEntries freezes the pool when the collector says so, and requests its missing entries until then.

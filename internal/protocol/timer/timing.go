@@ -42,6 +42,9 @@ type Timing struct {
 	// CatchUp is the least time from the previous round to the start of a seal height. A timely member may
 	// need sync for that round: two timeouts, its round trips, and another peer's response of one second.
 	CatchUp time.Duration
+	// HandoverCatchUp replaces CatchUp after a handover, which every new member must fetch. CatchUp is
+	// shorter at short periods, because it adds to each round of a backlog.
+	HandoverCatchUp time.Duration
 	// MaxCatchUp bounds CatchUp after a large round.
 	MaxCatchUp time.Duration
 	// LateRound is how long a round usually takes after an outage, from its first tick.
@@ -80,22 +83,23 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	margin := baseMargin + marginPerMember*members
 	unit := min(max(roundTrip, min(minRoundTrip, period/4)), maxRoundTrip) + margin
 	return Timing{
-		Unit:           unit,
-		Lead:           min(max(baseLead, leadPerMember*members), period/3),
-		CatchUp:        min(12*unit, period/8),
-		MaxCatchUp:     period / 2,
-		LateRound:      min(8*unit, period/2),
-		Grace:          unit,
-		MaxGrace:       max(unit, longestRoundTrip+margin),
-		Margin:         margin,
-		MinGrace:       unit / 2,
-		FastPathMargin: max(leadPerMember*members-unit, 0),
-		Announcement:   11 * unit / 16,
-		Union:          9 * unit / 8,
-		Cutoff:         max(period/2, 4*unit),
-		Overdue:        unit / 2,
-		Idle:           unit / 8,
-		Retransmission: max(time.Second, 4*unit),
+		Unit:            unit,
+		Lead:            min(max(baseLead, leadPerMember*members), period/3),
+		CatchUp:         min(12*unit, period/8),
+		HandoverCatchUp: min(12*unit, period/2),
+		MaxCatchUp:      period / 2,
+		LateRound:       min(8*unit, period/2),
+		Grace:           unit,
+		MaxGrace:        max(unit, longestRoundTrip+margin),
+		Margin:          margin,
+		MinGrace:        unit / 2,
+		FastPathMargin:  max(leadPerMember*members-unit, 0),
+		Announcement:    11 * unit / 16,
+		Union:           9 * unit / 8,
+		Cutoff:          max(period/2, 4*unit),
+		Overdue:         unit / 2,
+		Idle:            unit / 8,
+		Retransmission:  max(time.Second, 4*unit),
 	}
 }
 
