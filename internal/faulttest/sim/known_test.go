@@ -53,23 +53,9 @@ func TestKnownWithheldRevealsFailHonestLeaders(t *testing.T) {
 	knownbug.ExpectFailure(t, "KP6", violation)
 }
 
-// Node 0 restarts missedRoundCount rounds behind, just after node 1 has crashed, so the quorum needs it. No member is Byzantine.
 func TestKnownCatchUpOfANeededMemberExceedsAPeriod(t *testing.T) {
 	t.Parallel()
-	const missedRoundCount, shortPeriod = 600, 3 * time.Second
-	const restartAt = (missedRoundCount + 1) * shortPeriod
-	config := sim.NewConfig(4)
-	config.Period, config.Rounds, config.Liveness = shortPeriod, missedRoundCount+30, sim.LivenessNone
-	config.BandwidthMbit = sim.OrdinaryBandwidthMbit
-	config.Committees[0].PairCount = 400
-	config.Faults = []sim.Fault{
-		{At: time.Second, Duration: restartAt - time.Second, Nodes: []int{0}, Effect: sim.Crash{}},
-		{At: restartAt - time.Second, Nodes: []int{1}, Effect: sim.Crash{}},
-	}
-	result := runAttack(t, &config)
-	require.Greater(t, len(result.Rounds), missedRoundCount, "the chain does not resume")
-	recoveryTime := result.Rounds[missedRoundCount].StoredAt[2] - restartAt
-	knownbug.ExpectFailure(t, "KP8", checkDuration("the recovery time", recoveryTime, shortPeriod))
+	knownbug.ExpectFailure(t, "KP8", checkRecoveryWithLaggingMember(t, 1500))
 }
 
 // Nodes 4 and 5, half of the next committee, crash after the change is scheduled. The whole first committee keeps running.

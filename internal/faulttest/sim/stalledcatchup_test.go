@@ -54,3 +54,28 @@ func TestFaultyMembersCannotStarveTheCatchUpOfANeededMember(t *testing.T) {
 		})
 	}
 }
+
+func TestNeededMemberCatchesUp600RoundsWithinAPeriod(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkRecoveryWithLaggingMember(t, 600))
+}
+
+// checkRecoveryWithLaggingMember restarts node 0 missedRoundCount rounds behind, just after node 1 has crashed, so the quorum
+// needs it. No member is Byzantine. It returns an error unless the next round is published within the period of 3 s.
+func checkRecoveryWithLaggingMember(t *testing.T, missedRoundCount uint64) error {
+	const shortPeriod = 3 * time.Second
+	config := sim.NewConfig(4)
+	config.Period, config.Rounds, config.Liveness = shortPeriod, missedRoundCount+30, sim.LivenessNone
+	config.BandwidthMbit = sim.OrdinaryBandwidthMbit
+	config.Committees[0].PairCount = 400
+	restartAt := config.GetSampleTime(missedRoundCount + 1)
+	config.Faults = []sim.Fault{
+		{At: time.Second, Duration: restartAt - time.Second, Nodes: []int{0}, Effect: sim.Crash{}},
+		{At: restartAt - time.Second, Nodes: []int{1}, Effect: sim.Crash{}},
+	}
+	result := runAttack(t, &config)
+	require.Greater(t, uint64(len(result.Rounds)), missedRoundCount, "the chain does not resume")
+	recoveryTime := result.Rounds[missedRoundCount].StoredAt[2] - restartAt
+	t.Logf("the chain resumes after %v", recoveryTime)
+	return checkDuration("the recovery time", recoveryTime, shortPeriod)
+}

@@ -42,7 +42,7 @@ func (s *Server) ObserveCommittee(committee *chain.Committee) {
 
 // estimate describes the response to a request.
 type estimate struct {
-	roundCount int
+	roundCount, roundSize int
 	// size is an upper bound, provided that Answer gets targetSize.
 	size, targetSize int
 }
@@ -83,13 +83,14 @@ func (s *Server) estimateResponse(committee *chain.Committee, request *wire.Mess
 	targetSize := min((availableCount-1)*roundSize+1, s.getTargetSizeLimit())
 	return estimate{
 		roundCount: targetSize/roundSize + 1,
+		roundSize:  roundSize,
 		size:       bytesPerHeader + targetSize + roundSize + documentsSize,
 		targetSize: targetSize,
 	}
 }
 
 func (s *Server) getTargetSizeLimit() int {
-	if s.IsRoundInProgress {
+	if s.IsRoundInProgress && !s.IsRoundStalled {
 		return roundResponseSize
 	}
 	return ResponseSize

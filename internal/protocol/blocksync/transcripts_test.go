@@ -33,3 +33,14 @@ func TestLargeTranscriptsOfOldRoundsAreOmittedDuringARound(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledRoundAllowsLargeResponsesWithoutLargeTranscripts(t *testing.T) {
+	m := newMembers(chaintest.NewBuilder(4, 4000, 1000).Tip.Committee)
+	server := Server{StoredHeight: 200, IsRoundInProgress: true, IsRoundStalled: true}
+	server.Enqueue(m, m.Peers[1], newSyncRequest(100, &wire.SyncRequest{WithTranscripts: true}))
+
+	jobs := releaseJobs(m, &server)
+	require.Len(t, jobs, 1)
+	require.Equal(t, ResponseSize, jobs[0].TargetSize)
+	require.False(t, jobs[0].Message.GetSyncRequest().GetWithTranscripts())
+}

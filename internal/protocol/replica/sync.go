@@ -54,6 +54,7 @@ func (r *Replica) advanceSync() {
 	r.syncServer.StoredHeight = r.storedHeight
 	r.syncServer.ObserveTip(&r.tip)
 	r.syncServer.IsRoundInProgress = r.isRoundInProgress()
+	r.syncServer.IsRoundStalled = r.syncServer.IsRoundInProgress && !r.hasResponsiveQuorum()
 }
 
 // isRoundInProgress is true from the own commit, or the decision of the seal, until publication.
