@@ -151,6 +151,28 @@ func TestStoredAttacksFail(t *testing.T) {
 	}
 }
 
+// In slow-late-proposals.json the union view decides every height, so this attack takes the rules of one that reaches a faulty leader.
+func TestLateProposalsOfAFaultyLeaderViolateNoInvariant(t *testing.T) {
+	attack, err := ReadAttack("testdata/slow-false-proposals.json")
+	require.NoError(t, err)
+	index := slices.IndexFunc(attack.Rules, func(rule Rule) bool { return slices.Contains(rule.Types, "proposal") })
+	attack.Rules[index].Fields, attack.Rules[index].Delay = nil, 301*time.Millisecond
+	config, err := attack.BuildConfig()
+	require.NoError(t, err)
+	proposalCount := 0
+	config.Intercept = func(packet sim.Packet) time.Duration {
+		if packet.Message.GetProposal() != nil && slices.Contains(attack.Faulty, packet.From) {
+			proposalCount++
+		}
+		return 0
+	}
+
+	result, err := sim.Run(config)
+	require.NoError(t, err)
+	require.Nil(t, result.Violation)
+	require.Positive(t, proposalCount)
+}
+
 func TestAttackReplaysFromItsFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "attack.json")
 	for seed := range uint64(20) {
