@@ -117,7 +117,8 @@ func (p *Pacemaker) getProposalDeadline() time.Duration {
 	if p.Members.Committee.ReachesThird(p.Agreement.GetTally().LeadingWeight) {
 		return startAt + timing.Length
 	}
-	return startAt + timing.Proposal
+	// The leader starts the view one delay later, and may be farther away than the quorum that the unit covers.
+	return startAt + timing.Proposal + max(p.Members.GetGrace(p.findLeader(p.view))-timing.Collection, 0)
 }
 
 // notarizeAgainIfDue votes without a proposal for the block that the previous view has notarized. By then an honest leader

@@ -67,6 +67,12 @@ func (m *Members) GetRevealTransferTime() time.Duration {
 	return m.Timing.GetRevealTransferTime(len(m.Peers), len(m.Committee.Pairs))
 }
 
+// GetGrace returns the round trip to member with processing, up to Timing.MaxGrace. That to a quorum can be much shorter.
+func (m *Members) GetGrace(member int) time.Duration {
+	peer := m.Peers[member]
+	return min(peer.MinRoundTrip, peer.RoundTrip, m.Timing.MaxGrace-m.Timing.Margin) + m.Timing.Margin
+}
+
 // GetWeight returns a member's weight.
 func (m *Members) GetWeight(member int) uint64 { return m.Committee.Members[member].Weight }
 

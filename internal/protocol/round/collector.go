@@ -98,12 +98,10 @@ func (c *Collector) freezeAt(at time.Duration, reason string) string {
 	return reason
 }
 
-// findFarthestGrace covers the round trip to each missing member. That to a quorum can be much shorter.
+// findFarthestGrace covers the round trip to each missing member.
 func (c *Collector) findFarthestGrace(awaited chain.Bitmap) (grace time.Duration) {
-	timing := c.members.Timing
 	for member := range awaited.Intersect(c.members.Others).Subtract(c.pool.Members).All() {
-		peer := c.members.Peers[member]
-		grace = max(grace, min(peer.MinRoundTrip, peer.RoundTrip, timing.MaxGrace-timing.Margin)+timing.Margin)
+		grace = max(grace, c.members.GetGrace(member))
 	}
 	return grace
 }
