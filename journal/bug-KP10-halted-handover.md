@@ -8,4 +8,5 @@
 
 **Cause.** A scheduled change cannot be replaced, and the old committee retires at the handover.
 
-**Attempts.** None was made, and there was no time in the last round. The triage argues that no safe fix exists: the old committee cannot distinguish a stopped new quorum from one that is partitioned and certifying, and replacing a pending change would break `Header.Retires`.
+**Why it stays.** No change was attempted. After the handover round, no safe fix exists: the old committee cannot distinguish a stopped new quorum from one that is partitioned and certifying, so resuming would fork the chain.
+Before it, the old committee could postpone the change. But every released client takes a round of the old committee after the activation for a fork (`Header.Retires`), and a crash one round later would halt the chain all the same.

@@ -1,11 +1,34 @@
 # KP15: periods of a few seconds miss deadlines
 
-- **State:** open. At periods of a few seconds, faulty members or a short outage make rounds late or skipped.
+- **State:** partly fixed. At periods of a few seconds, faulty members make rounds late or skipped, and a short outage still costs two or three rounds.
 - **Found by:** `oracle-check` and the lab, run by a model
-- **Test:** `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`)
+- **Test:** `TestShortCrashUnderAttackLeavesNoBacklog`, and the expected failure `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`)
 
-**Symptom.** In the simulator, at a period of 2 s and round trips of 320 ms, 3 of 10 members that equivocate and send bad reveals make 11 of 12 rounds late or skipped. Without them none is.
+**Symptom.** At a period of 2 s with two faulty members of ten, a crash of 1.6 s made up to ten rounds in a row late.
+With round trips of 320 ms, 3 of 10 members that equivocate and send bad reveals make 11 of 12 rounds late or skipped, without any outage.
 
-**Cause.** Each faulty leader adds a view, and a late round delays the next.
+**Cause.** Each faulty leader adds a view. A round that starts late also waits for its ticks and the catch-up interval, so it took 1.9 s instead of 1.6 s, and the backlog shrank by 0.1 s per round.
+The rule that skips a round applied only once a round had been lost.
 
-**Attempts.** The union view, forwarding, incumbents and bac781d reduced it; [union-view.md](union-view.md) argues that much less needs another design. Longer timeouts would make it worse. There was no time for a further attempt in the last round.
+**Fix of the backlog.** After two consecutive late rounds, a member skips the next if it would be late too, by the time between those two. It does not if rounds would be late even from a timely start.
+
+No voting rule changes. Lateness is read from the time that a quorum's clocks have reached, so honest clocks of more than W/3 have passed the deadline, and their ticks had started that round.
+The rule therefore needs two rounds that really were slow. It withholds only a tick by the own clock, for a period and a lead at most on the monotonic clock; the member still echoes, and joins commits.
+Faulty members can hide the lateness from some members by their clock claims. Those then differ as on both sides of the older rule's threshold ([resuming.md](resuming.md)).
+
+| Late + skipped rounds | Before | After |
+|---|--:|--:|
+| The crash above, 40 phases of 13 rounds, simulated | 206 + 22 | 51 + 51 |
+| The same without a crash | 26 + 0 | 11 + 3 |
+| 3 faulty members, `wan5`, period 1.8 s, 232 rounds | 174 + 3 | 66 + 28 |
+| 3 faulty members, 160 ms one way, period 2.5 s | 105 + 0 | 19 + 9 |
+| The same, period 2 s | 185 + 43 | 154 + 71 |
+
+The fix of [KP16](bug-KP16-clock-spread-skips-rounds.md) alone gives 128 + 35 in the first row, and the last three rows include it in both columns. On real processes, the original scenario missed 6, 7 and 6 of 9 deadlines before, and 3, 2 and 2 after,
+alternately on a loaded machine. It still fails.
+
+**Wrong guess.** The first version skipped only if the two rounds were under a period apart. On real processes they were 2.0 s apart, and one run of three kept its backlog. The limit now allows for the waits of a late round.
+
+**What remains.** The union view, forwarding and incumbents reduced the time under attack; [union-view.md](union-view.md) argues that much less needs another design.
+
+**Cost.** Some rounds that were published late are now skipped, as the table shows.

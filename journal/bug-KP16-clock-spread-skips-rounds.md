@@ -1,11 +1,36 @@
 # KP16: with honest clocks over a period apart, faulty members skip or unprice rounds
 
-- **State:** open. If honest clocks are over a period apart, faulty members can cause skipped or unpriced rounds after a clock step or an outage.
+- **State:** partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage.
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestKnownStepOfOneClockSkipsRoundsAtAShortPeriod` (`internal/faulttest/sim`)
+- **Test:** `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`)
 
-**Symptom.** In the simulator, a step of one clock by 15 s skips 4 rounds at a period of 3 s, and none at 30 s. The outage variant was not rerun.
+**Symptom.** In the simulator at a period of 3 s, a step of one clock by 15 s skipped 4 rounds, and a restart with such a clock unpriced one.
 
-**Cause.** Faulty members echo the fast clock's tick before the other clocks have been read again (`limitToQuorum`). That trade-off lets members notice a step of all clocks.
+**Cause.** A member ticks beyond its parent's successor only as far as a quorum's clocks have come. It stored each clock as a difference from its own, so it took its own step for a step of all.
+After a start it had no readings, and counted every member with its own clock. Faulty members echoed that tick.
 
-**Attempts.** 018e224 did not end it, and [review-pacing.md](review-pacing.md) rejects two options by argument. Delaying the commit for a superseded pulse reduced unpriced rounds after partitions from 60 to 29, and after pauses from 17 to 16. There was no time for a further attempt in the last round.
+**Fix.** No voting rule changes, so agreement is unaffected.
+
+| Rule | Progress and inclusion |
+|---|---|
+| The monotonic clock extrapolates each status | The successor is still ticked by the own clock, and that tick is a new status. So a step of all clocks costs one delay more, or up to a period if the successor was ticked already. Faulty claims lower a tick by twice `max_clock_skew` at most, as before |
+| A member without a status does not count toward that quorum | It has the effect of a faulty member that claims a slow clock. Without a quorum of statuses, the own clock applies |
+| While it awaits its peers' answers, a started member ticks by its clock only with a quorum of statuses | A pulse needs those statuses too. Every connection starts with one, and the member requests them again until the answers are in. It still echoes, and joins commits |
+
+[review-pacing.md](review-pacing.md) had rejected the first rule, because a step of all clocks would stay hidden. The tests of such steps pass unchanged.
+
+Gaps / unpriced rounds in 60 seeds with this fix alone, with each honest clock exact or 15 s off, and 3 of 10 members sending only random ticks. Gaps count from the third round after an outage, and the second after the launch:
+
+| Fault | 3 s, before | 3 s, after | 10 s, before | 10 s, after | 30 s, before | 30 s, after |
+|---|---|---|---|---|---|---|
+| 4 members crash | 7 / 20 | 2 / 12 | 1 / 35 | 1 / 21 | 0 / 18 | 0 / 5 |
+| They pause | 4 / 10 | 4 / 10 | 0 / 18 | 0 / 18 | 0 / 4 | 0 / 4 |
+| They are partitioned | 2 / 12 | 2 / 12 | 0 / 42 | 0 / 42 | 0 / 22 | 0 / 22 |
+| None, from the launch | 16 / 3 | 12 / 2 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+
+**What remains.** These cases were not traced. By the rules, after an outage the fast and the slow honest clocks tick different rounds, and faulty ticks choose which one pulses at each member; see [KP4](bug-KP4-unpriced-round-after-outage.md).
+
+**Cost.** After a start, the first tick waits for a quorum's statuses.
+
+**Checks,** together with the fixes of KP8, KP15, KP17 and KP22. `make long` passed, as did 12,000 seeds of `oracle-sim run`, and `oracle-sim search` found nothing in 25,999 runs.
+`oracle-sim mutate` passed before the fix of KP22; it covers none of the changed files.

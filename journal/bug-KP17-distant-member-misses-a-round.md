@@ -1,11 +1,16 @@
 # KP17: at short periods, a member misses a round that starts as its parent is published
 
-- **State:** open. At periods below about 20 s, a distant new member can be left out of its first round.
+- **State:** partly fixed. At periods below about 20 s, faulty members can leave a distant member out of a round that starts as its parent is published.
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestKnownDistantNewMemberMissesItsFirstRound` (`internal/faulttest/sim`)
+- **Test:** `TestDistantNewMembersCountAfterAPausedHandover`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`)
 
-**Symptom.** In the simulator, at a period of 3 s and 160 ms one way, both new members miss their first round in 4 of 5 phases of a quorum's pause. The Byzantine variant was not run.
+**Symptom.** In the simulator, at a period of 3 s and 160 ms one way, both new members missed their first round in 4 of 5 phases of a quorum's pause, without a faulty member.
+With clocks half a period off, faulty members that withhold the parent exclude a member from every second round.
 
 **Cause.** `Timing.CatchUp` is at most an eighth of the period, which is less than a distant member needs to fetch the parent.
 
-**Attempts.** A limit of half a period removed all 16 misses in 20 runs, but failed `TestOutageLeavesNoBacklog`. There was no time for a further attempt in the last round.
+**Fix for new members.** After a handover, the limit is half a period. That only postpones the end of the grace interval, by a bound that no peer controls, and changes no voting rule.
+
+**Attempts for the rest.** Half a period after every round failed `TestOutageLeavesNoBacklog`, because a missing member then lengthens each late round.
+
+**Cost.** At periods below about 24 s, the first round of a committee waits for a missing commit until 12T after the handover, or half a period. By calculation that is 1.5 s instead of 0.4 s at a period of 3 s.

@@ -24,6 +24,7 @@ Unpriced rounds in 100 simulated outages, before and after both fixes:
 Its first version used a pause, and passed without the rules, because timers omit pauses. With a partition, it fails if both waits for an old pulse are removed.
 
 **What remains.** In the six remaining cases that were traced, one to three members had committed before the outage ended. The others cannot follow so few commits:
-faulty members could show such commits to some members only, and so split any round. A fix needs a second commit per height, which changes the signing rules and the evidence format.
+faulty members could show such commits to some members only, and so split any round. In a further trace, ticks that faulty members had sent before the partition completed a pulse at two members, which committed 134 s before it ended.
+Ignoring the ticks of disconnected peers would prevent only that trace, because faulty members on the minority's side can send new ones. A fix needs a second commit per height, which changes the signing rules and the evidence format.
 
 **Cost.** Up to 8T, about 2 s, for a round that is already past its deadline.

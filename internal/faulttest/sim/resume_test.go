@@ -50,7 +50,7 @@ func TestOutageLeavesNoBacklog(t *testing.T) {
 				}
 			}
 			for _, round := range slices.Concat(lateRounds, skippedRounds) {
-				require.Less(t, config.GetSampleTime(round), pause.At+duration+shortPeriod, "round %d is due a period after the outage", round)
+				require.Less(t, config.GetSampleTime(round), pause.At+duration+shortPeriod, "missed round %d", round)
 			}
 			require.LessOrEqual(t, len(lateRounds), 1, "late rounds: %v", lateRounds)
 			require.LessOrEqual(t, len(lateRounds)+len(skippedRounds), 2, "late: %v, skipped: %v", lateRounds, skippedRounds)
