@@ -10,6 +10,8 @@
 
 **Fix.** While the votes of the round's seal height are lost, overridden or unconfirmed, the status says `commit_unknown`. `revoke` then waits, and fails, as for a signed approval.
 
+A second `revoke` in that round said "not approved by this node", as a tester saw in the code. It now waits too; only the test has shown that.
+
 **What failed.** An old copy of the log still passed if the peers answered from the price height, because those answers hold no commit. Such a member also voted at that height.
 An own commit that the seal height holds and the log lacks now proves the loss. That rule only stops a member whose log is provably old, so agreement, progress and inclusion are unchanged for the others.
 

@@ -63,6 +63,10 @@ func runRevoke(t *testing.T, isLogLost, isStalled, isScheduled bool) (output str
 	command.SetErr(&buffer)
 	command.SetArgs([]string{document.Hash().String(), "--home", directory})
 	err = command.ExecuteContext(ctx)
+	if isStalled {
+		_, repeatErr := admin.NewClient(directory).Revoke(ctx, document.Hash())
+		require.NoError(t, repeatErr, "a second revocation must wait for the round too")
+	}
 	return buffer.String(), err
 }
 

@@ -121,7 +121,7 @@ func (s *Server) revokeApproval(ctx context.Context, hash chain.Hash) error {
 		return err
 	}
 	index := s.findApproval(hash)
-	if index < 0 && slices.Contains(status.CommittedApprovals, hash) {
+	if index < 0 && status.CanCountApproval(hash) {
 		return nil
 	}
 	if index < 0 {
