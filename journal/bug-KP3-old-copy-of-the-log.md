@@ -19,12 +19,12 @@ The mirror of [CO51](bug-CO51-hidden-log-counts-as-intact.md) shows any old `dat
 | The home, copied during a stop | Fork | Fork |
 | The same, but current: a host move | Resumes | Resumes |
 
-A restore can reuse the marker's inode number, so its birth time counts too.
+A restore can reuse the marker's inode number, so its birth time counts too. Restores over the existing files are [OP70](bug-OP70-live-copy-restored-in-place.md).
 
 **Rejected.** Treating every copy as lost: a `chown` or a host move on a third of the weight would end in the override.
 
 **Why the rest cannot be fixed.** "Three of four moved hosts, and the fourth is dead" and "three were rolled back, and the fourth is unreachable" give the same files and messages.
-The first must resume. A snapshot of the device does not even differ from a reboot, and a standby home that was copied before the launch does not differ from a late first start.
+The first must resume. A snapshot of the device does not even differ from a reboot, and neither does a restore that keeps the inodes and deletes newer files.
 
 **Cost.** After a copy, `chown` or `chmod` on a third of the weight at once, the network waits two periods, and at least 20 s, while another member is silent.
 A log that is moved by a file copy after a crash is lost, although it is current. On a third of the weight, that needs the original disks or an override.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -74,6 +75,9 @@ func (h *Home) OpenLog() (*wal.Log, wal.Recovery, error) {
 		return nil, wal.Recovery{}, errors.Join(err, log.Close())
 	}
 	isOld, err := log.OpenMirror(h.getMirrorPath())
+	if errors.Is(err, syscall.EIO) {
+		return log, wal.Recovery{IsLost: true, IsUnreadable: true, Reason: err.Error()}, nil
+	}
 	if err != nil {
 		return nil, wal.Recovery{}, errors.Join(err, log.Close())
 	}
@@ -105,7 +109,7 @@ func (h *Home) retireInitialLog(log *wal.Log, found wal.Recovery) (wal.Recovery,
 	switch {
 	case isUnusedLegacyLog(found):
 		// Those releases write no marker, so only the time shows that the key has not voted with another log.
-		if time.Now().UnixMilli() >= h.Genesis.SampleTimeMs(1) {
+		if h.isFirstRoundDue() {
 			const reason = "the log is the unused one of an earlier release's `oracle init`, and round 1 was due before this start"
 			found = wal.Recovery{IsLost: true, IsCopied: true, Reason: reason}
 		}
@@ -113,7 +117,8 @@ func (h *Home) retireInitialLog(log *wal.Log, found wal.Recovery) (wal.Recovery,
 	case hasStarted:
 		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the log is the unused one of `oracle init`, but this key has run"}
 	case h.isRestoredInitialLog(found):
-		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: "the unused log of `oracle init` was copied after round 1 was due"}
+		const reason = "the unused log of `oracle init` is a copy, and round 1 was due before this start"
+		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: reason}
 	default:
 		// A second record marks the log as used. Otherwise a start that fails after the marker's write would lose it.
 		if err := log.Append(found.Records); err != nil {
@@ -126,10 +131,13 @@ func (h *Home) retireInitialLog(log *wal.Log, found wal.Recovery) (wal.Recovery,
 	return found, disk.MakeDirectory(markerPath)
 }
 
-// isRestoredInitialLog finds a backup from before the first start. If every member put one back, they would all agree on height 1.
+// isRestoredInitialLog finds a backup or a standby copy from before the first start. If every member started one,
+// they would all agree on height 1.
 func (h *Home) isRestoredInitialLog(found wal.Recovery) bool {
-	return findInitialKey(found) != nil && found.CopiedAt.UnixMilli() > h.Genesis.SampleTimeMs(1)
+	return findInitialKey(found) != nil && found.IsRecreated && h.isFirstRoundDue()
 }
+
+func (h *Home) isFirstRoundDue() bool { return time.Now().UnixMilli() >= h.Genesis.SampleTimeMs(1) }
 
 // moveInitialLog follows a change of storage.data_directory before the first start. The initial log must not stay in
 // the default directory, where a later loss of the configured one would find it again.

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/store/wal"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // runLogSession opens the log as a node does, signs, and closes it.
@@ -48,10 +50,13 @@ func TestSnapshotOfTheDataDirectoryIsLost(t *testing.T) {
 	require.False(t, runLogSession(t, home).IsLost)
 
 	restore()
+	markers, err := filepath.Glob(filepath.Join(directory, "generation-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(markers[0]))
 	for range 2 {
 		found := openLog(t, home)
 		require.True(t, found.IsLost)
-		require.Contains(t, found.Reason, "old copy")
+		require.Contains(t, found.Reason, "lacks votes that this home has cast")
 	}
 	require.True(t, runLogSession(t, home).IsLost)
 	require.False(t, runLogSession(t, home).IsLost)
@@ -89,6 +94,21 @@ func TestOldOrDamagedWatermarkMirrorLosesNoLog(t *testing.T) {
 	require.False(t, runLogSession(t, home).IsLost, "damaged mirror")
 }
 
+func TestStandbyCopyFromBeforeTheLaunchIsLostAfterIt(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	directory := t.TempDir()
+	// The delays exceed the resolution of ctime.
+	time.Sleep(50 * time.Millisecond)
+	require.NoError(t, os.CopyFS(directory, os.DirFS(home.Directory)))
+	time.Sleep(50 * time.Millisecond)
+	home.Genesis.GenesisTimeMs += time.Now().UnixMilli() - home.Genesis.SampleTimeMs(1)
+	require.False(t, runLogSession(t, home).IsLost)
+
+	home.Directory, home.DataDirectory = directory, filepath.Join(directory, "data")
+	require.True(t, openLog(t, home).IsLost)
+}
+
 func TestMirrorOfAnEarlierKeyLosesNoInitialLog(t *testing.T) {
 	earlier, err := Load(createHome(t, newValidatorConfig()))
 	require.NoError(t, err)
@@ -101,18 +121,31 @@ func TestMirrorOfAnEarlierKeyLosesNoInitialLog(t *testing.T) {
 	require.False(t, runLogSession(t, &home).IsLost)
 }
 
+// createLegacyHome returns a home with the unused log of a release that names no key.
+func createLegacyHome(t *testing.T, timeToLaunch time.Duration) *Home {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	require.NoError(t, wal.Remove(home.DataDirectory))
+	require.NoError(t, wal.Create(home.DataDirectory))
+	require.NoError(t, disk.RemoveBoundFile(filepath.Join(home.DataDirectory, "wal", "identity")))
+	require.NoError(t, os.Remove(filepath.Join(home.DataDirectory, "wal", "watermark")))
+	home.Genesis.GenesisTimeMs = time.Now().Add(timeToLaunch).UnixMilli()
+	return home
+}
+
 func TestUnusedLegacyLogIsIntactOnlyBeforeRound1(t *testing.T) {
 	for timeToLaunch, isLost := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
-		home, err := Load(createHome(t, newValidatorConfig()))
-		require.NoError(t, err)
-		require.NoError(t, wal.Remove(home.DataDirectory))
-		require.NoError(t, wal.Create(home.DataDirectory))
-		require.NoError(t, disk.RemoveBoundFile(filepath.Join(home.DataDirectory, "wal", "identity")))
-		require.NoError(t, os.Remove(filepath.Join(home.DataDirectory, "wal", "watermark")))
-
-		home.Genesis.GenesisTimeMs = time.Now().Add(timeToLaunch).UnixMilli()
+		home := createLegacyHome(t, timeToLaunch)
 		for range 2 {
 			require.Equal(t, isLost, openLog(t, home).IsLost, "timeToLaunch is %s", timeToLaunch)
 		}
 	}
+}
+
+func TestKnownLateFirstStartOfALegacyHomeLosesItsLog(t *testing.T) {
+	var violation error
+	if found := openLog(t, createLegacyHome(t, -time.Hour)); found.IsLost {
+		violation = errors.New("a key that has never run cannot vote: " + found.Reason)
+	}
+	knownbug.ExpectFailure(t, "OP73", violation)
 }

@@ -2,8 +2,8 @@ package disk
 
 import "golang.org/x/sys/unix"
 
-// readBirthTimeNs returns when the file at path was created, or 0 if the kernel or the file system does not report that.
-func readBirthTimeNs(path string) int64 {
+// ReadBirthTimeNs returns when the file at path was created, or 0 if the kernel or the file system does not report that.
+func ReadBirthTimeNs(path string) int64 {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return 0

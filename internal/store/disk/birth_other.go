@@ -2,4 +2,5 @@
 
 package disk
 
-func readBirthTimeNs(string) int64 { return 0 }
+// ReadBirthTimeNs returns 0, for an unknown time.
+func ReadBirthTimeNs(string) int64 { return 0 }

@@ -24,6 +24,6 @@ func TestRestoredMarkerWithTheSameInodeNumberIsRecreated(t *testing.T) {
 	file, err := ReadBoundFile(path)
 	require.NoError(t, err)
 	require.False(t, file.IsOriginal)
-	hasBirthTime := readBirthTimeNs(path) != 0
+	hasBirthTime := ReadBirthTimeNs(path) != 0
 	require.Equal(t, hasBirthTime, file.IsRecreated)
 }

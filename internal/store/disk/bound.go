@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -20,8 +19,6 @@ type BoundFile struct {
 	Content []byte
 	// IsOriginal is false after a copy or a restore, and also after a chown or chmod.
 	IsOriginal bool
-	// CopiedAt is zero unless the file has another inode. It is the time of the copy, or of a later chown or chmod.
-	CopiedAt time.Time
 	// IsRecreated proves a copy. It is false after a chown or chmod, and on a file system that only renumbers its inodes.
 	IsRecreated bool
 }
@@ -84,10 +81,8 @@ func ReadBoundFile(path string) (BoundFile, error) {
 		return file, err
 	}
 	// A restore can reuse the inode number of the file that it replaces.
-	if actual.Inode != expected.Inode || readBirthTimeNs(path+markerSuffix) > expected.ChangedAtNs {
-		file.CopiedAt = time.Unix(0, actual.ChangedAtNs)
-		file.IsRecreated = actual.ChangedAtNs != expected.ChangedAtNs
-	}
+	isOtherFile := actual.Inode != expected.Inode || ReadBirthTimeNs(path+markerSuffix) > expected.ChangedAtNs
+	file.IsRecreated = isOtherFile && actual.ChangedAtNs != expected.ChangedAtNs
 	return file, nil
 }
 

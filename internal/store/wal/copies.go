@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,7 +10,7 @@ import (
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
-// stateName holds stateOpen from the confirmation of a log until Close, so a copy shows whether its original could still grow.
+// stateName holds stateOpen until Close, so a copy shows whether its original could still grow. A copy keeps stateClosed until Confirm.
 const (
 	stateName   = "state"
 	stateOpen   = "open\n"
@@ -22,10 +23,25 @@ func (l *Log) Confirm() error {
 	if err := l.writeState(stateClosed); err != nil {
 		return l.keepError(err)
 	}
-	if err := disk.WriteBoundFile(filepath.Join(l.dataDirectory, directoryName, identityName), nil); err != nil {
+	if err := writeIdentity(filepath.Join(l.dataDirectory, directoryName)); err != nil {
 		return l.keepError(err)
 	}
 	return l.keepError(l.writeState(stateOpen))
+}
+
+// writeIdentity records the watermark's birth time too, because rsync replaces only the files that differ, and not the empty marker.
+func writeIdentity(directory string) error {
+	birthTimeNs := disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
+	return disk.WriteBoundFile(filepath.Join(directory, identityName), binary.BigEndian.AppendUint64(nil, uint64(birthTimeNs)))
+}
+
+// isWatermarkRecreated is false if the recorded or the present birth time is unknown.
+func isWatermarkRecreated(directory string, identity disk.BoundFile) bool {
+	if len(identity.Content) != 8 {
+		return false
+	}
+	expected, actual := int64(binary.BigEndian.Uint64(identity.Content)), disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
+	return expected != 0 && actual != 0 && actual != expected
 }
 
 // writeState overwrites the file in place, which needs no free block.

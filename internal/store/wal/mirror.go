@@ -21,15 +21,16 @@ type mirror struct {
 
 // OpenMirror opens the mirror at path, and reports whether the log lacks records that UpdateMirror has covered. It is
 // then lost until Reset. A log that has replaced a lost one lacks none, and neither does that one until the next UpdateMirror.
+// After an error, the log is lost too.
 func (l *Log) OpenMirror(path string) (isOld bool, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, disk.FileMode)
 	if err != nil {
-		return false, err
+		return false, errors.Join(err, l.closeFiles())
 	}
 	l.mirror = &mirror{file: file}
 	content, err := io.ReadAll(file)
 	if err := errors.Join(err, disk.SyncPath(filepath.Dir(path))); err != nil {
-		return false, err
+		return false, errors.Join(err, l.closeFiles())
 	}
 	required, replacementID, err := parsePosition(content)
 	if err != nil {

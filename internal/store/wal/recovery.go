@@ -42,20 +42,24 @@ func readDirectory(directory string) (recovery Recovery, end position, err error
 	}
 	hasIdentity := !errors.Is(err, fs.ErrNotExist)
 
-	if identity.IsRecreated {
+	isRecreated := identity.IsRecreated || isWatermarkRecreated(directory, identity)
+	if isRecreated {
 		if isOpen, err := isMarkedOpen(directory); isOpen || err != nil {
 			const reason = "the log was copied while its node was running, or after a crash"
 			return Recovery{IsLost: true, IsCopied: true, Reason: reason}, position{}, err
 		}
 	}
 
-	recovery = Recovery{IsCopied: hasIdentity && !identity.IsOriginal, CopiedAt: identity.CopiedAt}
+	recovery = Recovery{IsCopied: hasIdentity && !identity.IsOriginal || isRecreated, IsRecreated: isRecreated}
 	if recovery.Records, end, err = recoverRecords(slots, watermark); err != nil {
 		return Recovery{}, position{}, err
 	}
 	// Without the watermark, a damaged last batch would pass for a torn one. Releases without the identity file created a log without it.
 	if _, _, err := parsePosition(watermark); err != nil && (hasIdentity || len(watermark) > 0 || end.generation > 0) {
 		return Recovery{}, position{}, fmt.Errorf("watermark of the write-ahead log: %w", err)
+	}
+	if isOverwritten(directory, end) {
+		return Recovery{IsLost: true, IsCopied: true, Reason: "an old copy of the log was written over a later one"}, position{}, nil
 	}
 	return recovery, end, nil
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/store/disk"
 )
 
 func runScript(t *testing.T, directory, script string) {
@@ -67,6 +69,46 @@ func TestCopyOfAnOpenLogIsLost(t *testing.T) {
 			requireRecords(t, dataDirectory, makeRecords("start"))
 		})
 	}
+}
+
+func TestOldCopyThatIsRestoredOverTheLogIsLost(t *testing.T) {
+	const replaceChangedFiles = "rm data/wal/[gsw]*; cp -p backup/wal/[gsw]* data/wal"
+	for name, script := range map[string]string{"cp": "cp -pR backup/. data", "rsync --delete": replaceChangedFiles} {
+		t.Run(name, func(t *testing.T) {
+			log, dataDirectory := createLog(t)
+			runScript(t, filepath.Dir(dataDirectory), "cp -pR data backup")
+			require.NoError(t, log.Reset(makeRecords("vote")))
+			runScript(t, filepath.Dir(dataDirectory), "sleep 0.05; "+script)
+			// A file system without birth times cannot show a replaced watermark.
+			isLost := name == "cp" || disk.ReadBirthTimeNs(dataDirectory) != 0
+			for range 2 {
+				_, recovery := openLog(t, dataDirectory)
+				require.Equal(t, isLost, recovery.IsLost)
+			}
+		})
+	}
+}
+
+func TestMoveOverAnEarlierCopyKeepsTheLog(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	runScript(t, filepath.Dir(dataDirectory), "sleep 0.05; cp -pR data moved")
+	require.NoError(t, log.Reset(makeRecords("vote")))
+	require.NoError(t, log.Close())
+	runScript(t, filepath.Dir(dataDirectory), "cp -pR data/. moved; rm -r data; mv moved data")
+	_, recovery := openLog(t, dataDirectory)
+	require.Equal(t, Recovery{Records: makeRecords("vote"), IsCopied: true, IsRecreated: true}, recovery)
+	require.Len(t, listGenerationMarkers(filepath.Join(dataDirectory, directoryName)), 1)
+}
+
+func TestStartAndStopLetACrashedLogWithAnotherModeMove(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.Append(makeRecords("vote")))
+	runScript(t, filepath.Dir(dataDirectory), "sleep 0.05; chmod -R g+r data")
+	log, _ = openLog(t, dataDirectory)
+	require.NoError(t, log.Close())
+	runScript(t, filepath.Dir(dataDirectory), "cp -pR data moved; rm -r data; mv moved data")
+	_, recovery := openLog(t, dataDirectory)
+	require.Equal(t, Recovery{Records: makeRecords("vote"), IsCopied: true, IsRecreated: true}, recovery)
 }
 
 func TestLogIsOpenAgainAfterItsCopyIsConfirmed(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
@@ -38,8 +37,8 @@ var ErrLost = errors.New("write-ahead log is lost and must be reset before an ap
 type Recovery struct {
 	// Records are those since the last Reset, in order. They are empty if the log is lost.
 	Records [][]byte
-	// IsLost is true if the log is missing, is a copy of an open log, or synced records are damaged. Every Open reports that
-	// until a Reset succeeds.
+	// IsLost is true if the log is missing, is an old copy or that of an open log, or synced records are damaged. Every Open
+	// reports that until a Reset succeeds.
 	IsLost bool
 	// Reason says why the log is lost.
 	Reason string
@@ -47,8 +46,8 @@ type Recovery struct {
 	IsUnreadable bool
 	// IsCopied is true if the files may be an old copy. Every Open reports that until Confirm succeeds.
 	IsCopied bool
-	// CopiedAt is that of disk.BoundFile.
-	CopiedAt time.Time
+	// IsRecreated narrows IsCopied to a proven copy, as disk.BoundFile does.
+	IsRecreated bool
 }
 
 // Log is an open write-ahead log. It is not safe for concurrent use.
@@ -95,7 +94,7 @@ func Open(dataDirectory string) (*Log, Recovery, error) {
 		return log, Recovery{IsLost: true, Reason: err.Error(), IsUnreadable: errors.Is(err, syscall.EIO)}, nil
 	}
 	if err == nil && !recovery.IsLost {
-		err = log.openFiles(end, recovery.IsCopied)
+		err = log.openFiles(end, recovery.IsRecreated)
 	}
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log in %s: %w", dataDirectory, err)
@@ -122,7 +121,12 @@ func (l *Log) Reset(records [][]byte) error {
 		return l.err
 	}
 	if l.files != nil {
-		return l.keepError(l.writeBatch(position{logID: l.end.logID, generation: l.end.generation + 1}, records))
+		previous := l.end
+		err := l.writeBatch(position{logID: l.end.logID, generation: l.end.generation + 1}, records)
+		if err == nil {
+			l.renameGenerationMarker(previous)
+		}
+		return l.keepError(err)
 	}
 	end, err := replaceDirectory(l.dataDirectory, records)
 	if err == nil {
@@ -192,7 +196,7 @@ func (l *Log) setEnd(end position) error {
 	return err
 }
 
-func (l *Log) openFiles(end position, isCopied bool) error {
+func (l *Log) openFiles(end position, isRecreated bool) error {
 	directory := filepath.Join(l.dataDirectory, directoryName)
 	for _, name := range append(slotNames[:], watermarkName) {
 		flags := os.O_WRONLY | os.O_CREATE
@@ -210,12 +214,13 @@ func (l *Log) openFiles(end position, isCopied bool) error {
 	err := errors.Join(disk.SyncPath(l.dataDirectory), disk.SyncPath(directory), l.setEnd(end))
 	if _, statErr := os.Stat(filepath.Join(directory, identityName)); err == nil && errors.Is(statErr, fs.ErrNotExist) {
 		err = l.Confirm()
-	} else if err == nil && !isCopied {
+	} else if err == nil && !isRecreated {
 		err = l.writeState(stateOpen)
 	}
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
+	l.createGenerationMarker()
 	return nil
 }
 
@@ -247,7 +252,7 @@ func replaceDirectory(dataDirectory string, records [][]byte) (position, error) 
 		return position{}, err
 	}
 	// This also syncs newDirectory.
-	if err := disk.WriteBoundFile(filepath.Join(newDirectory, identityName), nil); err != nil {
+	if err := writeIdentity(newDirectory); err != nil {
 		return position{}, err
 	}
 	if err := os.Rename(directory, lostDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
