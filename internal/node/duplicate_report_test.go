@@ -85,8 +85,13 @@ func TestRefusedNodeOnlySyncsUntilALaterCommitteeOutweighsTheRefusals(t *testing
 	f.machine.emit(&replica.Output{Messages: append(newEnvelopes(1), replica.Envelope{To: []chain.MemberKey{peerKey}, Message: request})})
 	require.NotNil(t, receiveFrom(t, f.peer.received).GetSyncRequest(), "the entry before the request was sent")
 
-	f.machine.update(func() { f.machine.status.Committee = chaintest.NewBuilder(7, 3, 1).Tip.Committee })
-	f.waitUntil("a new connection", f.machine.check(func() bool { return len(f.machine.connected) == 2 }))
+	var previousCount int
+	f.machine.update(func() {
+		previousCount = len(f.machine.connected)
+		f.machine.status.Committee = chaintest.NewBuilder(7, 3, 1).Tip.Committee
+	})
+	// If both sides redial, the second connection replaces the first.
+	f.waitUntil("a new connection", f.machine.check(func() bool { return len(f.machine.connected) > previousCount }))
 	f.waitForMetric("oracle_not_voting 0")
 	f.waitUntil("the peer's side of it", func() bool { return f.peer.GetStats().ConnectedMembers == 1 })
 	f.machine.emit(&replica.Output{Messages: newEnvelopes(3)})
