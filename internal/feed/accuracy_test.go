@@ -124,7 +124,11 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					start := test.measureSafeRounds(t, int(5*time.Minute/period), allVendors[:3])
 					steady := test.measureSafeRounds(t, map[bool]int{true: 1200, false: 40}[*isLong], allVendors[:3])
 					t.Logf("%s: first 5 minutes: %s; then: %s", t.Name(), start, steady)
-					require.GreaterOrEqual(t, steady.getPricedShare(), map[bool]float64{false: 0.999, true: 0.995}[isLastTrade])
+					minPricedShare := 0.999
+					if isLastTrade && period == 30*time.Second {
+						minPricedShare = 0.998
+					}
+					require.GreaterOrEqual(t, steady.getPricedShare(), minPricedShare)
 					require.Less(t, steady.getUnsafeShare(), map[bool]float64{false: 0.13, true: 0.08}[isLastTrade])
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
