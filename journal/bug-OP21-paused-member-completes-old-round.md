@@ -28,3 +28,6 @@ No test targets a confirmer that lacks the block, or an exhausted reply limit; t
 
 **Cost.** The first round after an outage takes one more round trip. An override waits two periods, and at least 20 s, if a member is silent.
 A paused member that still runs 4f00945 does not confirm.
+
+**Unexplained.** In one later run of the script on a loaded machine, the overridden members and the gateway did not all reach round 5 within 40 s, and the logs were not kept.
+In 99 further runs of that part, 83 of them with a random pause time, they resumed in about 22 s.
