@@ -1,6 +1,6 @@
 # KE8: vendors that freeze just before a sample outvote a move
 
-- **State:** partly fixed. For one round, they still outvote a jump by a factor over 3, or a vendor that recently flapped.
+- **State:** partly fixed. For one round, they still outvote a jump by a factor over 3, or a vendor that has flapped or shown the same move.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`)
 

@@ -1,6 +1,6 @@
 # KE9: a vendor that is wrong on many pairs cannot show a real move
 
-- **State:** partly fixed. A real move is ignored if it repeats a refuted one, or resembles the wild outliers of that vendor.
+- **State:** partly fixed. A real move is ignored if it repeats a refuted one, or resembles the noise or the wild outliers of that vendor.
 - **Found by:** earlier reviews of sampling (models)
 - **Test:** `TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`)
 

@@ -4,4 +4,4 @@
 - **Found by:** an independent tester (a model)
 - **Test:** `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestTicksOfAWideBookMakeItNoNoisyVendor` (`internal/feed`)
 
-42 of 90 results had no price, and now none. The exemption of SO40 needed an order within 1.25 s. A narrow book that reversed three steps which another did not follow now supersedes and contradicts nothing for that one. Removing the condition only from the final check left 25 of 90: the history had only the last 4 s of reversals, and larger errors still superseded. It now thins out older reversals. Wide books are excluded, because a healthy one reverses by a tick and may then be alone in showing a crash.
+42 of 90 results had no price, and now none. The exemption of SO40 needed an order within 1.25 s. A narrow book that reversed three steps which another did not follow now supersedes and contradicts nothing for that one. Removing the condition only from the final check left 25 of 90: the history had only the last 4 s of reversals, and larger errors still superseded. It now thins out older reversals. That version caused SO80.

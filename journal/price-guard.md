@@ -21,3 +21,10 @@ Most wrong prices of the feed shared one cause: something that is no evidence of
 It started from those commits, restored the nine tests, and fixed each row. Tests that demanded a price without two current books were replaced: they keep their workloads, seeds and floors for the pairs that are safe by a model of the served books (`safety_model_test.go`), and require `no_price` for the others.
 
 A second tester then found SO70 to SO77. After those fixes, seeds 900000 to 900999 of the 12 properties had a price over 50 bps off in 18 distinct seeds, and in none with only one faulty vendor. Eleven cases were traced. In each, every vendor but one had stopped, and a frozen book confirmed an outlier or a replica (KE3), the right book was wide or had not moved (SO62), or no vendor that lists the pair was right (KE5).
+
+A third tester found SO80 to SO83, of which two were regressions, and reviewed the replaced tests. No seed or floor is lower, but four points are less strict than before:
+
+- The model excuses an abstention by more conditions than those by which it forbids a price. Between the two, either passes.
+- The model repeats some rules of the feed, so it excuses a needless abstention that both share.
+- The limits on excused abstentions are fitted to the results. Two tests had none, and now do.
+- Many tests of defaults list their constant mock prices in `pegged_pairs`.

@@ -209,6 +209,10 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 				result := books.measureSafeRounds(t, 4, allVendors[1:5])
 				t.Logf("%s, %s spreads: %s", fault.Kind, spreads, result)
 				require.LessOrEqual(t, result.unpricedCount, 4, "%s spreads, %+v", spreads, fault)
+				// A quiet pair awaits two new orders after a vendor's jump, and a thin one lacks two narrow books.
+				maxUnsafeShare := map[bool]float64{false: 0.3, true: 0.002}[fault.Kind == market.KindVendorFreeze]
+				maxUnsafeShare += map[string]float64{market.SpreadsReal: 0.11}[spreads]
+				require.Less(t, result.getUnsafeShare(), maxUnsafeShare, "%s spreads, %+v", spreads, fault)
 			})
 		}
 	}

@@ -177,6 +177,7 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		abstentionCount := c.countAbstentions(t, 60)
 		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
 		require.Less(t, abstentionCount, 96)
+		require.Less(t, c.unpricedCount, 2000)
 
 		for _, saved := range c.members {
 			feed.SaveState(saved.feed, isFinal)
@@ -194,6 +195,7 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		abstentionCount = c.countAbstentions(t, 5)
 		t.Logf("%d of 8,000 reports were abstentions after the restart, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
 		require.Less(t, abstentionCount, 40)
+		require.Less(t, c.unpricedCount, map[bool]int{true: 280, false: 800}[isFinal])
 	})
 }
 

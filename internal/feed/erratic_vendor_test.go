@@ -7,7 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // sendThirdVendor delivers a book of X-USD from the last vendor only.
@@ -139,8 +143,26 @@ func TestFlickeringWideBookLeavesAPairPriced(t *testing.T) {
 	}
 }
 
-// Two narrow books have an order every 10 s. The third vendor is 2 to 6% high on all pairs, with a new error in each message.
-func TestNoisyVendorLeavesBooksWithFewOrdersPriced(t *testing.T) {
+// sendNoisyBooks streams two narrow books with an order every 10 s. The third vendor is 2 to 6% high on all pairs,
+// with a new error in each message. The true price rises by drift per second.
+func sendNoisyBooks(f *Feed, pairs []string, random *rand.Rand, halfSpread, drift float64) {
+	elapsed := time.Since(virtualStart)
+	for vendorIndex, current := range f.sources {
+		for index, pair := range pairs {
+			orderedAt := (elapsed + time.Duration(index)*time.Second).Truncate(10 * time.Second)
+			quote := newStreamQuote(100+drift*orderedAt.Seconds(), orderedAt)
+			if vendorIndex == 2 {
+				price := (100 + drift*elapsed.Seconds()) * (1.02 + 0.04*random.Float64())
+				quote.Bid, quote.Ask = price*(1-halfSpread), price*(1+halfSpread)
+			}
+			quote.Symbol, quote.ReceivedAt = pair, time.Now()
+			current.table.HandleQuote(quote)
+		}
+		current.table.HandleHeartbeat(time.Now())
+	}
+}
+
+func countAbstentionsBesideNoise(t *testing.T, halfSpread, drift float64) (abstentionCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		var pairs []string
@@ -151,24 +173,33 @@ func TestNoisyVendorLeavesBooksWithFewOrdersPriced(t *testing.T) {
 		f.SetPairs(pairs)
 		for elapsed := gapStep; elapsed < 8*time.Minute; elapsed += gapStep {
 			time.Sleep(gapStep)
-			for vendorIndex, current := range f.sources {
-				for index, pair := range pairs {
-					quote := newStreamQuote(100, (elapsed + time.Duration(index)*time.Second).Truncate(10*time.Second))
-					if vendorIndex == 2 {
-						quote = newStreamQuote(102+4*random.Float64(), elapsed)
-					}
-					quote.Symbol, quote.ReceivedAt = pair, time.Now()
-					current.table.HandleQuote(quote)
-				}
-				current.table.HandleHeartbeat(time.Now())
+			sendNoisyBooks(f, pairs, random, halfSpread, drift)
+			if elapsed <= time.Minute || elapsed%gapPeriod != 0 {
+				continue
 			}
-			if elapsed > time.Minute && elapsed%gapPeriod == 0 {
-				for _, price := range f.Sample(pairs) {
-					requirePrice(t, 100, price)
+			for _, price := range f.Sample(pairs) {
+				if price == chain.NoPrice {
+					abstentionCount++
+				} else {
+					require.InDelta(t, 100+drift*elapsed.Seconds(), price.Float64(), 1e-6+10*drift)
 				}
 			}
 		}
 	})
+	return abstentionCount
+}
+
+func TestNoisyVendorLeavesBooksWithFewOrdersPriced(t *testing.T) {
+	require.Zero(t, countAbstentionsBesideNoise(t, 1e-4, 0))
+	require.Zero(t, countAbstentionsBesideNoise(t, 25e-4, 0))
+}
+
+func TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend(t *testing.T) {
+	var violation error
+	if count := countAbstentionsBesideNoise(t, 1e-4, 0.03); count > 0 {
+		violation = fmt.Errorf("%d of 130 reports are abstentions", count)
+	}
+	knownbug.ExpectFailure(t, "SO83", violation)
 }
 
 // A wide book alternates between two ticks. The two quiet ones freeze, and it falls to 80.

@@ -47,7 +47,7 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 			quote.Timestamp = time.Now()
 			return quote
 		},
-		// The third vendor has flapped before. Here the price falls 1 s before the sample, just after the others have frozen.
+		// The third vendor has shown the same fall before. Here the price falls 1 s before the sample, just after the others have frozen.
 		"KE8": func(vendorIndex int, elapsed time.Duration) stream.Quote {
 			const frozenAt = ambiguousFaultAt + gapPeriod - time.Second
 			if vendorIndex == 2 && (elapsed > frozenAt || elapsed == ambiguousFaultAt) {
@@ -63,7 +63,7 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 			case elapsed > ambiguousFaultAt:
 				return newStreamQuote(85, elapsed)
 			}
-			return newStreamQuote(102+float64(elapsed/time.Second%2), elapsed)
+			return newStreamQuote(84+float64(elapsed/time.Second%2), elapsed)
 		},
 		// Two quiet books freeze, and then send one error of 10 bps.
 		"SO73": func(vendorIndex int, elapsed time.Duration) stream.Quote {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -66,6 +67,48 @@ func TestMoveOfARateWithoutAPriceSupersedesFrozenBooks(t *testing.T) {
 		}
 		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "d"+bookPaths+convertedKeys))
 		requireNoPriceAfterFreeze(t, config, vendors, "DAI-USD", 1)
+	})
+}
+
+// As above, but a frozen book of the rate still has cancellations.
+func TestHaltedBookOfARateHidesNoDepeg(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		halted := func(elapsed time.Duration) (float64, time.Duration) {
+			return 1, min(elapsed, booksFrozenAt).Truncate(70*time.Second) - max(0, elapsed-booksFrozenAt)
+		}
+		vendors := MockVendors{
+			"a": serveBooks(map[string]bookFunction{"USDT-USD": newBusyBook(1, 0.9)}),
+			"b": serveBooks(map[string]bookFunction{"DAI-USD": newFrozenBook(1), "USDT-USD": newFrozenBook(1)}),
+			"c": serveBooks(map[string]bookFunction{"DAI-USD": newFrozenBook(1), "USDT-USD": halted}),
+			"d": serveBooks(map[string]bookFunction{"DAI-USDT": newBusyBook(1, 1)}),
+		}
+		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "d"+bookPaths+convertedKeys))
+		requireNoPriceAfterFreeze(t, config, vendors, "DAI-USD", 1)
+	})
+}
+
+// One of the two vendors of the rate is 2 to 6% high, with a new error in each response.
+func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		quiet := serveBooks(map[string]bookFunction{"ETH-USD": func(elapsed time.Duration) (float64, time.Duration) {
+			return 100, elapsed.Truncate(20 * time.Second)
+		}})
+		vendors := MockVendors{
+			"a": quiet, "b": quiet,
+			"c": serveBooks(map[string]bookFunction{"USDT-USD": newBusyBook(1, 1)}),
+			"d": serveBooks(map[string]bookFunction{"USDT-USD": func(elapsed time.Duration) (float64, time.Duration) {
+				return 1.02 + 0.04*random.Float64(), elapsed
+			}}),
+			"e": serveBooks(map[string]bookFunction{"ETH-USDT": newBusyBook(100, 100)}),
+		}
+		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "d"+bookPaths, "e"+bookPaths+convertedKeys))
+		f := StartMockFeed(t, gapPeriod, config, vendors)
+		SampleNextRound(f, "ETH-USD")
+		SampleNextRound(f, "ETH-USD")
+		for range 15 {
+			requirePrice(t, 100, SampleNextRound(f, "ETH-USD")[0])
+		}
 	})
 }
 

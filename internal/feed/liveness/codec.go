@@ -197,7 +197,11 @@ func (c *Codec) CodeQuote(q *Quote) {
 	c.codeInstants(&q.moves.movedAt, &q.moves.crashedAt, &q.moves.crashOrigin.at, &q.moves.gapEnd)
 	c.codeFloats(&q.moves.crashOrigin.midpoint, &q.moves.crashOrigin.halfSpread, &q.moves.lastStep)
 	for index := range q.moves.reversals {
-		c.codeInstants(&q.moves.reversals[index])
+		// Most quotes have no reversal, which then takes one byte.
+		reversal := &q.moves.reversals[index]
+		if c.codeInstants(&reversal.at); reversal.at != 0 {
+			c.codeFloats(&reversal.midpoint, &reversal.halfSpread)
+		}
 	}
 	for index := range q.moves.evicted {
 		c.codeInstants(&q.moves.evicted[index].start)

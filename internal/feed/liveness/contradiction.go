@@ -45,7 +45,7 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 	case isCurrent && (other.isErratic(v, d.orderedAt) || other.isOutlierFrom(v) || d.isLasting(tolerance)):
 		return false
 	}
-	return !d.wasRefuted(isCurrent)
+	return !d.wasRefuted()
 }
 
 // findDistance returns the distance between other at otherAt and own at ownAt, which is positive in the direction of d.distance.
@@ -72,35 +72,28 @@ func (d *divergence) isLasting(tolerance float64) bool {
 }
 
 // isOwnValueConfirmed is false if the last new order of own was a large step itself, such as the end of an outlier.
-// If own isCurrent, that may be a step of a crash.
+// If own isCurrent, that may be a step of a crash, unless it reversed the previous one.
 func (d *divergence) isOwnValueConfirmed(isCurrent bool) bool {
+	if path := d.own.moves; path.reversals[0].at > d.orderedAt && !isWithin(d.own.Midpoint, d.own.Midpoint-path.lastStep, crashRatio) {
+		return false
+	}
 	value, isKnown := d.own.findValue(d.orderedAt)
 	return isKnown && (isWithin(value, d.own.Value, crashRatio) || isCurrent && isWithin(value, d.own.Value, jumpRatio))
 }
 
 // wasRefuted reports whether other has recently shown a move that own did not follow, although it had a later new order. Otherwise
-// a flapping vendor would unprice the pair in every round. That move must equal the present one. If own isCurrent, it may be
-// any move of at least half the size that other has reverted.
-func (d *divergence) wasRefuted(isCurrent bool) bool {
-	size := math.Abs(d.distance)
-	moves := d.other.moves.moves
-	for index, earlier := range moves {
+// a flapping vendor would unprice the pair in every round. That move must equal the present one.
+func (d *divergence) wasRefuted() bool {
+	return slices.ContainsFunc(d.other.moves.moves, func(earlier move) bool {
 		if age := d.orderedAt.Sub(earlier.at); age < 0 || age >= defaultMaxLiveSilence {
-			continue
+			return false
 		}
-		isReverted := isCurrent && slices.ContainsFunc(moves[index+1:], func(later move) bool {
-			return math.Abs(d.findDistance(later.at, earlier.at)) <= d.slack
-		})
 		wasFollowed := d.own.moves.matchesSince(earlier.at, func(at Instant) bool {
-			distance := d.findDistance(earlier.at, at)
-			isApart := math.Abs(distance-size) <= d.slack || isReverted && math.Abs(distance) > size/2
+			isApart := math.Abs(d.findDistance(earlier.at, at)-math.Abs(d.distance)) <= d.slack
 			return !isApart
 		})
-		if !wasFollowed {
-			return true
-		}
-	}
-	return false
+		return !wasFollowed
+	})
 }
 
 // wasRejectedBy reports whether other has rejected the whole book of v since its last new order, and has widened since.

@@ -27,7 +27,7 @@ func measureLastDelay(phases ...clockPhase) (measured delay) {
 	return measured
 }
 
-func TestStepsOfEitherClockLeaveNoDelay(t *testing.T) {
+func TestOnlyAVendorClockThatWasAheadLeavesADelay(t *testing.T) {
 	for _, local := range []time.Duration{-15, 0, 15} {
 		for _, vendor := range []time.Duration{-15, 0, 15} {
 			stepped := clockPhase{local: local, vendor: vendor}

@@ -30,7 +30,7 @@ func (d Dissent) explainsOutlier(v, other *Vote) bool {
 }
 
 // explainsGap reports whether the vendor's error accounts for the distance between other, if it is that vendor's, and v.
-// The error of a noisy quote accounts for any distance.
+// It also accounts for a noisy quote that is near its earlier errors.
 func (d Dissent) explainsGap(v, other *Vote, tolerance float64) bool {
 	maxError := d.maxShortfall
 	if other.Value > v.Value {

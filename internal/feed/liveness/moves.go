@@ -46,9 +46,9 @@ type moveHistory struct {
 	crashOrigin move
 	// jumps is ordered by time.
 	jumps []jump
-	// reversals are the last times at which a step of over minStepRatio was opposite to lastStep, the previous such step.
+	// reversals are the last moves whose step of over minStepRatio was opposite to lastStep, the previous such step.
 	// They are minReversalInterval apart, and the latest is first.
-	reversals [maxReversalCount]Instant
+	reversals [maxReversalCount]move
 	lastStep  float64
 }
 
@@ -70,7 +70,7 @@ func (h *moveHistory) appendMove(added move) *moveHistory {
 func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	next := h.appendMove(added)
 	if !isWithin(added.midpoint, previous.midpoint, minStepRatio) {
-		next.recordStep(added.at, added.midpoint-previous.midpoint)
+		next.recordStep(added, added.midpoint-previous.midpoint)
 	}
 	if added.at.Sub(previous.at) > crashDuration {
 		next.crashOrigin = added
@@ -87,10 +87,10 @@ func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	return next
 }
 
-func (h *moveHistory) recordStep(at Instant, step float64) {
-	if step*h.lastStep < 0 && at.Sub(h.reversals[0]) >= minReversalInterval {
-		copy(h.reversals[1:], h.reversals[:h.findRedundantReversal(at)])
-		h.reversals[0] = at
+func (h *moveHistory) recordStep(added move, step float64) {
+	if step*h.lastStep < 0 && added.at.Sub(h.reversals[0].at) >= minReversalInterval {
+		copy(h.reversals[1:], h.reversals[:h.findRedundantReversal(added.at)])
+		h.reversals[0] = added
 	}
 	h.lastStep = step
 }
@@ -99,11 +99,12 @@ func (h *moveHistory) recordStep(at Instant, step float64) {
 // The older reversals thus become sparse, and some precede the last order of a quiet book.
 func (h *moveHistory) findRedundantReversal(now Instant) int {
 	redundantIndex, minGapRatio := maxReversalCount-1, math.Inf(1)
-	if oldest := h.reversals[redundantIndex]; oldest == 0 || now.Sub(oldest) > defaultMaxLiveSilence {
+	if oldest := h.reversals[redundantIndex].at; oldest == 0 || now.Sub(oldest) > defaultMaxLiveSilence {
 		return redundantIndex
 	}
 	for index := 1; index < maxReversalCount-1; index++ {
-		if gapRatio := float64(h.reversals[index-1]-h.reversals[index+1]) / float64(now-h.reversals[index]); gapRatio < minGapRatio {
+		gapRatio := float64(h.reversals[index-1].at-h.reversals[index+1].at) / float64(now-h.reversals[index].at)
+		if gapRatio < minGapRatio {
 			redundantIndex, minGapRatio = index, gapRatio
 		}
 	}

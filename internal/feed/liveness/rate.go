@@ -17,7 +17,7 @@ type Rate struct {
 	// IsContinued means that one vendor is left, which is near the last Agreement.
 	IsContinued bool
 
-	// lastMover is the supporting vote that dates the last move of the rate. Without a price, it is the vote that was updated last.
+	// lastMover is the supporting vote that dates the last move of the rate. Without a price, see findLastQuote.
 	lastMover Vote
 	// width is that of the intersection of the books that set the rate.
 	width float64
@@ -131,13 +131,16 @@ func selectLastMover(supporters []Vote, tolerance float64) Vote {
 	return supporters[0]
 }
 
-// findLastQuote returns the zero Vote if no vote has a value.
+// findLastQuote returns the voter that has been constant for longest: the others have not superseded it, so it has outlasted their
+// moves. Without a voter it returns the vote that moved last, or the zero Vote if none has a value.
 func (b *Ballot) findLastQuote() (last Vote) {
-	var updatedAfter Instant
 	for index := range b.Votes {
-		if v := &b.Votes[index]; v.Value != 0 && v.UpdatedAfter >= updatedAfter {
+		switch v := &b.Votes[index]; {
+		case v.Value == 0:
+		case last.Value == 0,
+			v.canVote() && (!last.canVote() || v.moves.movedAt < last.moves.movedAt),
+			!v.canVote() && !last.canVote() && v.moves.movedAt > last.moves.movedAt:
 			last = *v
-			updatedAfter = v.UpdatedAfter
 		}
 	}
 	return last
