@@ -68,3 +68,12 @@ These are outside CI, and no bound was lowered for them.
 | The same | 10 wrongful liquidations against 0, with errors up to 63 bps while venues are 3% apart (KE11) | 7 by the restored audit |
 | `oracle-check`, short schedule, 3 s, 11 validators on loopback, 5be5173 | `coverage`: 5.4% unpriced against 0.1%, and 208 of 400 pairs after the busiest stream turns 300 bps wrong. `cold-start`: 0.4%. The largest error was 17 bps | Both rows failed on [168 machines](final-check.md), `coverage` with 0.35% |
 | The same | `deadline`: one due round was skipped. A wiped member of 8% could not vote again while a Byzantine member of 30% withheld certificates | That phase withheld none |
+
+## Intermittent failures
+
+Eight runs of the tests of `check`, `test`, the devnet, the lab, `cmd` and `examples`, at a load average of 65, showed two. Both were errors of the tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestHostsAndCheck`, 3 times | It allowed no warning, including the one that other processes load the machine | It ignores that warning alone. The run must still pass |
+| `TestRunWithFaults`, once | The PID of a validator that retired early existed after the run. The supervisor waits for every child, so the PID was probably reused: one run of these tests takes up to 760 of 32,768 a second | A PID with another command line is no child |

@@ -50,6 +50,11 @@ func readReport(t *testing.T, directory string) *check.Report {
 
 func requireNoChildren(t *testing.T, manifest *devnet.Manifest) {
 	for _, node := range manifest.Nodes {
+		// Another process may have the PID of a node that exited early in the run.
+		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID))
+		if len(commandLine) > 0 && !strings.HasPrefix(string(commandLine), strings.Join(node.Command, "\x00")) {
+			continue
+		}
 		require.ErrorIs(t, syscall.Kill(node.PID, 0), syscall.ESRCH, node.Name)
 	}
 }
@@ -154,7 +159,10 @@ func TestHostsAndCheck(t *testing.T) {
 	}
 	require.NoError(t, newCommand(t, "check", outputs[0], outputs[1]).Run())
 	report := readReport(t, outputs[0])
-	require.Empty(t, report.Warnings)
+	// Other tests share the cores.
+	require.Empty(t, slices.DeleteFunc(report.Warnings, func(warning string) bool {
+		return strings.HasPrefix(warning, "the machine was overloaded")
+	}))
 	require.Equal(t, 2, report.HostClockOffsetMs.Count)
 	require.Less(t, report.NoPriceRounds, report.RoundsPublished)
 	require.NoError(t, vendors.Wait())
