@@ -96,3 +96,20 @@ func TestSavedSourceWithoutANameIsFoundByItsIndex(t *testing.T) {
 		require.Same(t, second, matches[1].table)
 	})
 }
+
+// Two vendors freeze behind replicas that alternate in each period, and the third falls to 80.
+func TestNewURLRevivesNoFrozenReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frozenAt = time.Minute
+		replicas := serveWithMovingPair(func() map[string]any {
+			elapsed := time.Since(virtualStart).Truncate(restartPeriod)
+			return map[string]any{"BTC-USD": 100 + min(elapsed, frozenAt-elapsed%(2*restartPeriod)).Seconds()*1e-5}
+		})
+		r := startThreeVendors(t, replicas, replicas, switchAfter(frozenAt+time.Second, serveBitcoin(100), serveBitcoin(80)))
+		r.sampleUntil(frozenAt + 10*time.Second)
+		r.config.Sources[0].URL += "?version=2"
+		r.config.Sources[1].URL += "?version=2"
+		r.restartFeed(time.Second)
+		requireRounds(t, r.feed, "BTC-USD", 0, 0, 0, 0)
+	})
+}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -219,4 +220,34 @@ func TestTicksOfAWideBookMakeItNoNoisyVendor(t *testing.T) {
 		requirePrice(t, 100, g.sampleAt(frozenAt))
 		requirePrice(t, 0, g.sampleAt(frozenAt+10*time.Second))
 	})
+}
+
+// sampleBesideFlicker has two narrow books with an order every 20 s, whose price falls by drift per second. The third always
+// contains that price, and its bid alternates.
+func sampleBesideFlicker(t *testing.T, drift float64) (price chain.Price) {
+	synctest.Test(t, func(t *testing.T) {
+		price = startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex < 2 {
+				elapsed = elapsed.Truncate(20 * time.Second)
+			}
+			quote := newStreamQuote(100-drift*elapsed.Seconds(), elapsed)
+			if vendorIndex == 2 {
+				quote.Bid, quote.Ask = quote.Bid-float64(elapsed/gapStep%2)/2, quote.Ask+0.6
+			}
+			return quote
+		}).sampleAt(5*time.Minute + 15*time.Second)
+	})
+	return price
+}
+
+func TestFlickeringWideBookLeavesADriftingPairPriced(t *testing.T) {
+	requirePrice(t, 99.4, sampleBesideFlicker(t, 0.002))
+}
+
+func TestKnownFlickeringWideBookUnpricesAPairInATrend(t *testing.T) {
+	var violation error
+	if sampleBesideFlicker(t, 0.015) == chain.NoPrice {
+		violation = errors.New("X-USD has no price, although every vendor is right")
+	}
+	knownbug.ExpectFailure(t, "SO85", violation)
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"net/url"
@@ -86,16 +87,18 @@ func listVendorSources(sources []SourceConfig, index int) []int {
 }
 
 // findSourceEntries returns the key in p.Sources of the entry of sources[index], or "", and the keys whose exclude_pairs apply.
-// Those are all spellings of the vendor, and the label of a vendor that is the domain of its URL.
+// Those are the source's name, all spellings of the vendor, and the label of a vendor that is the domain of its URL.
 func (p *Policy) findSourceEntries(sources []SourceConfig, index int) (entryKey string, exclusionKeys []string) {
 	source := &sources[index]
 	vendorIndexes := listVendorSources(sources, index)
 	urlDomain, urlLabel := findURLDomain(source.URL)
+	var sourceKey string
 	for _, key := range slices.Sorted(maps.Keys(p.Sources)) {
 		name := strings.ToLower(key)
 		switch {
 		case strings.EqualFold(key, source.Name):
-			return key, []string{key}
+			sourceKey = key
+			exclusionKeys = append(exclusionKeys, key)
 		case slices.ContainsFunc(vendorIndexes, func(member int) bool { return sources[member].hasVendorName(name) }):
 			if entryKey == "" || name == source.Vendor {
 				entryKey = key
@@ -105,5 +108,5 @@ func (p *Policy) findSourceEntries(sources []SourceConfig, index int) (entryKey 
 			exclusionKeys = append(exclusionKeys, key)
 		}
 	}
-	return entryKey, exclusionKeys
+	return cmp.Or(sourceKey, entryKey), exclusionKeys
 }

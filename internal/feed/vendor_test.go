@@ -61,6 +61,7 @@ func TestSharedExclusionAppliesToEverySpellingOfItsVendor(t *testing.T) {
 		{"[sources.'exchange.test']", [][2]string{{"api.exchange.test", ""}}, true},
 		{"[sources.exchange]", [][2]string{{"api.exchange.test", "exchange.test"}}, true},
 		{"[sources.exchange]", [][2]string{{proxy, "exchange.test"}, {"api.exchange.test", ""}}, true},
+		{"[sources.s0]\nmax_age = '1m'\n[sources.binance]", [][2]string{{proxy, "binance"}}, true},
 		{"[sources.binance]", [][2]string{{proxy, "binance.us"}}, false},
 		{"[sources.'binance.us']", [][2]string{{proxy, "binance"}}, false},
 	} {

@@ -22,7 +22,7 @@ func (h *moveHistory) recordEviction(evicted move) {
 }
 
 // hasEvictedBooksOverlapping reports whether every evicted move of other since the last new order of v is known to have overlapped
-// the book of v.
+// the book of v, up to moveRatio.
 func (v *Vote) hasEvictedBooksOverlapping(other *Vote) bool {
 	// ratio converts the value of v to the currencies of the market of other.
 	ratio := v.Value / other.Value
@@ -31,7 +31,7 @@ func (v *Vote) hasEvictedBooksOverlapping(other *Vote) bool {
 	}
 	bid, ask := other.Midpoint*ratio*(1-v.halfSpread), other.Midpoint*ratio*(1+v.halfSpread)
 	for _, envelope := range other.moves.evicted {
-		if envelope.start == 0 || envelope.highestBid > ask || envelope.lowestAsk < bid {
+		if envelope.start == 0 || envelope.highestBid > ask*moveRatio || envelope.lowestAsk < bid/moveRatio {
 			return false
 		}
 		if envelope.start <= v.validAt {

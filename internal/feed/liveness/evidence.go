@@ -45,6 +45,12 @@ func (e *evidence) hasFingerprint(book *Book) bool {
 	return slices.Contains(e.fingerprints[:], book.computeFingerprint())
 }
 
+func (e *evidence) addFingerprint(book *Book) {
+	e.fingerprintIndex = (e.fingerprintIndex + 1) % fingerprintCount
+	e.fingerprints[e.fingerprintIndex] = book.computeFingerprint()
+	e.fingerprintValidAts[e.fingerprintIndex] = e.validAt
+}
+
 // matchesBook reports whether book is near e.book, and is a repetition or the result of cancellations.
 func (e *evidence) matchesBook(book *Book) bool {
 	return book.isNear(&e.book) && (!book.hasNewOrder(&e.book) || e.hasFingerprint(book))

@@ -1,0 +1,7 @@
+# SO85: a flickering wide book unprices narrow ones in a drifting market
+
+- **State:** partly fixed. If the price moves by over 20 bps a minute, a wide book that flickers can unprice pairs whose other books have an order only every few seconds
+- **Found by:** an independent tester (a model)
+- **Test:** `TestFlickeringWideBookLeavesADriftingPairPriced`, `TestKnownFlickeringWideBookUnpricesAPairInATrend` (`internal/feed`)
+
+The rest of SO72: 52 of 100 results had no price at 0.2 bps a second. The extremes of up to 60 s were compared with the present book without a tolerance, which is now 20 bps. A larger one would hide a move that the wide book showed before it widened (SO21). A finer history was not tried.
