@@ -9,3 +9,5 @@
 Kraken's reference page for the ticker speaks of a change in the best price levels, and does not say whether a level includes its size. A second check of that page (docs.kraken.com, `spot-websocket-v2/ticker`) found the same words. A search of public issues and client code found no recording of consecutive tickers that settles it. So the reading is neither confirmed nor refuted, and no live exchange was reachable.
 
 No fix was tried. The channel `book` would settle it, but needs a new adapter with checksums, which could not be tested against the vendor either. The error is an abstention, never a wrong price.
+
+The script now ends early with a harness error: its Bitstamp mock has no `timestamp`, which the preset requires, so the pair already lacks a price before the outage. Kraken is `frozen` then, and `live` in the control.

@@ -7,35 +7,56 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
-| [CL40](bug-CL40-pending-checks-stop-commands.md) | Pending fork checks accumulated until every command failed | partly fixed. Short-lived TypeScript processes on a slow link may still accumulate checks; that is not reproduced. | `TestCompleteForkChecksConfirmsSlowChecks`, `TestReadWaitsForASlowBranchCheckThatCannotBePostponed`, `TestSaveDoesNotRestoreACheckThatAnotherProcessHasConfirmed` (`client`) |
-| [CL42](bug-CL42-pending-check-repeats-fork.md) | A pending check repeated the alarm after the recovery from a fork | partly fixed. After a fork, the user must delete the `pending` field of a TypeScript checkpoint. | `TestPendingChecksOfADeletedCheckpointAreDiscarded` (`client`) |
-| [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copied after round 1 was due and before their first start, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
-| [CO40](bug-CO40-refusal-counts-as-acceptance.md) | a refused copy still takes over on slow links | open. A refused copy of a validator can take over when the original restarts. | none yet |
-| [CO41](bug-CO41-revoke-after-lost-log.md) | `revoke` succeeds falsely after a lost log | open. After a lost vote log, a revoked approval can still count in the round in progress. | none yet |
+| [CL42](bug-CL42-pending-check-repeats-fork.md) | A pending check repeated the alarm after the recovery from a fork | partly fixed. After a fork, the user must delete the `pending` field of a TypeScript checkpoint. | `TestPendingChecksOfADeletedCheckpointAreDiscarded` (`client`); expected failure: "known: a pending check repeats the alarm ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
+| [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
+| [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. A lag from the start stays hidden if no current vendor has timestamps. | `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. Two vendors that freeze a rate before a depeg, and keep their converted books active, set the price. The last vendor of a rate can support it with its own wrong direct quote. | `TestContinuedRateConvertsNoPriceWithoutADirectQuote`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
+| [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | partly fixed. For one round, they still outvote a jump by a factor over 3, or a vendor that has flapped or shown the same move. | `TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | partly fixed. A real move is ignored if it repeats a refuted one, or resembles the noise or the wild outliers of that vendor. | `TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Two active vendors that are wrong together set the price; dispersed venues and last trades can be over 50 bps off. | `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | partly fixed. A client and a node that both first see such a round at its date still take its old prices for fresh. | `TestRoundThatWasVerifiedEarlyIsStaleAtItsSampleTime`, `TestKnownEarlyRoundIsFreshForANewClient` (`client`); "a round that was verified an hour early ..." (`sdk/typescript/test/freshness.test.ts`) |
-| [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | partly fixed. In the first 30 s of a network with a period below 30 s, a wiped gateway with a slow clock and lagging upstreams can still serve an older round as fresh. | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale` (`internal/gateway`), `TestKnownGatewayWhoseClockPrecedesTheLaunchServesALaggingUpstreamAsFresh` (`internal/gateway`) |
-| [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | partly fixed. Forged rounds that release 0fe89c5 stored in a repair are served until the scrub reaches them; `oracle restore` scans a validator at once. | `TestStoredRunOfExpiredKeysIsReplaced` (`internal/store`), `TestKnownForgedRunIsServedUntilTheScrubReachesIt` (`internal/store`) |
-| [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. After a real fork, an endpoint that refuses, delays or lies in the fork check can still serve the other branch's price. | `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestKnownEndpointHidesItsBranch` (`client`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`) |
-| [KE16](bug-KE16-override-drops-a-round.md) | an override can drop a certified round | partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask. | `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`) |
+| [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired. | `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`) |
+| [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. After a real fork, an endpoint can still serve the other branch's price if it lies, lacks the checkpoint's round, or neither attaches that round nor answers the request for it. | `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice`, `TestHistoryReadThatSkipsAheadNeedsItsBranchCheck`, `TestViewThatFailsOverToAnotherBranchReturnsNoneOfItsRounds` (`client`); `TestAnswerThatSkipsMinRoundCarriesItsHeader` (`internal/api`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`); expected failures: `TestKnownEndpointHidesItsBranch` (`client`), "known: an endpoint without Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [KE16](bug-KE16-override-drops-a-round.md) | an override can drop a certified round | partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask. | `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`) |
 | [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term | partly fixed. Leaked keys of a retired quorum can still forge rounds of their own term. | `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestKnownRetiredKeysForgeHistoryOfTheirTerm` (`client`); "retired keys cannot answer ..." (`sdk/typescript/test/forks.test.ts`) |
 | [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | no fix possible. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`. | `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` (`internal/gateway`) |
-| [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | open. One hung connection of a stream expires all its quotes for up to 10 s, and a depeg or restart while a rate has one vendor can unprice the converted pairs. | expected failure: `TestKnownHungConnectionDelaysTheHeartbeatOfTheOthers` (`internal/feed/stream`) |
-| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A Go snapshot can call a delisted pair unlisted, and a gateway's alert for unpriced pairs fires on holidays. | `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`; expected failure: `TestKnownSnapshotCallsADelistedPairUnknown` (`client`) |
+| [KE20](bug-KE20-resource-exhaustion-and-hidden-rounds.md) | resource exhaustion, and endpoints that hide rounds | partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale. One client's requests can delay those of others at a validator's request rate. | `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and the expected failure `TestKnownOnlyEndpointHidesNewRounds` (`client`) |
+| [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. With a fast clock, or timestamps that were once ahead, the jump of one vendor unprices a pair for longer. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair without two narrow books with recent orders has no price. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | no fix possible. A pair has no price until two vendors show a new order. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. A hung connection no longer expires the quotes of the others. A depeg or restart while a rate has one vendor can still unprice the converted pairs. | `TestHungConnectionExpiresOnlyItsOwnQuotes` (`internal/feed/stream`); expected failure: `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
+| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot can call a delisted pair unlisted, a gateway's alert for unpriced pairs fires in its first weekend and on holidays, and a node that loses both copies of an old committee repairs it only after its next scrub. | `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`; expected failures: `TestKnownSnapshotCallsADelistedPairUnknown` (`client`), `TestKnownReadOfALostCommitteeStartsNoRepair` (`internal/store`), and the last case of `deploy/alerts_test.yml` |
 | [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | no fix possible. If a third of the weight loses its vote log, the network waits until operators override. | `TestKnownLostLogsOnAThirdHaltTheChain` (`internal/protocol/replica`), `TestRoundsStoredWithoutTheLogRepeatTheCount` (`internal/protocol/recovery`) |
 | [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | partly fixed. If a quorum's clocks are ahead together, the chain halts until that round's time, and a node that first receives the round then serves it as fresh. | `TestRoundThatArrivedAnHourEarlyIsNeverServedAsFresh`; expected failure: `TestKnownEarlyRoundLooksFreshToANodeThatReceivesItLate` (`internal/api`) |
-| [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | partly fixed. Old logs on a third of the weight can still fork the chain if they come from a disk snapshot, or if no validator with a later round answers within two periods. | `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped` (`internal/protocol/replica`) |
+| [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or from a copy of a cleanly stopped node while no validator with a later round answers within two periods. | `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped` (`internal/protocol/replica`) |
 | [KP4](bug-KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestPulseOfASkippedRoundCannotCauseNoPrice`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/faulttest/sim`) |
-| [KP5](bug-KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. By calculation, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one; that case was never run, and has no test. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs` (`internal/faulttest/sim`, with `-long`) |
-| [KP6, KP7, KP8, KP10, KP12, KP13, KP14, KP15, KP16, KP17, KP21, KE20](bug-KP6-protocol-limits.md) | late, skipped or unpriced rounds, a halted handover, and exhausted connections | open. Floods, withheld reveals, lagging members and short periods delay or unprice rounds, and a handover halts if the new quorum stops. | only `TestKnownOnlyEndpointHidesNewRounds` (`client`), for KE20 |
+| [KP5](bug-KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. With thousands of pairs, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs`, and the expected failure `TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound` (`internal/faulttest/sim`, with `-long`) |
+| [KP6](bug-KP6-withheld-reveals-fail-leaders.md) | withheld reveals fail more than two honest leaders | open. With thousands of pairs and very unequal weights, faulty members can delay a round by several views, with no proven bound. | `TestKnownWithheldRevealsFailHonestLeaders` (`internal/faulttest/sim`, with `-long`) |
+| [KP7](bug-KP7-minority-of-pairs-unpriced.md) | faulty members unprice up to half of the pairs while a needed member is slow | open. While the quorum needs a slow honest member, faulty members can leave up to half of the pairs without a price in every round. | `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/faulttest/sim`) |
+| [KP8](bug-KP8-needed-member-far-behind.md) | the chain stalls while the quorum needs a member that is far behind | partly fixed. Rounds resume only after that member has fetched every missing round, which can take longer than a period. | `TestNeededMemberCatchesUp600RoundsWithinAPeriod`, and the expected failure `TestKnownCatchUpOfANeededMemberExceedsAPeriod` (`internal/faulttest/sim`); `TestStalledRoundAllowsLargeResponsesWithoutLargeTranscripts` (`internal/protocol/blocksync`) |
 | [KP9](bug-KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | no fix possible. After a halt or a clock step of over 14 days, operators must renew the checkpoint or start once with `--trust-expired-checkpoint`. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
+| [KP10](bug-KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | open. If a third of the new committee stops between approval and activation, the chain halts until it returns, and permanently if its keys are lost. | `TestKnownHandoverToAStoppedQuorumHalts` (`internal/faulttest/sim`) |
 | [KP11](bug-KP11-retired-keys-raise-alarm.md) | Leaked keys of a recently retired quorum raise the fork alarm | no fix possible. For 14 days, leaked keys of a retired quorum can stop a client or gateway with a fork alarm. | `TestKnownRecentlyRetiredKeysRaiseAForkAlarm` (`client`) |
+| [KP12](bug-KP12-outsiders-exhaust-resources.md) | outsiders can take a non-member's connections, and any peer can fill an uplink | open. Outsiders with 256 addresses can keep a non-member from connecting to a node, and requests for stored rounds can use most of an idle uplink. | `TestKnownOutsidersExhaustConnectionSlots` (`internal/p2p`), `TestKnownHistoryRequestsSaturateAnUplink` (`internal/faulttest/sim`) |
+| [KP13](bug-KP13-members-saturate-a-downlink.md) | faulty members can saturate an honest member's link | open. Faulty members that flood an honest member's downlink can delay it and keep its report from counting. | `TestKnownDownlinkFloodExcludesAMember` (`internal/faulttest/sim`) |
+| [KP14](bug-KP14-healthy-members-uncounted.md) | on machines, healthy members go uncounted | open. During a rolling upgrade or on a saturated core, a healthy member's report can be left out, also at a period of 30 s. | `TestKnownShortProcessStallExcludesAMember` (`internal/faulttest/sim`) |
+| [KP15](bug-KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. At periods of a few seconds, faulty members make rounds late or skipped, and a short outage still costs two or three rounds. | `TestShortCrashUnderAttackLeavesNoBacklog`, and the expected failure `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`) |
+| [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
+| [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. At periods below about 20 s, faulty members can leave a distant member out of a round that starts as its parent is published. | `TestDistantNewMembersCountAfterAPausedHandover`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
 | [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty. | `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`) |
-| [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | partly fixed. If a silent member returns at the moment at which the overridden members finalize a new seal, the chain can still halt; `wait_reason` says so, and the manual has the remedy. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestKnownOldSealThatArrivesDuringTheFinalizationOfANewOneHaltsTheChain` (`internal/protocol/replica`) |
+| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | open. The first round after an outage can be sampled over a period after its timestamp, and a round waits 15 s for sealed members that were wiped; smaller items are untraced. | `TestKnownRoundAfterAnOutageIsSampledLate`, `TestKnownPriceHeightWaitsForWipedMembers` (`internal/faulttest/sim`) |
+| [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`) |
 | [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`) |
-| [OP41](bug-OP41-backup-holds-the-log.md) | the documented backup held the vote log of a renamed data directory | partly fixed. A quorum that is restored from backups with `wal/` still votes below its checkpoints, and forks the chain. | none of its own. `TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped` (`internal/protocol/replica`) shows the fork of old logs, without a checkpoint |
-| [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | open. If the overridden round is a handover, members of the new committee that lost their votes may need a second override. | none of its own. `TestKnownLostLogsOnAThirdHaltTheChain` (`internal/protocol/replica`) shows the halt, without a handover |
-| [SO1, SO2, SO3, SO7, SO8, SO9a, SO13, SO20, SO21, SO23, SO27, SO28, KE1, KE2, KE3, KE4, KE5, KE6, KE7, KE8, KE9, KE10, KE11, KE21, KE22, KE23](bug-SO1-price-guard.md) | frozen, halted, late or wide quotes set wrong prices, and healthy pairs lack one | open. Frozen quotes can be certified, such as 100 for a true 80. | no expected-failure tests yet; 72c5ab3 has cases for most KE entries, in `internal/feed/known_prices_test.go` |
+| [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later. | `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`) |
+| [OP73](bug-OP73-late-first-start.md) | a late first start after an upgrade or a `chown` ends in the override | no fix possible. It is a case of [CO21](bug-CO21-late-launch-from-copied-homes.md). | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog`, `TestKnownLateFirstStartOfALegacyHomeLosesItsLog` (`internal/home`) |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
+| [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
+| [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 60 bps | `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
+| [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | partly fixed. Two frozen feeds that each send an error of under 20 bps, or 50 bps with last trades, count as active (KE11) | `TestSmallOutliersDoNotRenewAFrozenQuote`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | partly fixed. In a trend, a noisy vendor still unprices pairs whose books have an order only every few seconds | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
+| [SO85](bug-SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | partly fixed. If the price moves by over 20 bps a minute, a wide book that flickers can unprice pairs whose other books have an order only every few seconds | `TestFlickeringWideBookLeavesADriftingPairPriced`, `TestKnownFlickeringWideBookUnpricesAPairInATrend` (`internal/feed`) |
 
 ## Fixed
 
@@ -68,9 +89,16 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL25](bug-CL25-subscribe-after-other-branch.md) | `SubscribeAfter` ignored a parent of another branch | fixed | `TestSubscribeAfterAParentOfAnotherBranchRaisesAFork` (`client`) |
 | [CL26](bug-CL26-failed-output.md) | Text output that could not be written gave status 0 | fixed | `TestFailedOutputFailsTheCommand` (`internal/cli`) |
 | [CL27](bug-CL27-slow-disk-expires-checkpoint.md) | On a slow disk the commands' checkpoint expired in use | fixed | `TestCommandCompletesASlowCheckpointWriteAfterItsOutput` (`internal/cli`) |
+| [CL40](bug-CL40-pending-checks-stop-commands.md) | Pending fork checks accumulated until every command failed | fixed | `TestCompleteForkChecksConfirmsSlowChecks`, `TestReadWaitsForASlowBranchCheckThatCannotBePostponed`, `TestSaveDoesNotRestoreACheckThatAnotherProcessHasConfirmed`, `TestMinRoundHeaderLeavesNoPendingCheck` (`client`); "a read waits for a slow branch check ...", "a matching Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [CL41](bug-CL41-view-returns-held-round.md) | TypeScript waitForRound returned a superseded round after a blocked event loop | fixed | "waitForRound waits for the next connection ...", "the backlog of a failed connection ..." (`sdk/typescript/test/freshness.test.ts`) |
 | [CL43](bug-CL43-inherited-check-hides-fork.md) | An inherited fork check used up the wait of the read | fixed | `TestInheritedBranchCheckDoesNotDelayTheCheckOfARead` (`client`) |
-| [CL44](bug-CL44-commands-cancel-fork-check.md) | No command completed a slow fork check | fixed | `TestCommandWaitsForASlowForkCheck` (`internal/cli`), `TestCompleteForkChecksReportsAFork` (`client`) |
+| [CL44](bug-CL44-commands-cancel-fork-check.md) | No command completed a slow fork check | fixed | `TestCommandWaitsForASlowForkCheck`, `TestPriceThatBecomesStaleDuringTheForkChecksIsReportedAsStale` (`internal/cli`), `TestCompleteForkChecksReportsAFork` (`client`) |
+| [CL50](bug-CL50-contradicting-endpoint-serves-price.md) | An endpoint that had shown another branch still served its price | fixed | `TestEndpointThatContradictsTheCheckpointServesNoPriceBeforeTheProof` (`client`); "an endpoint that contradicts the checkpoint ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL51](bug-CL51-slow-link-hides-fork.md) | On a slow link, the SDKs returned the other branch's price | fixed. With a node of an earlier release, KE15 applies. | `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice` (`client`); "a node of another branch ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL52](bug-CL52-complete-fork-checks-misses-fork.md) | `CompleteForkChecks` could return no error after a fork | fixed | `TestCompleteForkChecksReportsAForkThatWasProvedBeforeTheCall`, `TestCompleteForkChecksIncludesInheritedChecksWithoutANewRound` (`client`); "completeForkChecks confirms ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL53](bug-CL53-pending-check-is-lost.md) | A pending fork check was lost without an answer of the right endpoint | fixed | `TestEndpointOfTheEarlierBranchConfirmsNoPendingCheck`, `TestSaveWithAFullListKeepsTheChecksOfAnotherProcess` (`client`); "an endpoint of the earlier branch ...", "a header does not become the newest ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL54](bug-CL54-running-client-ignores-fork-file.md) | A running client ignored the fork file of another process | fixed | `TestRunningClientTakesOverTheForkFileOfAnotherProcess` (`client`) |
+| [CL60](bug-CL60-last-price-waits-for-hung-endpoint.md) | Beside a hung endpoint, TypeScript's `getLastPrice` took a timeout | fixed | "a stale last price needs no answer of a second endpoint" (`sdk/typescript/test/isolation.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -91,6 +119,12 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO19](bug-CO19-slow-source-after-pause.md) | after a pause, one slow source blocks the protocol loop | fixed | `TestSourceThatCannotAnswerInTimeIsNotAwaitedAfterAPause` (`internal/feed`) |
 | [CO20](bug-CO20-repeated-commit-suppresses-evidence.md) | an equivocating member suppressed the evidence against it | fixed | `TestCommitWithASecondSignatureDoesNotHideAConflict` (`internal/protocol/pool`) |
 | [CO22](bug-CO22-host-move-delays-quorum.md) | a quorum that needed one moved member waited two periods | fixed | `TestOneCopiedLogDoesNotDelayABareQuorum` (`internal/protocol/replica`) |
+| [CO40](bug-CO40-refusal-counts-as-acceptance.md) | a refused copy took over on slow links | fixed | `TestOnlyAMessageOfAMemberEndsTheExclusionOfRefusers` (`internal/node`) |
+| [CO41](bug-CO41-revoke-after-lost-log.md) | `revoke` succeeded falsely after a lost log | fixed | `TestRevokeReportsTheOutcomeOfACommittedApproval` (`internal/cli`), `TestCommitIsUnknownUntilTheRoundOfALostOrCopiedLogIsPublished` (`internal/protocol/replica`), `TestOwnCommitThatTheLogLacksProvesALossAtThePriceHeight` (`internal/protocol/signing`) |
+| [CO51](bug-CO51-hidden-log-counts-as-intact.md) | a log that a volume had hidden counted as intact | fixed | `TestLogThatAVolumeHasHiddenIsLost`, `TestUnusedLegacyLogIsIntactOnlyBeforeRound1`, `TestMirrorOfAnEarlierKeyLosesNoInitialLog` (`internal/home`), `TestStartWithoutTheDataVolumeOutdatesItsLogOnlyBySigning` (`internal/node`) |
+| [CO60](bug-CO60-displaced-subscribers-stay-in-memory.md) | displaced API subscribers escaped the limits | fixed | `TestDisplacedSubscriberEndsAtOnce` (`internal/api`), `TestDisplacedConnectionsAreBoundedUntilTheyEnd` (`internal/api/httpserver`) |
+| [CO61](bug-CO61-closed-outsiders-leave-read-debt.md) | closed outsiders left an unbounded debt in the shared read limiter | fixed | `TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate` (`internal/p2p`) |
+| [CO62](bug-CO62-refused-copy-takes-joiners.md) | a refused copy took the joining members, and replaced its running original | fixed | `TestRefusedProcessYieldsANewPeerToTheOriginal` (`internal/p2p`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |
@@ -104,9 +138,15 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [HI4](bug-HI4-gateway-lacks-pending-committee.md) | a gateway behind a gateway lacked the pending committee for a period | fixed | `TestPendingCommitteeIsFetchedAgainBeforeTheNextRound` (`internal/gateway`) |
 | [HI6](bug-HI6-unknown-pair-while-syncing.md) | a node that is catching up answers `unknown_pair` | fixed | `TestSyncingNodeDeniesNothing` (`internal/api`) |
 | [HI7](bug-HI7-unsynced-transcripts.md) | a restart did not sync the transcripts of a killed process | fixed | `TestTranscriptAndEvidenceAreSyncedBeforeTheCallReturns` (`internal/store`), `TestOpenSyncsTheDirectoryOfEveryFile` (`internal/store`) |
+| [KE1](bug-KE1-crash-forgets-move.md) | a kill loses a move that is not saved | fixed | `TestMoveThatACrashForgetsIsOutvotedForAtMostFourMinutes` (`internal/feed`) |
+| [KE2](bug-KE2-misdated-move.md) | a fast clock dates a move too early | fixed | `TestMoveThatAClockErrorMisdatesIsOutvotedForAtMostFourMinutes` (`internal/feed`) |
+| [KE4](bug-KE4-wrong-vendor-in-wide-books.md) | one wrong vendor beside wide books moves a report by over 50 bps | fixed | `TestOneWrongVendorMovesNoPriceBy50Bps` (`internal/feed`) |
+| [KE10](bug-KE10-transient-price.md) | two books freeze at a price between two polls | fixed | `TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne` (`internal/feed`) |
+| [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | fixed | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` (`internal/gateway`) |
 | [KE17](bug-KE17-unsynced-watermark.md) | gaps in durability after a power loss | fixed | `TestWritesOfTheWatermarkAreSynchronous` (`internal/store/wal`), `TestDamagedWatermarkDoesNotHideADamagedSlot` (`internal/store/wal`) |
 | [KP18](bug-KP18-failed-sync.md) | after a failed sync, a restart could take unsynced data for durable | fixed | `TestOpenRewritesTheNewestRounds` (`internal/store`), `TestRewriteMakesTheCleanPagesOfAFailedSyncDurable` (`internal/store/disk`), `TestOpenRewritesTheSlots` (`internal/store/wal`) |
 | [KP20](bug-KP20-transcript-lost-by-power-loss.md) | a power loss took a certified round's transcript | fixed | `TestRoundIsNotStoredBeforeItsTranscript` (`internal/node`), `TestVoterKeepsTheTranscriptOfASyncedRound` (`internal/faulttest/sim`) |
+| [KP22](bug-KP22-distant-leader-fails-views.md) | a distant honest leader failed every view until the timeouts doubled | fixed | `TestStoredAttacksFail` with `distant-leader-misses-the-proposal-timeout.json` (`internal/faulttest/adversary`) |
 | [OP1, CO10](bug-OP1-log-of-a-dropped-branch.md) | the chain halted one round after the override of a lost round | fixed | `TestOverrideOfALostRoundDropsTheLogOfItsBranch` (`internal/protocol/replica`), `TestRecordsOfAnotherBranchAreDropped` (`internal/protocol/recovery`), `TestCommitForARoundThatTheTipHasReachedIsDropped` (`internal/protocol/signing`) |
 | [OP2](bug-OP2-restore-omits-pending-committee.md) | `restore` omitted the pending committee | fixed | `TestRestoreStoresThePendingCommittee` (`internal/home/restore`) |
 | [OP4](bug-OP4-override-in-a-backup.md) | a backup contained the override | fixed | `TestBackupOfAnOverrideIsRefused` (`internal/node`), `TestOverrideOfAnotherRoundIsRefused` (`internal/node`) |
@@ -131,7 +171,16 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP28](bug-OP28-backup-revives-approval.md) | a restored backup revives a revoked approval | fixed | `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
 | [OP30](bug-OP30-hidden-initial-log.md) | a lost data volume exposed the unused log of `init` | fixed | `TestInitialLogThatReappearsAfterTheFirstStartIsLost` (`internal/home`) |
 | [OP40](bug-OP40-confirmations-never-expire.md) | delayed confirmations forked the documented recovery | fixed | `TestConfirmationsExpireDuringAPause` (`internal/protocol/replica`) |
+| [OP41](bug-OP41-backup-holds-the-log.md) | the documented backup held the vote log of a renamed data directory | fixed | `TestOldLogsDoNotVoteBelowTheCheckpoint` (`internal/protocol/replica`), `TestMemberVotesOnlyAboveItsCheckpoint` (`internal/protocol/recovery`), `TestOverrideBeforeTheCheckpointIsRefused` (`internal/node`), `TestHomeBackupStartsAValidatorWithAPolicyAndSeeds` (`test/operations`) |
 | [OP42](bug-OP42-initial-log-restored-in-place.md) | the unused log of `init` passed as intact when copied back in place | fixed | `TestInitialLogThatReappearsAfterTheFirstStartIsLost` (`internal/home`) |
+| [OP50](bug-OP50-restore-stops-at-damaged-round.md) | `restore` fetched nothing from a node whose copy of one older round was damaged | fixed | `TestRestoreFetchesTheRoundsAfterOneThatTheSourceHasLost` (`internal/home/restore`) |
+| [OP60](bug-OP60-legacy-initial-log.md) | the initial log of 4f00945 counted as intact after the upgrade | fixed | `TestUnusedLegacyLogIsIntactOnlyBeforeRound1` (`internal/home`) |
+| [OP61](bug-OP61-lagging-member-after-recovery.md) | the documented recovery stayed halted if a needed intact member lagged | fixed | `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (`internal/protocol/recovery`), `TestStalledCatchUpNamesTheMissingRound` (`internal/node`) |
+| [OP62](bug-OP62-doctor-during-bootstrap.md) | `doctor` called a validator that waited for its checkpoint's round `not running` | fixed | `TestValidatorThatWaitsForItsCheckpointIsNotCalledStopped` (`internal/cli/doctor`) |
+| [OP70](bug-OP70-live-copy-restored-in-place.md) | a live copy that was restored over the existing home was not lost | fixed | `TestOldCopyThatIsRestoredOverTheLogIsLost`, `TestMoveOverAnEarlierCopyKeepsTheLog` (`internal/store/wal`) |
+| [OP71](bug-OP71-move-after-crash.md) | the documented host move after a crash lost a current log | fixed | `TestStartAndStopLetACrashedLogWithAnotherModeMove` (`internal/store/wal`) |
+| [OP72](bug-OP72-unreadable-mirror.md) | an unreadable mirror prevented every start | fixed | `TestUnreadableMirrorLosesTheLogOnlyWhileTheErrorLasts` (`internal/home`) |
+| [OP74](bug-OP74-standby-home.md) | a standby home that was copied before the launch counted as intact later | fixed | `TestStandbyCopyFromBeforeTheLaunchIsLostAfterIt` (`internal/home`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
 | [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |
@@ -150,11 +199,11 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SE16](bug-SE16-slow-upstream-stalls-repair.md) | one slow upstream stalled a repair beside a working one | fixed | `TestSlowUpstreamDoesNotStallARepair` (`internal/gateway`) |
 | [SE17](bug-SE17-backfill-skips-window.md) | a gateway skipped a transcript that its upstream had | fixed | `TestTranscriptsThatExistNowhereHideNoOther` (`internal/gateway`) |
 | [SE18](bug-SE18-syncing-denies-handovers.md) | a node that is catching up says that a retired committee is active | fixed | `TestSyncingNodeDeniesNothing` (`internal/api`) |
-| [SE19](bug-SE19-read-errors-delete-marker.md) | one start during I/O errors deleted the checkpoint marker | fixed | `TestOpenDuringReadErrorsFailsAndChangesNothing` (`internal/store`) |
+| [SE19](bug-SE19-read-errors-delete-marker.md) | one start during I/O errors deleted the checkpoint marker | fixed | `TestStartDuringReadErrorsHidesNoRoundAfterwards` (`internal/store`) |
 | [SE20](bug-SE20-hung-upstream-throttles-backfill.md) | one hung upstream limited the backfill to 3 transcripts a second | fixed | `TestHungUpstreamIsNotAskedForEveryBatchOfTranscripts` (`internal/gateway`) |
 | [SE21](bug-SE21-history-delays-latest.md) | readers of past prices delay the latest price on a validator | fixed | `TestDeferrableRequestsDelayNoOtherAtTheRateLimit` (`internal/api/httpserver`) |
 | [SE22](bug-SE22-plain-text-errors.md) | some bad requests get plain text without CORS | fixed | `TestUnparsableRequestGetsAJSONError` (`internal/api`) |
-| [SE23](bug-SE23-read-errors-prune-history.md) | one start during read errors hid the intact history | fixed | `TestOpenDuringReadErrorsFailsAndChangesNothing` (`internal/store`), `TestCheckpointMarkerHidesNoEarlierRound` (`internal/store`) |
+| [SE23](bug-SE23-read-errors-prune-history.md) | one start during read errors hid the intact history | fixed | `TestStartDuringReadErrorsHidesNoRoundAfterwards` (`internal/store`), `TestCheckpointMarkerHidesNoEarlierRound` (`internal/store`) |
 | [SE24](bug-SE24-read-errors-discard-transcripts.md) | read errors discarded intact transcripts | fixed | `TestUnreadableFilesAreServedAgainOnceTheDiskRecovers` (`internal/store`), `TestIntactTranscriptThatAnEarlierReleaseRenamedIsServed` (`internal/store`) |
 | [SE25](bug-SE25-transient-error-discards-log.md) | one start during read errors discarded an intact log | fixed | `TestUnreadableLogIsReplacedOnlyWhenTheMemberSigns` (`internal/node`) |
 | [SE26](bug-SE26-foreign-rounds-are-served.md) | rounds of another network were served | fixed | `TestRoundOfAnotherNetworkIsDamageAndNoFork` (`internal/store`) |
@@ -170,22 +219,73 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SE41](bug-SE41-checkpoint-file-hides-backup.md) | a checkpoint's round file hides the newer rounds of a backup | fixed | `TestFileOfACheckpointHidesNoLaterRoundOfABackup` (`internal/store`) |
 | [SE42](bug-SE42-selection-unknown-pair.md) | a selection on a node that is catching up calls a listed pair unknown | fixed | `TestSyncingNodeDeniesNothing` (`internal/api`) |
 | [SE43](bug-SE43-doctor-deleted-lock.md) | `doctor` fails a healthy gateway whose lock file was deleted | fixed | `TestGatewayIsNotRunningIfAnotherNodeAnswersOnItsPort` (`internal/cli/doctor`) |
+| [SE50](bug-SE50-checkpoint-file-hides-middle-of-backup.md) | a checkpoint's round file hid rounds in the middle of a backup | fixed | `TestFileOfACheckpointHidesNoRoundBeforeALaterFileOfABackup` (`internal/store`) |
+| [SE51](bug-SE51-removed-backup-leaves-a-gap.md) | the documented removal of a backup left its gap | fixed | `TestRemovalOfABackupWithItsMarkerEndsTheGap` (`internal/store`) |
+| [SE52](bug-SE52-full-disk-clears-fork-alarm.md) | a restart cleared a node's fork alarm that was raised on a full disk | fixed | `TestForkOnAFullDiskSurvivesARestart` (`internal/store`) |
+| [SE60](bug-SE60-starting-gateway-denies-delivery.md) | a starting gateway said that no upstream had delivered a round | fixed | `TestCaughtUpGatewayNamesTheRoundThatItWaitsFor` (`internal/gateway`) |
+| [SE61](bug-SE61-longer-branch-raises-no-alarm.md) | validators of the longer branch raised no fork alarm | fixed | `TestLongerBranchComparesTheTipOfALaggingMember` (`internal/node`), `TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator` (`test`) |
+| [SO1](bug-SO1-cached-timestamps.md) | the timestamps of a cache pass as event times | fixed | `TestTimestampsOfACacheDoNotRenewAlternatingReplicas` (`internal/feed`) |
+| [SO2](bug-SO2-outlier-renews-frozen-quote.md) | an outlier renews a frozen quote | fixed | `TestOutliersDoNotRenewAFrozenQuote` (`internal/feed`) |
+| [SO3](bug-SO3-old-polled-update.md) | a polled update that is 45 s old votes | fixed | `TestPolledUpdatesThatAre45SecondsOldSetNoPrice` (`internal/feed`) |
 | [SO4](bug-SO4-unit-prefix-with-market.md) | a unit prefix is ignored if the symbol needs `market` | fixed | `TestUnitPrefixAppliesToTheCurrencyThatFollowsIt`, `TestSymbolWithAnAmbiguousUnitIsRefused` (`internal/feed`) |
 | [SO5](bug-SO5-stream-memory.md) | one stream exhausts a validator's memory | fixed | `TestDeletedLevelsAreNotRetained`, `TestMessageOfEmptyValuesIsRefusedWithoutDecodingThem` (`internal/feed/stream`) |
 | [SO6](bug-SO6-coinbase-unlisted.md) | unlisted products remove all Coinbase quotes | fixed | `TestUnlistedProductsDelayNoListedOne`, `TestAddingUnlistedProductsWithdrawsNoQuote`, `TestConnectionWithoutQuotesReplacesNoWorkingOne` (`internal/feed/stream`) |
+| [SO7](bug-SO7-cancellations-renew-quote.md) | cancellations keep a busy pair priced | fixed | `TestCancellationsDoNotKeepABusyPairPriced` (`internal/feed`) |
+| [SO8](bug-SO8-earlier-jump.md) | an earlier jump disables the jump check | fixed | `TestEarlierJumpDoesNotDisableTheDisputeOfALaterOne` (`internal/feed`) |
+| [SO9a](bug-SO9a-max-unchanged-minimum.md) | max_unchanged has a hidden minimum | fixed | `TestMaxUnchangedBelowAPeriodApplies` (`internal/feed`) |
 | [SO9b](bug-SO9b-min-interval.md) | `min_interval` extends a quote's life without limit | fixed | `TestMinIntervalExtendsNoAgeLimit` (`internal/feed`) |
 | [SO10](bug-SO10-shared-exclusion.md) | a policy's exclusion is dropped for a pair that `config.toml` maps | fixed | `TestSharedExclusionRemovesALocalMapping` (`internal/feed`) |
 | [SO11](bug-SO11-response-bytes-in-log.md) | a vendor's response bytes reach the log | fixed | `TestBytesAfterAVendorsResponseAreNotLogged` (`cmd/oracle`) |
 | [SO12](bug-SO12-large-error-body.md) | an error body over 4 KiB does not fail the poll | fixed | `TestErrorBodyOfAnySizeFailsThePoll` (`internal/feed`) |
+| [SO13](bug-SO13-source-spread-limit.md) | the spread limit of one source widens all others | fixed | `TestMaxSpreadOfASourceAppliesOnlyToItsBooks` (`internal/feed`) |
 | [SO14](bug-SO14-crossed-polled-book.md) | a crossed polled book votes | fixed | `TestCrossedPolledBookIsDropped` (`internal/feed`) |
 | [SO15](bug-SO15-slow-parse.md) | a malformed response delays rounds | fixed | `TestSlowParsingIsNoPauseOfTheProcess`, `TestMembersBeyondTheEntryLimitAreNotParsed` (`internal/feed`) |
 | [SO16a](bug-SO16a-bitstamp-timestamp.md) | the Bitstamp preset ignores the ticker's timestamp | fixed | `TestBitstampUpdatesThatAreDatedMinutesBackDoNotVote`, `TestBitstampKeepsItsSavedHistory` (`internal/feed`) |
 | [SO17](bug-SO17-renewal-goes-back.md) | a renewed connection replaces the current one although it is behind | fixed | `TestNewConnectionDeliversNoOlderUpdate` (`internal/feed/stream`) |
 | [SO18](bug-SO18-reload-erases-history.md) | excluding a pair and including it again erases its history | fixed | `TestJumpIsRememberedWhileItsPairIsNotPlanned` (`internal/feed`) |
 | [SO19](bug-SO19-unit-prefix-on-quote.md) | a unit prefix on the quote currency is applied in the wrong direction | fixed | `TestUnitPrefixAppliesToTheCurrencyThatFollowsIt` (`internal/feed`) |
+| [SO20](bug-SO20-stuck-replica.md) | a stuck replica counts as live | fixed | `TestStuckReplicasSetNoPrice` (`internal/feed`) |
+| [SO21](bug-SO21-wide-book-retracts-move.md) | a wide book restores superseded quotes | fixed | `TestWideningDoesNotRetractAMove` (`internal/feed`) |
 | [SO22](bug-SO22-older-kraken-update.md) | Kraken and Coinbase accept older updates | fixed | `TestUpdateWithAnEarlierTimestampReplacesNoQuote` (`internal/feed/stream`) |
+| [SO23](bug-SO23-halt-ignored-by-poll.md) | a halted market votes through a second source | fixed | `TestHaltAppliesToEverySourceOfItsVendor` (`internal/feed`) |
 | [SO24](bug-SO24-symbol-of-two-markets.md) | two pairs read one symbol | fixed | `TestSymbolThatSpellsTwoMarketsPricesOnlyAStatedOne` (`internal/feed`) |
 | [SO25](bug-SO25-error-code-is-a-quote.md) | an error body passes as a successful poll | fixed | `TestErrorCodeIsNoQuote` (`internal/feed`) |
 | [SO26](bug-SO26-vendor-domain.md) | a vendor that is named by its domain gets a second vote | fixed | `TestVendorThatIsNamedByItsDomainHasOneVote` (`internal/feed`) |
+| [SO27](bug-SO27-quiet-quote-of-late-source.md) | a quiet quote of a late source is live | fixed | `TestQuietQuoteOfALateStreamSetsNoPrice` (`internal/feed`) |
+| [SO28](bug-SO28-outliers-count-as-crash.md) | past outliers let wide books set a price | fixed | `TestPastOutliersLetNoWideBooksSetAPrice` (`internal/feed`) |
+| [SO40](bug-SO40-erratic-vendor.md) | one vendor with varying errors unprices busy books | fixed | `TestVendorWithVaryingErrorsUnpricesNoBusyPair`, `TestPolledVendorWithVaryingErrorsUnpricesNoBusyPair` (`internal/feed`) |
+| [SO41](bug-SO41-wide-book-unprices.md) | a wide book with a flickering ask unprices busy books | fixed | `TestWideBookWithAFlickeringAskUnpricesNoBusyPair` (`internal/feed`) |
+| [SO42](bug-SO42-one-rate-vendor.md) | converted pairs lose their price while a rate has one vendor | fixed | `TestDirectQuoteOfAnotherPairConfirmsARate` (`internal/feed`) |
+| [SO43](bug-SO43-failed-wide-book.md) | a wide book that fails restores frozen books | fixed | `TestWideBookThatFailsAfterManyMovesRestoresNoFrozenBooks`, `TestWideBookThatFailsAfterAGapRestoresNoFrozenBooks` (`internal/feed`) |
+| [SO44](bug-SO44-restart-unprices-quiet-pairs.md) | a clean restart unprices quiet pairs while a source is down | fixed | `TestOnlyACrashMakesQuietBooksAwaitAnOrder`, `TestQuietPairsStayPricedAcrossACleanRestart` (`internal/feed`) |
+| [SO45](bug-SO45-constant-price-expires.md) | a constant price that is not near 1 expires after 10 minutes | fixed, as far as KE5 allows. Such a pair needs an entry in `pegged_pairs` | `TestConstantPriceOfAPeggedPairDoesNotExpire`, `TestConstantPriceWithGrowingSizesExpires` (`internal/feed`) |
+| [SO46](bug-SO46-plain-fall-unprices-converted.md) | a plain fall unprices converted pairs until their rate has an order | fixed | `TestDirectQuoteOfAnotherPairConfirmsARate` (`internal/feed`) |
 | [SO47](bug-SO47-unit-after-underscore.md) | an underscore hides an ambiguous unit | fixed | `TestSymbolWithAnAmbiguousUnitIsRefused` (`internal/feed`) |
 | [SO48](bug-SO48-explicit-vendors-merged.md) | two explicit vendors share a vote | fixed | `TestDistinctExplicitVendorsHaveOneVoteEach` (`internal/feed`) |
+| [SO49](bug-SO49-outlier-ends-in-two-steps.md) | an outlier that ends in two steps revives frozen books | fixed | `TestErrorsThatEndNearAFrozenBookDoNotRenewIt` (`internal/feed`) |
+| [SO50](bug-SO50-new-url-erases-history.md) | a new URL or API key erases the move that a failed source has shown | fixed | `TestMoveOfAFailedSourceOutlivesAChangeOfItsSettings`, `TestDisputedJumpOutlivesANewURLOrValidatorKey` (`internal/feed`) |
+| [SO51](bug-SO51-standby-polls-discarded.md) | a move that only a standby poll saw is forgotten | fixed | `TestMoveThatOnlyAStandbyPollSawSupersedesFrozenBooks` (`internal/feed`) |
+| [SO52](bug-SO52-renewal-reaches-lagging-server.md) | a renewal that reaches a lagging server replaces the current connection | fixed | `TestRenewalThatReachesALaggingServerKeepsTheCurrentConnection`, `TestLaggingServerDeliversNoOlderUpdateAfterTheCurrentOneCloses` (`internal/feed/stream`) |
+| [SO53](bug-SO53-mapped-symbol-prices-second-pair.md) | a mapped symbol also prices a second pair | fixed | `TestMappedSymbolPricesNoOtherMarketByDefault` (`internal/feed`) |
+| [SO54](bug-SO54-pairs-does-not-restrict-symbols.md) | `pairs` does not restrict `symbols`, and an empty one selects every pair | fixed | `TestPairsRestrictsSymbols`, `TestEmptyPairsSelectsNoPair` (`internal/feed`) |
+| [SO55](bug-SO55-restart-forgets-halt.md) | a restart forgets that a market is halted | fixed | `TestMarketIsNotQuotedBeforeItsStatusIsKnown` (`internal/feed/stream`) |
+| [SO56](bug-SO56-vendor-spellings.md) | `binance` and `binance.com` have two votes | fixed | `TestSpellingsOfOneVendorShareAVote` (`internal/feed`) |
+| [SO57](bug-SO57-more-unit-prefixes.md) | the unit prefixes 10K, 10M, 1B and M are read as one unit | fixed | `TestSymbolWithAnAmbiguousUnitIsRefused` (`internal/feed`) |
+| [SO58](bug-SO58-coinbase-renewal-withdraws-quotes.md) | a Coinbase renewal withdraws quotes | fixed | `TestCoinbaseSnapshotThatPrecedesTheLastBatchWithdrawsNoQuote`, and the tests of SO52 (`internal/feed/stream`) |
+| [SO59](bug-SO59-exclusion-misses-vendor-spelling.md) | a shared exclusion misses a vendor that is named by its domain | fixed | `TestSharedExclusionAppliesToEverySpellingOfItsVendor` (`internal/feed`) |
+| [SO60](bug-SO60-retry-after-with-status-200.md) | `Retry-After` is ignored on an error with status 200 | fixed | `TestRetryAfterIsHonored` (`internal/feed`) |
+| [SO63](bug-SO63-quiet-book-disputes-no-unit.md) | a change of unit at two vendors wins against a quiet third | fixed | `TestQuietBookDisputesAChangeOfUnit` (`internal/feed`) |
+| [SO70](bug-SO70-unpriced-rate-hides-depeg.md) | the move of a rate without a price is invisible | fixed | `TestMoveOfARateWithoutAPriceSupersedesFrozenBooks` (`internal/feed`) |
+| [SO71](bug-SO71-past-outlier-disputes.md) | a past outlier of a healthy vendor unprices its pair for good | fixed | `TestPastOutlierDisputesNoHealthyVendor` (`internal/feed`) |
+| [SO72](bug-SO72-flickering-bid.md) | a wide book with a flickering bid unprices narrow ones | fixed | `TestFlickeringWideBookLeavesAPairPriced` (`internal/feed`) |
+| [SO74](bug-SO74-rate-and-books-add-errors.md) | the errors of a frozen rate and of frozen books add up | fixed | `TestErrorsOfAFrozenRateAndFrozenBooksDoNotAddUp` (`internal/feed`) |
+| [SO76](bug-SO76-stalled-entry.md) | one stalled entry makes the timestamps of a cache event times for good | fixed | `TestTimestampsOfACacheDoNotRenewAlternatingReplicas` (`internal/feed`) |
+| [SO77](bug-SO77-noisy-vendor.md) | a vendor with noisy errors unprices books that have few orders | fixed | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestTicksOfAWideBookMakeItNoNoisyVendor` (`internal/feed`) |
+| [SO78](bug-SO78-frozen-book-after-outlier.md) | a frozen book that is first polled after an outlier outvotes a fall | fixed | `TestFrozenBookThatFollowsAnOutlierOutvotesNoFall` (`internal/feed`) |
+| [SO79](bug-SO79-earlier-outlier-excuses-fall.md) | one earlier outlier of the right vendor lets halted books win | fixed | `TestEarlierOutlierOfTheRightVendorLetsNoHaltedBooksWin` (`internal/feed`) |
+| [SO80](bug-SO80-small-errors-silence-a-vendor.md) | two small outliers silence the only live vendor | fixed | `TestSmallEarlierErrorsExcuseNoLargeMove` (`internal/feed`) |
+| [SO81](bug-SO81-halted-rate-hides-depeg.md) | a halted book of a rate without a price hides a depeg | fixed | `TestHaltedBookOfARateHidesNoDepeg` (`internal/feed`) |
+| [SO82](bug-SO82-noisy-rate-vendor.md) | one noisy vendor of a rate unprices directly quoted pairs | fixed | `TestNoisyVendorOfARateLeavesDirectBooksPriced` (`internal/feed`) |
+| [SO84](bug-SO84-new-url-revives-replicas.md) | a new URL lets frozen replicas win | fixed | `TestNewURLRevivesNoFrozenReplicas` (`internal/feed`) |
+| [SO86](bug-SO86-source-entry-drops-exclusion.md) | a policy entry for a source drops its vendor's exclusions | fixed | `TestSharedExclusionAppliesToEverySpellingOfItsVendor` (`internal/feed`) |
+| [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |

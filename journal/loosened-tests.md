@@ -1,7 +1,7 @@
 # Loosened tests
 
 Two reviews of 4f00945 (by models) listed the tests and checks that had been loosened since 0fe89c5, or that tolerate a miss. This is the state of each.
-*Replaced* floors keep their number and workload, but count only the pairs that have a safe price by the test's own model, and require `no_price` of the others.
+*Replaced* floors keep their number and workload, but count only the pairs that have a safe price by the test's own model. They require `no_price` of the others only where the bound of 50 bps or a jump applies ([the review](price-guard.md)).
 
 ## The feed
 
@@ -12,7 +12,7 @@ Two reviews of 4f00945 (by models) listed the tests and checks that had been loo
 | `TestReplayOfTheDepegRecording` | 98.9%, 77% and about 86% | Replaced, at the original 99.9%, 95% and 99.9% (64f8a76, b028012). The model excuses up to 6%, 47% and 19% |
 | The generator of stopped vendors | Inputs removed after seeds 70106 and 70249 | Restored in 16c3ebb, as `TestStoppedVendorsThatConvertAtTheirFrozenRateSetNoWrongPrice` |
 | `TestRestartWithHistoryCausesNoWrongPrice` | An overdue book excused a price | Restored in 64f8a76 |
-| `TestStepsOfEitherClockLeaveNoDelay` | Requires a false lag | **Still loose,** and now for every vendor clock that steps ahead. A delay of 0 there is the wrong price of KE6 |
+| `TestStepsOfEitherClockLeaveNoDelay`, now `TestOnlyAVendorClockThatWasAheadLeavesADelay` | Requires a false lag | **Still loose,** and now for every vendor clock that steps ahead. A delay of 0 there is the wrong price of KE6 |
 
 ## The lab, the check and the tools
 
