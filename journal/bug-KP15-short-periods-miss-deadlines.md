@@ -11,21 +11,22 @@ With round trips of 320 ms, 3 of 10 members that equivocate and send bad reveals
 The rule that skips a round applied only once a round had been lost.
 
 **Fix of the backlog.** After two consecutive late rounds, a member skips the next if it would be late too, by the time between those two. It does not if rounds would be late even from a timely start.
+It tries once per backlog, and only if its clock agrees with a quorum's ([CO70](bug-CO70-backlog-rule-keeps-rounds-late.md)), so the backlog remains among skewed clocks.
 
 No voting rule changes. Lateness is read from the time that a quorum's clocks have reached, so honest clocks of more than W/3 have passed the deadline, and their ticks had started that round.
 The rule therefore needs two rounds that really were slow. It withholds only a tick by the own clock, for a period and a lead at most on the monotonic clock; the member still echoes, and joins commits.
-Faulty members can hide the lateness from some members by their clock claims. Those then differ as on both sides of the older rule's threshold ([resuming.md](resuming.md)).
+Faulty members can hide the lateness from some members by their clock claims. I argued that those differ as on both sides of the older rule's threshold, and missed that the disagreement can repeat: that was CO70.
 
 | Late + skipped rounds | Before | After |
 |---|--:|--:|
 | The crash above, 40 phases of 13 rounds, simulated | 206 + 22 | 51 + 51 |
 | The same without a crash | 26 + 0 | 11 + 3 |
-| 3 faulty members, `wan5`, period 1.8 s, 232 rounds | 174 + 3 | 66 + 28 |
+| 3 faulty members, `wan5`, period 1.8 s, 232 rounds | 174 + 3 | 93 + 24 |
 | 3 faulty members, 160 ms one way, period 2.5 s | 105 + 0 | 19 + 9 |
 | The same, period 2 s | 185 + 43 | 154 + 71 |
 
 The fix of [KP16](bug-KP16-clock-spread-skips-rounds.md) alone gives 128 + 35 in the first row, and the last three rows include it in both columns. On real processes, the original scenario missed 6, 7 and 6 of 9 deadlines before, and 3, 2 and 2 after,
-alternately on a loaded machine. It still fails.
+alternately on a loaded machine and before the fix of CO70; then 1, 2 and 4. It still fails.
 
 **Wrong guess.** The first version skipped only if the two rounds were under a period apart. On real processes they were 2.0 s apart, and one run of three kept its backlog. The limit now allows for the waits of a late round.
 

@@ -140,3 +140,31 @@ func newRandomOutage(seed uint64) *sim.Config {
 	}
 	return config
 }
+
+// No member is faulty, and the clocks are up to 450 ms off at a period of 1 s. Members then disagree about the round to skip, and
+// a tick of a later round counts for the earlier ones, so two groups that skip in turn would start every round a period late.
+func TestBacklogEndsIfMembersDisagreeAboutTheSkip(t *testing.T) {
+	t.Parallel()
+	const memberCount, skew = 7, 450 * time.Millisecond
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprintf("seed %d", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			config := sim.NewConfig(memberCount)
+			config.Seed, config.Period, config.Rounds, config.Liveness = seed, time.Second, 30, sim.LivenessNone
+			config.MaxClockOffset = skew
+			for range memberCount {
+				config.ClockOffsets = append(config.ClockOffsets, time.Duration(random.Int64N(int64(2*skew)))-skew)
+			}
+			crashAt := 7*time.Second + time.Duration(random.Int64N(int64(time.Second)))
+			config.Faults = []sim.Fault{{At: crashAt, Duration: 560 * time.Millisecond,
+				Nodes: sim.ListNodes(0, memberCount), Effect: sim.Crash{}}}
+
+			result := runAttack(t, &config)
+			for round := config.Rounds - 5; round < config.Rounds; round++ {
+				published := result.FindRound(round)
+				require.NotNil(t, published, "round %d is skipped", round)
+				require.Less(t, published.SampledAt-config.GetSampleTime(round), skew, "delay of the sample of round %d", round)
+			}
+		})
+	}
+}

@@ -36,6 +36,8 @@ type Pacer struct {
 	resumeEndAt               time.Duration
 	// lateParentAt is when resumeParent was published, if that was after its deadline, and otherwise 0.
 	lateParentAt time.Duration
+	// hasTriedSkip means that this member has withheld a tick to end the present backlog.
+	hasTriedSkip bool
 	// expiredPulse preceded the publication of a parent, and was below its resumeRound.
 	expiredPulse uint64
 	// collectingSince is pulseAt as of the own commit.
@@ -212,6 +214,9 @@ func (p *Pacer) planResume(wall time.Time, progress Progress) {
 	if backlogDuration > 0 || progress.FollowsGap || p.getRoundAt(wall) > progress.ParentRound+1 {
 		p.resumeRound = p.getRoundAt(wall.Add(roundDuration))
 	}
+	if backlogDuration > 0 && p.resumeRound > progress.ParentRound+1 {
+		p.hasTriedSkip = true
+	}
 
 	// Members that restarted during the outage saw its pulse later than the others, so its age would split the commits.
 	if p.pulse < p.resumeRound {
@@ -223,17 +228,22 @@ func (p *Pacer) planResume(wall time.Time, progress Progress) {
 // between the two. Otherwise it returns 0, as it does for rounds so slow that they would be late after a skip too.
 func (p *Pacer) measureBacklogRound(wall time.Time, parentRound uint64) time.Duration {
 	previousAt := p.lateParentAt
+	isLate := p.getRoundAt(wall.Add(-p.findQuorumLag())) > parentRound
 	p.lateParentAt = 0
-	if p.getRoundAt(wall.Add(-p.findQuorumLag())) <= parentRound {
+	if isLate {
+		p.lateParentAt = p.members.Clock.Now
+	}
+	if !isLate || previousAt == 0 || parentRound != p.resumeParent+1 {
+		p.hasTriedSkip = false
 		return 0
 	}
 
-	p.lateParentAt = p.members.Clock.Now
 	duration := p.lateParentAt - previousAt
 	timing := p.members.Timing
 	// A round that starts on time waits for neither its ticks nor the catch-up interval.
 	isTooSlow := duration >= p.genesis.Period()+timing.Lead+timing.CatchUp
-	if previousAt == 0 || parentRound != p.resumeParent+1 || isTooSlow {
+	// Too few members may have joined the skip. Groups that tried again in turn would start every round a period late.
+	if isTooSlow || p.hasTriedSkip || !p.isClockNearQuorum() {
 		return 0
 	}
 	return min(duration, p.genesis.Period(), stalledUnitCount*timing.Unit)
@@ -251,6 +261,18 @@ func (p *Pacer) findQuorumLag() time.Duration {
 	// One unit covers the error of a status's estimated delay.
 	unit := p.members.Timing.Unit
 	return min(max(lag, unit)-unit, p.getClockSpread())
+}
+
+// isClockNearQuorum reports whether the clocks of a quorum are within half a unit of the own. Members whose clocks
+// differ more would disagree about a skip, and split their commits.
+func (p *Pacer) isClockNearQuorum() bool {
+	var weight uint64
+	for _, lag := range p.listClockLags() {
+		if lag.Value.Abs() <= p.members.Timing.Unit/2 {
+			weight += lag.Weight
+		}
+	}
+	return p.members.Committee.IsQuorum(weight)
 }
 
 func (p *Pacer) hasQuorumOfStatuses() bool {

@@ -204,3 +204,20 @@ func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) 
 		require.True(t, pacer.HasPulsed(progress), "the quorum may need this member's commit")
 	}
 }
+
+// Each parent is published 600 ms after its deadline, and no peer joins the skip.
+func TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree(t *testing.T) {
+	for peerClockOffset, expectedTicks := range map[time.Duration][]uint64{0: {2, 2, 4, 5}, 300 * time.Millisecond: {2, 3, 4, 5}} {
+		pacer := newTestPacer()
+		for _, peer := range pacer.members.Peers[1:] {
+			peer.Status, peer.WallOrigin = &wire.Status{}, time.Time{}.Add(peerClockOffset)
+		}
+		var ticks []uint64
+		for parentRound := int64(1); parentRound <= 4; parentRound++ {
+			pacer.members.Clock.Now += time.Second
+			pacer.Advance(getWall(parentRound+1).Add(600*time.Millisecond), Progress{ParentRound: uint64(parentRound)})
+			ticks = append(ticks, pacer.OwnTick())
+		}
+		require.Equal(t, expectedTicks, ticks, "peer clock offset %v", peerClockOffset)
+	}
+}
