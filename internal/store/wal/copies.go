@@ -35,12 +35,17 @@ func writeIdentity(directory string) error {
 	return disk.WriteBoundFile(filepath.Join(directory, identityName), binary.BigEndian.AppendUint64(nil, uint64(birthTimeNs)))
 }
 
+// parseBirthTimeNs returns the birth time that writeIdentity has recorded, or 0 if it is unknown.
+func parseBirthTimeNs(identity disk.BoundFile) int64 {
+	if len(identity.Content) != 8 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(identity.Content))
+}
+
 // isWatermarkRecreated is false if the recorded or the present birth time is unknown.
 func isWatermarkRecreated(directory string, identity disk.BoundFile) bool {
-	if len(identity.Content) != 8 {
-		return false
-	}
-	expected, actual := int64(binary.BigEndian.Uint64(identity.Content)), disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
+	expected, actual := parseBirthTimeNs(identity), disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
 	return expected != 0 && actual != 0 && actual != expected
 }
 

@@ -33,10 +33,15 @@ func listGenerationMarkers(directory string) (names []string) {
 	return names
 }
 
-// isOverwritten reports whether directory has held another log than that of end, or a later generation.
-func isOverwritten(directory string, end position) bool {
+// isOverwritten reports whether directory has held a later generation than end, or another log that may be later.
+// Another log is earlier only if it was last opened, which sets its marker's modification time, before birthTimeNs (0 if unknown).
+func isOverwritten(directory string, end position, birthTimeNs int64) bool {
 	return slices.ContainsFunc(listGenerationMarkers(directory), func(name string) bool {
-		return !strings.HasPrefix(name, end.formatMarkerPrefix()) || name > end.formatMarkerName()
+		if strings.HasPrefix(name, end.formatMarkerPrefix()) {
+			return name > end.formatMarkerName()
+		}
+		marker, err := os.Stat(filepath.Join(directory, name))
+		return err != nil || birthTimeNs == 0 || marker.ModTime().UnixNano() >= birthTimeNs
 	})
 }
 

@@ -58,7 +58,12 @@ func readDirectory(directory string) (recovery Recovery, end position, err error
 	if _, _, err := parsePosition(watermark); err != nil && (hasIdentity || len(watermark) > 0 || end.generation > 0) {
 		return Recovery{}, position{}, fmt.Errorf("watermark of the write-ahead log: %w", err)
 	}
-	if isOverwritten(directory, end) {
+	// Only a proven copy, which is that of a closed log here, may supersede another log.
+	var birthTimeNs int64
+	if isRecreated {
+		birthTimeNs = parseBirthTimeNs(identity)
+	}
+	if isOverwritten(directory, end, birthTimeNs) {
 		return Recovery{IsLost: true, IsCopied: true, Reason: "an old copy of the log was written over a later one"}, position{}, nil
 	}
 	return recovery, end, nil

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func runScript(t *testing.T, directory, script string) {
@@ -18,6 +20,21 @@ func runScript(t *testing.T, directory, script string) {
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+func requireCopiedUntilConfirmed(t *testing.T, dataDirectory string, expected [][]byte) {
+	t.Helper()
+	var log *Log
+	for range 2 {
+		var recovery Recovery
+		log, recovery = openLog(t, dataDirectory)
+		require.True(t, recovery.IsCopied)
+		require.Equal(t, expected, recovery.Records)
+		require.NoError(t, log.Reset(recovery.Records))
+	}
+	require.NoError(t, log.Confirm())
+	require.NoError(t, os.Rename(dataDirectory, dataDirectory+".moved"))
+	requireRecords(t, dataDirectory+".moved", expected)
 }
 
 func TestCopiedLogKeepsItsRecordsAndIsReportedUntilConfirmed(t *testing.T) {
@@ -31,16 +48,19 @@ func TestCopiedLogKeepsItsRecordsAndIsReportedUntilConfirmed(t *testing.T) {
 			require.NoError(t, log.Close())
 			// The delay exceeds the resolution of ctime.
 			runScript(t, filepath.Dir(dataDirectory), "sleep 0.05; cp -pR data backup; "+script)
-			for range 2 {
-				var recovery Recovery
-				log, recovery = openLog(t, dataDirectory)
-				require.True(t, recovery.IsCopied)
-				require.Equal(t, makeRecords("vote"), recovery.Records)
-				require.NoError(t, log.Reset(recovery.Records))
-			}
-			require.NoError(t, log.Confirm())
-			require.NoError(t, os.Rename(dataDirectory, dataDirectory+".moved"))
-			requireRecords(t, dataDirectory+".moved", makeRecords("vote"))
+			requireCopiedUntilConfirmed(t, dataDirectory, makeRecords("vote"))
+		})
+	}
+}
+
+func TestOpenLogWithADamagedIdentityKeepsItsRecordsAndIsReportedUntilConfirmed(t *testing.T) {
+	for _, script := range []string{"rm wal/identity.marker", ": > wal/identity"} {
+		t.Run(script, func(t *testing.T) {
+			// The log stays open, as after a crash.
+			log, dataDirectory := createLog(t)
+			require.NoError(t, log.Append(makeRecords("vote")))
+			runScript(t, dataDirectory, script)
+			requireCopiedUntilConfirmed(t, dataDirectory, makeRecords("vote"))
 		})
 	}
 }
@@ -98,6 +118,67 @@ func TestMoveOverAnEarlierCopyKeepsTheLog(t *testing.T) {
 	_, recovery := openLog(t, dataDirectory)
 	require.Equal(t, Recovery{Records: makeRecords("vote"), IsCopied: true, IsRecreated: true}, recovery)
 	require.Len(t, listGenerationMarkers(filepath.Join(dataDirectory, directoryName)), 1)
+}
+
+func TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		source, target                         string
+		isSourceOpen, restartsTarget, isIntact bool
+	}{
+		"later over earlier":                    {source: "later", target: "earlier", isIntact: true},
+		"earlier over later":                    {source: "earlier", target: "later"},
+		"open later over earlier":               {source: "later", target: "earlier", isSourceOpen: true},
+		"later over earlier that has restarted": {source: "later", target: "earlier", restartsTarget: true},
+	} {
+		// Without -p, the copies get the current modification time.
+		for _, command := range []string{"cp -pR", "cp -R"} {
+			t.Run(name+"/"+command, func(t *testing.T) {
+				t.Parallel()
+				directory := t.TempDir()
+				for _, logName := range []string{"earlier", "later"} {
+					log, _ := openLog(t, filepath.Join(directory, logName))
+					require.NoError(t, log.Reset(makeRecords(logName)))
+					if logName != test.source || !test.isSourceOpen {
+						require.NoError(t, log.Close())
+					}
+					// The delay exceeds the resolution of file times.
+					time.Sleep(50 * time.Millisecond)
+				}
+				target := filepath.Join(directory, test.target)
+				if test.restartsTarget {
+					log, _ := openLog(t, target)
+					require.NoError(t, log.Close())
+				}
+				runScript(t, directory, command+" "+test.source+"/. "+test.target+"; chmod -R g+r .")
+				for range 2 {
+					_, recovery := openLog(t, target)
+					// A file system without birth times cannot order two logs.
+					if test.isIntact && disk.ReadBirthTimeNs(target) != 0 {
+						require.Equal(t, Recovery{Records: makeRecords(test.source), IsCopied: true, IsRecreated: true}, recovery)
+					} else {
+						require.True(t, recovery.IsLost)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestKnownMoveOverALogThatWasOpenedLaterLosesTheLog(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	rehearsalDirectory := filepath.Join(filepath.Dir(dataDirectory), "rehearsal")
+	rehearsalLog, _ := openLog(t, rehearsalDirectory)
+	require.NoError(t, rehearsalLog.Reset(makeRecords("vote of another key")))
+	require.NoError(t, rehearsalLog.Close())
+	require.NoError(t, log.Append(makeRecords("vote")))
+	require.NoError(t, log.Close())
+	runScript(t, filepath.Dir(dataDirectory), "cp -pR data/. rehearsal")
+
+	var violation error
+	if _, recovery := openLog(t, rehearsalDirectory); recovery.IsLost {
+		violation = errors.New("a current log is lost: " + recovery.Reason)
+	}
+	knownbug.ExpectFailure(t, "OP75", violation)
 }
 
 func TestStartAndStopLetACrashedLogWithAnotherModeMove(t *testing.T) {
