@@ -2,7 +2,7 @@
 
 - **State:** partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later.
 - **Found by:** an independent tester (a model). Its script was lost, and the case was written again.
-- **Test:** `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`)
+- **Test:** `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`)
 
 **How it showed.** A bare quorum publishes the handover, and the joiners wait with lost votes.
 

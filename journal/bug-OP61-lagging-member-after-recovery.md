@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (`internal/protocol/recovery`), `TestStalledCatchUpNamesTheMissingRound` (`internal/node`)
+- **Test:** `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (`internal/protocol/recovery`), `TestStalledCatchUpNamesTheMissingRound` (`internal/node`), `TestAThirdOfTheDisksLostWhileAnIntactMemberLags` (`test/operations`)
 
 **How it showed.** `operator/recovery_from_checkpoint_strands_intact_member`: the restored members started at checkpoints, so no validator had the rounds that the intact one lacked. No `doctor` said so.
 

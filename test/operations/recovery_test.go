@@ -189,6 +189,27 @@ func TestAThirdOfTheDisksLost(t *testing.T) {
 	n.requireOneChain(gateway)
 }
 
+func TestAThirdOfTheDisksLostWhileAnIntactMemberLags(t *testing.T) {
+	t.Parallel()
+	n, members, gateway := launchWithGateway(t)
+	others, lagging := members[:3], members[3]
+	lagging.waitForFullRound(n.genesis.Committee.Hash())
+	lagging.stopNode()
+	laggingRound := lagging.readStoredRound()
+	gateway.waitForStatus(func(status *client.Status) bool { return status.LatestRound > laggingRound+3 })
+	latestRound := stopNetwork(others, gateway)
+
+	restored := others[:2]
+	for _, member := range restored {
+		member.removeData(gateway)
+		member.runBlock("Restore from a gateway", 0)
+	}
+	require.Contains(t, lagging.runBlock("Restore from a gateway", 0), fmt.Sprintf("Newest round: %d ", latestRound))
+	restored[0].overrideLostVotes()
+	startNodes(members...)
+	n.requireOneChain(gateway)
+}
+
 func damageNewestRound(members []*operator) {
 	for _, member := range members {
 		segments, err := filepath.Glob(filepath.Join(member.homeDirectory, "data", "rounds", "*.rounds"))

@@ -19,14 +19,18 @@ func scheduleHandover(t *testing.T) *diskNetwork {
 	n := newDiskNetwork(t, 4)
 	n.nodes = append(n.nodes, new(diskNode), new(diskNode))
 	n.startNodes(startPlain, 4, 5)
-	nextCommittee := chaintest.NewBuilder(4, 1, 1000).NewCommittee(2, 4, chaintest.NewPairs(1))
+	approveCommittee(t, n, chaintest.NewBuilder(4, 1, 1000).NewCommittee(2, 4, chaintest.NewPairs(1)))
+	return n
+}
+
+// approveCommittee runs the network until nextCommittee is pending on every node.
+func approveCommittee(t *testing.T, n *diskNetwork, nextCommittee *chain.Committee) {
 	for _, node := range n.nodes {
 		node.machine.SetApprovals([]*chain.Committee{nextCommittee})
 	}
 	getTip := func() *chain.Header { return &n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header }
 	require.True(t, n.runUntil(8*period, func() bool { return !getTip().PendingCommitteeHash.IsZero() }))
 	n.requireHeight(getTip().Height, period)
-	return n
 }
 
 // newPendingNetwork returns stopped nodes without logs, whose next round is the handover of scheduleHandover.
@@ -95,6 +99,20 @@ func TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain(t *testing.T
 	n.startNodes(startPlain, 0)
 	n.requireHeight(handoverHeight, 2*overrideTimeout+period)
 	n.startNodes(startPlain, 4, 5)
+	expectHaltAfterHandover(t, n, handoverHeight)
+}
+
+// Members 0 to 4 of 7 override. The next committee, members 3 to 6, needs member 5 or 6 for a quorum.
+func TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain(t *testing.T) {
+	n := newDiskNetwork(t, 7)
+	approveCommittee(t, n, chaintest.NewBuilder(7, 1, 1000).NewCommittee(3, 4, chaintest.NewPairs(1)))
+	handoverHeight := n.nodes[3].LatestHeight() + 2
+	n.loseLogs(sim.ListNodes(0, 7)...)
+	n.runFor(12 * period)
+	n.startNodes(startOverridden, sim.ListNodes(0, 5)...)
+	n.requireHeight(handoverHeight, 2*overrideTimeout+period)
+	require.True(t, n.nodes[3].rounds[handoverHeight/2-1].Header.IsHandover())
+	n.startNodes(startPlain, 5, 6)
 	expectHaltAfterHandover(t, n, handoverHeight)
 }
 
