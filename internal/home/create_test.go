@@ -79,6 +79,27 @@ func TestInitialLogMovesToTheConfiguredDataDirectoryOnce(t *testing.T) {
 	}
 }
 
+func TestInitialLogMovesAfterACommandHasOpenedTheDefaultStore(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(filepath.Join(home.DataDirectory, "rounds"), 0o750))
+	home.DataDirectory = t.TempDir()
+	require.False(t, openLog(t, home).IsLost)
+
+	require.NoError(t, os.RemoveAll(home.DataDirectory))
+	require.True(t, openLog(t, home).IsLost)
+}
+
+func TestInitialLogStaysIfTheDataDirectoryLinksToTheDefaultOne(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(filepath.Join(home.DataDirectory, "rounds"), 0o750))
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(home.DataDirectory, link))
+	home.DataDirectory = link
+	require.False(t, openLog(t, home).IsLost)
+}
+
 func TestInitialLogThatIsCopiedAfterTheLaunchIsLost(t *testing.T) {
 	for launchDelay, isLost := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
 		for _, dataName := range []string{"data", "other"} {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -139,12 +140,20 @@ func (h *Home) isRestoredInitialLog(found wal.Recovery) bool {
 
 func (h *Home) isFirstRoundDue() bool { return time.Now().UnixMilli() >= h.Genesis.SampleTimeMs(1) }
 
+func (h *Home) isFirstStartWithoutLog() bool {
+	_, err := os.Stat(h.getStartMarkerPath())
+	entries, _ := os.ReadDir(h.DataDirectory)
+	hasLog := slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return wal.IsLogEntry(entry.Name()) })
+	return errors.Is(err, fs.ErrNotExist) && !hasLog
+}
+
 // moveInitialLog follows a change of storage.data_directory before the first start. The initial log must not stay in
 // the default directory, where a later loss of the configured one would find it again.
 func (h *Home) moveInitialLog() error {
 	source := NewConfig(RoleValidator).ResolveDataDirectory(h.Directory)
-	// A directory in which a node has started, such as h.DataDirectory, holds more than the log.
-	if entries, _ := os.ReadDir(source); len(entries) != 1 || source == filepath.Clean(h.DataDirectory) {
+	// A directory in which a node has started, such as h.DataDirectory, holds more than the log. So does one that a command has opened.
+	entries, _ := os.ReadDir(source)
+	if len(entries) != 1 && !h.isFirstStartWithoutLog() || source == filepath.Clean(h.DataDirectory) {
 		return nil
 	}
 	found, err := readLog(source)

@@ -142,6 +142,16 @@ func TestUnusedLegacyLogIsIntactOnlyBeforeRound1(t *testing.T) {
 	}
 }
 
+func TestKnownUnusedLegacyLogDoesNotMoveToTheConfiguredDataDirectory(t *testing.T) {
+	home := createLegacyHome(t, time.Hour)
+	home.DataDirectory = t.TempDir()
+	var violation error
+	if found := openLog(t, home); found.IsLost {
+		violation = errors.New("a key that has never run cannot vote: " + found.Reason)
+	}
+	knownbug.ExpectFailure(t, "OP82", violation)
+}
+
 func TestKnownLateFirstStartOfALegacyHomeLosesItsLog(t *testing.T) {
 	var violation error
 	if found := openLog(t, createLegacyHome(t, -time.Hour)); found.IsLost {
