@@ -12,3 +12,5 @@
 The script embeds the earlier procedure, so it still halts: `doctor` now names the remedy, after which the network resumes. Validators still fetch rounds only from each other.
 
 **Cost.** None. A false height in an answer only adds the hint.
+
+**Retest.** An independent tester (a model) adapted the script to the current manual (`recovery/recovery_restores_lagging_member`), and found the bug fixed.

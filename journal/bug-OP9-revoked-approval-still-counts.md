@@ -15,3 +15,5 @@ The status is read on the protocol loop, after the revocation and after the step
 **Rejected.** Withholding the reveal. It may have left already, and a bare quorum would lose the round's prices. The script therefore needed a change: it now accepts a failing `revoke`.
 
 **Cost.** `revoke` can take a period. A lost vote log is [CO41](bug-CO41-revoke-after-lost-log.md).
+
+**Retest.** An independent tester (a model) adapted the script to the current manual (`recovery/successful_revoke_never_counts`), and found the bug fixed.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -150,14 +151,13 @@ func TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog(t *testing.T) {
 					require.NoError(t, log.Close())
 				}
 				runScript(t, directory, command+" "+test.source+"/. "+test.target+"; chmod -R g+r .")
+				// A file system without birth times cannot order two logs.
+				isIntact := test.isIntact && disk.ReadBirthTimeNs(target) != 0
 				for range 2 {
 					_, recovery := openLog(t, target)
-					// A file system without birth times cannot order two logs.
-					if test.isIntact && disk.ReadBirthTimeNs(target) != 0 {
-						require.Equal(t, Recovery{Records: makeRecords(test.source), IsCopied: true, IsRecreated: true}, recovery)
-					} else {
-						require.True(t, recovery.IsLost)
-					}
+					require.Equal(t, !isIntact, recovery.IsLost)
+					require.Equal(t, isIntact, reflect.DeepEqual(makeRecords(test.source), recovery.Records))
+					require.True(t, recovery.IsCopied)
 				}
 			})
 		}
@@ -204,12 +204,27 @@ func TestLogIsOpenAgainAfterItsCopyIsConfirmed(t *testing.T) {
 	require.True(t, recovery.IsLost)
 }
 
-func TestLogOfAReleaseWithoutTheIdentityFileIsIntact(t *testing.T) {
+func TestKnownCopyOfAnOpenLogOfAnEarlierReleaseIsNotLost(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.Append(makeRecords("vote")))
+	runScript(t, filepath.Dir(dataDirectory), "rm data/wal/identity* data/wal/state data/wal/generation-*; cp -pR data backup")
+	require.NoError(t, log.Append(makeRecords("later vote")))
+	runScript(t, filepath.Dir(dataDirectory), "rm -r data; mv backup data")
+
+	var violation error
+	if _, recovery := openLog(t, dataDirectory); !recovery.IsLost {
+		require.True(t, recovery.IsCopied)
+		violation = errors.New("a log that lacks a vote is only unconfirmed")
+	}
+	knownbug.ExpectFailure(t, "OP81", violation)
+}
+
+func TestLogOfAReleaseWithoutTheIdentityFileIsIntactAndUnconfirmedIfUsed(t *testing.T) {
 	_, dataDirectory := createLog(t)
 	runScript(t, dataDirectory, "rm wal/identity* wal/watermark")
 	require.NoError(t, requireRecords(t, dataDirectory, nil).Reset(makeRecords("vote")))
 	runScript(t, dataDirectory, "rm wal/identity*")
-	requireRecords(t, dataDirectory, makeRecords("vote"))
+	requireCopiedUntilConfirmed(t, dataDirectory, makeRecords("vote"))
 }
 
 func TestDamagedWatermarkDoesNotHideADamagedSlot(t *testing.T) {

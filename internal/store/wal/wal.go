@@ -94,7 +94,7 @@ func Open(dataDirectory string) (*Log, Recovery, error) {
 		return log, Recovery{IsLost: true, Reason: err.Error(), IsUnreadable: errors.Is(err, syscall.EIO)}, nil
 	}
 	if err == nil && !recovery.IsLost {
-		err = log.openFiles(end, recovery.IsRecreated)
+		err = log.openFiles(end, recovery)
 	}
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log in %s: %w", dataDirectory, err)
@@ -131,7 +131,7 @@ func (l *Log) Reset(records [][]byte) error {
 	end, err := replaceDirectory(l.dataDirectory, records)
 	if err == nil {
 		l.mirror.noteReplacement(end.logID)
-		err = l.openFiles(end, false)
+		err = l.openFiles(end, Recovery{})
 	}
 	return l.keepError(err)
 }
@@ -196,7 +196,7 @@ func (l *Log) setEnd(end position) error {
 	return err
 }
 
-func (l *Log) openFiles(end position, isRecreated bool) error {
+func (l *Log) openFiles(end position, recovery Recovery) error {
 	directory := filepath.Join(l.dataDirectory, directoryName)
 	for _, name := range append(slotNames[:], watermarkName) {
 		flags := os.O_WRONLY | os.O_CREATE
@@ -212,9 +212,10 @@ func (l *Log) openFiles(end position, isRecreated bool) error {
 	}
 	// A killed process can leave its rename in the page cache only.
 	err := errors.Join(disk.SyncPath(l.dataDirectory), disk.SyncPath(directory), l.setEnd(end))
-	if _, statErr := os.Stat(filepath.Join(directory, identityName)); err == nil && errors.Is(statErr, fs.ErrNotExist) {
+	_, statErr := os.Stat(filepath.Join(directory, identityName))
+	if err == nil && errors.Is(statErr, fs.ErrNotExist) && !recovery.IsCopied {
 		err = l.Confirm()
-	} else if err == nil && !isRecreated {
+	} else if err == nil && !recovery.IsRecreated {
 		err = l.writeState(stateOpen)
 	}
 	if err != nil {
