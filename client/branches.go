@@ -62,6 +62,10 @@ func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.
 		if err := compareTrusted(ctx); err != nil && !errors.Is(err, ErrPruned) {
 			return err
 		}
+		// A proxy may have cached that answer before its node changed branches. A latest round carries the node's own version.
+		if _, err := e.getLatestRound(ctx, trusted.Round); errors.Is(err, ErrFork) || errors.Is(err, ErrUnverifiable) {
+			return err
+		}
 	} else if err := v.runCheck(ctx, e, branchCheck, compareTrusted); errors.Is(err, ErrUnverifiable) {
 		return err
 	}

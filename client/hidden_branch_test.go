@@ -236,3 +236,21 @@ func TestRunningClientTakesOverTheForkFileOfAnotherProcess(t *testing.T) {
 		})
 	}
 }
+
+func TestCachedBranchCheckHidesNoForkFromAHistoryRead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, branch := newNetwork(5), newBranch(4, 5, 6, 7, 8)
+		host := newMemoryHost(branch)
+		serveLatest := func(request *http.Request) (*http.Response, error) {
+			field, err := json.Marshal(chain.NewCertifiedHeader(branch.Rounds[parseParameter(request, "min_round")]))
+			response, hostErr := host(request)
+			response.Header.Set(schema.MinRoundHeader, string(field))
+			return response, errors.Join(err, hostErr)
+		}
+		proxy := host.overridePath("/v1/rounds/5", newMemoryHost(network)).overridePath("/v1/rounds/latest", serveLatest)
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), proxy)
+		_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", 8)
+		require.EqualValues(t, 5, requireFork(t, branch, err).Trusted.Round)
+	})
+}

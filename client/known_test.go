@@ -112,3 +112,18 @@ func TestKnownSnapshotCallsADelistedPairUnknown(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "KE25", violation)
 }
+
+func TestKnownLoadBalancerHidesTheBranchOfAHistoryRead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(5)
+		balancer := newMemoryHost(network).overridePath("/v1/rounds", newMemoryHost(newBranch(4, 5, 6, 7, 8)))
+		_, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), balancer).GetPriceAt(t.Context(), "BTC-USD", 8)
+		var violation error
+		if !errors.Is(err, client.ErrUnverifiable) && !errors.Is(err, client.ErrUnavailable) {
+			require.NoError(t, err)
+			violation = errors.New("one backend has passed the branch check for a price of another backend's branch")
+		}
+		knownbug.ExpectFailure(t, "CL70", violation)
+	})
+}

@@ -122,6 +122,7 @@ export class BranchChecker {
       await compareTrusted(source).catch((error: unknown) => {
         if (!(error instanceof PrunedError)) throw error;
       });
+      await this.#requestMinRoundHeader(trusted, source);
     } else {
       const error = await this.#checks.runCheck(source, compareTrusted);
       if (error instanceof UnverifiableError) throw error;
@@ -133,6 +134,16 @@ export class BranchChecker {
     // No error shows these: the check may still run, or runCheck has joined that of another header.
     if (this.#contradictedHeights.get(endpoint) === trusted.height) throw createContradictionError(trusted);
     if (!isMatched()) trust.postponedChecks.addHeader(trusted);
+  }
+
+  /** A proxy may have cached the answer to a check before its node changed branches. A latest round carries the node's own version. */
+  async #requestMinRoundHeader(trusted: TrustedHeader, { endpoint, signal }: Source): Promise<void> {
+    const query = { min_round: trusted.round, pairs: this.verifier.probePairs };
+    await endpoint
+      .getJson(v.unknown(), "rounds/latest", query, signal, computeMaxLength(1, query.pairs))
+      .catch((error: unknown) => {
+        if (error instanceof UnverifiableError || !(error instanceof EndpointError)) throw error;
+      });
   }
 
   /** The order is random, so that no header which the endpoint always refuses blocks the others, in this process or the next. */

@@ -158,3 +158,24 @@ test("known: a pending check repeats the alarm until the user deletes it", async
   const outcome = await unedited.getLatestRound().catch((error: unknown) => error);
   expectFailure(context, "CL42", outcome instanceof ForkError ? outcome.message : undefined);
 });
+
+/** Reads round 4 of `otherChain` through a proxy that answers the branch check from `trustedChain`. */
+async function readThroughProxy(context: TestContext, minRound: Round) {
+  const mock: MockOptions = {
+    intercept: ({ searchParams }, response) => {
+      if (searchParams.get("min_round") === "2") response.setHeader("Oracle-Min-Round", encodeHeader(minRound));
+      if (searchParams.has("from")) response.end(JSON.stringify({ rounds: [trustedRound] }));
+      return searchParams.has("from");
+    },
+  };
+  return (await connectClient(context, otherChain, mock, { now: () => genesis.getSampleTimeMs(2) })).getRound(4);
+}
+
+test("a cached branch check hides no fork from a read of history", async (context) => {
+  await assert.rejects(readThroughProxy(context, otherRound), ForkError);
+});
+
+test("known: a load balancer hides the branch of a read of history", async (context) => {
+  const snapshot = await readThroughProxy(context, trustedRound).catch(() => undefined);
+  expectFailure(context, "CL70", snapshot && `round ${snapshot.round} of another branch is returned`);
+});
