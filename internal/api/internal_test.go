@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"net/http"
+	"net/http/httptest"
 	"path"
 	"strings"
 	"sync"
@@ -38,6 +40,21 @@ func TestOpenAPIListsExactlyTheRoutesAndParameters(t *testing.T) {
 		}
 		require.ElementsMatch(t, route.parameters, names, route.pattern)
 	}
+}
+
+func TestSmallRangesHaveTheirOwnPriority(t *testing.T) {
+	for _, target := range []string{"/v1/rounds/5?format=binary", "/v1/rounds?from=5&limit=16&pairs=BTC-USD"} {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)
+		require.False(t, isHistoryRequest(r), target)
+		require.True(t, isPastRoundRequest(r), target)
+	}
+	require.False(t, isPastRoundRequest(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/rounds/latest", nil)))
+
+	parsed := new(request)
+	handle := new(Server).limitRange(1, representation{isBinary: true}, func(http.ResponseWriter, *request) error { return nil })
+	require.NoError(t, handle(nil, parsed))
+	require.False(t, parsed.isUrgent)
+	require.True(t, parsed.isSmallRead)
 }
 
 func TestConnectionLimitLeavesFilesForTheNode(t *testing.T) {

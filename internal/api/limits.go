@@ -103,7 +103,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	return httpserver.Serve(ctx, listener, httpserver.Options{
 		Handler: handler, MaxConnections: limits.MaxConnections, RequestsPerSecond: limits.RequestsPerSecond, Workers: s.workers,
 		RefusalBody: newOverloadError(fmt.Sprintf("%d connections", limits.MaxConnections)).encodeBody(),
-		OnEvent:     s.metrics.recordConnectionEvent, Logger: s.options.Logger, IsDeferrable: isHistoryRequest,
+		OnEvent:     s.metrics.recordConnectionEvent, Logger: s.options.Logger, IsDeferrable: isHistoryRequest, IsSmallRead: isPastRoundRequest,
 	})
 }
 
@@ -120,6 +120,11 @@ func isHistoryRequest(r *http.Request) bool {
 	default:
 		return path == "/v1/members/stats" || parsed.query.Has("round") || parsed.query.Has("time_ms") || parsed.query.Has("from_ms")
 	}
+}
+
+// isPastRoundRequest reports whether r selects rounds by number or time. Those that isHistoryRequest exempts are small.
+func isPastRoundRequest(r *http.Request) bool {
+	return strings.HasPrefix(r.URL.Path, "/v1/rounds") && r.URL.Path != "/v1/rounds/latest"
 }
 
 // acquireBulkSlots takes more of MaxBulkRequests the larger a transcript is. The wait is bounded
@@ -158,11 +163,14 @@ func markUrgent(handle handlerFunc) handlerFunc {
 	}
 }
 
-// limitRange schedules a response of roundCount rounds. A small one is urgent, because the SDKs check
+// limitRange schedules a response of roundCount rounds. A small one precedes other history, because the SDKs check
 // an endpoint's branch with one past round before they accept its latest round.
 func (s *Server) limitRange(roundCount uint64, selected representation, handle handlerFunc) handlerFunc {
 	if selected.isSmallRange(roundCount) {
-		return markUrgent(handle)
+		return func(w http.ResponseWriter, r *request) error {
+			r.isSmallRead = true
+			return handle(w, r)
+		}
 	}
 	return s.limitBulk(handle)
 }

@@ -21,12 +21,17 @@ type request struct {
 	wasRecovered bool
 	// isUrgent is true if a client may need the answer to read or verify the latest price.
 	isUrgent bool
+	// isSmallRead is true for a read of history that an SDK may send before it accepts the latest price.
+	isSmallRead bool
 }
 
 // Context returns the context for the request's worker steps.
 func (r *request) Context() context.Context {
 	if r.isUrgent {
 		return httpserver.MarkUrgent(r.Request.Context())
+	}
+	if r.isSmallRead {
+		return httpserver.MarkSmallRead(r.Request.Context())
 	}
 	return r.Request.Context()
 }

@@ -18,26 +18,37 @@ const (
 	maxStepCost = 20 * time.Millisecond
 )
 
-type urgencyKey struct{}
+type (
+	urgencyKey   struct{}
+	smallReadKey struct{}
+)
 
 // MarkUrgent returns a context whose steps overtake the waiting steps of all other contexts.
 func MarkUrgent(ctx context.Context) context.Context {
 	return context.WithValue(ctx, urgencyKey{}, true)
 }
 
+// MarkSmallRead returns a context whose steps overtake all waiting steps but the urgent ones.
+func MarkSmallRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, smallReadKey{}, true)
+}
+
 // Workers bounds the CPU time of expensive requests. A step should take about a millisecond and
 // must not write to a client, so that no client can hold a worker.
 type Workers struct {
-	// Both semaphores are FIFO and have one unit per worker. A step that is not urgent holds a unit of
-	// admitted while it waits for idle, so at most one such step per worker precedes an urgent one.
-	admitted, idle *semaphore.Weighted
+	// The semaphores are FIFO and have one unit per worker. A step acquires them in this order, a small read from nonUrgent
+	// on, and an urgent step only idle. So at most one step per worker precedes one of a higher priority.
+	admitted, nonUrgent, idle *semaphore.Weighted
 	// dutyCycle has one token per nanosecond of CPU time. It is nil if workers never pause.
 	dutyCycle *rate.Limiter
 }
 
 // NewWorkers returns count workers that each run for at most dutyPercent of the time.
 func NewWorkers(count, dutyPercent int) *Workers {
-	workers := &Workers{admitted: semaphore.NewWeighted(int64(count)), idle: semaphore.NewWeighted(int64(count))}
+	workers := &Workers{
+		admitted: semaphore.NewWeighted(int64(count)), nonUrgent: semaphore.NewWeighted(int64(count)),
+		idle: semaphore.NewWeighted(int64(count)),
+	}
 	if dutyPercent < 100 {
 		workers.dutyCycle = rate.NewLimiter(rate.Limit(float64(time.Second)*float64(count*dutyPercent)/100), int(maxCPUBurst))
 	}
@@ -46,11 +57,18 @@ func NewWorkers(count, dutyPercent int) *Workers {
 
 // RunStep waits for a worker and runs step on the caller's goroutine.
 func (w *Workers) RunStep(ctx context.Context, step func() error) error {
-	if ctx.Value(urgencyKey{}) == nil {
+	isUrgent := ctx.Value(urgencyKey{}) != nil
+	if !isUrgent && ctx.Value(smallReadKey{}) == nil {
 		if err := w.admitted.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		defer w.admitted.Release(1)
+	}
+	if !isUrgent {
+		if err := w.nonUrgent.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer w.nonUrgent.Release(1)
 	}
 	if err := w.idle.Acquire(ctx, 1); err != nil {
 		return err

@@ -58,11 +58,11 @@ func (l *pipeListener) Close() error {
 	return nil
 }
 
-// startPipeServer answers /N with N bytes, while it holds one of slots if there are any.
+// startPipeServer answers /N with N bytes, while it holds one of slots if there are any. options.Handler replaces that.
 func startPipeServer(t *testing.T, options Options, slots *Slots) *pipeListener {
 	listener, body := &pipeListener{accepted: make(chan net.Conn, 2*maxBlockedWrites)}, make([]byte, 1<<20)
 	options.Logger, options.OnEvent = slog.Default(), func(event Event) { listener.eventCounts[event].Add(1) }
-	options.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	serveBytes := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if slots != nil {
 			release, err := slots.Acquire(r.Context(), 1)
 			assert.NoError(t, err)
@@ -72,6 +72,9 @@ func startPipeServer(t *testing.T, options Options, slots *Slots) *pipeListener 
 		_, _ = fmt.Sscanf(r.URL.Path, "/%d", &size)
 		_, _ = w.Write(body[:size])
 	})
+	if options.Handler == nil {
+		options.Handler = serveBytes
+	}
 	var running sync.WaitGroup
 	running.Go(func() { assert.NoError(t, Serve(t.Context(), listener, options)) })
 	t.Cleanup(func() {
@@ -238,5 +241,45 @@ func TestDisplacedConnectionsAreBoundedUntilTheyEnd(t *testing.T) {
 		}
 		openCount := listener.eventCounts[ConnectionOpened].Load() - listener.eventCounts[ConnectionClosed].Load()
 		require.EqualValues(t, limit+maxDisplacedConnections, openCount)
+	})
+}
+
+func TestBurstWaitsOnceForDisplacedConnections(t *testing.T) {
+	const limit = 4 * maxDisplacedConnections
+	for exitDelay, expectedCount := range map[time.Duration]int{10 * time.Millisecond: limit / 2, time.Second: maxDisplacedConnections} {
+		synctest.Test(t, func(t *testing.T) {
+			handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				<-r.Context().Done()
+				time.Sleep(exitDelay)
+			})
+			listener := startPipeServer(t, Options{MaxConnections: limit, Workers: NewWorkers(1, 100), Handler: handler}, nil)
+			for index := range limit + limit/2 {
+				client, server := net.Pipe()
+				defer client.Close()
+				listener.accepted <- addressedConn{server, net.IPv4(10, 0, 0, byte(index/limit))}
+				go sendRequest(client, "1")
+				go func() { _, _ = io.Copy(io.Discard, client) }()
+				synctest.Wait()
+			}
+			time.Sleep(2 * displacementTimeout)
+			require.EqualValues(t, limit+expectedCount, listener.eventCounts[ConnectionOpened].Load())
+			require.EqualValues(t, limit/2-expectedCount, listener.eventCounts[ConnectionRefused].Load())
+		})
+	}
+}
+
+func TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t, Options{
+			MaxConnections: 256, RequestsPerSecond: 1000, Workers: NewWorkers(1, 25),
+			IsSmallRead: func(r *http.Request) bool { return r.URL.Path == "/10" },
+		}, nil)
+		answerCount := listener.startPollers(t, 200, "10")
+		time.Sleep(time.Second)
+		require.InDelta(t, 1000, answerCount.Load(), 20)
+		start := time.Now()
+		_, err := fetchBody(listener.connect(), "20")
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 20*time.Millisecond)
 	})
 }

@@ -37,6 +37,11 @@ const (
 
 	// maxDisplacedConnections bounds those that another address has reset, and whose goroutines have not ended yet.
 	maxDisplacedConnections = 32
+	// displacementTimeout bounds the wait of Accept for one of them to end.
+	displacementTimeout = 100 * time.Millisecond
+
+	// maxWaitingSmallReads bounds those that precede another request at RequestsPerSecond. With 1, pollers would starve them.
+	maxWaitingSmallReads = 16
 
 	// Beyond maxBlockedWrites, a connection is reset once its client has read nothing for maxOverloadWriteTime.
 	maxBlockedWrites     = 1024
@@ -56,7 +61,7 @@ const (
 	ConnectionAborted
 )
 
-// Options configure Serve. Only RequestsPerSecond, IsDeferrable and OnEvent are optional.
+// Options configure Serve. Only RequestsPerSecond, IsDeferrable, IsSmallRead and OnEvent are optional.
 type Options struct {
 	Handler        http.Handler
 	MaxConnections int
@@ -67,6 +72,8 @@ type Options struct {
 	RequestsPerSecond int
 	// IsDeferrable selects the requests that wait behind all others at that rate.
 	IsDeferrable func(*http.Request) bool
+	// IsSmallRead selects those of the other requests that wait in a queue of their own.
+	IsSmallRead func(*http.Request) bool
 	// Workers are charged for the I/O of large requests and responses.
 	Workers *Workers
 	OnEvent func(Event)
@@ -81,9 +88,13 @@ type Server struct {
 	// The limiters are separate, because accepts are sequential and would each wait behind all requests.
 	requestLimiter, acceptLimiter *rate.Limiter
 	// A deferrable request holds deferralSlot while it waits for requestLimiter, so that at most one precedes any other request.
-	deferralSlot, refusalSlots *semaphore.Weighted
+	// A small read holds one of smallReadSlots likewise.
+	deferralSlot, smallReadSlots, refusalSlots *semaphore.Weighted
 
 	connectionSlots slotpool.Pool
+	// connectionEnded wakes Accept. Only Accept uses hasDisplacementTimedOut.
+	connectionEnded         chan struct{}
+	hasDisplacementTimedOut bool
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -104,6 +115,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	s := &Server{
 		Listener: listener, options: options, origin: time.Now(), connections: map[*Connection]struct{}{},
 		deferralSlot: semaphore.NewWeighted(1), refusalSlots: semaphore.NewWeighted(maxPendingRefusals),
+		smallReadSlots: semaphore.NewWeighted(maxWaitingSmallReads), connectionEnded: make(chan struct{}, 1),
 	}
 	if limit := options.RequestsPerSecond; limit > 0 {
 		s.requestLimiter, s.acceptLimiter = rate.NewLimiter(rate.Limit(limit), 1+limit/100), rate.NewLimiter(rate.Limit(limit), 1+limit/100)
@@ -145,11 +157,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) waitForRate(r *http.Request) error {
+	var slots *semaphore.Weighted
 	if s.options.IsDeferrable != nil && s.options.IsDeferrable(r) {
-		if err := s.deferralSlot.Acquire(r.Context(), 1); err != nil {
+		slots = s.deferralSlot
+	} else if s.options.IsSmallRead != nil && s.options.IsSmallRead(r) {
+		slots = s.smallReadSlots
+	}
+	if slots != nil {
+		if err := slots.Acquire(r.Context(), 1); err != nil {
 			return err
 		}
-		defer s.deferralSlot.Release(1)
+		defer slots.Release(1)
 	}
 	return s.requestLimiter.Wait(r.Context())
 }
@@ -178,16 +196,40 @@ func (s *Server) Accept() (net.Conn, error) {
 }
 
 func (s *Server) admitConnection(connection *Connection) bool {
+	if !s.waitForDisplacedConnections() {
+		return false
+	}
 	connection.slot = connection.NewSlot()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.connections) >= s.options.MaxConnections+maxDisplacedConnections ||
-		!s.connectionSlots.TryAcquire(connection.slot, s.options.MaxConnections) {
+	if !s.connectionSlots.TryAcquire(connection.slot, s.options.MaxConnections) {
 		return false
 	}
 	s.connections[connection] = struct{}{}
 	s.options.OnEvent(ConnectionOpened)
 	return true
+}
+
+// waitForDisplacedConnections reports whether fewer than maxDisplacedConnections remain. In a burst, Accept outruns their
+// goroutines. After one timeout it does not wait again until one has ended, so that refusals stay prompt.
+func (s *Server) waitForDisplacedConnections() bool {
+	for {
+		s.mutex.Lock()
+		displacedCount := len(s.connections) - s.options.MaxConnections
+		s.mutex.Unlock()
+		if displacedCount < maxDisplacedConnections {
+			s.hasDisplacementTimedOut = false
+			return true
+		}
+		if s.hasDisplacementTimedOut {
+			return false
+		}
+		select {
+		case <-s.connectionEnded:
+		case <-time.After(displacementTimeout):
+			s.hasDisplacementTimedOut = true
+		}
+	}
 }
 
 func (s *Server) trackConnection(connection net.Conn, state http.ConnState) {
@@ -197,6 +239,10 @@ func (s *Server) trackConnection(connection net.Conn, state http.ConnState) {
 		defer s.mutex.Unlock()
 		delete(s.connections, connection.(*Connection))
 		s.options.OnEvent(ConnectionClosed)
+		select {
+		case s.connectionEnded <- struct{}{}:
+		default:
+		}
 	}
 }
 
