@@ -49,14 +49,21 @@ func newContext(t testing.TB) context.Context {
 }
 
 // startDishonestNode answers the paths that start with prefix by calling forge, and the others honestly.
-// It omits the header that would answer a branch check in place of forge.
-func startDishonestNode(
-	t *testing.T,
-	network *apitest.Network,
-	prefix string,
-	forge func(w http.ResponseWriter, r *http.Request, honest http.Handler),
-) string {
-	return network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(honest http.Handler) http.Handler {
+func startDishonestNode(t *testing.T, network *apitest.Network, prefix string, forge forgeFunc) string {
+	return network.StartNode(t, newDishonestOptions(prefix, forge)).URL
+}
+
+// startDishonestOldNode omits the header field that would answer a branch check in place of forge.
+func startDishonestOldNode(t *testing.T, network *apitest.Network, prefix string, forge forgeFunc) string {
+	options := newDishonestOptions(prefix, forge)
+	options.WithoutMinRoundHeader = true
+	return network.StartNode(t, options).URL
+}
+
+type forgeFunc func(w http.ResponseWriter, r *http.Request, honest http.Handler)
+
+func newDishonestOptions(prefix string, forge forgeFunc) apitest.NodeOptions {
+	return apitest.NodeOptions{Wrap: func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.HasPrefix(r.URL.Path, prefix) {
 				forge(w, r, honest)
@@ -64,7 +71,7 @@ func startDishonestNode(
 				honest.ServeHTTP(w, r)
 			}
 		})
-	}}).URL
+	}}
 }
 
 // startEditingNode changes the JSON answers for the paths that start with prefix.

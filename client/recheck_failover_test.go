@@ -84,7 +84,7 @@ func TestFailedBranchCheckIsRepeatedAfterAFailover(t *testing.T) {
 		options.HedgeDelay = time.Minute
 		branch := newBranch(4, 5, 6, 7, 8)
 		var isDown atomic.Bool
-		first := startDishonestNode(t, branch, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		first := startDishonestOldNode(t, branch, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
 			if r.URL.Path == "/v1/rounds/latest" && !isDown.Load() {
 				honest.ServeHTTP(w, r)
 				return

@@ -60,7 +60,7 @@ func TestLateBranchCheckStillStopsTheClient(t *testing.T) {
 	options := newOptionsWithCheckpoint(t, network)
 	options.RequestTimeout = time.Minute
 	isReleased := make(chan struct{})
-	url := startDishonestNode(
+	url := startDishonestOldNode(
 		t,
 		newBranch(4, 5, 6, 7, 8),
 		"/v1/rounds/5",

@@ -103,7 +103,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	return httpserver.Serve(ctx, listener, httpserver.Options{
 		Handler: handler, MaxConnections: limits.MaxConnections, RequestsPerSecond: limits.RequestsPerSecond, Workers: s.workers,
 		RefusalBody: newOverloadError(fmt.Sprintf("%d connections", limits.MaxConnections)).encodeBody(),
-		OnEvent:     s.metrics.recordConnectionEvent, Logger: s.options.Logger, IsDeferrable: isHistoryRequest, IsSmallRead: isPastRoundRequest,
+		OnEvent:     s.metrics.recordConnectionEvent, Logger: s.options.Logger, IsDeferrable: isHistoryRequest,
+		IsSmallRead: isPastRoundRequest,
 	})
 }
 

@@ -42,6 +42,17 @@ func TestStartDuringReadErrorsHidesNoRoundAfterwards(t *testing.T) {
 	}
 }
 
+// ReadLatestHeader returns nil for an empty store, and its callers then assume the genesis.
+func TestLatestHeaderOfAnUnreadableStoreIsAnError(t *testing.T) {
+	t.Parallel()
+	segments, err := openSegments(filepath.Join(newHandoverFixture(t).directory, roundsDirectoryName))
+	require.NoError(t, err)
+	segments.readAt = func(*os.File, []byte, int64) (int, error) { return 0, syscall.EIO }
+	_, err = segments.findNewestHeader(func(*chain.Header) bool { return true })
+	require.ErrorIs(t, err, syscall.EIO)
+	require.ErrorContains(t, err, "no round in "+segments.directory+" is readable")
+}
+
 func TestUnreadableNewestRoundsAreReportedUntilTheyAreReplaced(t *testing.T) {
 	t.Parallel()
 	f := newHandoverFixture(t)

@@ -124,7 +124,7 @@ func TestStoredRoundOfExpiredKeysThatItsChildDoesNotNameIsReplaced(t *testing.T)
 		assert.Empty(t, f.store.Forks(), name)
 		_, err = f.store.Round(2)
 		assert.ErrorIs(t, err, ErrDamaged, name)
-		require.NoError(t, f.repairSuffix(f.rounds[1:2]), name)
+		require.NoError(t, f.repairWith(f.rounds[:2]), name)
 		f.requireAllRounds()
 	}
 }

@@ -86,14 +86,18 @@ func findNewestHeader(dataDirectory string, isUsable func(*chain.Header) bool) (
 	if err != nil {
 		return nil, err
 	}
-	newest, dropped, err := segments.findNewestRecord(isUsable)
+	return segments.findNewestHeader(isUsable)
+}
+
+func (s *segmentSet) findNewestHeader(isUsable func(*chain.Header) bool) (*chain.Header, error) {
+	newest, dropped, err := s.findNewestRecord(isUsable)
 	if newest == nil && err == nil && errors.Is(dropped.cause, syscall.EIO) {
-		err = fmt.Errorf("no round in %s is readable: %w", segments.directory, dropped.cause)
+		err = fmt.Errorf("no round in %s is readable: %w", s.directory, dropped.cause)
 	}
 	if newest == nil {
 		return nil, err
 	}
-	for hidden := range segments.iterateHiddenRecords(newest) {
+	for hidden := range s.iterateHiddenRecords(newest) {
 		if isUsable(&hidden.round.Header) {
 			newest = hidden
 		}
