@@ -28,3 +28,5 @@ A third tester found SO80 to SO83, of which two were regressions, and reviewed t
 - The model repeats some rules of the feed, so it excuses a needless abstention that both share.
 - The limits on excused abstentions are fitted to the results. Two tests had none, and now do.
 - Many tests of defaults list their constant mock prices in `pegged_pairs`.
+
+A fourth tester found SO90 to SO92 in those fixes. The exception for noisy vendors, which only adds prices, has now caused three wrong ones (SO80, SO90, SO91); if it causes another, remove it. Before the last three fixes, seeds 910000 to 910999 had a price over 50 bps off in 9 distinct seeds, none with only one faulty vendor. They were not traced.

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"testing"
@@ -83,4 +84,22 @@ func TestSmallEarlierErrorsExcuseNoLargeMove(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The third vendor has had outliers of 1 to 24% upward. The others freeze, and it falls to 81.
+func TestUnequalOutliersExcuseNoFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outliers := map[time.Duration]float64{2 * time.Minute: 101, 3 * time.Minute: 101, 200 * time.Second: 102, 4 * time.Minute: 124}
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			switch {
+			case vendorIndex < 2:
+				return newStreamQuote(100, min(elapsed, booksFrozenAt).Truncate(20*time.Second))
+			case elapsed > booksFrozenAt:
+				return newStreamQuote(81, elapsed)
+			}
+			return newStreamQuote(cmp.Or(outliers[elapsed], 100), elapsed)
+		})
+		requirePrice(t, 100, g.sampleAt(booksFrozenAt))
+		requirePrice(t, 0, g.sampleAt(booksFrozenAt+10*time.Second))
+	})
 }

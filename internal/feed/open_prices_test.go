@@ -55,7 +55,7 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 			}
 			return newStreamQuote(100, min(elapsed, frozenAt))
 		},
-		// Two quiet books freeze, and the third vendor has been noisy.
+		// Two quiet books freeze, and the third vendor has been wrong by the same amount.
 		"KE9": func(vendorIndex int, elapsed time.Duration) stream.Quote {
 			switch {
 			case vendorIndex < 2:

@@ -1,11 +1,17 @@
 package feed
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const (
@@ -87,8 +93,9 @@ func TestHaltedBookOfARateHidesNoDepeg(t *testing.T) {
 	})
 }
 
-// One of the two vendors of the rate is 2 to 6% high, with a new error in each response.
-func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
+// countAbstentionsBesideANoisyRate has two vendors of the rate. One serves getRate, and the other is 2 to 6% high, with a new error
+// in each response.
+func countAbstentionsBesideANoisyRate(t *testing.T, getRate bookFunction) (abstentionCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 1))
 		quiet := serveBooks(map[string]bookFunction{"ETH-USD": func(elapsed time.Duration) (float64, time.Duration) {
@@ -96,7 +103,7 @@ func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
 		}})
 		vendors := MockVendors{
 			"a": quiet, "b": quiet,
-			"c": serveBooks(map[string]bookFunction{"USDT-USD": newBusyBook(1, 1)}),
+			"c": serveBooks(map[string]bookFunction{"USDT-USD": getRate}),
 			"d": serveBooks(map[string]bookFunction{"USDT-USD": func(elapsed time.Duration) (float64, time.Duration) {
 				return 1.02 + 0.04*random.Float64(), elapsed
 			}}),
@@ -107,9 +114,26 @@ func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
 		SampleNextRound(f, "ETH-USD")
 		SampleNextRound(f, "ETH-USD")
 		for range 15 {
-			requirePrice(t, 100, SampleNextRound(f, "ETH-USD")[0])
+			if price := SampleNextRound(f, "ETH-USD")[0]; price == chain.NoPrice {
+				abstentionCount++
+			} else {
+				requirePrice(t, 100, price)
+			}
 		}
 	})
+	return abstentionCount
+}
+
+func TestNoisyVendorOfARateLeavesDirectBooksPriced(t *testing.T) {
+	require.Zero(t, countAbstentionsBesideANoisyRate(t, newBusyBook(1, 1)))
+}
+
+func TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks(t *testing.T) {
+	var violation error
+	if count := countAbstentionsBesideANoisyRate(t, newFrozenBook(1)); count > 0 {
+		violation = fmt.Errorf("%d of 15 reports are abstentions", count)
+	}
+	knownbug.ExpectFailure(t, "SO92", violation)
 }
 
 // Two of three vendors freeze the rate, and two of three freeze the converted books. The others fall by 38 bps each.
@@ -124,5 +148,50 @@ func TestErrorsOfAFrozenRateAndFrozenBooksDoNotAddUp(t *testing.T) {
 		const converted = bookPaths + convertedKeys
 		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "x"+converted, "y"+converted, "z"+converted))
 		requireNoPriceAfterFreeze(t, config, vendors, "ETH-USD", 100)
+	})
+}
+
+// USDT swings between 0.9 and 1.1 while ETH-USD is constant. The direct books then freeze, and ETH-USD falls to 90.
+func TestVolatileRateMakesNoHealthyQuoteNoisy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getRate := func(elapsed time.Duration) float64 {
+			if elapsed > 4*time.Minute {
+				return 1
+			}
+			return 0.9 + 0.2*float64(elapsed/(20*time.Second)%2)
+		}
+		rate := serveBooks(map[string]bookFunction{"USDT-USD": func(elapsed time.Duration) (float64, time.Duration) {
+			return getRate(elapsed), elapsed
+		}})
+		frozen := serveBooks(map[string]bookFunction{"ETH-USD": newFrozenBook(100)})
+		converted := serveBooks(map[string]bookFunction{"ETH-USDT": func(elapsed time.Duration) (float64, time.Duration) {
+			price, _ := newBusyBook(100, 90)(elapsed)
+			return price / getRate(elapsed), elapsed
+		}})
+		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "d"+bookPaths, "e"+bookPaths+convertedKeys))
+		requireNoPriceAfterFreeze(t, config, MockVendors{"a": frozen, "b": frozen, "c": rate, "d": rate, "e": converted}, "ETH-USD", 100)
+	})
+}
+
+// Both books of the rate are too wide for a price, and contain 1. Their bids alternate.
+func TestWideBooksOfARateLeaveDirectBooksPriced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quiet := serveBooks(map[string]bookFunction{"ETH-USD": func(elapsed time.Duration) (float64, time.Duration) {
+			return 100, elapsed.Truncate(20 * time.Second)
+		}})
+		rate := serveQuotes(func() map[string]any {
+			elapsed := time.Since(virtualStart)
+			bid := 0.985 - 0.03*float64(elapsed/(7*time.Second)%2)
+			return map[string]any{"USDT-USD": map[string]any{"bid": bid, "ask": 1.015, "size": elapsed.Seconds()}}
+		})
+		converted := serveBooks(map[string]bookFunction{"ETH-USDT": newBusyBook(100, 100)})
+		const ratePaths = "\nbid_path = 'bid'\nask_path = 'ask'\nactivity_paths = ['size']"
+		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+ratePaths, "d"+ratePaths, "e"+bookPaths+convertedKeys))
+		f := StartMockFeed(t, gapPeriod, config, MockVendors{"a": quiet, "b": quiet, "c": rate, "d": rate, "e": converted})
+		SampleNextRound(f, "ETH-USD")
+		SampleNextRound(f, "ETH-USD")
+		for range 15 {
+			requirePrice(t, 100, SampleNextRound(f, "ETH-USD")[0])
+		}
 	})
 }

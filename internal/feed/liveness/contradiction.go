@@ -40,8 +40,6 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 		return true
 	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
 		return false
-	case other.isNoisy(v, d.orderedAt, tolerance):
-		return false
 	case isCurrent && (other.isErratic(v, d.orderedAt) || other.isOutlierFrom(v) || d.isLasting(tolerance)):
 		return false
 	}

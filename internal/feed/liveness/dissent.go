@@ -22,6 +22,8 @@ type Dissent struct {
 	maxExcess, maxShortfall float64
 	// outlierVendors have jumped by over outlierRatio in at least minGroupSize pairs, which the other vendors still price.
 	outlierVendors VendorSet
+	// noisyVendors have a noisy quote in at least minGroupSize pairs.
+	noisyVendors VendorSet
 }
 
 // explainsOutlier reports whether other is one of many outliers of its vendor.
@@ -29,15 +31,19 @@ func (d Dissent) explainsOutlier(v, other *Vote) bool {
 	return other.Vendors&^d.outlierVendors == 0 && other.isOutlierFrom(v)
 }
 
+// explainsNoise reports whether other is one of many noisy quotes of its vendor.
+func (d Dissent) explainsNoise(v, other *Vote, tolerance float64) bool {
+	return other.Vendors&^d.noisyVendors == 0 && other.isNoisy(v, tolerance)
+}
+
 // explainsGap reports whether the vendor's error accounts for the distance between other, if it is that vendor's, and v.
-// It also accounts for a noisy quote that is near its earlier errors.
 func (d Dissent) explainsGap(v, other *Vote, tolerance float64) bool {
 	maxError := d.maxShortfall
 	if other.Value > v.Value {
 		maxError = d.maxExcess
 	}
 	return other.Vendors == d.vendor && other.getGap(v, other.Value, v.Value, tolerance) <= maxError || d.explainsOutlier(v, other) ||
-		other.isNoisy(v, v.validAt, tolerance)
+		d.explainsNoise(v, other, tolerance)
 }
 
 // removeVote returns selected without the vendor's vote, unless no other would be left. It could choose any price inside wide books.
@@ -52,12 +58,12 @@ func (d Dissent) removeVote(votes []Vote, selected voteSet) voteSet {
 
 // ErrorTally finds the Dissent of one sample. Its arrays are indexed by the bit of a vendor.
 type ErrorTally struct {
-	liveCounts, outlierCounts [maxVoteCount]int
-	errors                    [maxVoteCount][]float64
+	liveCounts, outlierCounts, noiseCounts [maxVoteCount]int
+	errors                                 [maxVoteCount][]float64
 }
 
 // AddPair takes the votes of a pair after Ballot.Decide, and Ballot.UnguardedDecision.
-func (t *ErrorTally) AddPair(votes []Vote, decision Decision) {
+func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64) {
 	var counted VendorSet
 	for index := range votes {
 		v := &votes[index]
@@ -68,6 +74,9 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision) {
 
 		vendorIndex := bits.TrailingZeros32(uint32(v.Vendors))
 		t.liveCounts[vendorIndex]++
+		if v.isNoisyBesideAny(votes, tolerance) {
+			t.noiseCounts[vendorIndex]++
+		}
 		if decision.SupportCount >= 2 && !v.acceptsPrice(decision.Value) {
 			t.errors[vendorIndex] = append(t.errors[vendorIndex], 1-decision.Value/v.Value)
 			if len(v.moves.jumps) > 0 && !isWithin(v.Value, decision.Value, outlierRatio) {
@@ -80,10 +89,13 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision) {
 // FindDissent names no vendor if several are outvoted on many pairs.
 func (t *ErrorTally) FindDissent() (dissent Dissent) {
 	var outvotedCount, dispersedCount int
-	var outlierVendors VendorSet
+	var outlierVendors, noisyVendors VendorSet
 	for vendorIndex, errors := range &t.errors {
 		if t.outlierCounts[vendorIndex] >= minGroupSize {
 			outlierVendors |= 1 << vendorIndex
+		}
+		if t.noiseCounts[vendorIndex] >= minGroupSize {
+			noisyVendors |= 1 << vendorIndex
 		}
 		minCount := max(minGroupSize, int(minOutvotedShare*float64(t.liveCounts[vendorIndex])))
 		if len(errors) < minCount {
@@ -100,6 +112,6 @@ func (t *ErrorTally) FindDissent() (dissent Dissent) {
 	if outvotedCount != 1 {
 		dissent = Dissent{isDispersed: dispersedCount >= minDispersedCount}
 	}
-	dissent.outlierVendors = outlierVendors
+	dissent.outlierVendors, dissent.noisyVendors = outlierVendors, noisyVendors
 	return dissent
 }

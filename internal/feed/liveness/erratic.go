@@ -1,6 +1,10 @@
 package liveness
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // minErraticReversalCount exceeds the reversals of a crash with its rebound.
 const minErraticReversalCount = 3
@@ -21,24 +25,34 @@ func (v *Vote) isErratic(other *Vote, orderedAt Instant) bool {
 	return reversalCount >= minErraticReversalCount
 }
 
-// isNoisy reports whether many of those reversals rejected the book of other, and v is within their range, widened by its width
-// on each side. A healthy wide book or last trade also reverses, but accepts other.
-func (v *Vote) isNoisy(other *Vote, orderedAt Instant, tolerance float64) bool {
+// isNoisy reports whether many of those reversals rejected the book of other on the side of v, and v is within their range,
+// widened by its width. A healthy wide book or last trade also reverses, but accepts other.
+func (v *Vote) isNoisy(other *Vote, tolerance float64) bool {
 	var errorCount int
 	low, high := math.Inf(1), 0.0
+	rate := cmp.Or(v.Rate, v.unpricedRate)
 	for index := range v.moves.reversals {
 		reversal := &v.moves.reversals[index]
-		if !reversal.isRefutedBy(other, orderedAt) {
+		// A converted quote also reverses with its rate.
+		mayFollowRate := rate != nil && reversal.at <= rate.lastMover.moves.movedAt.Add(maxPolledUpdateAge)
+		if mayFollowRate || !reversal.isRefutedBy(other, other.validAt) {
 			continue
 		}
 		ratio := reversal.midpoint / v.Midpoint
 		if v.IsInverted {
 			ratio = 1 / ratio
 		}
-		if value := v.Value * ratio; math.Abs(value/other.Value-1) > other.halfSpread+max(reversal.halfSpread, tolerance) {
+		value := v.Value * ratio
+		isOnSameSide := (value > other.Value) == (v.Value > other.Value)
+		if isOnSameSide && math.Abs(value/other.Value-1) > other.halfSpread+max(reversal.halfSpread, tolerance) {
 			errorCount++
 			low, high = min(low, value), max(high, value)
 		}
 	}
 	return errorCount >= minErraticReversalCount && 2*low-high <= v.Value && v.Value <= 2*high-low
+}
+
+func (v *Vote) isNoisyBesideAny(votes []Vote, tolerance float64) bool {
+	return v.moves.reversals[minErraticReversalCount-1].at != 0 &&
+		slices.ContainsFunc(votes, func(other Vote) bool { return other.Value != 0 && v.isNoisy(&other, tolerance) })
 }

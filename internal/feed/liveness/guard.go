@@ -31,7 +31,8 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 			valid &^= b.selectVotes(func(v *Vote) bool { return v.wasRejectedBy(other, limits.Tolerance) })
 		default:
 			valid &^= b.selectVotes(func(v *Vote) bool {
-				return v.isContradictedBy(other, limits.Tolerance) && !b.Dissent.explainsOutlier(v, other)
+				return v.isContradictedBy(other, limits.Tolerance) && !b.Dissent.explainsOutlier(v, other) &&
+					!b.Dissent.explainsNoise(v, other, limits.Tolerance)
 			})
 		}
 	}

@@ -147,9 +147,15 @@ func (b *Ballot) findLastQuote() (last Vote) {
 }
 
 // ConvertAtLastQuote applies a rate without a price. v then has no vote, but can still show a move of its own or of that rate.
+// Its book includes the spread of that quote.
 func (v *Vote) ConvertAtLastQuote(rate *Rate) {
 	v.Value *= rate.lastMover.Value
 	v.unpricedRate = rate
+	if v.Value != 0 {
+		widened := *v.Reading
+		widened.halfSpread += rate.lastMover.halfSpread
+		v.Reading = &widened
+	}
 	v.Exclude(StateNoConversion)
 }
 
