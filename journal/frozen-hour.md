@@ -7,6 +7,7 @@ The polled runs omit `model`, `streams` and `max_quiet_ms`. No run had a price o
 | Commit | Rounds | Streamed books: priced, largest error | Polled trades |
 |---|--:|---|---|
 | 49bd1a4 | 128 | 86.5%, 23.9 bps | 100%, 7.0 bps |
+| 1af47ff | 128 | 86.4%, 24.4 bps | 100%, 6.5 bps |
 | 6ce3273 | 60 | 86.7%, 17.2 bps | 100%, 6.2 bps |
 
 `market-frozen-vendors` with 20 validators priced every pair at 1af47ff, within 21.0 bps.
