@@ -195,3 +195,25 @@ func TestWideBooksOfARateLeaveDirectBooksPriced(t *testing.T) {
 		}
 	})
 }
+
+// USDT falls to 0.9, and one of its two vendors stays at 1. Later the direct books freeze, and ETH-USD falls to 92.
+func TestWrongVendorOfARateHidesNoMoveOfAConvertedQuote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getRate := func(elapsed time.Duration) (float64, time.Duration) {
+			return map[bool]float64{false: 1, true: 0.9}[elapsed > time.Minute], elapsed
+		}
+		frozen := serveBooks(map[string]bookFunction{"ETH-USD": newFrozenBook(100)})
+		vendors := MockVendors{
+			"a": frozen, "b": frozen,
+			"c": serveBooks(map[string]bookFunction{"USDT-USD": getRate}),
+			"d": serveBooks(map[string]bookFunction{"USDT-USD": newBusyBook(1, 1)}),
+			"e": serveBooks(map[string]bookFunction{"ETH-USDT": func(elapsed time.Duration) (float64, time.Duration) {
+				price, _ := newBusyBook(100, 92)(elapsed)
+				rate, _ := getRate(elapsed)
+				return price / rate, elapsed
+			}}),
+		}
+		config := ParseConfig(t, FormatSources("a"+bookPaths, "b"+bookPaths, "c"+bookPaths, "d"+bookPaths, "e"+bookPaths+convertedKeys))
+		requireNoPriceAfterFreeze(t, config, vendors, "ETH-USD", 100)
+	})
+}

@@ -39,7 +39,9 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 
 	for index := range b.Votes {
 		if other := &b.Votes[index]; other.Value != 0 {
-			valid &^= b.selectVotes(func(v *Vote) bool { return v.isLeftBy(other, decision.Value, limits.Tolerance) })
+			valid &^= b.selectVotes(func(v *Vote) bool {
+				return v.isLeftBy(other, decision.Value, limits.Tolerance) || v.precedesUnconvertedMove(other, limits.Tolerance)
+			})
 		}
 	}
 

@@ -181,3 +181,13 @@ func (b *Ballot) FindImpliedAt(rate *Rate) (impliedAt Instant) {
 	}
 	return impliedAt
 }
+
+// precedesUnconvertedMove reports whether other, whose rate has no price, has moved since the last new order of v.
+// The level of such a quote may be wrong, so a move toward v counts too.
+func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
+	if other.unpricedRate == nil || v.isCurrent {
+		return false
+	}
+	earlier, isKnown := other.findValue(v.validAt)
+	return isKnown && !isWithin(other.Value, earlier, 1+v.getMaxError(tolerance)+2*other.halfSpread)
+}
