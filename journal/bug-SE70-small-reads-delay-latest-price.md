@@ -1,6 +1,6 @@
 # SE70: Small reads of history delayed a validator's latest price
 
-- **State:** fixed
+- **State:** partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure
 - **Found by:** an independent tester (a model)
 - **Test:** `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71
 

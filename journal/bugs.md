@@ -8,6 +8,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
 | [CL42](bug-CL42-pending-check-repeats-fork.md) | A pending check repeated the alarm after the recovery from a fork | partly fixed. After a fork, the user must delete the `pending` field of a TypeScript checkpoint. | `TestPendingChecksOfADeletedCheckpointAreDiscarded` (`client`); expected failure: "known: a pending check repeats the alarm ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [CL70](bug-CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. A load balancer with a backend on each branch can still pass the check for the other branch's price. So can a cache, if its node refuses latest values or attaches nothing. | `TestCachedBranchCheckHidesNoForkFromAHistoryRead` (`client`), "a cached branch check ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failures: `TestKnownLoadBalancerHidesTheBranchOfAHistoryRead`, "known: a load balancer ..." |
+| [CL72](bug-CL72-fork-error-printed-twice.md) | a command prints the fork error twice | open. After a fork, each reading command prints its error twice | none yet |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
 | [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
@@ -49,14 +51,20 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | open. The first round after an outage can be sampled over a period after its timestamp, and a round waits 15 s for sealed members that were wiped; smaller items are untraced. | `TestKnownRoundAfterAnOutageIsSampledLate`, `TestKnownPriceHeightWaitsForWipedMembers` (`internal/faulttest/sim`) |
 | [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`) |
 | [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`) |
-| [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later. | `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`) |
+| [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later. | `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`) |
 | [OP73](bug-OP73-late-first-start.md) | a late first start after an upgrade or a `chown` ends in the override | no fix possible. It is a case of [CO21](bug-CO21-late-launch-from-copied-homes.md). | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog`, `TestKnownLateFirstStartOfALegacyHomeLosesItsLog` (`internal/home`) |
+| [OP75, OP80](bug-OP75-move-onto-an-earlier-home.md) | a host move onto a used home lost the current log | partly fixed. The log is still lost if the destination's log was opened after the moved one was created or last moved, or if the source has no birth times. The manual now says to copy into an empty directory. | `TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog`, `TestKnownMoveOverALogThatWasOpenedLaterLosesTheLog` (`internal/store/wal`) |
+| [OP81](bug-OP81-live-backup-from-before-the-upgrade.md) | a live backup from before the upgrade counted as an original | partly fixed. Such a log is now unconfirmed, but not lost. On a third of the weight it can still fork the chain if no validator with a later round answers within two periods, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestLogOfAReleaseWithoutTheIdentityFileIsIntactAndUnconfirmedIfUsed`, `TestKnownCopyOfAnOpenLogOfAnEarlierReleaseIsNotLost` (`internal/store/wal`) |
+| [OP82](bug-OP82-opened-store-before-the-launch.md) | a command that opened the store before the launch defeated the fix of CO9 | partly fixed. The unused log of an earlier release's `init` still does not follow `storage.data_directory`: move `data/` there before the first start. | `TestInitialLogMovesAfterACommandHasOpenedTheDefaultStore`, `TestInitialLogStaysIfTheDataDirectoryLinksToTheDefaultOne`, `TestKnownUnusedLegacyLogDoesNotMoveToTheConfiguredDataDirectory` (`internal/home`) |
+| [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
+| [SE72](bug-SE72-unreadable-store-reports-success.md) | offline commands report success while every round file is unreadable | open. While all round files give EIO, the preview of `override-lost-votes` prints round 0, and `restore` exits with 0. No round is lost, and the override itself refuses | none yet |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
 | [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 60 bps | `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | partly fixed. Two frozen feeds that each send an error of under 20 bps, or 50 bps with last trades, count as active (KE11) | `TestSmallOutliersDoNotRenewAFrozenQuote`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | partly fixed. In a trend, a noisy vendor still unprices pairs whose books have an order only every few seconds | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO85](bug-SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | partly fixed. If the price moves by over 20 bps a minute, a wide book that flickers can unprice pairs whose other books have an order only every few seconds | `TestFlickeringWideBookLeavesADriftingPairPriced`, `TestKnownFlickeringWideBookUnpricesAPairInATrend` (`internal/feed`) |
+| [SO92](bug-SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | partly fixed. If one vendor of a rate is wrong, and the other is frozen or has few orders, quiet pairs with a converted source can lose their price | `TestWideBooksOfARateLeaveDirectBooksPriced`, `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 
 ## Fixed
 
@@ -99,6 +107,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL53](bug-CL53-pending-check-is-lost.md) | A pending fork check was lost without an answer of the right endpoint | fixed | `TestEndpointOfTheEarlierBranchConfirmsNoPendingCheck`, `TestSaveWithAFullListKeepsTheChecksOfAnotherProcess` (`client`); "an endpoint of the earlier branch ...", "a header does not become the newest ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [CL54](bug-CL54-running-client-ignores-fork-file.md) | A running client ignored the fork file of another process | fixed | `TestRunningClientTakesOverTheForkFileOfAnotherProcess` (`client`) |
 | [CL60](bug-CL60-last-price-waits-for-hung-endpoint.md) | Beside a hung endpoint, TypeScript's `getLastPrice` took a timeout | fixed | "a stale last price needs no answer of a second endpoint" (`sdk/typescript/test/isolation.test.ts`) |
+| [CL71](bug-CL71-history-load-hides-branch.md) | History load made a validator omit `Oracle-Min-Round` | fixed. KE15 applies to a slow disk, and to a flood of urgent requests. | `TestSmallReadsOvertakeHistoryButNoUrgentStep` (`internal/api/httpserver`), `TestSmallRangesHaveTheirOwnPriority` (`internal/api`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -125,6 +134,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO60](bug-CO60-displaced-subscribers-stay-in-memory.md) | displaced API subscribers escaped the limits | fixed | `TestDisplacedSubscriberEndsAtOnce` (`internal/api`), `TestDisplacedConnectionsAreBoundedUntilTheyEnd` (`internal/api/httpserver`) |
 | [CO61](bug-CO61-closed-outsiders-leave-read-debt.md) | closed outsiders left an unbounded debt in the shared read limiter | fixed | `TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate` (`internal/p2p`) |
 | [CO62](bug-CO62-refused-copy-takes-joiners.md) | a refused copy took the joining members, and replaced its running original | fixed | `TestRefusedProcessYieldsANewPeerToTheOriginal` (`internal/p2p`) |
+| [CO70](bug-CO70-backlog-rule-keeps-rounds-late.md) | the rule that ends a backlog kept every round late | fixed | `TestBacklogEndsIfMembersDisagreeAboutTheSkip` (`internal/faulttest/sim`), `TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree` (`internal/protocol/round`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |
@@ -175,7 +185,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP42](bug-OP42-initial-log-restored-in-place.md) | the unused log of `init` passed as intact when copied back in place | fixed | `TestInitialLogThatReappearsAfterTheFirstStartIsLost` (`internal/home`) |
 | [OP50](bug-OP50-restore-stops-at-damaged-round.md) | `restore` fetched nothing from a node whose copy of one older round was damaged | fixed | `TestRestoreFetchesTheRoundsAfterOneThatTheSourceHasLost` (`internal/home/restore`) |
 | [OP60](bug-OP60-legacy-initial-log.md) | the initial log of 4f00945 counted as intact after the upgrade | fixed | `TestUnusedLegacyLogIsIntactOnlyBeforeRound1` (`internal/home`) |
-| [OP61](bug-OP61-lagging-member-after-recovery.md) | the documented recovery stayed halted if a needed intact member lagged | fixed | `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (`internal/protocol/recovery`), `TestStalledCatchUpNamesTheMissingRound` (`internal/node`) |
+| [OP61](bug-OP61-lagging-member-after-recovery.md) | the documented recovery stayed halted if a needed intact member lagged | fixed | `TestWaitReasonNamesTheRoundsThatALaggingMemberLacks` (`internal/protocol/recovery`), `TestStalledCatchUpNamesTheMissingRound` (`internal/node`), `TestAThirdOfTheDisksLostWhileAnIntactMemberLags` (`test/operations`) |
 | [OP62](bug-OP62-doctor-during-bootstrap.md) | `doctor` called a validator that waited for its checkpoint's round `not running` | fixed | `TestValidatorThatWaitsForItsCheckpointIsNotCalledStopped` (`internal/cli/doctor`) |
 | [OP70](bug-OP70-live-copy-restored-in-place.md) | a live copy that was restored over the existing home was not lost | fixed | `TestOldCopyThatIsRestoredOverTheLogIsLost`, `TestMoveOverAnEarlierCopyKeepsTheLog` (`internal/store/wal`) |
 | [OP71](bug-OP71-move-after-crash.md) | the documented host move after a crash lost a current log | fixed | `TestStartAndStopLetACrashedLogWithAnotherModeMove` (`internal/store/wal`) |
@@ -224,6 +234,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SE52](bug-SE52-full-disk-clears-fork-alarm.md) | a restart cleared a node's fork alarm that was raised on a full disk | fixed | `TestForkOnAFullDiskSurvivesARestart` (`internal/store`) |
 | [SE60](bug-SE60-starting-gateway-denies-delivery.md) | a starting gateway said that no upstream had delivered a round | fixed | `TestCaughtUpGatewayNamesTheRoundThatItWaitsFor` (`internal/gateway`) |
 | [SE61](bug-SE61-longer-branch-raises-no-alarm.md) | validators of the longer branch raised no fork alarm | fixed | `TestLongerBranchComparesTheTipOfALaggingMember` (`internal/node`), `TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator` (`test`) |
+| [SE71](bug-SE71-displacement-refuses-burst.md) | At the connection limit, a burst from a second address got 503 | fixed | `TestBurstWaitsOnceForDisplacedConnections` (`internal/api/httpserver`) |
 | [SO1](bug-SO1-cached-timestamps.md) | the timestamps of a cache pass as event times | fixed | `TestTimestampsOfACacheDoNotRenewAlternatingReplicas` (`internal/feed`) |
 | [SO2](bug-SO2-outlier-renews-frozen-quote.md) | an outlier renews a frozen quote | fixed | `TestOutliersDoNotRenewAFrozenQuote` (`internal/feed`) |
 | [SO3](bug-SO3-old-polled-update.md) | a polled update that is 45 s old votes | fixed | `TestPolledUpdatesThatAre45SecondsOldSetNoPrice` (`internal/feed`) |
@@ -288,4 +299,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO82](bug-SO82-noisy-rate-vendor.md) | one noisy vendor of a rate unprices directly quoted pairs | fixed | `TestNoisyVendorOfARateLeavesDirectBooksPriced` (`internal/feed`) |
 | [SO84](bug-SO84-new-url-revives-replicas.md) | a new URL lets frozen replicas win | fixed | `TestNewURLRevivesNoFrozenReplicas` (`internal/feed`) |
 | [SO86](bug-SO86-source-entry-drops-exclusion.md) | a policy entry for a source drops its vendor's exclusions | fixed | `TestSharedExclusionAppliesToEverySpellingOfItsVendor` (`internal/feed`) |
+| [SO90](bug-SO90-unequal-outliers.md) | outliers of unequal size silence the only live vendor | fixed | `TestUnequalOutliersExcuseNoFall` (`internal/feed`) |
+| [SO91](bug-SO91-volatile-rate-looks-noisy.md) | a volatile rate makes a healthy converted quote noisy | fixed | `TestVolatileRateMakesNoHealthyQuoteNoisy` (`internal/feed`) |
+| [SO93](bug-SO93-wrong-rate-hides-move.md) | a wrong vendor of a rate hides the move of a converted quote | fixed | `TestWrongVendorOfARateHidesNoMoveOfAConvertedQuote` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |

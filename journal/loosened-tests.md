@@ -76,4 +76,5 @@ Eight runs of the tests of `check`, `test`, the devnet, the lab, `cmd` and `exam
 | Test | Cause | Change |
 |---|---|---|
 | `TestHostsAndCheck`, 3 times | It allowed no warning, including the one that other processes load the machine | It ignores that warning alone. The run must still pass |
+| `TestOperatorsFollowTheManual`, once, in a later run with the race detector | It required that no members abstain together, in rounds that included their start without history (KE23) | It requires that of at least four rounds from the first full one. Nobody else has checked this change |
 | `TestRunWithFaults`, once | The PID of a validator that retired early existed after the run. The supervisor waits for every child, so the PID was probably reused: one run of these tests takes up to 760 of 32,768 a second | A PID with another command line is no child |

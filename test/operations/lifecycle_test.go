@@ -77,7 +77,13 @@ func followManual(t *testing.T, n *network) {
 	firstRound := bob.waitForFullRound(n.genesis.Committee.Hash())
 	bob.waitForDoctorSuccess(`(?s)ok +node +running, state active.*ok +key +member bob.*ok +peers +4 of 4.*ok +releases +\S+ has weight 40`)
 	bob.createCheckpoint("Get a checkpoint", carol)
-	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +-?\d+.*No members abstain`, bob.runBlock("Choose vendors", 0))
+	// Before firstRound, members abstain until two of their vendors have shown an order. Four later rounds must show no such group.
+	for bob.waitForFullRound(n.genesis.Committee.Hash()).Header.Round < firstRound.Header.Round+3 {
+		t.Log("Waiting for four rounds after the warm-up.")
+	}
+	listMembers := fmt.Sprint(strings.TrimSpace(getBlock(t, "Choose vendors", "sh", 0)), " --from ", firstRound.Header.Round)
+	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +-?\d+.*No members abstain`, bob.runScript(listMembers))
+	require.Regexp(t, `(?s)MEMBER.*Least spare weight.*BTC-USD +-?\d+`, bob.runBlock("Choose vendors", 0))
 	require.Contains(t, bob.runBlock("Upgrade", 0), fmt.Sprint("protocol ", p2p.ProtocolVersion))
 
 	t.Log("Join. Half of the weight approves, restarts, and then a third member completes the quorum.")

@@ -16,6 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const waitTimeout = 30 * time.Second
@@ -280,6 +282,13 @@ func TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit(t *testing.T) {
 		start := time.Now()
 		_, err := fetchBody(listener.connect(), "20")
 		require.NoError(t, err)
-		require.Less(t, time.Since(start), 20*time.Millisecond)
+		delay := time.Since(start)
+		require.Less(t, delay, 20*time.Millisecond)
+
+		var violation error
+		if delay > 2*time.Millisecond {
+			violation = fmt.Errorf("reads of history delayed the request by %s, expected at most its own turn", delay)
+		}
+		knownbug.ExpectFailure(t, "SE70", violation)
 	})
 }
