@@ -1,7 +1,11 @@
-# CL72: a command prints the fork error twice
+# CL72: a command printed the fork error twice
 
-- **State:** open. After a fork, each reading command prints its error twice
+- **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** none yet
+- **Test:** `TestCommandsReportAForkOnce` (`internal/cli`)
 
-`runWithClient` joins the error of the read with that of `CompleteForkChecks`, which is the same fork. There was no time for a fix or a test.
+**Symptom.** After a fork, each reading command printed its error twice.
+
+**Cause.** `runWithClient` joined the error of the read with that of `CompleteForkChecks`, which is the same fork.
+
+**Fix.** A command whose read has failed with a fork completes no checks.

@@ -87,7 +87,10 @@ func (f *readerFlags) runWithClient(run func(*client.Client) error) (err error) 
 		return err
 	}
 	err = run(oracle)
-	return f.recheckAge(errors.Join(err, oracle.CompleteForkChecks(f.getContext()), f.closeClient(oracle)))
+	if !errors.Is(err, client.ErrFork) {
+		err = errors.Join(err, oracle.CompleteForkChecks(f.getContext()))
+	}
+	return f.recheckAge(errors.Join(err, f.closeClient(oracle)))
 }
 
 // readError is the "error" field of the JSON output of a failed read.

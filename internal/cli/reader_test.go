@@ -202,6 +202,19 @@ func TestDefaultCheckpointDetectsAFork(t *testing.T) {
 	f.requireOutput("price BTC-USD --no-checkpoint", nil, "round 9")
 }
 
+func TestCommandsReportAForkOnce(t *testing.T) {
+	f := newReaderFixture(t, time.Now())
+	f.requireOutput("price BTC-USD", nil)
+	f.network.Tip.Header, f.network.Rounds[7] = &f.network.Rounds[4].Header, nil
+	f.network.AddRound(chaintest.Options{Round: 9})
+	f.node = f.network.StartNode(t, apitest.NodeOptions{})
+	for _, commandLine := range []string{"price BTC-USD", "rate BTC-T1", "history BTC-USD", "pairs", "watch", "checkpoint"} {
+		_, err := f.runOnline(strings.Fields(commandLine)...)
+		require.ErrorIs(t, err, client.ErrFork, commandLine)
+		require.Equal(t, 1, strings.Count(err.Error(), "the network has forked"), commandLine)
+	}
+}
+
 func TestCommandWaitsForASlowForkCheck(t *testing.T) {
 	f := newReaderFixture(t, time.Now())
 	f.requireOutput("price BTC-USD", nil)
