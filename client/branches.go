@@ -135,26 +135,6 @@ func (v *verifier) runPostponedChecks(ctx context.Context, e *endpoint) {
 	_ = v.shareCheck(ctx, e, repeatedBranchCheck, func(ctx context.Context) error { return v.comparePostponedRounds(ctx, e) })
 }
 
-// CompleteForkChecks sends the unanswered fork checks to the endpoints that have shown the newest header, and waits
-// for at most RequestTimeout, or until ctx ends. It returns the *ForkError that has stopped the client, or nil.
-// A short-lived process calls it before it uses a price, because Close cancels the checks, and then Snapshot.CheckAge.
-func (c *Client) CompleteForkChecks(ctx context.Context) error {
-	if fork := c.trust.getFork(); fork != nil {
-		return fork
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
-	defer cancel()
-	height := c.trust.current.Load().Header.Height
-	for _, e := range c.pool.endpoints {
-		if height > 0 && e.shownHeight.Load() == height {
-			// The first call may join a pass that began before the last check was postponed.
-			c.runPostponedChecks(ctx, e)
-			c.runPostponedChecks(ctx, e)
-		}
-	}
-	return c.trust.getFork()
-}
-
 // comparePostponedRounds returns the *ForkError, or nil. Its order is random, so that
 // no header which e always refuses blocks the others, in this process or the next.
 func (v *verifier) comparePostponedRounds(ctx context.Context, e *endpoint) error {

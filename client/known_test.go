@@ -3,14 +3,12 @@ package client_test
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -40,7 +38,7 @@ func TestKnownEndpointHidesItsBranch(t *testing.T) {
 	t.Parallel()
 	network, branch := newNetwork(5), newBranch(4, 5, 6, 7, 8)
 	answers := map[string]memoryHost{"refuses": refuseRequest, "delays": hangRequest, "lies in": newMemoryHost(network)}
-	answers["has pruned the round of"] = func(*http.Request) (*http.Response, error) { return newRefusal(schema.CodePruned) }
+	answers["has pruned the round of"] = refuseAsPruned
 	for name, answerCheck := range answers {
 		synctest.Test(t, func(t *testing.T) {
 			host := newMemoryHost(branch).overridePath("/v1/rounds/5", answerCheck)
@@ -125,5 +123,19 @@ func TestKnownLoadBalancerHidesTheBranchOfAHistoryRead(t *testing.T) {
 			violation = errors.New("one backend has passed the branch check for a price of another backend's branch")
 		}
 		knownbug.ExpectFailure(t, "CL70", violation)
+	})
+}
+
+func TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(8)
+		duration, err := measureForkChecks(t, network, newMemoryHost(network).overridePath("/v1/rounds/5", refuseAsPruned))
+		require.NoError(t, err)
+		var violation error
+		if duration >= client.DefaultRequestTimeout {
+			violation = fmt.Errorf("CompleteForkChecks took %s beside an honest, current endpoint", duration)
+		}
+		knownbug.ExpectFailure(t, "CL90", violation)
 	})
 }

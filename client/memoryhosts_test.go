@@ -154,6 +154,8 @@ func hangRequest(request *http.Request) (*http.Response, error) {
 
 func refuseRequest(*http.Request) (*http.Response, error) { return newRefusal("overloaded") }
 
+func refuseAsPruned(*http.Request) (*http.Response, error) { return newRefusal(schema.CodePruned) }
+
 // overridePath returns a host that passes the requests for urlPath to override.
 func (h memoryHost) overridePath(urlPath string, override memoryHost) memoryHost {
 	return func(request *http.Request) (*http.Response, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/support/jsonfile"
 )
 
@@ -81,6 +82,27 @@ func TestCompleteForkChecksEndsAfterOneTimeout(t *testing.T) {
 		require.LessOrEqual(t, time.Since(start), options.RequestTimeout)
 		require.FileExists(t, options.CheckpointFile+".pending")
 	})
+}
+
+// measureForkChecks reads round 8 of network from an endpoint that never answers the check of round 5 of newNetwork.
+func measureForkChecks(t *testing.T, network *apitest.Network, second memoryHost) (time.Duration, error) {
+	first := newMemoryHost(network).overridePath("/v1/rounds/5", hangRequest)
+	oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, newNetwork(5)), first, second.addLatency(600*time.Millisecond))
+	requireLatestRound(t, oracle, 8)
+	start := time.Now()
+	err := oracle.CompleteForkChecks(t.Context())
+	return time.Since(start), err
+}
+
+func TestHungEndpointDoesNotStallCompleteForkChecks(t *testing.T) {
+	t.Parallel()
+	for network, expectedErr := range map[*apitest.Network]error{newNetwork(8): nil, newBranch(4, 5, 6, 7, 8): client.ErrFork} {
+		synctest.Test(t, func(t *testing.T) {
+			duration, err := measureForkChecks(t, network, newMemoryHost(network))
+			require.ErrorIs(t, err, expectedErr)
+			require.LessOrEqual(t, duration, client.DefaultHedgeDelay+2*600*time.Millisecond)
+		})
+	}
 }
 
 func TestPendingChecksOfADeletedCheckpointAreDiscarded(t *testing.T) {

@@ -1,5 +1,6 @@
 import * as v from "valibot";
 import { BackgroundChecks } from "./background-checks.js";
+import { RequestScope, sleep } from "./cancellation.js";
 import type { Committee } from "./committee.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, PrunedError, UnverifiableError } from "./errors.js";
@@ -82,13 +83,47 @@ export class BranchChecker {
     if (skipsAhead && !postponedChecks.listEndpointsFrom(trusted.height).includes(endpoint)) postponedChecks.addHeader(trusted);
   }
 
-  /** Sends the unanswered checks to the endpoints that have shown the newest header. The trust state records a fork. */
-  async completeChecks(): Promise<void> {
+  /**
+   * Sends the unanswered checks to the endpoints that have shown the newest header. After `hedgeDelayMs` it also asks the
+   * other `endpoints`, and one confirmation of each check suffices. The trust state records a fork.
+   */
+  async completeChecks(endpoints: Endpoint[], hedgeDelayMs: number): Promise<void> {
     const { newestHeader, postponedChecks } = this.verifier.trust;
-    const completions = postponedChecks.listEndpointsFrom(newestHeader.height).map(async (endpoint) => {
-      await this.#finalChecks.completeCheck({ endpoint, signal: undefined }, (source) => this.#comparePostponedRounds(source));
+    const passes = postponedChecks.listEndpointsFrom(newestHeader.height).map((endpoint) => this.#runFinalPass(endpoint));
+    const scope = new RequestScope(undefined);
+    const completion = Promise.all(passes);
+    const hedges = endpoints.map(async (endpoint) => {
+      try {
+        await sleep(hedgeDelayMs, scope.signal);
+        if (await this.#confirmChecks(newestHeader, { endpoint, signal: scope.signal })) return;
+      } catch {
+        // An endpoint that fails confirms nothing.
+      }
+      if (!this.verifier.trust.hasForked) await completion;
     });
-    await Promise.all(completions);
+    await Promise.race([completion, ...hedges]).finally(scope.close);
+  }
+
+  #runFinalPass(endpoint: Endpoint): Promise<void> {
+    return this.#finalChecks.completeCheck({ endpoint, signal: undefined }, (source) => this.#comparePostponedRounds(source));
+  }
+
+  /** Reports whether every check is confirmed, after it has asked the endpoint if necessary. */
+  async #confirmChecks(newest: TrustedHeader, source: Source): Promise<boolean> {
+    const { postponedChecks } = this.verifier.trust;
+    const isConfirmed = () => postponedChecks.listUnconfirmed(0).length === 0;
+    if (isConfirmed()) return true;
+    if (!postponedChecks.listEndpointsFrom(newest.height).includes(source.endpoint)) {
+      await this.#compareRound(newest, source);
+      postponedChecks.recordShown(source.endpoint, newest.height);
+    }
+    await this.#runFinalPass(source.endpoint);
+    return isConfirmed();
+  }
+
+  async #compareRound(trusted: TrustedHeader, source: Source): Promise<void> {
+    const other = await this.#fetchOtherHeader(trusted, source);
+    if (other !== undefined) await this.#proveFork(trusted, other, source);
   }
 
   #recordMatch(trusted: TrustedHeader, endpoint: Endpoint): void {
@@ -153,8 +188,7 @@ export class BranchChecker {
       const [check] = checks.splice(Math.floor(Math.random() * checks.length), 1);
       if (check === undefined) return;
       try {
-        const other = await this.#fetchOtherHeader(check.trusted, source);
-        if (other !== undefined) await this.#proveFork(check.trusted, other, source);
+        await this.#compareRound(check.trusted, source);
         check.shownBy.add(source.endpoint);
         check.answeredBy.add(source.endpoint);
       } catch (error) {

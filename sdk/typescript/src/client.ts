@@ -60,7 +60,9 @@ export class OracleClient {
   readonly #reader: Reader;
   readonly #views = new ViewSet();
   readonly #delistings: DelistingSearch;
+  readonly #endpoints: Endpoint[];
   readonly #requestTimeoutMs: number;
+  readonly #hedgeDelayMs: number;
 
   /** Throws UnverifiableError for an invalid genesis file or checkpoint, and CheckpointExpiredError if the newer of them is too old. */
   constructor(options: ClientOptions) {
@@ -73,6 +75,8 @@ export class OracleClient {
     );
 
     const shortDelayMs = Math.min(hedgeDelayMs, requestTimeoutMs);
+    this.#endpoints = endpoints;
+    this.#hedgeDelayMs = shortDelayMs;
     // A range can be large, so it is hedged only after a whole timeout.
     const hedgeDelaysMs = { latest: shortDelayMs, lookup: shortDelayMs, range: requestTimeoutMs };
     // A search for a fork must not cost a read more than a silent endpoint does.
@@ -106,7 +110,7 @@ export class OracleClient {
    * A short-lived process calls it before it uses a price, and then `Snapshot.checkAge`.
    */
   async completeForkChecks({ signal }: ReadOptions = {}): Promise<void> {
-    await sleep(this.#requestTimeoutMs, signal, this.#verifier.branches.completeChecks());
+    await sleep(this.#requestTimeoutMs, signal, this.#verifier.branches.completeChecks(this.#endpoints, this.#hedgeDelayMs));
     this.#verifier.trust.checkNotForked();
   }
 

@@ -124,6 +124,10 @@ export class TrustState {
     return nowMs - (wasEarly ? Math.min(quoteTimeMs, early.verified_at_ms) : quoteTimeMs);
   }
 
+  get hasForked(): boolean {
+    return this.#fork !== undefined;
+  }
+
   checkNotForked(): void {
     if (this.#fork !== undefined) throw this.#fork;
   }

@@ -111,6 +111,24 @@ test("completeForkChecks confirms a slow check, or reports its fork", async (con
   }, ForkError);
 });
 
+test("a hung endpoint does not stall completeForkChecks", { timeout: 50_000 }, async (context) => {
+  const completeChecks = async (rounds: Round[]) => {
+    const second: MockOptions = { intercept: (_, response) => sendError(response, 503, "overloaded") };
+    const urls = [
+      await startMockNode(context, rounds, { intercept: ({ searchParams }) => searchParams.has("from") }),
+      await startMockNode(context, rounds, second),
+    ];
+    const checkpoint = await createCheckpoint(context, [trustedRound]);
+    const { client } = createClient(urls, { checkpoint, hedgeDelayMs: 2, requestTimeoutMs: 60_000 });
+    await client.getLatestRound();
+    delete second.intercept;
+    await client.completeForkChecks();
+    return countPendingChecks(client.exportCheckpoint());
+  };
+  assert.equal(await completeChecks(trustedChain), 0);
+  await assert.rejects(completeChecks(otherChain), ForkError);
+});
+
 const createPendingHeaders = () =>
   Array.from({ length: MAX_CHECK_COUNT }, (_, index) => ({ ...round1, prices: undefined, height: 10_000 + 2 * index }));
 
