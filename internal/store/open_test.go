@@ -143,3 +143,19 @@ func TestIntactTranscriptThatAnEarlierReleaseRenamedIsServed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, f.transcripts[0].Encode(), transcript.Encode())
 }
+
+func TestLatestHeaderBeforeUnreadableRoundsIsAnError(t *testing.T) {
+	t.Parallel()
+	f := newHandoverFixture(t)
+	lastPath := f.findFiles("rounds/*.rounds")[1]
+	segments, err := openSegments(filepath.Dir(lastPath))
+	require.NoError(t, err)
+	segments.readAt = func(file *os.File, buffer []byte, offset int64) (int, error) {
+		if file.Name() == lastPath {
+			return 0, syscall.EIO
+		}
+		return file.ReadAt(buffer, offset)
+	}
+	_, err = segments.findNewestHeader(func(*chain.Header) bool { return true })
+	require.ErrorIs(t, err, syscall.EIO)
+}

@@ -97,6 +97,9 @@ func (s *segmentSet) findNewestHeader(isUsable func(*chain.Header) bool) (*chain
 	if newest == nil {
 		return nil, err
 	}
+	if errors.Is(dropped.cause, syscall.EIO) {
+		return nil, fmt.Errorf("a round after round %d in %s is unreadable: %w", newest.round.Header.Round, s.directory, dropped.cause)
+	}
 	for hidden := range s.iterateHiddenRecords(newest) {
 		if isUsable(&hidden.round.Header) {
 			newest = hidden

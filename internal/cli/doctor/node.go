@@ -2,11 +2,13 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -66,7 +68,9 @@ func (e *examination) checkStoppedNode() Finding {
 		}
 		_ = listener.Close()
 	}
-	if err := e.checkRoot(); err != nil {
+	if err := e.checkRoot(); errors.Is(err, syscall.EIO) {
+		return newFinding(SeverityFailure, "not running, and its disk fails: %v", err)
+	} else if err != nil {
 		return newFinding(SeverityFailure, "not running, and it would not start: %v", err)
 	}
 	if e.hasLaunched() {

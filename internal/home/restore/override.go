@@ -44,7 +44,15 @@ func ReadLatestHeader(h *home.Home, logger *slog.Logger) (*chain.Header, error) 
 	if err != nil {
 		return nil, err
 	}
-	return rounds.LatestHeader(), rounds.Close()
+	return rounds.LatestHeader(), errors.Join(checkTailReadable(rounds), rounds.Close())
+}
+
+// checkTailReadable fails if a read error hides rounds after rounds.LatestHeader.
+func checkTailReadable(rounds *store.Store) error {
+	if err := rounds.CheckDroppedTail(); errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: they may be intact, so repair the disk first", err)
+	}
+	return nil
 }
 
 // OverrideLostVotes lets the next start of the node vote in the round after latestRound, where it may have voted before.
@@ -59,8 +67,8 @@ func OverrideLostVotes(ctx context.Context, h *home.Home, latestRound uint64, ur
 	if _, _, err := ConsumeOverride(h, rounds.LatestHeader(), nil); err != nil {
 		return err
 	}
-	if err := rounds.CheckDroppedTail(); errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("%w: they may be intact, so repair the disk first", err)
+	if err := checkTailReadable(rounds); err != nil {
+		return err
 	}
 	tip := rounds.LatestHeader()
 	if tip.Round != latestRound {

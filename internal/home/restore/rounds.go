@@ -43,11 +43,16 @@ func FetchRounds(ctx context.Context, h *home.Home, urls []string, isExpiredTrus
 		return nil, errors.Join(err, rounds.Close())
 	}
 
+	initialHeight := rounds.LatestHeight()
 	err = r.repairRounds(ctx, urls)
 	for _, url := range urls {
 		if fetchErr := r.fetchNewRounds(ctx, url); fetchErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", url, cmp.Or(ingest.RecordProvenFork(rounds, fetchErr), fetchErr)))
 		}
+	}
+	// A disk can accept writes that it cannot read back.
+	if err == nil && rounds.LatestHeight() > initialHeight {
+		err = r.repairRounds(ctx, urls)
 	}
 	if latest := rounds.LatestHeader(); r.trusted != nil && latest.Height < r.trusted.Header.Height {
 		err = errors.Join(err, fmt.Errorf("the newest stored round is %d, and checkpoint file %s has round %d: add a URL that has it",
@@ -85,8 +90,14 @@ func (r *restorer) connectNode(url string, onError func(endpoint string, err err
 	return ingest.Source{BaseURL: url, HTTPClient: r.httpClient}, reader, err
 }
 
+// damagedRun identifies consecutive damaged rounds.
+type damagedRun struct{ firstHeight, roundCount uint64 }
+
+var errRepairIneffective = errors.New("it was written again and cannot be read back, so repair the disk first")
+
 // repairRounds searches again after each pass that has repaired a run, because the store lists a bounded number of them.
 func (r *restorer) repairRounds(ctx context.Context, urls []string) error {
+	isRepaired := map[damagedRun]bool{}
 	for {
 		if err := r.store.FindDamage(ctx); err != nil {
 			return err
@@ -94,7 +105,12 @@ func (r *restorer) repairRounds(ctx context.Context, urls []string) error {
 		heights := r.store.DamagedHeights()
 		var failures []error
 		for _, height := range heights {
-			if err := r.repairRun(ctx, urls, height); err != nil {
+			run, err := damagedRun{height, r.store.CountDamagedRounds(height)}, errRepairIneffective
+			if !isRepaired[run] {
+				err = r.repairRun(ctx, urls, height)
+				isRepaired[run] = err == nil
+			}
+			if err != nil {
 				failures = append(failures, fmt.Errorf("the round at height %d stays damaged: %w", height, err))
 			}
 		}

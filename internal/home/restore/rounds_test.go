@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
@@ -233,5 +234,31 @@ func TestRestoreFetchesTheRoundsAfterOneThatTheSourceHasLost(t *testing.T) {
 
 	require.ErrorContains(t, restoreFrom(t, h, loseRound6(notAhead)), "damaged", "nothing shows that the chains agree")
 	require.NoError(t, restoreFrom(t, h, loseRound6(ahead)))
+	requireStoredRounds(t, h, network, 1)
+}
+
+// startDamagingProxy forwards to node, and damages the newest round in the store of h before each request for the status.
+func startDamagingProxy(t *testing.T, h *home.Home, node *apitest.Node) *apitest.Node {
+	target, err := url.Parse(node.URL)
+	require.NoError(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/status" {
+			paths, _ := filepath.Glob(filepath.Join(h.DataDirectory, "rounds", "*.rounds"))
+			content, err := os.ReadFile(paths[0])
+			assert.NoError(t, err)
+			clear(content[len(content)-100:])
+			assert.NoError(t, os.WriteFile(paths[0], content, 0o600))
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	return &apitest.Node{URL: server.URL}
+}
+
+func TestRestoreReadsBackTheRoundsThatItHasFetched(t *testing.T) {
+	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
+	network.AddRounds(4)
+	h, complete := newHome(t, network), network.StartNode(t, apitest.NodeOptions{})
+	require.NoError(t, restoreFrom(t, h, complete, startDamagingProxy(t, h, complete)))
 	requireStoredRounds(t, h, network, 1)
 }
