@@ -12,6 +12,11 @@ The test still failed, and a plain host move stalled a bare quorum ([CO22](bug-C
 Since [KP3](bug-KP3-old-copy-of-the-log.md), the copy of a running node has lost its votes, so it sits out the round in progress and needs answers from a quorum of others.
 That leaves the copy of a stopped node, and an original that still learns of later rounds from some peers.
 
-**Why it stays open.** The copy and its peers cannot tell a dead original from a partitioned one, and the documented host move must resume.
-Exiting until the operator deletes the log would turn a move of a third of the weight into KP1. Fencing each height by session would need a quorum's answer before every commit, a new signing rule; it was not built.
+**Why no rule of the copy can fix it.** Take members A to D of equal weight, and a copy A' from a clean stop of A.
+
+1. A was moved and never runs again, and B has crashed. Faults are within budget, so A' must sign with C and D.
+2. A was started again, and a partition leaves it with B. A' reads the same files, and gets the same answers from C and D, so it signs here too.
+
+A wait for every member, as for copies of a third of the weight in KP3, would halt execution 1 on a single move.
+Only the original could hold back: it would need a quorum's durable consent to its session before every commit and vote. That is a new signing rule with a round trip in each step, and it was not built.
 Below a third of the weight, a duplicate causes evidence and no fork.

@@ -1,8 +1,8 @@
 # KP3: an old copy of the vote log looks intact
 
-- **State:** partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or from a copy of a cleanly stopped node while no validator with a later round answers within two periods.
+- **State:** partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or in place, or if the old host is started again after a move. Copies of cleanly stopped nodes fork it only if no validator has the later rounds, or if their operators falsely declare a move.
 - **Found by:** a review of the journal and the manual (a model)
-- **Test:** `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped` (`internal/protocol/replica`)
+- **Test:** `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout`, `TestUndeclaredHostMovesResumeWithoutAnOverride`, `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`), `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`)
 
 **How it showed.** A quorum that started from old disks answered each other, and certified a second chain before an intact member connected.
 
@@ -21,10 +21,31 @@ The mirror of [CO51](bug-CO51-hidden-log-counts-as-intact.md) shows any old `dat
 
 A restore can reuse the marker's inode number, so its birth time counts too. Restores over the existing files are [OP70](bug-OP70-live-copy-restored-in-place.md).
 
-**Rejected.** Treating every copy as lost: a `chown` or a host move on a third of the weight would end in the override.
+**The timeout forked.** The wait for every member ended after T, two periods, with no evidence. A log whose files were recreated now has no timeout, and `wait_reason` names the silent members.
+"Three of four moved hosts, and the fourth is dead" and "three were rolled back, and the fourth is unreachable" gave the same files and messages, so the first now needs one more file:
+the operator creates `wal/moved`, which restores the timeout and keeps the log. On real processes, with three of four homes, and the fourth member stopped:
 
-**Why the rest cannot be fixed.** "Three of four moved hosts, and the fourth is dead" and "three were rolled back, and the fourth is unreachable" give the same files and messages.
-The first must resume. A snapshot of the device does not even differ from a reboot, and neither does a restore that keeps the inodes and deletes newer files.
+| The three homes | Before | After |
+|---|---|---|
+| Old copies from a clean stop | Fork after 20.7 s | Wait for the 45 s of the run; lost votes and no fork once the fourth starts |
+| Current copies | | Wait; resume 20.3 s after the declaration |
+| `chown -R`, or an upgrade from 4f00945 with it | | Resume after 20.4 s |
 
-**Cost.** After a copy, `chown` or `chmod` on a third of the weight at once, the network waits two periods, and at least 20 s, while another member is silent.
+**Agreement, progress and inclusion.** The rule only delays a member's first vote. It applies while unconfirmed members of W/3 have answered; with less, the answers share a confirmed member with every earlier quorum.
+A faulty member can withhold its answer, and so halt a third of the weight that has moved at once, until their operators declare it. It can also answer with an old height, which matters only if no honest member has the later rounds.
+
+**Rejected.** Treating every copy as lost, or removing the timeout after a `chown` too: ordinary maintenance beside a dead member would end in the override.
+No weight below that of all members can replace the timeout, because one member alone may have stored the newest round. Requiring the declaration even if every member answers would halt the documented move of all validators.
+
+**Why the rest cannot be fixed.** In each row, every validator reads the same files and receives the same messages in both executions. The first must resume by itself, so the second signs again.
+
+| Must resume | Forks |
+|---|---|
+| A quorum loses power after round r, and boots an hour later while the others are down | It runs on, and its snapshots from round r are put back an hour later |
+| A quorum stops for an hour | It moves and runs on, and an hour later starts the old hosts, whose files the copy did not change |
+| A quorum stops, and changes the owner of its homes | It runs on, overwrites its homes in place with copies from that stop, and deletes the newer files |
+| All validators stop after round r, and start on other hosts an hour later | They run on after the copy, and start the copies an hour later. Only gateways and clients have the later rounds |
+
+**Cost.** After a copy on a third of the weight at once, the network halts while another member is silent, until the operators declare their moves.
+After that, or after a `chown` or `chmod` on a third, it waits two periods, and at least 20 s, for that member.
 A log that is moved by a file copy after a crash is lost, although it is current. On a third of the weight, that needs the original disks or an override.

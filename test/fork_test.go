@@ -68,7 +68,7 @@ func TestOldLogsOnEveryValidatorDoNotVote(t *testing.T) {
 	}
 }
 
-// The copy of a stopped validator's whole home is what a host move leaves, so it votes.
+// The copy of a stopped validator's whole home votes if its operator declares it a host move.
 func TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator(t *testing.T) {
 	t.Parallel()
 	c, all := newCluster(t, 7, 0), []int{0, 1, 2, 3, 4, 5, 6}
@@ -82,6 +82,9 @@ func TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator(t *testing.T) {
 	c.requireProgress(all...)
 	c.kill(all...)
 	restore()
+	for _, id := range restored {
+		require.NoError(t, os.WriteFile(filepath.Join(c.Manifest.Nodes[id].HomeDirectory, "data", "wal", "moved"), nil, 0o600))
+	}
 	c.start(restored...)
 	clear(c.hashes)
 	// Once the restored branch is the longer one, the intact validators look as if they only lagged.

@@ -121,6 +121,13 @@ func (h *Home) retireInitialLog(log *wal.Log, found wal.Recovery) (wal.Recovery,
 		const reason = "the unused log of `oracle init` is a copy, and round 1 was due before this start"
 		found = wal.Recovery{IsLost: true, IsCopied: true, Reason: reason}
 	default:
+		// Round 1 is not due yet, so no other copy has a vote.
+		if found.IsRecreated {
+			if err := log.MarkMoved(); err != nil {
+				return found, err
+			}
+			found.IsMoved = true
+		}
 		// A second record marks the log as used. Otherwise a start that fails after the marker's write would lose it.
 		if err := log.Append(found.Records); err != nil {
 			return found, err

@@ -159,3 +159,19 @@ func TestKnownLateFirstStartOfALegacyHomeLosesItsLog(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "OP73", violation)
 }
+
+func TestHomeThatIsCopiedBeforeTheLaunchIsNoPossibleBackup(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	home.Genesis.GenesisTimeMs = time.Now().Add(time.Hour).UnixMilli()
+	directory := t.TempDir()
+	// The delay exceeds the resolution of ctime.
+	time.Sleep(50 * time.Millisecond)
+	require.NoError(t, os.CopyFS(directory, os.DirFS(home.Directory)))
+	home.Directory, home.DataDirectory = directory, filepath.Join(directory, "data")
+	for range 2 {
+		found := openLog(t, home)
+		require.True(t, found.IsRecreated)
+		require.False(t, found.IsPossibleBackup(time.Time{}))
+	}
+}

@@ -48,6 +48,7 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		config.CheckpointHeight = d.checkpoint.Header.Height
 	}
 	config.IsLogCopied = recovery.IsCopied
+	config.IsLogPossibleBackup = recovery.IsPossibleBackup(time.UnixMilli(h.Genesis.SampleTimeMs(d.store.LatestHeader().Round)))
 	// The other reasons name local paths, which the API must not show.
 	if recovery.IsCopied {
 		config.LogLossReason = recovery.Reason

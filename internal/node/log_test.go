@@ -98,6 +98,24 @@ func TestCopiedLogIsReportedUntilTheReplicaHasRecovered(t *testing.T) {
 	}
 }
 
+func TestCopiedLogIsAPossibleBackupUntilTheMoveIsDeclared(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	f.publishRounds(1)
+	f.shutDown()
+	// The delay exceeds the resolution of ctime.
+	time.Sleep(50 * time.Millisecond)
+	require.NoError(t, os.Rename(f.home.DataDirectory, f.home.DataDirectory+".old"))
+	require.NoError(t, os.CopyFS(f.home.DataDirectory, os.DirFS(f.home.DataDirectory+".old")))
+	for _, isPossibleBackup := range []bool{true, false} {
+		f.start()
+		require.True(t, f.machine.config.IsLogCopied)
+		require.Equal(t, isPossibleBackup, f.machine.config.IsLogPossibleBackup)
+		f.shutDown()
+		require.NoError(t, os.WriteFile(filepath.Join(f.home.DataDirectory, "wal", "moved"), nil, 0o600))
+	}
+}
+
 func TestUnreadableLogIsReplacedOnlyWhenTheMemberSigns(t *testing.T) {
 	f := newFixture(t)
 	log, _, err := wal.Open(f.home.DataDirectory)

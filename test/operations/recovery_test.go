@@ -306,6 +306,13 @@ func TestForkRaisesTheAlarmAndIsResolved(t *testing.T) {
 		member.runScript(`rm -r "$ORACLE_HOME" && mv snapshot "$ORACLE_HOME"`)
 	}
 	startNodes(restored...)
+	restored[0].waitForDoctorFailure("FAIL +node .*may be an old backup.*needs that of dave")
+	// The operators falsely declare a move.
+	stopNodes(restored...)
+	for _, member := range restored {
+		member.runBlock("Move hosts", 1)
+	}
+	startNodes(restored...)
 	members[0].waitForStatus(func(status *client.Status) bool { return status.LatestRound > latestRound })
 	intact.startNode()
 	for _, o := range []*operator{intact, gateway} {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -17,6 +18,8 @@ type Config struct {
 	Records []*wire.Record
 	// IsLogCopied means that the log's files were copied or changed while the node was stopped, so it may be an old one.
 	IsLogLost, IsLogCopied bool
+	// IsLogPossibleBackup narrows IsLogCopied to recreated files that the operator has not declared current.
+	IsLogPossibleBackup bool
 	// IsOverridden is the operator's decision to vote in the round that follows Tip, although votes may be lost.
 	IsOverridden bool
 	// OverrideRefusal says why the operator's override does not apply, or is empty.
@@ -39,13 +42,15 @@ type Recovery struct {
 	answers map[chain.MemberKey]*wire.Message
 	// checkpointHeight is Config.CheckpointHeight.
 	checkpointHeight uint64
-	// isLogCopied ends with the first handshake.
-	isLogCopied bool
+	// isLogCopied and isLogPossibleBackup end with the first handshake.
+	isLogCopied, isLogPossibleBackup bool
 	// uncheckedHeight is the highest height whose stored round may hold an own vote that an intact log lacks.
 	uncheckedHeight uint64
 	// awaitsAllMembers is true while the answers are a quorum only with unconfirmed members.
 	awaitsAllMembers bool
-	isDone           bool
+	// awaitedNames are those of the members whose answers are missing while awaitsAllMembers.
+	awaitedNames []string
+	isDone       bool
 	// isProvisional means that the handshake ended without a quorum of confirmed members, so later rounds may predate the start.
 	isProvisional bool
 	// doneHeight is the height at which the handshake ended.
@@ -57,6 +62,7 @@ func New(config Config) *Recovery {
 	r := &Recovery{Log: loadLog(config.Records), nonce: config.Nonce, answers: map[chain.MemberKey]*wire.Message{}}
 	r.checkpointHeight = config.CheckpointHeight
 	r.isLogCopied = config.IsLogCopied
+	r.isLogPossibleBackup = config.IsLogPossibleBackup
 	r.overrideRefusal = config.OverrideRefusal
 	if config.IsOverridden {
 		r.overriddenTip = config.Tip
@@ -129,7 +135,7 @@ func (r *Recovery) findWaitReason(height uint64) string {
 	case height <= r.checkpointHeight:
 		return fmt.Sprintf("the checkpoint has height %d, and no peer has supplied the rounds up to it yet", r.checkpointHeight)
 	case r.awaitsAllMembers:
-		return "the quorum needs members with an override or a copied log, so this node waits a limited time for the state of every member"
+		return r.explainWaitForAllMembers()
 	case !r.HasLostVotes(height):
 		return "this node waits for answers from a quorum of members that have not lost their votes"
 	case r.lostBelowHeight == unknownHeight:
@@ -141,6 +147,21 @@ func (r *Recovery) findWaitReason(height uint64) string {
 		)
 	}
 }
+
+func (r *Recovery) explainWaitForAllMembers() string {
+	reason := "the quorum needs members with an override or a copied log, so this node waits a limited time for the state of every member"
+	if !r.canTimeOut() {
+		reason = "the quorum needs copied logs, and this one may be an old backup, so this node waits for the state of every member " +
+			"unless its operator declares a host move"
+	}
+	if len(r.awaitedNames) == 0 {
+		return reason
+	}
+	return reason + "; it still needs that of " + strings.Join(r.awaitedNames, ", ")
+}
+
+// canTimeOut is false for a possible backup, because a silent member may be the only one that holds the later rounds.
+func (r *Recovery) canTimeOut() bool { return !r.isLogPossibleBackup || r.IsOverridden() }
 
 // NeedsAnswers is true during the handshake, and during an override, which adopts the votes in late answers too.
 func (r *Recovery) NeedsAnswers() bool { return !r.isDone || r.IsOverridden() }
@@ -204,7 +225,7 @@ func (r *Recovery) hasConfirmedAnswer(peer chain.MemberKey, height uint64) bool 
 // voted above height+1. self is its index in committee, or -1.
 //
 // Unconfirmed members may all lack the same rounds. If they have a third of the weight, a quorum that needs them
-// also needs the answer of every other member, until hasTimedOut.
+// also needs the answer of every other member, until hasTimedOut; see canTimeOut.
 func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, hasTimedOut bool) bool {
 	if r.isDone {
 		return false
@@ -231,18 +252,31 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, 
 		// has this round confirmed before it stores it.
 		isComplete = hasAllAnswers && r.hasPendingAnswers(height) && wire.IsSealHeight(height)
 	}
-	r.isDone = hasQuorum && (isComplete || hasTimedOut)
+	r.isDone = hasQuorum && (isComplete || hasTimedOut && r.canTimeOut())
 	r.isProvisional = r.IsOverridden() || !hasConfirmedQuorum
 	r.awaitsAllMembers = hasQuorum && !r.isDone
+	if r.awaitsAllMembers {
+		r.awaitedNames = r.listAwaitedNames(committee, self, height)
+	}
 	if r.isDone {
 		r.finishHandshake(height)
 	}
 	return r.isDone
 }
 
+func (r *Recovery) listAwaitedNames(committee *chain.Committee, self int, height uint64) (names []string) {
+	for index, member := range committee.Members {
+		if index != self && !r.hasReachedAnswer(member.PublicKey, height) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 func (r *Recovery) finishHandshake(height uint64) {
 	r.doneHeight = height
 	r.isLogCopied = false
+	r.isLogPossibleBackup = false
 	if r.IsOverridden() {
 		r.abandonMissingHistory()
 	} else if r.lostBelowHeight == unknownHeight {

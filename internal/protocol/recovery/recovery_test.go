@@ -249,3 +249,15 @@ func TestWaitReasonNamesTheRoundsThatALaggingMemberLacks(t *testing.T) {
 		require.Empty(t, r.ExplainWait(height))
 	}
 }
+
+func TestPossibleBackupTimesOutOnlyWithAnOverride(t *testing.T) {
+	unconfirmed := newAnswer(height, nonce, false)
+	unconfirmed.GetRecoveryResponse().IsUnconfirmed = true
+	for _, isOverridden := range []bool{false, true} {
+		r := New(Config{
+			IsLogCopied: true, IsLogPossibleBackup: true, IsOverridden: isOverridden, Nonce: nonce, Tip: &chain.Header{Height: height - 1},
+		})
+		deliverAnswers(r, unconfirmed, 1, 2)
+		require.Equal(t, isOverridden, r.Advance(committee, 0, height, true))
+	}
+}

@@ -75,7 +75,9 @@ type startMode int
 const (
 	startPlain startMode = iota
 	startOverridden
+	// startCopied follows a chown, an upgrade or a declared host move, and startPossibleBackup any other copy.
 	startCopied
+	startPossibleBackup
 )
 
 // newDiskNetwork returns running members that have stored round 1.
@@ -103,7 +105,8 @@ func (n *diskNetwork) startNodes(mode startMode, ids ...int) {
 			Genesis: n.genesis, Signer: chaintest.NewKey(id), Verifier: chain.StandardVerifier{}, Random: n.random,
 			Sample:  func([]string) []chain.Price { return []chain.Price{chain.MinPrice} },
 			History: node, Log: slices.Clone(node.log), IsLogLost: node.isLogLost,
-			IsLogCopied: mode == startCopied, IsVoteLossOverridden: mode == startOverridden, CheckpointHeight: n.checkpointHeight,
+			IsLogCopied: mode == startCopied || mode == startPossibleBackup, IsLogPossibleBackup: mode == startPossibleBackup,
+			IsVoteLossOverridden: mode == startOverridden, CheckpointHeight: n.checkpointHeight,
 		}, n.now)
 		require.NoError(n.t, err)
 		n.resumeNode(id)

@@ -59,6 +59,8 @@ type Config struct {
 	LogLossReason string
 	// IsLogCopied is true if the log may be an old copy. The driver must leave it so until Status.IsRecovered.
 	IsLogCopied bool
+	// IsLogPossibleBackup narrows IsLogCopied to recreated files that the operator has not declared current.
+	IsLogPossibleBackup bool
 	// IsVoteLossOverridden is the operator's decision to vote in the round that follows History, although earlier
 	// votes may be lost. It can fork the chain.
 	IsVoteLossOverridden bool

@@ -181,11 +181,13 @@ func TestCopiedLogsOfAllMembersNeedNoOverride(t *testing.T) {
 }
 
 func TestOneCopiedLogDoesNotDelayABareQuorum(t *testing.T) {
-	n := newDiskNetwork(t, 4)
-	n.runIntoRound(revealStep)
-	n.stopNodes(0, 3)
-	n.startNodes(startCopied, 0)
-	n.requireHeight(4, 5*time.Second)
+	for _, mode := range []startMode{startCopied, startPossibleBackup} {
+		n := newDiskNetwork(t, 4)
+		n.runIntoRound(revealStep)
+		n.stopNodes(0, 3)
+		n.startNodes(mode, 0)
+		n.requireHeight(4, 5*time.Second)
+	}
 }
 
 // startOldLogs starts three of four members from old copies of their disks, and stops the fourth.
@@ -195,8 +197,49 @@ func startOldLogs(t *testing.T) *diskNetwork {
 	n.requireHeight(6, 3*period)
 	restoreDisks()
 	n.stopNodes(3)
-	n.startNodes(startCopied, 0, 1, 2)
+	n.startNodes(startPossibleBackup, 0, 1, 2)
 	return n
+}
+
+func TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout(t *testing.T) {
+	n := startOldLogs(t)
+	n.runFor(10 * overrideTimeout)
+	require.NoError(t, n.findFork())
+	silent := n.genesis.Committee.Members[n.genesis.Committee.FindMember(n.getKey(3))]
+	require.Regexp(t, "may be an old backup.*needs that of "+silent.Name+"$", n.getWaitReason(0))
+
+	n.startNodes(startPlain, 3)
+	n.runFor(5 * period)
+	require.NoError(t, n.findFork())
+	require.Contains(t, n.getWaitReason(0), "has lost its votes")
+}
+
+func TestUndeclaredHostMovesResumeWithoutAnOverride(t *testing.T) {
+	for name, endWait := range map[string]func(n *diskNetwork, movedCount int){
+		"the silent member returns": func(n *diskNetwork, _ int) { n.startNodes(startPossibleBackup, 3) },
+		"all but one declare the move": func(n *diskNetwork, movedCount int) {
+			n.stopNodes(sim.ListNodes(0, movedCount-1)...)
+			n.startNodes(startCopied, sim.ListNodes(0, movedCount-1)...)
+		},
+	} {
+		for movedCount := 2; movedCount <= 3; movedCount++ {
+			for step := range publicationStep {
+				t.Run(fmt.Sprintf("%s, %d moved at step %d", name, movedCount, step), func(t *testing.T) {
+					t.Parallel()
+					n, moved := newDiskNetwork(t, 4), sim.ListNodes(0, movedCount)
+					n.runIntoRound(step)
+					n.stopNodes(append(moved, 3)...)
+					n.startNodes(startPossibleBackup, moved...)
+					require.False(t, n.reachesHeight(6, 2*overrideTimeout))
+
+					endWait(n, movedCount)
+					n.requireHeight(8, overrideTimeout+3*period)
+					require.NoError(t, n.findFork())
+					require.Empty(t, n.evidence)
+				})
+			}
+		}
+	}
 }
 
 func TestOldLogsOnAQuorumWaitForTheIntactMember(t *testing.T) {
@@ -317,10 +360,22 @@ func TestKnownLostLogsOnAThirdHaltTheChain(t *testing.T) {
 	knownbug.ExpectFailure(t, "KP1", violation)
 }
 
-func TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped(t *testing.T) {
-	n := startOldLogs(t)
-	n.runFor(overrideTimeout + period)
-	knownbug.ExpectFailure(t, "KP3", n.findFork())
+func TestKnownOldLogsThatLookCurrentForkTheChain(t *testing.T) {
+	for name, test := range map[string]struct {
+		mode          startMode
+		restoredCount int
+	}{"disk snapshots of a quorum": {startPlain, 3}, "copies of every member": {startPossibleBackup, 4}} {
+		t.Run(name, func(t *testing.T) {
+			n, restored := newDiskNetwork(t, 4), sim.ListNodes(0, test.restoredCount)
+			restoreDisks := n.backUpDisks(restored...)
+			n.requireHeight(6, 3*period)
+			n.stopNodes(3)
+			restoreDisks()
+			n.startNodes(test.mode, restored...)
+			n.runFor(overrideTimeout + period)
+			knownbug.ExpectFailure(t, "KP3", n.findFork())
+		})
+	}
 }
 
 func TestKnownOverrideDropsARoundThatNoReachableNodeHolds(t *testing.T) {
@@ -342,7 +397,7 @@ func TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit(t *testing.T) {
 
 	restoreDisk()
 	n.isDropped = func(from, to int, _ *wire.Message) bool { return from == 1 || to == 1 }
-	n.startNodes(startCopied, 0)
+	n.startNodes(startPossibleBackup, 0)
 	n.runIntoRound(0)
 	n.isDropped = nil
 	n.resumeNode(1)

@@ -12,7 +12,8 @@ import (
 func (r *Replica) startRecovery() {
 	tipHeight := r.tip.Header.Height
 	config := recovery.Config{
-		Records: r.config.Log, IsLogLost: r.config.IsLogLost, IsLogCopied: r.config.IsLogCopied,
+		Records: r.config.Log, IsLogLost: r.config.IsLogLost,
+		IsLogCopied: r.config.IsLogCopied, IsLogPossibleBackup: r.config.IsLogPossibleBackup,
 		IsOverridden: r.config.IsVoteLossOverridden, OverrideRefusal: r.config.OverrideRefusal,
 		PublicKey: r.key, Tip: r.tip.Header, CheckpointHeight: r.config.CheckpointHeight, Nonce: r.drawRandom(),
 	}
@@ -34,7 +35,7 @@ func (r *Replica) startRecovery() {
 	}
 }
 
-// advanceRecovery bounds the wait for the answers of all members, which one stopped or faulty member could prolong forever.
+// advanceRecovery times the wait for the answers of all members, which one stopped or faulty member could prolong forever.
 func (r *Replica) advanceRecovery() {
 	timeout := r.getOverdueTime()
 	if pending := r.findAwaitedCommittee(); pending != nil {

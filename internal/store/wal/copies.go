@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
 )
@@ -17,13 +18,36 @@ const (
 	stateClosed = "done\n"
 )
 
+// movedName is an empty file with which the operator declares a copy to be the current log, until Confirm.
+const movedName = "moved"
+
+// IsPossibleBackup reports whether the log is a copy that the operator has not declared current. newestRoundTime is the
+// sample time of the newest stored round, which the files of an original without an identity file predate.
+func (r Recovery) IsPossibleBackup(newestRoundTime time.Time) bool {
+	isLegacyCopy := r.legacyBirthTimeNs != 0 && time.Unix(0, r.legacyBirthTimeNs).After(newestRoundTime)
+	return (r.IsRecreated || isLegacyCopy) && !r.IsMoved
+}
+
+// MarkMoved makes every Open report Recovery.IsMoved until Confirm.
+func (l *Log) MarkMoved() error {
+	directory := filepath.Join(l.dataDirectory, directoryName)
+	return errors.Join(writeSyncedFile(filepath.Join(directory, movedName), nil), disk.SyncPath(directory))
+}
+
+// isMarkedMoved ignores a file that is older than the log's files, because it was copied with them.
+func isMarkedMoved(directory string) bool {
+	marker, err := os.Stat(filepath.Join(directory, movedName))
+	return err == nil && marker.ModTime().UnixNano() >= disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
+}
+
 // Confirm records that the log's files are the current ones.
 func (l *Log) Confirm() error {
 	// An interrupted WriteBoundFile looks like a copy, which must not be taken for that of an open log.
 	if err := l.writeState(stateClosed); err != nil {
 		return l.keepError(err)
 	}
-	if err := writeIdentity(filepath.Join(l.dataDirectory, directoryName)); err != nil {
+	directory := filepath.Join(l.dataDirectory, directoryName)
+	if err := errors.Join(writeIdentity(directory), os.RemoveAll(filepath.Join(directory, movedName))); err != nil {
 		return l.keepError(err)
 	}
 	return l.keepError(l.writeState(stateOpen))

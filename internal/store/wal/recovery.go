@@ -54,10 +54,12 @@ func readDirectory(directory string) (recovery Recovery, end position, err error
 	if recovery.Records, end, err = recoverRecords(slots, watermark); err != nil {
 		return Recovery{}, position{}, err
 	}
-	// A used log of a release without the identity file cannot be told from a backup of it.
+	// A used log of a release without the identity file may be a backup of it.
 	if !hasIdentity && len(recovery.Records) > 0 {
 		recovery.IsCopied = true
+		recovery.legacyBirthTimeNs = disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
 	}
+	recovery.IsMoved = isMarkedMoved(directory)
 	// Without the watermark, a damaged last batch would pass for a torn one. Releases without the identity file created a log without it.
 	if _, _, err := parsePosition(watermark); err != nil && (hasIdentity || len(watermark) > 0 || end.generation > 0) {
 		return Recovery{}, position{}, fmt.Errorf("watermark of the write-ahead log: %w", err)

@@ -48,6 +48,10 @@ type Recovery struct {
 	IsCopied bool
 	// IsRecreated narrows IsCopied to a proven copy, as disk.BoundFile does.
 	IsRecreated bool
+	// IsMoved is true if the operator has declared this copy to be the current log.
+	IsMoved bool
+	// legacyBirthTimeNs is when the files of a used log without an identity file were created, or 0.
+	legacyBirthTimeNs int64
 }
 
 // Log is an open write-ahead log. It is not safe for concurrent use.

@@ -1,0 +1,54 @@
+package wal
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/store/disk"
+)
+
+// copyScript recreates the files. Its delay exceeds the resolution of file times.
+const copyScript = "sleep 0.05; cp -pR data copy; rm -r data; mv copy data; "
+
+func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
+	const legacyScript, declarationScript = "rm data/wal/identity* data/wal/state data/wal/generation-*; ", "touch data/wal/moved; "
+	hasBirthTimes := disk.ReadBirthTimeNs(t.TempDir()) != 0
+	for name, test := range map[string]struct {
+		script           string
+		isPossibleBackup bool
+	}{
+		"restart":                            {"", false},
+		"chmod":                              {"sleep 0.05; chmod -R u+rw data", false},
+		"copy":                               {copyScript, true},
+		"declared copy":                      {copyScript + declarationScript, false},
+		"copy of a declared copy":            {copyScript + declarationScript + copyScript, hasBirthTimes},
+		"upgrade":                            {legacyScript + "chmod -R u+rw data", false},
+		"copy from an earlier release":       {legacyScript + copyScript, hasBirthTimes},
+		"declared copy, and then an upgrade": {legacyScript + copyScript + declarationScript, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log, dataDirectory := createLog(t)
+			newestRoundTime := time.Now()
+			require.NoError(t, log.Append(makeRecords("vote")))
+			require.NoError(t, log.Close())
+			runScript(t, filepath.Dir(dataDirectory), test.script)
+			for range 2 {
+				log, recovery := openLog(t, dataDirectory)
+				require.Equal(t, makeRecords("vote"), recovery.Records)
+				require.Equal(t, test.isPossibleBackup, recovery.IsPossibleBackup(newestRoundTime))
+				require.NoError(t, log.Close())
+			}
+		})
+	}
+}
+
+func TestConfirmEndsTheDeclarationOfAMove(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.MarkMoved())
+	require.NoError(t, log.Confirm())
+	require.NoFileExists(t, filepath.Join(dataDirectory, directoryName, movedName))
+}
