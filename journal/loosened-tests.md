@@ -76,5 +76,52 @@ Eight runs of the tests of `check`, `test`, the devnet, the lab, `cmd` and `exam
 | Test | Cause | Change |
 |---|---|---|
 | `TestHostsAndCheck`, 3 times | It allowed no warning, including the one that other processes load the machine | It ignores that warning alone. The run must still pass |
-| `TestOperatorsFollowTheManual`, once, in a later run with the race detector | It required that no members abstain together, in rounds that included their start without history (KE23) | It requires that of at least four rounds from the first full one. Nobody else has checked this change |
+| `TestOperatorsFollowTheManual`, once, in a later run with the race detector | It required that no members abstain together, in rounds that included their start without history (KE23) | It requires that of at least four rounds from the first full one, which is [looser](#looser-than-before) |
 | `TestRunWithFaults`, once | The PID of a validator that retired early existed after the run. The supervisor waits for every child, so the PID was probably reused: one run of these tests takes up to 760 of 32,768 a second | A PID with another command line is no child |
+
+## Review of the changes since 4f00945
+
+A model that wrote none of them read every changed or deleted test, fixture, checker and scenario outside `internal/feed`, up to 631c4f5.
+A verdict rests on the diff unless it names a mutant or a run. *Undeclared* means that no earlier list had the change.
+
+### Lost coverage, now restored
+
+| Test | What was lost | Restored as |
+|---|---|---|
+| `TestCloseReportsAFailedSync` | Deleted with the deferred sync. Mutants that ignore a failed directory sync, or the write error in `Close`, passed the tests of the store, node and gateway | `TestWriteReportsAFailedDirectorySync` and `TestCloseReportsAFailedSyncOfAFork`, which fail on them |
+| `TestOldDisksOnAQuorumRaiseTheAlarmOnTheIntactValidators` | Its successor requires the alarm on every validator, but ran only a restored branch that is the longer one | `TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator` runs both timings |
+| The client's tests with `WithoutMinRoundHeader` | Ten need the option. With the field, no test had a hung or `pruned` check, a checkpoint at a handover, or hung history | `TestMinRoundHeaderExposesABranchWhoseCheckFails`, which fails if the client ignores the field, and `TestHungHistoryStopsNoReadWithAMatchingMinRoundHeader` |
+| `TestRetiredKeysCannotCertifyLaterRounds` (undeclared) | A whole node of the retired keys' branch became one round. That node now raises the fork alarm, which the test did not assert | `TestRecentlyRetiredKeysThatContinueTheirChainProveAFork` |
+| `TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog` (undeclared) | b401c2a dropped the check of `IsRecreated` | The same test |
+
+### Looser than before
+
+| Test | Looseness | State |
+|---|---|---|
+| `TestDevnetHandsOverResumesAndStopsItsChildren` (undeclared) | It still requires 400 of 400 priced pairs, but the devnet now has five vendors instead of three, and a larger `max_spread_bps` | **It fails with the old market** ([KE22](bug-KE22-healthy-coverage.md)). In 50 s a devnet priced at most 382 pairs, and 4f00945 all 400 in each of 24 rounds. That market is the expected failure `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` |
+| `market-stream-faults` | The limit on all missing prices rose from 0.1% to 1%, and the model's margin was set after a run | **Still loose** |
+| `TestOperatorsFollowTheManual` | 631c4f5 no longer judges the rounds before the first full one | Kept: those show KE23, which has an expected failure. The old assertion passed 8 of 8 runs without the race detector |
+| `oracle-check`: `freshness`; the gateway's fixture (undeclared) | A syncing gateway may be stale for twice the skew after a start, and the fixture backdates each start by as much | Kept: the documented cost of 87712ca. A mutant that waits 1 s longer fails `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` |
+| `make liar` (undeclared) | CI runs it alone, not beside three other targets | Kept. Limits and seeds are unchanged. It passed one run beside `make operations`, at a load average of 33 to 43 on 32 cores |
+| `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain` | Its setup waits five periods instead of four | Kept. The override itself now waits four, and the handover follows within 1 s. The limits of the halt and the remedy are unchanged |
+| `TestRepairAndEvidenceFromAnUpstreamThatStartedAtACheckpoint` (undeclared) | Timeouts of 12 s and 3 s became 50 s | Kept, because the first request of each kind must now suffice. The test takes 1.3 s |
+| `TestLatestReadIsNotDelayedByAListOfCertifiedHeaders` (undeclared) | Virtual time bounds no computation. TypeScript counts only CPU time | Kept. The read must now succeed, a mutant that verifies the headers fails, and both old tests pass. Neither Go version detects a larger `MaxHandoverElements` argument |
+| `TestQuorumThatNeedsACopiedLogWaitsForEveryMember` (undeclared) | dac95a2 requires the wait only if copied logs have a third of the weight | Changed with the rule. Both sides of the threshold are tested |
+
+### As strict or stricter
+
+| Test | Evidence |
+|---|---|
+| `TestMinorityOfPairsDoesNotWaitForASlowMember` | Same workload, as the expected failure of KP7. All 12 rounds are unpriced, so the limit on their age still applies to each. A mutant that waits for the member fails |
+| `TestStepOfOneClockSkipsRoundsOnlyAtShortPeriods` | Same workload, with 0 skipped rounds instead of 4 |
+| The simulator's `pacing_test.go` and `committeechange_test.go` | The extracted functions give the old weights, clocks, delays and seeds |
+| The simulator's crash no longer drops a transcript (undeclared) | The store now syncs it first. The short tests of `sim` and `replica` also pass with the drop |
+| `TestLogOfAReleaseWithoutTheIdentityFileIsIntact...` | Same records, and the old assertion follows `Confirm`. A mutant that confirms at once fails |
+| The override tests of `protocol/recovery` | Both deleted tests have successors, in `override_test.go` and `signing/answers_test.go` |
+| `TestMembersWithDifferentRoundsShareOneSeal` | It has exact counts. Its old workload must now count all members, in `TestLateMembersJoinTheCommitsOfHalfTheWeight` |
+| The averages beside one round per page, in Go and TypeScript | A mutant that continues after a short page fails each, and the old tests pass |
+| `TestSubscribeAfterTrustsOnlyItsParent`; TypeScript's retired keys | The first now requires the fork alarm in its old case. The second's old case is still rejected, with another message |
+| `stopNetwork` (`test/operations`) | It equalizes the stores. `TestAThirdOfTheDisksLostWhileAnIntactMemberLags` has the lagging member |
+| `TestLongRetiredKeysCannotReplaceADamagedRound` | In a run, the changed condition still sent the forged round |
+| `documents_test.go`, the node's fixture, `TestSlotPoolEvictsFromTheLargestSource` | Moved code |
+| Two new survivors in `AdvanceRecovery` | They only check answers again. That is not proven harmless |

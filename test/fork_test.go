@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,6 +72,17 @@ func TestOldLogsOnEveryValidatorDoNotVote(t *testing.T) {
 // The copy of a stopped validator's whole home votes if its operator declares it a host move.
 func TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator(t *testing.T) {
 	t.Parallel()
+	// After 1 round the restored branch is the shorter one. After 6 the intact validators look as if they only lagged.
+	for _, roundCount := range []int{1, 6} {
+		t.Run(fmt.Sprint("roundCount ", roundCount), func(t *testing.T) {
+			t.Parallel()
+			requireAlarmAfterRestoredRounds(t, roundCount)
+		})
+	}
+}
+
+// requireAlarmAfterRestoredRounds starts the intact validators once the restored ones have published at least roundCount rounds.
+func requireAlarmAfterRestoredRounds(t *testing.T, roundCount int) {
 	c, all := newCluster(t, 7, 0), []int{0, 1, 2, 3, 4, 5, 6}
 	restored, intact := all[:5], all[5:]
 	c.start(all...)
@@ -87,8 +99,7 @@ func TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator(t *testing.T) {
 	}
 	c.start(restored...)
 	clear(c.hashes)
-	// Once the restored branch is the longer one, the intact validators look as if they only lagged.
-	for range 6 {
+	for range roundCount {
 		c.requireProgress(restored...)
 	}
 

@@ -15,13 +15,19 @@ import (
 )
 
 // sampleBesideOutage returns the first validator's fifth report, while the busiest of its five vendors fails.
-func sampleBesideOutage(t *testing.T, widensThinPairs bool) (prices []chain.Price) {
-	const period = 2 * time.Second
-	synctest.Test(t, func(t *testing.T) {
-		config := NewStreamingConfig()
+func sampleBesideOutage(t *testing.T, widensThinPairs bool) []chain.Price {
+	return sampleFifthReport(t, func(config *Config) {
 		config.Pairs, config.Vendors, config.SourcesPerValidator, config.MaxQuietMs = 100, 5, 5, 250
 		config.WidenThinPairs = widensThinPairs
 		config.Faults = []Fault{{Kind: KindVendorOutage, Vendors: []int{0}, Mode: ModeError, Start: time.Now()}}
+	})
+}
+
+func sampleFifthReport(t *testing.T, configure func(*Config)) (prices []chain.Price) {
+	const period = 2 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		config := NewStreamingConfig()
+		configure(&config)
 		m, err := New(config)
 		require.NoError(t, err)
 		feedConfig := m.FeedConfig("http://127.0.0.1", 0)

@@ -158,6 +158,7 @@ func TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog(t *testing.T) {
 					require.Equal(t, !isIntact, recovery.IsLost)
 					require.Equal(t, isIntact, reflect.DeepEqual(makeRecords(test.source), recovery.Records))
 					require.True(t, recovery.IsCopied)
+					require.Equal(t, isIntact, recovery.IsRecreated)
 				}
 			})
 		}
