@@ -11,6 +11,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // handOver has the approvers replace previous by the members, and waits until all of those are counted.
@@ -108,4 +109,12 @@ func TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped(t *testing.T) {
 		require.NoError(t, reader.Close())
 	}
 	c.requireNoEvidence(4, 5)
+
+	t.Run("KnownValidatorFromACheckpointLacksEarlierHandovers", func(t *testing.T) {
+		_, err := c.newClient(7).GetRound(t.Context(), latest.Header.Round)
+		if err != nil {
+			require.ErrorIs(t, err, client.ErrPruned)
+		}
+		knownbug.ExpectFailure(t, "OP103", err)
+	})
 }

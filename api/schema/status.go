@@ -46,6 +46,8 @@ type Status struct {
 	ConnectionsAgeMs int64 `json:"connections_age_ms,omitzero"`
 	// UnwrittenRound follows LatestRound. It is a certified round that the node is still writing, or 0.
 	UnwrittenRound uint64 `json:"unwritten_round,omitzero"`
+	// HasUnreadableRounds means that a read error at the node's start hid stored rounds after LatestRound.
+	HasUnreadableRounds bool `json:"has_unreadable_rounds,omitzero"`
 	// ForkRound is the lowest round of an unresolved fork, or 0.
 	ForkRound uint64 `json:"fork_round,omitzero"`
 }

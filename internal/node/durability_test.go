@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
@@ -70,6 +72,14 @@ func TestOverrideIsRefusedWhileAURLIsWritingALaterRound(t *testing.T) {
 	receiveFrom(t, stalled)
 	overridden := newMemberFixture(t, f.builder, 2)
 	require.ErrorContains(t, overridden.overrideLostVotes("http://"+f.home.Config.API.Listen), "still writing round 1")
+	// Later rounds can be queued behind the write, so an override after that round is refused too.
+	overridden.start()
+	overridden.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: round}}, Messages: newEnvelopes(1)})
+	receiveFrom(t, overridden.peer.received)
+	overridden.shutDown()
+	urls := []string{"http://" + f.home.Config.API.Listen}
+	err := restore.OverrideLostVotes(t.Context(), overridden.home, 1, urls, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, "still writing round 1")
 
 	resumeOnce()
 	receiveFrom(t, f.peer.received)

@@ -13,6 +13,7 @@ func (s *Store) Append(rounds ...*chain.Round) error {
 	if len(rounds) == 0 {
 		return nil
 	}
+	s.recordTailFork(rounds)
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	current := s.tip.Load()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -158,4 +159,23 @@ func TestLatestHeaderBeforeUnreadableRoundsIsAnError(t *testing.T) {
 	}
 	_, err = segments.findNewestHeader(func(*chain.Header) bool { return true })
 	require.ErrorIs(t, err, syscall.EIO)
+}
+
+func TestRoundThatContradictsAFormerlyUnreadableOneIsAFork(t *testing.T) {
+	t.Parallel()
+	for roundNumber, expectedForkCount := range map[uint64]int{1: 0, 7: 1} {
+		f := newFixture(t)
+		f.appendRounds(chaintest.Options{}, chaintest.Options{})
+		var isRepaired atomic.Bool
+		f.options.readAt = func(file *os.File, buffer []byte, offset int64) (int, error) {
+			if !isRepaired.Load() {
+				return 0, syscall.EIO
+			}
+			return file.ReadAt(buffer, offset)
+		}
+		f.reopen()
+		isRepaired.Store(true)
+		require.NoError(t, f.store.Append(buildBranch(t, roundNumber)))
+		require.Len(t, f.store.Forks(), expectedForkCount)
+	}
 }

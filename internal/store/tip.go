@@ -27,6 +27,24 @@ func (s *Store) CheckDroppedTail() error {
 	return nil
 }
 
+// HasUnreadableTail reports whether a read error during Open hides rounds after the newest one.
+func (s *Store) HasUnreadableTail() bool { return errors.Is(s.CheckDroppedTail(), syscall.EIO) }
+
+// recordTailFork saves a fork if one of the verified rounds contradicts a hidden round that has become readable.
+// The caller must not hold appendMutex.
+func (s *Store) recordTailFork(rounds []*chain.Round) {
+	if !s.HasUnreadableTail() {
+		return
+	}
+	for _, round := range rounds {
+		hidden, err := s.segments.readRecord(round.Header.Height / 2)
+		if err == nil && chain.CheckSameChain(&hidden.round.Header, &round.Header) != nil {
+			_ = s.saveFork(hidden.round, round) // It logs the fork.
+			return
+		}
+	}
+}
+
 // loadTip selects the newest readable round. Later records stay on disk until catch-up overwrites them.
 func (s *Store) loadTip() error {
 	newest, dropped, err := s.segments.findNewestRecord(func(*chain.Header) bool { return true })

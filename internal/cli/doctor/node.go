@@ -38,6 +38,8 @@ func (e *examination) checkNode(context.Context) Finding {
 	case status.Stale && status.UnwrittenRound != 0:
 		return newFinding(SeverityFailure, "%s, which is stale; round %d is not written yet: if that persists, check the disk",
 			summary, status.UnwrittenRound)
+	case status.HasUnreadableRounds:
+		return newFinding(SeverityFailure, "%s; it could not read its later rounds: repair the disk, and restart it", summary)
 	case status.MemberName != "" && status.WaitReason != "":
 		return newFinding(SeverityFailure, "%s; it does not vote: %s", summary, status.WaitReason)
 	case !e.isFirstRoundDue() && status.LatestRound == 0:

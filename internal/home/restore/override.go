@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -49,8 +48,8 @@ func ReadLatestHeader(h *home.Home, logger *slog.Logger) (*chain.Header, error) 
 
 // checkTailReadable fails if a read error hides rounds after rounds.LatestHeader.
 func checkTailReadable(rounds *store.Store) error {
-	if err := rounds.CheckDroppedTail(); errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("%w: they may be intact, so repair the disk first", err)
+	if rounds.HasUnreadableTail() {
+		return fmt.Errorf("%w: they may be intact, so repair the disk first", rounds.CheckDroppedTail())
 	}
 	return nil
 }
@@ -107,14 +106,20 @@ func checkNoLaterRound(ctx context.Context, genesis *chain.Genesis, url string, 
 	}
 	defer reader.Close()
 	status, err := reader.GetStatus(ctx)
-	if err == nil && status.LatestRound > latestRound {
+	switch {
+	case err != nil:
+		return err
+	case status.LatestRound > latestRound:
 		return fmt.Errorf("its newest round is %d, which follows round %d: fetch it with `oracle restore`", status.LatestRound, latestRound)
+	case status.UnwrittenRound != 0:
+		return fmt.Errorf("it is still writing round %d, and may have received later ones: repair its disk, and run `oracle restore`",
+			status.UnwrittenRound)
+	case status.HasUnreadableRounds:
+		return fmt.Errorf("it could not read its rounds after round %d: repair its disk, restart it, and run `oracle restore`",
+			status.LatestRound)
+	default:
+		return nil
 	}
-	if err == nil && status.UnwrittenRound > latestRound {
-		return fmt.Errorf("it is still writing round %d, which follows round %d: repair its disk, and fetch it with `oracle restore`",
-			status.UnwrittenRound, latestRound)
-	}
-	return err
 }
 
 func encodeOverride(h *home.Home, tip *chain.Header) []byte {

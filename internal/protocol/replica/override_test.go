@@ -364,7 +364,7 @@ func TestKnownOldLogsThatLookCurrentForkTheChain(t *testing.T) {
 	for name, test := range map[string]struct {
 		mode          startMode
 		restoredCount int
-	}{"disk snapshots of a quorum": {startPlain, 3}, "copies of every member": {startPossibleBackup, 4}} {
+	}{"snapshots or old hosts of a quorum": {startPlain, 3}, "copies of every member": {startPossibleBackup, 4}} {
 		t.Run(name, func(t *testing.T) {
 			n, restored := newDiskNetwork(t, 4), sim.ListNodes(0, test.restoredCount)
 			restoreDisks := n.backUpDisks(restored...)
