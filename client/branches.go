@@ -18,7 +18,7 @@ const maxRefusedChecks = 4
 
 // checkBranches compares the chain of e with the trusted headers, if its unverified header cannot show a fork by itself:
 // it skips ahead of the checkpoint, or its committee contradicts the verified handovers.
-func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain.Header) (err error) {
+func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain.CertifiedHeader) (err error) {
 	checkpoint := v.trust.current.Load()
 	trusted := &checkpoint.Header
 	if v.trust.hasInheritedChecks && !e.hasAwaitedChecks.Load() {
@@ -34,39 +34,72 @@ func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain
 	}
 
 	skipsAhead := header.Height > trusted.Height && header.CheckParent(trusted) != nil
-	if trusted.Height == 0 || header.NetworkID != v.networkID || !skipsAhead && checkpoint.checkCommittee(header) == nil {
+	contradictsTerms := checkpoint.checkCommittee(&header.Header) != nil
+	isHistoryRead := ctx.Value(historyReadKey{}) != nil
+	switch {
+	case trusted.Height == 0 || header.NetworkID != v.networkID:
+		return nil
+	case (skipsAhead || contradictsTerms) && !isHistoryRead:
+		return v.checkBranch(ctx, e, checkpoint.getCertifiedHeader())
+	case skipsAhead || contradictsTerms:
+		return v.checkHistoryBranch(ctx, e, checkpoint.getCertifiedHeader(), header)
+	case isHistoryRead:
+		return v.checkPastBranch(ctx, e, &header.Header)
+	}
+	return nil
+}
+
+// checkPastBranch compares the checkpoint with e, unless e has shown one from the unverified header on: a fork may precede header.
+func (v *verifier) checkPastBranch(ctx context.Context, e *endpoint, header *chain.Header) error {
+	checkpoint := v.trust.current.Load()
+	if header.Round >= checkpoint.Header.PreviousRound || e.shownHeight.Load() >= header.Height {
 		return nil
 	}
-	return v.checkBranch(ctx, e, checkpoint.getCertifiedHeader())
+	// An endpoint that is behind has nothing to compare.
+	if err := v.compareCheckpoint(ctx, e, checkpoint.getCertifiedHeader()); !errors.Is(err, ErrNotPublished) {
+		return err
+	}
+	return nil
 }
 
 // historyReadKey marks the context of a read that may depend on an endpoint's history, unlike one of the latest round.
 type historyReadKey struct{}
 
-// checkBranch returns an error if e shows another round in place of trusted. A read of history also needs
-// e's answer. For other reads, a refusal only postpones the check.
-func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
-	compareTrusted := func(ctx context.Context) error {
-		other, err := fetchOtherHeader(ctx, e, trusted)
-		if other != nil {
-			e.contradictedHeight.Store(trusted.Height)
-			return v.proveContradiction(ctx, e, trusted, other)
-		}
-		if err == nil {
-			e.contradictedHeight.Store(0)
-			e.recordMatch(&trusted.Header)
-		}
+func markHistoryRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, historyReadKey{}, true)
+}
+
+// compareCheckpoint returns nil if e shows trusted, and records its answer.
+func (v *verifier) compareCheckpoint(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
+	other, err := fetchOtherHeader(ctx, e, trusted)
+	if other != nil {
+		e.contradictedHeight.Store(trusted.Height)
+		return v.proveContradiction(ctx, e, trusted, other)
+	}
+	if err == nil {
+		e.contradictedHeight.Store(0)
+		e.recordMatch(&trusted.Header)
+	}
+	return err
+}
+
+// checkHistoryBranch needs the answer of e for trusted, and then the hash links to header, unless e has pruned that round.
+func (v *verifier) checkHistoryBranch(ctx context.Context, e *endpoint, trusted, header *chain.CertifiedHeader) error {
+	switch err := v.compareCheckpoint(ctx, e, trusted); {
+	case errors.Is(err, ErrPruned) && e.contradictedHeight.Load() == trusted.Height:
+		return v.newContradictionError(trusted)
+	case errors.Is(err, ErrPruned):
+		return v.trust.postponedChecks.addHeader(trusted)
+	case err != nil || header.PreviousRound <= trusted.Round || v.trust.current.Load().checkCommittee(&header.Header) != nil:
 		return err
 	}
-	if ctx.Value(historyReadKey{}) != nil {
-		if err := compareTrusted(ctx); err != nil && !errors.Is(err, ErrPruned) {
-			return err
-		}
-		// A proxy may have cached that answer before its node changed branches. A latest round carries the node's own version.
-		if _, err := e.getLatestRound(ctx, trusted.Round); errors.Is(err, ErrFork) || errors.Is(err, ErrUnverifiable) {
-			return err
-		}
-	} else if err := v.runCheck(ctx, e, branchCheck, compareTrusted); errors.Is(err, ErrUnverifiable) {
+	return v.checkDescent(ctx, e, trusted, header)
+}
+
+// checkBranch returns an error if e shows another round in place of trusted. A refusal only postpones the check.
+func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
+	compareTrusted := func(ctx context.Context) error { return v.compareCheckpoint(ctx, e, trusted) }
+	if err := v.runCheck(ctx, e, branchCheck, compareTrusted); errors.Is(err, ErrUnverifiable) {
 		return err
 	}
 

@@ -26,9 +26,11 @@ const (
 const (
 	// maxConcurrentReads bounds the reads other than that of the latest round. Further ones wait.
 	maxConcurrentReads = 32
+	// maxLinkingStreams bounds the subscriptions that request past headers from one endpoint.
+	maxLinkingStreams = 4
 	// maxReadConnections adds the read of the latest round, a probe, a poll, a search for
 	// delistings and one check of each kind. With fewer, slow history would keep the latest round waiting for a connection.
-	maxReadConnections = maxConcurrentReads + 4 + int(checkKindCount)
+	maxReadConnections = maxConcurrentReads + maxLinkingStreams + 4 + int(checkKindCount)
 	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
 	maxConcurrentConnects = 512
 )

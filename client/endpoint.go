@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
@@ -48,6 +50,8 @@ type endpoint struct {
 	// All subscriptions of a client need the same proofs at the same instant, as at a handover.
 	committeeReads sharedReads[chain.Hash, *chain.Committee]
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]
+	// linkSlots bounds the subscriptions that request past headers.
+	linkSlots *semaphore.Weighted
 	// responseCount counts the responses that were read to their end.
 	responseCount atomic.Uint64
 }
@@ -89,6 +93,7 @@ func newEndpoint(baseURL string, readClient, streamClient *http.Client, timeout 
 	}
 	return &endpoint{
 		baseURL: parsed.String(), name: parsed.Redacted(), readClient: readClient, streamClient: streamClient, timeout: timeout,
+		linkSlots: semaphore.NewWeighted(maxLinkingStreams),
 	}, nil
 }
 
@@ -211,6 +216,21 @@ func (e *endpoint) getRounds(ctx context.Context, path string, limit int) (round
 		return err
 	})
 	return rounds, err
+}
+
+// getPairRounds returns 1 to limit rounds with the result of pair, from where query says.
+func (e *endpoint) getPairRounds(ctx context.Context, pair, query string, limit int) ([]schema.Round, error) {
+	path := fmt.Sprintf("/v1/rounds?pairs=%s&limit=%d&%s", pair, limit, query)
+	list, err := getJSON[schema.RoundList](ctx, e, path, limit*schema.MaxPairRoundElements)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(list.Rounds) == 0:
+		return nil, errEmptyRange
+	case len(list.Rounds) > limit:
+		return nil, newUnverifiableError("response has more than %d rounds", limit)
+	}
+	return list.Rounds, nil
 }
 
 func (e *endpoint) getLatestRound(ctx context.Context, minRound uint64) (*latestAnswer, error) {

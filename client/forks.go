@@ -86,7 +86,7 @@ func (v *verifier) verifyForkClaims(ctx context.Context, e *endpoint) error {
 // returns the *ForkError, or nil if they prove none.
 func (v *verifier) findFork(ctx context.Context, source proofSource, headers ...*chain.CertifiedHeader) error {
 	for _, header := range headers {
-		committee, err := v.findCommittee(ctx, source, &header.Header)
+		committee, err := v.findCommittee(ctx, source, header)
 		if err == nil {
 			err = v.verifyHeader(source, committee, header)
 		}
@@ -108,7 +108,7 @@ func (v *verifier) verifyEquivocation(ctx context.Context, source proofSource, f
 		first, second = second, first
 	}
 
-	committee, err := v.findCommittee(ctx, source, &first.Header)
+	committee, err := v.findCommittee(ctx, source, first)
 	if err != nil {
 		return err
 	}

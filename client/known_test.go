@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
@@ -53,18 +52,17 @@ func TestKnownEndpointHidesItsBranch(t *testing.T) {
 	}
 }
 
-func TestKnownRetiredKeysForgeHistoryOfTheirTerm(t *testing.T) {
+func TestKnownRetiredKeysForgeAnOfflineBundle(t *testing.T) {
 	t.Parallel()
 	network, options := newRotatedNetwork(t)
-	options.HedgeDelay = time.Minute
-	forged := newNetwork(0)
-	forged.AddRound(newConstantPrices(chain.MinPrice))
-	host := newMemoryHost(network).overridePath("/v1/rounds", newMemoryHost(forged))
-	price, err := newMemoryClient(t, network, options, host, newMemoryHost(network)).GetPriceAt(t.Context(), "BTC-USD", 1)
+	forged := newForgedFirstTerm()
+	bundle, err := newClient(t, forged, client.Options{}, startNode(t, forged).URL).ExportBundle(newContext(t), 1)
 	require.NoError(t, err)
+	options.Genesis, options.Now = network.Genesis, network.Now
 	var violation error
-	if expected := network.Rounds[1].Results[0].Price.Value(); price.Value != expected {
-		violation = fmt.Errorf("round 1 has the price %s, expected %s", price.Value, expected)
+	if _, err = client.AuditBundle(options, bundle); !errors.Is(err, client.ErrUnverifiable) {
+		require.NoError(t, err)
+		violation = errors.New("the bundle of a forged round passes the audit")
 	}
 	knownbug.ExpectFailure(t, "KE18", violation)
 }
@@ -111,10 +109,10 @@ func TestKnownSnapshotCallsADelistedPairUnknown(t *testing.T) {
 	knownbug.ExpectFailure(t, "KE25", violation)
 }
 
-func TestKnownLoadBalancerHidesTheBranchOfAHistoryRead(t *testing.T) {
+func TestKnownLoadBalancerHidesTheBranchOfARoundBeforeTheCheckpoint(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := newNetwork(5)
+		network := newNetwork(12)
 		balancer := newMemoryHost(network).overridePath("/v1/rounds", newMemoryHost(newBranch(4, 5, 6, 7, 8)))
 		_, err := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), balancer).GetPriceAt(t.Context(), "BTC-USD", 8)
 		var violation error

@@ -68,22 +68,21 @@ func (c *Client) fetchPairRange(ctx context.Context, e *endpoint, pair string, f
 
 // fetchPairResults returns 1 to limit consecutive results. The caller checks that they start where query says.
 func (c *Client) fetchPairResults(ctx context.Context, e *endpoint, pair, query string, limit int) ([]pairResult, error) {
-	path := fmt.Sprintf("/v1/rounds?pairs=%s&limit=%d&%s", pair, limit, query)
-	list, err := getJSON[schema.RoundList](ctx, e, path, limit*schema.MaxPairRoundElements)
-	switch {
-	case err != nil:
+	rounds, err := e.getPairRounds(ctx, pair, query, limit)
+	if err != nil {
 		return nil, err
-	case len(list.Rounds) == 0:
-		return nil, errEmptyRange
-	case len(list.Rounds) > limit:
-		return nil, newUnverifiableError("response has more than %d rounds", limit)
 	}
-	return c.verifyPairRange(ctx, e, pair, list.Rounds)
+	return c.verifyPairRange(ctx, e, pair, rounds)
 }
 
 // verifyPairRange checks that rounds are consecutive and hold the results of pair. It verifies one
 // certificate per committee, the last, because each header authenticates its parent by hash.
 func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair string, rounds []schema.Round) ([]pairResult, error) {
+	for index := range rounds {
+		if err := v.checkAncestry(ctx, source, &rounds[index].CertifiedHeader); err != nil {
+			return nil, err
+		}
+	}
 	if err := v.checkLinks(ctx, source, rounds); err != nil {
 		return nil, err
 	}
@@ -94,7 +93,7 @@ func (v *verifier) verifyPairRange(ctx context.Context, source proofSource, pair
 		if index < len(rounds)-1 && !last.IsHandover() {
 			continue
 		}
-		committee, err := v.findCommittee(ctx, source, &last.Header)
+		committee, err := v.findCommittee(ctx, source, last)
 		if err == nil {
 			err = v.verifyHeader(source, committee, last)
 		}

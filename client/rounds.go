@@ -189,7 +189,7 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 		if err != nil {
 			return nil, false, fmt.Errorf("round %d: %w", from, err)
 		}
-		snapshots, err := c.verifyRange(ctx, e, from, rounds)
+		snapshots, err := c.verifyPastRange(ctx, e, from, rounds)
 		return snapshots, len(rounds) == limit || reachesPageBytes(rounds), err
 	})
 }
@@ -222,7 +222,7 @@ func readHistory[T any](ctx context.Context, c *Client, kind readKind, attempt a
 	if err := c.prepareHistoryRead(ctx); err != nil {
 		return value, err
 	}
-	return tryEndpoints(context.WithValue(ctx, historyReadKey{}, true), c, kind, attempt)
+	return tryEndpoints(markHistoryRead(ctx), c, kind, attempt)
 }
 
 func selectReadKind(roundCount int) readKind {
@@ -244,7 +244,7 @@ func formatRangePath(from uint64, limit int) string {
 }
 
 // VerifyRoundJSON verifies a whole round in the API's JSON form that arrived by other means,
-// whatever its age. It contacts the endpoints only for handovers and committees that it lacks.
+// whatever its age. It contacts the endpoints only for the committees, and the headers that link it to the checkpoint.
 func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, error) {
 	var decoded schema.Round
 	if err := schema.Decode(bytes.NewReader(data), &decoded, chain.MaxPairs); err != nil {
@@ -254,7 +254,7 @@ func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, e
 	if err := json.Unmarshal(data, new(schema.Round), json.MatchCaseInsensitiveNames(true)); err != nil {
 		return nil, newUnverifiableError("%.300s", err)
 	}
-	return tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
+	return tryEndpoints(markHistoryRead(ctx), c, smallRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
 		return c.verifyDecodedRound(ctx, e, &decoded)
 	})
 }

@@ -167,14 +167,33 @@ func (s *stream) sendBatch() {
 
 func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Snapshot, error) {
 	c, e := s.client, s.endpoint
-	switch {
-	case s.isAtLatest:
+	if s.isAtLatest {
 		return s.verifyLatestRounds(ctx, rounds)
-	case s.parent == nil:
+	}
+	if err := s.linkRounds(ctx, rounds); err != nil {
+		return nil, err
+	}
+	if s.parent == nil {
 		return c.verifyRange(ctx, e, s.from, rounds)
 	}
 	c.repeatBranchChecks(e)
 	return c.verifySuccessors(ctx, e, s.parent, rounds)
+}
+
+// linkRounds makes the checks of a read of history for the first round of a subscription, and for rounds of retired keys.
+func (s *stream) linkRounds(ctx context.Context, rounds []*chain.Round) error {
+	c, e := s.client, s.endpoint
+	if s.parent != nil && !c.needsAncestry(&rounds[0].Header) {
+		return nil
+	}
+	if err := e.linkSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer e.linkSlots.Release(1)
+	if err := c.checkAncestries(ctx, e, rounds); err != nil || s.parent != nil {
+		return err
+	}
+	return c.checkBranches(markHistoryRead(ctx), e, new(chain.NewCertifiedHeader(rounds[0])))
 }
 
 // verifyLatestRounds verifies the first rounds of a stream from the latest round.

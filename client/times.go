@@ -66,7 +66,7 @@ func (c *Client) fetchRoundAtTime(ctx context.Context, e *endpoint, timeMs int64
 	if err != nil {
 		return nil, err
 	}
-	snapshots, err := c.verifyRange(ctx, e, 0, rounds)
+	snapshots, err := c.verifyPastRange(ctx, e, 0, rounds)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,7 @@ type trustStore struct {
 	file             checkpointFile
 	committees       *lru.Cache[chain.Hash, *chain.Committee]
 	postponedChecks  postponedChecks
+	ancestors        ancestorIndex
 	// hasInheritedChecks is set if an earlier process has left postponed checks.
 	hasInheritedChecks bool
 
@@ -71,6 +72,7 @@ func newTrustStore(options Options) (*trustStore, error) {
 	t.forked, t.markForked = context.WithCancel(context.Background())
 	t.storedPaths = map[chain.Hash]string{}
 	t.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount) // It fails only for a size below 1.
+	t.ancestors.hashes, _ = lru.New[chain.Hash, struct{}](cachedAncestorCount)
 	loaded, fork, err := t.file.load()
 	if err != nil {
 		return nil, err
@@ -132,7 +134,7 @@ func (t *trustStore) acceptHeader(source proofSource, header *chain.CertifiedHea
 		return err
 	}
 	for trusted := t.findContradiction(&header.Header); trusted != nil; trusted = t.findContradiction(&header.Header) {
-		if !t.hasExpiredKeys(trusted.Round) || t.hasExpiredKeys(header.Round) {
+		if !t.hasExpiredKeys(trusted.Round) || t.hasExpiredKeys(header.Round) && !t.ancestors.hashes.Contains(header.HeaderHash) {
 			return t.recordFork(trusted, header)
 		}
 		// A header that expired keys have forged must not block the terms that are still trusted.

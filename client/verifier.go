@@ -103,7 +103,7 @@ func (v *verifier) wasListedBefore(pair string, round uint64) bool {
 }
 
 // findCommittee returns the committee that must have certified header.
-func (v *verifier) findCommittee(ctx context.Context, source proofSource, header *chain.Header) (*chain.Committee, error) {
+func (v *verifier) findCommittee(ctx context.Context, source proofSource, header *chain.CertifiedHeader) (*chain.Committee, error) {
 	if err := v.trust.checkRoot(nil); err != nil {
 		return nil, err
 	}
@@ -112,11 +112,11 @@ func (v *verifier) findCommittee(ctx context.Context, source proofSource, header
 			return nil, err
 		}
 	}
-	if trusted := v.trust.getContradiction(header); trusted != nil {
+	if trusted := v.trust.getContradiction(&header.Header); trusted != nil {
 		// recordFork needs the committee of a header from a file, and reports its absence.
 		_, _ = v.loadCommittee(ctx, source, trusted.CommitteeHash)
 	}
-	return v.followHandovers(ctx, source, header)
+	return v.followHandovers(ctx, source, &header.Header)
 }
 
 // followHandovers verifies handovers until it reaches the committee of header, which must be active.

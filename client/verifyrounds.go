@@ -15,7 +15,7 @@ import (
 const maxSharedBatchRounds = 8
 
 func (v *verifier) verifyRound(ctx context.Context, source proofSource, round *chain.Round) (*Snapshot, error) {
-	committee, err := v.findCommittee(ctx, source, &round.Header)
+	committee, err := v.findCommittee(ctx, source, new(chain.NewCertifiedHeader(round)))
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,10 @@ func (v *verifier) verifyRoundUnder(source proofSource, committee *chain.Committ
 }
 
 func (v *verifier) verifyDecodedRound(ctx context.Context, source proofSource, decoded *schema.Round) (*Snapshot, error) {
-	committee, err := v.findCommittee(ctx, source, &decoded.Header)
+	if err := v.checkAncestry(ctx, source, &decoded.CertifiedHeader); err != nil {
+		return nil, err
+	}
+	committee, err := v.findCommittee(ctx, source, &decoded.CertifiedHeader)
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +86,17 @@ func (v *verifier) verifyRange(ctx context.Context, source proofSource, from uin
 		return nil, err
 	}
 	return append([]*Snapshot{first}, rest...), nil
+}
+
+// verifyPastRange is verifyRange for a read of history.
+func (v *verifier) verifyPastRange(ctx context.Context, e *endpoint, from uint64, rounds []*chain.Round) ([]*Snapshot, error) {
+	if err := v.checkPastBranch(ctx, e, &rounds[len(rounds)-1].Header); err != nil {
+		return nil, err
+	}
+	if err := v.checkAncestries(ctx, e, rounds); err != nil {
+		return nil, err
+	}
+	return v.verifyRange(ctx, e, from, rounds)
 }
 
 // verifySuccessors checks that rounds extend the trusted header parent.
@@ -150,7 +164,7 @@ func (v *verifier) findForkAfter(
 	var err error
 	// The checkpoint may not have reached the committee of a parent that the caller supplied.
 	if header.Round <= parent.Round || header.CommitteeHash != committee.Hash() {
-		committee, err = v.findCommittee(ctx, source, &round.Header)
+		committee, err = v.findCommittee(ctx, source, header)
 	}
 	if err == nil {
 		err = v.verifyHeader(source, committee, header)

@@ -4,9 +4,17 @@ import { RequestScope, sleep } from "./cancellation.js";
 import type { Committee } from "./committee.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, PrunedError, UnverifiableError } from "./errors.js";
-import { findContradiction, isFirstFrom } from "./header.js";
+import { checkExtends, findContradiction, isFirstFrom, isHandover } from "./header.js";
 import { computeMaxLength, parseResponse } from "./json.js";
-import { type CertifiedHeader, certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./schema.js";
+import { fetchLinkedHeaders } from "./ranges.js";
+import {
+  type CertifiedHeader,
+  certifiedHeaderSchema,
+  type Header,
+  MAX_RANGE_ROUNDS,
+  rangeSchema,
+  type TrustedHeader,
+} from "./schema.js";
 import { CommitteeNotLoadedError } from "./trust.js";
 import type { Verifier } from "./verifier.js";
 
@@ -41,7 +49,7 @@ export class BranchChecker {
   }
 
   /** Checks the branch if the unverified `header` skips ahead, or its committee contradicts the verified handovers. */
-  async checkBranch(header: Header, source: Source): Promise<void> {
+  async checkBranch(header: CertifiedHeader, source: Source): Promise<void> {
     const { trust } = this.verifier;
     const trusted = trust.newestHeader;
     if (trusted.round === 0) return;
@@ -49,11 +57,24 @@ export class BranchChecker {
     const mayBeSuccessor = header.round > trusted.round && !trust.hasTerm(header.committee_hash);
     const contradictsTerms = !mayBeSuccessor && header.committee_hash !== trust.findCommitteeHash(header.round);
     const needsCheck = header.previous_round > trusted.round || contradictsTerms;
-    await Promise.all([
-      this.#repeatChecks(header, source),
-      needsCheck ? this.#compareOrPostpone(trusted, source) : Promise.resolve(),
-    ]);
+    const compareBranches = async () => {
+      if (source.isHistoryRead === true)
+        await (needsCheck ? this.#checkHistoryBranch(trusted, header, source) : this.checkPastBranch(header, source));
+      else if (needsCheck) await this.#compareOrPostpone(trusted, source);
+    };
+    await Promise.all([this.#repeatChecks(header, source), compareBranches()]);
     trust.checkNotForked();
+  }
+
+  /** Compares the newest header, unless the endpoint has shown one from the unverified `header` on: a fork may precede `header`. */
+  async checkPastBranch(header: Header, source: Source): Promise<void> {
+    const { newestHeader, postponedChecks } = this.verifier.trust;
+    if (header.round >= newestHeader.previous_round || postponedChecks.listEndpointsFrom(header.height).includes(source.endpoint))
+      return;
+    await this.#compareNewest(newestHeader, source).catch((error: unknown) => {
+      // An endpoint that is behind has nothing to compare.
+      if (!(error instanceof NotPublishedError)) throw error;
+    });
   }
 
   /**
@@ -143,25 +164,21 @@ export class BranchChecker {
     } else if (header.round > trust.newestHeader.round) await this.#repeatedChecks.runCheck(source, compareRounds);
   }
 
+  /** Throws unless the endpoint shows `trusted`, and records its answer. */
+  async #compareNewest(trusted: TrustedHeader, source: Source): Promise<void> {
+    const other = await this.#fetchOtherHeader(trusted, source);
+    this.#contradictedHeights.set(source.endpoint, other === undefined ? 0 : trusted.height);
+    if (other === undefined) this.#recordMatch(trusted, source.endpoint);
+    else await this.#proveFork(trusted, other, source);
+  }
+
   async #compareOrPostpone(trusted: TrustedHeader, source: Source): Promise<void> {
     const { trust } = this.verifier;
     const { endpoint } = source;
-    const compareTrusted = async (checkSource: Source) => {
-      const other = await this.#fetchOtherHeader(trusted, checkSource);
-      this.#contradictedHeights.set(endpoint, other === undefined ? 0 : trusted.height);
-      if (other === undefined) this.#recordMatch(trusted, endpoint);
-      else await this.#proveFork(trusted, other, checkSource);
-    };
+    const compareTrusted = (checkSource: Source) => this.#compareNewest(trusted, checkSource);
     const isMatched = () => this.#matchedHeights.get(endpoint) === trusted.height;
-    if (source.isHistoryRead === true) {
-      await compareTrusted(source).catch((error: unknown) => {
-        if (!(error instanceof PrunedError)) throw error;
-      });
-      await this.#requestMinRoundHeader(trusted, source);
-    } else {
-      const error = await this.#checks.runCheck(source, compareTrusted);
-      if (error instanceof UnverifiableError) throw error;
-    }
+    const error = await this.#checks.runCheck(source, compareTrusted);
+    if (error instanceof UnverifiableError) throw error;
     // With a full list, only the answer lets the read continue.
     if (!isMatched() && trust.postponedChecks.isFull) await this.#checks.completeCheck(source, compareTrusted);
     trust.checkNotForked();
@@ -171,14 +188,41 @@ export class BranchChecker {
     if (!isMatched()) trust.postponedChecks.addHeader(trusted);
   }
 
-  /** A proxy may have cached the answer to a check before its node changed branches. A latest round carries the node's own version. */
-  async #requestMinRoundHeader(trusted: TrustedHeader, { endpoint, signal }: Source): Promise<void> {
-    const query = { min_round: trusted.round, pairs: this.verifier.probePairs };
-    await endpoint
-      .getJson(v.unknown(), "rounds/latest", query, signal, computeMaxLength(1, query.pairs))
-      .catch((error: unknown) => {
-        if (error instanceof UnverifiableError || !(error instanceof EndpointError)) throw error;
-      });
+  /** Needs the endpoint's answer for `trusted`, and then the hash links to `header`, unless it has pruned that round. */
+  async #checkHistoryBranch(trusted: TrustedHeader, header: CertifiedHeader, source: Source): Promise<void> {
+    try {
+      await this.#compareNewest(trusted, source);
+    } catch (error) {
+      if (!(error instanceof PrunedError)) throw error;
+      if (this.#contradictedHeights.get(source.endpoint) === trusted.height) throw createContradictionError(trusted);
+      this.verifier.trust.postponedChecks.addHeader(trusted);
+      return;
+    }
+    if (header.previous_round > trusted.round) await this.#checkDescent(trusted, header, source);
+  }
+
+  /**
+   * Links the unverified `header` to `trusted` through every header in between, and advances the newest header along them.
+   * A separate request for `trusted` proves less, because a cache or another backend of the endpoint may answer it.
+   */
+  async #checkDescent(trusted: TrustedHeader, header: CertifiedHeader, source: Source): Promise<void> {
+    let parent = trusted;
+    while (parent.round < header.previous_round) {
+      const lastRound = Math.min(parent.round + MAX_RANGE_ROUNDS, header.previous_round);
+      const page = await fetchLinkedHeaders(this.verifier, source, parent.round + 1, lastRound);
+      await this.#checkChild(parent, page[0], source);
+      for (const last of page.filter((linked) => isHandover(linked) || linked === page.at(-1))) {
+        await this.verifier.verifyInTerm(last, source);
+        parent = v.parse(certifiedHeaderSchema, last);
+      }
+    }
+    await this.#checkChild(parent, header, source);
+  }
+
+  async #checkChild(trusted: TrustedHeader, header: CertifiedHeader, source: Source): Promise<void> {
+    if (findContradiction(trusted, header) !== undefined)
+      await this.#proveFork(trusted, v.parse(certifiedHeaderSchema, header), source);
+    checkExtends(header, trusted);
   }
 
   /** The order is random, so that no header which the endpoint always refuses blocks the others, in this process or the next. */

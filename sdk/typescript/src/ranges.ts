@@ -1,9 +1,10 @@
 import { type Average, Averager } from "./average.js";
+import { yieldToEventLoop } from "./cancellation.js";
 import type { Query, Source } from "./endpoint.js";
-import { BeforeFirstRoundError, NotPublishedError, UnverifiableError } from "./errors.js";
-import { checkExtends, checkFirstFrom } from "./header.js";
+import { BeforeFirstRoundError, NotPublishedError, UnavailableError, UnverifiableError } from "./errors.js";
+import { checkExtends, checkFirstFrom, checkHash } from "./header.js";
 import { computeMaxLength, computeRoundLength, MAX_JSON_LENGTH, ResponseTooLargeError } from "./json.js";
-import { type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "./schema.js";
+import { type CertifiedHeader, type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
@@ -50,6 +51,34 @@ async function fetchPage(
     if (!(error instanceof ResponseTooLargeError) || limit === 1) throw error;
     return fetchPage(source, query, Math.ceil(limit / 8));
   }
+}
+
+/** Returns the headers from round `from` to round `to`, with checked hashes and links but unverified certificates. Only the first can exceed `to`. */
+export async function fetchLinkedHeaders(
+  verifier: Verifier,
+  source: Source,
+  from: number,
+  to: number,
+): Promise<[CertifiedHeader, ...CertifiedHeader[]]> {
+  const pairs = verifier.probePairs;
+  const headers: CertifiedHeader[] = [];
+  for (let nextRound = from; nextRound <= to;) {
+    const limit = Math.min(to - nextRound + 1, computePageLimit(verifier, pairs));
+    const { rounds, isFull } = await fetchPage(source, { from: nextRound, pairs }, limit);
+    for (const round of rounds) {
+      await yieldToEventLoop(source.signal);
+      checkHash(round);
+      const parent = headers.at(-1);
+      if (parent === undefined) checkFirstFrom(round, from);
+      else checkExtends(round, parent);
+      headers.push(round);
+      nextRound = round.round + 1;
+    }
+    // Short pages would let an endpoint stretch a read by a timeout per round.
+    if (!isFull && nextRound <= to)
+      throw new UnavailableError(`range ends before round ${nextRound}, expected the rounds up to ${to}`);
+  }
+  return headers.filter((header, index) => index === 0 || header.round <= to) as [CertifiedHeader];
 }
 
 /** Yields consecutive verified rounds, from as many pages as it takes. Throws NotPublishedError if a time range is not final. */

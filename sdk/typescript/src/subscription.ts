@@ -128,7 +128,8 @@ export class Subscription {
     if (this.#nextRound === undefined || skipsBacklog)
       return verifyLatestRound(this.context.verifier, source, round, pairs, Math.max(minRound, this.#nextRound ?? 0));
     // A certified round that does not extend the last one can be a fork, so the certificate comes first.
-    const snapshot = await this.context.verifier.verifyRound(round, pairs, source);
+    const isHistoryRead = this.#lastHeader === undefined;
+    const snapshot = await this.context.verifier.verifyRound(round, pairs, { ...source, isHistoryRead });
     if (this.#lastHeader !== undefined) checkExtends(round, this.#lastHeader);
     else if (from !== undefined) checkFirstFrom(round, from);
     return snapshot;

@@ -47,6 +47,8 @@ export class CommitteeNotLoadedError extends UnverifiableError {}
 export class TrustState {
   /** The loaded documents, by hash. */
   readonly committees = new Map<string, Committee>();
+  /** The hashes of some headers of retired keys that hash links have authenticated. */
+  readonly ancestorHashes = new Map<string, true>();
   readonly postponedChecks = new PostponedChecks();
   /** An earlier process has left postponed checks. */
   readonly hasInheritedChecks: boolean;
@@ -90,6 +92,14 @@ export class TrustState {
 
   get terms(): Readonly<Checkpoint["terms"]> {
     return this.#terms;
+  }
+
+  /** The start of the oldest term whose certificates suffice: that of the newest header, or one whose rounds can still be fresh. */
+  get anchorRound(): number {
+    const { genesis, options } = this;
+    const maxAgeMs = Math.min(genesis.maxAgeMs, options.maxCheckpointAgeMs);
+    const round = Math.min(this.#newestHeader.round, genesis.getRoundAt(options.now() - maxAgeMs));
+    return this.#terms.findLast((term) => term.first_round <= round)?.first_round ?? 1;
   }
 
   /** The age of the newest header, or of the genesis file before the first. */
@@ -173,7 +183,7 @@ export class TrustState {
 
   /** Returns the committees whose keys can still prove a fork, newest first. */
   listUnexpiredCommittees(): string[] {
-    const terms = this.#terms.filter((term) => !this.#hasExpiredKeys({ round: term.first_round }));
+    const terms = this.#terms.filter((term) => !this.hasExpiredKeys({ round: term.first_round }));
     return terms.map((term) => term.committee_hash).reverse();
   }
 
@@ -199,7 +209,8 @@ export class TrustState {
     const header = v.parse(certifiedHeaderSchema, verifiedHeader); // Drops the results.
     for (let conflict = this.findConflict(header); conflict !== undefined; conflict = this.findConflict(header)) {
       // A header that expired keys have forged must not block the terms that are still trusted.
-      const isDisplaced = this.#hasExpiredKeys(conflict.trusted) && !this.#hasExpiredKeys(header);
+      const isAuthentic = !this.hasExpiredKeys(header) || this.ancestorHashes.has(header.hash);
+      const isDisplaced = this.hasExpiredKeys(conflict.trusted) && isAuthentic;
       if (!isDisplaced || !this.#recentHeaders.has(conflict.trusted.hash))
         this.raiseFork(conflict.trusted, header, conflict.reason);
       this.#recentHeaders.delete(conflict.trusted.hash);
@@ -225,7 +236,7 @@ export class TrustState {
     const advice = isInherited ? "; once the operators have chosen a branch, delete the checkpoint's field pending" : "";
     const fork = new ForkError(trusted, conflicting, reason + advice);
     // Otherwise anybody with the leaked keys of an old committee could stop every client.
-    if (this.#hasExpiredKeys(trusted) || this.#hasExpiredKeys(conflicting))
+    if (this.hasExpiredKeys(trusted) || this.hasExpiredKeys(conflicting))
       throw new UnverifiableError(fork.message, { cause: fork });
     this.#checkStoredHeader(trusted, conflicting);
     this.#fork ??= fork;
@@ -266,7 +277,7 @@ export class TrustState {
     return nextTerm === undefined ? Infinity : this.genesis.getSampleTimeMs(nextTerm.first_round);
   }
 
-  #hasExpiredKeys(header: Pick<Header, "round">): boolean {
+  hasExpiredKeys(header: Pick<Header, "round">): boolean {
     return this.options.now() - this.#getTermEndMs(header) > this.options.maxCheckpointAgeMs;
   }
 }

@@ -1,4 +1,5 @@
 import * as v from "valibot";
+import { AncestryChecker } from "./ancestry.js";
 import { BackgroundChecks } from "./background-checks.js";
 import { preloadPublicKeys } from "./bls.js";
 import { BranchChecker } from "./branches.js";
@@ -32,6 +33,7 @@ export class WrongNetworkError extends UnverifiableError {}
 export class Verifier {
   readonly genesis: Genesis;
   readonly branches: BranchChecker;
+  readonly #ancestry = new AncestryChecker(this);
   readonly #newestPricedRounds = new Map<string, number>();
   readonly #forkReportChecks: BackgroundChecks;
   readonly #delistingChecks: BackgroundChecks;
@@ -74,6 +76,8 @@ export class Verifier {
   }
 
   async verifyRound(round: Round, requestedPairs: string[] | undefined, source: Source): Promise<Snapshot> {
+    this.#checkNetwork(round);
+    await this.#ancestry.checkAncestry(round, source);
     const snapshot = this.#verifyResults(round, await this.verifyHeader(round, source), requestedPairs);
     await this.#checkDelistings(round, source);
     return snapshot;
@@ -81,6 +85,8 @@ export class Verifier {
 
   /** Verifies consecutive rounds with one certificate per term: the hash links prove the rounds before it. */
   async verifyRange(rounds: Round[], requestedPairs: string[] | undefined, source: Source): Promise<Snapshot[]> {
+    const last = rounds.at(-1);
+    if (last !== undefined) await this.branches.checkPastBranch(last, source);
     for (const [index, round] of rounds.entries()) {
       await yieldToEventLoop(source.signal);
       checkHash(round);
@@ -89,6 +95,7 @@ export class Verifier {
         this.#checkNetwork(round);
         await this.branches.checkBranch(round, source);
       } else checkExtends(round, parent);
+      await this.#ancestry.checkAncestry(round, source);
       const isLastOfTerm = isHandover(round) || index === rounds.length - 1;
       // The certificate of a conflicting round is the proof of a fork.
       if (isLastOfTerm || this.trust.findConflict(round) !== undefined) await this.#verifyAcrossHandovers(round, source);
@@ -214,7 +221,7 @@ export class Verifier {
 
   async #verifyAcrossHandovers(header: CertifiedHeader, source: Source): Promise<Committee> {
     await this.#followHandovers(header, source);
-    return this.#verifyInTerm(header, source);
+    return this.verifyInTerm(header, source);
   }
 
   /** Verifies handovers until a term has the committee that `header` names. */
@@ -224,7 +231,7 @@ export class Verifier {
       const termCount = trust.terms.length;
       for (const handover of await this.fetchHandovers(trust.newestHeader.next_committee_hash, source)) {
         // A concurrent attempt may have added this term.
-        if (!trust.hasTerm(handover.next_committee_hash)) await this.#verifyInTerm(handover, source);
+        if (!trust.hasTerm(handover.next_committee_hash)) await this.verifyInTerm(handover, source);
       }
       if (trust.terms.length === termCount) {
         throw new UnverifiableError(`no handover leads to committee ${header.committee_hash} of round ${header.round}`);
@@ -244,7 +251,8 @@ export class Verifier {
     await yieldToEventLoop(signal);
   }
 
-  async #verifyInTerm(header: CertifiedHeader, source: Source): Promise<Committee> {
+  /** Verifies and records a header of a known term, without a check of its branch. */
+  async verifyInTerm(header: CertifiedHeader, source: Source): Promise<Committee> {
     const { trust } = this;
     const committee = await this.#getActiveCommittee(header, source);
     if (!trust.hasVerified(header.hash)) {

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { CheckpointExpiredError, DelistedError, ForkError, NoPriceError, StaleError } from "../src/index.js";
 import type { Round } from "../src/schema.js";
 import * as chain from "./support/chain.js";
-import { createClient, sendError, startMockNode, startServer } from "./support/mock-node.js";
+import { createClient, sendError, startMockNode, startServer, withoutHashLinks } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const {
@@ -140,8 +140,12 @@ test("a checkpoint rejects replays, forks and retired keys", async (context) => 
   await assert.rejects((await resumeClient(round7)).getLatestRound(), /replayed round 7/);
   await assert.rejects((await resumeClient(signRound(round7, 8, thirdCommittee, { price: "9" }))).getLatestRound(), ForkError);
   await assert.rejects((await resumeClient(round8, signRound(round8, 9, firstCommittee))).getLatestRound(), /outside the term/);
+  const forging = [
+    await startMockNode(context, [signRound(round1, 2, firstCommittee, { next: foreignCommittee }), ...validChain.slice(2)]),
+  ];
+  await assert.rejects(createClient(forging, { checkpoint }).client.getRound(2), { code: "unverifiable" });
   await assert.rejects(
-    (await resumeClient(signRound(round1, 2, firstCommittee, { next: foreignCommittee }))).getRound(2),
+    createClient(forging, { checkpoint, ...withoutHashLinks }).client.getRound(2),
     /contradicts the verified handovers/,
   );
 

@@ -15,7 +15,14 @@ import {
   signRound,
   validChain,
 } from "./support/chain.js";
-import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import {
+  createCheckpoint,
+  createClient,
+  type MockOptions,
+  sendError,
+  startMockNode,
+  withoutHashLinks,
+} from "./support/mock-node.js";
 
 const otherCommittee = createCommittee(31, ["NIL-USD", "BTC-USD"], firstCommittee.hash);
 const otherRound2 = signRound(round1, 2, firstCommittee);
@@ -107,6 +114,11 @@ test("retired keys cannot answer for the start of the next term", async (context
   const first = signRound(genesis.header, 1, firstCommittee, { price: "666" });
   const header = { timestamp_ms: round3.timestamp_ms + 1 };
   const forged = [first, signRound(first, 2, firstCommittee, { next: secondCommittee, header })];
-  const client = await resumeClient(context, await createCheckpoint(context, validChain), forged);
+  const checkpoint = await createCheckpoint(context, validChain);
+  const { client } = createClient([await startMockNode(context, forged)], {
+    checkpoint,
+    requestTimeoutMs: 60_000,
+    ...withoutHashLinks,
+  });
   await assert.rejects(client.getRoundAtTime(round3.timestamp_ms), { code: "unverifiable", message: /its term ended/ });
 });

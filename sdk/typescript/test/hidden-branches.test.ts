@@ -182,8 +182,8 @@ async function readThroughProxy(context: TestContext, minRound: Round) {
   const mock: MockOptions = {
     intercept: ({ searchParams }, response) => {
       if (searchParams.get("min_round") === "2") response.setHeader("Oracle-Min-Round", encodeHeader(minRound));
-      if (searchParams.has("from")) response.end(JSON.stringify({ rounds: [trustedRound] }));
-      return searchParams.has("from");
+      if (searchParams.get("from") === "2") response.end(JSON.stringify({ rounds: [trustedRound] }));
+      return searchParams.get("from") === "2";
     },
   };
   return (await connectClient(context, otherChain, mock, { now: () => genesis.getSampleTimeMs(2) })).getRound(4);
@@ -193,7 +193,6 @@ test("a cached branch check hides no fork from a read of history", async (contex
   await assert.rejects(readThroughProxy(context, otherRound), ForkError);
 });
 
-test("known: a load balancer hides the branch of a read of history", async (context) => {
-  const snapshot = await readThroughProxy(context, trustedRound).catch(() => undefined);
-  expectFailure(context, "CL70", snapshot && `round ${snapshot.round} of another branch is returned`);
+test("a load balancer hides no branch of a round after the checkpoint", async (context) => {
+  await assert.rejects(readThroughProxy(context, trustedRound), ForkError);
 });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { extendChain, firstCommittee, genesis, genesisText, round1, signRound, validChain } from "./support/chain.js";
 import { Genesis } from "../src/genesis.js";
-import { createCheckpoint, createClient, sendError, startMockNode, startServer } from "./support/mock-node.js";
+import { createCheckpoint, createClient, sendError, startMockNode, startServer, withoutHashLinks } from "./support/mock-node.js";
 
 const unpricedRounds = extendChain(round1, firstCommittee, [
   [2, { price: null }],
@@ -31,7 +31,10 @@ test("a short page is returned only if no endpoint has a longer one", async (con
     [await startMockNode(context, validChain), 6],
     [refusing, 1],
   ] as const)
-    assert.equal((await createClient([lagging, other], { checkpoint }).client.getRounds(1, 100)).length, roundCount);
+    assert.equal(
+      (await createClient([lagging, other], { checkpoint, ...withoutHashLinks }).client.getRounds(1, 100)).length,
+      roundCount,
+    );
 });
 
 test("a lagging endpoint is unavailable for a last price, not unverifiable", async (context) => {

@@ -150,33 +150,41 @@ test("a node's report of a fork counts only with two valid certificates", async 
   assert.equal((await readWithReport({ ...conflicting, certificate: round8.certificate })).value, "8");
 });
 
-test("keys that retired before the age limit cannot stop a client", async (context) => {
-  const forgedRound = signRound(genesis.header, 1, firstCommittee, { price: "666" });
-  const rounds = [...validChain];
-  const { client } = createClient([await startMockNode(context, rounds)], {
-    checkpoint: await createCheckpoint(context, validChain),
-    maxCheckpointAgeMs: 400,
-  });
-  await client.getPriceAt("OLD-USD", 1);
-  rounds[0] = forgedRound;
-  await assert.rejects(client.getPriceAt("OLD-USD", 1), { code: "unverifiable", message: /contradicts/ });
-  assert.equal((await client.getPrice("BTC-USD")).value, "8");
-});
+for (const trustExpiredCheckpoint of [false, true]) {
+  const variant = `trustExpiredCheckpoint ${String(trustExpiredCheckpoint)}`;
 
-test("keys that retired before the age limit cannot block honest history", async (context) => {
-  const laterRounds = extendChain(round8, thirdCommittee, [[9], [10]]);
-  const honestRounds = [...validChain, ...laterRounds];
-  const rounds = [signRound(genesis.header, 1, firstCommittee, { header: { height: round8.height } })];
-  const { client } = createClient([await startMockNode(context, rounds)], {
-    checkpoint: await createCheckpoint(context, honestRounds),
-    maxCheckpointAgeMs: 500,
-    ...setClock(10),
+  test(`keys that retired before the age limit cannot stop a client (${variant})`, async (context) => {
+    const forgedRound = signRound(genesis.header, 1, firstCommittee, { price: "666" });
+    const rounds = [...validChain];
+    const { client } = createClient([await startMockNode(context, rounds)], {
+      checkpoint: await createCheckpoint(context, validChain),
+      maxCheckpointAgeMs: 400,
+      trustExpiredCheckpoint,
+    });
+    await client.getPriceAt("OLD-USD", 1);
+    rounds[0] = forgedRound;
+    const message = trustExpiredCheckpoint ? /contradicts/ : /round 2 does not extend round 1/;
+    await assert.rejects(client.getPriceAt("OLD-USD", 1), { code: "unverifiable", message });
+    assert.equal((await client.getPrice("BTC-USD")).value, "8");
   });
-  await client.getPriceAt("OLD-USD", 1);
-  rounds.splice(0, 1, ...honestRounds);
-  assert.equal((await client.getRounds(7, 3)).length, 3);
-  assert.equal((await client.getPriceAt("BTC-USD", 7)).value, "7");
-});
+
+  test(`keys that retired before the age limit cannot block honest history (${variant})`, async (context) => {
+    const laterRounds = extendChain(round8, thirdCommittee, [[9], [10]]);
+    const honestRounds = [...validChain, ...laterRounds];
+    const rounds = [signRound(genesis.header, 1, firstCommittee, { header: { height: round8.height } })];
+    const { client } = createClient([await startMockNode(context, rounds)], {
+      checkpoint: await createCheckpoint(context, honestRounds),
+      maxCheckpointAgeMs: 500,
+      trustExpiredCheckpoint,
+      ...setClock(10),
+    });
+    const forgedRead = client.getPriceAt("OLD-USD", 1);
+    await (trustExpiredCheckpoint ? forgedRead : assert.rejects(forgedRead, { code: "unavailable" }));
+    rounds.splice(0, 1, ...honestRounds);
+    assert.equal((await client.getRounds(7, 3)).length, 3);
+    assert.equal((await client.getPriceAt("BTC-USD", 7)).value, "7");
+  });
+}
 
 test("a node's proof of a fork at a handover stops a client on either branch", async (context) => {
   const lateHandover = signRound(round1, 3, firstCommittee, { next: secondCommittee });

@@ -84,6 +84,9 @@ export function startMockNode(context: TestContext, rounds: Round[], options: Mo
   });
 }
 
+/** Lets a round of a retired committee reach the checks that follow that of its hash links. */
+export const withoutHashLinks = { trustExpiredCheckpoint: true };
+
 /** Creates a client of the test chain, with its clock at round 8, that records each endpoint error. */
 export function createClient(endpoints: string[], options: Partial<ClientOptions> = {}) {
   const errors: OracleError[] = [];

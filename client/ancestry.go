@@ -1,0 +1,201 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/pico-markets/oracle/chain"
+)
+
+const cachedAncestorCount = 16 * MaxRangeRounds
+
+// ancestor is a round whose hash a header of the current committee has authenticated.
+type ancestor struct {
+	round uint64
+	hash  chain.Hash
+}
+
+func getParentOf(header *chain.Header) ancestor {
+	return ancestor{header.PreviousRound, header.PreviousHash}
+}
+
+// ancestorPageKey selects the rounds from round from up to last.
+type ancestorPageKey struct {
+	endpoint *endpoint
+	from     uint64
+	last     ancestor
+}
+
+// ancestorIndex keeps the progress of checkAncestry, for later attempts and reads.
+type ancestorIndex struct {
+	pages  sharedReads[ancestorPageKey, *chain.Header]
+	hashes *lru.Cache[chain.Hash, struct{}]
+
+	mutex sync.Mutex
+	// anchors are in order of round, about one for each MaxRangeRounds.
+	anchors []ancestor
+}
+
+// searchAnchors requires the mutex.
+func (a *ancestorIndex) searchAnchors(round uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(a.anchors, round, func(anchor ancestor, round uint64) int { return cmp.Compare(anchor.round, round) })
+}
+
+// findAnchor returns the first anchor from round on.
+func (a *ancestorIndex) findAnchor(round uint64) (anchor ancestor, isFound bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if index, _ := a.searchAnchors(round); index < len(a.anchors) {
+		return a.anchors[index], true
+	}
+	return anchor, false
+}
+
+func (a *ancestorIndex) addAnchor(anchor ancestor) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if index, isFound := a.searchAnchors(anchor.round); !isFound {
+		a.anchors = slices.Insert(a.anchors, index, anchor)
+	}
+}
+
+// findAnchorTerm returns the oldest term whose certificates suffice: the checkpoint's, or one whose rounds can still be fresh.
+func (v *verifier) findAnchorTerm() Term {
+	checkpoint := v.trust.current.Load()
+	maxAge := min(convertMs(v.genesis.MaxPriceAgeMs()), v.trust.maxAge)
+	return checkpoint.findTerm(min(checkpoint.Header.Round, v.genesis.RoundAt(v.now().Add(-maxAge).UnixMilli())))
+}
+
+func (v *verifier) needsAncestry(header *chain.Header) bool {
+	return !v.trust.isExpiredTrusted && header.Round < v.findAnchorTerm().FirstRound
+}
+
+func (v *verifier) checkAncestries(ctx context.Context, e *endpoint, rounds []*chain.Round) error {
+	for _, round := range rounds {
+		if err := v.checkAncestry(ctx, e, new(chain.NewCertifiedHeader(round))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAncestry authenticates a header of retired keys, whose certificate proves nothing, by the hashes that lead to it
+// from the current term.
+func (v *verifier) checkAncestry(ctx context.Context, source proofSource, certified *chain.CertifiedHeader) error {
+	header := &certified.Header
+	e, isOnline := source.(*endpoint)
+	if !isOnline || !v.needsAncestry(header) {
+		return nil
+	}
+	if _, isLinked := v.trust.ancestors.hashes.Get(header.Hash()); isLinked {
+		return nil
+	}
+	trusted, committeeErr := v.trust.getContradiction(header), v.trust.current.Load().checkCommittee(header)
+	if committeeErr != nil || trusted != nil && !v.trust.hasExpiredKeys(min(trusted.Round, header.Round)) {
+		return cmp.Or(v.findFork(ctx, e, certified), markUnverifiable(committeeErr),
+			newUnverifiableError("round %d contradicts a verified round", header.Round))
+	}
+
+	err := v.followHashLinks(ctx, e, header)
+	if errors.Is(err, ErrNotPublished) {
+		// That error would tell the caller that header's round does not exist.
+		return fmt.Errorf("%w: the endpoint lacks the later rounds that link round %d to the current committee",
+			ErrUnavailable, header.Round)
+	}
+	return err
+}
+
+// followHashLinks goes backwards to header, so each page is verified progress.
+func (v *verifier) followHashLinks(ctx context.Context, e *endpoint, header *chain.Header) (err error) {
+	ancestors, hash := &v.trust.ancestors, header.Hash()
+	anchor, isFound := ancestors.findAnchor(header.Round)
+	if !isFound {
+		if anchor, err = v.fetchAnchor(ctx, e); err != nil {
+			return fmt.Errorf("link round %d to the current committee: %w", header.Round, err)
+		}
+	}
+	for anchor.round >= header.Round {
+		key := ancestorPageKey{e, anchor.round - min(anchor.round-header.Round, MaxRangeRounds-1), anchor}
+		first, err := ancestors.pages.share(ctx, key, func(ctx context.Context) (*chain.Header, error) { return v.loadAncestors(ctx, key) })
+		if err != nil {
+			return fmt.Errorf("link round %d to the current committee, through rounds %d to %d: %w",
+				header.Round, key.from, anchor.round, err)
+		}
+		if first.Hash() == hash {
+			return nil
+		}
+		anchor = getParentOf(first)
+	}
+	return newUnverifiableError("round %d is no ancestor of the current committee's rounds, and its own committee has retired",
+		header.Round)
+}
+
+// fetchAnchor returns the last round of retired keys, as the first round of the next term names it.
+func (v *verifier) fetchAnchor(ctx context.Context, e *endpoint) (anchor ancestor, err error) {
+	term := v.findAnchorTerm()
+	round, err := e.getFirstRoundFrom(ctx, term.FirstRound)
+	if err != nil {
+		return anchor, err
+	}
+	if err := checkFirstRound(&round.Header, term.FirstRound); err != nil {
+		return anchor, err
+	}
+	if err := v.checkPastBranch(ctx, e, &round.Header); err != nil {
+		return anchor, err
+	}
+	committee, err := v.loadCommittee(ctx, e, term.CommitteeHash)
+	if err != nil {
+		return anchor, err
+	}
+	if err := v.verifyHeader(e, committee, new(chain.NewCertifiedHeader(round))); err != nil {
+		return anchor, err
+	}
+	anchor = getParentOf(&round.Header)
+	v.trust.ancestors.addAnchor(anchor)
+	return anchor, nil
+}
+
+// loadAncestors authenticates one page of headers, and returns the first.
+func (v *verifier) loadAncestors(ctx context.Context, key ancestorPageKey) (*chain.Header, error) {
+	headers, err := v.fetchHeaders(ctx, key.endpoint, key.from, key.last.round)
+	if err != nil {
+		return nil, err
+	}
+	expected := key.last
+	for _, header := range slices.Backward(headers) {
+		if hash := header.Hash(); hash != expected.hash {
+			return nil, newUnverifiableError("round %d has hash %s, expected round %d with %s",
+				header.Round, hash, expected.round, expected.hash)
+		}
+		v.trust.ancestors.hashes.Add(expected.hash, struct{}{})
+		expected = getParentOf(&header.Header)
+	}
+	if key.last.round-key.from == MaxRangeRounds-1 {
+		v.trust.ancestors.addAnchor(expected)
+	}
+	return &headers[0].Header, nil
+}
+
+// fetchHeaders returns 1 to MaxRangeRounds unverified headers from round from on. Only the first can exceed round to.
+func (v *verifier) fetchHeaders(ctx context.Context, e *endpoint, from, to uint64) ([]*chain.CertifiedHeader, error) {
+	// Any one pair keeps the answer small.
+	rounds, err := e.getPairRounds(ctx, v.genesis.Committee.Pairs[0], fmt.Sprintf("from=%d", from), int(min(to-from, MaxRangeRounds-1)+1))
+	if err != nil {
+		return nil, err
+	}
+	headers := []*chain.CertifiedHeader{&rounds[0].CertifiedHeader}
+	for index := 1; index < len(rounds) && rounds[index].Round <= to; index++ {
+		headers = append(headers, &rounds[index].CertifiedHeader)
+	}
+	// Short pages would let an endpoint stretch a read by a timeout per round.
+	if last := rounds[len(rounds)-1].Round; last < to && len(rounds) < MaxRangeRounds {
+		return nil, fmt.Errorf("%w: the range ends with round %d, expected the rounds up to %d", ErrUnavailable, last, to)
+	}
+	return headers, checkFirstRound(&headers[0].Header, from)
+}

@@ -1,0 +1,79 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { type ClientOptions, ForkError, type OracleClient, type Snapshot } from "../src/index.js";
+import type { Round } from "../src/schema.js";
+import { extendChain, firstCommittee, genesis, round1, secondCommittee, signRound } from "./support/chain.js";
+import { expectFailure } from "./support/known-bug.js";
+import { createCheckpoint, createClient, type MockOptions, startMockNode } from "./support/mock-node.js";
+
+/** Each returns the round with the number and time of `round`. */
+const pastReads: Record<string, (client: OracleClient, round: Round) => Promise<Snapshot | undefined>> = {
+  round: (client, { round }) => client.getRound(round),
+  time: (client, { timestamp_ms }) => client.getRoundAtTime(timestamp_ms),
+  range: async (client, { round }) => (await client.getRounds(round, 1))[0],
+  subscription: async (client, { round }) => {
+    for await (const snapshot of client.subscribe({ from: round })) return snapshot;
+    return undefined;
+  },
+};
+
+const firstTerm = extendChain(round1, firstCommittee, [[600], [1200], [1800], [2400, { next: secondCommittee }]]);
+const rotatedChain = [round1, ...firstTerm, ...extendChain(firstTerm.at(-1) ?? round1, secondCommittee, [[3000], [3001]])];
+const forgedRound = signRound(genesis.header, 1, firstCommittee, { price: "666" });
+const laterRounds: [number][] = [[2], [3], [4], [5], [6], [7], [8]];
+const trustedChain = [round1, ...extendChain(round1, firstCommittee, laterRounds)];
+const otherChain = [forgedRound, ...extendChain(forgedRound, firstCommittee, laterRounds)];
+const otherRound4 = otherChain[3] ?? round1;
+
+/** Answers from `headers` the requests for one pair, which only the client's checks make, and the others from `answers`. */
+function startMixedNode(context: TestContext, answers: Round[], headers: Round[]): Promise<string> {
+  const rounds: Round[] = [];
+  const intercept: MockOptions["intercept"] = ({ searchParams }) => {
+    rounds.splice(0, Infinity, ...(searchParams.has("pairs") ? headers : answers));
+    return false;
+  };
+  return startMockNode(context, rounds, { intercept });
+}
+
+/** The checkpoint and the clock are at the last of `rounds`. */
+async function resumeClient(context: TestContext, rounds: Round[], urls: string[], options: Partial<ClientOptions> = {}) {
+  const now = () => rounds.at(-1)?.timestamp_ms ?? 0;
+  return createClient(urls, { checkpoint: await createCheckpoint(context, rounds), now, requestTimeoutMs: 60_000, ...options })
+    .client;
+}
+
+for (const [name, read] of Object.entries(pastReads)) {
+  test(`retired keys cannot forge a ${name} of their term`, async (context) => {
+    for (const headers of [rotatedChain, rotatedChain.with(0, forgedRound)]) {
+      const urls = [await startMixedNode(context, [forgedRound], headers), await startMockNode(context, rotatedChain)];
+      // The first committee retired 60 s ago.
+      for (const maxCheckpointAgeMs of [10_000, 100_000]) {
+        const client = await resumeClient(context, rotatedChain, urls, { maxCheckpointAgeMs });
+        assert.equal((await read(client, round1))?.hash, round1.hash);
+      }
+    }
+  });
+
+  test(`a load balancer hides no branch of a ${name} after the checkpoint`, async (context) => {
+    const client = await resumeClient(context, [round1], [await startMixedNode(context, otherChain, trustedChain)]);
+    await assert.rejects(read(client, otherRound4), ForkError);
+  });
+
+  test(`a node of another branch serves no ${name} before the checkpoint`, async (context) => {
+    const client = await resumeClient(context, trustedChain, [await startMockNode(context, otherChain)]);
+    await assert.rejects(read(client, otherRound4), ForkError);
+  });
+}
+
+test("an endpoint without the current term is unavailable for retired ones", async (context) => {
+  const lagging = await startMockNode(context, [round1]);
+  await assert.rejects((await resumeClient(context, rotatedChain, [lagging])).getRounds(1, 3), { code: "unavailable" });
+  const client = await resumeClient(context, rotatedChain, [lagging, await startMockNode(context, rotatedChain)]);
+  assert.equal((await client.getRounds(1, 3)).length, 3);
+});
+
+test("known: a load balancer hides the branch of a round before the checkpoint", async (context) => {
+  const client = await resumeClient(context, trustedChain, [await startMixedNode(context, otherChain, trustedChain)]);
+  const snapshot = await client.getRound(4).catch(() => undefined);
+  expectFailure(context, "CL70", snapshot?.hash === otherRound4.hash ? "round 4 of another branch is returned" : undefined);
+});
