@@ -128,6 +128,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.lastPrices.entries = map[string]lastPriceEntry{}
 	c.delistings.answeredHashes = map[*endpoint]chain.Hash{}
+	c.polls.lastPolls = map[*endpoint]poll{}
 	c.polls.nextTimes = map[*endpoint]time.Time{}
 
 	streamClient := cmp.Or(options.HTTPClient, newHTTPClient(options.RequestTimeout, 0))

@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,10 +18,18 @@ type pollState struct {
 	mutex sync.Mutex
 	// nextTimes has the earliest time of the next poll of each endpoint.
 	nextTimes map[*endpoint]time.Time
+	// lastPolls has the last poll of each endpoint.
+	lastPolls map[*endpoint]poll
 	// followedSince is when the first subscription began.
 	followedSince time.Time
 	// newest is the newest answer.
 	newest *Snapshot
+}
+
+// poll is awaited until it has an answer or has failed, which closes done, or until deadline.
+type poll struct {
+	done     chan struct{}
+	deadline time.Time
 }
 
 // estimateSampleTime returns when the network samples round, on the local clock. No round is
@@ -57,36 +67,41 @@ func (c *Client) pollIfOverdue() {
 	}
 }
 
-// findNewerRound takes the fresh answer of source. If its successor is overdue, it
-// waits up to HedgeDelay for a newer round of another endpoint.
+// findNewerRound takes the fresh answer of source, and waits up to HedgeDelay for a newer round of another endpoint.
 func (c *Client) findNewerRound(ctx context.Context, source *endpoint, answer *Snapshot) *Snapshot {
-	if !c.isOverdue(answer.Header.Round + 1) {
-		return answer
-	}
-	deadline := time.Now().Add(c.options.HedgeDelay)
-	for _, done := range c.startPolls(source) {
-		waitForTask(ctx, done, time.Until(deadline))
+	c.startPolls(source)
+	return selectNewer(answer, c.waitForPolls(ctx))
+}
+
+// waitForPolls returns the newest answer to any poll, or nil.
+func (c *Client) waitForPolls(ctx context.Context) *Snapshot {
+	c.polls.mutex.Lock()
+	polls := slices.Collect(maps.Values(c.polls.lastPolls))
+	c.polls.mutex.Unlock()
+	for _, poll := range polls {
+		waitForTask(ctx, poll.done, time.Until(poll.deadline))
 	}
 
 	c.polls.mutex.Lock()
 	defer c.polls.mutex.Unlock()
-	return selectNewer(answer, c.polls.newest)
+	return c.polls.newest
 }
 
 // startPolls asks each endpoint but excluded for its latest round, unless it has a poll that runs or has just ended.
-func (c *Client) startPolls(excluded *endpoint) (polls []<-chan struct{}) {
+func (c *Client) startPolls(excluded *endpoint) {
 	c.polls.mutex.Lock()
 	defer c.polls.mutex.Unlock()
 	for _, e := range c.pool.endpoints {
 		if now := time.Now(); e != excluded && !now.Before(c.polls.nextTimes[e]) {
+			done := make(chan struct{})
 			c.polls.nextTimes[e] = now.Add(e.timeout + c.computeOverdueDelay())
-			polls = append(polls, c.tasks.start(func(ctx context.Context) { c.pollLatestRound(ctx, e) }))
+			c.polls.lastPolls[e] = poll{done, now.Add(c.options.HedgeDelay)}
+			c.tasks.start(func(ctx context.Context) { c.pollLatestRound(ctx, e, done) })
 		}
 	}
-	return polls
 }
 
-func (c *Client) pollLatestRound(ctx context.Context, e *endpoint) {
+func (c *Client) pollLatestRound(ctx context.Context, e *endpoint, done chan<- struct{}) {
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
 	// Reads and subscriptions report the failures of endpoints.
@@ -96,10 +111,16 @@ func (c *Client) pollLatestRound(ctx context.Context, e *endpoint) {
 	c.polls.nextTimes[e] = time.Now().Add(c.computeOverdueDelay())
 	c.polls.newest = selectNewer(c.polls.newest, snapshot)
 	c.polls.mutex.Unlock()
-	if err == nil {
-		c.views.storeSnapshot(snapshot)
-		c.saver.saveIfDue(ctx)
+	close(done)
+	if err != nil {
+		return
 	}
+	if c.isOverdue(snapshot.Header.Round + 1) {
+		// Another endpoint may supersede this answer too.
+		snapshot = c.waitForPolls(ctx)
+	}
+	c.views.storeSnapshot(snapshot)
+	c.saver.saveIfDue(ctx)
 }
 
 // selectNewer accepts nil for either snapshot.

@@ -65,13 +65,14 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 		newestMutex.Lock()
 		defer newestMutex.Unlock()
 		newest = selectNewer(newest, snapshot)
-		if !isFresh {
-			return nil, fmt.Errorf("round %d is %w", snapshot.Header.Round, ErrStale)
+		// A node also flags a current round as stale for a while after its start.
+		if c.isStale(&snapshot.Header) || !isFresh && c.isOverdue(snapshot.Header.Round+1) {
+			return nil, newStaleAnswerError(snapshot)
 		}
 		return e, nil
 	})
 	if err == nil {
-		newest = c.findNewerRound(ctx, source, newest)
+		newest = c.compareWithOtherEndpoints(ctx, source, newest)
 	}
 	if fork := c.trust.getFork(); fork != nil {
 		return nil, fork
@@ -81,6 +82,23 @@ func (c *Client) findLatestRound(ctx context.Context) (*Snapshot, error) {
 	}
 	c.views.storeSnapshot(newest)
 	return newest, nil
+}
+
+// compareWithOtherEndpoints looks for a newer round than answer, if source has flagged it or its successor is overdue.
+func (c *Client) compareWithOtherEndpoints(ctx context.Context, source *endpoint, answer *Snapshot) *Snapshot {
+	isFlagged := source.latest.Load().isFlaggedStale
+	if !isFlagged && !c.isOverdue(answer.Header.Round+1) {
+		return answer
+	}
+	newest := c.findNewerRound(ctx, source, answer)
+	if isFlagged && newest != answer {
+		_ = c.reportFailure(source, newStaleAnswerError(answer))
+	}
+	return newest
+}
+
+func newStaleAnswerError(answer *Snapshot) error {
+	return fmt.Errorf("round %d is %w", answer.Header.Round, ErrStale)
 }
 
 func (c *Client) fetchLatestRound(ctx context.Context, e *endpoint) (snapshot *Snapshot, isFresh bool, err error) {

@@ -204,6 +204,10 @@ func (s *stream) verifyLatestRounds(ctx context.Context, rounds []*chain.Round) 
 	}
 	snapshots, err := c.verifyRange(ctx, e, 0, rounds)
 	last := &rounds[len(rounds)-1].Header
+	if err == nil && !c.isStale(last) && c.isOverdue(last.Round+1) &&
+		c.findNewerRound(ctx, e, snapshots[len(snapshots)-1]).Header.Round > last.Round {
+		return nil, errStaleStream
+	}
 	if err != nil || s.skipsBacklog || !c.isStale(last) {
 		return snapshots, err
 	}

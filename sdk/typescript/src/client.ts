@@ -90,8 +90,8 @@ export class OracleClient {
       probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
       verifyForks: (source) => verifier.checkForkReport(source),
     });
-    const polls = new OverduePolls(verifier, endpoints, this.#views);
-    this.#reader = new Reader(verifier, pool, this.#views, polls, shortDelayMs);
+    const polls = new OverduePolls(verifier, endpoints, this.#views, shortDelayMs);
+    this.#reader = new Reader(verifier, pool, this.#views, polls);
     this.#subscriptionContext = { verifier, pool, polls, reader: this.#reader };
     this.#delistings = new DelistingSearch(verifier, endpoints, this.#reader, shortDelayMs);
   }

@@ -1,5 +1,5 @@
-import { runWithTimeout } from "./cancellation.js";
-import type { Endpoint } from "./endpoint.js";
+import { raceSignal, runWithTimeout, sleep } from "./cancellation.js";
+import type { Endpoint, Source } from "./endpoint.js";
 import { StaleError } from "./errors.js";
 import { readLatestRound } from "./reads.js";
 import type { Snapshot } from "./snapshot.js";
@@ -12,6 +12,8 @@ export class OverduePolls {
   readonly overdueDelayMs: number;
   /** The earliest time of the next poll of each endpoint, on the monotonic clock. */
   readonly #nextTimesMs = new Map<Endpoint, number>();
+  /** The answer to the last poll of each endpoint, or undefined after its failure or a hedge delay. */
+  readonly #promptAnswers = new Map<Endpoint, Promise<Snapshot | undefined>>();
   /** When the first subscription began, on the monotonic clock. */
   #followedSinceMs: number | undefined;
 
@@ -19,6 +21,7 @@ export class OverduePolls {
     private readonly verifier: Verifier,
     private readonly endpoints: Endpoint[],
     private readonly views: ViewSet,
+    private readonly hedgeDelayMs: number,
   ) {
     this.overdueDelayMs = Math.min(Math.max(verifier.genesis.periodMs / 2, 1000), 3000);
   }
@@ -44,18 +47,31 @@ export class OverduePolls {
     const followTimeMs = performance.now() - this.#followedSinceMs;
     if (this.endpoints.length === 1 || followTimeMs < this.overdueDelayMs) return;
     const clockErrorMs = followTimeMs < genesis.periodMs + 2 * this.overdueDelayMs ? genesis.maxClockSkewMs : undefined;
-    if (this.isOverdue(newestRound + 1, clockErrorMs)) void Promise.all(this.startPolls(probePairs, undefined, signal));
+    if (this.isOverdue(newestRound + 1, clockErrorMs)) this.#startPolls(probePairs, undefined, signal);
   }
 
-  /** Asks each endpoint but `excluded` for its latest round, unless it has a poll that runs or has just ended. No poll rejects. */
-  startPolls(
-    pairs: string[] | undefined,
-    excluded: Endpoint | undefined,
-    signal: AbortSignal | undefined,
-  ): Promise<Snapshot | undefined>[] {
-    return this.endpoints
-      .filter((endpoint) => endpoint !== excluded && performance.now() >= (this.#nextTimesMs.get(endpoint) ?? 0))
-      .map((endpoint) => this.#pollEndpoint(endpoint, this.views.addViewPairs(pairs), signal));
+  /** Polls the endpoints other than that of `source`, and returns the answers that come within a hedge delay. */
+  async pollOtherEndpoints(pairs: string[] | undefined, { endpoint, signal }: Source): Promise<Snapshot[]> {
+    this.#startPolls(pairs, endpoint, signal);
+    const answers = await raceSignal(Promise.all(this.#promptAnswers.values()), signal);
+    return answers.filter((answer) => answer !== undefined);
+  }
+
+  /** Asks each endpoint but `excluded` for its latest round, unless it has a poll that runs or has just ended. */
+  #startPolls(pairs: string[] | undefined, excluded: Endpoint | undefined, signal: AbortSignal | undefined): void {
+    for (const endpoint of this.endpoints) {
+      if (endpoint === excluded || performance.now() < (this.#nextTimesMs.get(endpoint) ?? 0)) continue;
+      const poll = this.#pollEndpoint(endpoint, this.views.addViewPairs(pairs), signal);
+      this.#promptAnswers.set(endpoint, Promise.race([poll, sleep(this.hedgeDelayMs, undefined, poll).then(() => undefined)]));
+      void poll.then((snapshot) => snapshot && this.#storeAnswer(snapshot));
+    }
+  }
+
+  async #storeAnswer(snapshot: Snapshot): Promise<void> {
+    // Another endpoint may supersede this answer too.
+    const others = this.isOverdue(snapshot.round + 1) ? await Promise.all(this.#promptAnswers.values()) : [];
+    const answers = [snapshot, ...others.filter((other) => other !== undefined)];
+    for (const answer of answers.sort((left, right) => right.round - left.round)) this.views.storeSnapshot(answer);
   }
 
   async #pollEndpoint(
@@ -69,7 +85,6 @@ export class OverduePolls {
       readLatestRound(this.verifier, { endpoint, signal }, pairs),
     ).catch((error: unknown) => (error instanceof StaleError ? error.snapshot : undefined));
     this.#nextTimesMs.set(endpoint, performance.now() + this.overdueDelayMs);
-    if (snapshot !== undefined) this.views.storeSnapshot(snapshot);
     return snapshot;
   }
 }

@@ -1,6 +1,6 @@
 import pLimit from "p-limit";
 import { setBounded } from "./bounded-map.js";
-import { raceSignal, sleep } from "./cancellation.js";
+import { raceSignal } from "./cancellation.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "./errors.js";
 import type { EndpointPool, ReadKind } from "./failover.js";
@@ -19,6 +19,13 @@ const CHECKPOINT_REFRESH_INTERVAL_MS = 60_000;
 
 type RoundSelector = number | "latest";
 
+/** A round that is fresh on the local clock. */
+interface LatestAnswer {
+  endpoint: Endpoint;
+  snapshot: Snapshot;
+  staleFlag?: StaleError;
+}
+
 /** Bounds the requests that any number of concurrent reads cause. */
 export class Reader {
   readonly #requests = new SharedRequests<Snapshot>();
@@ -35,7 +42,6 @@ export class Reader {
     private readonly pool: EndpointPool,
     private readonly views: ViewSet,
     private readonly polls: OverduePolls,
-    private readonly hedgeDelayMs: number,
   ) {}
 
   /** Runs `read` on one endpoint after another, once a slot is free. */
@@ -160,14 +166,10 @@ export class Reader {
   }
 
   async #requestLatestRound(pairs: string[] | undefined, signal: AbortSignal): Promise<Snapshot> {
-    const { verifier } = this;
-    const known = pairs ? undefined : this.#cachedRounds.get(verifier.newestRound);
     try {
-      const { endpoint, answer } = await this.runRead("latest", signal, async (source) => ({
-        endpoint: source.endpoint,
-        answer: await readLatestRound(verifier, source, pairs, known),
-      }));
-      return this.polls.isOverdue(answer.round + 1) ? await this.#findNewerRound(endpoint, answer, pairs, signal) : answer;
+      const answer = await this.#readLatestAnswer(pairs, signal);
+      const mayBeSuperseded = answer.staleFlag !== undefined || this.polls.isOverdue(answer.snapshot.round + 1);
+      return mayBeSuperseded ? await this.#findNewerRound(answer, pairs, signal) : answer.snapshot;
     } catch (error) {
       // Only its endpoint has flagged this round as stale, and no other has a better answer. The local clock decides.
       if (error instanceof StaleError && !error.snapshot.isStale) return error.snapshot;
@@ -175,20 +177,33 @@ export class Reader {
     }
   }
 
-  /** Waits up to a hedge delay for a newer round than the fresh `answer` of `endpoint`. */
+  #readLatestAnswer(pairs: string[] | undefined, signal: AbortSignal): Promise<LatestAnswer> {
+    const known = pairs ? undefined : this.#cachedRounds.get(this.verifier.newestRound);
+    return this.runRead("latest", signal, async (source) => {
+      const { endpoint } = source;
+      try {
+        return { endpoint, snapshot: await readLatestRound(this.verifier, source, pairs, known) };
+      } catch (error) {
+        // A node also flags a current round as stale for a while after its start.
+        if (!(error instanceof StaleError) || error.snapshot.isStale || this.polls.isOverdue(error.snapshot.round + 1))
+          throw error;
+        return { endpoint, snapshot: error.snapshot, staleFlag: error };
+      }
+    });
+  }
+
+  /** Waits up to a hedge delay for a newer round of another endpoint. */
   async #findNewerRound(
-    endpoint: Endpoint,
-    answer: Snapshot,
+    { endpoint, snapshot, staleFlag }: LatestAnswer,
     pairs: string[] | undefined,
     signal: AbortSignal,
   ): Promise<Snapshot> {
-    let newest = answer;
-    const polls = this.polls.startPolls(pairs, endpoint, signal).map(async (poll) => {
-      const snapshot = await poll;
-      if (snapshot !== undefined && snapshot.round > newest.round) newest = snapshot;
-    });
-    await sleep(this.hedgeDelayMs, signal, Promise.all(polls));
+    const answers = await this.polls.pollOtherEndpoints(pairs, { endpoint, signal });
+    const newest = answers.reduce((left, right) => (right.round > left.round ? right : left), snapshot);
     this.verifier.trust.checkNotForked();
+    if (newest !== snapshot && staleFlag !== undefined) await this.pool.recordFailure({ endpoint, signal }, staleFlag, true);
+    // The poll of a concurrent read may lack `pairs`. The next request names its round as `min_round`.
+    if (!newest.hasResults(pairs)) return (await this.#readLatestAnswer(pairs, signal)).snapshot;
     newest.checkAge();
     return newest;
   }

@@ -1,6 +1,6 @@
 import type { Committee } from "./committee.js";
 import { hasApiCode, type Query, type Source } from "./endpoint.js";
-import { SkippedError, StaleError, UnavailableError, UnverifiableError } from "./errors.js";
+import { PrunedError, SkippedError, StaleError, UnavailableError, UnverifiableError } from "./errors.js";
 import { checkFirstFrom } from "./header.js";
 import { computeMaxLength } from "./json.js";
 import { readRounds } from "./ranges.js";
@@ -8,17 +8,15 @@ import { type CertifiedHeader, pairAnswerSchema, type Round, roundSchema } from 
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
+type RoundQuery = { round: number } | { min_round: number };
+
 async function fetchPair({ endpoint, signal }: Source, pair: string, query: Query): Promise<Round> {
   const answer = await endpoint.getJson(pairAnswerSchema, `prices/${pair}`, query, signal, computeMaxLength(1, [pair]));
   return { ...answer, prices: [answer] };
 }
 
 /** Gets round `query.round` or the latest one. A single pair uses the smaller, cached price endpoint. */
-async function fetchRound(
-  source: Source,
-  pairs: string[] | undefined,
-  query: { round: number } | { min_round: number },
-): Promise<Round> {
+async function fetchRound(source: Source, pairs: string[] | undefined, query: RoundQuery): Promise<Round> {
   const { endpoint, signal } = source;
   if (pairs?.length === 1) {
     try {
@@ -33,6 +31,21 @@ async function fetchRound(
   return "round" in query
     ? endpoint.getJson(roundSchema, `rounds/${query.round}`, { pairs }, signal, maxLength)
     : endpoint.getJson(roundSchema, "rounds/latest", { ...query, pairs }, signal, maxLength);
+}
+
+/** Returns the round, and the pairs that it was requested with. */
+async function fetchSelectionOrWholeRound(
+  source: Source,
+  pairs: string[] | undefined,
+  query: RoundQuery,
+): Promise<[Round, string[] | undefined]> {
+  try {
+    return [await fetchRound(source, pairs, query), pairs];
+  } catch (error) {
+    // A node without all rounds cannot classify an unlisted pair. The whole round proves that it is not listed.
+    if (pairs === undefined || !(hasApiCode(error, "syncing") || error instanceof PrunedError)) throw error;
+    return [await fetchRound(source, undefined, query), undefined];
+  }
 }
 
 /** Verifies the header of an answer for the latest value, which must not be older than `minRound`. */
@@ -74,9 +87,9 @@ export async function readLatestRound(
   known?: Snapshot,
 ): Promise<Snapshot> {
   const minRound = Math.max(verifier.newestRound, 1);
-  const round = await fetchRound(source, pairs, { min_round: minRound });
+  const [round, requestedPairs] = await fetchSelectionOrWholeRound(source, pairs, { min_round: minRound });
   const isKnown = round.hash === known?.hash && known.round >= minRound && !known.isStale;
-  const snapshot = isKnown ? known : await verifyLatestRound(verifier, source, round, pairs, minRound);
+  const snapshot = isKnown ? known : await verifyLatestRound(verifier, source, round, requestedPairs, minRound);
   if (round.stale) throw new StaleError(snapshot, snapshot.ageMs, `the endpoint flags round ${round.round} as stale`);
   return snapshot;
 }
@@ -90,9 +103,9 @@ export async function readRound(
 ): Promise<Snapshot | SkippedError> {
   let snapshot: Snapshot;
   try {
-    const round = await fetchRound(source, pairs, { round: roundNumber });
+    const [round, requestedPairs] = await fetchSelectionOrWholeRound(source, pairs, { round: roundNumber });
     checkFirstFrom(round, roundNumber);
-    snapshot = await verifier.verifyRound(round, pairs, source);
+    snapshot = await verifier.verifyRound(round, requestedPairs, source);
   } catch (error) {
     if (!hasApiCode(error, "skipped")) throw error;
     [snapshot] = (await readRounds(verifier, source, roundNumber, 1, pairs)) as [Snapshot];

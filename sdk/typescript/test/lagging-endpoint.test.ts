@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { extendChain, firstCommittee, genesis, genesisText, round1, signRound, validChain } from "./support/chain.js";
 import { Genesis } from "../src/genesis.js";
 import { createCheckpoint, createClient, sendError, startMockNode, startServer, withoutHashLinks } from "./support/mock-node.js";
@@ -10,7 +10,8 @@ const unpricedRounds = extendChain(round1, firstCommittee, [
 ]);
 const now = () => genesis.getSampleTimeMs(3);
 
-test("a latest read asks the other endpoints for an overdue round", async (context) => {
+/** Returns a client whose first `laggingCount` endpoints have the fresh round 1, and whose last one has round 50. */
+async function connectLaggingClient(context: TestContext, laggingCount: number) {
   const text = genesisText.replace('"max_clock_skew_ms":50', '"max_clock_skew_ms":15000');
   const { header, networkId } = new Genesis(text);
   const overrides = { header: { network_id: networkId } };
@@ -18,9 +19,50 @@ test("a latest read asks the other endpoints for an overdue round", async (conte
     [1, overrides],
     [50, overrides],
   ]);
-  const endpoints = [await startMockNode(context, rounds.slice(0, 1)), await startMockNode(context, rounds)];
-  const { client } = createClient(endpoints, { genesis: text, now: () => genesis.getSampleTimeMs(50) });
-  assert.equal((await client.getPrice("OLD-USD")).round, 50);
+  const lagging = Array<string>(laggingCount).fill(await startMockNode(context, rounds.slice(0, 1)));
+  const options = { genesis: text, now: () => genesis.getSampleTimeMs(50), requestTimeoutMs: 60_000 };
+  return createClient([...lagging, await startMockNode(context, rounds)], options).client;
+}
+
+test("a latest read asks the other endpoints for an overdue round", async (context) => {
+  assert.equal((await (await connectLaggingClient(context, 1)).getPrice("OLD-USD")).round, 50);
+});
+
+test("concurrent latest reads all wait for the polls for an overdue round", async (context) => {
+  const client = await connectLaggingClient(context, 1);
+  const answers = await Promise.all([client.getPrice("OLD-USD"), client.getLatestRound()]);
+  for (const { round } of answers) assert.equal(round, 50);
+});
+
+test("a new view or subscription skips the superseded round of lagging endpoints", async (context) => {
+  const view = (await connectLaggingClient(context, 2)).openView();
+  const subscription = (await connectLaggingClient(context, 2)).subscribe({ signal: context.signal });
+  context.after(() => {
+    view.close();
+  });
+  assert.equal((await view.waitForRound()).round, 50);
+  assert.equal((await subscription.next()).value.round, 50);
+});
+
+test("a hung endpoint barely delays a current one that flags its round as stale", { timeout: 30_000 }, async (context) => {
+  const flagged = await startMockNode(context, [{ ...round1, stale: true }]);
+  const options = { now: () => round1.timestamp_ms, hedgeDelayMs: 100, requestTimeoutMs: 60_000 };
+  const { client, errors } = createClient([flagged, await startServer(context, () => undefined)], options);
+  assert.equal((await client.getPrice("OLD-USD", { signal: context.signal })).round, 1);
+  assert.deepEqual(errors, [], "a failure would start a backoff");
+});
+
+test("the whole round proves an unlisted pair on a node that is syncing or started at a checkpoint", async (context) => {
+  for (const [status, code] of [
+    [503, "syncing"],
+    [410, "pruned"],
+  ] as const) {
+    const url = await startMockNode(context, validChain, {
+      intercept: ({ href }, response) => href.includes("NOPE-USD") && sendError(response, status, code),
+    });
+    await assert.rejects(createClient([url]).client.getPrice("NOPE-USD"), { code: "unknown_pair" });
+    await assert.rejects(createClient([url]).client.getPriceAt("NOPE-USD", 7), { code: "unknown_pair" });
+  }
 });
 
 test("a short page is returned only if no endpoint has a longer one", async (context) => {
