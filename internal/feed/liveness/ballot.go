@@ -82,12 +82,12 @@ func (b *Ballot) confirmSmallMove(tolerance float64) Decision {
 	voter := &b.voters[0]
 	for index := range b.Votes {
 		v := &b.Votes[index]
-		canConfirm := v.State == StateSuperseded && !v.isUnproven && v.Vendors&voter.Vendors == 0
-		if !canConfirm || !v.isNarrow(tolerance) || !voter.isNarrow(tolerance) {
+		isCandidate := v.State == StateSuperseded && !v.isUnproven && v.Vendors&voter.Vendors == 0
+		if !isCandidate || !v.isNarrow(tolerance) || !voter.isNarrow(tolerance) {
 			continue
 		}
 		price := min(max(voter.Value, v.low), v.high)
-		if isWithin(price, voter.Value, 1+maxConfirmationShift*tolerance) && !b.isSuperseded(v, price, tolerance) {
+		if isWithin(price, voter.Value, 1+maxConfirmationShift*tolerance) && b.canConfirm(v, price, tolerance) {
 			b.merged = append(b.merged[:1], *v)
 			b.supporters = 0b11
 			return Decision{Outcome: OutcomePriced, Value: price, Vendors: voter.Vendors | v.Vendors, SupportCount: 2}
@@ -271,10 +271,17 @@ func (b *Ballot) hasLiveSupporter() bool {
 func (b *Ballot) addConfirmations(price, tolerance float64) {
 	for index := len(b.voters); index < len(b.merged); index++ {
 		v := &b.merged[index]
-		if v.State == StateOverdue && v.isNarrow(tolerance) && v.acceptsPrice(price) && !b.isSuperseded(v, price, tolerance) {
+		if v.State == StateOverdue && v.isNarrow(tolerance) && v.acceptsPrice(price) && b.canConfirm(v, price, tolerance) {
 			b.supporters |= 1 << index
 		}
 	}
+}
+
+// canConfirm is false if a quote that rejects price supersedes v, which has stopped, or has had a later new order.
+func (b *Ballot) canConfirm(v *Vote, price, tolerance float64) bool {
+	return !b.isSuperseded(v, price, tolerance) && !slices.ContainsFunc(b.Votes, func(other Vote) bool {
+		return other.Value != 0 && other.validAt > v.validAt && !other.acceptsPrice(price) && !b.Dissent.explainsGap(v, &other, tolerance)
+	})
 }
 
 func (b *Ballot) summarizeSupport(price float64) Decision {

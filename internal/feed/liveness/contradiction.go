@@ -43,7 +43,7 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 	case isCurrent && (other.isErratic(v, d.orderedAt) || other.isOutlierFrom(v) || d.isLasting(tolerance)):
 		return false
 	}
-	return !d.wasRefuted()
+	return !isCurrent && !v.canRefute(other) || !d.wasRefuted()
 }
 
 // findDistance returns the distance between other at otherAt and own at ownAt, which is positive in the direction of d.distance.
@@ -121,8 +121,20 @@ const maxRoundingRatio = 1.003
 // isLeftBy reports whether the bid and the ask of other have both moved since the last new order of v, to where the true price may
 // be too far from price. A wide book may still overlap v after such a move.
 func (v *Vote) isLeftBy(other *Vote, price, tolerance float64) bool {
-	earlier, isKnown := other.moves.findMove(v.validAt)
-	if v.isCurrent || other.moves == v.moves || !isKnown || isWithin(other.Value, price, maxRoundingRatio) {
+	if v.isCurrent || other.moves == v.moves || isWithin(other.Value, price, maxRoundingRatio) {
+		return false
+	}
+	// If that order was a step, other may have made the same one, which hides a smaller move in the opposite direction.
+	// A repetition of the first book has no date, and counts from its observation.
+	index := slices.IndexFunc(v.moves.moves, func(own move) bool { return own.at > v.validAt })
+	isStep := index == 0 || index > 0 && !isWithin(v.moves.moves[index].midpoint, v.moves.moves[index-1].midpoint, minStepRatio)
+	return v.isLeftSince(v.validAt, other, price, tolerance) ||
+		isStep && v.isLeftSince(v.moves.moves[index].at.Add(maxPollSkew), other, price, tolerance)
+}
+
+func (v *Vote) isLeftSince(start Instant, other *Vote, price, tolerance float64) bool {
+	earlier, isKnown := other.moves.findMove(start)
+	if !isKnown {
 		return false
 	}
 	bidRatio := other.Midpoint * (1 - other.halfSpread) / (earlier.midpoint * (1 - earlier.halfSpread))

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -77,7 +78,9 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64)
 		if v.isNoisyBesideAny(votes, tolerance) {
 			t.noiseCounts[vendorIndex]++
 		}
-		if decision.SupportCount >= 2 && !v.acceptsPrice(decision.Value) {
+		// The error of a rate is common to all vendors that it converts, and one vendor of the rate can cause it.
+		isOutvoted := math.Abs(decision.Value/v.Value-1) > v.getRadius(tolerance)+v.getRateWidth()
+		if decision.SupportCount >= 2 && isOutvoted {
 			t.errors[vendorIndex] = append(t.errors[vendorIndex], 1-decision.Value/v.Value)
 			if len(v.moves.jumps) > 0 && !isWithin(v.Value, decision.Value, outlierRatio) {
 				t.outlierCounts[vendorIndex]++

@@ -9,10 +9,13 @@ import (
 // minErraticReversalCount exceeds the reversals of a crash with its rebound.
 const minErraticReversalCount = 3
 
-// isRefutedBy reports whether reversal lies between the last move of other and its last new order, at orderedAt.
+// isRefutedBy reports whether reversal lies between the last move or gap of other and its last new order, at orderedAt.
 func (reversal *move) isRefutedBy(other *Vote, orderedAt Instant) bool {
-	return reversal.at > max(other.moves.movedAt, orderedAt.Add(-defaultMaxLiveSilence), 0) && reversal.at <= orderedAt
+	return reversal.at > max(other.moves.movedAt, other.moves.gapEnd, orderedAt.Add(-defaultMaxLiveSilence), 0) && reversal.at <= orderedAt
 }
+
+// canRefute is false if v may have followed a move of other without that being observed, as between two polls.
+func (v *Vote) canRefute(other *Vote) bool { return v.IsStream || !other.IsStream }
 
 // isErratic reports whether other has refuted many reversals of v. Such a vendor always has a move that other has yet to refute.
 func (v *Vote) isErratic(other *Vote, orderedAt Instant) bool {
@@ -28,6 +31,9 @@ func (v *Vote) isErratic(other *Vote, orderedAt Instant) bool {
 // isNoisy reports whether many of those reversals rejected the book of other on the side of v, and v is within their range,
 // widened by its width. A healthy wide book or last trade also reverses, but accepts other.
 func (v *Vote) isNoisy(other *Vote, tolerance float64) bool {
+	if !other.canRefute(v) {
+		return false
+	}
 	var errorCount int
 	low, high := math.Inf(1), 0.0
 	rate := cmp.Or(v.Rate, v.unpricedRate)

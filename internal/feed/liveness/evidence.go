@@ -106,16 +106,25 @@ func (q *Quote) restoreEvidence(observation *Observation) {
 }
 
 // restoreValidAt gives a repetition of an earlier book the validAt of that book, however near the books in between were.
-// Their orders may have been the errors of a frozen vendor. Without sizes, an active market often repeats a recent price.
+// Their orders may have been the errors of a frozen vendor.
 func (q *Quote) restoreValidAt(book *Book) {
-	if index := slices.Index(q.fingerprints[:], book.computeFingerprint()); index >= 0 && book.Sizes != [2]float64{} {
-		q.validAt = min(q.validAt, q.fingerprintValidAts[index])
-	}
+	q.validAt = min(q.validAt, q.findFingerprintValidAt(book))
 	for index := range q.departures {
-		if departed := &q.departures[index]; departed.book == *book {
+		departed := &q.departures[index]
+		q.validAt = min(q.validAt, departed.findFingerprintValidAt(book))
+		if departed.book == *book {
 			q.validAt = min(q.validAt, departed.validAt)
 		}
 	}
+}
+
+// findFingerprintValidAt returns endOfTime for a new book. Without sizes, an active market often repeats a recent price.
+func (e *evidence) findFingerprintValidAt(book *Book) Instant {
+	index := slices.Index(e.fingerprints[:], book.computeFingerprint())
+	if index < 0 || book.Sizes == [2]float64{} {
+		return endOfTime
+	}
+	return e.fingerprintValidAts[index]
 }
 
 // findPriceChange returns priceChangedAfter for an observation whose prices differ from q.book. A return to earlier prices has their

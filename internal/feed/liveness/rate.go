@@ -47,7 +47,7 @@ func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement)
 	switch decision.Outcome {
 	case OutcomePriced:
 		rate := b.newRate(decision, limits.Tolerance)
-		return rate, Agreement{rate.Value, rate.margin, rate.validAt}
+		return rate, rate.newAgreement()
 	case OutcomeTooFewVendors:
 		limits.MinSources = 1
 		return b.continueRate(limits, last), last
@@ -57,12 +57,25 @@ func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement)
 	return b.newRate(decision, limits.Tolerance), last
 }
 
+// newAgreement includes the bounds of r in the margin.
+func (r *Rate) newAgreement() Agreement {
+	margin := r.margin
+	if r.lowerBound != 0 {
+		margin = max(margin, 1-r.lowerBound/r.Value, r.upperBound/r.Value-1)
+	}
+	return Agreement{r.Value, margin, r.validAt}
+}
+
 // continueRate lets too few vendors set a rate. Near the last agreement, they cannot move it further than one of two could.
-// Otherwise all that the rate converts counts as one vote of theirs.
+// Otherwise, or if another book has left that agreement or is too wide to vote, all that the rate converts counts as one vote of theirs.
 func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
-	rate := b.newRate(b.decideMergedVotes(limits), limits.Tolerance)
+	rate := b.newRate(b.guardDecision(b.decideMergedVotes(limits), limits), limits.Tolerance)
 	rate.SharedVendors = rate.Vendors
-	if rate.Outcome != OutcomePriced || last.value == 0 {
+	isDoubted := slices.ContainsFunc(b.Votes, func(v Vote) bool {
+		hasLeft := v.Value != 0 && v.updatedAt > last.at && !isWithin(v.Value, last.value, 1+2*limits.Tolerance)
+		return v.State == StateWideSpread || hasLeft
+	})
+	if rate.Outcome != OutcomePriced || last.value == 0 || isDoubted {
 		return rate
 	}
 
@@ -71,6 +84,7 @@ func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
 		rate.IsContinued = true
 		rate.SharedVendors = 0
 		rate.margin = margin
+		rate.lowerBound, rate.upperBound = min(last.value*(1-last.margin), rate.Value), max(last.value*(1+last.margin), rate.Value)
 		rate.validAt = last.at
 		rate.confirmedAt = last.at
 	}
@@ -133,13 +147,14 @@ func selectLastMover(supporters []Vote, tolerance float64) Vote {
 
 // findLastQuote returns the voter that has been constant for longest: the others have not superseded it, so it has outlasted their
 // moves. Without a voter it returns the vote that moved last, or the zero Vote if none has a value.
+// The end of an outlier has the date of the order that it restores.
 func (b *Ballot) findLastQuote() (last Vote) {
 	for index := range b.Votes {
 		switch v := &b.Votes[index]; {
 		case v.Value == 0:
 		case last.Value == 0,
 			v.canVote() && (!last.canVote() || v.moves.movedAt < last.moves.movedAt),
-			!v.canVote() && !last.canVote() && v.moves.movedAt > last.moves.movedAt:
+			!v.canVote() && !last.canVote() && min(v.moves.movedAt, v.NewOrderAfter) > min(last.moves.movedAt, last.NewOrderAfter):
 			last = *v
 		}
 	}
@@ -188,6 +203,15 @@ func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
 	if other.unpricedRate == nil || v.isCurrent {
 		return false
 	}
-	earlier, isKnown := other.findValue(v.validAt)
-	return isKnown && !isWithin(other.Value, earlier, 1+v.getMaxError(tolerance)+2*other.halfSpread)
+	maxRatio := 1 + v.getMaxError(tolerance) + 2*other.halfSpread
+	if earlier, isKnown := other.findValue(v.validAt); isKnown && !isWithin(other.Value, earlier, maxRatio) {
+		return true
+	}
+
+	// Neither the spread nor the history of the rate may hide a move of the quote itself.
+	earlier, isKnown := other.moves.findMove(v.validAt)
+	if !isKnown {
+		return len(other.moves.moves) == maxMoveCount
+	}
+	return !isWithin(other.Midpoint, earlier.midpoint, maxRatio-2*other.unpricedRate.lastMover.halfSpread)
 }

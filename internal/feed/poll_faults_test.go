@@ -1,0 +1,61 @@
+package feed
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func toPolled(vendor scriptedVendor) scriptedVendor {
+	vendor.isPolled = true
+	return vendor
+}
+
+// The whole market has four dips of 1 s, which no poll observes. The polled vendors then freeze, and it falls as far.
+func TestDipsBetweenPollsMakeNoStreamNoisy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		streamed := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+			price := 100.0
+			if seconds := elapsed / time.Second; seconds >= 15 && seconds <= 42 && seconds%9 == 6 {
+				price = 97
+			}
+			books := bookMap{"X-USD": newStreamQuote(interpolate(price, 97, scriptedFallAt, 5*time.Second, elapsed), elapsed)}
+			return books.addBusyBooks("", books["X-USD"])
+		}}
+		frozen := scriptedVendor{isPolled: true, getBooks: func(elapsed time.Duration) bookMap {
+			books := bookMap{"X-USD": newStreamQuote(100, getLastOrder(elapsed)), "USDT-USD": newStreamQuote(1, elapsed)}
+			return books.addBusyBooks("", books["X-USD"])
+		}}
+		s := startScriptedTest(t, streamed, frozen, frozen)
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+	})
+}
+
+// Two vendors change their unit, and the third keeps an active book that is too wide to vote.
+func TestWideBookDisputesAChangeOfUnit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		changed := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(interpolate(100, 200, scriptedFallAt, 1, elapsed), elapsed)}
+		}))
+		wide := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newBook(100, 250, elapsed)} }))
+		s := startScriptedTest(t, changed, changed, wide)
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(3*time.Minute))
+	})
+}
+
+// Two vendors freeze before a fall. Later their entries lose the bid and the ask, and keep the last trade.
+func TestLastTradeRenewsNoFrozenBook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newBook(100, interpolate(2, 0, 110*time.Second, 1, elapsed), min(elapsed, scriptedFreezeAt))}
+		}))
+		right := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(interpolate(100, 80, scriptedFallAt, 4*time.Second, elapsed), elapsed)}
+		}))
+		s := startScriptedTest(t, frozen, frozen, right)
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+	})
+}

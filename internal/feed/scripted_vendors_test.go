@@ -1,0 +1,144 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed/stream"
+)
+
+// bookMap has the books of one vendor by symbol.
+type bookMap map[string]stream.Quote
+
+// scriptedVendor streams the result of getBooks every gapStep, or serves it to polls. A stream is down while that result is nil.
+type scriptedVendor struct {
+	isPolled, isConverted bool
+	getBooks              func(elapsed time.Duration) bookMap
+}
+
+// scriptedTest passes the books of vendors to successive feeds of one state directory.
+type scriptedTest struct {
+	t              *testing.T
+	feed           *Feed
+	pairs          []string
+	vendors        []scriptedVendor
+	stateDirectory string
+}
+
+// newBook returns a book whose last new order was at orderedAt.
+func newBook(midpoint, spreadBps float64, orderedAt time.Duration) stream.Quote {
+	quote := newStreamQuote(midpoint, orderedAt)
+	quote.Bid, quote.Ask = midpoint*(1-spreadBps/2e4), midpoint*(1+spreadBps/2e4)
+	return quote
+}
+
+// interpolate changes linearly from first to last, for duration from start.
+func interpolate(first, last float64, start, duration, elapsed time.Duration) float64 {
+	return first + (last-first)*min(1, max(0, float64(elapsed-start)/float64(duration)))
+}
+
+// listBusyPairs returns enough pairs for the rules that compare the pairs of a vendor.
+func listBusyPairs() (pairs []string) {
+	for index := range 12 {
+		pairs = append(pairs, fmt.Sprintf("B%02d-USD", index))
+	}
+	return pairs
+}
+
+// addBusyBooks gives each of listBusyPairs, with suffix, the same book.
+func (m bookMap) addBusyBooks(suffix string, book stream.Quote) bookMap {
+	for _, pair := range listBusyPairs() {
+		m[pair+suffix] = book
+	}
+	return m
+}
+
+// startScriptedTest lists X-USD, USDT-USD and listBusyPairs.
+func startScriptedTest(t *testing.T, vendors ...scriptedVendor) *scriptedTest {
+	pairs := append([]string{"X-USD", "USDT-USD"}, listBusyPairs()...)
+	s := &scriptedTest{t: t, pairs: pairs, vendors: vendors, stateDirectory: t.TempDir()}
+	s.startFeed()
+	return s
+}
+
+func (s *scriptedTest) startFeed() {
+	var text string
+	handlers := MockVendors{}
+	for index, vendor := range s.vendors {
+		name := fmt.Sprint("v", index)
+		if vendor.isPolled {
+			text += FormatSources(name + "\nbid_path = 'bid'\nask_path = 'ask'\nprice_path = 'last'\nactivity_paths = ['size']")
+			handlers[name] = serveQuotes(vendor.listEntries)
+		} else {
+			text += fmt.Sprintf("[[feed.sources]]\nname = %q\nvendor = %[1]q\nstream = 'okx'\nurl = 'ws://127.0.0.1/%[1]s'\n", name)
+		}
+		if vendor.isConverted {
+			text += "convert_via = 'USDT-USD'\n"
+		}
+	}
+	options := Options{Period: gapPeriod, StateDirectory: s.stateDirectory, Transport: HandlerTransport{handlers}}
+	f, err := New(ParseConfig(s.t, text), options)
+	require.NoError(s.t, err)
+	f.SetPairs(s.pairs)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for index, current := range f.sources {
+		if s.vendors[index].isPolled {
+			running.Go(func() { f.runPoller(ctx, current) })
+		}
+	}
+	s.feed = f
+	s.t.Cleanup(func() {
+		cancel()
+		running.Wait()
+	})
+}
+
+// listEntries serves a book without a spread as a last trade.
+func (v scriptedVendor) listEntries() map[string]any {
+	entries := map[string]any{}
+	for symbol, book := range v.getBooks(time.Since(virtualStart)) {
+		entry := map[string]any{"last": book.Bid, "size": book.BidSize}
+		if book.Bid != book.Ask {
+			entry["bid"], entry["ask"] = book.Bid, book.Ask
+		}
+		entries[symbol] = entry
+	}
+	return entries
+}
+
+// sampleUntil samples every gapPeriod until elapsed, and returns the last price of X-USD.
+func (s *scriptedTest) sampleUntil(elapsed time.Duration) (price chain.Price) {
+	for time.Since(virtualStart) < elapsed {
+		s.feed.ExpectSample(time.Now().Add(gapPeriod))
+		for range gapPeriod / gapStep {
+			time.Sleep(gapStep)
+			for index, vendor := range s.vendors {
+				if !vendor.isPolled {
+					sendBooks(&s.feed.sources[index].table, vendor.getBooks(time.Since(virtualStart)))
+				}
+			}
+		}
+		price = s.feed.Sample(s.pairs)[0]
+		s.feed.RecordPublication(time.Now())
+	}
+	return price
+}
+
+func sendBooks(handler stream.Handler, books bookMap) {
+	if books == nil {
+		return
+	}
+	for symbol, book := range books {
+		book.Symbol, book.ReceivedAt = symbol, time.Now()
+		handler.HandleQuote(book)
+	}
+	handler.HandleHeartbeat(time.Now())
+}
