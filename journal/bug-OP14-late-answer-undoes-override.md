@@ -17,6 +17,7 @@ It changes no vote, and was shown only on replicas in virtual time.
 
 **What remains.** After T, that member takes the old seal. If neither side is a quorum, the price height never decides.
 Two rules were rejected on paper. If a locked member refuses a contradicting finalization for good, the chain halts when only some are locked. Changing the seal means voting twice at the price height.
+An override without a timeout would avoid the second seal, but could never resume beside a dead member.
 
 **Wrong guess.** The first test resumed the member at fixed times, which missed the overridden round, and passed without the two filters. It now resumes at each step.
 

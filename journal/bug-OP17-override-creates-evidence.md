@@ -11,5 +11,6 @@
 **Fix.** It verifies, adopts and logs them. A conflicting vote also makes its sender an offender only once, because each state answer repeats it, and a stalled quorum may need that member.
 
 **What remains.** The member cannot know a commit that only a silent peer holds. The second commit is then a real equivocation.
+The member cannot tell that peer from a dead one, so a wait without a timeout would make a network with one dead member unrecoverable.
 
 **Cost.** An adopted commit has no report, so that round can wait half a period for reveals and have no prices.

@@ -73,6 +73,13 @@ func isWatermarkRecreated(directory string, identity disk.BoundFile) bool {
 	return expected != 0 && actual != 0 && actual != expected
 }
 
+// advanceModificationTimes makes rsync update a copy of the open log. It compares sizes, which are fixed, and whole seconds.
+func (l *Log) advanceModificationTimes() {
+	for _, file := range l.files {
+		_ = os.Chtimes(file.Name(), time.Time{}, time.Now().Add(time.Second)) // The log itself is intact without it.
+	}
+}
+
 // writeState overwrites the file in place, which needs no free block.
 func (l *Log) writeState(state string) error {
 	file, err := os.OpenFile(filepath.Join(l.dataDirectory, directoryName, stateName), os.O_WRONLY|os.O_CREATE|os.O_SYNC, disk.FileMode)

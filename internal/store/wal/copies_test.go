@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -51,4 +52,19 @@ func TestConfirmEndsTheDeclarationOfAMove(t *testing.T) {
 	require.NoError(t, log.MarkMoved())
 	require.NoError(t, log.Confirm())
 	require.NoFileExists(t, filepath.Join(dataDirectory, directoryName, movedName))
+}
+
+// rsync skips a file whose size and modification time, in whole seconds, equal those of its earlier copy.
+func TestCloseChangesTheModificationSecondOfEveryLogFile(t *testing.T) {
+	for _, name := range append(slotNames[:], watermarkName) {
+		log, dataDirectory := createLog(t)
+		path := filepath.Join(dataDirectory, directoryName, name)
+		copied, err := os.Stat(path)
+		require.NoError(t, err)
+		require.NoError(t, log.Append(makeRecords("vote")))
+		require.NoError(t, log.Close())
+		closed, err := os.Stat(path)
+		require.NoError(t, err)
+		require.NotEqual(t, copied.ModTime().Unix(), closed.ModTime().Unix(), name)
+	}
 }

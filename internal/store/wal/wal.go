@@ -146,6 +146,7 @@ func (l *Log) Close() (err error) {
 	if l.isMarkedOpen {
 		_ = l.writeState(stateClosed)
 	}
+	l.advanceModificationTimes()
 	if l.mirror != nil {
 		err = l.mirror.file.Close()
 	}
