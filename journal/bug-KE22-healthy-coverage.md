@@ -2,6 +2,6 @@
 
 - **State:** open. A pair without two narrow books with recent orders has no price.
 - **Found by:** earlier reviews of sampling (models)
-- **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`)
+- **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` (`internal/market`)
 
 The fix of KE4 widened this on purpose: it is the input of one wrong vendor inside wide books.

@@ -1,9 +1,12 @@
 package feed
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func toPolled(vendor scriptedVendor) scriptedVendor {
@@ -57,5 +60,58 @@ func TestLastTradeRenewsNoFrozenBook(t *testing.T) {
 		s := startScriptedTest(t, frozen, frozen, right)
 		requirePrice(t, 100, s.sampleUntil(time.Minute))
 		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+	})
+}
+
+// newFrozenPolledVendor freezes X at 100.
+func newFrozenPolledVendor() scriptedVendor {
+	return toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+		return bookMap{"X-USD": newStreamQuote(100, getLastOrder(elapsed))}
+	}))
+}
+
+// The only live vendor dates its entries 25 s ahead until just before a fall.
+func TestTimestampsThatWereAheadHideNoFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		right := scriptedVendor{isPolled: true, hasTimestamps: true, getBooks: func(elapsed time.Duration) bookMap {
+			book := newStreamQuote(interpolate(100, 80, scriptedFallAt, 4*time.Second, elapsed), elapsed)
+			book.Timestamp = time.Now()
+			if elapsed > time.Minute && elapsed < scriptedFallAt {
+				book.Timestamp = time.Now().Add(25 * time.Second)
+			}
+			return bookMap{"X-USD": book}
+		}}
+		s := startScriptedTest(t, newFrozenPolledVendor(), newFrozenPolledVendor(), right)
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+	})
+}
+
+// The only live book is 150 bps wide and falls by 70 bps. The flicker of its ask evicts that move.
+func TestFlickerHidesNoMoveOfAWideBook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		right := newDirectVendor(func(elapsed time.Duration) bookMap {
+			book := newBook(interpolate(100, 99.3, scriptedFallAt, 4*time.Second, elapsed), 150, elapsed)
+			book.Ask += 0.46 * float64(elapsed/gapStep%2)
+			return bookMap{"X-USD": book}
+		})
+		s := startScriptedTest(t, newFrozenPolledVendor(), newFrozenPolledVendor(), right)
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+	})
+}
+
+// Two vendors have been frozen at 100 since before the first start, each behind two replicas. The true price is 80.
+func TestKnownFrozenReplicasSetAPriceAfterAStartWithoutHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(100, elapsed/(20*time.Second)%2*time.Second)}
+		}))
+		right := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(80, elapsed)} }))
+		var violation error
+		if price := startScriptedTest(t, frozen, frozen, right).sampleUntil(gapPeriod); price.Float64() > 81 {
+			violation = fmt.Errorf("price is %s, expected 80 or no_price", price)
+		}
+		knownbug.ExpectFailure(t, "SO110", violation)
 	})
 }

@@ -23,6 +23,20 @@ type quote struct {
 	responseNumber, planNumber uint64
 	// wasPlanned keeps the history while no plan uses the symbol. A pair that returns must not forget a disputed move.
 	wasPlanned bool
+	// skippedTimestamp is that of the last entry, if it was skipped as a lagging cache's.
+	skippedTimestamp time.Time
+}
+
+// skipLaggingEntry reports whether an entry precedes the stored one, which then stays until it expires. A second such entry in a row
+// counts if it is newer than the first: the vendor's clock may have stepped back.
+func (q *quote) skipLaggingEntry(timestamp time.Time) bool {
+	isAdvancing := !q.skippedTimestamp.IsZero() && timestamp.After(q.skippedTimestamp)
+	if isAdvancing || !timestamp.Before(q.Timestamp()) {
+		q.skippedTimestamp = time.Time{}
+		return false
+	}
+	q.skippedTimestamp = timestamp
+	return true
 }
 
 // quoteTable holds the planned symbols of a source and all others of its last response, so that a
@@ -103,8 +117,7 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 			current.dropReason = received.dropReason
 			continue
 		}
-		if received.timestamp.Before(current.Timestamp()) {
-			// The entry is from a lagging cache. The stored one stays until it expires.
+		if current.skipLaggingEntry(received.timestamp) {
 			continue
 		}
 		if current.IsStep(&received.Book) {

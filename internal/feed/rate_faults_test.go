@@ -174,3 +174,12 @@ func TestLongFallOfAQuoteWithoutARateSupersedesFrozenBooks(t *testing.T) {
 		requireFallUnprices(t, getPrice, getRate, right, wrong)
 	})
 }
+
+func TestMissingRateHidesNoFallOfAConvertedQuote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getPrice := func(elapsed time.Duration) float64 {
+			return interpolate(100, 97, scriptedFallAt, 4*time.Second, elapsed)
+		}
+		requireFallUnprices(t, getPrice, func(time.Duration) float64 { return 1 })
+	})
+}

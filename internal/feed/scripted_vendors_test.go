@@ -18,8 +18,8 @@ type bookMap map[string]stream.Quote
 
 // scriptedVendor streams the result of getBooks every gapStep, or serves it to polls. A stream is down while that result is nil.
 type scriptedVendor struct {
-	isPolled, isConverted bool
-	getBooks              func(elapsed time.Duration) bookMap
+	isPolled, isConverted, hasTimestamps bool
+	getBooks                             func(elapsed time.Duration) bookMap
 }
 
 // scriptedTest passes the books of vendors to successive feeds of one state directory.
@@ -78,6 +78,9 @@ func (s *scriptedTest) startFeed() {
 		} else {
 			text += fmt.Sprintf("[[feed.sources]]\nname = %q\nvendor = %[1]q\nstream = 'okx'\nurl = 'ws://127.0.0.1/%[1]s'\n", name)
 		}
+		if vendor.hasTimestamps {
+			text += "timestamp_path = 'time'\n"
+		}
 		if vendor.isConverted {
 			text += "convert_via = 'USDT-USD'\n"
 		}
@@ -105,7 +108,7 @@ func (s *scriptedTest) startFeed() {
 func (v scriptedVendor) listEntries() map[string]any {
 	entries := map[string]any{}
 	for symbol, book := range v.getBooks(time.Since(virtualStart)) {
-		entry := map[string]any{"last": book.Bid, "size": book.BidSize}
+		entry := map[string]any{"last": book.Bid, "size": book.BidSize, "time": book.Timestamp.UnixMilli()}
 		if book.Bid != book.Ask {
 			entry["bid"], entry["ask"] = book.Bid, book.Ask
 		}

@@ -133,13 +133,7 @@ func (v *Vote) isLeftBy(other *Vote, price, tolerance float64) bool {
 }
 
 func (v *Vote) isLeftSince(start Instant, other *Vote, price, tolerance float64) bool {
-	earlier, isKnown := other.moves.findMove(start)
-	if !isKnown {
-		return false
-	}
-	bidRatio := other.Midpoint * (1 - other.halfSpread) / (earlier.midpoint * (1 - earlier.halfSpread))
-	askRatio := other.Midpoint * (1 + other.halfSpread) / (earlier.midpoint * (1 + earlier.halfSpread))
-	hasRisen, hasFallen := min(bidRatio, askRatio) > moveRatio, max(bidRatio, askRatio) < 1/moveRatio
+	hasRisen, hasFallen := other.findMoveSince(start)
 	if other.IsInverted {
 		hasRisen, hasFallen = hasFallen, hasRisen
 	}
@@ -148,4 +142,21 @@ func (v *Vote) isLeftSince(start Instant, other *Vote, price, tolerance float64)
 	isRejected := other.getGap(v, other.Value, v.Value, tolerance) > 0
 	return !isRejected && (hasRisen && other.Value*(1+other.halfSpread)*(1-maxError) > price ||
 		hasFallen && other.Value*(1-other.halfSpread)*(1+maxError) < price)
+}
+
+// findMoveSince reports whether both sides of r have risen, or fallen, since start. If the book of that time is evicted,
+// one side that has left the extremes of the evicted books suffices.
+func (r *Reading) findMoveSince(start Instant) (hasRisen, hasFallen bool) {
+	bid, ask := r.Midpoint*(1-r.halfSpread), r.Midpoint*(1+r.halfSpread)
+	if earlier, isKnown := r.moves.findMove(start); isKnown {
+		bidRatio, askRatio := bid/(earlier.midpoint*(1-earlier.halfSpread)), ask/(earlier.midpoint*(1+earlier.halfSpread))
+		return min(bidRatio, askRatio) > moveRatio, max(bidRatio, askRatio) < 1/moveRatio
+	}
+	for _, envelope := range r.moves.evicted {
+		if envelope.start != 0 {
+			hasRisen = hasRisen || ask > envelope.lowestAsk*moveRatio
+			hasFallen = hasFallen || bid < envelope.highestBid/moveRatio
+		}
+	}
+	return hasRisen, hasFallen
 }

@@ -38,11 +38,10 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 	}
 
 	for index := range b.Votes {
-		if other := &b.Votes[index]; other.Value != 0 {
-			valid &^= b.selectVotes(func(v *Vote) bool {
-				return v.isLeftBy(other, decision.Value, limits.Tolerance) || v.precedesUnconvertedMove(other, limits.Tolerance)
-			})
-		}
+		other := &b.Votes[index]
+		valid &^= b.selectVotes(func(v *Vote) bool {
+			return other.Value != 0 && v.isLeftBy(other, decision.Value, limits.Tolerance) || v.precedesUnconvertedMove(other, limits.Tolerance)
+		})
 	}
 
 	supporters := valid & b.supporters

@@ -204,14 +204,17 @@ func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
 		return false
 	}
 	maxRatio := 1 + v.getMaxError(tolerance) + 2*other.halfSpread
-	if earlier, isKnown := other.findValue(v.validAt); isKnown && !isWithin(other.Value, earlier, maxRatio) {
-		return true
+	if other.Value != 0 {
+		if earlier, isKnown := other.findValue(v.validAt); isKnown && !isWithin(other.Value, earlier, maxRatio) {
+			return true
+		}
+		maxRatio -= 2 * other.unpricedRate.lastMover.halfSpread
 	}
 
-	// Neither the spread nor the history of the rate may hide a move of the quote itself.
+	// A rate that is wide, or has no history or no quote at all, must not hide a move of the quote itself.
 	earlier, isKnown := other.moves.findMove(v.validAt)
 	if !isKnown {
 		return len(other.moves.moves) == maxMoveCount
 	}
-	return !isWithin(other.Midpoint, earlier.midpoint, maxRatio-2*other.unpricedRate.lastMover.halfSpread)
+	return !isWithin(other.Midpoint, earlier.midpoint, maxRatio)
 }
