@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // checkpointSaveInterval spaces the writes other than those of a handover, and the retries of a failed one.
@@ -29,6 +30,7 @@ type checkpointSaver struct {
 	saved        *Checkpoint
 	savedPending pendingState
 	isWriting    bool
+	isScheduled  bool
 	// These describe the last write that was started. termCount is 0 while no file exists.
 	startedAt time.Time
 	termCount int
@@ -57,6 +59,7 @@ func (s *checkpointSaver) saveIfDue(ctx context.Context) {
 	}
 	isDue, hasNewTerm := s.beginWrite()
 	if !isDue {
+		s.scheduleWrite()
 		return
 	}
 
@@ -72,6 +75,27 @@ func (s *checkpointSaver) saveIfDue(ctx context.Context) {
 	if hasNewTerm {
 		waitForTask(ctx, done, maxBackgroundWait)
 	}
+}
+
+// scheduleWrite saves an unsaved checkpoint once that is due, because in a halt no round follows that would.
+func (s *checkpointSaver) scheduleWrite() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isScheduled || s.trust.current.Load() == s.saved {
+		return
+	}
+	s.isScheduled = true
+	// The lower bound applies while a slow write is running.
+	delay := max(checkpointSaveInterval-time.Since(s.startedAt), maxBackgroundWait)
+	s.tasks.start(func(ctx context.Context) {
+		isDue := ctxtime.Sleep(ctx, delay)
+		s.mutex.Lock()
+		s.isScheduled = false
+		s.mutex.Unlock()
+		if isDue {
+			s.saveIfDue(ctx)
+		}
+	})
 }
 
 func (s *checkpointSaver) beginWrite() (isDue, hasNewTerm bool) {
@@ -145,6 +169,9 @@ func (s *checkpointSaver) compareStored(current, saved *Checkpoint) (isNewer boo
 	case chain.CheckSameChain(&stored.Header, &current.Header) != nil:
 		t.addStoredHeader(stored.getCertifiedHeader())
 		return false, t.recordContradiction(stored.getCertifiedHeader(), current.getCertifiedHeader())
+	case stored.Header.PreviousRound > current.Header.Round && current != saved:
+		// The other process has not seen current, and may be on another branch.
+		return false, t.postponedChecks.addHeader(current.getCertifiedHeader())
 	case stored.Header.Round >= current.Header.Round:
 		return false, nil
 	case stored.Header.Round > saved.Header.Round && current.Header.CheckParent(&stored.Header) != nil:

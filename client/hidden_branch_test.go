@@ -254,3 +254,50 @@ func TestCachedBranchCheckHidesNoForkFromAHistoryRead(t *testing.T) {
 		require.EqualValues(t, 5, requireFork(t, branch, err).Trusted.Round)
 	})
 }
+
+func TestCloseKeepsACheckOfAHeaderThatANewerSharedCheckpointSupersedes(t *testing.T) {
+	t.Parallel()
+	for network, expectedErr := range map[*apitest.Network]error{newNetwork(8): nil, newBranch(4, 5, 6, 7, 8): client.ErrFork} {
+		synctest.Test(t, func(t *testing.T) {
+			options := newOptionsWithCheckpoint(t, newNetwork(2))
+			engine, other := readUnsavedRound(t, options), newMemoryClient(t, network, options, newMemoryHost(network))
+			requireLatestRound(t, other, 8)
+			require.NoError(t, errors.Join(other.Close(), engine.Close()))
+
+			restarted := newMemoryClient(t, network, options, newMemoryHost(network))
+			_, err := restarted.GetLatestRound(t.Context())
+			require.ErrorIs(t, errors.Join(err, restarted.Close()), expectedErr)
+			if expectedErr == nil {
+				require.NoFileExists(t, options.CheckpointFile+".pending")
+			}
+		})
+	}
+}
+
+// readUnsavedRound returns a client that has saved round 3 of newNetwork, and then verified round 4.
+func readUnsavedRound(t *testing.T, options client.Options) *client.Client {
+	network := newNetwork(4)
+	oracle := newMemoryClient(t, network, options, newMemoryHost(network))
+	for _, round := range []uint64{3, 4} {
+		_, err := oracle.GetRound(t.Context(), round)
+		require.NoError(t, err)
+		synctest.Wait()
+	}
+	return oracle
+}
+
+func TestIdleClientSavesItsCheckpointWithinAMinute(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(2)
+		options := newOptionsWithCheckpoint(t, network)
+		readUnsavedRound(t, options)
+		for _, expectedRound := range []uint64{3, 4} {
+			saved, err := client.LoadCheckpoint(options.CheckpointFile, network.Genesis, time.Hour, network.Now())
+			require.NoError(t, err)
+			require.Equal(t, expectedRound, saved.Header.Round)
+			time.Sleep(time.Minute)
+			synctest.Wait()
+		}
+	})
+}
