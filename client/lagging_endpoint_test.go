@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
 )
 
 func (h memoryHost) flagAsStale() memoryHost {
@@ -63,4 +65,17 @@ func TestFlaggedRoundYieldsToANewerOneThatIsNotOverdue(t *testing.T) {
 		flagged := newHostUpToRound(network, 2).flagAsStale()
 		requireLatestRound(t, newMemoryClient(t, network, client.Options{}, flagged, newMemoryHost(network)), 3)
 	})
+}
+
+func TestTranscriptsFromTheCheckpointOfAnEndpointFollowPrunedOnes(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	oracle := newClient(t, network, client.Options{}, network.StartNode(t, apitest.NodeOptions{FirstRound: 4}).URL)
+	var headers []*chain.Header
+	for round := range uint64(8) {
+		headers = append(headers, &network.Rounds[round+1].Header)
+	}
+	transcripts, err := oracle.GetTranscripts(newContext(t), headers)
+	require.ErrorIs(t, err, client.ErrPruned)
+	require.NotContains(t, transcripts[4:], (*chain.Transcript)(nil))
 }

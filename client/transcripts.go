@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -42,13 +43,17 @@ func (c *Client) GetTranscripts(ctx context.Context, headers []*chain.Header) ([
 
 // fetchMissingTranscripts fills the nil transcripts, with one request for each run of consecutive headers.
 func (c *Client) fetchMissingTranscripts(ctx context.Context, e *endpoint, headers []*chain.Header, transcripts []*chain.Transcript) error {
+	var firstStoredRound uint64
 	for start := 0; start < len(headers); {
 		end := start + 1
-		if transcripts[start] == nil {
+		if transcripts[start] == nil && headers[start].Round >= firstStoredRound {
 			for end < len(headers) && transcripts[end] == nil && headers[end].PreviousRound == headers[end-1].Round {
 				end++
 			}
-			if err := c.fetchTranscripts(ctx, e, headers[start:end], transcripts[start:end]); err != nil {
+			err := c.fetchTranscripts(ctx, e, headers[start:end], transcripts[start:end])
+			if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == schema.CodePruned && refusal.NextRound != 0 {
+				firstStoredRound, end = refusal.NextRound, start+1
+			} else if err != nil {
 				return err
 			}
 		}
