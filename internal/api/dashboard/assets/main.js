@@ -24,6 +24,7 @@ const panels = new Panels(node, updatePage);
 let shown;
 /** @type {string | undefined} */
 let networkId;
+let hasSeenFork = false;
 let pollTimeMs = Date.now();
 
 /** @param {Target | undefined} target @returns {Snapshot | undefined} The selected round, once it has loaded. */
@@ -56,7 +57,9 @@ function updatePage() {
   const status = node.status.value;
   if (status !== undefined) {
     networkId ??= status.network_id;
-    if (networkId !== status.network_id) location.reload();
+    hasSeenFork ||= Boolean(status.fork_round);
+    // After a fork, any loaded round may be of the abandoned branch.
+    if (networkId !== status.network_id || (hasSeenFork && !status.fork_round)) location.reload();
     node.refreshRound();
     renderIdentity(status);
   }

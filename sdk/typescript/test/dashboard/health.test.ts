@@ -162,6 +162,17 @@ test("a halt shows the overdue round, the missing members and the needed weight,
   await waitForText(page, "body.outdated #banner .bad", "forked at round 1,300");
 });
 
+test("the end of a fork discards the rounds that the page holds", async (context) => {
+  const network = new MockNetwork();
+  network.status = { fork_round: 1300 };
+  const page = await network.openPage(context, browser, "#BTC-USD?round=1310");
+  await waitForText(page, "#pair-price", "1,310");
+  await waitForText(page, "#banner .bad", "forked at round 1,300");
+  const request = page.waitForRequest(/v1\/rounds.*1310/, { timeout: 20_000 });
+  network.status = {};
+  assert.equal((await request).method(), "GET");
+});
+
 test("a hidden tab sends nothing, and returns to current prices without a false alert", async (context) => {
   const network = new MockNetwork();
   const page = await network.openPage(context, browser, "#?change=0");
