@@ -6,6 +6,6 @@
 
 **Cause.** Since HI6 and SE42, a node without all rounds answers `syncing` or `pruned` for such a pair, and the SDK took that for a failure.
 
-**Fix.** It then requests the whole round, as Go always does. The pair's last price stays `unavailable` in both SDKs, because that node cannot deny one.
+**Fix.** It then requests the whole round, as Go always does. The pair's last price stays `unavailable` in both SDKs, because missing rounds prove nothing (HI6). The tester's script also requires that denial, and so still fails.
 
 **Cost.** One more request after each such refusal.

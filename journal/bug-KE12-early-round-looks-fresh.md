@@ -14,4 +14,6 @@
 
 A second review (a model) tried two rules on paper. Distrusting the first round after skipped ones fails, because the fast quorum continues with consecutive rounds, and only its last one lies in the future at the halt. Relaying the arrival time from node to node helps no reader whose nodes all came late, and would let one upstream's unsigned claim stop a gateway's latest values.
 
+Nor can a new reader refuse its first round until a second arrives on time. A lying endpoint replays each of several early rounds at its date, and an honest network would give no short-lived client a price within a period.
+
 **Cost.** If a client's own clock was slow beyond the budget and is corrected, the round that it saw meanwhile can stay stale until the next one.

@@ -1,6 +1,6 @@
 # KE14: a stored run of forged rounds stayed served, and could not be repaired
 
-- **State:** partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired.
+- **State:** partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired. The SDKs refuse them.
 - **Found by:** an earlier review (a model)
 - **Test:** `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`)
 
@@ -13,7 +13,9 @@ retired. Only the repairs of 0fe89c5 could store such rounds, so one pass suffic
 stored parent, now completes and rejects that parent.
 
 **What remains.** Before a damaged round, forged and authentic rounds are indistinguishable: the link that would tell is the damaged one.
-Refusing them would turn one bad sector into the loss of all earlier history. Round files that are copied by hand into a directory with
+Refusing them was tried, only for expired keys and in a store without `linked-history`. It passed the forged case. But one bad sector in an
+authentic store of an earlier release then made all rounds before it unreadable, for good unless another node has that round. So it was undone, and
+`TestDamagedRoundOfExpiredKeysLeavesEarlierOnesReadable` fails with it. Both SDKs now refuse such rounds themselves (KE18), which leaves direct readers of the API. Round files that are copied by hand into a directory with
 `linked-history` get only the scrub, unless they extend it backwards or the operator deletes that file.
 
 **Cost.** The first start after the upgrade is slower. 50,000 rounds of 120 x 400 took 1.5 s from the page cache and 6 s from the disk, on a

@@ -11,9 +11,14 @@
 **Fix in the node.** Both use the transport's slot pool, now `internal/support/slotpool`. At the limit, a client takes the newest slot of the address that holds the most,
 if that has at least two more than its own. A fixed limit per address was rejected, because all clients behind a proxy share one.
 
-**Fix in the SDKs.** TypeScript views poll, and a latest read whose successor is overdue asks the other endpoints. Rounds that all endpoints hide look like a halt, so no fix is possible for them.
+**Fix in the SDKs.** TypeScript views poll, and a latest read whose successor is overdue asks the other endpoints. CL100 and CL105 added new streams and concurrent reads.
+
+**Why no fix exists if all endpoints hide a round.** In one execution the network has not published round r + 1, and in the other every endpoint withholds it. The client receives the same bytes at the same times.
+A round may take a whole period, and clocks may be off by the skew, so the first execution requires round r until it is stale. The client therefore returns it in the second too.
 
 **Cost.** At the limit, clients with many addresses can reset the connections of one that holds many, such as a proxy; before, they could only take the free ones.
 While a round is overdue, each endpoint gets one poll every 1 to 3 s, for which one read waits up to 500 ms. A clock that is fast by over 3 s causes that in every period.
 
-**Not attempted, and without a test.** A flood of urgent requests; TypeScript's soft memory bound, and its 0.3 s block at 16,384 pairs; a hidden newer last price that is stale.
+**Not attempted, and without a test.** A flood of urgent requests; TypeScript's soft memory bound, and its 0.3 s block at 16,384 pairs.
+
+**A hidden newer last price that is stale** was not attempted either (`TestKnownEndpointHidesANewerStaleLastPrice`). It comes inside an error, with its own round. A proof needs the pair's result in every later round: 10 MB for each pair after a weekend.

@@ -12,4 +12,6 @@
 
 A second review (a model) confirmed it. No timestamp helps, because the same keys sign it, and no endpoint's word does, because after a real fork each branch has honest nodes. Only keys that cannot sign after their term would, which is another signature scheme.
 
+The hash links of KE18 do not help either. They show which branch the client's current committee extends, which is the same in both executions.
+
 **Bound.** Keys that retired over 14 days ago raise no alarm, and no retired keys certify a current price for a client that has seen the handover.

@@ -129,12 +129,18 @@ func TestStoredRoundOfExpiredKeysThatItsChildDoesNotNameIsReplaced(t *testing.T)
 	}
 }
 
-// newForgedRunFixture stores rounds 2 to 4 of another branch, whose committee has expired. Release 0fe89c5 could do that in a repair.
-func newForgedRunFixture(t *testing.T) *fixture {
-	f, branch := newFixture(t), newFixture(t)
+// newExpiredTermFixture stores rounds 1 to 6 and 8 of a committee whose keys have expired, and two later ones.
+func newExpiredTermFixture(t *testing.T) *fixture {
+	f := newFixture(t)
 	f.appendRounds(make([]chaintest.Options, 5)...)
 	f.appendRounds(chaintest.Options{Approve: f.NewCommittee(4, 4, chaintest.NewPairs(2))}, chaintest.Options{Round: 8})
 	f.appendRounds(chaintest.Options{}, chaintest.Options{Round: 30 * 86_400})
+	return f
+}
+
+// newForgedRunFixture stores rounds 2 to 4 of another branch, whose committee has expired. Release 0fe89c5 could do that in a repair.
+func newForgedRunFixture(t *testing.T) *fixture {
+	f, branch := newExpiredTermFixture(t), newFixture(t)
 	branch.buildRound(chaintest.Options{})
 	for range 3 {
 		round := branch.buildRound(chaintest.Options{Price: func(int, int) chain.Price { return chain.MinPrice }})
@@ -218,4 +224,14 @@ func TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair(t *testing.T) {
 		violation = errors.New("the store returns the forged round 3")
 	}
 	knownbug.ExpectFailure(t, "KE14", violation)
+}
+
+func TestDamagedRoundOfExpiredKeysLeavesEarlierOnesReadable(t *testing.T) {
+	t.Parallel()
+	f := newExpiredTermFixture(t)
+	f.damageRound(5)
+	f.openWithoutScrub()
+	round, err := f.store.Round(3)
+	require.NoError(t, err)
+	require.Equal(t, f.rounds[2].Header.Hash(), round.Header.Hash())
 }

@@ -292,3 +292,38 @@ func TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit(t *testing.T) {
 		knownbug.ExpectFailure(t, "SE70", violation)
 	})
 }
+
+func TestKnownReadsOnNewConnectionsDelayOtherRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := startPipeServer(t, Options{
+			MaxConnections: 256, RequestsPerSecond: 1000, Workers: NewWorkers(1, 25),
+			IsSmallRead: func(r *http.Request) bool { return r.URL.Path == "/10" },
+		}, nil)
+		fetchOnce := func(target string) error {
+			connection := listener.connect()
+			defer connection.Close()
+			_, err := fetchBody(connection, target)
+			return err
+		}
+		var readers sync.WaitGroup
+		for range 300 {
+			readers.Go(func() {
+				for range 5 {
+					assert.NoError(t, fetchOnce("10"))
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		start := time.Now()
+		require.NoError(t, fetchOnce("20"))
+		delay := time.Since(start)
+		readers.Wait()
+		require.Zero(t, listener.eventCounts[ConnectionRefused].Load())
+
+		var violation error
+		if delay >= 20*time.Millisecond {
+			violation = fmt.Errorf("reads of history delayed the request by %s, expected under 20ms", delay)
+		}
+		knownbug.ExpectFailure(t, "CL103", violation)
+	})
+}
