@@ -127,6 +127,7 @@ func New(options Options) (*Client, error) {
 		readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects),
 	}
 	c.lastPrices.entries = map[string]lastPriceEntry{}
+	c.delistings.hasSkippedTerms = len(c.Checkpoint().Terms) > 2
 	c.delistings.answeredHashes = map[*endpoint]chain.Hash{}
 	c.polls.lastPolls = map[*endpoint]poll{}
 	c.polls.nextTimes = map[*endpoint]time.Time{}

@@ -16,6 +16,8 @@ import (
 // delistingCache merges the verified delistings of all endpoints, because an omission is unverifiable.
 type delistingCache struct {
 	searches sharedReads[chain.Hash, struct{}]
+	// hasSkippedTerms is set if committees lie between that of genesis and that of the first checkpoint. The client loads all others.
+	hasSkippedTerms bool
 
 	mutex sync.Mutex
 	// pairs has each pair once, with its last delisting.
@@ -25,6 +27,9 @@ type delistingCache struct {
 	// These describe the last search.
 	searchedHash chain.Hash
 	searchedAt   time.Time
+	// firstAnswer belongs to the first search as of searchedHash. endFirstWait closes its channel.
+	firstAnswer  poll
+	endFirstWait func()
 }
 
 func (d *delistingCache) addAnswer(e *endpoint, committeeHash chain.Hash, pairs []PairListing) {
@@ -36,6 +41,9 @@ func (d *delistingCache) addAnswer(e *endpoint, committeeHash chain.Hash, pairs 
 	})
 	d.pairs = slices.CompactFunc(pairs, func(a, b PairListing) bool { return a.Pair == b.Pair })
 	d.answeredHashes[e] = committeeHash
+	if d.searchedHash == committeeHash {
+		d.endFirstWait()
+	}
 }
 
 // listMissingEndpoints returns those of endpoints that have not answered as of committeeHash.
@@ -45,15 +53,24 @@ func (d *delistingCache) listMissingEndpoints(endpoints []*endpoint, committeeHa
 	return slices.DeleteFunc(slices.Clone(endpoints), func(e *endpoint) bool { return d.answeredHashes[e] == committeeHash })
 }
 
-// beginSearch reports false if a search as of committeeHash has begun within interval.
-func (d *delistingCache) beginSearch(committeeHash chain.Hash, interval time.Duration) bool {
+// beginSearch returns nil if a search as of committeeHash has begun within interval, and else the function to call at its end.
+func (d *delistingCache) beginSearch(committeeHash chain.Hash, interval, maxWait time.Duration) (endSearch func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.searchedHash == committeeHash && time.Since(d.searchedAt) < interval {
-		return false
+	if d.searchedHash != committeeHash {
+		done := make(chan struct{})
+		d.firstAnswer, d.endFirstWait = poll{done, time.Now().Add(maxWait)}, sync.OnceFunc(func() { close(done) })
+	} else if time.Since(d.searchedAt) < interval {
+		return nil
 	}
 	d.searchedHash, d.searchedAt = committeeHash, time.Now()
-	return true
+	return d.endFirstWait
+}
+
+func (d *delistingCache) getFirstAnswer() poll {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.firstAnswer
 }
 
 func (d *delistingCache) getPairs() []PairListing {
@@ -127,13 +144,29 @@ func (c *Client) collectDelistings(ctx context.Context, header *chain.Header) er
 	return nil
 }
 
+// waitForDelistings precedes the return of a snapshot, which makes no request itself. It waits up to HedgeDelay, once per committee.
+func (c *Client) waitForDelistings(ctx context.Context) {
+	if !c.delistings.hasSkippedTerms {
+		return
+	}
+	c.startDelistingSearch(&c.trust.current.Load().Header)
+	if first := c.delistings.getFirstAnswer(); time.Now().Before(first.deadline) {
+		waitForTask(ctx, first.done, time.Until(first.deadline))
+	}
+}
+
 // startDelistingSearch asks the endpoints that have not answered as of header. It returns nil if no search is due.
 func (c *Client) startDelistingSearch(header *chain.Header) <-chan struct{} {
 	missing := c.delistings.listMissingEndpoints(c.pool.endpoints, header.CommitteeHash)
-	if len(missing) == 0 || !c.delistings.beginSearch(header.CommitteeHash, c.options.RequestTimeout) {
+	if len(missing) == 0 {
+		return nil
+	}
+	endSearch := c.delistings.beginSearch(header.CommitteeHash, c.options.RequestTimeout, c.options.HedgeDelay)
+	if endSearch == nil {
 		return nil
 	}
 	return c.tasks.start(func(ctx context.Context) {
+		defer endSearch()
 		ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
 		defer cancel()
 		var requests sync.WaitGroup

@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,10 +97,17 @@ func TestKnownOnlyEndpointHidesNewRounds(t *testing.T) {
 	knownbug.ExpectFailure(t, "KE20", violation)
 }
 
-func TestKnownSnapshotCallsADelistedPairUnknown(t *testing.T) {
+func TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs(t *testing.T) {
 	t.Parallel()
 	network := newNetworkWithDelisting()
-	snapshot, err := newClient(t, network, newOptionsWithCheckpoint(t, network), startNode(t, network).URL).GetLatestRound(t.Context())
+	url := startDishonestNode(t, network, "/v1/pairs", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+		<-r.Context().Done()
+	})
+	options := newOptionsWithCheckpoint(t, network)
+	options.RequestTimeout = time.Hour
+	ctx := newContext(t)
+	snapshot, err := newClient(t, network, options, url).GetLatestRound(ctx)
+	require.NoError(t, ctx.Err())
 	require.NoError(t, err)
 	_, violation := snapshot.GetPrice("T4-USD")
 	require.ErrorIs(t, violation, client.ErrNotListed)

@@ -28,6 +28,7 @@ const (
 func (c *Client) GetLatestRound(ctx context.Context) (*Snapshot, error) {
 	snapshot, err := c.readLatestRound(ctx)
 	if err == nil {
+		c.waitForDelistings(ctx)
 		err = snapshot.CheckAge()
 	}
 	if err != nil {
@@ -178,6 +179,7 @@ func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) 
 		return nil, err
 	}
 	if snapshot, ok := c.snapshots.Get(round); ok && c.trust.getFork() == nil {
+		c.waitForDelistings(ctx)
 		return snapshot, nil
 	}
 	isFinal := func(_ *Snapshot, err error) bool {
@@ -202,7 +204,7 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 		return nil, err
 	}
 	getHeader := func(snapshot *Snapshot) *chain.Header { return &snapshot.Header }
-	return readPage(ctx, c, limit, getHeader, func(ctx context.Context, e *endpoint) ([]*Snapshot, bool, error) {
+	page, err := readPage(ctx, c, limit, getHeader, func(ctx context.Context, e *endpoint) ([]*Snapshot, bool, error) {
 		rounds, err := e.getRounds(ctx, formatRangePath(from, limit), limit)
 		if err != nil {
 			return nil, false, fmt.Errorf("round %d: %w", from, err)
@@ -210,6 +212,10 @@ func (c *Client) GetRounds(ctx context.Context, from uint64, limit int) ([]*Snap
 		snapshots, err := c.verifyPastRange(ctx, e, from, rounds)
 		return snapshots, len(rounds) == limit || reachesPageBytes(rounds), err
 	})
+	if err == nil {
+		c.waitForDelistings(ctx)
+	}
+	return page, err
 }
 
 // readPage also asks the next endpoint after a page that is not full and ends below a verified round, and then returns

@@ -121,6 +121,9 @@ func (s *stream) deliverRounds(rounds []*chain.Round, hasSuccessor bool) error {
 	}
 	s.lag.waitTime += time.Since(start)
 
+	if s.parent == nil {
+		c.waitForDelistings(s.ctx)
+	}
 	last := rounds[len(rounds)-1]
 	s.parent = &last.Header
 	s.nextRound = last.Header.Round + 1

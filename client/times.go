@@ -16,6 +16,7 @@ func (c *Client) GetRoundAtTime(ctx context.Context, at time.Time) (*Snapshot, e
 	if err != nil {
 		return nil, err
 	}
+	c.waitForDelistings(ctx)
 	if stale := c.checkAgeAt(snapshot, at); stale != nil {
 		return nil, stale
 	}

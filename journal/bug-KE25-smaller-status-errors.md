@@ -1,14 +1,18 @@
 # KE25: smaller status errors
 
-- **State:** partly fixed. A snapshot can call a delisted pair unlisted, a gateway's alert for unpriced pairs fires in its first weekend and on holidays, and a node that loses both copies of an old committee repairs it only after its next scrub.
+- **State:** partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays.
 - **Found by:** reviewers of the clients and nodes (models)
-- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`; expected failures: `TestKnownSnapshotCallsADelistedPairUnknown` (`client`), `TestKnownReadOfALostCommitteeStartsNoRepair` (`internal/store`), and the last case of `deploy/alerts_test.yml`
+- **Test:** `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover` (`internal/store`); expected failures: `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml`
 
 Fixed: a read that begins after a halt no longer shares an earlier, stale answer, which costs a joined read a second request during a halt. A Go view learns earlier delistings. A gateway that started at a checkpoint indexes the committees that it backfills (SE11).
 
+After a start from a checkpoint, a snapshot said `ErrNotListed` where its client said `ErrDelisted`. In both SDKs, the first snapshot of each committee now waits for one endpoint's list of pairs. That costs a request to each endpoint, and at most `HedgeDelay`.
+
+A read that missed both copies of an old committee started no repair, because the store cannot tell that hash from an invented one. A read of a stored round now reports its committee's handover as damaged. These two fixes ran only in the tests.
+
 Open:
-- A snapshot makes no request, so it can say `ErrNotListed`, which is true, where its client says `ErrDelisted`. Loading the delistings in `GetLatestRound` fixed that, but a hung `/v1/pairs` then stalled the latest round for 5 s, against Isolation. It was reverted.
-- A read that misses both copies of an old committee fails, and starts no repair. The store cannot tell that hash from one that a client has invented. No fix was tried.
+- A snapshot still says `ErrNotListed`, which is true, if that list is late or omits the delisting, as it does for a pair that is listed again. An unbounded wait was tried: a hung `/v1/pairs` then stalled the latest round for 5 s, against Isolation.
+- So does a TypeScript view or subscription without a selection of pairs. The same wait broke two of its tests, one of which requires that a view sends nothing but its stream, and was undone.
 - `OraclePairsUnpriced` fires falsely in a gateway's first weekend and on holidays. A closed market and failed sources certify the same `no_price`, and a gateway knows no trading hours.
 
 These break no promise, and have no test. A validator that starts at a checkpoint fetches no earlier handovers, as the manual says. The systemd units have never run under systemd. A gateway that restarts in a halt stays `syncing` on purpose (KE13).

@@ -142,7 +142,7 @@ func (c *roundCache) readRound(height uint64) (*chain.Round, *chain.Committee, e
 	if err != nil {
 		return nil, nil, err
 	}
-	committee, err := c.store.Committee(round.Header.CommitteeHash)
+	committee, err := c.store.GetCommitteeOfRound(&round.Header)
 	return round, committee, err
 }
 
@@ -151,7 +151,7 @@ func (c *roundCache) encodeRound(round *chain.Round) (*encodedRound, error) {
 	if cached, ok := c.recent.Peek(round.Header.Round); ok {
 		return cached, nil
 	}
-	committee, err := c.store.Committee(round.Header.CommitteeHash)
+	committee, err := c.store.GetCommitteeOfRound(&round.Header)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/pico-markets/oracle/chain"
@@ -49,6 +50,20 @@ func (s *Store) Committee(hash chain.Hash) (*chain.Committee, error) {
 		return committee, nil
 	}
 	return s.loadCommittee(hash)
+}
+
+// GetCommitteeOfRound returns the committee of a stored header. If that is lost, it reports the round that
+// hands over to it as damaged, because peers send the document with that round.
+func (s *Store) GetCommitteeOfRound(header *chain.Header) (*chain.Committee, error) {
+	committee, err := s.Committee(header.CommitteeHash)
+	if firstHeight := s.FirstHeight(); isLost(err) && header.Height >= firstHeight {
+		offset := sort.Search(int((header.Height-firstHeight)/2), func(offset int) bool {
+			round, err := s.RoundAtHeight(firstHeight + 2*uint64(offset))
+			return err == nil && slices.Contains(ListCommitteeHashes(&round.Header), header.CommitteeHash)
+		})
+		s.reportDamage(firstHeight/2+uint64(offset), err)
+	}
+	return committee, err
 }
 
 // PutCommittee returns once committee is durable.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // requireNoWrongAnswer accepts the stored value or an error that admits the damage.
@@ -146,7 +145,7 @@ func TestScrubReportsTheRoundThatHandsOverToALostCommittee(t *testing.T) {
 	f.requireLastPriced("T1-USD", 10, 2)
 }
 
-func TestKnownReadOfALostCommitteeStartsNoRepair(t *testing.T) {
+func TestReadOfALostCommitteeStartsTheRepairOfItsHandover(t *testing.T) {
 	f := newHandoverFixture(t)
 	lost := f.Tip.Committee
 	f.appendRounds(chaintest.Options{Approve: f.NewCommittee(2, 4, lost.Pairs)}, chaintest.Options{Round: 12}, chaintest.Options{})
@@ -155,12 +154,15 @@ func TestKnownReadOfALostCommitteeStartsNoRepair(t *testing.T) {
 	for _, path := range f.findFiles("committees/" + lost.Hash().String() + ".*") {
 		require.NoError(t, os.Remove(path))
 	}
-	_, violation := f.store.Committee(lost.Hash())
-	require.ErrorIs(t, violation, ErrNotFound)
-	if len(f.store.DamagedHeights()) > 0 {
-		violation = nil
-	}
-	knownbug.ExpectFailure(t, "KE25", violation)
+	round := f.rounds[slices.IndexFunc(f.rounds, func(round *chain.Round) bool { return round.Header.Round == 12 })]
+	_, err := f.store.GetCommitteeOfRound(&round.Header)
+	require.ErrorIs(t, err, ErrNotFound)
+	heights := f.store.DamagedHeights()
+	require.Len(t, heights, 1)
+	handover, err := f.store.RoundAtHeight(heights[0])
+	require.NoError(t, err)
+	require.True(t, handover.Header.IsHandover())
+	require.Equal(t, lost.Hash(), handover.Header.NextCommitteeHash)
 }
 
 func TestScrubDiscardsADamagedTranscript(t *testing.T) {

@@ -143,7 +143,9 @@ export class OracleClient {
     checkInteger("from", from, MAX_ROUND);
     checkInteger("limit", limit, MAX_RANGE_ROUNDS);
     const pairs = parsePairs(options.pairs);
-    return this.#reader.getRounds(from, limit, pairs, options.signal);
+    const snapshots = await this.#reader.getRounds(from, limit, pairs, options.signal);
+    if (pairs === undefined) await this.#delistings.waitForDelistings(options.signal);
+    return snapshots;
   }
 
   /**
@@ -157,6 +159,7 @@ export class OracleClient {
       readRoundAtTime(this.#verifier, source, timeMs, pairs),
     );
     if (result instanceof BeforeFirstRoundError) throw result;
+    if (pairs === undefined) await this.#delistings.waitForDelistings(options.signal);
     const ageMs = timeMs - result.timestampMs;
     if (ageMs > this.#verifier.genesis.maxAgeMs) throw new StaleError(result, ageMs);
     return result;
@@ -265,6 +268,9 @@ export class OracleClient {
   async #getSelectedRound(round: number | "latest", options: RoundOptions): Promise<Snapshot> {
     const pairs = parsePairs(options.pairs);
     const snapshot = await this.#reader.getRound(round, pairs, options.signal);
-    return pairs === undefined ? snapshot : snapshot.selectPairs(pairs);
+    if (pairs !== undefined) return snapshot.selectPairs(pairs);
+    await this.#delistings.waitForDelistings(options.signal);
+    if (round === "latest") snapshot.checkAge();
+    return snapshot;
   }
 }

@@ -16,6 +16,8 @@ interface Search {
   retryTimesMs: Map<Endpoint, number>;
   /** Resolves when the last requests have ended or are late. */
   promptAnswers: Promise<void>;
+  /** Resolves when one of the first requests has an answer, or they have failed or are late. */
+  firstAnswer?: Promise<void>;
 }
 
 /** Asks every endpoint for its delistings, until it has answered in this term, because an omission is unverifiable. */
@@ -45,6 +47,15 @@ export class DelistingSearch {
     } catch (error) {
       if (!(error instanceof EndpointError)) throw error;
     }
+  }
+
+  /** Precedes the return of a whole round, which makes no request itself. It waits up to a hedge delay, once per committee. */
+  async waitForDelistings(signal: AbortSignal | undefined): Promise<void> {
+    const { terms, committees, newestHeader } = this.verifier.trust;
+    if (terms.every((term) => term.first_round > newestHeader.round || committees.has(term.committee_hash))) return;
+    if (this.#newestSearch?.committeeHash !== newestHeader.committee_hash) void this.#getDelistings();
+    await raceSignal(this.#newestSearch?.firstAnswer ?? Promise.resolve(), signal);
+    this.verifier.trust.checkNotForked();
   }
 
   /** Returns one endpoint's `listings` with the last delisting of each pair that they omit. */
@@ -83,7 +94,9 @@ export class DelistingSearch {
       search.retryTimesMs.set(endpoint, Infinity);
     });
     const allAttempts = Promise.allSettled(attempts);
-    if (search.answers.length === 0) await Promise.any(attempts).catch(() => undefined);
+    const anyAnswer = Promise.any(attempts).catch(() => undefined);
+    search.firstAnswer ??= sleep(this.hedgeDelayMs, undefined, anyAnswer);
+    if (search.answers.length === 0) await anyAnswer;
     await sleep(this.hedgeDelayMs, undefined, allAttempts);
     if (search.answers.length === 0) search.retryTimesMs.clear();
   }

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { type OracleClient, OracleError, type Snapshot } from "../src/index.js";
 import { createCommittee, extendChain, firstCommittee, round1, secondCommittee, signRound } from "./support/chain.js";
+import { expectFailure } from "./support/known-bug.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 
 // BTC-USD is listed in round 3 only, and neither the genesis file nor a checkpoint holds that committee.
@@ -80,4 +82,25 @@ test("a pair that is listed again was delisted in between", async (context) => {
   const chain = [...rounds.slice(0, 4), handover, signRound(handover, 8, relistingCommittee)];
   const client = await restartClient(context, [await startMockNode(context, chain, { committees })], chain);
   await assert.rejects(client.getPriceAt("BTC-USD", 4), { code: "delisted" });
+});
+
+test("a first whole round knows the delistings before the checkpoint", async (context) => {
+  const endpoints = [await startMockNode(context, rounds, { committees, listings })];
+  const reads: ((client: OracleClient) => Promise<Snapshot | undefined>)[] = [
+    (client) => client.getLatestRound(),
+    (client) => client.getRoundAtTime(rounds[4]?.timestamp_ms ?? 0),
+    async (client) => (await client.getRounds(7, 1))[0],
+  ];
+  for (const read of reads) {
+    const snapshot = await read(await restartClient(context, endpoints));
+    assert.throws(() => snapshot?.getHistoricalPrice("BTC-USD"), { code: "delisted" });
+  }
+});
+
+test("known: a subscription to all pairs calls a delisted pair unknown", async (context) => {
+  const client = await restartClient(context, [await startMockNode(context, rounds, { committees, listings })]);
+  const firstRound = client.subscribe({ signal: context.signal }).next();
+  const error = await firstRound.then(({ value }) => value.getPrice("BTC-USD")).catch((cause: unknown) => cause);
+  assert.ok(error instanceof OracleError, "expected an OracleError");
+  expectFailure(context, "KE25", error.code === "unknown_pair" ? error.message : undefined);
 });
