@@ -255,6 +255,7 @@ export class OracleClient {
         listingsBySnapshot.set(snapshot, listings);
         // After a stale answer the other endpoints are asked too.
         snapshot.checkAge();
+        await this.#subscriptionContext.polls.checkNotSuperseded(snapshot, source);
         return listings;
       });
     } catch (error) {

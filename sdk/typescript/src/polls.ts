@@ -1,6 +1,6 @@
 import { raceSignal, runWithTimeout, sleep } from "./cancellation.js";
 import type { Endpoint, Source } from "./endpoint.js";
-import { StaleError } from "./errors.js";
+import { StaleError, UnavailableError } from "./errors.js";
 import { readLatestRound } from "./reads.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
@@ -55,6 +55,15 @@ export class OverduePolls {
     this.#startPolls(pairs, endpoint, signal);
     const answers = await raceSignal(Promise.all(this.#promptAnswers.values()), signal);
     return answers.filter((answer) => answer !== undefined);
+  }
+
+  /** Throws UnavailableError if the successor of the endpoint's latest round is overdue, and another endpoint has it. */
+  async checkNotSuperseded({ round }: Snapshot, source: Source): Promise<void> {
+    if (!this.isOverdue(round + 1)) return;
+    const answers = await this.pollOtherEndpoints(this.verifier.probePairs, source);
+    this.verifier.trust.checkNotForked();
+    if (answers.some((answer) => answer.round > round))
+      throw new UnavailableError(`another endpoint has a newer round than ${round}`);
   }
 
   /** Asks each endpoint but `excluded` for its latest round, unless it has a poll that runs or has just ended. */

@@ -135,16 +135,6 @@ export class Subscription {
     return snapshot;
   }
 
-  /** Takes the first round of a stream from the latest one. */
-  async #checkNotSuperseded({ round }: Snapshot, source: Source): Promise<void> {
-    const { polls, verifier } = this.context;
-    if (!polls.isOverdue(round + 1)) return;
-    const answers = await polls.pollOtherEndpoints(verifier.probePairs, source);
-    verifier.trust.checkNotForked();
-    if (answers.some((answer) => answer.round > round))
-      throw new UnavailableError(`another endpoint has a newer round than ${round}`);
-  }
-
   #isReturnDue({ endpoint }: Source): boolean {
     return performance.now() >= this.#nextReturnTimeMs && this.context.pool.hasPreferredEndpoint(endpoint);
   }
@@ -214,7 +204,7 @@ export class Subscription {
           return;
         }
 
-        if (isFirstEvent && "min_round" in start) await this.#checkNotSuperseded(snapshot, source);
+        if (isFirstEvent && "min_round" in start) await polls.checkNotSuperseded(snapshot, source);
 
         const isOld = snapshot.ageMs > genesis.maxAgeMs;
         lagTimeMs = wasBehind && polls.hasAlternative(snapshot.round + 1) ? lagTimeMs + waitMs : 0;

@@ -1,6 +1,15 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { extendChain, firstCommittee, genesis, genesisText, round1, signRound, validChain } from "./support/chain.js";
+import {
+  extendChain,
+  firstCommittee,
+  genesis,
+  genesisText,
+  round1,
+  secondCommittee,
+  signRound,
+  validChain,
+} from "./support/chain.js";
 import { Genesis } from "../src/genesis.js";
 import { createCheckpoint, createClient, sendError, startMockNode, startServer, withoutHashLinks } from "./support/mock-node.js";
 
@@ -17,7 +26,7 @@ async function connectLaggingClient(context: TestContext, laggingCount: number) 
   const overrides = { header: { network_id: networkId } };
   const rounds = extendChain(header, firstCommittee, [
     [1, overrides],
-    [50, overrides],
+    [50, { ...overrides, next: secondCommittee }],
   ]);
   const lagging = Array<string>(laggingCount).fill(await startMockNode(context, rounds.slice(0, 1)));
   const options = { genesis: text, now: () => genesis.getSampleTimeMs(50), requestTimeoutMs: 60_000 };
@@ -32,6 +41,11 @@ test("concurrent latest reads all wait for the polls for an overdue round", asyn
   const client = await connectLaggingClient(context, 1);
   const answers = await Promise.all([client.getPrice("OLD-USD"), client.getLatestRound()]);
   for (const { round } of answers) assert.equal(round, 50);
+});
+
+test("getPairs asks the other endpoints for an overdue round", async (context) => {
+  const listings = await (await connectLaggingClient(context, 1)).getPairs();
+  assert.deepEqual(listings.at(-1), { pair: "BTC-USD", status: "pending_listing", effectiveRound: 51 });
 });
 
 test("a new view or subscription skips the superseded round of lagging endpoints", async (context) => {
