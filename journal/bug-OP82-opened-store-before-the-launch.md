@@ -9,6 +9,7 @@
 **Cause.** The unused log moved only if `data/` held nothing else.
 
 **Fix.** It also moves at the key's first start if the configured directory has no log. The script passes.
+The remains of an interrupted move count as no log (`TestInterruptedMoveOfTheInitialLogIsRepeated`).
 
 **Why the rest stays.** An earlier release left its unused log in `data/` while the member voted with another, so that log proves nothing.
 

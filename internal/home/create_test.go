@@ -12,6 +12,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home/membership"
+	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/wal"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
@@ -143,4 +144,32 @@ func TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog(t *testing.T) {
 		violation = errors.New("a key that has never run cannot vote: " + found.Reason)
 	}
 	knownbug.ExpectFailure(t, "CO21", violation)
+}
+
+func TestLogOfARunningNodeInTheDefaultDirectoryIsNotOpened(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	rounds, err := store.Open(home.DataDirectory, store.Options{Genesis: home.Genesis})
+	require.NoError(t, err)
+	defer rounds.Close()
+	log, _, err := wal.Open(home.DataDirectory)
+	require.NoError(t, err)
+	defer log.Close()
+	require.NoError(t, log.Append([][]byte{[]byte("vote")}))
+
+	statePath := filepath.Join(home.DataDirectory, "wal", "state")
+	home.DataDirectory = t.TempDir()
+	require.True(t, openLog(t, home).IsLost)
+	state, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+	require.Equal(t, "open\n", string(state))
+}
+
+func TestInterruptedMoveOfTheInitialLogIsRepeated(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(filepath.Join(home.DataDirectory, "rounds"), 0o750))
+	home.DataDirectory = t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(home.DataDirectory, "wal.new"), 0o750))
+	require.False(t, openLog(t, home).IsLost)
 }

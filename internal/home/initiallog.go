@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/recovery"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
+	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/disk"
 	"github.com/pico-markets/oracle/internal/store/wal"
 )
@@ -149,9 +149,7 @@ func (h *Home) isFirstRoundDue() bool { return time.Now().UnixMilli() >= h.Genes
 
 func (h *Home) isFirstStartWithoutLog() bool {
 	_, err := os.Stat(h.getStartMarkerPath())
-	entries, _ := os.ReadDir(h.DataDirectory)
-	hasLog := slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return wal.IsLogEntry(entry.Name()) })
-	return errors.Is(err, fs.ErrNotExist) && !hasLog
+	return errors.Is(err, fs.ErrNotExist) && !wal.HasLog(h.DataDirectory)
 }
 
 // moveInitialLog follows a change of storage.data_directory before the first start. The initial log must not stay in
@@ -161,6 +159,10 @@ func (h *Home) moveInitialLog() error {
 	// A directory in which a node has started, such as h.DataDirectory, holds more than the log. So does one that a command has opened.
 	entries, _ := os.ReadDir(source)
 	if len(entries) != 1 && !h.isFirstStartWithoutLog() || source == filepath.Clean(h.DataDirectory) {
+		return nil
+	}
+	// readLog writes, and a node of a release without start markers may be running in source.
+	if !store.IsUnlocked(source) {
 		return nil
 	}
 	found, err := readLog(source)

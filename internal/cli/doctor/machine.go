@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	syncProbeCount = 5
+	syncProbeCount   = 5
+	diskProbeTimeout = 20 * time.Second
 	// slowSync would add a noticeable share to the price age: a round has several synced writes in series.
 	slowSync          = 20 * time.Millisecond
 	minFreeBytes      = 256 << 20
@@ -33,7 +35,7 @@ func (e *examination) checkDisk(context.Context) Finding {
 	case err != nil:
 		return newFinding(SeverityFailure, "%s: %v", directory, err)
 	}
-	latency, err := measureSyncLatency(directory)
+	latency, err := runDiskProbe(func() (time.Duration, error) { return measureSyncLatency(directory) })
 	if err != nil {
 		return newFinding(SeverityFailure, "cannot write: %v", err)
 	}
@@ -53,6 +55,23 @@ func (e *examination) checkDisk(context.Context) Finding {
 	}
 	return newFinding(severity, "%.1f GiB free in %s, a synced write takes %s%s",
 		float64(freeBytes)/(1<<30), directory, latency.Round(10*time.Microsecond), advice)
+}
+
+// runDiskProbe abandons probe after diskProbeTimeout, because a system call on a hung disk cannot be canceled.
+func runDiskProbe(probe func() (time.Duration, error)) (time.Duration, error) {
+	var latency time.Duration
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		latency, err = probe()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return latency, err
+	case <-time.After(diskProbeTimeout):
+		return 0, fmt.Errorf("%d synced writes have not completed within %s", syncProbeCount, diskProbeTimeout)
+	}
 }
 
 func measureSyncLatency(directory string) (time.Duration, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
+	"github.com/pico-markets/oracle/internal/support/jsonfile"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
@@ -230,4 +231,17 @@ func TestChangeBeforeTheCheckpointStaysActivated(t *testing.T) {
 	require.NoError(t, f.store.PutCommittee(f.builder.Tip.Committee))
 	require.NoError(t, f.store.StartAt(round))
 	require.Equal(t, []State{StateActivated, StateStale}, listStates(f.publishRound(chaintest.Options{})))
+}
+
+func TestRevokeRemovesAnApprovalThatAFailedWriteLeftInTheFile(t *testing.T) {
+	f := newFixture(t)
+	document := f.newDocument(3, nil)
+	file := approvalsFile{approvalsFormatVersion, []*chain.Committee{document}}
+	require.NoError(t, jsonfile.Write(getApprovalsPath(f.homeDirectory), file, 0o600))
+	_, err := f.Revoke(t.Context(), document.Hash())
+	require.ErrorContains(t, err, "is not approved")
+
+	f.stop()
+	f.startWithEmptyStore()
+	require.Empty(t, f.getApproved())
 }

@@ -121,10 +121,11 @@ func (s *Server) revokeApproval(ctx context.Context, hash chain.Hash) error {
 		return err
 	}
 	index := s.findApproval(hash)
-	if index < 0 && status.CanCountApproval(hash) {
-		return nil
-	}
 	if index < 0 {
+		// An approval whose write failed after the rename is in the file only, where the next start would find it.
+		if err := s.replaceApprovals(s.documents); err != nil || status.CanCountApproval(hash) {
+			return err
+		}
 		return rejection{fmt.Errorf("document %s is not approved by this node", hash)}
 	}
 	if state := status.Approvals[index].State; state == StateActive || state == StateActivated {

@@ -73,12 +73,17 @@ type Log struct {
 
 // Create makes an intact log of records in dataDirectory. It fails if there is a log already.
 func Create(dataDirectory string, records ...[]byte) error {
-	directory := filepath.Join(dataDirectory, directoryName)
-	if _, err := os.Stat(directory); err == nil {
-		return fmt.Errorf("create write-ahead log %s: %w", directory, fs.ErrExist)
+	if HasLog(dataDirectory) {
+		return fmt.Errorf("create write-ahead log %s: %w", filepath.Join(dataDirectory, directoryName), fs.ErrExist)
 	}
 	_, err := replaceDirectory(dataDirectory, records)
 	return err
+}
+
+// HasLog reports whether dataDirectory has a log, intact or not. The remains of an interrupted Create are none.
+func HasLog(dataDirectory string) bool {
+	_, err := os.Stat(filepath.Join(dataDirectory, directoryName))
+	return err == nil
 }
 
 // Remove durably deletes the log in dataDirectory.

@@ -1,7 +1,7 @@
-# OP110: a second rsync after the stop skipped the vote log
+# OP106: a second rsync after the stop skipped the vote log
 
 - **State:** fixed
-- **Found by:** an independent tester (a model) as a lead, and reproduced by a developer (a model)
+- **Found by:** an independent tester (a model) as a lead, and reproduced by a second tester and a developer (models)
 - **Test:** `TestCloseChangesTheModificationSecondOfEveryLogFile` (`internal/store/wal`)
 
 **How it showed.** On real processes with a period of 200 ms, four homes were copied with `rsync -a --delete`, stopped cleanly 0.2 s later, and copied again.
