@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"strings"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -154,10 +153,12 @@ func (r *Recovery) explainWaitForAllMembers() string {
 		reason = "the quorum needs copied logs, and this one may be an old backup, so this node waits for the state of every member " +
 			"unless its operator declares a host move"
 	}
-	if len(r.awaitedNames) == 0 {
-		return reason
+	separator := "; it still needs that of "
+	for _, name := range r.awaitedNames {
+		reason += separator + name
+		separator = ", "
 	}
-	return reason + "; it still needs that of " + strings.Join(r.awaitedNames, ", ")
+	return reason
 }
 
 // canTimeOut is false for a possible backup, because a silent member may be the only one that holds the later rounds.
