@@ -2,8 +2,8 @@
 
 - **State:** fixed
 - **Found by:** an independent tester (a model)
-- **Test:** "the end of a fork discards ..." (`sdk/typescript/test/dashboard/health.test.ts`)
+- **Test:** "the end of a fork discards ...", "a tab that was hidden ..." (`sdk/typescript/test/dashboard/health.test.ts`)
 
 **Cause.** The page never requested a held round or the chart's points again.
 
-**Fix.** It reloads when the node's `fork_round` clears. A tab that was hidden during the whole alarm has seen no fork, and keeps its held round until a reload.
+**Fix.** It reloads when the node's `fork_round` clears. A hidden tab may miss the whole alarm, so it requests its rounds again when it returns.

@@ -99,7 +99,9 @@ function pollStatus() {
   if (Date.now() - pollTimeMs > MAX_POLL_GAP_MS) {
     node.status.reset();
     node.reveals.reset();
-    panels.resetChanges();
+    // The node may have changed branches meanwhile.
+    held.reset();
+    panels.resetPastRounds();
   }
   pollTimeMs = Date.now();
   node.pollStatus();

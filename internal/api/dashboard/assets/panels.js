@@ -62,7 +62,9 @@ export class Panels {
     }
   }
 
-  resetChanges() {
+  resetPastRounds() {
+    this.#heldReveals.reset();
+    this.#history.reset();
     this.#changeBase.reset();
   }
 

@@ -173,6 +173,16 @@ test("the end of a fork discards the rounds that the page holds", async (context
   assert.equal((await request).method(), "GET");
 });
 
+test("a tab that was hidden discards its rounds, because it may have missed a fork", async (context) => {
+  const page = await new MockNetwork().openPage(context, browser, "#BTC-USD?round=1310");
+  await waitForText(page, "#pair-price", "1,310");
+  await setHidden(page, true);
+  await setTimeout(3500);
+  const request = page.waitForRequest(/v1\/rounds(?!.*transcripts).*1310/, { timeout: 20_000 });
+  await setHidden(page, false);
+  assert.equal((await request).method(), "GET");
+});
+
 test("a hidden tab sends nothing, and returns to current prices without a false alert", async (context) => {
   const network = new MockNetwork();
   const page = await network.openPage(context, browser, "#?change=0");
