@@ -1,12 +1,9 @@
 package feed
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func toPolled(vendor scriptedVendor) scriptedVendor {
@@ -102,16 +99,15 @@ func TestFlickerHidesNoMoveOfAWideBook(t *testing.T) {
 }
 
 // Two vendors have been frozen at 100 since before the first start, each behind two replicas. The true price is 80.
-func TestKnownFrozenReplicasSetAPriceAfterAStartWithoutHistory(t *testing.T) {
+func TestFrozenReplicasSetNoPriceAfterAStartWithoutHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		frozen := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
 			return bookMap{"X-USD": newStreamQuote(100, elapsed/(20*time.Second)%2*time.Second)}
 		}))
 		right := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(80, elapsed)} }))
-		var violation error
-		if price := startScriptedTest(t, frozen, frozen, right).sampleUntil(gapPeriod); price.Float64() > 81 {
-			violation = fmt.Errorf("price is %s, expected 80 or no_price", price)
+		s := startScriptedTest(t, frozen, frozen, right)
+		for round := range time.Duration(12) {
+			requirePrice(t, 0, s.sampleUntil((round+1)*gapPeriod))
 		}
-		knownbug.ExpectFailure(t, "SO110", violation)
 	})
 }

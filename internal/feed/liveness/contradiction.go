@@ -36,7 +36,7 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 	switch {
 	case other.Reading.State != StateLive && max(other.updatedAt, lastMovedAt) < d.orderedAt:
 		return false
-	case !d.isOwnValueConfirmed(isCurrent):
+	case !d.isOwnValueConfirmed(isCurrent) || d.mayPrecedeHistory():
 		return true
 	case d.findDistance(d.orderedAt, d.orderedAt) >= math.Abs(d.distance)-d.slack:
 		return false
@@ -55,6 +55,16 @@ func (d *divergence) findDistance(otherAt, ownAt Instant) float64 {
 		return math.NaN()
 	}
 	return math.Log(otherValue/ownValue) * math.Copysign(1, d.distance)
+}
+
+// mayPrecedeHistory reports whether own may have been frozen since its recent first observation, when the distance was the same.
+// The first response of each frozen replica then looks like a new order, but other has shown more books.
+func (d *divergence) mayPrecedeHistory() bool {
+	startedAt := d.own.moves.moves[0].at
+	if d.own.bookCount >= d.other.bookCount || d.own.ObservedAt.Sub(startedAt) > defaultMaxLiveSilence {
+		return false
+	}
+	return d.findDistance(max(startedAt, d.other.moves.moves[0].at), startedAt) > d.slack && !d.own.isInEvictedRange(d.other)
 }
 
 // minLastingDissent exceeds the time by which one venue leads another.

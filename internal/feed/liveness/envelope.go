@@ -1,6 +1,9 @@
 package liveness
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // envelopeDuration is the least time that moveHistory.evicted covers, once a quote has had that many moves.
 const envelopeDuration = 30 * time.Second
@@ -21,15 +24,27 @@ func (h *moveHistory) recordEviction(evicted move) {
 	h.evicted[0] = moveEnvelope{newer.start, max(newer.highestBid, bid), min(newer.lowestAsk, ask)}
 }
 
-// hasEvictedBooksOverlapping reports whether every evicted move of other since the last new order of v is known to have overlapped
-// the book of v, up to moveRatio.
-func (v *Vote) hasEvictedBooksOverlapping(other *Vote) bool {
-	// ratio converts the value of v to the currencies of the market of other.
+// convertSides returns the bid and the ask of v in the currencies of the market of other.
+func (v *Vote) convertSides(other *Vote) (bid, ask float64) {
 	ratio := v.Value / other.Value
 	if other.IsInverted {
 		ratio = 1 / ratio
 	}
-	bid, ask := other.Midpoint*ratio*(1-v.halfSpread), other.Midpoint*ratio*(1+v.halfSpread)
+	return other.Midpoint * ratio * (1 - v.halfSpread), other.Midpoint * ratio * (1 + v.halfSpread)
+}
+
+// isInEvictedRange reports whether the evicted moves of other have reached the book of v, up to moveRatio.
+func (v *Vote) isInEvictedRange(other *Vote) bool {
+	bid, ask := v.convertSides(other)
+	return slices.ContainsFunc(other.moves.evicted[:], func(envelope moveEnvelope) bool {
+		return envelope.lowestAsk <= ask*moveRatio && envelope.highestBid >= bid/moveRatio
+	})
+}
+
+// hasEvictedBooksOverlapping reports whether every evicted move of other since the last new order of v is known to have overlapped
+// the book of v, up to moveRatio.
+func (v *Vote) hasEvictedBooksOverlapping(other *Vote) bool {
+	bid, ask := v.convertSides(other)
 	for _, envelope := range other.moves.evicted {
 		if envelope.start == 0 || envelope.highestBid > ask*moveRatio || envelope.lowestAsk < bid/moveRatio {
 			return false

@@ -45,6 +45,13 @@ func (e *evidence) hasFingerprint(book *Book) bool {
 	return slices.Contains(e.fingerprints[:], book.computeFingerprint())
 }
 
+func (e *evidence) countBooks() int {
+	if e.fingerprints[fingerprintCount-1] != 0 {
+		return fingerprintCount
+	}
+	return e.fingerprintIndex + 1
+}
+
 func (e *evidence) addFingerprint(book *Book) {
 	e.fingerprintIndex = (e.fingerprintIndex + 1) % fingerprintCount
 	e.fingerprints[e.fingerprintIndex] = book.computeFingerprint()

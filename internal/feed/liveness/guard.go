@@ -40,7 +40,8 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 	for index := range b.Votes {
 		other := &b.Votes[index]
 		valid &^= b.selectVotes(func(v *Vote) bool {
-			return other.Value != 0 && v.isLeftBy(other, decision.Value, limits.Tolerance) || v.precedesUnconvertedMove(other, limits.Tolerance)
+			return other.Value != 0 && v.isLeftBy(other, decision.Value, limits.Tolerance) ||
+				v.precedesUnconvertedMove(other, limits.Tolerance)
 		})
 	}
 
