@@ -163,21 +163,6 @@ func TestKnownShortPeriodMissesDeadlines(t *testing.T) {
 	knownbug.ExpectFailure(t, "KP15", violation)
 }
 
-// A quorum pauses for 12 s while the ticks of round 2 are in flight.
-func TestKnownRoundAfterAnOutageIsSampledLate(t *testing.T) {
-	config := sim.NewConfig(10)
-	config.Period, config.Rounds, config.Liveness = 3*time.Second, 10, sim.LivenessNone
-	var maxDelay time.Duration
-	for phase := -300 * time.Millisecond; phase <= 100*time.Millisecond; phase += 50 * time.Millisecond {
-		config.Faults = []sim.Fault{{At: 2*config.Period + phase, Duration: 12 * time.Second,
-			Nodes: sim.ListNodes(0, 7), Effect: sim.Pause{}}}
-		for _, published := range runAttack(t, &config).Rounds {
-			maxDelay = max(maxDelay, published.SampledAt-config.GetSampleTime(published.Round.Header.Round))
-		}
-	}
-	knownbug.ExpectFailure(t, "KP21", checkDuration("the delay of the samples after their scheduled time", maxDelay, config.Period))
-}
-
 // Three of ten members lose their disks after their commits of round 2, and restart 1 s later without their reveals.
 func TestKnownPriceHeightWaitsForWipedMembers(t *testing.T) {
 	config := sim.NewConfig(10)

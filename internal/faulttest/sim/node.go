@@ -57,7 +57,9 @@ type node struct {
 	// sample is the result of the latest Config.Sample call.
 	sample    []chain.Price
 	sampledAt time.Duration
-	trigger   *trigger
+	// sampledWall is sampledAt on the node's wall clock.
+	sampledWall time.Time
+	trigger     *trigger
 	// lostVotesHeight is the highest height at which the node may have lost votes.
 	lostVotesHeight uint64
 	// isRolledBack means that the node cannot know of that loss.
@@ -115,6 +117,7 @@ func (s *simulation) samplePrices(n *node, pairs []string) []chain.Price {
 	}
 	n.sample = slices.Clone(prices)
 	n.sampledAt = s.now
+	n.sampledWall = n.readClocks(s.now).Wall
 	return prices
 }
 

@@ -34,7 +34,14 @@ func runReturnOfANeededMember(t *testing.T, returnAt time.Duration, faults ...si
 func TestReturningMemberJoinsTheCommitsOfAStalledRound(t *testing.T) {
 	for lead := 500 * time.Millisecond; lead < period; lead = lead * 3 / 2 {
 		t.Run(fmt.Sprint(lead), func(t *testing.T) {
-			require.False(t, runReturnOfANeededMember(t, 5*period-lead).Rounds[2].HasNoPrice())
+			result := runReturnOfANeededMember(t, 5*period-lead)
+			stalled := result.Rounds[2]
+			require.EqualValues(t, 3, stalled.Round.Header.Round)
+			require.Equal(t, 3, stalled.Round.Header.Counted.Count())
+			require.True(t, stalled.HasNoPrice(), "the returning member sampled after the deadline")
+			for _, published := range result.Rounds[3:] {
+				require.False(t, published.HasNoPrice(), "round %d", published.Round.Header.Round)
+			}
 		})
 	}
 }

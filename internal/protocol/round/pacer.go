@@ -44,6 +44,8 @@ type Pacer struct {
 	collectingSince time.Duration
 	// isPulseSuperseded means that the own clock and tick are in a later round, and that no round has commits of more than W/3.
 	isPulseSuperseded bool
+	// parentQuorumOrigin is the WallOrigin that the clocks of a quorum had reached when resumeParent was published, or zero.
+	parentQuorumOrigin time.Time
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
@@ -84,6 +86,7 @@ type Progress struct {
 func (p *Pacer) Advance(wall time.Time, progress Progress) {
 	if progress.ParentRound != p.resumeParent {
 		p.planResume(wall, progress)
+		p.recordQuorumOrigin()
 	}
 
 	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
@@ -261,6 +264,23 @@ func (p *Pacer) findQuorumLag() time.Duration {
 	// One unit covers the error of a status's estimated delay.
 	unit := p.members.Timing.Unit
 	return min(max(lag, unit)-unit, p.getClockSpread())
+}
+
+func (p *Pacer) recordQuorumOrigin() {
+	p.parentQuorumOrigin = time.Time{}
+	if p.hasQuorumOfStatuses() {
+		p.parentQuorumOrigin = p.members.Clock.WallOrigin.Add(-p.findQuorumLag())
+	}
+}
+
+// IsPastDeadline reports whether the own clock and those of a quorum are in a later round than round. A status that an outage
+// has delayed looks like a slow clock, so the readings as of the parent's publication count too.
+func (p *Pacer) IsPastDeadline(round uint64, wall time.Time) bool {
+	lag := p.findQuorumLag()
+	if !p.parentQuorumOrigin.IsZero() {
+		lag = min(lag, max(p.members.Clock.WallOrigin.Sub(p.parentQuorumOrigin), 0))
+	}
+	return p.getRoundAt(wall.Add(-lag)) > round
 }
 
 // isClockNearQuorum reports whether the clocks of a quorum are within half a unit of the own. Members whose clocks
