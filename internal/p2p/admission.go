@@ -46,6 +46,7 @@ func newAdmission(limits limits) *admission {
 		outsiderReads: rate.NewLimiter(rate.Limit(limits.allOutsidersReadRate), limits.allOutsidersReadRate),
 		// A stalled handshake or reply is the oldest one, whereas an established outsider is worth keeping.
 		handshakes:             slotpool.Pool{EvictsOldest: true},
+		outsiders:              slotpool.Pool{SharesAmongPrefixes: true},
 		memberReplies:          slotpool.Pool{EvictsOldest: true},
 		outsiderReplies:        slotpool.Pool{EvictsOldest: true},
 		sources:                limiterTable[netip.Addr]{rate: SourceHandshakeRate, burst: sourceHandshakeBurst},

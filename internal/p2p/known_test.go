@@ -5,22 +5,17 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/pico-markets/oracle/internal/support/slotpool"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// Each outsider slot is held from a different address, and then a follower requests one.
+// Each outsider slot is held from another /16 prefix, two in each /8 prefix, and then a follower requests one.
 func TestKnownOutsidersExhaustConnectionSlots(t *testing.T) {
-	pool := &newAdmission(defaultLimits).outsiders
-	source := netip.MustParseAddr("127.1.0.0")
-	for range defaultLimits.outsiderCount {
-		pool.Acquire(&slotpool.Slot{Source: source, Evict: func() {}}, defaultLimits.outsiderCount)
-		source = source.Next()
-	}
+	sources := listAddresses(defaultLimits.outsiderCount, func(index int) string { return fmt.Sprintf("%d.%d.0.1", index/2, index%2) })
+	follower := netip.MustParseAddr("127.2.0.1")
 
 	var violation error
-	pool.Acquire(&slotpool.Slot{Source: source, Evict: func() {
+	if listEvictedOutsiders(append(sources, follower))[0] == follower {
 		violation = fmt.Errorf("the follower is refused while %d outsiders hold one slot each", defaultLimits.outsiderCount)
-	}}, defaultLimits.outsiderCount)
+	}
 	knownbug.ExpectFailure(t, "KP12", violation)
 }

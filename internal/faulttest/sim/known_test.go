@@ -79,13 +79,23 @@ func TestKnownHandoverToAStoppedQuorumHalts(t *testing.T) {
 	knownbug.ExpectFailure(t, "KP10", violation)
 }
 
-// Between two rounds, one non-member requests the stored rounds in ascending order, which avoids the limit on repeats.
+func TestHistoryRequestsOfANonMemberLeaveHalfOfAnUplink(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkHistoryRate(t, 0))
+}
+
 func TestKnownHistoryRequestsSaturateAnUplink(t *testing.T) {
 	t.Parallel()
+	knownbug.ExpectFailure(t, "KP12", checkHistoryRate(t, 1))
+}
+
+// Between two rounds, one node requests the stored rounds in ascending order, which avoids the limit on repeats.
+func checkHistoryRate(t *testing.T, requesterWeight uint64) error {
+	t.Helper()
 	const target, requester, roundCount, duration = 0, 4, 100, 5 * time.Second
 	const startAt, maxRateMbit = roundCount*period + 5*time.Second, sim.OrdinaryBandwidthMbit / 2
 	config, s := networkSize{5, 4000, 1}.newAttack()
-	config.Committees[0].Weights[requester] = 0
+	config.Committees[0].Weights[requester] = requesterWeight
 	config.Rounds = roundCount
 	s.onStart = func() {
 		for round := range uint64(roundCount) {
@@ -103,11 +113,10 @@ func TestKnownHistoryRequestsSaturateAnUplink(t *testing.T) {
 	}
 	runAttack(t, config)
 
-	var violation error
 	if rateMbit := 8 * float64(byteCount) / 1e6 / duration.Seconds(); rateMbit > maxRateMbit {
-		violation = fmt.Errorf("one non-member draws %.1f Mbit/s, expected at most %d", rateMbit, maxRateMbit)
+		return fmt.Errorf("one node draws %.1f Mbit/s, expected at most %d", rateMbit, maxRateMbit)
 	}
-	knownbug.ExpectFailure(t, "KP12", violation)
+	return nil
 }
 
 // Around the sample time of round 2, each of 39 faulty members sends the target 480 KiB/s, which is within its read limit.

@@ -28,6 +28,9 @@ const (
 	minShareDivisor = 2
 	// outsidersShare lets each of 256 outsiders fetch a round of 4,000 pairs in about 8 s, while the faulty third floods the uplink.
 	outsidersShare = 1.0 / 8
+	// outsidersRate, in bytes per second, applies while only outsiders have transfers. They may be outsidersBurst ahead of it.
+	outsidersRate  = UplinkRate / 2
+	outsidersBurst = 250 * time.Millisecond
 )
 
 // TransferKind orders the transfers to one peer: the lowest kind is sent first.
@@ -79,6 +82,8 @@ type scheduler struct {
 	// chargedSize counts every byte that was queued. Those bytes have left at idleAt.
 	chargedSize int
 	idleAt      time.Duration
+	// outsidersIdleAt is when the transfers that outsidersRate applies to would have left at that rate.
+	outsidersIdleAt time.Duration
 	// stalledSince is when the waiting transfers first found the backlog full, or 0.
 	stalledSince time.Duration
 }
@@ -161,7 +166,16 @@ func (t *Table) ReleaseTransfers() {
 	}
 	for len(t.backlogged) > 0 && t.idleAt <= t.clock.Now+maxBacklog {
 		t.stalledSince = 0
-		t.sendNextTransfer()
+		switch resumeAt := t.outsidersIdleAt - outsidersBurst; {
+		case slices.ContainsFunc(t.backlogged, func(p *Peer) bool { return p.IsInMesh }):
+			t.sendNextTransfer()
+		case t.clock.HasReached(resumeAt):
+			size := t.sendNextTransfer()
+			t.outsidersIdleAt = max(t.outsidersIdleAt, t.clock.Now) + time.Duration(size)*time.Second/outsidersRate
+		default:
+			t.clock.ScheduleAt(resumeAt + maxBacklog)
+			return
+		}
 	}
 
 	if len(t.backlogged) == 0 {
@@ -174,7 +188,7 @@ func (t *Table) ReleaseTransfers() {
 
 // sendNextTransfer sends the transfer that would end first if the peers were served at once, each at its share.
 // Only a transfer that would have started is eligible (WF2Q), so no peer gets more than one transfer ahead of its share.
-func (t *Table) sendNextTransfer() {
+func (t *Table) sendNextTransfer() (size int) {
 	getShare := t.newShareFunction()
 	earliest := slices.MinFunc(t.backlogged, func(a, b *Peer) int { return cmp.Compare(a.virtualStart, b.virtualStart) })
 	t.virtualTime = max(t.virtualTime, earliest.virtualStart)
@@ -193,7 +207,7 @@ func (t *Table) sendNextTransfer() {
 	p.transfers = slices.Delete(p.transfers, 0, 1)
 	previousSize := t.chargedSize
 	transfer.Send()
-	size := t.chargedSize - previousSize
+	size = t.chargedSize - previousSize
 	t.Charge(max(minTransferSize-size, 0))
 
 	p.virtualStart += transfer.getCost(size) / getShare(p)
@@ -201,6 +215,7 @@ func (t *Table) sendNextTransfer() {
 	if len(p.transfers) == 0 {
 		t.cancelTransfers(p)
 	}
+	return size
 }
 
 // newShareFunction returns the share of each peer. Outsiders divide outsidersShare, because they can connect under any number of keys.

@@ -113,6 +113,20 @@ func TestOutsidersShareOneMinimumShare(t *testing.T) {
 	require.InEpsilon(t, len(u.served)/(minShareDivisor+1), len(u.served)-u.countServed(u.members[0]), 0.1)
 }
 
+func TestOutsidersGetHalfOfAnIdleUplink(t *testing.T) {
+	u := newUplink(1, 1)
+	for index := range byte(20) {
+		u.scheduleStream(u.Connect(chain.MemberKey{index, 1}), math.MaxInt)
+	}
+	u.releaseFor(10 * time.Second)
+	require.InEpsilon(t, 5*UplinkRate/testTransferSize, len(u.served), 0.03)
+
+	u.served = nil
+	u.scheduleStream(u.members[0], math.MaxInt)
+	u.releaseFor(time.Second)
+	require.InEpsilon(t, 2*UplinkRate/3/testTransferSize, u.countServed(u.members[0]), 0.05, "the member has twice the outsiders' share")
+}
+
 func TestTransfersWaitForOwnMessages(t *testing.T) {
 	u := newUplink(1)
 	u.Send(u.members[0], wire.NewEntryMessage(2, make([]byte, UplinkRate/10)))

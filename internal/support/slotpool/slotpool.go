@@ -2,6 +2,7 @@
 package slotpool
 
 import (
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -33,6 +34,8 @@ type Slot struct {
 type Pool struct {
 	// EvictsOldest selects the oldest slot of a source for eviction, instead of the newest.
 	EvictsOldest bool
+	// SharesAmongPrefixes admits a new source although every other holds only one slot, if another network prefix has more sources.
+	SharesAmongPrefixes bool
 
 	mutex    sync.Mutex
 	bySource map[netip.Addr][]*Slot
@@ -66,6 +69,9 @@ func (p *Pool) TryAcquire(s *Slot, limit int) bool {
 			largest = slots
 		}
 	}
+	if p.SharesAmongPrefixes && len(largest) == 1 {
+		largest = p.bySource[p.findSourceInLargestPrefix(s.Source)]
+	}
 	victim := largest[len(largest)-1]
 	if p.EvictsOldest {
 		victim = largest[0]
@@ -75,6 +81,26 @@ func (p *Pool) TryAcquire(s *Slot, limit int) bool {
 		victim.Evict()
 	}
 	return victim != s
+}
+
+// findSourceInLargestPrefix extends a prefix byte by byte, each time to the one with the most sources. That of newSource wins a tie.
+func (p *Pool) findSourceInLargestPrefix(newSource netip.Addr) netip.Addr {
+	sources := slices.Collect(maps.Keys(p.bySource))
+	for bitCount := 8; len(sources) > 1 && bitCount <= sources[0].BitLen(); bitCount += 8 {
+		byPrefix := map[netip.Prefix][]netip.Addr{}
+		for _, source := range sources {
+			prefix := netip.PrefixFrom(source, bitCount).Masked()
+			byPrefix[prefix] = append(byPrefix[prefix], source)
+		}
+
+		sources = byPrefix[netip.PrefixFrom(newSource, bitCount).Masked()]
+		for _, others := range byPrefix {
+			if len(others) > len(sources) {
+				sources = others
+			}
+		}
+	}
+	return sources[0]
 }
 
 // Release frees s if it is still held.
