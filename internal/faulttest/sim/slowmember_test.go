@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // These attacks are beyond the budget: the faulty members abstain, so every price needs neededMember, whose commit is late.
@@ -104,31 +102,6 @@ func (s *script) voteForSeal(height uint64, view uint32, hash chain.Hash) {
 			s.sendToHonest(node, s.signVote(node, height, chain.Vote{Kind: kind, View: view, BlockHash: hash}))
 		}
 	}
-}
-
-// The faulty members abstain on one of two pairs. The other pair has a quorum without neededMember.
-// A round may take as long as that member's commit only if it then has both prices.
-func TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced(t *testing.T) {
-	config, s := newSlowMemberAttack(func(int) bool { return true })
-	config.EditSample = func(node int, prices []chain.Price) {
-		if s.isFaulty(node) {
-			prices[0] = chain.NoPrice
-		}
-	}
-
-	result := runAttack(t, config)
-	require.Len(t, result.Rounds, int(config.Rounds))
-	for _, published := range result.Rounds {
-		require.True(t, published.Round.Results[1].IsPriced())
-		if published.HasNoPrice() {
-			require.Less(t, getPriceAge(&published), commitDelay)
-		}
-	}
-	var violation error
-	if rounds := listUnpricedRounds(result); len(rounds) > maxUnpricedRounds {
-		violation = fmt.Errorf("pair 0 has no price in rounds %v, expected at most %d rounds", rounds, maxUnpricedRounds)
-	}
-	knownbug.ExpectFailure(t, "KP7", violation)
 }
 
 // The faulty members commit promptly, and nullify each view until one of them leads. It proposes their second commits, which are

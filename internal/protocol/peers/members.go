@@ -67,6 +67,11 @@ func (m *Members) GetRevealTransferTime() time.Duration {
 	return m.Timing.GetRevealTransferTime(len(m.Peers), len(m.Committee.Pairs))
 }
 
+// GetMaxPairGrace returns Timing.GetMaxPairGrace for this committee.
+func (m *Members) GetMaxPairGrace() time.Duration {
+	return m.Timing.GetMaxPairGrace(len(m.Peers), len(m.Committee.Pairs))
+}
+
 // GetGrace returns the round trip to member with processing, up to Timing.MaxGrace. That to a quorum can be much shorter.
 func (m *Members) GetGrace(member int) time.Duration {
 	peer := m.Peers[member]

@@ -119,11 +119,12 @@ func (r *Replica) freezeOrRepairEntries() {
 	}
 
 	r.clock.SetOnce(&h.startAt)
-	awaited, extraGrace := r.findAwaitedMembers()
+	awaited := r.findAwaitedMembers()
+	extraGrace := r.getExtraGrace(awaited)
 
 	// Announcers of a third include a timely honest member, whose set has every timely entry. The further entries of a
 	// member that freezes after them would reach the others as they vote for the union, and split that view.
-	// extraGrace follows a round beyond the budget, where the only honest announcer may not await the slow member.
+	// extraGrace is for a slow member, which the only honest announcer may not await.
 	if extraGrace == 0 && h.exchange.HasTimelyAnnouncer() {
 		isFrozen := h.freeze(h.exchange.Announced, round.FreezeAnnounced)
 		if isFrozen {
@@ -150,21 +151,41 @@ func (h *height) freeze(members chain.Bitmap, reason string) (isFrozen bool) {
 	return isFrozen
 }
 
-// findAwaitedMembers returns the members whose entries get the grace interval, and how much longer than that they get.
-func (r *Replica) findAwaitedMembers() (awaited chain.Bitmap, extraGrace time.Duration) {
+// findAwaitedMembers returns the members whose entries get the grace interval.
+func (r *Replica) findAwaitedMembers() chain.Bitmap {
 	h := r.current
 	if !h.pool.IsSeal() {
 		connected := r.members.Select(func(p *peers.Peer) bool { return p.IsConnected })
-		return connected.Intersect(h.pool.Possible), 0
+		return connected.Intersect(h.pool.Possible)
 	}
-
 	// A member's tick for this round can come after a quorum of commits, if its clock is slow.
-	awaited = r.members.FindResponsive(r.tip.Header.Round)
+	return r.members.FindResponsive(r.tip.Header.Round)
+}
+
+// getExtraGrace returns how much longer than the grace interval the missing entries of awaited members get.
+func (r *Replica) getExtraGrace(awaited chain.Bitmap) time.Duration {
+	h := r.current
+	switch {
 	// Only a certificate starts a view before the own freeze. Honest members of more than W/3 have then frozen, and the inclusion
-	// rule protects every commit that all of them awaited. Waiting longer would let them raise the view, and so the timeouts.
-	if h.agreement.View() > 0 {
-		return awaited, 0
+	// rule protects every entry that all of them awaited. Waiting longer would let them raise the view, and so the timeouts.
+	case h.agreement.View() > 0:
+		return 0
+	case h.pool.IsSeal():
+		missing := awaited.Subtract(h.pool.Members)
+		exclusionGrace := r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, missing)
+		return max(exclusionGrace, r.pairLosses.GetCommitGrace(r.members.GetMaxPairGrace()))
+	case h.collector.IsAnyPairPending(awaited):
+		return r.pairLosses.GetRevealGrace(r.members.GetMaxPairGrace())
+	default:
+		return 0
 	}
-	missing := awaited.Subtract(h.pool.Members)
-	return awaited, r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, missing)
+}
+
+// observeEntryDelay records an entry message of member if h lacks its entry, unless no extra grace would have covered it.
+// The entry is not verified: a faulty member could as well send a valid one.
+func (r *Replica) observeEntryDelay(h *height, member int) {
+	delay := r.clock.Now - h.startAt
+	if h.startAt != 0 && !h.pool.Members.Has(member) && delay <= r.members.Timing.Grace+r.members.GetMaxPairGrace() {
+		r.pairLosses.ObserveEntry(h.number+h.number%heightsPerRound, delay)
+	}
 }

@@ -91,6 +91,9 @@ func (r *Replica) route(p *peers.Peer, message *wire.Message) {
 		return
 	}
 	isLate := h.number <= r.tip.Header.Height || !r.isRoundInProgress()
+	if message.GetEntry() != nil {
+		r.observeEntryDelay(h, member)
+	}
 	h.receive(member, message, isLate)
 }
 

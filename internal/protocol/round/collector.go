@@ -89,6 +89,12 @@ func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited 
 	return c.freezeAt(graceEnd+extraGrace, FreezeGrace)
 }
 
+// IsAnyPairPending reports whether the missing reveals of awaited members could give another pair a price.
+func (c *Collector) IsAnyPairPending(awaited chain.Bitmap) bool {
+	c.addArrivals()
+	return c.coverage.isAnyPending(c.members.Committee.SumWeights(awaited.Subtract(c.pool.Members)))
+}
+
 // freezeAt returns reason from the time at on, and schedules a step for that time.
 func (c *Collector) freezeAt(at time.Duration, reason string) string {
 	c.members.Clock.ScheduleAt(at)

@@ -24,9 +24,28 @@ func (c *pairCoverage) addReveal(reveal *chain.Reveal) {
 	}
 }
 
-// isMostlyPending reports whether more pairs need missingWeight for a quorum than have one. A closed market is neither.
+func newTranscriptCoverage(committee *chain.Committee, transcript *chain.Transcript) *pairCoverage {
+	coverage := newPairCoverage(committee)
+	for _, reveal := range transcript.Reveals {
+		coverage.addReveal(reveal)
+	}
+	return coverage
+}
+
+// isMostlyPending reports whether more pairs need missingWeight for a quorum than have one.
 func (c *pairCoverage) isMostlyPending(missingWeight uint64) bool {
-	var pricedCount, pendingCount int
+	pricedCount, pendingCount := c.countPairs(missingWeight)
+	return pendingCount > pricedCount
+}
+
+// isAnyPending reports whether a pair needs missingWeight for a quorum.
+func (c *pairCoverage) isAnyPending(missingWeight uint64) bool {
+	_, pendingCount := c.countPairs(missingWeight)
+	return pendingCount > 0
+}
+
+// countPairs returns how many pairs have a quorum, and how many need missingWeight for one. A closed market is neither.
+func (c *pairCoverage) countPairs(missingWeight uint64) (pricedCount, pendingCount int) {
 	for _, abstainedWeight := range c.abstainedWeights {
 		weight := c.revealedWeight - abstainedWeight
 		switch {
@@ -36,5 +55,5 @@ func (c *pairCoverage) isMostlyPending(missingWeight uint64) bool {
 			pendingCount++
 		}
 	}
-	return pendingCount > pricedCount
+	return pricedCount, pendingCount
 }

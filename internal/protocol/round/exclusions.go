@@ -52,11 +52,7 @@ func needsAbsentWeight(round *chain.Round, committee *chain.Committee, transcrip
 		return 2*len(unpriced) > len(round.Results)
 	}
 
-	pairs := newPairCoverage(committee)
-	for _, reveal := range transcript.Reveals {
-		pairs.addReveal(reveal)
-	}
-	return pairs.isMostlyPending(absentWeight)
+	return newTranscriptCoverage(committee, transcript).isMostlyPending(absentWeight)
 }
 
 // GetExtraGrace returns how much longer the commits of the missing members of committee are awaited. Every member gets

@@ -8,14 +8,11 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/peers"
+	"github.com/pico-markets/oracle/internal/protocol/timer"
 )
 
-const (
-	// earlyPulseMargin is how long before their expected time the feed has usable quotes.
-	earlyPulseMargin = time.Second
-	// stalledUnitCount is longer than the slowest round under attack.
-	stalledUnitCount = 20
-)
+// earlyPulseMargin is how long before their expected time the feed has usable quotes.
+const earlyPulseMargin = time.Second
 
 // Pacer synchronizes sampling without trusting any one clock (Srikanth and Toueg). A member ticks a round by its own
 // clock, or echoes the round that more than W/3 have ticked. A quorum of ticks is the round's pulse.
@@ -167,7 +164,7 @@ func (p *Pacer) readClock(wall time.Time, progress Progress) uint64 {
 
 	// Members that missed the pulse move on to later rounds, and a stalled seal needs their commits. A later
 	// pulse does not restart this wait, because it may expire at the member whose commit is needed.
-	stalledAt := p.collectingSince + p.genesis.Period() + stalledUnitCount*timing.Unit
+	stalledAt := p.collectingSince + p.genesis.Period() + timer.StalledUnitCount*timing.Unit
 	isCollectingCommits := p.HasPulsed(progress) && !clock.HasReached(stalledAt)
 	if progress.IsSealed || isCollectingCommits {
 		return 0
@@ -249,7 +246,7 @@ func (p *Pacer) measureBacklogRound(wall time.Time, parentRound uint64) time.Dur
 	if isTooSlow || p.hasTriedSkip || !p.isClockNearQuorum() {
 		return 0
 	}
-	return min(duration, p.genesis.Period(), stalledUnitCount*timing.Unit)
+	return min(duration, p.genesis.Period(), timer.StalledUnitCount*timing.Unit)
 }
 
 // findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached. Honest

@@ -21,6 +21,8 @@ const (
 	priceTransferTime = 320 * time.Nanosecond
 	// transferFactor covers the sender's link, the receiver's, and TCP's slow start.
 	transferFactor = 3
+	// withheldTransferCount transfer times let three flooded members spread the reveals of 99 that only they have received.
+	withheldTransferCount = 12
 	// A round and a committee document together have about responseBytesPerPair and responseBytesPerMember.
 	responseBytesPerPair   = 32
 	responseBytesPerMember = 128
@@ -32,6 +34,9 @@ const (
 	viewsPerBackoff = 5
 	maxBackoffShift = 4
 )
+
+// StalledUnitCount units are longer than the slowest round under attack.
+const StalledUnitCount = 20
 
 // Timing holds every interval of the protocol. None of them affects what may be signed.
 type Timing struct {
@@ -74,6 +79,8 @@ type Timing struct {
 	Idle time.Duration
 	// Retransmission is how long a height may make no progress before its state is requested again.
 	Retransmission time.Duration
+
+	period time.Duration
 }
 
 // NewTiming derives the intervals from the round trip within which a quorum answers.
@@ -100,6 +107,7 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		Overdue:         unit / 2,
 		Idle:            unit / 8,
 		Retransmission:  max(time.Second, 4*unit),
+		period:          period,
 	}
 }
 
@@ -107,6 +115,13 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 // It is zero for 120 members and 400 pairs.
 func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration {
 	return max(transferFactor*priceTransferTime*time.Duration(memberCount*pairCount)-t.Margin, 0)
+}
+
+// GetMaxPairGrace bounds a height's further wait for entries that a minority of the pairs needs. The waits of both heights and
+// the slowest round under attack fit in the half period that a slow clock leaves, so it is zero for short periods and large rounds.
+func (t Timing) GetMaxPairGrace(memberCount, pairCount int) time.Duration {
+	slowestRound := StalledUnitCount*t.Unit + 2*withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount)
+	return min(max(t.period/2-slowestRound, 0)/2, t.period/10)
 }
 
 // GetCatchUpTime returns CatchUp, plus the time that a flooded peer needs to serve a large round of pairCount pairs.

@@ -17,3 +17,12 @@ func TestCatchUpTimeGrowsOnlyForLargeRounds(t *testing.T) {
 	require.InDelta(t, 10.4, timing.GetCatchUpTime(memberCount, 8000).Seconds(), 0.1)
 	require.Equal(t, period/2, timing.GetCatchUpTime(memberCount, 16000))
 }
+
+func TestPairGraceUsesOnlySpareTime(t *testing.T) {
+	const memberCount = 120
+	timing := NewTiming(30*time.Second, 0, memberCount)
+
+	require.Equal(t, 3*time.Second, timing.GetMaxPairGrace(memberCount, 400))
+	require.Zero(t, timing.GetMaxPairGrace(memberCount, 4000))
+	require.Zero(t, NewTiming(10*time.Second, 0, memberCount).GetMaxPairGrace(memberCount, 400))
+}
