@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -31,26 +30,6 @@ func checkDuration(name string, actual, limit time.Duration) error {
 		return fmt.Errorf("%s is %v, expected at most %v", name, actual, limit)
 	}
 	return nil
-}
-
-// This is TestLargeRevealsReachManyLightVoters with nearly all faulty weight on 15 members.
-func TestKnownWithheldRevealsFailHonestLeaders(t *testing.T) {
-	skipUnlessLong(t)
-	t.Parallel()
-	size := networkSize{cappedMemberCount, 4000, 99}
-	config := revealAttack{size: size, seed: 7, isRevealDelivered: isForOneHolder, requestInterval: time.Second}.newConfig()
-	config.Committees[0].Weights = slices.Concat(slices.Repeat([]uint64{39951}, 3), slices.Repeat([]uint64{1}, 18),
-		slices.Repeat([]uint64{3990}, 15), slices.Repeat([]uint64{1}, 84))
-	result, err := sim.Run(*config)
-	require.NoError(t, err)
-
-	var violation error
-	if result.Violation != nil {
-		require.Equal(t, sim.InvariantProgress, result.Violation.Invariant, result.Violation.Detail)
-		violation = result.Violation
-	}
-	require.Less(t, getPriceAge(result.FindRound(2)), period)
-	knownbug.ExpectFailure(t, "KP6", violation)
 }
 
 func TestKnownCatchUpOfANeededMemberExceedsAPeriod(t *testing.T) {

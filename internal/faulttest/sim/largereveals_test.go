@@ -162,3 +162,14 @@ func TestLargeRevealsReachManyLightVoters(t *testing.T) {
 	)
 	require.Less(t, getPriceAge(runAttack(t, config).FindRound(2)), period)
 }
+
+// This is TestLargeRevealsReachManyLightVoters with nearly all faulty weight on 15 members.
+func TestWithheldRevealsFailAtMostTwoHonestLeaders(t *testing.T) {
+	skipUnlessLong(t)
+	t.Parallel()
+	size := networkSize{cappedMemberCount, 4000, 99}
+	config := revealAttack{size: size, seed: 7, isRevealDelivered: isForOneHolder, requestInterval: time.Second}.newConfig()
+	config.Committees[0].Weights = slices.Concat(slices.Repeat([]uint64{39951}, 3), slices.Repeat([]uint64{1}, 18),
+		slices.Repeat([]uint64{3990}, 15), slices.Repeat([]uint64{1}, 84))
+	require.Less(t, getPriceAge(runAttack(t, config).FindRound(2)), period)
+}

@@ -117,6 +117,11 @@ func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration 
 	return max(transferFactor*priceTransferTime*time.Duration(memberCount*pairCount)-t.Margin, 0)
 }
 
+// GetWithheldTransferTime returns how long the voters may need to fetch the reveals that faulty members sent to one member each.
+func (t Timing) GetWithheldTransferTime(memberCount, pairCount int) time.Duration {
+	return min(withheldTransferCount*t.GetRevealTransferTime(memberCount, pairCount), t.period/6)
+}
+
 // GetMaxPairGrace bounds a height's further wait for entries that a minority of the pairs needs. The waits of both heights and
 // the slowest round under attack fit in the half period that a slow clock leaves, so it is zero for short periods and large rounds.
 func (t Timing) GetMaxPairGrace(memberCount, pairCount int) time.Duration {
