@@ -150,19 +150,3 @@ func TestKnownShortPeriodMissesDeadlines(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "KP15", violation)
 }
-
-// Three of ten members lose their disks after their commits of round 2, and restart 1 s later without their reveals.
-func TestKnownPriceHeightWaitsForWipedMembers(t *testing.T) {
-	config := sim.NewConfig(10)
-	config.Liveness = sim.LivenessNone
-	config.Faults = []sim.Fault{
-		// Node 9 misses the seal, so the remaining reveals have less than quorum weight.
-		{At: 2*period - time.Second, Duration: 3 * time.Second, Nodes: []int{9}, Effect: sim.Pause{}},
-		{At: 2*period - time.Second, Duration: time.Second, Nodes: sim.ListNodes(0, 3),
-			Effect: sim.Crash{Disk: sim.DiskWiped, Step: sim.StepRecords, Trigger: sim.Trigger{After: sim.ClassReveal}}},
-	}
-	published := runAttack(t, &config).FindRound(2)
-	require.NotNil(t, published)
-	require.Less(t, getPriceAge(published), period)
-	knownbug.ExpectFailure(t, "KP21", checkDuration("the price age of round 2", getPriceAge(published), period/4))
-}

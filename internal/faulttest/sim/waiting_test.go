@@ -79,3 +79,18 @@ func TestFaultyMembersCannotDelayEveryRoundUntilTheCutoffs(t *testing.T) {
 		}
 	}
 }
+
+// Three of ten members lose their disks after their commits of round 2, and restart 1 s later without their reveals.
+func TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers(t *testing.T) {
+	config := sim.NewConfig(10)
+	config.Liveness = sim.LivenessNone
+	config.Faults = []sim.Fault{
+		// Node 9 misses the seal, so the remaining reveals have less than quorum weight.
+		{At: 2*period - time.Second, Duration: 3 * time.Second, Nodes: []int{9}, Effect: sim.Pause{}},
+		{At: 2*period - time.Second, Duration: time.Second, Nodes: sim.ListNodes(0, 3),
+			Effect: sim.Crash{Disk: sim.DiskWiped, Step: sim.StepRecords, Trigger: sim.Trigger{After: sim.ClassReveal}}},
+	}
+	published := runAttack(t, &config).FindRound(2)
+	require.NotNil(t, published)
+	require.Less(t, getPriceAge(published), period/4)
+}

@@ -17,16 +17,24 @@ func (r *Replica) newStatus() *wire.Message {
 		WallTimeMs:    r.wall.UnixMilli(),
 		TipRound:      r.tip.Header.Round,
 		SealHash:      r.current.sealHash,
+		IsRevealLost:  r.isRevealLost(),
 		IsAggregator:  r.roles.IsAggregator,
 		Subscriptions: r.roles.Subscriptions,
 	}
 	return &wire.Message{Height: r.current.number, Body: &wire.Message_Status{Status: status}}
 }
 
+// isRevealLost reports whether this member is sealed at the current price height, and its log lacks the reveal.
+func (r *Replica) isRevealLost() bool {
+	h := r.current
+	return !h.pool.IsSeal() && h.pool.Possible.Has(r.members.Self) && h.signing.GetOwnEntry() == nil
+}
+
 // announceStatus broadcasts each tick, with the roles for its round. Pending members tick too, so
 // that their first round pulses on time.
 func (r *Replica) announceStatus() {
-	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive()
+	isChanged := r.announced.GetTick() != r.pacer.OwnTick() || r.announced.GetIsPassive() != r.isPassive() ||
+		r.announced.GetIsRevealLost() != r.isRevealLost()
 	self := r.peers.Get(r.key)
 	if !isChanged || self == nil || !self.IsInMesh {
 		return

@@ -22,6 +22,8 @@ const (
 type Collector struct {
 	members *peers.Members
 	pool    *pool.Pool
+	// parentRound is the newest published round.
+	parentRound uint64
 	// addedCount arrivals of the pool are in roundWeights or coverage.
 	addedCount int
 	// roundWeights has the commits' weight by round. commitRound is the highest round with more than W/3.
@@ -33,8 +35,8 @@ type Collector struct {
 }
 
 // NewCollector returns the collector of entries.
-func NewCollector(members *peers.Members, entries *pool.Pool) *Collector {
-	c := &Collector{members: members, pool: entries, roundWeights: map[uint64]uint64{}}
+func NewCollector(members *peers.Members, entries *pool.Pool, parentRound uint64) *Collector {
+	c := &Collector{members: members, pool: entries, parentRound: parentRound, roundWeights: map[uint64]uint64{}}
 	if !entries.IsSeal() {
 		c.coverage = newPairCoverage(members.Committee)
 	}
@@ -133,9 +135,14 @@ func (c *Collector) canFreezeCommits(awaited chain.Bitmap) bool {
 // canFreezeReveals reports whether at least as many pairs have a quorum as could still get one. A few
 // pairs must not hold up the rest, and within budget most pairs never wait beyond the grace interval.
 func (c *Collector) canFreezeReveals() bool {
-	if c.pool.Members.Contains(c.pool.Possible) {
+	if c.pool.Members.Union(c.findLostReveals()).Contains(c.pool.Possible) {
 		return true
 	}
 	// Unsealed weight counts as missing too. The round then shows the exclusion; see ExclusionHistory.
 	return !c.coverage.isMostlyPending(c.members.Committee.TotalWeight() - c.coverage.revealedWeight)
+}
+
+// findLostReveals returns the members that claim to have lost their own reveals, which they could as well withhold.
+func (c *Collector) findLostReveals() chain.Bitmap {
+	return c.members.Select(func(p *peers.Peer) bool { return p.Status.GetIsRevealLost() && p.Status.GetTipRound() == c.parentRound })
 }

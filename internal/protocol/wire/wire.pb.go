@@ -416,7 +416,9 @@ type Status struct {
 	// The sender's newest published round.
 	TipRound uint64 `protobuf:"varint,8,opt,name=tip_round,json=tipRound,proto3" json:"tip_round,omitempty"`
 	// The seal that the sender has decided after tip_round, if any.
-	SealHash      []byte `protobuf:"bytes,15,opt,name=seal_hash,json=sealHash,proto3" json:"seal_hash,omitempty"`
+	SealHash []byte `protobuf:"bytes,15,opt,name=seal_hash,json=sealHash,proto3" json:"seal_hash,omitempty"`
+	// That seal has a commit of the sender, whose log lacks the reveal.
+	IsRevealLost  bool `protobuf:"varint,16,opt,name=is_reveal_lost,json=isRevealLost,proto3" json:"is_reveal_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *Status) GetSealHash() []byte {
 		return x.SealHash
 	}
 	return nil
+}
+
+func (x *Status) GetIsRevealLost() bool {
+	if x != nil {
+		return x.IsRevealLost
+	}
+	return false
 }
 
 // Block describes a block by its members. The receiver rebuilds it and compares the hash.
@@ -1471,7 +1480,7 @@ const file_wire_proto_rawDesc = "" +
 	"\rrelay_request\x18\x16 \x01(\v2\x15.oracle.wire.v2.BlockH\x00R\frelayRequest\x12F\n" +
 	"\x0epartial_quorum\x18\x17 \x01(\v2\x1d.oracle.wire.v2.PartialQuorumH\x00R\rpartialQuorumB\x06\n" +
 	"\x04bodyJ\x04\b\t\x10\n" +
-	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xee\x01\n" +
+	"J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\x94\x02\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04tick\x18\x01 \x01(\x04R\x04tick\x12\x1d\n" +
 	"\n" +
@@ -1481,7 +1490,8 @@ const file_wire_proto_rawDesc = "" +
 	"\ris_aggregator\x18\x04 \x01(\bR\fisAggregator\x12$\n" +
 	"\rsubscriptions\x18\a \x01(\fR\rsubscriptions\x12\x1b\n" +
 	"\ttip_round\x18\b \x01(\x04R\btipRound\x12\x1b\n" +
-	"\tseal_hash\x18\x0f \x01(\fR\bsealHashJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"s\n" +
+	"\tseal_hash\x18\x0f \x01(\fR\bsealHash\x12$\n" +
+	"\x0eis_reveal_lost\x18\x10 \x01(\bR\fisRevealLostJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"s\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\fR\amembers\x12\x18\n" +
