@@ -81,6 +81,13 @@ func TestFaultyTicksCannotSplitTheCommitsAfterAnOutage(t *testing.T) {
 	}
 }
 
+// With these seeds, faulty members tick a future round just before the partition separates them from the minority.
+func TestTicksOfDisconnectedMembersCompleteNoPulse(t *testing.T) {
+	for _, seed := range []uint64{9, 14, 15, 16} {
+		require.NoError(t, checkPricesAfterOutage(t, sim.Partition{}, seed))
+	}
+}
+
 // Honest members of at most W/3 commit before the outage ends, and cannot commit again for the round that the others choose.
 func TestCommitsOfAMinorityDuringAnOutageCostNoPrices(t *testing.T) {
 	t.Parallel()

@@ -342,7 +342,12 @@ func (p *Pacer) getTick(member int) uint64 {
 	if member == p.members.Self {
 		return p.ownTick
 	}
-	return min(p.members.Peers[member].Status.GetTick(), chain.MaxRound)
+	// The ticks that faulty members left before a partition would complete a pulse on a side without a quorum.
+	peer := p.members.Peers[member]
+	if !peer.IsConnected {
+		return 0
+	}
+	return min(peer.Status.GetTick(), chain.MaxRound)
 }
 
 // GetCollectionStart returns a time that every timely member's sample follows by one delay at most.

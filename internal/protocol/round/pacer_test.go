@@ -32,6 +32,7 @@ func getWall(round int64) time.Time { return time.UnixMilli(1000 + 1000*round) }
 func deliverTicks(pacer *Pacer, wall time.Time, round uint64, members ...int) {
 	for _, member := range members {
 		pacer.members.Peers[member].Status = &wire.Status{Tick: round}
+		pacer.members.Peers[member].IsConnected = true
 	}
 	pacer.Advance(wall, Progress{})
 }
@@ -193,6 +194,7 @@ func TestPulseFromAnOutageExpiresWithTheParentIfItsRoundIsSkipped(t *testing.T) 
 		wall := getWall(4).Add(publishedAfter)
 		for _, peer := range pacer.members.Peers[1:] {
 			peer.Status = &wire.Status{Tick: 4}
+			peer.IsConnected = true
 		}
 		pacer.Advance(wall, Progress{IsSealed: true})
 		require.EqualValues(t, 4, pacer.Pulse())
