@@ -46,10 +46,20 @@ func TestMemberThatFetchesTheParentCountsInABackToBackRound(t *testing.T) {
 	}
 }
 
+func TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds(t *testing.T) {
+	for _, shortPeriod := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second} {
+		require.NoError(t, checkFetchingNodeCounted(t, shortPeriod), "period %v", shortPeriod)
+	}
+}
+
 func TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod(t *testing.T) {
-	var violation error
+	knownbug.ExpectFailure(t, "KP17", checkFetchingNodeCounted(t, 1500*time.Millisecond))
+}
+
+func checkFetchingNodeCounted(t *testing.T, shortPeriod time.Duration) (violation error) {
+	t.Helper()
 	for seed := range uint64(4) {
-		config := newBackToBackAttack(3*time.Second, 160*time.Millisecond, seed)
+		config := newBackToBackAttack(shortPeriod, 160*time.Millisecond, seed)
 		config.Liveness = sim.LivenessNone
 		result := runAttack(t, config)
 		require.NotEmpty(t, result.Rounds)
@@ -57,5 +67,5 @@ func TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod(t *testing.T) {
 			violation = errors.Join(violation, checkNodeCounted(t, &result.Rounds[index], result.Committees[0], fetchingNode))
 		}
 	}
-	knownbug.ExpectFailure(t, "KP17", violation)
+	return violation
 }

@@ -93,6 +93,8 @@ func (r *Replica) sampleAndCommit() {
 	h.dueAt = r.clock.Now
 	// If rounds follow back to back, a timely member may still be fetching the previous one.
 	h.startAt = max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.getCatchUpTime())
+	// A round that faster clocks have started early has time for the whole fetch, at short periods too.
+	h.startAt = max(h.startAt, min(h.enteredAt+r.members.Timing.HandoverCatchUp, r.pacer.GetScheduledStart(h.round, r.wall)))
 	r.members.SendToMembers(r.members.Others, wire.NewEntryMessage(h.number, h.signing.GetOwnEntry()))
 	h.reportEvent(EventEntry, "")
 }

@@ -353,6 +353,16 @@ func (p *Pacer) getTick(member int) uint64 {
 // GetCollectionStart returns a time that every timely member's sample follows by one delay at most.
 func (p *Pacer) GetCollectionStart() time.Duration { return p.pulseAt + p.members.Timing.Lead }
 
+// GetScheduledStart returns when the own clock reaches the sample time of round, or 0 if that is over a period away.
+// Such a slow clock must not hold back every round.
+func (p *Pacer) GetScheduledStart(round uint64, wall time.Time) time.Duration {
+	startAt := p.toMonotonic(round, wall)
+	if startAt > p.members.Clock.Now+p.genesis.Period() {
+		return 0
+	}
+	return startAt
+}
+
 // GetSampleTime returns when to sample, once the round has pulsed: on the own clock's schedule, but at
 // most one lead after the echo. Echoes follow the first pulse within one delay, and pulses within two.
 func (p *Pacer) GetSampleTime(wall time.Time) time.Duration {
