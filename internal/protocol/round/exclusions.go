@@ -16,13 +16,13 @@ const (
 
 // ExclusionHistory lists the recent rounds that lost their prices because faulty members committed promptly, so that a
 // slow honest member stayed unsealed, and then abstained or equivocated. It follows from the published rounds.
-// Within budget it stays empty, because the timely honest quorum prices the round.
+// It stays empty while a timely honest quorum prices most pairs.
 type ExclusionHistory []exclusion
 
 type exclusion struct {
-	height        uint64
-	committeeHash chain.Hash
-	sealed        chain.Bitmap
+	height    uint64
+	committee *chain.Committee
+	sealed    chain.Bitmap
 }
 
 // ObserveRound takes in the next published round, which committee certified. loadTranscript may return nil.
@@ -40,7 +40,7 @@ func (h *ExclusionHistory) ObserveRound(round *chain.Round, committee *chain.Com
 	}
 
 	if needsAbsentWeight(round, committee, loadTranscript(), absentWeight) {
-		*h = append(*h, exclusion{height: header.Height, committeeHash: committee.Hash(), sealed: header.Sealed})
+		*h = append(*h, exclusion{height: header.Height, committee: committee, sealed: header.Sealed})
 	}
 }
 
@@ -61,15 +61,15 @@ func needsAbsentWeight(round *chain.Round, committee *chain.Committee, transcrip
 func (h ExclusionHistory) GetExtraGrace(period time.Duration, committee *chain.Committee, missing chain.Bitmap) time.Duration {
 	grace := min(square(len(h))*exclusionGrace, period/8)
 	for member := range missing.All() {
-		grace = max(grace, min(square(h.countExclusions(committee, member))*period/8, period/4))
+		grace = max(grace, min(square(h.countExclusions(committee.Members[member].PublicKey))*period/8, period/4))
 	}
 	return grace
 }
 
-func (h ExclusionHistory) countExclusions(committee *chain.Committee, member int) int {
+func (h ExclusionHistory) countExclusions(key chain.MemberKey) int {
 	count := 0
 	for _, e := range h {
-		if e.committeeHash == committee.Hash() && !e.sealed.Has(member) {
+		if member := e.committee.FindMember(key); member >= 0 && !e.sealed.Has(member) {
 			count++
 		}
 	}

@@ -54,3 +54,21 @@ func TestExclusionIsNoticedWithoutTheTranscript(t *testing.T) {
 		require.Len(t, history, expectedCount)
 	}
 }
+
+func TestExclusionsOfAMemberOutlastAHandover(t *testing.T) {
+	committee := chaintest.NewBuilder(4, 1, 1000).Tip.Committee
+	next := chaintest.NewBuilder(7, 1, 1000).Tip.Committee
+	header := chain.Header{Height: 2, Sealed: chain.Bitmap{0b0111}, Suspected: chain.Bitmap{0b0001}}
+	var history ExclusionHistory
+	history.ObserveRound(&chain.Round{Header: header, Results: []chain.Result{{}}}, committee, func() *chain.Transcript { return nil })
+
+	excluded := next.FindMember(committee.Members[3].PublicKey)
+	require.GreaterOrEqual(t, excluded, 0)
+	for member := range next.Members {
+		expected := time.Second
+		if member == excluded {
+			expected = time.Minute / 8
+		}
+		require.Equal(t, expected, history.GetExtraGrace(time.Minute, next, chain.Bitmap{1 << member}), "member %d", member)
+	}
+}
