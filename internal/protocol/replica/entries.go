@@ -173,14 +173,18 @@ func (r *Replica) getExtraGrace(awaited chain.Bitmap) time.Duration {
 	case h.agreement.View() > 0:
 		return 0
 	case h.pool.IsSeal():
-		missing := awaited.Subtract(h.pool.Members)
-		exclusionGrace := r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, missing)
-		return max(exclusionGrace, r.pairLosses.GetCommitGrace(r.members.GetMaxPairGrace()))
+		return r.getCommitGrace(awaited.Subtract(h.pool.Members))
 	case h.collector.IsAnyPairPending(awaited):
 		return r.pairLosses.GetRevealGrace(r.members.GetMaxPairGrace())
 	default:
 		return 0
 	}
+}
+
+// getCommitGrace returns the extra grace that the recent rounds give the commits of missing.
+func (r *Replica) getCommitGrace(missing chain.Bitmap) time.Duration {
+	exclusionGrace := r.exclusions.GetExtraGrace(r.config.Genesis.Period(), r.members.Committee, missing)
+	return max(exclusionGrace, r.pairLosses.GetCommitGrace(r.members.GetMaxPairGrace()))
 }
 
 // observeEntryDelay records an entry message of member if h lacks its entry, unless no extra grace would have covered it.

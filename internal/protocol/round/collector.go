@@ -20,6 +20,9 @@ const (
 // Collector decides when to freeze a pool, from this height's entries alone. Closing at the bare
 // quorum would be fastest, but would let a faulty third push the median to the edge of the honest range.
 type Collector struct {
+	// SealWait is the part of Timing.Cutoff that the seal of this price height has used.
+	SealWait time.Duration
+
 	members *peers.Members
 	pool    *pool.Pool
 	// parentRound is the newest published round.
@@ -80,7 +83,8 @@ func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited 
 		return ""
 	}
 	if !c.hasEnoughEntries(awaited) {
-		return c.freezeAt(startAt+c.members.Timing.Cutoff, FreezeCutoff)
+		timing := c.members.Timing
+		return c.freezeAt(startAt+max(timing.Cutoff-c.SealWait, timing.MinCutoff), FreezeCutoff)
 	}
 
 	c.members.Clock.SetOnce(&c.enoughAt)

@@ -71,8 +71,11 @@ type Timing struct {
 	// Union runs from the latest possible freeze to the end of the union view. It lets the first leader collect the frozen
 	// sets, and every attacked height waits for it. Usually the freeze is 110 ms earlier, which leaves time for both votes.
 	Union time.Duration
-	// Cutoff ends the wait for entries that most prices depend on. It outlasts a pause of 12 s at a 30 s period.
+	// Cutoff ends the wait for entries that most prices depend on. At a 30 s period it outlasts a pause of 12 s,
+	// and leaves 2.5 s for the votes if the clocks are 15 s behind.
 	Cutoff time.Duration
+	// MinCutoff remains of Cutoff after a wait for commits. The reveal of a slow member can be as late as its commit.
+	MinCutoff time.Duration
 	// Overdue is when a missing entry is probably lost: one delay after the start.
 	Overdue time.Duration
 	// Idle is a gap between entries which shows that the own link has delivered what it had queued.
@@ -103,7 +106,8 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 		FastPathMargin:  max(leadPerMember*members-unit, 0),
 		Announcement:    11 * unit / 16,
 		Union:           9 * unit / 8,
-		Cutoff:          max(period/2, 4*unit),
+		Cutoff:          max(5*period/12, 4*unit),
+		MinCutoff:       max(period/4+unit, 4*unit),
 		Overdue:         unit / 2,
 		Idle:            unit / 8,
 		Retransmission:  max(time.Second, 4*unit),
