@@ -23,3 +23,4 @@ The pulse then expired at the returning member, which took the commits for round
 **Checks.** `make long` passed. `oracle-sim search` found nothing in 18,046 runs. Of 12,000 further seeds, 11287 fails, as it does at 4f00945; a needed member has lost its votes there.
 
 **Cost.** A stalled round that used to be `no_price` now has prices. It keeps its scheduled timestamp, although the returning members sample at the end of the outage, as they already did when no later round had pulsed.
+Since [KP21](bug-KP21-minor-protocol-limits.md), it is `no_price` again if it needs samples from after its deadline.

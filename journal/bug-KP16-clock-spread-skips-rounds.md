@@ -30,6 +30,8 @@ Gaps / unpriced rounds in 60 seeds with this fix alone, with each honest clock e
 
 **What remains.** These cases were not traced. By the rules, after an outage the fast and the slow honest clocks tick different rounds, and faulty ticks choose which one pulses at each member; see [KP4](bug-KP4-unpriced-round-after-outage.md).
 
+Ignoring the ticks of disconnected members, which reduced KP4, leaves the expected failure: its outage is a pause, which closes no connection.
+
 **Cost.** After a start, the first tick waits for a quorum's statuses.
 
 **Checks,** together with the fixes of KP8, KP15, KP17 and KP22. `make long` passed, as did 12,000 seeds of `oracle-sim run`, and `oracle-sim search` found nothing in 25,999 runs.

@@ -1,11 +1,26 @@
 # KP21: minor and untraced protocol limits
 
-- **State:** open. The first round after an outage can be sampled over a period after its timestamp, and a round waits 15 s for sealed members that were wiped; smaller items are untraced.
+- **State:** partly fixed. Neither the late sample nor the wait for wiped members remains. Seven smaller items are untraced, and by reading lose no data and give no wrong price.
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestKnownRoundAfterAnOutageIsSampledLate`, `TestKnownPriceHeightWaitsForWipedMembers` (`internal/faulttest/sim`)
+- **Test:** `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`). The untraced items have no case to run
 
 **Symptom.** In the simulator, a round is sampled 12 s late after a pause of 12 s at a period of 3 s, and a round with wiped members takes 15.8 s. The other items were not run: progress during a rolling upgrade, duplicate sync responses on a slow link, a commit delayed by a large response, repeated builds of false block descriptions, missing votes under slow entries, undercharged sync responses, and the scheduler on machines.
 
 **Cause.** A round that began before an outage keeps its timestamp. A status does not distinguish a wiped member from a restarting one, whose reveal would still arrive.
 
-**Attempts.** See [resuming.md](resuming.md) and [review-pacing.md](review-pacing.md). By the triage's reading, no item loses data or gives a wrong price. There was no time for an attempt in the last round.
+**Earlier attempts.** See [resuming.md](resuming.md) and [review-pacing.md](review-pacing.md).
+
+**Fix of the late sample.** A read by time returned a price from any time later. A member now commits a report without prices once its clock and a quorum's have passed the round's deadline.
+The round cannot be skipped instead, because others may have committed for it, and its timestamp cannot move, because their earlier prices would look fresh.
+
+- *Progress.* Only the report's content changes, and it keeps its approvals.
+- *Inclusion.* That quorum has timely honest clocks of more than W/3, whose ticks started the round a period earlier. So faulty claims cannot unprice a timely round, unless those clocks have stepped back by over a period since the parent.
+- *Bound.* Faulty or delayed statuses can hide lateness up to the spread of the clocks. A status that waited in a socket during a pause looks like a slow clock, so the readings as of the parent count too.
+
+On real processes at a period of 3 s, 2, 3 and 4 of 4 validators paused for 4.2 s before a sample. That round was priced before the fix, and is `no_price` now, also with two validators of 4f00945. The following rounds are priced.
+`TestReturningMemberJoinsTheCommitsOfAStalledRound` required a price from such a sample, and now requires that the member counts.
+
+**Fix of the wait.** A status has the new field `is_reveal_lost`, which earlier releases ignore. If only such members' reveals are missing, the grace interval applies instead of the cutoff.
+The claim concerns the sender's own reveal, which it could as well withhold.
+
+**Cost.** One round after an outage, already past its deadline, can be `no_price` where it had prices.
