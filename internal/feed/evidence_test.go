@@ -230,3 +230,16 @@ func TestHaltAppliesToEverySourceOfItsVendor(t *testing.T) {
 		requirePrice(t, 0, g.sampleAt(time.Minute))
 	})
 }
+
+// As above, but the source that reported the halt then fails.
+func TestHaltOutlastsTheFailureOfItsSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		active := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(100, elapsed)} })
+		s := startScriptedTest(t, failAfter(time.Minute, active), active, active)
+		inputs := s.feed.plan.pairs[0].inputs
+		inputs[1].vendor = inputs[0].vendor
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		s.feed.sources[0].table.HandleWithdrawal("X-USD", stream.ReasonHalted)
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+	})
+}

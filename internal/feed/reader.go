@@ -73,7 +73,7 @@ func (r *sourceReader) findExclusion(planned *input) State {
 	switch maxAge := planned.limits.MaxAge; {
 	case planned.isClosed(r.wallTime):
 		return liveness.StateClosed
-	case r.isExpired():
+	case r.isExpired() && q.dropReason != liveness.StateHalted:
 		return r.expiredState
 	case q.dropReason != liveness.StateNone:
 		return q.dropReason

@@ -59,8 +59,8 @@ func (d Dissent) removeVote(votes []Vote, selected voteSet) voteSet {
 
 // ErrorTally finds the Dissent of one sample. Its arrays are indexed by the bit of a vendor.
 type ErrorTally struct {
-	liveCounts, outlierCounts, noiseCounts [maxVoteCount]int
-	errors                                 [maxVoteCount][]float64
+	liveCounts, outlierCounts, noiseCounts, dispersedCounts [maxVoteCount]int
+	errors                                                  [maxVoteCount][]float64
 }
 
 // AddPair takes the votes of a pair after Ballot.Decide, and Ballot.UnguardedDecision.
@@ -84,9 +84,32 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64)
 			t.errors[vendorIndex] = append(t.errors[vendorIndex], 1-decision.Value/v.Value)
 			if len(v.moves.jumps) > 0 && !isWithin(v.Value, decision.Value, outlierRatio) {
 				t.outlierCounts[vendorIndex]++
+			} else if !wasAgreedAtOldestObservation(votes, tolerance) {
+				t.dispersedCounts[vendorIndex]++
 			}
 		}
 	}
+}
+
+// wasAgreedAtOldestObservation reports whether the live votes differ only by a move between the polls of their sources.
+func wasAgreedAtOldestObservation(votes []Vote, tolerance float64) bool {
+	observedAt := endOfTime
+	for index := range votes {
+		if v := &votes[index]; v.State == StateLive {
+			observedAt = min(observedAt, v.ObservedAt)
+		}
+	}
+	low, high := 0.0, math.Inf(1)
+	for index := range votes {
+		if v := &votes[index]; v.State == StateLive {
+			value, isKnown := v.findValue(observedAt)
+			if !isKnown {
+				return false
+			}
+			low, high = max(low, value*(1-v.getRadius(tolerance))), min(high, value*(1+v.getRadius(tolerance)))
+		}
+	}
+	return low <= high
 }
 
 // FindDissent names no vendor if several are outvoted on many pairs.
@@ -106,7 +129,7 @@ func (t *ErrorTally) FindDissent() (dissent Dissent) {
 		}
 
 		outvotedCount++
-		if len(errors)-t.outlierCounts[vendorIndex] >= minCount {
+		if t.dispersedCounts[vendorIndex] >= minCount {
 			dispersedCount++
 		}
 		slices.Sort(errors)
