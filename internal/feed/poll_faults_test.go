@@ -111,3 +111,35 @@ func TestFrozenReplicasSetNoPriceAfterAStartWithoutHistory(t *testing.T) {
 		}
 	})
 }
+
+// newLaggingReplicaVendor serves getPrice until laggingAt, and then replicaPrice with timestamps that are 300 s old.
+func newLaggingReplicaVendor(getPrice func(time.Duration) float64, laggingAt time.Duration, replicaPrice float64) scriptedVendor {
+	return scriptedVendor{isPolled: true, hasTimestamps: true, getBooks: func(elapsed time.Duration) bookMap {
+		book := newStreamQuote(getPrice(elapsed), elapsed)
+		book.Timestamp = time.Now()
+		if elapsed > laggingAt {
+			book = newStreamQuote(replicaPrice, elapsed)
+			book.Timestamp = time.Now().Add(-300 * time.Second)
+		}
+		return bookMap{"X-USD": book}
+	}}
+}
+
+func TestLaggingReplicaErasesNoFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getPrice := func(elapsed time.Duration) float64 { return interpolate(100, 80, scriptedFallAt, gapStep, elapsed) }
+		frozen := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(100, min(elapsed, scriptedFreezeAt).Truncate(35*time.Second))}
+		}))
+		s := startScriptedTest(t, frozen, frozen, newLaggingReplicaVendor(getPrice, 92*time.Second, 100))
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+	})
+}
+
+func TestLaggingReplicaLeavesQuietBooksPriced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lagging := newLaggingReplicaVendor(func(time.Duration) float64 { return 100 }, 114*time.Second, 98)
+		requirePrice(t, 100, startScriptedTest(t, newQuietVendor(), newQuietVendor(), lagging).sampleUntil(2*time.Minute))
+	})
+}

@@ -23,20 +23,18 @@ type quote struct {
 	responseNumber, planNumber uint64
 	// wasPlanned keeps the history while no plan uses the symbol. A pair that returns must not forget a disputed move.
 	wasPlanned bool
-	// skippedTimestamp is that of the last entry, if it was skipped as a lagging cache's.
-	skippedTimestamp time.Time
+	// skippedBook is the last step among the entries that preceded the stored timestamp. It was observed at skippedStepAt.
+	skippedBook   liveness.Book
+	skippedStepAt liveness.Instant
 }
 
-// skipLaggingEntry reports whether an entry precedes the stored one, which then stays until it expires. A second such entry in a row
-// counts if it is newer than the first: the vendor's clock may have stepped back.
-func (q *quote) skipLaggingEntry(timestamp time.Time) bool {
-	isAdvancing := !q.skippedTimestamp.IsZero() && timestamp.After(q.skippedTimestamp)
-	if isAdvancing || !timestamp.Before(q.Timestamp()) {
-		q.skippedTimestamp = time.Time{}
-		return false
+// recordSkippedEntry takes an entry that precedes the stored one. It may still be the newer, if the vendor's clock has stepped back.
+func (q *quote) recordSkippedEntry(skipped *entry, observedAt liveness.Instant) {
+	mayBeNewer := q.Timestamp().Sub(skipped.timestamp) <= 2*liveness.MaxTimestampOffset
+	isRepeated := q.skippedStepAt > q.ObservedAt && !skipped.IsStepFrom(&q.skippedBook)
+	if mayBeNewer && !isRepeated && q.IsStep(&skipped.Book) {
+		q.skippedBook, q.skippedStepAt = skipped.Book, observedAt
 	}
-	q.skippedTimestamp = timestamp
-	return true
 }
 
 // quoteTable holds the planned symbols of a source and all others of its last response, so that a
@@ -117,7 +115,9 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 			current.dropReason = received.dropReason
 			continue
 		}
-		if current.skipLaggingEntry(received.timestamp) {
+		if received.timestamp.Before(current.Timestamp()) {
+			// The entry is from a lagging cache. The stored one stays until it expires.
+			current.recordSkippedEntry(received, observation.At.Add(polled.latency))
 			continue
 		}
 		if current.IsStep(&received.Book) {

@@ -83,12 +83,18 @@ func TestWideBookOfARateEndsItsContinuation(t *testing.T) {
 
 // Two vendors freeze X and the rate before a depeg, and one frozen rate has an outlier of 30 bps.
 func TestOutlierOfAFrozenRateHidesNoDepeg(t *testing.T) {
+	requireNoPriceAfterOutlierOfRate(t, 2)
+	requireNoPriceAfterOutlierOfRate(t, 8)
+}
+
+func requireNoPriceAfterOutlierOfRate(t *testing.T, spreadBps float64) {
 	synctest.Test(t, func(t *testing.T) {
 		newFrozenVendor := func(outlier float64) scriptedVendor {
 			return newDirectVendor(func(elapsed time.Duration) bookMap {
-				books := bookMap{"X-USD": newStreamQuote(1, getLastOrder(elapsed)), "USDT-USD": newStreamQuote(1, getLastOrder(elapsed))}
+				orderedAt := getLastOrder(elapsed)
+				books := bookMap{"X-USD": newStreamQuote(1, orderedAt), "USDT-USD": newBook(1, spreadBps, orderedAt)}
 				if elapsed == 95*time.Second {
-					books["USDT-USD"] = newStreamQuote(outlier, getLastOrder(elapsed))
+					books["USDT-USD"] = newBook(outlier, spreadBps, orderedAt)
 				}
 				return books
 			})

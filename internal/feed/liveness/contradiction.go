@@ -155,18 +155,17 @@ func (v *Vote) isLeftSince(start Instant, other *Vote, price, tolerance float64)
 }
 
 // findMoveSince reports whether both sides of r have risen, or fallen, since start. If the book of that time is evicted,
-// one side that has left the extremes of the evicted books suffices.
+// one side suffices that has left the extremes of the evicted books in every later move.
 func (r *Reading) findMoveSince(start Instant) (hasRisen, hasFallen bool) {
 	bid, ask := r.Midpoint*(1-r.halfSpread), r.Midpoint*(1+r.halfSpread)
-	if earlier, isKnown := r.moves.findMove(start); isKnown {
-		bidRatio, askRatio := bid/(earlier.midpoint*(1-earlier.halfSpread)), ask/(earlier.midpoint*(1+earlier.halfSpread))
-		return min(bidRatio, askRatio) > moveRatio, max(bidRatio, askRatio) < 1/moveRatio
+	earlier, isKnown := r.moves.findMove(start)
+	isEvicted := !isKnown && r.moves.evicted[0].start != 0
+	if isEvicted {
+		earlier = r.moves.moves[0]
+		hasRisen, hasFallen = r.moves.findDepartureFromEvicted()
+	} else if !isKnown {
+		return false, false
 	}
-	for _, envelope := range r.moves.evicted {
-		if envelope.start != 0 {
-			hasRisen = hasRisen || ask > envelope.lowestAsk*moveRatio
-			hasFallen = hasFallen || bid < envelope.highestBid/moveRatio
-		}
-	}
-	return hasRisen, hasFallen
+	earlierBid, earlierAsk := earlier.getSides()
+	return hasRisen || min(bid/earlierBid, ask/earlierAsk) > moveRatio, hasFallen || max(bid/earlierBid, ask/earlierAsk) < 1/moveRatio
 }

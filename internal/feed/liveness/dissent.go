@@ -79,12 +79,12 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64)
 			t.noiseCounts[vendorIndex]++
 		}
 		// The error of a rate is common to all vendors that it converts, and one vendor of the rate can cause it.
-		isOutvoted := math.Abs(decision.Value/v.Value-1) > v.getRadius(tolerance)+v.getRateWidth()
-		if decision.SupportCount >= 2 && isOutvoted {
+		exceedsRateError := math.Abs(decision.Value/v.Value-1) > v.getRadius(tolerance)+v.getRateWidth()
+		if decision.SupportCount >= 2 && !v.acceptsPrice(decision.Value) {
 			t.errors[vendorIndex] = append(t.errors[vendorIndex], 1-decision.Value/v.Value)
 			if len(v.moves.jumps) > 0 && !isWithin(v.Value, decision.Value, outlierRatio) {
 				t.outlierCounts[vendorIndex]++
-			} else if !wasAgreedAtOldestObservation(votes, tolerance) {
+			} else if exceedsRateError && !wasAgreedAtOldestObservation(votes, tolerance) {
 				t.dispersedCounts[vendorIndex]++
 			}
 		}

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -15,13 +16,29 @@ type moveEnvelope struct {
 }
 
 func (h *moveHistory) recordEviction(evicted move) {
-	bid, ask := evicted.midpoint*(1-evicted.halfSpread), evicted.midpoint*(1+evicted.halfSpread)
+	bid, ask := evicted.getSides()
 	newer := h.evicted[0]
 	if newer.start == 0 || evicted.at.Sub(newer.start) > envelopeDuration {
 		h.evicted = [2]moveEnvelope{{evicted.at, bid, ask}, newer}
 		return
 	}
 	h.evicted[0] = moveEnvelope{newer.start, max(newer.highestBid, bid), min(newer.lowestAsk, ask)}
+}
+
+// findDepartureFromEvicted reports whether every ask in h.moves is above an evicted one, and whether every bid is below one.
+func (h *moveHistory) findDepartureFromEvicted() (hasRisen, hasFallen bool) {
+	highestBid, lowestAsk := 0.0, math.Inf(1)
+	for index := range h.moves {
+		bid, ask := h.moves[index].getSides()
+		highestBid, lowestAsk = max(highestBid, bid), min(lowestAsk, ask)
+	}
+	for _, envelope := range h.evicted {
+		if envelope.start != 0 {
+			hasRisen = hasRisen || lowestAsk > envelope.lowestAsk*moveRatio
+			hasFallen = hasFallen || highestBid < envelope.highestBid/moveRatio
+		}
+	}
+	return hasRisen, hasFallen
 }
 
 // convertSides returns the bid and the ask of v in the currencies of the market of other.

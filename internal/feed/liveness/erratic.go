@@ -31,9 +31,6 @@ func (v *Vote) isErratic(other *Vote, orderedAt Instant) bool {
 // isNoisy reports whether many of those reversals rejected the book of other on the side of v, and v is within their range,
 // widened by its width. A healthy wide book or last trade also reverses, but accepts other.
 func (v *Vote) isNoisy(other *Vote, tolerance float64) bool {
-	if !other.canRefute(v) {
-		return false
-	}
 	var errorCount int
 	low, high := math.Inf(1), 0.0
 	rate := cmp.Or(v.Rate, v.unpricedRate)
@@ -60,5 +57,5 @@ func (v *Vote) isNoisy(other *Vote, tolerance float64) bool {
 
 func (v *Vote) isNoisyBesideAny(votes []Vote, tolerance float64) bool {
 	return v.moves.reversals[minErraticReversalCount-1].at != 0 &&
-		slices.ContainsFunc(votes, func(other Vote) bool { return other.Value != 0 && v.isNoisy(&other, tolerance) })
+		slices.ContainsFunc(votes, func(other Vote) bool { return other.Value != 0 && other.canRefute(v) && v.isNoisy(&other, tolerance) })
 }

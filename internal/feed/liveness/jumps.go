@@ -71,7 +71,8 @@ func (v *Vote) isDisputedBy(other *Vote) bool {
 	}
 	isActive := other.Reading.State == StateLive || other.Reading.State == StateOverdue ||
 		other.Reading.State == StateFrozen && other.ObservedAt.Sub(other.ChangedAfter) < maxOverdueTime ||
-		other.Reading.State == StateWideSpread && other.ObservedAt.Sub(other.ChangedAfter) < defaultMaxLiveSilence ||
+		other.Reading.State == StateWideSpread && !other.acceptsPrice(v.Value) &&
+			other.ObservedAt.Sub(other.ChangedAfter) < defaultMaxLiveSilence ||
 		other.Reading.State == StateQuiet && other.ObservedAt.Sub(other.moves.movedAt) < defaultMaxLiveSilence
 	distance := math.Log(v.Value / other.Value)
 	return slices.ContainsFunc(v.moves.jumps, func(first jump) bool {

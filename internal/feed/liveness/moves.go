@@ -31,6 +31,10 @@ type move struct {
 
 func newMove(at Instant, book *Book) move { return move{at, book.getMidpoint(), book.getHalfSpread()} }
 
+func (m *move) getSides() (bid, ask float64) {
+	return m.midpoint * (1 - m.halfSpread), m.midpoint * (1 + m.halfSpread)
+}
+
 // moveHistory is the recent path of a quote's midpoint. It is immutable, so a Reading can share it with its Quote.
 type moveHistory struct {
 	// moves starts with the first observation, until that is evicted. It also has the first observation after each gap.

@@ -154,7 +154,7 @@ func (b *Ballot) findLastQuote() (last Vote) {
 		case v.Value == 0:
 		case last.Value == 0,
 			v.canVote() && (!last.canVote() || v.moves.movedAt < last.moves.movedAt),
-			!v.canVote() && !last.canVote() && min(v.moves.movedAt, v.NewOrderAfter) > min(last.moves.movedAt, last.NewOrderAfter):
+			!v.canVote() && !last.canVote() && min(v.moves.movedAt, v.orderedAt) > min(last.moves.movedAt, last.orderedAt):
 			last = *v
 		}
 	}
@@ -205,10 +205,14 @@ func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
 	}
 	maxRatio := 1 + v.getMaxError(tolerance) + 2*other.halfSpread
 	if other.Value != 0 {
-		if earlier, isKnown := other.findValue(v.validAt); isKnown && !isWithin(other.Value, earlier, maxRatio) {
+		earlier, isKnown := other.findValue(v.validAt)
+		if isKnown && !isWithin(other.Value, earlier, maxRatio) {
 			return true
 		}
 		maxRatio -= 2 * other.unpricedRate.lastMover.halfSpread
+		if isKnown && isWithin(other.Value, earlier, maxRatio) {
+			return false
+		}
 	}
 
 	// A rate that is wide, or has no history or no quote at all, must not hide a move of the quote itself.

@@ -1,0 +1,115 @@
+package feed
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/feed/liveness"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// newQuietVendor has an order for X at 100 every 10 s, and the last one 7 s before each sample.
+func newQuietVendor() scriptedVendor {
+	return newDirectVendor(func(elapsed time.Duration) bookMap {
+		return bookMap{"X-USD": newStreamQuote(100, (elapsed + 7*time.Second).Truncate(10*time.Second))}
+	})
+}
+
+// The price falls by 30%, and one vendor quotes 50 to 150 throughout.
+func TestBookThatContainsACrashDoesNotDisputeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		narrow := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(interpolate(100, 70, scriptedFallAt, 1, elapsed), elapsed)}
+		})
+		wide := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newBook(100, 10_000, elapsed)} })
+		requirePrice(t, 70, startScriptedTest(t, narrow, narrow, wide).sampleUntil(2*time.Minute))
+	})
+}
+
+func TestFlickerOfOneSideIsNoMove(t *testing.T) {
+	for phase := range time.Duration(2) {
+		synctest.Test(t, func(t *testing.T) {
+			wide := newDirectVendor(func(elapsed time.Duration) bookMap {
+				book := newStreamQuote(100, elapsed)
+				book.Bid, book.Ask = 99.9, 100.8+0.6*float64((elapsed/gapStep+phase)%2)
+				return bookMap{"X-USD": book}
+			})
+			quiet := newDirectVendor(func(elapsed time.Duration) bookMap {
+				return bookMap{"X-USD": newStreamQuote(100, (elapsed + 12*time.Second).Truncate(15*time.Second))}
+			})
+			requirePrice(t, 100, startScriptedTest(t, quiet, quiet, wide).sampleUntil(2*time.Minute))
+		})
+	}
+}
+
+func TestNoisyStreamLeavesAPolledRatePriced(t *testing.T) {
+	require.Zero(t, countAbstentionsBesideANoisyStream(t, func(random *rand.Rand) float64 { return 1.01 + 0.01*random.Float64() }))
+}
+
+func TestKnownNoiseOfBothSignsUnpricesConvertedPairs(t *testing.T) {
+	var violation error
+	drawFactor := func(random *rand.Rand) float64 { return 1 + (0.01+0.01*random.Float64())*float64(1-2*random.IntN(2)) }
+	if count := countAbstentionsBesideANoisyStream(t, drawFactor); count > 0 {
+		violation = fmt.Errorf("%d of 16 reports are abstentions", count)
+	}
+	knownbug.ExpectFailure(t, "SO134", violation)
+}
+
+// countAbstentionsBesideANoisyStream has two right books of the rate: a busy stream, and a poll with an order every 5 s.
+func countAbstentionsBesideANoisyStream(t *testing.T, drawFactor func(*rand.Rand) float64) (abstentionCount int) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 1))
+		noisy := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+			factor := drawFactor(random)
+			return bookMap{"USDT-USD": newStreamQuote(factor, elapsed)}.addBusyBooks("", newStreamQuote(100*factor, elapsed))
+		}}
+		busy := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"USDT-USD": newStreamQuote(1, elapsed)} })
+		polled := scriptedVendor{isPolled: true, getBooks: func(elapsed time.Duration) bookMap {
+			return bookMap{"USDT-USD": newStreamQuote(1, (elapsed + 3*time.Second).Truncate(5*time.Second))}
+		}}
+		converted := newConvertedVendor(func(time.Duration) float64 { return 100 }, func(time.Duration) float64 { return 1 })
+		s := startScriptedTest(t, noisy, busy, polled, converted, converted)
+		for round := range time.Duration(16) {
+			if price := s.sampleUntil((round + 4) * gapPeriod); price == chain.NoPrice {
+				abstentionCount++
+			} else {
+				requirePrice(t, 100, price)
+			}
+		}
+	})
+	return abstentionCount
+}
+
+// The books of the rate are 30 bps wide, and a converted vendor turns 60 bps wrong 4 s before the sample.
+func TestWideRateHidesNoOutvotedVendor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rate := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"USDT-USD": newBook(1, 30, elapsed)} })
+		getRate := func(elapsed time.Duration) float64 { return interpolate(1, 0.994, 116*time.Second, 1, elapsed) }
+		wrong := newConvertedVendor(func(time.Duration) float64 { return 100 }, getRate)
+		s := startScriptedTest(t, rate, rate, wrong, newQuietVendor(), newQuietVendor())
+		s.sampleUntil(2 * time.Minute)
+		for _, quote := range s.feed.Inspect().Pairs[0].Quotes {
+			require.NotEqual(t, liveness.StateSuperseded, quote.State)
+		}
+	})
+}
+
+// The rate falls by 15 bps a second, with books that are too wide to vote. X is constant in USD.
+func TestDepegWithoutARateLeavesDirectBooksPriced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getRate := func(elapsed time.Duration) float64 {
+			return interpolate(1, 0.85, time.Minute, 100*time.Second, elapsed)
+		}
+		rate := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"USDT-USD": newBook(getRate(elapsed), 300, elapsed)}
+		})
+		converted := newConvertedVendor(func(time.Duration) float64 { return 100 }, getRate)
+		requirePrice(t, 100, startScriptedTest(t, rate, rate, converted, newQuietVendor(), newQuietVendor()).sampleUntil(2*time.Minute))
+	})
+}
