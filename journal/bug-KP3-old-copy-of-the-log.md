@@ -1,6 +1,6 @@
 # KP3: an old copy of the vote log looks intact
 
-- **State:** partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or in place, or if the old host is started again after a move. Copies of cleanly stopped nodes fork it only if no validator has the later rounds, or if their operators falsely declare a move.
+- **State:** partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or in place, or if the old host is started again after a move. Copies of cleanly stopped nodes fork it only if no member known to the copy has the later rounds, or if their operators falsely declare a move.
 - **Found by:** a review of the journal and the manual (a model)
 - **Test:** `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout`, `TestUndeclaredHostMovesResumeWithoutAnOverride`, `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`), `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`)
 

@@ -1,6 +1,6 @@
 # OP81: a live backup from before the upgrade counted as an original
 
-- **State:** partly fixed. Such a log now waits for every member, but is not lost. On a third of the weight it can still fork the chain if no validator has the later rounds, or if it is restored in place or on a file system without birth times, as in [KP3](bug-KP3-old-copy-of-the-log.md).
+- **State:** partly fixed. Such a log now waits for every member, but is not lost. On a third of the weight it can still fork the chain if no member known to the copy has the later rounds, or if it is restored in place or on a file system without birth times, as in [KP3](bug-KP3-old-copy-of-the-log.md).
 - **Found by:** an independent tester (a model)
 - **Test:** `TestOnlyAnUndeclaredCopyIsAPossibleBackup`, `TestLogOfAReleaseWithoutTheIdentityFileIsIntactAndUnconfirmedIfUsed`, `TestKnownCopyOfAnOpenLogOfAnEarlierReleaseIsNotLost` (`internal/store/wal`)
 

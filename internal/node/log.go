@@ -48,7 +48,12 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 		config.CheckpointHeight = d.checkpoint.Header.Height
 	}
 	config.IsLogCopied = recovery.IsCopied
-	config.IsLogPossibleBackup = recovery.IsPossibleBackup(time.UnixMilli(h.Genesis.SampleTimeMs(d.store.LatestHeader().Round)))
+	// Without a stored round, an original log can be of any age.
+	newestRoundTime := time.Now()
+	if round := d.store.LatestHeader().Round; round > 0 {
+		newestRoundTime = time.UnixMilli(h.Genesis.SampleTimeMs(round))
+	}
+	config.IsLogPossibleBackup = recovery.IsPossibleBackup(newestRoundTime)
 	// The other reasons name local paths, which the API must not show.
 	if recovery.IsCopied {
 		config.LogLossReason = recovery.Reason

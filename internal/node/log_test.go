@@ -188,3 +188,14 @@ func TestStartWithoutTheDataVolumeOutdatesItsLogOnlyBySigning(t *testing.T) {
 		require.True(t, runSession(start), "%v", record)
 	}
 }
+
+func TestLegacyLogWithoutAStoredRoundIsNoPossibleBackup(t *testing.T) {
+	f := newMemberFixture(t, chaintest.NewBuilder(4, 3, time.Now().Add(-time.Minute).UnixMilli()), 0)
+	require.NoError(t, wal.Remove(f.home.DataDirectory))
+	start := &wire.Record{Height: 1, Body: &wire.Record_Start{Start: &wire.LogStart{}}}
+	require.NoError(t, wal.Create(f.home.DataDirectory, mustMarshal(t, start)))
+	require.NoError(t, os.Remove(filepath.Join(f.home.DataDirectory, "wal", "identity")))
+	f.start()
+	require.True(t, f.machine.config.IsLogCopied)
+	require.False(t, f.machine.config.IsLogPossibleBackup)
+}

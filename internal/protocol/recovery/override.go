@@ -3,7 +3,6 @@ package recovery
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
@@ -15,26 +14,38 @@ type override struct {
 	overriddenTip *chain.Header
 	// overrideRefusal says why an override does not apply, or is empty.
 	overrideRefusal string
-	// pendingKeys are the other members of the committee that is pending at overriddenTip.
-	pendingKeys []chain.MemberKey
+	// pendingMembers are the other members of the committee that is pending during the handshake.
+	pendingMembers []chain.Member
 }
 
-// AwaitPendingMembers adds the members of pending to those that an override waits for. One that has lost its votes can
-// vote right after the handover only if it was answered before that round's seal.
+// NeedsPendingAnswers reports whether the handshake also waits for the members of a pending committee.
+func (r *Recovery) NeedsPendingAnswers(height uint64) bool {
+	return !r.isDone && (r.IsOverridden() && wire.IsSealHeight(height) || !r.canTimeOut())
+}
+
+// AwaitPendingMembers adds the members of pending to those that the handshake waits for. They may hold the rounds that a backup
+// lacks. One that has lost its votes can vote right after an overridden handover only if it was answered before that round's seal.
 func (r *Recovery) AwaitPendingMembers(pending *chain.Committee) {
-	r.pendingKeys = nil
+	r.pendingMembers = r.pendingMembers[:0]
 	for _, member := range pending.Members {
 		if !bytes.Equal(member.PublicKey[:], r.publicKey) {
-			r.pendingKeys = append(r.pendingKeys, member.PublicKey)
+			r.pendingMembers = append(r.pendingMembers, member)
 		}
 	}
 }
 
-// hasPendingAnswers leaves out a member without its votes that is behind, because it cannot count answers from height yet.
+// listSilentPendingNames includes a member without its votes that is behind, because it cannot count answers from height yet.
+func (r *Recovery) listSilentPendingNames(height uint64) (names []string) {
+	for _, member := range r.pendingMembers {
+		if !r.hasCountedAnswer(member.PublicKey, height) && r.GetAnswer(member.PublicKey, height) == nil {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 func (r *Recovery) hasPendingAnswers(height uint64) bool {
-	return !slices.ContainsFunc(r.pendingKeys, func(key chain.MemberKey) bool {
-		return !r.hasCountedAnswer(key, height) && r.GetAnswer(key, height) == nil
-	})
+	return len(r.listSilentPendingNames(height)) == 0
 }
 
 // IsOverridden reports whether this member votes in the round in progress, whatever it has lost.

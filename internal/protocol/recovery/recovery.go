@@ -151,7 +151,7 @@ func (r *Recovery) explainWaitForAllMembers() string {
 	reason := "the quorum needs members with an override or a copied log, so this node waits a limited time for the state of every member"
 	if !r.canTimeOut() {
 		reason = "the quorum needs copied logs, and this one may be an old backup, so this node waits for the state of every member " +
-			"unless its operator declares a host move"
+			"with its disk intact, unless its operator declares a host move"
 	}
 	separator := "; it still needs that of "
 	for _, name := range r.awaitedNames {
@@ -217,6 +217,11 @@ func (r *Recovery) hasCountedAnswer(peer chain.MemberKey, height uint64) bool {
 	return r.hasReachedAnswer(peer, height) && !r.answers[peer].GetRecoveryResponse().GetHasLostVotes()
 }
 
+// hasAwaitedAnswer reports whether peer's answer ends the wait for it. A possible backup needs one from an intact disk.
+func (r *Recovery) hasAwaitedAnswer(peer chain.MemberKey, height uint64) bool {
+	return r.hasCountedAnswer(peer, height) || r.canTimeOut() && r.hasReachedAnswer(peer, height)
+}
+
 func (r *Recovery) hasConfirmedAnswer(peer chain.MemberKey, height uint64) bool {
 	return r.hasCountedAnswer(peer, height) && !r.answers[peer].GetRecoveryResponse().GetIsUnconfirmed()
 }
@@ -245,9 +250,9 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, 
 	confirmedWeight := sumWeights(isIntact && !r.isLogCopied, r.hasConfirmedAnswer)
 	hasQuorum := committee.IsQuorum(countedWeight)
 	hasConfirmedQuorum := committee.IsQuorum(confirmedWeight)
-	hasAllAnswers := sumWeights(true, r.hasReachedAnswer) == committee.TotalWeight()
+	hasAllAnswers := sumWeights(true, r.hasAwaitedAnswer) == committee.TotalWeight()
 
-	isComplete := !committee.ReachesThird(countedWeight-confirmedWeight) || hasAllAnswers
+	isComplete := !committee.ReachesThird(countedWeight-confirmedWeight) || hasAllAnswers && (r.canTimeOut() || r.hasPendingAnswers(height))
 	if r.IsOverridden() {
 		// No answer returns the frozen set, on which a fast finality may rest. After the timeout, every member
 		// has this round confirmed before it stores it.
@@ -267,9 +272,12 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, 
 
 func (r *Recovery) listAwaitedNames(committee *chain.Committee, self int, height uint64) (names []string) {
 	for index, member := range committee.Members {
-		if index != self && !r.hasReachedAnswer(member.PublicKey, height) {
+		if index != self && !r.hasAwaitedAnswer(member.PublicKey, height) {
 			names = append(names, member.Name)
 		}
+	}
+	if len(names) == 0 {
+		return r.listSilentPendingNames(height)
 	}
 	return names
 }

@@ -139,3 +139,40 @@ func expectHaltAfterHandover(t *testing.T, n *diskNetwork, handoverHeight uint64
 	require.NoError(t, n.findFork())
 	knownbug.ExpectFailure(t, "OP43", violation)
 }
+
+// startBackupsAfterHandover runs the pending handover, stops the joiners, and starts members 0 to 3 from their backups.
+func startBackupsAfterHandover(n *diskNetwork, restoreDisks func()) {
+	require.True(n.t, n.runUntil(30*period, func() bool { return n.nodes[4].rounds[len(n.nodes[4].rounds)-1].Header.IsHandover() }))
+	committees := n.nodes[4].committees
+	n.stopNodes(4, 5)
+	restoreDisks()
+	for _, node := range n.nodes {
+		node.committees = committees[:len(committees):len(committees)]
+	}
+	n.startNodes(startPossibleBackup, 0, 1, 2, 3)
+	n.runFor(3 * overrideTimeout)
+}
+
+func TestOldLogsWaitForThePendingMembers(t *testing.T) {
+	n := scheduleHandover(t)
+	startBackupsAfterHandover(n, n.backUpDisks(0, 1, 2, 3))
+	require.NoError(t, n.findFork())
+	require.Regexp(t, "may be an old backup.*needs that of ", n.getWaitReason(0))
+}
+
+func TestHostMoveDuringAPendingChangeResumesWithTheJoiners(t *testing.T) {
+	n, all := scheduleHandover(t), sim.ListNodes(0, 6)
+	n.stopNodes(all...)
+	n.startNodes(startPossibleBackup, all...)
+	n.requireHeight(n.nodes[0].LatestHeight()+2, period+5*time.Second)
+}
+
+func TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	restoreDisks := n.backUpDisks(0, 1, 2, 3)
+	n.nodes = append(n.nodes, new(diskNode), new(diskNode))
+	n.startNodes(startPlain, 4, 5)
+	approveCommittee(t, n, chaintest.NewBuilder(4, 1, 1000).NewCommittee(2, 4, chaintest.NewPairs(1)))
+	startBackupsAfterHandover(n, restoreDisks)
+	knownbug.ExpectFailure(t, "OP122", n.findFork())
+}

@@ -404,3 +404,13 @@ func TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit(t *testing.T) {
 	n.runFor(period)
 	knownbug.ExpectFailure(t, "KP19", n.findEquivocation())
 }
+
+func TestOldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk(t *testing.T) {
+	n := startOldLogs(t)
+	n.loseLogs(3)
+	n.nodes[3].rounds = nil
+	n.startNodes(startPlain, 3)
+	n.runFor(2 * overrideTimeout)
+	require.NoError(t, n.findFork())
+	require.Regexp(t, "may be an old backup.*needs that of ", n.getWaitReason(0))
+}

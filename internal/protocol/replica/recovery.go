@@ -53,11 +53,10 @@ func (r *Replica) advanceRecovery() {
 	}
 }
 
-// findAwaitedCommittee returns the pending committee during the handshake of an override, or nil. At a price height, an
-// answer no longer lets a member without its votes vote right after the handover.
+// findAwaitedCommittee returns the pending committee if the handshake waits for it, or nil.
 func (r *Replica) findAwaitedCommittee() *chain.Committee {
 	pendingHash := r.tip.Header.PendingCommitteeHash
-	if !r.recovery.IsOverridden() || r.recovery.IsDone() || pendingHash.IsZero() || !r.current.pool.IsSeal() {
+	if pendingHash.IsZero() || !r.recovery.NeedsPendingAnswers(r.current.number) {
 		return nil
 	}
 	return r.requireDocument(pendingHash)

@@ -68,3 +68,11 @@ func TestCloseChangesTheModificationSecondOfEveryLogFile(t *testing.T) {
 		require.NotEqual(t, copied.ModTime().Unix(), closed.ModTime().Unix(), name)
 	}
 }
+
+func TestOpenOfAConfirmedLogEndsTheDeclarationOfAMove(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.MarkMoved())
+	require.NoError(t, log.Close())
+	openLog(t, dataDirectory)
+	require.NoFileExists(t, filepath.Join(dataDirectory, directoryName, movedName))
+}

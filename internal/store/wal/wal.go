@@ -231,6 +231,10 @@ func (l *Log) openFiles(end position, recovery Recovery) error {
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
+	if !recovery.IsCopied {
+		// A later copy must not inherit the declaration.
+		_ = os.Remove(filepath.Join(directory, movedName))
+	}
 	l.createGenerationMarker()
 	return nil
 }

@@ -1,0 +1,15 @@
+# OP122: old copies did not wait for members that joined later
+
+- **State:** partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds.
+- **Found by:** an independent tester (a model)
+- **Test:** `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`)
+
+**How it showed.** `votes/old_copies_ignore_new_members`: all four homes were restored from copies taken while a fifth member was pending. They forked at once while it was stopped.
+
+**Cause.** The wait of [KP3](bug-KP3-old-copy-of-the-log.md) covered only the committee of the copy's newest round.
+
+**Fix.** It also covers the pending committee.
+
+**Why the rest cannot be fixed.** Earlier copies do not name the new members, and equal a move of all validators in a network that never changed.
+
+**Cost.** After a move of a third of the weight at once, a silent or faulty pending member halts the network until the operators declare their moves.
