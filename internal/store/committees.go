@@ -71,6 +71,8 @@ func (s *Store) PutCommittee(committee *chain.Committee) error {
 	if _, err := s.Committee(committee.Hash()); !isLost(err) {
 		return err
 	}
+	s.committeeWriteCount.Add(1)
+	defer s.committeeWriteCount.Add(-1)
 	for copyIndex := range committeeCopyCount {
 		if err := s.writeCommitteeCopy(committee, copyIndex); err != nil {
 			return err
@@ -79,6 +81,9 @@ func (s *Store) PutCommittee(committee *chain.Committee) error {
 	s.committees.add(committee)
 	return nil
 }
+
+// IsWritingCommittee reports whether PutCommittee is writing. Behind a hung disk, rounds can be queued after that write.
+func (s *Store) IsWritingCommittee() bool { return s.committeeWriteCount.Load() > 0 }
 
 // ListCommitteeHashes returns the current and next committee of header, which must be stored before
 // its round is. A pending one need not be: a member that did not approve it fetches it afterwards.

@@ -97,3 +97,17 @@ func TestTranscriptOfADroppedBlockWithTheSameSealIsNotServed(t *testing.T) {
 	_, err := f.store.Transcript(1)
 	require.ErrorIs(t, err, ErrNotFound)
 }
+
+func TestCommitteeWriteIsReportedUntilItReturns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.openWithoutScrub()
+	var wasReported bool
+	f.store.files.syncFile = func(*os.File) error {
+		wasReported = f.store.IsWritingCommittee()
+		return nil
+	}
+	require.NoError(t, f.store.PutCommittee(chaintest.NewBuilder(5, 1, 1000).Tip.Committee))
+	require.True(t, wasReported)
+	require.False(t, f.store.IsWritingCommittee())
+}

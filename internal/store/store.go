@@ -71,6 +71,8 @@ type Store struct {
 	tip         atomic.Pointer[tip]
 	// incomingRound is the newest round whose write has begun since Open, or 0.
 	incomingRound atomic.Uint64
+	// committeeWriteCount is the number of PutCommittee calls that are writing.
+	committeeWriteCount atomic.Int64
 	// arrival is that of the newest round.
 	arrival atomic.Pointer[arrival]
 	// droppedTail and laterCheckpoints do not change after Open.

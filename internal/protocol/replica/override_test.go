@@ -180,6 +180,15 @@ func TestCopiedLogsOfAllMembersNeedNoOverride(t *testing.T) {
 	}
 }
 
+func TestUndeclaredHostMoveOfAllMembersResumesAtOnce(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	n.runIntoRound(revealStep)
+	n.stopNodes(0, 1, 2, 3)
+	n.startNodes(startPossibleBackup, 0, 1, 2, 3)
+	n.requireHeight(4, 5*time.Second)
+	require.Empty(t, n.evidence)
+}
+
 func TestOneCopiedLogDoesNotDelayABareQuorum(t *testing.T) {
 	for _, mode := range []startMode{startCopied, startPossibleBackup} {
 		n := newDiskNetwork(t, 4)
@@ -191,18 +200,18 @@ func TestOneCopiedLogDoesNotDelayABareQuorum(t *testing.T) {
 }
 
 // startOldLogs starts three of four members from old copies of their disks, and stops the fourth.
-func startOldLogs(t *testing.T) *diskNetwork {
+func startOldLogs(t *testing.T, mode startMode) *diskNetwork {
 	n := newDiskNetwork(t, 4)
 	restoreDisks := n.backUpDisks(0, 1, 2)
 	n.requireHeight(6, 3*period)
 	restoreDisks()
 	n.stopNodes(3)
-	n.startNodes(startPossibleBackup, 0, 1, 2)
+	n.startNodes(mode, 0, 1, 2)
 	return n
 }
 
 func TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout(t *testing.T) {
-	n := startOldLogs(t)
+	n := startOldLogs(t, startPossibleBackup)
 	n.runFor(10 * overrideTimeout)
 	require.NoError(t, n.findFork())
 	silent := n.genesis.Committee.Members[n.genesis.Committee.FindMember(n.getKey(3))]
@@ -243,16 +252,18 @@ func TestUndeclaredHostMovesResumeWithoutAnOverride(t *testing.T) {
 }
 
 func TestOldLogsOnAQuorumWaitForTheIntactMember(t *testing.T) {
-	n := startOldLogs(t)
-	n.runFor(period)
-	n.startNodes(startPlain, 3)
-	n.runFor(5 * period)
-	require.NoError(t, n.findFork())
-	require.Contains(t, n.getWaitReason(0), "has lost its votes")
+	for _, mode := range []startMode{startCopied, startPossibleBackup} {
+		n := startOldLogs(t, mode)
+		n.runFor(period)
+		n.startNodes(startPlain, 3)
+		n.runFor(5 * period)
+		require.NoError(t, n.findFork())
+		require.Contains(t, n.getWaitReason(0), "has lost its votes")
+	}
 }
 
 func TestRestoredRoundsRevealAnOldLog(t *testing.T) {
-	n := startOldLogs(t)
+	n := startOldLogs(t, startCopied)
 	n.stopNodes(0, 1, 2)
 	n.restoreRounds(0, 1, 2)
 	n.startNodes(startPlain, 0, 1, 2)
@@ -379,7 +390,7 @@ func TestKnownOldLogsThatLookCurrentForkTheChain(t *testing.T) {
 }
 
 func TestKnownOverrideDropsARoundThatNoReachableNodeHolds(t *testing.T) {
-	n := startOldLogs(t)
+	n := startOldLogs(t, startCopied)
 	n.loseLogs(0, 1, 2)
 	n.startNodes(startOverridden, 0, 1, 2)
 	n.runFor(overrideTimeout + period)
@@ -406,7 +417,7 @@ func TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit(t *testing.T) {
 }
 
 func TestOldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk(t *testing.T) {
-	n := startOldLogs(t)
+	n := startOldLogs(t, startPossibleBackup)
 	n.loseLogs(3)
 	n.nodes[3].rounds = nil
 	n.startNodes(startPlain, 3)
