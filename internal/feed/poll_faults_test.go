@@ -143,3 +143,24 @@ func TestLaggingReplicaLeavesQuietBooksPriced(t *testing.T) {
 		requirePrice(t, 100, startScriptedTest(t, newQuietVendor(), newQuietVendor(), lagging).sampleUntil(2*time.Minute))
 	})
 }
+
+// The market dips during the reference polls of one vendor, which two others omit. Those then freeze, and it falls as far.
+func TestDipsBetweenSlowPollsMakeNoVendorNoisy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frozenAt = 3*time.Minute + 5*time.Second
+		right := scriptedVendor{isPolled: true, getBooks: func(elapsed time.Duration) bookMap {
+			book := newStreamQuote(100, elapsed)
+			if offset := elapsed % gapPeriod; elapsed > frozenAt || offset > 15*time.Second && offset < 18*time.Second {
+				book = newStreamQuote(97, elapsed)
+			}
+			return bookMap{"X-USD": book}.addBusyBooks("", book)
+		}}
+		frozen := scriptedVendor{isPolled: true, minInterval: 20 * time.Second, getBooks: func(elapsed time.Duration) bookMap {
+			book := newStreamQuote(100, min(elapsed, frozenAt))
+			return bookMap{"X-USD": book, "USDT-USD": newStreamQuote(1, elapsed)}.addBusyBooks("", book)
+		}}
+		s := startScriptedTest(t, right, frozen, frozen)
+		requirePrice(t, 100, s.sampleUntil(3*time.Minute))
+		requirePrice(t, 0, s.sampleUntil(3*time.Minute+gapPeriod))
+	})
+}

@@ -13,6 +13,9 @@ import (
 // minStepShare exceeds the share of the quotes that step between two polls of a calm market.
 const minStepShare = 0.05
 
+// maxPollEndCount covers over 4 minutes at the default period.
+const maxPollEndCount = 64
+
 // quote is the history of one symbol at one source.
 type quote struct {
 	// dropReason is liveness.StateNone if the quote is valid and listed.
@@ -50,6 +53,8 @@ type quoteTable struct {
 	hasManySteps bool
 	// standbyAfter is the poll that preceded the present series of standby polls, or zero.
 	standbyAfter liveness.Instant
+	// pollEnds has the times of the last maxPollEndCount responses. Snapshots share it, so no element is overwritten.
+	pollEnds []liveness.Instant
 }
 
 // response is the result of one successful poll.
@@ -99,6 +104,7 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 		t.standbyAfter = after
 	}
 	t.ObservedAt = toInstant(polledAt)
+	t.pollEnds = append(t.pollEnds[max(0, len(t.pollEnds)+1-maxPollEndCount):], t.ObservedAt.Add(polled.latency))
 	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt, Latency: polled.latency}
 	var listedCount, stepCount int
 	for index := range entries {

@@ -113,3 +113,14 @@ func TestDepegWithoutARateLeavesDirectBooksPriced(t *testing.T) {
 		requirePrice(t, 100, startScriptedTest(t, rate, rate, converted, newQuietVendor(), newQuietVendor()).sampleUntil(2*time.Minute))
 	})
 }
+
+func TestRateContinuesAfterTheFailureOfItsWideBook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newRateVendor := func(spreadBps float64) scriptedVendor {
+			return newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"USDT-USD": newBook(1, spreadBps, elapsed)} })
+		}
+		converted := newConvertedVendor(func(time.Duration) float64 { return 100 }, func(time.Duration) float64 { return 1 })
+		s := startScriptedTest(t, newRateVendor(2), failAfter(35*time.Second, newRateVendor(86)), converted, converted)
+		requirePrice(t, 100, s.sampleUntil(2*time.Minute))
+	})
+}

@@ -19,6 +19,7 @@ type bookMap map[string]stream.Quote
 // scriptedVendor streams the result of getBooks every gapStep, or serves it to polls. A stream is down while that result is nil.
 type scriptedVendor struct {
 	isPolled, isConverted, hasTimestamps bool
+	minInterval                          time.Duration
 	getBooks                             func(elapsed time.Duration) bookMap
 }
 
@@ -77,6 +78,9 @@ func (s *scriptedTest) startFeed() {
 			handlers[name] = serveQuotes(vendor.listEntries)
 		} else {
 			text += fmt.Sprintf("[[feed.sources]]\nname = %q\nvendor = %[1]q\nstream = 'okx'\nurl = 'ws://127.0.0.1/%[1]s'\n", name)
+		}
+		if vendor.minInterval > 0 {
+			text += fmt.Sprintf("min_interval = %q\n", vendor.minInterval)
 		}
 		if vendor.hasTimestamps {
 			text += "timestamp_path = 'time'\n"

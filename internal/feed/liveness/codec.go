@@ -284,4 +284,9 @@ func (c *Codec) codeMoves(q *Quote) {
 func (c *Codec) CodeAgreement(a *Agreement) {
 	c.codeFloats(&a.value, &a.margin)
 	c.codeInstants(&a.at)
+	if c.IsVersion1 {
+		a.maxError = a.margin
+	} else {
+		c.codeFloats(&a.maxError)
+	}
 }

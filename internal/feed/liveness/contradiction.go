@@ -43,7 +43,7 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 	case isCurrent && (other.isErratic(v, d.orderedAt) || other.isOutlierFrom(v) || d.isLasting(tolerance)):
 		return false
 	}
-	return !isCurrent && !v.canRefute(other) || !d.wasRefuted()
+	return !d.wasRefuted(isCurrent)
 }
 
 // findDistance returns the distance between other at otherAt and own at ownAt, which is positive in the direction of d.distance.
@@ -91,9 +91,10 @@ func (d *divergence) isOwnValueConfirmed(isCurrent bool) bool {
 
 // wasRefuted reports whether other has recently shown a move that own did not follow, although it had a later new order. Otherwise
 // a flapping vendor would unprice the pair in every round. That move must equal the present one.
-func (d *divergence) wasRefuted() bool {
+func (d *divergence) wasRefuted(isCurrent bool) bool {
 	return slices.ContainsFunc(d.other.moves.moves, func(earlier move) bool {
-		if age := d.orderedAt.Sub(earlier.at); age < 0 || age >= defaultMaxLiveSilence {
+		age := d.orderedAt.Sub(earlier.at)
+		if age < 0 || age >= defaultMaxLiveSilence || !isCurrent && !d.own.canRefute(d.other, earlier.at) {
 			return false
 		}
 		wasFollowed := d.own.moves.matchesSince(earlier.at, func(at Instant) bool {

@@ -14,8 +14,12 @@ func (reversal *move) isRefutedBy(other *Vote, orderedAt Instant) bool {
 	return reversal.at > max(other.moves.movedAt, other.moves.gapEnd, orderedAt.Add(-defaultMaxLiveSilence), 0) && reversal.at <= orderedAt
 }
 
-// canRefute is false if v may have followed a move of other without that being observed, as between two polls.
-func (v *Vote) canRefute(other *Vote) bool { return v.IsStream || !other.IsStream }
+// canRefute is false if v may have followed the move of other at movedAt without that being observed, as between two polls.
+func (v *Vote) canRefute(other *Vote, movedAt Instant) bool {
+	return v.IsStream || !other.IsStream && slices.ContainsFunc(v.PollEnds, func(end Instant) bool {
+		return end.Sub(movedAt).Abs() <= 2*maxPollSkew
+	})
+}
 
 // isErratic reports whether other has refuted many reversals of v. Such a vendor always has a move that other has yet to refute.
 func (v *Vote) isErratic(other *Vote, orderedAt Instant) bool {
@@ -30,7 +34,8 @@ func (v *Vote) isErratic(other *Vote, orderedAt Instant) bool {
 
 // isNoisy reports whether many of those reversals rejected the book of other on the side of v, and v is within their range,
 // widened by its width. A healthy wide book or last trade also reverses, but accepts other.
-func (v *Vote) isNoisy(other *Vote, tolerance float64) bool {
+// With requiresObservation, only the reversals count that other.canRefute.
+func (v *Vote) isNoisy(other *Vote, tolerance float64, requiresObservation bool) bool {
 	var errorCount int
 	low, high := math.Inf(1), 0.0
 	rate := cmp.Or(v.Rate, v.unpricedRate)
@@ -38,7 +43,7 @@ func (v *Vote) isNoisy(other *Vote, tolerance float64) bool {
 		reversal := &v.moves.reversals[index]
 		// A converted quote also reverses with its rate.
 		mayFollowRate := rate != nil && reversal.at <= rate.lastMover.moves.movedAt.Add(maxPolledUpdateAge)
-		if mayFollowRate || !reversal.isRefutedBy(other, other.validAt) {
+		if mayFollowRate || !reversal.isRefutedBy(other, other.validAt) || requiresObservation && !other.canRefute(v, reversal.at) {
 			continue
 		}
 		ratio := reversal.midpoint / v.Midpoint
@@ -57,5 +62,5 @@ func (v *Vote) isNoisy(other *Vote, tolerance float64) bool {
 
 func (v *Vote) isNoisyBesideAny(votes []Vote, tolerance float64) bool {
 	return v.moves.reversals[minErraticReversalCount-1].at != 0 &&
-		slices.ContainsFunc(votes, func(other Vote) bool { return other.Value != 0 && other.canRefute(v) && v.isNoisy(&other, tolerance) })
+		slices.ContainsFunc(votes, func(other Vote) bool { return other.Value != 0 && v.isNoisy(&other, tolerance, true) })
 }

@@ -32,7 +32,9 @@ type Rate struct {
 // Agreement is the last value of a rate that enough vendors supported. Its zero value means none.
 type Agreement struct {
 	value, margin float64
-	at            Instant
+	// maxError is the relative distance from value to the further bound of the rate.
+	maxError float64
+	at       Instant
 }
 
 // DecideRate is Decide for a convert_via pair. It also returns the agreement to pass to the next sample.
@@ -57,13 +59,12 @@ func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement)
 	return b.newRate(decision, limits.Tolerance), last
 }
 
-// newAgreement includes the bounds of r in the margin.
 func (r *Rate) newAgreement() Agreement {
-	margin := r.margin
+	maxError := r.margin
 	if r.lowerBound != 0 {
-		margin = max(margin, 1-r.lowerBound/r.Value, r.upperBound/r.Value-1)
+		maxError = max(maxError, 1-r.lowerBound/r.Value, r.upperBound/r.Value-1)
 	}
-	return Agreement{r.Value, margin, r.validAt}
+	return Agreement{r.Value, r.margin, maxError, r.validAt}
 }
 
 // continueRate lets too few vendors set a rate. Near the last agreement, they cannot move it further than one of two could.
@@ -84,7 +85,7 @@ func (b *Ballot) continueRate(limits PairLimits, last Agreement) Rate {
 		rate.IsContinued = true
 		rate.SharedVendors = 0
 		rate.margin = margin
-		rate.lowerBound, rate.upperBound = min(last.value*(1-last.margin), rate.Value), max(last.value*(1+last.margin), rate.Value)
+		rate.lowerBound, rate.upperBound = min(last.value*(1-last.maxError), rate.Value), max(last.value*(1+last.maxError), rate.Value)
 		rate.validAt = last.at
 		rate.confirmedAt = last.at
 	}
