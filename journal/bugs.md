@@ -8,9 +8,12 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | ID and journal file | Bug | State | Test |
 |---|---|---|---|
 | [CL42](bug-CL42-pending-check-repeats-fork.md) | A pending check repeated the alarm after the recovery from a fork | partly fixed. After a fork, the user must delete the `pending` field of a TypeScript checkpoint. | `TestPendingChecksOfADeletedCheckpointAreDiscarded` (`client`); expected failure: "known: a pending check repeats the alarm ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
-| [CL70](bug-CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. A load balancer with a backend on each branch can still pass the check for the other branch's price. So can a cache, if its node refuses latest values or attaches nothing. | `TestCachedBranchCheckHidesNoForkFromAHistoryRead` (`client`), "a cached branch check ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failures: `TestKnownLoadBalancerHidesTheBranchOfAHistoryRead`, "known: a load balancer ..." |
-| [CL72](bug-CL72-fork-error-printed-twice.md) | a command prints the fork error twice | open. After a fork, each reading command prints its error twice | none yet |
+| [CL70](bug-CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. After a fork, a load balancer or cache that mixes both branches can serve the other one's price for a round of the current committee that precedes the client's checkpoint. | `TestCachedBranchCheckHidesNoForkFromAHistoryRead`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); "a cached branch check ...", "a load balancer hides no branch ..." (`sdk/typescript/test/hidden-branches.test.ts`, `hash-links.test.ts`); expected failures: `TestKnownLoadBalancerHidesTheBranchOfARoundBeforeTheCheckpoint`, "known: a load balancer ..." |
+| [CL90](bug-CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | partly fixed. If an endpoint serves the latest price without the checkpoint's round and then hangs, and no other endpoint has that round, a command waits for its `--timeout`. | `TestHungEndpointDoesNotStallCompleteForkChecks` (`client`), "a hung endpoint does not stall ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failure: `TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm` |
+| [CL103](bug-CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
+| [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
+| [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | open. If a copy of a validator starts while over a third of the weight restarts, and reaches those members first, it votes and the original is suspended. | `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
 | [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. A lag from the start stays hidden if no current vendor has timestamps. | `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
@@ -19,45 +22,46 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | partly fixed. A real move is ignored if it repeats a refuted one, or resembles the noise or the wild outliers of that vendor. | `TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Two active vendors that are wrong together set the price; dispersed venues and last trades can be over 50 bps off. | `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | partly fixed. A client and a node that both first see such a round at its date still take its old prices for fresh. | `TestRoundThatWasVerifiedEarlyIsStaleAtItsSampleTime`, `TestKnownEarlyRoundIsFreshForANewClient` (`client`); "a round that was verified an hour early ..." (`sdk/typescript/test/freshness.test.ts`) |
-| [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired. | `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`) |
-| [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. After a real fork, an endpoint can still serve the other branch's price if it lies, lacks the checkpoint's round, or neither attaches that round nor answers the request for it. | `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice`, `TestHistoryReadThatSkipsAheadNeedsItsBranchCheck`, `TestViewThatFailsOverToAnotherBranchReturnsNoneOfItsRounds` (`client`); `TestAnswerThatSkipsMinRoundCarriesItsHeader` (`internal/api`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`); expected failures: `TestKnownEndpointHidesItsBranch` (`client`), "known: an endpoint without Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
+| [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired. The SDKs refuse them. | `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`) |
+| [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. After a real fork, an endpoint can still serve the other branch's price if it lies, lacks the checkpoint's round, or neither attaches that round nor answers the request for it. | `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice`, `TestHistoryReadThatSkipsAheadNeedsItsBranchCheck`, `TestViewThatFailsOverToAnotherBranchReturnsNoneOfItsRounds`, `TestNodeOfAnotherBranchServesNoRoundBeforeTheCheckpoint`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); `TestAnswerThatSkipsMinRoundCarriesItsHeader` (`internal/api`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`); expected failures: `TestKnownEndpointHidesItsBranch` (`client`), "known: an endpoint without Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [KE16](bug-KE16-override-drops-a-round.md) | an override can drop a certified round | partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask. | `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`) |
-| [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term | partly fixed. Leaked keys of a retired quorum can still forge rounds of their own term. | `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestKnownRetiredKeysForgeHistoryOfTheirTerm` (`client`); "retired keys cannot answer ..." (`sdk/typescript/test/forks.test.ts`) |
+| [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term. | `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestHashLinksOfManyPagesSurviveTimeoutsAndAreFetchedOnce` (`client`); "retired keys cannot ..." (`sdk/typescript/test/forks.test.ts`, `hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeAnOfflineBundle` |
 | [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | no fix possible. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`. | `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` (`internal/gateway`) |
 | [KE20](bug-KE20-resource-exhaustion-and-hidden-rounds.md) | resource exhaustion, and endpoints that hide rounds | partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale. One client's requests can delay those of others at a validator's request rate. | `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and the expected failure `TestKnownOnlyEndpointHidesNewRounds` (`client`) |
 | [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. With a fast clock, or timestamps that were once ahead, the jump of one vendor unprices a pair for longer. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
-| [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair without two narrow books with recent orders has no price. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair without two narrow books with recent orders has no price. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` (`internal/market`) |
 | [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | no fix possible. A pair has no price until two vendors show a new order. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
 | [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. A hung connection no longer expires the quotes of the others. A depeg or restart while a rate has one vendor can still unprice the converted pairs. | `TestHungConnectionExpiresOnlyItsOwnQuotes` (`internal/feed/stream`); expected failure: `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
-| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot can call a delisted pair unlisted, a gateway's alert for unpriced pairs fires in its first weekend and on holidays, and a node that loses both copies of an old committee repairs it only after its next scrub. | `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`; expected failures: `TestKnownSnapshotCallsADelistedPairUnknown` (`client`), `TestKnownReadOfALostCommitteeStartsNoRepair` (`internal/store`), and the last case of `deploy/alerts_test.yml` |
+| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays. | `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover` (`internal/store`); expected failures: `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml` |
 | [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | no fix possible. If a third of the weight loses its vote log, the network waits until operators override. | `TestKnownLostLogsOnAThirdHaltTheChain` (`internal/protocol/replica`), `TestRoundsStoredWithoutTheLogRepeatTheCount` (`internal/protocol/recovery`) |
 | [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | partly fixed. If a quorum's clocks are ahead together, the chain halts until that round's time, and a node that first receives the round then serves it as fresh. | `TestRoundThatArrivedAnHourEarlyIsNeverServedAsFresh`; expected failure: `TestKnownEarlyRoundLooksFreshToANodeThatReceivesItLate` (`internal/api`) |
-| [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or from a copy of a cleanly stopped node while no validator with a later round answers within two periods. | `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestKnownOldLogsOnAQuorumForkWhileTheIntactMemberIsStopped` (`internal/protocol/replica`) |
-| [KP4](bug-KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestPulseOfASkippedRoundCannotCauseNoPrice`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/faulttest/sim`) |
+| [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or in place, or if the old host is started again after a move. Copies of cleanly stopped nodes fork it only if no member known to the copy has the later rounds, or if their operators falsely declare a move. | `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout`, `TestUndeclaredHostMovesResumeWithoutAnOverride`, `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`), `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
+| [KP4](bug-KP4-unpriced-round-after-outage.md) | the first round after an outage has no price | partly fixed. If honest members of at most a third of the weight committed before the outage ended, and the quorum needs them, that one round has no prices and can take half a period. | `TestFaultyTicksCannotSplitTheCommitsAfterAnOutage`, `TestPulseOfASkippedRoundCannotCauseNoPrice`, `TestTicksOfDisconnectedMembersCompleteNoPulse`, and the expected failure `TestCommitsOfAMinorityDuringAnOutageCostNoPrices` (`internal/faulttest/sim`) |
 | [KP5](bug-KP5-light-member-excluded-at-handover.md) | a timely light member is excluded during a committee change | partly fixed. With thousands of pairs, a flood can still keep a light new member out of its first round if the next committee is much larger than the current one. | `TestLightNewMemberCountsInItsFirstRoundAt8000Pairs`, and the expected failure `TestKnownLightMemberOfALargerCommitteeMissesItsFirstRound` (`internal/faulttest/sim`, with `-long`) |
-| [KP6](bug-KP6-withheld-reveals-fail-leaders.md) | withheld reveals fail more than two honest leaders | open. With thousands of pairs and very unequal weights, faulty members can delay a round by several views, with no proven bound. | `TestKnownWithheldRevealsFailHonestLeaders` (`internal/faulttest/sim`, with `-long`) |
-| [KP7](bug-KP7-minority-of-pairs-unpriced.md) | faulty members unprice up to half of the pairs while a needed member is slow | open. While the quorum needs a slow honest member, faulty members can leave up to half of the pairs without a price in every round. | `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/faulttest/sim`) |
+| [KP7](bug-KP7-minority-of-pairs-unpriced.md) | faulty members unprice up to half of the pairs while a needed member is slow | partly fixed. Faulty members can still leave up to half of the pairs without a price while a needed member is over 3 s late; at periods below 11 s or with 4,000 pairs, while it is late at all. | `TestMinorityOfPairsWaitsForALateCommit`, `TestMinorityOfPairsWaitsForAMemberWithSlowLinks`, `TestLateEntriesForAThinPairCannotCauseAMissedDeadline`, and the expected failure `TestKnownSlowMemberLeavesAMinorityOfPairsUnpriced` (`internal/faulttest/sim`) |
 | [KP8](bug-KP8-needed-member-far-behind.md) | the chain stalls while the quorum needs a member that is far behind | partly fixed. Rounds resume only after that member has fetched every missing round, which can take longer than a period. | `TestNeededMemberCatchesUp600RoundsWithinAPeriod`, and the expected failure `TestKnownCatchUpOfANeededMemberExceedsAPeriod` (`internal/faulttest/sim`); `TestStalledRoundAllowsLargeResponsesWithoutLargeTranscripts` (`internal/protocol/blocksync`) |
 | [KP9](bug-KP9-exit-after-a-long-outage.md) | a validator exits after an outage of over 14 days | no fix possible. After a halt or a clock step of over 14 days, operators must renew the checkpoint or start once with `--trust-expired-checkpoint`. | `TestKnownValidatorExitsAfterAnOutageOfOver14Days` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`) |
-| [KP10](bug-KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | open. If a third of the new committee stops between approval and activation, the chain halts until it returns, and permanently if its keys are lost. | `TestKnownHandoverToAStoppedQuorumHalts` (`internal/faulttest/sim`) |
+| [KP10](bug-KP10-halted-handover.md) | a handover halts if the new quorum stops before its first round | open: no fix is possible after the handover, and the attempt before it failed. If a third of the new committee stops between approval and activation, the chain halts until it returns, and permanently if its keys are lost. | `TestKnownHandoverToAStoppedQuorumHalts` (`internal/faulttest/sim`) |
 | [KP11](bug-KP11-retired-keys-raise-alarm.md) | Leaked keys of a recently retired quorum raise the fork alarm | no fix possible. For 14 days, leaked keys of a retired quorum can stop a client or gateway with a fork alarm. | `TestKnownRecentlyRetiredKeysRaiseAForkAlarm` (`client`) |
-| [KP12](bug-KP12-outsiders-exhaust-resources.md) | outsiders can take a non-member's connections, and any peer can fill an uplink | open. Outsiders with 256 addresses can keep a non-member from connecting to a node, and requests for stored rounds can use most of an idle uplink. | `TestKnownOutsidersExhaustConnectionSlots` (`internal/p2p`), `TestKnownHistoryRequestsSaturateAnUplink` (`internal/faulttest/sim`) |
-| [KP13](bug-KP13-members-saturate-a-downlink.md) | faulty members can saturate an honest member's link | open. Faulty members that flood an honest member's downlink can delay it and keep its report from counting. | `TestKnownDownlinkFloodExcludesAMember` (`internal/faulttest/sim`) |
-| [KP14](bug-KP14-healthy-members-uncounted.md) | on machines, healthy members go uncounted | open. During a rolling upgrade or on a saturated core, a healthy member's report can be left out, also at a period of 30 s. | `TestKnownShortProcessStallExcludesAMember` (`internal/faulttest/sim`) |
+| [KP12](bug-KP12-outsiders-exhaust-resources.md) | outsiders can take a non-member's connections, and any peer can fill an uplink | partly fixed. Outsiders with 256 addresses, in many networks or in its own, can keep a non-member from connecting to a node. A faulty member's requests for stored rounds can use most of an idle uplink. | `TestOutsidersOfOneNetworkCannotRefuseOrEvictAFollower` (`internal/p2p`), `TestHistoryRequestsOfANonMemberLeaveHalfOfAnUplink` (`internal/faulttest/sim`), and in the same packages the expected failures `TestKnownOutsidersExhaustConnectionSlots`, `TestKnownHistoryRequestsSaturateAnUplink` |
+| [KP13](bug-KP13-members-saturate-a-downlink.md) | faulty members can saturate an honest member's link | no fix possible in the node. Faulty members that flood an honest member's downlink can delay it and keep its report from counting. | `TestKnownDownlinkFloodExcludesAMember` (`internal/faulttest/sim`) |
+| [KP14](bug-KP14-healthy-members-uncounted.md) | on machines, healthy members go uncounted | partly fixed. During a rolling upgrade or on a saturated core, a healthy member's report can still be left out. At 30 s and 400 pairs, a stall of up to 1 s costs a price in at most one round of 120. | `TestShortProcessStallsUnpriceAThinPairAtMostOnce`, and the expected failure `TestKnownShortProcessStallExcludesAMember` (`internal/faulttest/sim`) |
 | [KP15](bug-KP15-short-periods-miss-deadlines.md) | periods of a few seconds miss deadlines | partly fixed. At periods of a few seconds, faulty members make rounds late or skipped, and a short outage still costs two or three rounds. | `TestShortCrashUnderAttackLeavesNoBacklog`, and the expected failure `TestKnownShortPeriodMissesDeadlines` (`internal/faulttest/sim`) |
 | [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
-| [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. At periods below about 20 s, faulty members can leave a distant member out of a round that starts as its parent is published. | `TestDistantNewMembersCountAfterAPausedHandover`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
+| [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Faulty members can leave a distant member out of a round that starts as its parent is published: at periods below 2 s, and below about 20 s if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
 | [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty. | `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`) |
-| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | open. The first round after an outage can be sampled over a period after its timestamp, and a round waits 15 s for sealed members that were wiped; smaller items are untraced. | `TestKnownRoundAfterAnOutageIsSampledLate`, `TestKnownPriceHeightWaitsForWipedMembers` (`internal/faulttest/sim`) |
+| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. Neither the late sample nor the wait for wiped members remains. Seven smaller items are untraced, and by reading lose no data and give no wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`). The untraced items have no case to run |
 | [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`) |
 | [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`) |
 | [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later. | `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`) |
 | [OP73](bug-OP73-late-first-start.md) | a late first start after an upgrade or a `chown` ends in the override | no fix possible. It is a case of [CO21](bug-CO21-late-launch-from-copied-homes.md). | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog`, `TestKnownLateFirstStartOfALegacyHomeLosesItsLog` (`internal/home`) |
 | [OP75, OP80](bug-OP75-move-onto-an-earlier-home.md) | a host move onto a used home lost the current log | partly fixed. The log is still lost if the destination's log was opened after the moved one was created or last moved, or if the source has no birth times. The manual now says to copy into an empty directory. | `TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog`, `TestKnownMoveOverALogThatWasOpenedLaterLosesTheLog` (`internal/store/wal`) |
-| [OP81](bug-OP81-live-backup-from-before-the-upgrade.md) | a live backup from before the upgrade counted as an original | partly fixed. Such a log is now unconfirmed, but not lost. On a third of the weight it can still fork the chain if no validator with a later round answers within two periods, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestLogOfAReleaseWithoutTheIdentityFileIsIntactAndUnconfirmedIfUsed`, `TestKnownCopyOfAnOpenLogOfAnEarlierReleaseIsNotLost` (`internal/store/wal`) |
+| [OP81](bug-OP81-live-backup-from-before-the-upgrade.md) | a live backup from before the upgrade counted as an original | partly fixed. Such a log now waits for every member, but is not lost. On a third of the weight it can still fork the chain if no member known to the copy has the later rounds, or if it is restored in place or on a file system without birth times, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestOnlyAnUndeclaredCopyIsAPossibleBackup`, `TestLogOfAReleaseWithoutTheIdentityFileIsIntactAndUnconfirmedIfUsed`, `TestKnownCopyOfAnOpenLogOfAnEarlierReleaseIsNotLost` (`internal/store/wal`) |
 | [OP82](bug-OP82-opened-store-before-the-launch.md) | a command that opened the store before the launch defeated the fix of CO9 | partly fixed. The unused log of an earlier release's `init` still does not follow `storage.data_directory`: move `data/` there before the first start. | `TestInitialLogMovesAfterACommandHasOpenedTheDefaultStore`, `TestInitialLogStaysIfTheDataDirectoryLinksToTheDefaultOne`, `TestKnownUnusedLegacyLogDoesNotMoveToTheConfiguredDataDirectory` (`internal/home`) |
+| [OP102](bug-OP102-old-host-after-a-move.md) | the home that a host move leaves behind counts as intact | partly fixed. The documented move now deletes that log. If a third of the weight omits the step and starts the old hosts again, the chain can fork, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`) |
+| [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | open. A validator that started from a checkpoint after a handover answers `pruned` to a client with an earlier root of trust. The manual now says to prefer a gateway. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped/KnownValidatorFromACheckpointLacksEarlierHandovers` (`test`) |
+| [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds. | `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`) |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
-| [SE72](bug-SE72-unreadable-store-reports-success.md) | offline commands report success while every round file is unreadable | open. While all round files give EIO, the preview of `override-lost-votes` prints round 0, and `restore` exits with 0. No round is lost, and the override itself refuses | none yet |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
 | [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 60 bps | `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
@@ -65,6 +69,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | partly fixed. In a trend, a noisy vendor still unprices pairs whose books have an order only every few seconds | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO85](bug-SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | partly fixed. If the price moves by over 20 bps a minute, a wide book that flickers can unprice pairs whose other books have an order only every few seconds | `TestFlickeringWideBookLeavesADriftingPairPriced`, `TestKnownFlickeringWideBookUnpricesAPairInATrend` (`internal/feed`) |
 | [SO92](bug-SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | partly fixed. If one vendor of a rate is wrong, and the other is frozen or has few orders, quiet pairs with a converted source can lose their price | `TestWideBooksOfARateLeaveDirectBooksPriced`, `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
+| [SO134](bug-SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | partly fixed. If its errors have both signs and only one other book of the rate is busy, about half of the rounds lack those pairs | `TestNoisyStreamLeavesAPolledRatePriced`, `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
 
 ## Fixed
 
@@ -108,6 +113,14 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL54](bug-CL54-running-client-ignores-fork-file.md) | A running client ignored the fork file of another process | fixed | `TestRunningClientTakesOverTheForkFileOfAnotherProcess` (`client`) |
 | [CL60](bug-CL60-last-price-waits-for-hung-endpoint.md) | Beside a hung endpoint, TypeScript's `getLastPrice` took a timeout | fixed | "a stale last price needs no answer of a second endpoint" (`sdk/typescript/test/isolation.test.ts`) |
 | [CL71](bug-CL71-history-load-hides-branch.md) | History load made a validator omit `Oracle-Min-Round` | fixed. KE15 applies to a slow disk, and to a flood of urgent requests. | `TestSmallReadsOvertakeHistoryButNoUrgentStep` (`internal/api/httpserver`), `TestSmallRangesHaveTheirOwnPriority` (`internal/api`) |
+| [CL72](bug-CL72-fork-error-printed-twice.md) | a command printed the fork error twice | fixed | `TestCommandsReportAForkOnce` (`internal/cli`) |
+| [CL100](bug-CL100-new-view-returns-superseded-round.md) | A new view first returned the superseded round of a lagging gateway | fixed | `TestNewViewsAndSubscriptionsSkipTheSupersededRoundOfLaggingEndpoints` (`client`), "a new view or subscription skips ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
+| [CL101](bug-CL101-restarted-gateway-waits-for-hung-endpoint.md) | After a gateway's restart, a hung second endpoint delayed each latest read by 5 s | fixed | `TestHungEndpointBarelyDelaysACurrentOneThatFlagsItsRoundAsStale`, `TestFlaggedRoundYieldsToANewerOneThatIsNotOverdue` (`client`), "a hung endpoint barely delays ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
+| [CL102](bug-CL102-unlisted-pair-is-unavailable.md) | After a gateway's restart, TypeScript reported an unlisted pair as `unavailable` | fixed | "the whole round proves an unlisted pair ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
+| [CL104](bug-CL104-shared-checkpoint-forgets-branch.md) | With a shared checkpoint file, a clean restart forgot the engine's branch | fixed | `TestCloseKeepsACheckOfAHeaderThatANewerSharedCheckpointSupersedes` (`client`) |
+| [CL105](bug-CL105-concurrent-read-is-superseded.md) | Concurrent TypeScript reads returned the superseded round of a lagging gateway | fixed | "concurrent latest reads all wait ...", "getPairs asks ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
+| [CL106](bug-CL106-idle-client-saves-no-checkpoint.md) | The checkpoint was not saved while no round arrived | fixed | `TestIdleClientSavesItsCheckpointWithinAMinute` (`client`) |
+| [CL107](bug-CL107-dashboard-keeps-abandoned-branch.md) | After the fork procedure, an open dashboard showed the abandoned branch's price | fixed | "the end of a fork discards ...", "a tab that was hidden ..." (`sdk/typescript/test/dashboard/health.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -135,6 +148,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO61](bug-CO61-closed-outsiders-leave-read-debt.md) | closed outsiders left an unbounded debt in the shared read limiter | fixed | `TestNewOutsiderAddsNothingToADebtOfTheSharedReadRate` (`internal/p2p`) |
 | [CO62](bug-CO62-refused-copy-takes-joiners.md) | a refused copy took the joining members, and replaced its running original | fixed | `TestRefusedProcessYieldsANewPeerToTheOriginal` (`internal/p2p`) |
 | [CO70](bug-CO70-backlog-rule-keeps-rounds-late.md) | the rule that ends a backlog kept every round late | fixed | `TestBacklogEndsIfMembersDisagreeAboutTheSkip` (`internal/faulttest/sim`), `TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree` (`internal/protocol/round`) |
+| [CO101](bug-CO101-handover-forgets-exclusions.md) | after a handover, faulty members can exclude the same slow member twice more | fixed | `TestExclusionsOfAMemberOutlastAHandover` (`internal/protocol/round`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |
@@ -154,6 +168,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE10](bug-KE10-transient-price.md) | two books freeze at a price between two polls | fixed | `TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne` (`internal/feed`) |
 | [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | fixed | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` (`internal/gateway`) |
 | [KE17](bug-KE17-unsynced-watermark.md) | gaps in durability after a power loss | fixed | `TestWritesOfTheWatermarkAreSynchronous` (`internal/store/wal`), `TestDamagedWatermarkDoesNotHideADamagedSlot` (`internal/store/wal`) |
+| [KP6](bug-KP6-withheld-reveals-fail-leaders.md) | withheld reveals fail more than two honest leaders | fixed in the simulated attack, without a proof for every distribution of weights | `TestWithheldRevealsFailAtMostTwoHonestLeaders` (`internal/faulttest/sim`, with `-long`) |
 | [KP18](bug-KP18-failed-sync.md) | after a failed sync, a restart could take unsynced data for durable | fixed | `TestOpenRewritesTheNewestRounds` (`internal/store`), `TestRewriteMakesTheCleanPagesOfAFailedSyncDurable` (`internal/store/disk`), `TestOpenRewritesTheSlots` (`internal/store/wal`) |
 | [KP20](bug-KP20-transcript-lost-by-power-loss.md) | a power loss took a certified round's transcript | fixed | `TestRoundIsNotStoredBeforeItsTranscript` (`internal/node`), `TestVoterKeepsTheTranscriptOfASyncedRound` (`internal/faulttest/sim`) |
 | [KP22](bug-KP22-distant-leader-fails-views.md) | a distant honest leader failed every view until the timeouts doubled | fixed | `TestStoredAttacksFail` with `distant-leader-misses-the-proposal-timeout.json` (`internal/faulttest/adversary`) |
@@ -191,6 +206,17 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP71](bug-OP71-move-after-crash.md) | the documented host move after a crash lost a current log | fixed | `TestStartAndStopLetACrashedLogWithAnotherModeMove` (`internal/store/wal`) |
 | [OP72](bug-OP72-unreadable-mirror.md) | an unreadable mirror prevented every start | fixed | `TestUnreadableMirrorLosesTheLogOnlyWhileTheErrorLasts` (`internal/home`) |
 | [OP74](bug-OP74-standby-home.md) | a standby home that was copied before the launch counted as intact later | fixed | `TestStandbyCopyFromBeforeTheLaunchIsLostAfterIt` (`internal/home`) |
+| [OP100](bug-OP100-override-accepts-unreadable-url.md) | the override accepted a node that could not read its newest rounds | fixed | `TestOverrideIsRefusedWhileAURLCannotReadItsNewestRounds` (`internal/node`), `TestRoundThatContradictsAFormerlyUnreadableOneIsAFork` (`internal/store`) |
+| [OP101](bug-OP101-override-accepts-hung-gateway.md) | the override accepted a gateway whose disk hung before the last rounds | fixed | `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`) |
+| [OP104](bug-OP104-first-start-writes-a-running-log.md) | a first start rewrote the log of a running node of 4f00945 | fixed | `TestLogOfARunningNodeInTheDefaultDirectoryIsNotOpened` (`internal/home`) |
+| [OP105](bug-OP105-doctor-hangs-on-a-hung-disk.md) | `doctor` printed nothing while the disk hung | fixed | `TestDiskProbeOfAHungDiskTimesOut` (`internal/cli/doctor`) |
+| [OP106](bug-OP106-second-rsync-skips-the-log.md) | a second rsync after the stop skipped the vote log | fixed | `TestCloseChangesTheModificationSecondOfEveryLogFile` (`internal/store/wal`) |
+| [OP111](bug-OP111-failed-approval-returns.md) | a failed approval survived its revocation | fixed | `TestRevokeRemovesAnApprovalThatAFailedWriteLeftInTheFile` (`internal/home/admin`) |
+| [OP120](bug-OP120-move-declaration-outlives-its-move.md) | the declaration of a move also declared a later backup | fixed | `TestOpenOfAConfirmedLogEndsTheDeclarationOfAMove` (`internal/store/wal`) |
+| [OP121](bug-OP121-old-copies-accept-a-lost-answer.md) | old copies accepted the answer of a member without its disk | fixed | `TestOldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk` (`internal/protocol/replica`) |
+| [OP123](bug-OP123-upgrade-before-the-first-round.md) | an upgrade before the first round counted as an old backup | fixed | `TestLegacyLogWithoutAStoredRoundIsNoPossibleBackup` (`internal/node`) |
+| [OP124](bug-OP124-move-to-new-addresses.md) | the manual omitted the seeds for a move of all validators | fixed in the manual | none; the last step of the tester's script resumes the network with `peer.seeds` |
+| [OP125](bug-OP125-override-accepts-hung-committee-write.md) | the override accepted a gateway that hung in the write of a committee | fixed | `TestOverrideIsRefusedWhileAURLIsWritingACommittee` (`internal/home/restore`), `TestCommitteeWriteIsReportedUntilItReturns` (`internal/store`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
 | [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |
@@ -235,6 +261,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SE60](bug-SE60-starting-gateway-denies-delivery.md) | a starting gateway said that no upstream had delivered a round | fixed | `TestCaughtUpGatewayNamesTheRoundThatItWaitsFor` (`internal/gateway`) |
 | [SE61](bug-SE61-longer-branch-raises-no-alarm.md) | validators of the longer branch raised no fork alarm | fixed | `TestLongerBranchComparesTheTipOfALaggingMember` (`internal/node`), `TestOldDisksOnAQuorumRaiseTheAlarmOnEveryValidator` (`test`) |
 | [SE71](bug-SE71-displacement-refuses-burst.md) | At the connection limit, a burst from a second address got 503 | fixed | `TestBurstWaitsOnceForDisplacedConnections` (`internal/api/httpserver`) |
+| [SE72](bug-SE72-unreadable-store-reports-success.md) | offline commands report success while round files are unreadable | fixed | `TestLatestHeaderIsAnErrorWhileTheNewestRoundsAreUnreadable`, `TestRestoreReadsBackTheRoundsThatItHasFetched`, `TestRestoreFailsIfARepairedRoundCannotBeReadBack` (`internal/home/restore`), `TestLatestHeaderBeforeUnreadableRoundsIsAnError` (`internal/store`) |
+| [SE100](bug-SE100-pruned-rounds-block-transcripts.md) | A gateway did not backfill up to 15 transcripts that its upstream served | fixed | `TestTranscriptsFromTheCheckpointOfAnEndpointFollowPrunedOnes` (`client`) |
 | [SO1](bug-SO1-cached-timestamps.md) | the timestamps of a cache pass as event times | fixed | `TestTimestampsOfACacheDoNotRenewAlternatingReplicas` (`internal/feed`) |
 | [SO2](bug-SO2-outlier-renews-frozen-quote.md) | an outlier renews a frozen quote | fixed | `TestOutliersDoNotRenewAFrozenQuote` (`internal/feed`) |
 | [SO3](bug-SO3-old-polled-update.md) | a polled update that is 45 s old votes | fixed | `TestPolledUpdatesThatAre45SecondsOldSetNoPrice` (`internal/feed`) |
@@ -302,4 +330,33 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO90](bug-SO90-unequal-outliers.md) | outliers of unequal size silence the only live vendor | fixed | `TestUnequalOutliersExcuseNoFall` (`internal/feed`) |
 | [SO91](bug-SO91-volatile-rate-looks-noisy.md) | a volatile rate makes a healthy converted quote noisy | fixed | `TestVolatileRateMakesNoHealthyQuoteNoisy` (`internal/feed`) |
 | [SO93](bug-SO93-wrong-rate-hides-move.md) | a wrong vendor of a rate hides the move of a converted quote | fixed | `TestWrongVendorOfARateHidesNoMoveOfAConvertedQuote` (`internal/feed`) |
+| [SO100](bug-SO100-dips-between-polls.md) | real dips between two polls make a healthy stream noisy | fixed | `TestDipsBetweenPollsMakeNoStreamNoisy` (`internal/feed`) |
+| [SO101](bug-SO101-wrong-rate-causes-dispersion.md) | one wrong vendor of a rate disables the bound of 50 bps | fixed | `TestWrongVendorOfARateCausesNoDispersion` (`internal/feed`) |
+| [SO102](bug-SO102-continued-rate-ignores-wide-books.md) | the last vendor of a rate continues it against wide books | fixed | `TestWideBookOfARateEndsItsContinuation` (`internal/feed`) |
+| [SO103](bug-SO103-outlier-of-a-frozen-rate.md) | an outlier of a frozen rate hides a depeg | fixed | `TestOutlierOfAFrozenRateHidesNoDepeg` (`internal/feed`) |
+| [SO104](bug-SO104-crash-restores-frozen-rate.md) | after a crash, frozen vendors continue a rate | fixed | `TestCrashRestoresNoFrozenRate` (`internal/feed`) |
+| [SO105](bug-SO105-spread-of-a-rate-hides-a-fall.md) | the spread of a rate without a price hides the fall of a converted quote | fixed | `TestSpreadOfARateHidesNoFallOfAConvertedQuote` (`internal/feed`) |
+| [SO106](bug-SO106-long-fall-without-a-rate.md) | a long fall of a quote without a rate is ignored | fixed | `TestLongFallOfAQuoteWithoutARateSupersedesFrozenBooks` (`internal/feed`) |
+| [SO107](bug-SO107-continued-rate-has-no-bounds.md) | the errors of a continued rate and of its vendor add up | fixed | `TestErrorsOfAContinuedRateAndItsVendorDoNotAddUp` (`internal/feed`) |
+| [SO108](bug-SO108-wide-book-and-change-of-unit.md) | an active book that is too wide to vote disputes no change of unit | fixed | `TestWideBookDisputesAChangeOfUnit` (`internal/feed`) |
+| [SO109](bug-SO109-last-trade-renews-book.md) | a fallback to the last trade renews a frozen book | fixed | `TestLastTradeRenewsNoFrozenBook` (`internal/feed`) |
+| [SO110](bug-SO110-replicas-at-a-first-start.md) | frozen replicas look live after a start without history | fixed | `TestFrozenReplicasSetNoPriceAfterAStartWithoutHistory` (`internal/feed`) |
+| [SO111](bug-SO111-timestamps-ahead-hide-a-move.md) | timestamps that were briefly ahead hide a polled move | fixed | `TestTimestampsThatWereAheadHideNoFall` (`internal/feed`) |
+| [SO112](bug-SO112-flicker-evicts-a-move.md) | the flicker of a wide book evicts its move | fixed | `TestFlickerHidesNoMoveOfAWideBook` (`internal/feed`) |
+| [SO113](bug-SO113-rate-never-observed.md) | a converted quote shows no move while its rate has never been observed | fixed | `TestMissingRateHidesNoFallOfAConvertedQuote` (`internal/feed`) |
+| [SO120](bug-SO120-stopped-book-confirms-outlier.md) | a stopped book confirms a small outlier against a later order | fixed | `TestStoppedBookConfirmsNoPriceThatALaterOrderRejects` (`internal/feed`) |
+| [SO121](bug-SO121-replica-between-outliers.md) | an old replica between outliers counts as a new order | fixed | `TestReplicaBetweenOutliersIsNoNewOrder` (`internal/feed`) |
+| [SO122](bug-SO122-common-step-hides-move.md) | a step of the whole market hides a later move of the only right book | fixed | `TestCommonStepHidesNoLaterMoveOfTheRightBook` (`internal/feed`) |
+| [SO123](bug-SO123-return-to-an-old-book.md) | a small move back to an old book counts as current | fixed | `TestReturnToAnOldBookIsNotCurrent` (`internal/feed`) |
+| [SO124](bug-SO124-move-between-polls-is-dispersion.md) | a move between the polls of several vendors disables the bound | fixed | `TestMoveBetweenThePollsOfSeveralVendorsIsNoDispersion` (`internal/feed`) |
+| [SO125](bug-SO125-failure-ends-a-halt.md) | the failure of a stream ends its halt for the vendor's other sources | fixed | `TestHaltOutlastsTheFailureOfItsSource` (`internal/feed`) |
+| [SO130](bug-SO130-lagging-replica-erases-a-fall.md) | a lagging replica erases a fall | fixed | `TestLaggingReplicaErasesNoFall` (`internal/feed`) |
+| [SO131](bug-SO131-lagging-replica-unprices.md) | a lagging replica unprices quiet books | fixed | `TestLaggingReplicaLeavesQuietBooksPriced` (`internal/feed`) |
+| [SO132](bug-SO132-near-outlier-of-a-frozen-rate.md) | an outlier within the spread of a frozen rate hides a depeg | fixed | `TestOutlierOfAFrozenRateHidesNoDepeg` (`internal/feed`) |
+| [SO133](bug-SO133-stub-book-disputes-a-crash.md) | a very wide book disputes a crash that it contains | fixed | `TestBookThatContainsACrashDoesNotDisputeIt` (`internal/feed`) |
+| [SO135](bug-SO135-flicker-of-one-side.md) | the flicker of one side counts as a move | fixed | `TestFlickerOfOneSideIsNoMove` (`internal/feed`) |
+| [SO136](bug-SO136-wide-rate-hides-outvoted-vendor.md) | a wide rate hides that a converted vendor is outvoted | fixed | `TestWideRateHidesNoOutvotedVendor` (`internal/feed`) |
+| [SO137](bug-SO137-depeg-without-a-rate-unprices.md) | a depeg with wide books unprices quiet direct pairs | fixed | `TestDepegWithoutARateLeavesDirectBooksPriced` (`internal/feed`) |
+| [SO138](bug-SO138-dips-between-slow-polls.md) | real dips between slow polls make a healthy polled vendor noisy | fixed | `TestDipsBetweenSlowPollsMakeNoVendorNoisy` (`internal/feed`) |
+| [SO139](bug-SO139-wide-book-ends-continuation.md) | a rate ends with the failure of its wide book | fixed | `TestRateContinuesAfterTheFailureOfItsWideBook` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |

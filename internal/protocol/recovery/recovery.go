@@ -261,9 +261,7 @@ func (r *Recovery) Advance(committee *chain.Committee, self int, height uint64, 
 	r.isDone = hasQuorum && (isComplete || hasTimedOut && r.canTimeOut())
 	r.isProvisional = r.IsOverridden() || !hasConfirmedQuorum
 	r.awaitsAllMembers = hasQuorum && !r.isDone
-	if r.awaitsAllMembers {
-		r.awaitedNames = r.listAwaitedNames(committee, self, height)
-	}
+	r.awaitedNames = r.listAwaitedNames(committee, self, height)
 	if r.isDone {
 		r.finishHandshake(height)
 	}
