@@ -65,3 +65,17 @@ func TestOverrideNeedsPendingAnswersOnlyInAHandshakeAtASealHeight(t *testing.T) 
 	deliverAnswers(r, newAnswer(height, nonce, false), 1, 2, 3)
 	require.False(t, r.NeedsPendingAnswers(height))
 }
+
+func TestPossibleBackupWaitsForAPendingMemberWithLostVotes(t *testing.T) {
+	pending := chaintest.NewBuilder(5, 1, 1000).Tip.Committee
+	joiner := pending.Members[4]
+	r := newCopiedRecovery(true)
+	r.AwaitPendingMembers(pending)
+	deliverAnswers(r, newAnswer(height, nonce, false), 3)
+
+	r.ReceiveAnswer(joiner.PublicKey, newAnswer(height, nonce, true))
+	require.False(t, r.Advance(committee, 0, height, true))
+	require.Equal(t, joiner.Name, getAwaitedNames(r))
+	r.ReceiveAnswer(joiner.PublicKey, newAnswer(height, nonce, false))
+	require.True(t, r.Advance(committee, 0, height, false))
+}

@@ -35,9 +35,10 @@ func (r *Recovery) AwaitPendingMembers(pending *chain.Committee) {
 }
 
 // listSilentPendingNames includes a member without its votes that is behind, because it cannot count answers from height yet.
+// A possible backup includes that member at any height, because its intact disk may hold the later rounds.
 func (r *Recovery) listSilentPendingNames(height uint64) (names []string) {
 	for _, member := range r.pendingMembers {
-		if !r.hasCountedAnswer(member.PublicKey, height) && r.GetAnswer(member.PublicKey, height) == nil {
+		if !r.hasCountedAnswer(member.PublicKey, height) && (!r.canTimeOut() || r.GetAnswer(member.PublicKey, height) == nil) {
 			names = append(names, member.Name)
 		}
 	}
