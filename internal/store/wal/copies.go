@@ -50,7 +50,25 @@ func (l *Log) Confirm() error {
 	if err := errors.Join(writeIdentity(directory), os.RemoveAll(filepath.Join(directory, movedName))); err != nil {
 		return l.keepError(err)
 	}
+	l.isConfirmed = true
 	return l.keepError(l.writeState(stateOpen))
+}
+
+// removeObsoleteDeclaration deletes movedName from a confirmed log, because a later copy must not inherit it.
+func (l *Log) removeObsoleteDeclaration() {
+	directory := filepath.Join(l.dataDirectory, directoryName)
+	if l.isConfirmed && os.Remove(filepath.Join(directory, movedName)) == nil {
+		_ = disk.SyncPath(directory) // The next Open repeats a deletion that was not durable.
+	}
+}
+
+// readSlotBirthTimeNs returns the later birth time of the slots. Releases without the identity file created them in
+// `oracle init`, but the watermark at the first start, which can follow the sample time of the first round.
+func readSlotBirthTimeNs(directory string) (birthTimeNs int64) {
+	for _, name := range slotNames {
+		birthTimeNs = max(birthTimeNs, disk.ReadBirthTimeNs(filepath.Join(directory, name)))
+	}
+	return birthTimeNs
 }
 
 // writeIdentity records the watermark's birth time too, because rsync replaces only the files that differ, and not the empty marker.

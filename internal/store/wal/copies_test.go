@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,10 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // copyScript recreates the files. Its delay exceeds the resolution of file times.
 const copyScript = "sleep 0.05; cp -pR data copy; rm -r data; mv copy data; "
+
+// formatFileCopyScript is copyScript for one file of the log.
+func formatFileCopyScript(name string) string {
+	return "sleep 0.05; cp -p data/wal/" + name + " copy; mv copy data/wal/" + name
+}
 
 func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
 	const legacyScript, declarationScript = "rm data/wal/identity* data/wal/state data/wal/generation-*; ", "touch data/wal/moved; "
@@ -28,6 +35,9 @@ func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
 		"copy of a declared copy":            {copyScript + declarationScript + copyScript, hasBirthTimes},
 		"upgrade":                            {legacyScript + "chmod -R u+rw data", false},
 		"copy from an earlier release":       {legacyScript + copyScript, hasBirthTimes},
+		"upgrade after a late first start":   {legacyScript + formatFileCopyScript("watermark"), false},
+		"rsync of a legacy slot-0":           {legacyScript + formatFileCopyScript("slot-0"), hasBirthTimes},
+		"rsync of a legacy slot-1":           {legacyScript + formatFileCopyScript("slot-1"), hasBirthTimes},
 		"declared copy, and then an upgrade": {legacyScript + copyScript + declarationScript, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -71,8 +81,36 @@ func TestCloseChangesTheModificationSecondOfEveryLogFile(t *testing.T) {
 
 func TestOpenOfAConfirmedLogEndsTheDeclarationOfAMove(t *testing.T) {
 	log, dataDirectory := createLog(t)
-	require.NoError(t, log.MarkMoved())
 	require.NoError(t, log.Close())
+	require.NoError(t, log.MarkMoved())
 	openLog(t, dataDirectory)
 	require.NoFileExists(t, filepath.Join(dataDirectory, directoryName, movedName))
+}
+
+func TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	path := filepath.Join(dataDirectory, directoryName, movedName)
+	require.NoError(t, log.MarkMoved())
+	require.NoError(t, log.Close())
+	require.NoFileExists(t, path)
+
+	runScript(t, filepath.Dir(dataDirectory), copyScript)
+	log, _ = openLog(t, dataDirectory)
+	require.NoError(t, log.Confirm())
+	require.NoError(t, log.MarkMoved())
+	require.NoError(t, log.Close())
+	require.NoFileExists(t, path)
+}
+
+func TestKnownCopyOfAStoppedLogInheritsItsDeclaration(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.Close())
+	// The second cp fixes the order of a recursive copy that does not preserve times.
+	runScript(t, filepath.Dir(dataDirectory),
+		"touch data/wal/moved; sleep 0.05; cp -R data copy; cp data/wal/moved copy/wal; rm -r data; mv copy data")
+	var violation error
+	if _, recovery := openLog(t, dataDirectory); !recovery.IsPossibleBackup(time.Now()) {
+		violation = errors.New("a copy of a declared log counts as declared")
+	}
+	knownbug.ExpectFailure(t, "OP131", violation)
 }

@@ -63,6 +63,8 @@ type Log struct {
 	mirror *mirror
 	// isMarkedOpen is true while the state file holds stateOpen.
 	isMarkedOpen bool
+	// isConfirmed is true once the files are known to be no copy.
+	isConfirmed bool
 	// end is the position of the next batch.
 	end position
 	// buffer is reused, because a batch with a frozen set has 2 MB at 4,000 pairs.
@@ -147,6 +149,7 @@ func (l *Log) Reset(records [][]byte) error {
 
 // Close releases the files. Later writes fail.
 func (l *Log) Close() (err error) {
+	l.removeObsoleteDeclaration()
 	// Like the mirror, the state only classifies copies, so the failure of its write is no failure of the log.
 	if l.isMarkedOpen {
 		_ = l.writeState(stateClosed)
@@ -155,7 +158,7 @@ func (l *Log) Close() (err error) {
 	if l.mirror != nil {
 		err = l.mirror.file.Close()
 	}
-	l.mirror, l.isMarkedOpen, l.err = nil, false, fs.ErrClosed
+	l.mirror, l.isMarkedOpen, l.isConfirmed, l.err = nil, false, false, fs.ErrClosed
 	return errors.Join(err, l.closeFiles())
 }
 
@@ -231,10 +234,8 @@ func (l *Log) openFiles(end position, recovery Recovery) error {
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
-	if !recovery.IsCopied {
-		// A later copy must not inherit the declaration.
-		_ = os.Remove(filepath.Join(directory, movedName))
-	}
+	l.isConfirmed = !recovery.IsCopied
+	l.removeObsoleteDeclaration()
 	l.createGenerationMarker()
 	return nil
 }
