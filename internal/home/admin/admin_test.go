@@ -245,3 +245,17 @@ func TestRevokeRemovesAnApprovalThatAFailedWriteLeftInTheFile(t *testing.T) {
 	f.startWithEmptyStore()
 	require.Empty(t, f.getApproved())
 }
+
+func TestApproveRestoresAnApprovalThatAFailedRevocationRemovedFromTheFile(t *testing.T) {
+	f := newFixture(t)
+	document := f.newDocument(3, nil)
+	_, err := f.Approve(t.Context(), document)
+	require.NoError(t, err)
+	require.NoError(t, jsonfile.Write(getApprovalsPath(f.homeDirectory), approvalsFile{FormatVersion: approvalsFormatVersion}, 0o600))
+	_, err = f.Approve(t.Context(), document)
+	require.NoError(t, err)
+
+	f.stop()
+	f.startWithEmptyStore()
+	require.Len(t, f.getApproved(), 1)
+}

@@ -96,7 +96,8 @@ func (s *Server) approveDocument(ctx context.Context, document *chain.Committee)
 		return rejection{err}
 	}
 	if s.findApproval(document.Hash()) >= 0 {
-		return nil
+		// A revocation whose write failed after the rename has removed the approval from the file only.
+		return s.replaceApprovals(s.documents)
 	}
 	documents := slices.Clone(s.documents)
 	if len(documents) == chain.MaxApprovals {
