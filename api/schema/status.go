@@ -49,7 +49,8 @@ type Status struct {
 	// HasUnreadableRounds means that a read error at the node's start hid stored rounds after LatestRound.
 	HasUnreadableRounds bool `json:"has_unreadable_rounds,omitzero"`
 	// IsWritingCommittee means that the write of a committee, which delays later rounds, has not returned.
-	IsWritingCommittee bool `json:"is_writing_committee,omitzero"`
+	// It is nil from a release that reports no unfinished write.
+	IsWritingCommittee *bool `json:"is_writing_committee,omitzero"`
 	// ForkRound is the lowest round of an unresolved fork, or 0.
 	ForkRound uint64 `json:"fork_round,omitzero"`
 }

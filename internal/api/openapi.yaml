@@ -460,7 +460,7 @@ components:
         missing_members: {type: array, items: {type: string}}
         connections_age_ms: {type: integer, description: The time since a validator reported the connections that a gateway relays}
         unwritten_round: {type: integer, description: A certified round after latest_round that the node is still writing}
-        is_writing_committee: {type: boolean, description: The write of a committee has not returned}
+        is_writing_committee: {type: boolean, description: The write of a committee has not returned. Absent only from a release that reports no unfinished write}
         has_unreadable_rounds: {type: boolean, description: A read error at the node's start hid stored rounds after latest_round}
         fork_round: {type: integer, description: The lowest round of an unresolved fork}
         members:

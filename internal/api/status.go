@@ -107,7 +107,7 @@ func (s *Server) buildStatus() (*schema.Status, error) {
 	if incomingRound := s.store.GetIncomingRound(); incomingRound > latest.Round {
 		body.UnwrittenRound = incomingRound
 	}
-	body.IsWritingCommittee = s.store.IsWritingCommittee()
+	body.IsWritingCommittee = new(s.store.IsWritingCommittee())
 	body.HasUnreadableRounds = s.store.HasUnreadableTail()
 	if forks := s.store.Forks(); len(forks) > 0 {
 		body.ForkRound, body.Stale = forks[0].GetRound(), true

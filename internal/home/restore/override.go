@@ -114,7 +114,9 @@ func checkNoLaterRound(ctx context.Context, genesis *chain.Genesis, url string, 
 	case status.UnwrittenRound != 0:
 		return fmt.Errorf("it is still writing round %d, and may have received later ones: repair its disk, and run `oracle restore`",
 			status.UnwrittenRound)
-	case status.IsWritingCommittee:
+	case status.IsWritingCommittee == nil:
+		return fmt.Errorf("its release %q reports no unfinished write, which could hide later rounds: upgrade it first", status.Release)
+	case *status.IsWritingCommittee:
 		return errors.New("it is still writing a committee, and may have received later rounds: repair its disk, and run `oracle restore`")
 	case status.HasUnreadableRounds:
 		return fmt.Errorf("it could not read its rounds after round %d: repair its disk, restart it, and run `oracle restore`",

@@ -17,7 +17,7 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
 
-func TestOverrideIsRefusedWhileAURLIsWritingACommittee(t *testing.T) {
+func runOverrideWithStatus(t *testing.T, isWritingCommittee *bool) error {
 	network := apitest.NewNetwork(4, 3, time.Now().Add(-time.Minute))
 	node := network.StartNode(t, apitest.NodeOptions{Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -26,12 +26,20 @@ func TestOverrideIsRefusedWhileAURLIsWritingACommittee(t *testing.T) {
 			next.ServeHTTP(response, request)
 			var status client.Status
 			assert.NoError(t, json.Unmarshal(response.Body.Bytes(), &status))
-			status.IsWritingCommittee = true
+			status.IsWritingCommittee = isWritingCommittee
 			assert.NoError(t, json.NewEncoder(writer).Encode(status))
 		})
 	}})
 	h := newHome(t, network)
 	h.Key = chaintest.NewKey(0)
-	err := restore.OverrideLostVotes(t.Context(), h, 0, []string{node.URL}, slog.New(slog.DiscardHandler))
-	require.ErrorContains(t, err, "still writing a committee")
+	return restore.OverrideLostVotes(t.Context(), h, 0, []string{node.URL}, slog.New(slog.DiscardHandler))
+}
+
+func TestOverrideIsRefusedWhileAURLIsWritingACommittee(t *testing.T) {
+	require.ErrorContains(t, runOverrideWithStatus(t, new(true)), "still writing a committee")
+}
+
+func TestOverrideIsRefusedByAURLOfAnEarlierRelease(t *testing.T) {
+	require.ErrorContains(t, runOverrideWithStatus(t, nil), "upgrade it first")
+	require.NoError(t, runOverrideWithStatus(t, new(false)))
 }
