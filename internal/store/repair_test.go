@@ -10,6 +10,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // requireNoWrongAnswer accepts the stored value or an error that admits the damage.
@@ -145,7 +146,8 @@ func TestScrubReportsTheRoundThatHandsOverToALostCommittee(t *testing.T) {
 	f.requireLastPriced("T1-USD", 10, 2)
 }
 
-func TestReadOfALostCommitteeStartsTheRepairOfItsHandover(t *testing.T) {
+// newLostCommitteeFixture lacks both copies of the former committee that it returns.
+func newLostCommitteeFixture(t *testing.T) (*fixture, *chain.Committee) {
 	f := newHandoverFixture(t)
 	lost := f.Tip.Committee
 	f.appendRounds(chaintest.Options{Approve: f.NewCommittee(2, 4, lost.Pairs)}, chaintest.Options{Round: 12}, chaintest.Options{})
@@ -154,6 +156,21 @@ func TestReadOfALostCommitteeStartsTheRepairOfItsHandover(t *testing.T) {
 	for _, path := range f.findFiles("committees/" + lost.Hash().String() + ".*") {
 		require.NoError(t, os.Remove(path))
 	}
+	return f, lost
+}
+
+func TestKnownReadOfALostCommitteeStartsNoRepair(t *testing.T) {
+	f, lost := newLostCommitteeFixture(t)
+	_, violation := f.store.Committee(lost.Hash())
+	require.ErrorIs(t, violation, ErrNotFound)
+	if len(f.store.DamagedHeights()) > 0 {
+		violation = nil
+	}
+	knownbug.ExpectFailure(t, "KE25", violation)
+}
+
+func TestReadOfALostCommitteeStartsTheRepairOfItsHandover(t *testing.T) {
+	f, lost := newLostCommitteeFixture(t)
 	round := f.rounds[slices.IndexFunc(f.rounds, func(round *chain.Round) bool { return round.Header.Round == 12 })]
 	_, err := f.store.GetCommitteeOfRound(&round.Header)
 	require.ErrorIs(t, err, ErrNotFound)
