@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -171,5 +172,19 @@ func TestInterruptedMoveOfTheInitialLogIsRepeated(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(home.DataDirectory, "rounds"), 0o750))
 	home.DataDirectory = t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(home.DataDirectory, "wal.new"), 0o750))
+	require.False(t, openLog(t, home).IsLost)
+}
+
+func TestUnreadableLockOfTheDefaultDirectoryFailsTheStartAndKeepsTheLog(t *testing.T) {
+	home, err := Load(createHome(t, newValidatorConfig()))
+	require.NoError(t, err)
+	// Unlike a file mode, a cyclic link fails the open for root too.
+	lockPath := filepath.Join(home.DataDirectory, "lock")
+	require.NoError(t, os.Symlink("lock", lockPath))
+	home.DataDirectory = t.TempDir()
+	_, _, err = home.OpenLog()
+	require.ErrorIs(t, err, syscall.ELOOP)
+
+	require.NoError(t, os.Remove(lockPath))
 	require.False(t, openLog(t, home).IsLost)
 }

@@ -162,8 +162,10 @@ func (h *Home) moveInitialLog() error {
 		return nil
 	}
 	// readLog writes, and a node of a release without start markers may be running in source.
-	if !store.IsUnlocked(source) {
+	if err := store.CheckUnlocked(source); errors.Is(err, store.ErrLocked) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	found, err := readLog(source)
 	key := h.Key.PublicKey()

@@ -250,15 +250,16 @@ func (s *Store) startPeriodicTask(ctx context.Context, name string, interval tim
 	})
 }
 
-// IsUnlocked reports whether it is certain that no process has dataDirectory open. An Open at the same instant can fail.
-func IsUnlocked(dataDirectory string) bool {
+// CheckUnlocked returns ErrLocked if a process has dataDirectory open, and another error if that is unknown.
+// An Open at the same instant can fail.
+func CheckUnlocked(dataDirectory string) error {
 	for _, path := range []string{filepath.Join(dataDirectory, lockName), dataDirectory} {
 		lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
 		isFree, err := lock.TryRLock()
 		_ = lock.Close() // The process's exit releases it too.
 		if !isFree && !errors.Is(err, os.ErrNotExist) {
-			return false
+			return cmp.Or(err, ErrLocked)
 		}
 	}
-	return true
+	return nil
 }

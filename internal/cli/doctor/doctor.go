@@ -63,7 +63,7 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 	e.status, _ = e.fetchStatus(ctx, "http://"+formatLocalAddress(loaded.Config.API.Listen))
 	checks := []check{{"home", e.checkHome}, {"node", e.checkNode}, {"disk", e.checkDisk}, {"clock", e.checkClock}}
 	if loaded.Config.Role == home.RoleGateway {
-		if e.status != nil && store.IsUnlocked(loaded.DataDirectory) {
+		if e.status != nil && store.CheckUnlocked(loaded.DataDirectory) == nil {
 			e.status = nil // Another node answers on api.listen.
 		}
 		checks = append(checks, check{"upstreams", e.checkUpstreams})
@@ -81,16 +81,43 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 			checks = append(checks, check{"releases", e.checkReleases})
 		}
 	}
+	// A check may read the store, and then make two requests in series for each batch of runProbes.
+	batchCount := max(len(e.committee.Members), len(loaded.Config.Gateway.Upstreams))/maxConcurrentProbes + 1
+	return collectFindings(ctx, checks, diskProbeTimeout+2*time.Duration(batchCount)*timeout)
+}
+
+// collectFindings runs checks concurrently, and fails each one that exceeds timeout.
+func collectFindings(ctx context.Context, checks []check, timeout time.Duration) []Finding {
 	findings := make([]Finding, len(checks))
 	var running sync.WaitGroup
 	for index, check := range checks {
 		running.Go(func() {
-			findings[index] = check.run(ctx)
+			var finding Finding
+			if runWithTimeout(timeout, func() { finding = check.run(ctx) }) {
+				findings[index] = finding
+			} else {
+				findings[index] = newFinding(SeverityFailure, "no result within %s: see the check disk", timeout)
+			}
 			findings[index].Check = check.name
 		})
 	}
 	running.Wait()
 	return findings
+}
+
+// runWithTimeout abandons task after timeout, because a system call on a hung disk cannot be canceled.
+func runWithTimeout(timeout time.Duration, task func()) (isComplete bool) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		task()
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
 }
 
 // formatLocalAddress returns the address at which this machine reaches a valid listen address.

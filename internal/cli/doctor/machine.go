@@ -57,21 +57,13 @@ func (e *examination) checkDisk(context.Context) Finding {
 		float64(freeBytes)/(1<<30), directory, latency.Round(10*time.Microsecond), advice)
 }
 
-// runDiskProbe abandons probe after diskProbeTimeout, because a system call on a hung disk cannot be canceled.
 func runDiskProbe(probe func() (time.Duration, error)) (time.Duration, error) {
 	var latency time.Duration
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		latency, err = probe()
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return latency, err
-	case <-time.After(diskProbeTimeout):
+	var err error
+	if !runWithTimeout(diskProbeTimeout, func() { latency, err = probe() }) {
 		return 0, fmt.Errorf("%d synced writes have not completed within %s", syncProbeCount, diskProbeTimeout)
 	}
+	return latency, err
 }
 
 func measureSyncLatency(directory string) (time.Duration, error) {
