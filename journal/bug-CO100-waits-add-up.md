@@ -9,7 +9,7 @@
 **Cause.** The price height waited half a period for reveals that most pairs need, which leaves nothing beside clocks 15 s behind.
 Each such round also looks like an exclusion, so the next seal waited a quarter period more.
 
-**Fix.** The cutoff is 5/12 of the period, which still outlasts a pause of 12 s. The seal's duration is subtracted from it, up to the extra grace that the history allows, and down to a quarter period.
+**Fix.** The cutoff is 5/12 of the period, which still outlasts a pause of 12 s. Together with the seal's wait after exclusions it is at most half a period and one unit ([CO120](bug-CO120-pause-after-commit-grace.md)).
 No voting rule changes. The cutoff stays above the grace interval, so a timely reveal counts. The tester's script passes, with rounds served after 26.9 s at most.
 
 **What remains.** A needed member whose commit and reveal are both a quarter period late must count, and looks like a withholding one until they arrive. Those two waits and clocks 15 s behind fill the period.

@@ -1,8 +1,8 @@
 # KP21: minor and untraced protocol limits
 
-- **State:** partly fixed. Neither the late sample nor the wait for wiped members remains. Seven smaller items are untraced, and by reading lose no data and give no wrong price.
+- **State:** partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. Six other minor delays are argued or unmeasured. By reading, none loses data or gives a wrong price.
 - **Found by:** a reviewer of the protocol (a model)
-- **Test:** `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`). The untraced items have no case to run
+- **Test:** `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), and the expected failure `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`)
 
 **Symptom.** In the simulator, a round is sampled 12 s late after a pause of 12 s at a period of 3 s, and a round with wiped members takes 15.8 s. The other items were not run: progress during a rolling upgrade, duplicate sync responses on a slow link, a commit delayed by a large response, repeated builds of false block descriptions, missing votes under slow entries, undercharged sync responses, and the scheduler on machines.
 
@@ -15,7 +15,7 @@ The round cannot be skipped instead, because others may have committed for it, a
 
 - *Progress.* Only the report's content changes, and it keeps its approvals.
 - *Inclusion.* That quorum has timely honest clocks of more than W/3, whose ticks started the round a period earlier. So faulty claims cannot unprice a timely round, unless those clocks have stepped back by over a period since the parent.
-- *Bound.* Faulty or delayed statuses can hide lateness up to the spread of the clocks. A status that waited in a socket during a pause looks like a slow clock, so the readings as of the parent count too.
+- *Bound.* Faulty or delayed statuses can hide lateness up to the spread of the clocks. A status that waited in a socket during a pause looks like a slow clock, so each member's highest recent reading counts ([CO122](bug-CO122-late-sample-after-restart.md)).
 
 On real processes at a period of 3 s, 2, 3 and 4 of 4 validators paused for 4.2 s before a sample. That round was priced before the fix, and is `no_price` now, also with two validators of 4f00945. The following rounds are priced.
 `TestReturningMemberJoinsTheCommitsOfAStalledRound` required a price from such a sample, and now requires that the member counts.
@@ -24,3 +24,13 @@ On real processes at a period of 3 s, 2, 3 and 4 of 4 validators paused for 4.2 
 The claim concerns the sender's own reveal, which it could as well withhold.
 
 **Cost.** One round after an outage, already past its deadline, can be `no_price` where it had prices.
+
+**The other items.**
+
+| Item | Finding |
+|---|---|
+| Undercharged sync responses | Reproduced by the expected failure: a target of 4,289 bytes, where the charge must exceed 66,664. `loadCommitteeHistory` stops at the unreadable document, so larger committees before it are unknown. Not fixed |
+| Progress during a rolling upgrade | Concerns members that still run 0fe89c5, whose rules no later release can change |
+| False block descriptions | By reading, `Pool.Resolve` builds each description once and drops it if the hash differs. That costs only processor time, which was not measured |
+| Duplicate sync responses, a commit behind a large response, missing votes under slow entries | Not traced |
+| The scheduler on machines | Not run |

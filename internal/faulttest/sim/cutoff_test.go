@@ -51,3 +51,35 @@ func TestWaitsForCommitsAndRevealsDoNotAddUp(t *testing.T) {
 func TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew(t *testing.T) {
 	knownbug.ExpectFailure(t, "CO100", checkUnpricedRoundsAreTimely(t, 15*time.Second, 2))
 }
+
+// In round 3, node 8 pauses before its commit, and nodes 6 and 7 for 12 s before their reveals. Node 9 has no sources.
+// Nodes 0 and 1 lack outagePairs in rounds 1 and 2, in which node 8 pauses too.
+func checkPausedRevealsCount(t *testing.T, outagePairs []int) error {
+	t.Helper()
+	config := sim.NewConfig(10)
+	config.Rounds, config.Liveness, config.GetDelay = 3, sim.LivenessNone, sim.NewUniformDelay(50*time.Millisecond)
+	config.Faults = []sim.Fault{
+		{Nodes: []int{9}, Effect: sim.SourceOutage{Pairs: []int{0, 1}}},
+		{Duration: 5 * period / 2, Nodes: []int{0, 1}, Effect: sim.SourceOutage{Pairs: outagePairs}},
+		{At: 3*period - time.Second, Duration: 12 * time.Second, Nodes: []int{6, 7},
+			Effect: sim.Pause{Trigger: sim.Trigger{After: sim.ClassFinalize}}},
+	}
+	for round := uint64(1); round <= config.Rounds; round++ {
+		config.Faults = append(config.Faults, sim.Fault{At: config.GetSampleTime(round) - 100*time.Millisecond,
+			Duration: 14 * time.Second, Nodes: []int{8}, Effect: sim.Pause{}})
+	}
+	result := runAttack(t, &config)
+	require.True(t, result.FindRound(2).HasNoPrice())
+	if result.FindRound(3).HasNoPrice() {
+		return errors.New("round 3 has no price")
+	}
+	return nil
+}
+
+func TestCutoffOutlastsAPauseAfterThePairGrace(t *testing.T) {
+	require.NoError(t, checkPausedRevealsCount(t, []int{0}))
+}
+
+func TestKnownCutoffEndsBeforeAPauseAfterExclusions(t *testing.T) {
+	knownbug.ExpectFailure(t, "CO120", checkPausedRevealsCount(t, []int{0, 1}))
+}

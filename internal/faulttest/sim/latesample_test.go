@@ -33,6 +33,40 @@ func TestRoundThatIsSampledOverAPeriodLateHasNoPrice(t *testing.T) {
 	}
 }
 
+// Every node pauses around the ticks of the first round after its start, or after its restart.
+func TestFirstRoundAfterAStartHasNoLateSample(t *testing.T) {
+	t.Parallel()
+	for _, round := range []uint64{1, 3} {
+		t.Run(fmt.Sprint("round ", round), func(t *testing.T) {
+			config := sim.NewConfig(4)
+			config.Period, config.Rounds, config.Liveness = 4*time.Second, 9, sim.LivenessNone
+			config.GetDelay = sim.NewUniformDelay(50 * time.Millisecond)
+			sampleAt, nodes := config.GetSampleTime(round), sim.ListNodes(0, 4)
+			for phase := -320 * time.Millisecond; phase < 0; phase += 20 * time.Millisecond {
+				config.Faults = []sim.Fault{{At: sampleAt + phase, Duration: 13 * time.Second, Nodes: nodes, Effect: sim.Pause{}}}
+				if round > 1 {
+					restart := sim.Fault{At: sampleAt - 3*time.Second, Duration: 100 * time.Millisecond, Nodes: nodes, Effect: sim.Crash{}}
+					config.Faults = append(config.Faults, restart)
+				}
+				result := runAttack(t, &config)
+				requireTimelySamples(t, &config, result)
+				require.False(t, result.FindRound(9).HasNoPrice(), "round 9 at phase %v", phase)
+			}
+		})
+	}
+}
+
+// Node 3 stops, so every price needs node 0.
+func TestMemberWithAClockFarAheadReportsPricesInTimelyRounds(t *testing.T) {
+	config := sim.NewConfig(4)
+	config.Rounds, config.Liveness = 5, sim.LivenessNone
+	config.ClockOffsets = []time.Duration{62 * time.Second, 0, 0, 0}
+	config.Faults = []sim.Fault{{At: 5 * period / 2, Nodes: []int{3}, Effect: sim.Crash{}}}
+	result := runAttack(t, &config)
+	require.Len(t, result.Rounds, int(config.Rounds))
+	require.Empty(t, listUnpricedRounds(result))
+}
+
 func requireTimelySamples(t *testing.T, config *sim.Config, result *sim.Result) {
 	t.Helper()
 	for _, published := range result.Rounds {

@@ -116,3 +116,21 @@ func TestLateEntriesForAThinPairCannotCauseAMissedDeadline(t *testing.T) {
 		}
 	}
 }
+
+// Pair 0 needs node 9, which has stopped. The slow node 10 has too little weight to complete any quorum.
+func TestPairThatNeedsAStoppedMemberCausesNoWaitForOthers(t *testing.T) {
+	config := sim.NewConfig(11)
+	config.Rounds, config.Liveness = 5, sim.LivenessNone
+	config.Committees[0].Weights = append(slices.Repeat([]uint64{1000}, 10), 1)
+	config.Faults = []sim.Fault{
+		{Nodes: sim.ListNodes(0, 3), Effect: sim.SourceOutage{Pairs: []int{0}}},
+		{At: period / 2, Nodes: []int{9}, Effect: sim.Crash{}},
+		{At: period / 2, Nodes: []int{10}, Effect: sim.SlowLinks{Delay: 1400 * time.Millisecond}},
+	}
+	result := runAttack(t, &config)
+	require.Len(t, listUnpricedRounds(result), int(config.Rounds))
+	for _, published := range result.Rounds {
+		round := published.Round.Header.Round
+		require.Less(t, published.StoredAt[0]-config.GetSampleTime(round), 1500*time.Millisecond, "round %d", round)
+	}
+}

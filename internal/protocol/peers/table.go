@@ -33,6 +33,8 @@ type Peer struct {
 	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
 	Status     *wire.Status
 	WallOrigin time.Time
+	// RecentWallOrigin is the highest WallOrigin since the own last commit, and MaxWallOrigin since the own start.
+	RecentWallOrigin, MaxWallOrigin time.Time
 	// CurrentStatusAt is the arrival of Status if that named a recent height, or 0. StatusPolledAt is the last request for one.
 	CurrentStatusAt, StatusPolledAt time.Duration
 	// Buffered holds its messages for the next heights.
@@ -186,4 +188,15 @@ func (t *Table) TakeMessages() []Envelope {
 	messages := t.outbox
 	t.outbox = nil
 	return messages
+}
+
+// RecordWallOrigin takes in the clock reading of a status.
+func (p *Peer) RecordWallOrigin(origin time.Time) {
+	p.WallOrigin = origin
+	if origin.After(p.RecentWallOrigin) {
+		p.RecentWallOrigin = origin
+	}
+	if origin.After(p.MaxWallOrigin) {
+		p.MaxWallOrigin = origin
+	}
 }

@@ -90,6 +90,7 @@ func (r *Replica) sampleAndCommit() {
 		return
 	}
 
+	r.pacer.RestartClockReadings()
 	h.dueAt = r.clock.Now
 	// If rounds follow back to back, a timely member may still be fetching the previous one.
 	h.startAt = max(r.clock.Now, r.pacer.GetCollectionStart(), h.enteredAt+r.getCatchUpTime())

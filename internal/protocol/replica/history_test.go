@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,12 +12,14 @@ import (
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // tipHistory returns only the newest round, as if the others were older than those that New loads.
 type tipHistory struct {
 	*chaintest.Builder
-	tipRound *chain.Round
+	tipRound       *chain.Round
+	unreadableHash chain.Hash
 }
 
 func (h tipHistory) LatestHeight() uint64 { return h.tipRound.Header.Height }
@@ -31,22 +34,43 @@ func (h tipHistory) RoundAtHeight(height uint64) (*chain.Round, error) {
 func (h tipHistory) Transcript(uint64) (*chain.Transcript, error) { return nil, errNotStored }
 
 func (h tipHistory) Committee(hash chain.Hash) (*chain.Committee, error) {
+	if hash == h.unreadableHash {
+		return nil, errNotStored
+	}
 	return h.Committees[hash], nil
 }
 
-// The second of three committees has 400 pairs, and the others have one. The size of a job follows the charge for its rounds.
+// The second of three committees has 400 pairs, and the others have one.
 func TestRestartedMemberChargesOldRoundsForTheLargestCommittee(t *testing.T) {
 	history := tipHistory{Builder: chaintest.NewBuilder(4, 1, 1000)}
-	var largeRound *chain.Round
-	for _, pairCount := range []int{400, 1} {
-		next := history.NewCommittee(0, 4, chaintest.NewPairs(pairCount))
-		largeRound = history.tipRound
-		for history.Tip.Committee != next {
-			history.Extend(chaintest.Options{Approve: next})
-		}
-		history.tipRound, _ = history.Extend(chaintest.Options{})
-	}
+	largeRound := history.addTerm(400)
+	history.addTerm(1)
+	require.NoError(t, checkSyncCharge(t, history, largeRound))
+}
 
+func TestKnownUnreadableCommitteeUnderchargesEarlierRounds(t *testing.T) {
+	history := tipHistory{Builder: chaintest.NewBuilder(4, 1, 1000)}
+	largeRound := history.addTerm(400)
+	unreadableRound := history.addTerm(2)
+	history.addTerm(1)
+	require.NoError(t, checkSyncCharge(t, history, largeRound))
+	history.unreadableHash = unreadableRound.Header.CommitteeHash
+	knownbug.ExpectFailure(t, "KP21", checkSyncCharge(t, history, largeRound))
+}
+
+// addTerm hands over to a committee with pairCount pairs, and returns its first round.
+func (h *tipHistory) addTerm(pairCount int) *chain.Round {
+	next := h.NewCommittee(0, 4, chaintest.NewPairs(pairCount))
+	for h.Tip.Committee != next {
+		h.Extend(chaintest.Options{Approve: next})
+	}
+	h.tipRound, _ = h.Extend(chaintest.Options{})
+	return h.tipRound
+}
+
+// checkSyncCharge requests the rounds from largeRound on. The size of a job follows the charge for its rounds.
+func checkSyncCharge(t *testing.T, history tipHistory, largeRound *chain.Round) error {
+	t.Helper()
 	now := replica.Instant{Monotonic: time.Second, Wall: time.UnixMilli(1000)}
 	config := replica.Config{
 		Genesis: history.Tip.Genesis, Signer: chaintest.NewKey(0), Verifier: chain.StandardVerifier{}, Random: rand.Reader,
@@ -63,5 +87,8 @@ func TestRestartedMemberChargesOldRoundsForTheLargestCommittee(t *testing.T) {
 	jobs := member.Advance(now).SyncJobs
 	require.Len(t, jobs, 1)
 	earlierRoundCount := int(history.LatestHeight()-largeRound.Header.Height) / 2
-	require.Greater(t, jobs[0].TargetSize, earlierRoundCount*len(largeRound.Encode()))
+	if minSize := earlierRoundCount * len(largeRound.Encode()); jobs[0].TargetSize <= minSize {
+		return fmt.Errorf("TargetSize is %d bytes, expected more than %d", jobs[0].TargetSize, minSize)
+	}
+	return nil
 }

@@ -49,7 +49,7 @@ func (r *Replica) announceStatus() {
 func (r *Replica) receiveStatus(p *peers.Peer, message *wire.Message) {
 	p.Status = message.GetStatus()
 	oneWayDelay := min(p.MinRoundTrip, p.RoundTrip) / 2
-	p.WallOrigin = time.UnixMilli(p.Status.GetWallTimeMs()).Add(oneWayDelay - r.clock.Now - r.clockOrigin)
+	p.RecordWallOrigin(time.UnixMilli(p.Status.GetWallTimeMs()).Add(oneWayDelay - r.clock.Now - r.clockOrigin))
 	r.syncClient.ProbeFork(r.members, p, message, r.tip.Header)
 }
 

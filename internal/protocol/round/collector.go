@@ -20,7 +20,7 @@ const (
 // Collector decides when to freeze a pool, from this height's entries alone. Closing at the bare
 // quorum would be fastest, but would let a faulty third push the median to the edge of the honest range.
 type Collector struct {
-	// SealWait is the part of Timing.Cutoff that the seal of this price height has used.
+	// SealWait is how long the seal of this price height may have waited for commits because of exclusions.
 	SealWait time.Duration
 
 	members *peers.Members
@@ -83,8 +83,7 @@ func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited 
 		return ""
 	}
 	if !c.hasEnoughEntries(awaited) {
-		timing := c.members.Timing
-		return c.freezeAt(startAt+max(timing.Cutoff-c.SealWait, timing.MinCutoff), FreezeCutoff)
+		return c.freezeAt(startAt+c.members.Timing.GetCutoff(c.SealWait), FreezeCutoff)
 	}
 
 	c.members.Clock.SetOnce(&c.enoughAt)

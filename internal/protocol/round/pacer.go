@@ -41,8 +41,8 @@ type Pacer struct {
 	collectingSince time.Duration
 	// isPulseSuperseded means that the own clock and tick are in a later round, and that no round has commits of more than W/3.
 	isPulseSuperseded bool
-	// parentQuorumOrigin is the WallOrigin that the clocks of a quorum had reached when resumeParent was published, or zero.
-	parentQuorumOrigin time.Time
+	// commitWallOrigin is the own WallOrigin as of the own last commit, or of the start.
+	commitWallOrigin time.Time
 }
 
 // NewPacer returns a pacer that needs SetMembers before any other call.
@@ -81,9 +81,11 @@ type Progress struct {
 
 // Advance ticks and pulses.
 func (p *Pacer) Advance(wall time.Time, progress Progress) {
+	if p.commitWallOrigin.IsZero() {
+		p.commitWallOrigin = p.members.Clock.WallOrigin
+	}
 	if progress.ParentRound != p.resumeParent {
 		p.planResume(wall, progress)
-		p.recordQuorumOrigin()
 	}
 
 	plausibleRound := p.getRoundAt(wall.Add(p.genesis.Period() + p.getClockSpread()))
@@ -196,7 +198,7 @@ func (p *Pacer) limitToQuorum(wall time.Time, nextRound uint64) time.Time {
 	if p.getRoundAt(wall) <= nextRound {
 		return wall
 	}
-	quorumWall := wall.Add(-p.findQuorumLag())
+	quorumWall := wall.Add(-p.findQuorumLag(getLatestOrigin))
 	return time.UnixMilli(max(quorumWall.UnixMilli(), p.genesis.SampleTimeMs(nextRound)))
 }
 
@@ -228,7 +230,7 @@ func (p *Pacer) planResume(wall time.Time, progress Progress) {
 // between the two. Otherwise it returns 0, as it does for rounds so slow that they would be late after a skip too.
 func (p *Pacer) measureBacklogRound(wall time.Time, parentRound uint64) time.Duration {
 	previousAt := p.lateParentAt
-	isLate := p.getRoundAt(wall.Add(-p.findQuorumLag())) > parentRound
+	isLate := p.getRoundAt(wall.Add(-p.findQuorumLag(getLatestOrigin))) > parentRound
 	p.lateParentAt = 0
 	if isLate {
 		p.lateParentAt = p.members.Clock.Now
@@ -252,8 +254,8 @@ func (p *Pacer) measureBacklogRound(wall time.Time, parentRound uint64) time.Dur
 // findQuorumLag returns how far the own clock is ahead of the latest time that the clocks of a quorum have reached. Honest
 // clocks of more than W/3 have reached that time, and faulty claims can lower it only to the slowest honest clock.
 // It returns 0 without the statuses of a quorum.
-func (p *Pacer) findQuorumLag() time.Duration {
-	lag, hasQuorum := chain.FindWeightedQuantile(p.listClockLags(), p.members.Committee.IsQuorum)
+func (p *Pacer) findQuorumLag(getOrigin func(*peers.Peer) time.Time) time.Duration {
+	lag, hasQuorum := chain.FindWeightedQuantile(p.listClockLags(getOrigin), p.members.Committee.IsQuorum)
 	if !hasQuorum {
 		return 0
 	}
@@ -263,28 +265,43 @@ func (p *Pacer) findQuorumLag() time.Duration {
 	return min(max(lag, unit)-unit, p.getClockSpread())
 }
 
-func (p *Pacer) recordQuorumOrigin() {
-	p.parentQuorumOrigin = time.Time{}
-	if p.hasQuorumOfStatuses() {
-		p.parentQuorumOrigin = p.members.Clock.WallOrigin.Add(-p.findQuorumLag())
+// IsPastDeadline reports whether the own clock and those of a quorum are in a later round than round. A status that an outage
+// has delayed looks like a slow clock, so each member's highest reading since RestartClockReadings counts.
+func (p *Pacer) IsPastDeadline(round uint64, wall time.Time) bool {
+	lag := p.findQuorumLag(func(peer *peers.Peer) time.Time { return peer.RecentWallOrigin })
+	return p.getRoundAt(wall.Add(-lag)) > round && !p.isHonestClockBeforeDeadline(round, wall)
+}
+
+// isHonestClockBeforeDeadline reports whether no status of members of more than W/3 has ever shown a clock that is now past round.
+// It covers an own clock that is farther ahead than the spread, to which the quorum's lag is limited against faulty claims.
+func (p *Pacer) isHonestClockBeforeDeadline(round uint64, wall time.Time) bool {
+	// A recent step of the own clock may be a suspension of this host, during which the other clocks have advanced.
+	margin := p.members.Timing.Unit + max(p.members.Clock.WallOrigin.Sub(p.commitWallOrigin), 0)
+	var weight uint64
+	for _, lag := range p.listClockLags(func(peer *peers.Peer) time.Time { return peer.MaxWallOrigin }) {
+		if p.getRoundAt(wall.Add(margin-lag.Value)) <= round {
+			weight += lag.Weight
+		}
+	}
+	return p.members.Committee.ExceedsThird(weight)
+}
+
+// RestartClockReadings keeps only each member's newest reading for IsPastDeadline, because a clock can step back.
+// It follows the own commit: the parent's publication can come after delayed statuses.
+func (p *Pacer) RestartClockReadings() {
+	p.commitWallOrigin = p.members.Clock.WallOrigin
+	for _, peer := range p.members.Peers {
+		peer.RecentWallOrigin = peer.WallOrigin
 	}
 }
 
-// IsPastDeadline reports whether the own clock and those of a quorum are in a later round than round. A status that an outage
-// has delayed looks like a slow clock, so the readings as of the parent's publication count too.
-func (p *Pacer) IsPastDeadline(round uint64, wall time.Time) bool {
-	lag := p.findQuorumLag()
-	if !p.parentQuorumOrigin.IsZero() {
-		lag = min(lag, max(p.members.Clock.WallOrigin.Sub(p.parentQuorumOrigin), 0))
-	}
-	return p.getRoundAt(wall.Add(-lag)) > round
-}
+func getLatestOrigin(peer *peers.Peer) time.Time { return peer.WallOrigin }
 
 // isClockNearQuorum reports whether the clocks of a quorum are within half a unit of the own. Members whose clocks
 // differ more would disagree about a skip, and split their commits.
 func (p *Pacer) isClockNearQuorum() bool {
 	var weight uint64
-	for _, lag := range p.listClockLags() {
+	for _, lag := range p.listClockLags(getLatestOrigin) {
 		if lag.Value.Abs() <= p.members.Timing.Unit/2 {
 			weight += lag.Weight
 		}
@@ -293,13 +310,13 @@ func (p *Pacer) isClockNearQuorum() bool {
 }
 
 func (p *Pacer) hasQuorumOfStatuses() bool {
-	_, hasQuorum := chain.FindWeightedQuantile(p.listClockLags(), p.members.Committee.IsQuorum)
+	_, hasQuorum := chain.FindWeightedQuantile(p.listClockLags(getLatestOrigin), p.members.Committee.IsQuorum)
 	return hasQuorum
 }
 
 // listClockLags returns how far the own clock is ahead of each member's with a status. The monotonic clock extrapolates
 // the statuses, so a step of the own wall clock is not taken for a step of all.
-func (p *Pacer) listClockLags() []chain.Weighted[time.Duration] {
+func (p *Pacer) listClockLags(getOrigin func(*peers.Peer) time.Time) []chain.Weighted[time.Duration] {
 	lags := make([]chain.Weighted[time.Duration], 0, len(p.members.Peers))
 	for member, peer := range p.members.Peers {
 		lag := chain.Weighted[time.Duration]{Weight: p.members.GetWeight(member)}
@@ -308,7 +325,7 @@ func (p *Pacer) listClockLags() []chain.Weighted[time.Duration] {
 		case peer.Status == nil:
 			continue
 		default:
-			lag.Value = p.members.Clock.WallOrigin.Sub(peer.WallOrigin)
+			lag.Value = p.members.Clock.WallOrigin.Sub(getOrigin(peer))
 		}
 		lags = append(lags, lag)
 	}

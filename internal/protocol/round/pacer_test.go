@@ -223,3 +223,18 @@ func TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree(t *testing.T) {
 		require.Equal(t, expectedTicks, ticks, "peer clock offset %v", peerClockOffset)
 	}
 }
+
+// A suspended host stops its monotonic clock, which looks like a step of the own wall clock until later statuses arrive.
+func TestOwnClockStepCountsAsElapsedTimeUntilTheNextCommit(t *testing.T) {
+	pacer := newTestPacer()
+	clock := pacer.members.Clock
+	clock.WallOrigin = getWall(0)
+	for _, peer := range pacer.members.Peers {
+		peer.RecordWallOrigin(clock.WallOrigin)
+	}
+	deliverTicks(pacer, getWall(1), 1, 1, 2, 3, 4, 5)
+	clock.WallOrigin = getWall(100)
+	require.True(t, pacer.IsPastDeadline(1, getWall(101)))
+	pacer.RestartClockReadings()
+	require.False(t, pacer.IsPastDeadline(2, getWall(102)))
+}

@@ -18,10 +18,13 @@ type PairLossHistory struct {
 }
 
 // ObserveRound takes in the next published round, which committee certified. transcript may be nil.
-func (h *PairLossHistory) ObserveRound(header *chain.Header, committee *chain.Committee, transcript *chain.Transcript) {
+// Only the responsive members count, because no wait brings in the report of another.
+func (h *PairLossHistory) ObserveRound(header *chain.Header, committee *chain.Committee, transcript *chain.Transcript,
+	responsive chain.Bitmap,
+) {
 	maps.DeleteFunc(h.delays, func(height uint64, _ time.Duration) bool { return height+ExclusionHeights <= header.Height })
 
-	uncountedWeight := committee.TotalWeight() - committee.SumWeights(header.Counted)
+	uncountedWeight := committee.SumWeights(responsive.Subtract(header.Counted))
 	if transcript == nil || uncountedWeight == 0 {
 		return
 	}

@@ -115,6 +115,12 @@ func NewTiming(period, roundTrip time.Duration, memberCount int) Timing {
 	}
 }
 
+// GetCutoff returns Cutoff, shortened if it and sealWait exceed the half period that a slow clock leaves, plus one unit.
+// sealWait is at most a quarter period.
+func (t Timing) GetCutoff(sealWait time.Duration) time.Duration {
+	return min(t.Cutoff, t.MinCutoff+t.period/4-sealWait)
+}
+
 // GetRevealTransferTime returns how much longer than Margin every member needs to exchange its reveal with every other.
 // It is zero for 120 members and 400 pairs.
 func (t Timing) GetRevealTransferTime(memberCount, pairCount int) time.Duration {
