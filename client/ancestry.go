@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -25,20 +26,19 @@ func getParentOf(header *chain.Header) ancestor {
 	return ancestor{header.PreviousRound, header.PreviousHash}
 }
 
-// ancestorPageKey selects the rounds from round from up to last.
+// ancestorPageKey selects the page that ends with last. Concurrent reads share it, whatever their rounds.
 type ancestorPageKey struct {
 	endpoint *endpoint
-	from     uint64
 	last     ancestor
 }
 
 // ancestorIndex keeps the progress of checkAncestry, for later attempts and reads.
 type ancestorIndex struct {
-	pages  sharedReads[ancestorPageKey, *chain.Header]
+	pages  sharedReads[ancestorPageKey, []*chain.CertifiedHeader]
 	hashes *lru.Cache[chain.Hash, struct{}]
 
 	mutex sync.Mutex
-	// anchors are in order of round, about one for each MaxRangeRounds.
+	// anchors are in order of round, about one for each page.
 	anchors []ancestor
 }
 
@@ -103,6 +103,11 @@ func (v *verifier) checkAncestry(ctx context.Context, source proofSource, certif
 	}
 
 	err := v.followHashLinks(ctx, e, header)
+	if errors.Is(err, ErrUnverifiable) && !errors.Is(err, ErrFork) || getErrorCode(err) == schema.CodeNotFound {
+		// An honest endpoint of another branch fails in the same way, or lacks the committee. The trust store records a fork.
+		_ = v.compareCheckpoint(ctx, e, v.trust.current.Load().getCertifiedHeader())
+		return cmp.Or(v.trust.getFork(), err)
+	}
 	if errors.Is(err, ErrNotPublished) {
 		// That error would tell the caller that header's round does not exist.
 		return fmt.Errorf("%w: the endpoint lacks the later rounds that link round %d to the current committee",
@@ -121,16 +126,17 @@ func (v *verifier) followHashLinks(ctx context.Context, e *endpoint, header *cha
 		}
 	}
 	for anchor.round >= header.Round {
-		key := ancestorPageKey{e, anchor.round - min(anchor.round-header.Round, MaxRangeRounds-1), anchor}
-		first, err := ancestors.pages.share(ctx, key, func(ctx context.Context) (*chain.Header, error) { return v.loadAncestors(ctx, key) })
+		key := ancestorPageKey{e, anchor}
+		page, err := ancestors.pages.share(ctx, key, func(ctx context.Context) ([]*chain.CertifiedHeader, error) {
+			return v.loadAncestors(ctx, key, header.Round)
+		})
 		if err != nil {
-			return fmt.Errorf("link round %d to the current committee, through rounds %d to %d: %w",
-				header.Round, key.from, anchor.round, err)
+			return fmt.Errorf("link round %d to the current committee, through round %d: %w", header.Round, anchor.round, err)
 		}
-		if first.Hash() == hash {
+		if slices.ContainsFunc(page, func(h *chain.CertifiedHeader) bool { return h.Round == header.Round && h.Hash() == hash }) {
 			return nil
 		}
-		anchor = getParentOf(first)
+		anchor = getParentOf(&page[0].Header)
 	}
 	return newUnverifiableError("round %d is no ancestor of the current committee's rounds, and its own committee has retired",
 		header.Round)
@@ -161,9 +167,11 @@ func (v *verifier) fetchAnchor(ctx context.Context, e *endpoint) (anchor ancesto
 	return anchor, nil
 }
 
-// loadAncestors authenticates one page of headers, and returns the first.
-func (v *verifier) loadAncestors(ctx context.Context, key ancestorPageKey) (*chain.Header, error) {
-	headers, err := v.fetchHeaders(ctx, key.endpoint, key.from, key.last.round)
+// loadAncestors returns one authenticated page of headers, none of which precedes minRound.
+func (v *verifier) loadAncestors(ctx context.Context, key ancestorPageKey, minRound uint64) ([]*chain.CertifiedHeader, error) {
+	headers, err := v.fetchHeaderPage(ctx, key.endpoint, func(roundCount uint64) (from, to uint64) {
+		return key.last.round - min(key.last.round-minRound, roundCount-1), key.last.round
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -176,26 +184,8 @@ func (v *verifier) loadAncestors(ctx context.Context, key ancestorPageKey) (*cha
 		v.trust.ancestors.hashes.Add(expected.hash, struct{}{})
 		expected = getParentOf(&header.Header)
 	}
-	if key.last.round-key.from == MaxRangeRounds-1 {
+	if key.last.round-expected.round >= minHeaderPageRounds {
 		v.trust.ancestors.addAnchor(expected)
 	}
-	return &headers[0].Header, nil
-}
-
-// fetchHeaders returns 1 to MaxRangeRounds unverified headers from round from on. Only the first can exceed round to.
-func (v *verifier) fetchHeaders(ctx context.Context, e *endpoint, from, to uint64) ([]*chain.CertifiedHeader, error) {
-	// Any one pair keeps the answer small.
-	rounds, err := e.getPairRounds(ctx, v.genesis.Committee.Pairs[0], fmt.Sprintf("from=%d", from), int(min(to-from, MaxRangeRounds-1)+1))
-	if err != nil {
-		return nil, err
-	}
-	headers := []*chain.CertifiedHeader{&rounds[0].CertifiedHeader}
-	for index := 1; index < len(rounds) && rounds[index].Round <= to; index++ {
-		headers = append(headers, &rounds[index].CertifiedHeader)
-	}
-	// Short pages would let an endpoint stretch a read by a timeout per round.
-	if last := rounds[len(rounds)-1].Round; last < to && len(rounds) < MaxRangeRounds {
-		return nil, fmt.Errorf("%w: the range ends with round %d, expected the rounds up to %d", ErrUnavailable, last, to)
-	}
-	return headers, checkFirstRound(&headers[0].Header, from)
+	return headers, nil
 }

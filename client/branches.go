@@ -55,11 +55,12 @@ func (v *verifier) checkPastBranch(ctx context.Context, e *endpoint, header *cha
 	if header.Round >= checkpoint.Header.PreviousRound || e.shownHeight.Load() >= header.Height {
 		return nil
 	}
-	// An endpoint that is behind has nothing to compare.
-	if err := v.compareCheckpoint(ctx, e, checkpoint.getCertifiedHeader()); !errors.Is(err, ErrNotPublished) {
-		return err
+	err := v.compareCheckpoint(ctx, e, checkpoint.getCertifiedHeader())
+	if errors.Is(err, ErrNotPublished) || getErrorCode(err) == schema.CodeSyncing {
+		// An endpoint that is behind has nothing to compare.
+		return nil
 	}
-	return nil
+	return err
 }
 
 // historyReadKey marks the context of a read that may depend on an endpoint's history, unlike one of the latest round.

@@ -10,7 +10,9 @@ import (
 // A separate request for trusted proves less, because a cache or another backend of e may answer it.
 func (v *verifier) checkDescent(ctx context.Context, e *endpoint, trusted, header *chain.CertifiedHeader) error {
 	for trusted.Round < header.PreviousRound {
-		page, err := v.fetchHeaders(ctx, e, trusted.Round+1, header.PreviousRound)
+		page, err := v.fetchHeaderPage(ctx, e, func(roundCount uint64) (from, to uint64) {
+			return trusted.Round + 1, min(trusted.Round+roundCount, header.PreviousRound)
+		})
 		if err != nil {
 			return err
 		}

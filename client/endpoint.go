@@ -52,6 +52,9 @@ type endpoint struct {
 	handoverReads  sharedReads[chain.Hash, []chain.CertifiedHeader]
 	// linkSlots bounds the subscriptions that request past headers.
 	linkSlots *semaphore.Weighted
+	// headerPageSlot admits one fetchHeaderPage at a time, and guards headerPageRounds.
+	headerPageSlot   *semaphore.Weighted
+	headerPageRounds uint64
 	// responseCount counts the responses that were read to their end.
 	responseCount atomic.Uint64
 }
@@ -93,7 +96,8 @@ func newEndpoint(baseURL string, readClient, streamClient *http.Client, timeout 
 	}
 	return &endpoint{
 		baseURL: parsed.String(), name: parsed.Redacted(), readClient: readClient, streamClient: streamClient, timeout: timeout,
-		linkSlots: semaphore.NewWeighted(maxLinkingStreams),
+		linkSlots:      semaphore.NewWeighted(maxLinkingStreams),
+		headerPageSlot: semaphore.NewWeighted(1), headerPageRounds: minHeaderPageRounds,
 	}, nil
 }
 

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
@@ -162,4 +164,87 @@ func TestEndpointWithoutTheCurrentTermIsUnavailableForRetiredOnes(t *testing.T) 
 	_, err := newMemoryClient(t, network, options, newHostUpToRound(network, 2)).GetRound(t.Context(), 1)
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	require.NotErrorIs(t, err, client.ErrNotPublished)
+}
+
+func TestStaleCheckpointHidesNoRetirement(t *testing.T) {
+	t.Parallel()
+	network, _ := newRotatedNetwork(t)
+	forged, honest := newForgedFirstTerm(), newMemoryHost(network)
+	for name, read := range pastReads {
+		synctest.Test(t, func(t *testing.T) {
+			price, err := read(t.Context(), newMemoryClient(t, network, client.Options{}, newMemoryHost(forged), honest), network.Rounds[1])
+			if !errors.Is(err, client.ErrFork) {
+				require.NoError(t, err, name)
+				require.Equal(t, network.Rounds[1].Results[0].Price.Value(), price.Value, name)
+			}
+		})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		oracle := newMemoryClient(t, network, client.Options{}, newMemoryHost(forged), honest)
+		subscription := oracle.SubscribeAfter(t.Context(), network.Genesis.Header())
+		defer subscription.Close()
+		_, err := subscription.NextBatch(newContext(t))
+		require.ErrorIs(t, err, client.ErrFork)
+	})
+	require.ErrorIs(t, verifyRoundJSON(t, newMemoryClient(t, network, client.Options{}, honest), forged.Rounds[1]), client.ErrUnverifiable)
+}
+
+func TestSyncingEndpointServesRoundsBeforeTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(9)
+	host := newHostUpToRound(network, 5).overridePath("/v1/rounds/9", func(*http.Request) (*http.Response, error) {
+		return newRefusal(schema.CodeSyncing)
+	})
+	for name, read := range pastReads {
+		synctest.Test(t, func(t *testing.T) {
+			_, err := read(t.Context(), newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), host), network.Rounds[3])
+			require.NoError(t, err, name)
+		})
+	}
+}
+
+func TestBranchWithoutTheHandoverRaisesForkError(t *testing.T) {
+	t.Parallel()
+	network, _ := newRotatedNetwork(t)
+	branch := newNetwork(1)
+	branch.AddRound(chaintest.Options{Round: 106})
+	synctest.Test(t, func(t *testing.T) {
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), newMemoryHost(branch))
+		_, err := pastReads["subscription"](t.Context(), oracle, network.Rounds[1])
+		require.ErrorIs(t, err, client.ErrFork)
+	})
+}
+
+func TestConcurrentReadsOfARetiredTermSucceedOnASlowLink(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(32)
+	for round := uint64(50); round <= 1000; round += 25 {
+		network.AddRound(chaintest.Options{Round: round})
+	}
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.AddRound(chaintest.Options{Round: 2000})
+	options, host := newOptionsWithCheckpoint(t, network), newMemoryHost(network)
+	// The link becomes slow after fastRoundCount requested rounds.
+	for _, fastRoundCount := range []uint64{0, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			var requestedCount atomic.Uint64
+			serveSlowly := func(request *http.Request) (*http.Response, error) {
+				limit := parseParameter(request, "limit")
+				if requestedCount.Add(limit) <= fastRoundCount {
+					return host(request)
+				}
+				return host.addLatency(time.Duration(limit) * 30 * time.Millisecond)(request)
+			}
+			oracle := newMemoryClient(t, network, options, host.overridePath("/v1/rounds", serveSlowly))
+			var reads errgroup.Group
+			for index := range uint64(32) {
+				reads.Go(func() error {
+					_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", index+1)
+					return err
+				})
+			}
+			require.NoError(t, reads.Wait())
+			require.Less(t, requestedCount.Load(), uint64(4000), "the reads share their pages")
+		})
+	}
 }

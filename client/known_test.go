@@ -68,6 +68,17 @@ func TestKnownRetiredKeysForgeAnOfflineBundle(t *testing.T) {
 	knownbug.ExpectFailure(t, "KE18", violation)
 }
 
+// The client cannot distinguish this endpoint from one of a network that halted before the handover.
+func TestKnownRetiredKeysForgeHistoryIfNoEndpointShowsTheHandover(t *testing.T) {
+	t.Parallel()
+	network, _ := newRotatedNetwork(t)
+	var violation error
+	if _, err := newMemoryClient(t, network, client.Options{}, newMemoryHost(newForgedFirstTerm())).GetRound(t.Context(), 1); err == nil {
+		violation = errors.New("the forged round 1 is returned")
+	}
+	knownbug.ExpectFailure(t, "KE18", violation)
+}
+
 func TestKnownRecentlyRetiredKeysRaiseAForkAlarm(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

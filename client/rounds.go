@@ -146,6 +146,14 @@ func (c *Client) prepareHistoryRead(ctx context.Context) error {
 	return nil
 }
 
+// prepareAncestryCheck calls prepareHistoryRead if round is stale, because its committee may have retired since the checkpoint.
+func (c *Client) prepareAncestryCheck(ctx context.Context, round uint64) error {
+	if c.options.TrustExpiredCheckpoint || !c.genesis.IsStale(c.genesis.SampleTimeMs(min(round, chain.MaxRound)), c.now().UnixMilli()) {
+		return nil
+	}
+	return c.prepareHistoryRead(ctx)
+}
+
 func (c *Client) isRootRefreshDue(refreshedAt *time.Time) bool {
 	isRecent := refreshedAt != nil && c.now().Sub(*refreshedAt) < min(rootRefreshInterval, c.trust.maxAge/4)
 	return !isRecent && c.isStale(&c.trust.current.Load().Header)
@@ -268,7 +276,8 @@ func formatRangePath(from uint64, limit int) string {
 }
 
 // VerifyRoundJSON verifies a whole round in the API's JSON form that arrived by other means,
-// whatever its age. It contacts the endpoints only for the committees, and the headers that link it to the checkpoint.
+// whatever its age. It contacts the endpoints only to refresh a stale checkpoint, for the committees,
+// and for the headers that link it to the checkpoint.
 func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, error) {
 	var decoded schema.Round
 	if err := schema.Decode(bytes.NewReader(data), &decoded, chain.MaxPairs); err != nil {
@@ -277,6 +286,9 @@ func (c *Client) VerifyRoundJSON(ctx context.Context, data []byte) (*Snapshot, e
 	// Another reader of data could take the other value of a key that is repeated, in any case or with escapes.
 	if err := json.Unmarshal(data, new(schema.Round), json.MatchCaseInsensitiveNames(true)); err != nil {
 		return nil, newUnverifiableError("%.300s", err)
+	}
+	if err := c.prepareAncestryCheck(ctx, decoded.Round); err != nil {
+		return nil, err
 	}
 	return tryEndpoints(markHistoryRead(ctx), c, smallRead, func(ctx context.Context, e *endpoint) (*Snapshot, error) {
 		return c.verifyDecodedRound(ctx, e, &decoded)

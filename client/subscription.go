@@ -72,7 +72,7 @@ func (c *Client) Subscribe(ctx context.Context, from uint64) *Subscription {
 // the newest header of its own store.
 func (c *Client) SubscribeAfter(ctx context.Context, parent *chain.Header) *Subscription {
 	c.trust.addTrustedHeader(parent)
-	return c.startSubscription(ctx, &Subscription{parent: parent})
+	return c.startSubscription(ctx, &Subscription{parent: parent, from: parent.Round + 1})
 }
 
 func (c *Client) startSubscription(ctx context.Context, s *Subscription) *Subscription {
@@ -134,7 +134,11 @@ func (s *Subscription) Close() {
 // followEndpoints returns why the subscription has ended.
 func (s *Subscription) followEndpoints() error {
 	s.returnDelay = minReturnDelay
+	firstParent := s.parent
 	for retryDelay := minRetryDelay; ; {
+		if s.parent == firstParent && s.from != 0 {
+			_ = s.client.prepareAncestryCheck(s.ctx, s.from) // The next check returns the errors that end a subscription.
+		}
 		if err := cmp.Or(s.client.trust.checkRoot(s.parent), s.ctx.Err()); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 # KE18: Retired keys answered reads by time beyond their term, and forged rounds of it
 
-- **State:** partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term.
+- **State:** partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term, and past rounds while neither the checkpoint nor any endpoint shows their retirement ([CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md)).
 - **Found by:** an earlier review (a model)
 - **Test:** `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestHashLinksOfManyPagesSurviveTimeoutsAndAreFetchedOnce` (`client`); "retired keys cannot ..." (`sdk/typescript/test/forks.test.ts`, `hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeAnOfflineBundle`
 

@@ -2,6 +2,7 @@ import { setBounded } from "./bounded-map.js";
 import type { Source } from "./endpoint.js";
 import { UnverifiableError } from "./errors.js";
 import { checkHash } from "./header.js";
+import { type HeaderPage, MIN_HEADER_PAGE_ROUNDS } from "./header-pages.js";
 import { fetchLinkedHeaders } from "./ranges.js";
 import { type CertifiedHeader, type Header, MAX_RANGE_ROUNDS } from "./schema.js";
 import { SharedRequests } from "./shared-requests.js";
@@ -18,11 +19,10 @@ const getParentOf = (header: Header): Ancestor => ({ round: header.previous_roun
 export class AncestryChecker {
   /** About one for each page. They keep the progress for later attempts and reads. */
   readonly #anchors = new Map<number, Ancestor>();
-  readonly #pages = new SharedRequests<CertifiedHeader>();
+  readonly #pages = new SharedRequests<HeaderPage>();
 
   constructor(private readonly verifier: Verifier) {}
 
-  /** Goes backwards, so each page is verified progress. */
   async checkAncestry(header: CertifiedHeader, source: Source): Promise<void> {
     const { trust } = this.verifier;
     if (trust.options.trustExpiredCheckpoint || header.round >= trust.anchorRound) return;
@@ -36,15 +36,23 @@ export class AncestryChecker {
     }
     trust.checkTerm(header);
 
+    await this.#followHashLinks(header, source).catch(async (error: unknown) => {
+      // An honest endpoint of another branch fails in the same way.
+      if (error instanceof UnverifiableError) await this.verifier.branches.checkForFork(source);
+      throw error;
+    });
+  }
+
+  /** Goes backwards, so each page is verified progress. Concurrent reads share a page, whatever their rounds. */
+  async #followHashLinks(header: CertifiedHeader, source: Source): Promise<void> {
     const { endpoint } = source;
     for (let anchor = this.#findAnchor(header.round) ?? (await this.#fetchAnchor(source)); anchor.round >= header.round;) {
       const last = anchor;
-      const from = Math.max(header.round, last.round - MAX_RANGE_ROUNDS + 1);
-      const first = await this.#pages.join(`${endpoint.url} ${from} ${last.hash}`, source.signal, (signal) =>
-        this.#loadAncestors(from, last, { endpoint, signal }),
+      const page = await this.#pages.join(`${endpoint.url} ${last.hash}`, source.signal, (signal) =>
+        this.#loadAncestors(header.round, last, { endpoint, signal }),
       );
-      if (first.hash === header.hash) return;
-      anchor = getParentOf(first);
+      if (page.some(({ hash }) => hash === header.hash)) return;
+      anchor = getParentOf(page[0]);
     }
     throw new UnverifiableError(
       `round ${header.round} is no ancestor of the current committee's rounds, and its own committee has retired`,
@@ -67,15 +75,20 @@ export class AncestryChecker {
     return this.#addAnchor(getParentOf(header));
   }
 
-  /** Authenticates the headers from round `from` up to `last`, and returns the first. */
-  async #loadAncestors(from: number, last: Ancestor, source: Source): Promise<CertifiedHeader> {
-    const headers = await fetchLinkedHeaders(this.verifier, source, from, last.round);
+  /** Returns one authenticated page of headers up to `last`, none of which precedes `minRound`. */
+  async #loadAncestors(minRound: number, last: Ancestor, source: Source): Promise<HeaderPage> {
+    const headers = await this.verifier.headerPages.fetchPage(source, (roundCount) => [
+      Math.max(minRound, last.round - roundCount + 1),
+      last.round,
+    ]);
     if (headers.at(-1)?.hash !== last.hash)
-      throw new UnverifiableError(`range from round ${from} does not end with hash ${last.hash} of round ${last.round}`);
+      throw new UnverifiableError(
+        `range from round ${headers[0].round} does not end with hash ${last.hash} of round ${last.round}`,
+      );
     for (const { hash } of headers.toReversed())
       setBounded(this.verifier.trust.ancestorHashes, hash, true, MAX_CACHED_ANCESTOR_COUNT);
-    if (last.round - from === MAX_RANGE_ROUNDS - 1) this.#addAnchor(getParentOf(headers[0]));
-    return headers[0];
+    if (last.round - headers[0].previous_round >= MIN_HEADER_PAGE_ROUNDS) this.#addAnchor(getParentOf(headers[0]));
+    return headers;
   }
 
   #addAnchor(anchor: Ancestor): Ancestor {

@@ -2,19 +2,11 @@ import * as v from "valibot";
 import { BackgroundChecks } from "./background-checks.js";
 import { RequestScope, sleep } from "./cancellation.js";
 import type { Committee } from "./committee.js";
-import type { Endpoint, Source } from "./endpoint.js";
+import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, PrunedError, UnverifiableError } from "./errors.js";
 import { checkExtends, findContradiction, isFirstFrom, isHandover } from "./header.js";
 import { computeMaxLength, parseResponse } from "./json.js";
-import { fetchLinkedHeaders } from "./ranges.js";
-import {
-  type CertifiedHeader,
-  certifiedHeaderSchema,
-  type Header,
-  MAX_RANGE_ROUNDS,
-  rangeSchema,
-  type TrustedHeader,
-} from "./schema.js";
+import { type CertifiedHeader, certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./schema.js";
 import { CommitteeNotLoadedError } from "./trust.js";
 import type { Verifier } from "./verifier.js";
 
@@ -73,7 +65,14 @@ export class BranchChecker {
       return;
     await this.#compareNewest(newestHeader, source).catch((error: unknown) => {
       // An endpoint that is behind has nothing to compare.
-      if (!(error instanceof NotPublishedError)) throw error;
+      if (!(error instanceof NotPublishedError) && !hasApiCode(error, "syncing")) throw error;
+    });
+  }
+
+  /** Throws ForkError if the endpoint's version of the newest header proves a fork, and never throws EndpointError. */
+  async checkForFork(source: Source): Promise<void> {
+    await this.#compareNewest(this.verifier.trust.newestHeader, source).catch((error: unknown) => {
+      if (!(error instanceof EndpointError)) throw error;
     });
   }
 
@@ -208,8 +207,10 @@ export class BranchChecker {
   async #checkDescent(trusted: TrustedHeader, header: CertifiedHeader, source: Source): Promise<void> {
     let parent = trusted;
     while (parent.round < header.previous_round) {
-      const lastRound = Math.min(parent.round + MAX_RANGE_ROUNDS, header.previous_round);
-      const page = await fetchLinkedHeaders(this.verifier, source, parent.round + 1, lastRound);
+      const page = await this.verifier.headerPages.fetchPage(source, (roundCount) => [
+        parent.round + 1,
+        Math.min(parent.round + roundCount, header.previous_round),
+      ]);
       await this.#checkChild(parent, page[0], source);
       for (const last of page.filter((linked) => isHandover(linked) || linked === page.at(-1))) {
         await this.verifier.verifyInTerm(last, source);

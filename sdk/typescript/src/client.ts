@@ -85,7 +85,7 @@ export class OracleClient {
     const pool = new EndpointPool(endpoints, {
       hedgeDelaysMs,
       requestTimeoutMs,
-      getTermCount: () => verifier.trust.terms.length,
+      getProgressCount: () => verifier.trust.terms.length + verifier.headerPages.pageCount,
       onEndpointError,
       probeEndpoint: (source) => readLatestRound(verifier, source, verifier.probePairs),
       verifyForks: (source) => verifier.checkForkReport(source),

@@ -18,8 +18,8 @@ export interface PoolOptions {
   /** How long an attempt runs before the next endpoint is asked too. */
   hedgeDelaysMs: Record<ReadKind, number>;
   requestTimeoutMs: number;
-  /** Grows while an attempt verifies handovers. */
-  getTermCount: () => number;
+  /** Grows while an attempt verifies handovers or hash links. */
+  getProgressCount: () => number;
   onEndpointError: EndpointErrorHandler | undefined;
   /** Resolves if the endpoint has a fresh, verified round. */
   probeEndpoint: (source: Source) => Promise<unknown>;
@@ -198,13 +198,13 @@ export class EndpointPool {
     }
   }
 
-  /** Waits for a request timeout without a new term, so that an honest endpoint can finish a long sequence of handovers. */
+  /** Waits for a request timeout without progress, so that an honest endpoint can finish many handovers or hash links. */
   async #waitForDeadline(signal: AbortSignal): Promise<"deadline"> {
-    const { getTermCount, requestTimeoutMs } = this.options;
+    const { getProgressCount, requestTimeoutMs } = this.options;
     for (;;) {
-      const termCount = getTermCount();
+      const progressCount = getProgressCount();
       await sleep(requestTimeoutMs, signal);
-      if (getTermCount() === termCount) return "deadline";
+      if (getProgressCount() === progressCount) return "deadline";
     }
   }
 

@@ -52,7 +52,8 @@ export class OverduePolls {
 
   /** Polls the endpoints other than that of `source`, and returns the answers that come within a hedge delay. */
   async pollOtherEndpoints(pairs: string[] | undefined, { endpoint, signal }: Source): Promise<Snapshot[]> {
-    this.#startPolls(pairs, endpoint, signal);
+    // Other reads rely on these polls, so `signal` does not cancel them.
+    this.#startPolls(pairs, endpoint, undefined);
     const answers = await raceSignal(Promise.all(this.#promptAnswers.values()), signal);
     return answers.filter((answer) => answer !== undefined);
   }
@@ -93,7 +94,7 @@ export class OverduePolls {
     const snapshot = await runWithTimeout(parentSignal, endpoint.requestTimeoutMs, (signal) =>
       readLatestRound(this.verifier, { endpoint, signal }, pairs),
     ).catch((error: unknown) => (error instanceof StaleError ? error.snapshot : undefined));
-    this.#nextTimesMs.set(endpoint, performance.now() + this.overdueDelayMs);
+    this.#nextTimesMs.set(endpoint, parentSignal?.aborted === true ? 0 : performance.now() + this.overdueDelayMs);
     return snapshot;
   }
 }

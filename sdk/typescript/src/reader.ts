@@ -212,9 +212,10 @@ export class Reader {
   async refreshCheckpoint(signal: AbortSignal | undefined): Promise<void> {
     const { trust, genesis, probePairs } = this.verifier;
     if (trust.ageMs <= genesis.maxAgeMs || performance.now() < this.#nextRefreshTimeMs) return;
-    this.#nextRefreshTimeMs = performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, trust.options.maxCheckpointAgeMs / 4);
     await this.#requestRound("latest", probePairs, signal).catch((error: unknown) => {
       if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
     });
+    // Concurrent callers join the request, because it may show that a committee has retired.
+    this.#nextRefreshTimeMs = performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, trust.options.maxCheckpointAgeMs / 4);
   }
 }

@@ -9,6 +9,7 @@ import type { Source } from "./endpoint.js";
 import { UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
+import { HeaderPageFetcher } from "./header-pages.js";
 import { computeMaxLength } from "./json.js";
 import { verifyResults } from "./results.js";
 import {
@@ -33,6 +34,7 @@ export class WrongNetworkError extends UnverifiableError {}
 export class Verifier {
   readonly genesis: Genesis;
   readonly branches: BranchChecker;
+  readonly headerPages = new HeaderPageFetcher(this);
   readonly #ancestry = new AncestryChecker(this);
   readonly #newestPricedRounds = new Map<string, number>();
   readonly #forkReportChecks: BackgroundChecks;

@@ -121,4 +121,7 @@ test("retired keys cannot answer for the start of the next term", async (context
     ...withoutHashLinks,
   });
   await assert.rejects(client.getRoundAtTime(round3.timestamp_ms), { code: "unverifiable", message: /its term ended/ });
+  const urls = [await startMockNode(context, forged), await startMockNode(context, validChain)];
+  const defaultClient = createClient(urls, { checkpoint, requestTimeoutMs: 60_000 }).client;
+  assert.equal((await defaultClient.getRoundAtTime(round3.timestamp_ms)).hash, round3.hash);
 });

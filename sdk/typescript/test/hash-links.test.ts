@@ -4,7 +4,7 @@ import { type ClientOptions, ForkError, type OracleClient, type Snapshot } from 
 import type { Round } from "../src/schema.js";
 import { extendChain, firstCommittee, genesis, round1, secondCommittee, signRound } from "./support/chain.js";
 import { expectFailure } from "./support/known-bug.js";
-import { createCheckpoint, createClient, type MockOptions, startMockNode } from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 
 /** Each returns the round with the number and time of `round`. */
 const pastReads: Record<string, (client: OracleClient, round: Round) => Promise<Snapshot | undefined>> = {
@@ -54,6 +54,26 @@ for (const [name, read] of Object.entries(pastReads)) {
     }
   });
 
+  test(`a stale checkpoint hides no retirement from a ${name}`, async (context) => {
+    const urls = [await startMockNode(context, [forgedRound]), await startMockNode(context, rotatedChain)];
+    const { client } = createClient(urls, { now: () => genesis.getSampleTimeMs(3001), requestTimeoutMs: 60_000 });
+    await Promise.all([read(client, round1), read(client, round1)].map((result) => assert.rejects(result, ForkError)));
+  });
+
+  test(`a syncing endpoint serves a ${name} before the checkpoint`, { timeout: 60_000 }, async (context) => {
+    const intercept: MockOptions["intercept"] = ({ searchParams }, response) =>
+      searchParams.get("from") === "8" && sendError(response, 503, "syncing");
+    const url = await startMockNode(context, trustedChain.slice(0, 5), { intercept });
+    const client = await resumeClient(context, trustedChain, [url], { onEndpointError: (_, error) => assert.fail(error) });
+    assert.equal((await read(client, round1))?.hash, round1.hash);
+  });
+
+  test(`a branch without the handover serves no ${name}`, async (context) => {
+    const url = await startMockNode(context, [round1, ...extendChain(round1, firstCommittee, [[3001]])]);
+    const client = await resumeClient(context, rotatedChain, [url], { onEndpointError: (_, error) => assert.fail(error) });
+    await assert.rejects(read(client, round1), ForkError);
+  });
+
   test(`a load balancer hides no branch of a ${name} after the checkpoint`, async (context) => {
     const client = await resumeClient(context, [round1], [await startMixedNode(context, otherChain, trustedChain)]);
     await assert.rejects(read(client, otherRound4), ForkError);
@@ -70,6 +90,27 @@ test("an endpoint without the current term is unavailable for retired ones", asy
   await assert.rejects((await resumeClient(context, rotatedChain, [lagging])).getRounds(1, 3), { code: "unavailable" });
   const client = await resumeClient(context, rotatedChain, [lagging, await startMockNode(context, rotatedChain)]);
   assert.equal((await client.getRounds(1, 3)).length, 3);
+});
+
+test("concurrent reads of a retired term share pages that fit in the request timeout", async (context) => {
+  let pageCount = 0;
+  const intercept: MockOptions["intercept"] = ({ searchParams }) => {
+    const limit = Number(searchParams.get("limit"));
+    if (limit > 8) pageCount++;
+    // A larger page never arrives.
+    return limit > 200;
+  };
+  const handover = signRound(trustedChain.at(-1) ?? round1, 400, firstCommittee, { next: secondCommittee });
+  const rounds = [...trustedChain, handover, ...extendChain(handover, secondCommittee, [[3000]])];
+  const client = await resumeClient(context, rounds, [await startMockNode(context, rounds, { intercept })], {
+    requestTimeoutMs: 5000,
+  });
+  const snapshots = await Promise.all(trustedChain.map(({ round }) => client.getRound(round)));
+  assert.deepEqual(
+    snapshots.map(({ hash }) => hash),
+    trustedChain.map(({ hash }) => hash),
+  );
+  assert.ok(pageCount < 16, `${pageCount} pages were requested`);
 });
 
 test("known: a load balancer hides the branch of a round before the checkpoint", async (context) => {

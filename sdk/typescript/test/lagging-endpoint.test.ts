@@ -11,7 +11,15 @@ import {
   validChain,
 } from "./support/chain.js";
 import { Genesis } from "../src/genesis.js";
-import { createCheckpoint, createClient, sendError, startMockNode, startServer, withoutHashLinks } from "./support/mock-node.js";
+import {
+  createCheckpoint,
+  createClient,
+  type MockOptions,
+  sendError,
+  startMockNode,
+  startServer,
+  withoutHashLinks,
+} from "./support/mock-node.js";
 
 const unpricedRounds = extendChain(round1, firstCommittee, [
   [2, { price: null }],
@@ -20,7 +28,7 @@ const unpricedRounds = extendChain(round1, firstCommittee, [
 const now = () => genesis.getSampleTimeMs(3);
 
 /** Returns a client whose first `laggingCount` endpoints have the fresh round 1, and whose last one has round 50. */
-async function connectLaggingClient(context: TestContext, laggingCount: number) {
+async function connectLaggingClient(context: TestContext, laggingCount: number, currentOptions: MockOptions = {}) {
   const text = genesisText.replace('"max_clock_skew_ms":50', '"max_clock_skew_ms":15000');
   const { header, networkId } = new Genesis(text);
   const overrides = { header: { network_id: networkId } };
@@ -30,7 +38,7 @@ async function connectLaggingClient(context: TestContext, laggingCount: number) 
   ]);
   const lagging = Array<string>(laggingCount).fill(await startMockNode(context, rounds.slice(0, 1)));
   const options = { genesis: text, now: () => genesis.getSampleTimeMs(50), requestTimeoutMs: 60_000 };
-  return createClient([...lagging, await startMockNode(context, rounds)], options).client;
+  return createClient([...lagging, await startMockNode(context, rounds, currentOptions)], options).client;
 }
 
 test("a latest read asks the other endpoints for an overdue round", async (context) => {
@@ -41,6 +49,17 @@ test("concurrent latest reads all wait for the polls for an overdue round", asyn
   const client = await connectLaggingClient(context, 1);
   const answers = await Promise.all([client.getPrice("OLD-USD"), client.getLatestRound()]);
   for (const { round } of answers) assert.equal(round, 50);
+});
+
+test("a canceled read does not cancel the poll for an overdue round", async (context) => {
+  const controller = new AbortController();
+  const intercept = () => {
+    controller.abort();
+    return false;
+  };
+  const client = await connectLaggingClient(context, 1, { intercept });
+  await assert.rejects(client.getLatestRound({ signal: controller.signal }), { name: "AbortError" });
+  assert.equal((await client.getLatestRound()).round, 50);
 });
 
 test("getPairs asks the other endpoints for an overdue round", async (context) => {

@@ -23,7 +23,14 @@ import {
   validChain,
 } from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
-import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
+import {
+  createCheckpoint,
+  createClient,
+  type MockOptions,
+  sendError,
+  startMockNode,
+  withoutHashLinks,
+} from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const allRounds = validChain.map(({ round }) => round);
@@ -63,11 +70,13 @@ const faultyStreams: [string, Round[], MockOptions, RegExp][] = [
 
 for (const [name, rounds, options, message] of faultyStreams) {
   test(`subscription fails over with no gap or duplicate: ${name}`, async (context) => {
-    const { client, errors } = createClient([
-      await startMockNode(context, rounds, options),
-      await startMockNode(context, validChain),
-    ]);
-    assert.deepEqual(await collectRounds(client, { from: 1, pairs: ["OLD-USD", "BTC-USD"] }), allRounds);
+    const urls = [await startMockNode(context, rounds, options), await startMockNode(context, validChain)];
+    const subscribeOptions = { from: 1, pairs: ["OLD-USD", "BTC-USD"] };
+    assert.deepEqual(await collectRounds(createClient(urls).client, subscribeOptions), allRounds);
+
+    // By default, the refresh of the checkpoint can demote the faulty endpoint before its stream begins.
+    const { client, errors } = createClient(urls, withoutHashLinks);
+    assert.deepEqual(await collectRounds(client, subscribeOptions), allRounds);
     assert.match(getItem(errors, 0).message, message);
   });
 }

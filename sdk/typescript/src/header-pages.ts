@@ -1,0 +1,64 @@
+import pLimit, { type LimitFunction } from "p-limit";
+import { raceSignal } from "./cancellation.js";
+import type { Endpoint, Source } from "./endpoint.js";
+import { UnavailableError } from "./errors.js";
+import { fetchLinkedHeaders } from "./ranges.js";
+import { type CertifiedHeader, MAX_RANGE_ROUNDS } from "./schema.js";
+import type { Verifier } from "./verifier.js";
+
+/** About 55 KB. */
+export const MIN_HEADER_PAGE_ROUNDS = 32;
+const MAX_PAGE_GROWTH = 4;
+/** The fraction of the request timeout that a page should take. */
+const PAGE_TIMEOUT_SHARE = 0.6;
+
+export type HeaderPage = [CertifiedHeader, ...CertifiedHeader[]];
+/** Returns a range of at most `roundCount` rounds. */
+type RangeSelector = (roundCount: number) => [from: number, to: number];
+
+interface EndpointState {
+  runInSlot: LimitFunction;
+  roundCount: number;
+}
+
+/** Requests one page at a time from each endpoint, and adapts its size to the throughput, because an incomplete one is discarded. */
+export class HeaderPageFetcher {
+  /** Counts the complete pages. */
+  pageCount = 0;
+  readonly #states = new Map<Endpoint, EndpointState>();
+
+  constructor(private readonly verifier: Verifier) {}
+
+  /** Calls `fetchLinkedHeaders` for the range that `selectRange` returns. */
+  fetchPage(source: Source, selectRange: RangeSelector): Promise<HeaderPage> {
+    const state = this.#states.get(source.endpoint) ?? { runInSlot: pLimit(1), roundCount: MIN_HEADER_PAGE_ROUNDS };
+    this.#states.set(source.endpoint, state);
+    const page = state.runInSlot(() => this.#fetchInSlot(source, selectRange, state));
+    return raceSignal(page, source.signal);
+  }
+
+  async #fetchInSlot(source: Source, selectRange: RangeSelector, state: EndpointState): Promise<HeaderPage> {
+    source.signal?.throwIfAborted();
+    const { requestTimeoutMs } = source.endpoint;
+    const [from, to] = selectRange(state.roundCount);
+    const roundCount = to - from + 1;
+    const startTimeMs = performance.now();
+    const resizePage = (mayGrow: boolean) => {
+      const growth = Math.min((PAGE_TIMEOUT_SHARE * requestTimeoutMs) / (performance.now() - startTimeMs), MAX_PAGE_GROWTH);
+      if (growth < 1 || mayGrow)
+        state.roundCount = Math.min(Math.max(Math.floor(growth * roundCount), MIN_HEADER_PAGE_ROUNDS), MAX_RANGE_ROUNDS);
+    };
+    try {
+      const page = await fetchLinkedHeaders(this.verifier, source, from, to);
+      resizePage(roundCount === state.roundCount);
+      this.pageCount++;
+      return page;
+    } catch (error) {
+      resizePage(false);
+      const wasSlow = performance.now() - startTimeMs > PAGE_TIMEOUT_SHARE * requestTimeoutMs;
+      if (!(error instanceof UnavailableError) || !wasSlow || roundCount <= MIN_HEADER_PAGE_ROUNDS) throw error;
+      state.roundCount = MIN_HEADER_PAGE_ROUNDS;
+      return this.#fetchInSlot(source, selectRange, state);
+    }
+  }
+}
