@@ -69,9 +69,14 @@ func newFrozenPolledVendor() scriptedVendor {
 
 // The only live vendor dates its entries 25 s ahead until just before a fall.
 func TestTimestampsThatWereAheadHideNoFall(t *testing.T) {
+	requireNoPriceAfterSkippedFall(t, 100, 80)
+	requireNoPriceAfterSkippedFall(t, 99.63, 99.16)
+}
+
+func requireNoPriceAfterSkippedFall(t *testing.T, firstPrice, lastPrice float64) {
 	synctest.Test(t, func(t *testing.T) {
 		right := scriptedVendor{isPolled: true, hasTimestamps: true, getBooks: func(elapsed time.Duration) bookMap {
-			book := newStreamQuote(interpolate(100, 80, scriptedFallAt, 4*time.Second, elapsed), elapsed)
+			book := newStreamQuote(interpolate(firstPrice, lastPrice, scriptedFallAt, 4*time.Second, elapsed), elapsed)
 			book.Timestamp = time.Now()
 			if elapsed > time.Minute && elapsed < scriptedFallAt {
 				book.Timestamp = time.Now().Add(25 * time.Second)
@@ -162,5 +167,20 @@ func TestDipsBetweenSlowPollsMakeNoVendorNoisy(t *testing.T) {
 		s := startScriptedTest(t, right, frozen, frozen)
 		requirePrice(t, 100, s.sampleUntil(3*time.Minute))
 		requirePrice(t, 0, s.sampleUntil(3*time.Minute+gapPeriod))
+	})
+}
+
+// The only live book is 150 bps wide. Its bid falls by 60 bps, and its ask by 14.
+func TestSlowerAskHidesNoFallOfAWideBook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		right := newDirectVendor(func(elapsed time.Duration) bookMap {
+			share := interpolate(0, 1, scriptedFallAt, gapStep, elapsed)
+			book := newBook(100-0.6*share, 150, elapsed)
+			book.Ask += 0.46 * share
+			return bookMap{"X-USD": book}
+		})
+		s := startScriptedTest(t, newFrozenPolledVendor(), newFrozenPolledVendor(), right)
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
 	})
 }

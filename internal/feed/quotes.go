@@ -26,17 +26,17 @@ type quote struct {
 	responseNumber, planNumber uint64
 	// wasPlanned keeps the history while no plan uses the symbol. A pair that returns must not forget a disputed move.
 	wasPlanned bool
-	// skippedBook is the last step among the entries that preceded the stored timestamp. It was observed at skippedStepAt.
+	// skippedBook is the last move among the entries that preceded the stored timestamp. It was observed at skippedMoveAt.
 	skippedBook   liveness.Book
-	skippedStepAt liveness.Instant
+	skippedMoveAt liveness.Instant
 }
 
 // recordSkippedEntry takes an entry that precedes the stored one. It may still be the newer, if the vendor's clock has stepped back.
 func (q *quote) recordSkippedEntry(skipped *entry, observedAt liveness.Instant) {
 	mayBeNewer := q.Timestamp().Sub(skipped.timestamp) <= 2*liveness.MaxTimestampOffset
-	isRepeated := q.skippedStepAt > q.ObservedAt && !skipped.IsStepFrom(&q.skippedBook)
-	if mayBeNewer && !isRepeated && q.IsStep(&skipped.Book) {
-		q.skippedBook, q.skippedStepAt = skipped.Book, observedAt
+	isRepeated := q.skippedMoveAt > q.ObservedAt && !skipped.IsMoveFrom(&q.skippedBook)
+	if mayBeNewer && !isRepeated && q.IsMove(&skipped.Book) {
+		q.skippedBook, q.skippedMoveAt = skipped.Book, observedAt
 	}
 }
 

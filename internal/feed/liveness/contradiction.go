@@ -155,8 +155,8 @@ func (v *Vote) isLeftSince(start Instant, other *Vote, price, tolerance float64)
 		hasFallen && other.Value*(1-other.halfSpread)*(1+maxError) < price)
 }
 
-// findMoveSince reports whether both sides of r have risen, or fallen, since start. If the book of that time is evicted,
-// one side suffices that has left the extremes of the evicted books in every later move.
+// findMoveSince reports whether both sides of r have risen, or fallen, since start, the leading one by moveRatio.
+// If the book of that time is evicted, one side suffices that has left the extremes of the evicted books in every later move.
 func (r *Reading) findMoveSince(start Instant) (hasRisen, hasFallen bool) {
 	bid, ask := r.Midpoint*(1-r.halfSpread), r.Midpoint*(1+r.halfSpread)
 	earlier, isKnown := r.moves.findMove(start)
@@ -168,5 +168,7 @@ func (r *Reading) findMoveSince(start Instant) (hasRisen, hasFallen bool) {
 		return false, false
 	}
 	earlierBid, earlierAsk := earlier.getSides()
-	return hasRisen || min(bid/earlierBid, ask/earlierAsk) > moveRatio, hasFallen || max(bid/earlierBid, ask/earlierAsk) < 1/moveRatio
+	hasRisen = hasRisen || ask > earlierAsk*moveRatio && bid > earlierBid*(1+roundingMargin)
+	hasFallen = hasFallen || bid < earlierBid/moveRatio && ask < earlierAsk*(1-roundingMargin)
+	return hasRisen, hasFallen
 }

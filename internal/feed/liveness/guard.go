@@ -41,7 +41,7 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 		other := &b.Votes[index]
 		valid &^= b.selectVotes(func(v *Vote) bool {
 			return other.Value != 0 && v.isLeftBy(other, decision.Value, limits.Tolerance) ||
-				v.precedesUnconvertedMove(other, limits.Tolerance) || !v.isCurrent && max(0, v.validAt) < other.SkippedStepAt
+				v.precedesUnconvertedMove(other, limits.Tolerance) || !v.isCurrent && max(0, v.validAt) < other.SkippedMoveAt
 		})
 	}
 
