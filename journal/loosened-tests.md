@@ -128,3 +128,5 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 | The expected failures of KE18 and CL70, and TypeScript's retired keys, in 445febc | The old cases now require a rejection in Go. TypeScript keeps its old assertions with `trustExpiredCheckpoint` |
 | `documents_test.go`, the node's fixture, `TestSlotPoolEvictsFromTheLargestSource` | Moved code |
 | Two new survivors in `AdvanceRecovery` | They only check answers again. That is not proven harmless |
+
+`TestGoSDKBesideALyingEndpoint` exceeded its 10 s in 7 of 8 seeds, under the race detector at a load average of about 50. The hash links of KE18 and KE15 make its instrumented mock servers do more work: on 2 cores the slowest reads took 5.7 to 7.1 s, and 2.6 to 5.4 s before. CI now runs that package's race pass alone, which is a **milder** environment. The test is unchanged.

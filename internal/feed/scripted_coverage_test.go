@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -121,6 +122,39 @@ func TestRateContinuesAfterTheFailureOfItsWideBook(t *testing.T) {
 		}
 		converted := newConvertedVendor(func(time.Duration) float64 { return 100 }, func(time.Duration) float64 { return 1 })
 		s := startScriptedTest(t, newRateVendor(2), failAfter(35*time.Second, newRateVendor(86)), converted, converted)
+		requirePrice(t, 100, s.sampleUntil(2*time.Minute))
+	})
+}
+
+func findAbstention(price chain.Price) error {
+	if price == chain.NoPrice {
+		return errors.New("the report is an abstention")
+	}
+	return nil
+}
+
+// A broken replica answers the final poll with an outlier, which it dates 10 s back.
+func TestKnownBackdatedOutlierUnpricesQuietBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		broken := scriptedVendor{isPolled: true, hasTimestamps: true, getBooks: func(elapsed time.Duration) bookMap {
+			book := newStreamQuote(100, elapsed)
+			book.Timestamp = time.Now()
+			if elapsed%gapPeriod > gapPeriod-gapStep {
+				book = newStreamQuote(100_000, elapsed)
+				book.Timestamp = time.Now().Add(-10 * time.Second)
+			}
+			return bookMap{"X-USD": book}.addBusyBooks("", book)
+		}}
+		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), broken)
+		knownbug.ExpectFailure(t, "SO142", findAbstention(s.sampleUntil(2*time.Minute)))
+	})
+}
+
+func TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wrong := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(102, elapsed)} })
+		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), wrong)
+		knownbug.ExpectFailure(t, "SO143", findAbstention(s.sampleUntil(time.Minute)))
 		requirePrice(t, 100, s.sampleUntil(2*time.Minute))
 	})
 }

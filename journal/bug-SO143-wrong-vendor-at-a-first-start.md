@@ -1,0 +1,7 @@
+# SO143: a vendor that is wrong from a first start unprices quiet books
+
+- **State:** open. After a start without history, quiet books outvote such a vendor only after 7 orders or 4 minutes; for a rate, its converted pairs wait too
+- **Found by:** an independent tester (a model)
+- **Test:** `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`)
+
+The cost of SO110, which release 4f00945 does not have. The first orders of two quiet books are the input of frozen replicas. The fix stays, because a wrong price is worse.
