@@ -11,9 +11,11 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL70](bug-CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. After a fork, a load balancer or cache that mixes both branches can serve the other one's price for a round of the current committee that precedes the client's checkpoint. | `TestCachedBranchCheckHidesNoForkFromAHistoryRead`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); "a cached branch check ...", "a load balancer hides no branch ..." (`sdk/typescript/test/hidden-branches.test.ts`, `hash-links.test.ts`); expected failures: `TestKnownLoadBalancerHidesTheBranchOfARoundBeforeTheCheckpoint`, "known: a load balancer ..." |
 | [CL90](bug-CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | partly fixed. If an endpoint serves the latest price without the checkpoint's round and then hangs, and no other endpoint has that round, a command waits for its `--timeout`. | `TestHungEndpointDoesNotStallCompleteForkChecks` (`client`), "a hung endpoint does not stall ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failure: `TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm` |
 | [CL103](bug-CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
+| [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. If neither the checkpoint nor any endpoint shows the retirement, the forged rounds still pass. | `TestStaleCheckpointHidesNoRetirement` (`client`); "a stale checkpoint hides no retirement ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeHistoryIfNoEndpointShowsTheHandover` |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | open. If a copy of a validator starts while over a third of the weight restarts, and reaches those members first, it votes and the original is suspended. | `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
+| [CO120](bug-CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/faulttest/sim`) |
 | [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. A lag from the start stays hidden if no current vendor has timestamps. | `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
@@ -25,14 +27,14 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired. The SDKs refuse them. | `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`) |
 | [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. After a real fork, an endpoint can still serve the other branch's price if it lies, lacks the checkpoint's round, or neither attaches that round nor answers the request for it. | `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice`, `TestHistoryReadThatSkipsAheadNeedsItsBranchCheck`, `TestViewThatFailsOverToAnotherBranchReturnsNoneOfItsRounds`, `TestNodeOfAnotherBranchServesNoRoundBeforeTheCheckpoint`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); `TestAnswerThatSkipsMinRoundCarriesItsHeader` (`internal/api`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`); expected failures: `TestKnownEndpointHidesItsBranch` (`client`), "known: an endpoint without Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [KE16](bug-KE16-override-drops-a-round.md) | an override can drop a certified round | partly fixed. An override still forks the chain if a later round is held only by nodes or clients that it cannot ask. | `TestLaterRoundOfAPeerRefusesTheOverride` (`internal/protocol/replica`), `TestOverrideIsRefusedUnlessEveryURLAnswersWithoutALaterRound` (`internal/node`), `TestOverrideIsRefusedWhileAURLIsWritingALaterRound` (`internal/node`), `TestTrustOfAnExpiredRootEndsWithTheFirstCurrentRound` (`internal/node`), `TestKnownOverrideDropsARoundThatNoReachableNodeHolds` (`internal/protocol/replica`) |
-| [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term. | `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestHashLinksOfManyPagesSurviveTimeoutsAndAreFetchedOnce` (`client`); "retired keys cannot ..." (`sdk/typescript/test/forks.test.ts`, `hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeAnOfflineBundle` |
+| [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term, and past rounds while neither the checkpoint nor any endpoint shows their retirement ([CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md)). | `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestHashLinksOfManyPagesSurviveTimeoutsAndAreFetchedOnce` (`client`); "retired keys cannot ..." (`sdk/typescript/test/forks.test.ts`, `hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeAnOfflineBundle` |
 | [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | no fix possible. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`. | `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` (`internal/gateway`) |
 | [KE20](bug-KE20-resource-exhaustion-and-hidden-rounds.md) | resource exhaustion, and endpoints that hide rounds | partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale. One client's requests can delay those of others at a validator's request rate. | `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and the expected failure `TestKnownOnlyEndpointHidesNewRounds` (`client`) |
 | [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. With a fast clock, or timestamps that were once ahead, the jump of one vendor unprices a pair for longer. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
 | [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair without two narrow books with recent orders has no price. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` (`internal/market`) |
 | [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | no fix possible. A pair has no price until two vendors show a new order. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
 | [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. A hung connection no longer expires the quotes of the others. A depeg or restart while a rate has one vendor can still unprice the converted pairs. | `TestHungConnectionExpiresOnlyItsOwnQuotes` (`internal/feed/stream`); expected failure: `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
-| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays. | `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover` (`internal/store`); expected failures: `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml` |
+| [KE25](bug-KE25-smaller-status-errors.md) | smaller status errors | partly fixed. A snapshot can call a delisted pair unlisted if the list of pairs is late or omits it, or in a TypeScript view or subscription of all pairs, and a gateway's alert for unpriced pairs fires in its first weekend and on holidays. A read of a lost committee by its hash starts no repair. | `TestReadAfterAHaltDoesNotShareAnEarlierStaleAnswer`, `TestViewLearnsTheDelistingsBeforeItsCheckpoint`, `TestFirstSnapshotKnowsTheDelistingsBeforeTheCheckpoint` (`client`), "a first whole round knows ..." (`sdk/typescript/test/delistings.test.ts`), `TestReadOfALostCommitteeStartsTheRepairOfItsHandover` (`internal/store`); expected failures: `TestKnownReadOfALostCommitteeStartsNoRepair` (`internal/store`), `TestKnownSnapshotCallsADelistedPairUnknownWhileTheListOfPairsHangs` (`client`), "known: a subscription to all pairs ...", and the last case of `deploy/alerts_test.yml` |
 | [KP1](bug-KP1-lost-votes-on-a-third.md) | lost votes on a third of the weight halt the chain | no fix possible. If a third of the weight loses its vote log, the network waits until operators override. | `TestKnownLostLogsOnAThirdHaltTheChain` (`internal/protocol/replica`), `TestRoundsStoredWithoutTheLogRepeatTheCount` (`internal/protocol/recovery`) |
 | [KP2](bug-KP2-early-round.md) | a round that was certified early later looks fresh | partly fixed. If a quorum's clocks are ahead together, the chain halts until that round's time, and a node that first receives the round then serves it as fresh. | `TestRoundThatArrivedAnHourEarlyIsNeverServedAsFresh`; expected failure: `TestKnownEarlyRoundLooksFreshToANodeThatReceivesItLate` (`internal/api`) |
 | [KP3](bug-KP3-old-copy-of-the-log.md) | an old copy of the vote log looks intact | partly fixed. Old logs on a third of the weight can still fork the chain if the whole home is put back from a disk snapshot, or in place, or if the old host is started again after a move. Copies of cleanly stopped nodes fork it only if no member known to the copy has the later rounds, or if their operators falsely declare a move. | `TestOldLogsOnEveryValidatorDoNotVote` (`test`), `TestCopyOfAnOpenLogIsLost` (`internal/store/wal`), `TestSnapshotOfTheDataDirectoryIsLost` (`internal/home`), `TestOldLogsOnAQuorumWaitForTheIntactMember` (`internal/protocol/replica`), `TestRestoredRoundsRevealAnOldLog` (`internal/protocol/replica`), `TestCopiedLogsOfAllMembersNeedNoOverride` (`internal/protocol/replica`), `TestOldLogsOnAQuorumWaitForTheIntactMemberWithoutATimeout`, `TestUndeclaredHostMovesResumeWithoutAnOverride`, `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`), `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
@@ -50,7 +52,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
 | [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Faulty members can leave a distant member out of a round that starts as its parent is published: at periods below 2 s, and below about 20 s if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
 | [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty. | `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`) |
-| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. Neither the late sample nor the wait for wiped members remains. Seven smaller items are untraced, and by reading lose no data and give no wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`). The untraced items have no case to run |
+| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. Six other minor delays are argued or unmeasured. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), and the expected failure `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`) |
 | [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`) |
 | [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`) |
 | [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later. | `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`) |
@@ -61,6 +63,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP102](bug-OP102-old-host-after-a-move.md) | the home that a host move leaves behind counts as intact | partly fixed. The documented move now deletes that log. If a third of the weight omits the step and starts the old hosts again, the chain can fork, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`) |
 | [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | open. A validator that started from a checkpoint after a handover answers `pruned` to a client with an earlier root of trust. The manual now says to prefer a gateway. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped/KnownValidatorFromACheckpointLacksEarlierHandovers` (`test`) |
 | [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds. | `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`) |
+| [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | partly fixed. A backup taken after a move was declared and before the node has resumed counts as declared, if it is restored without its file times. | `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestKnownCopyOfAStoppedLogInheritsItsDeclaration` (`internal/store/wal`) |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
@@ -69,7 +72,10 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | partly fixed. In a trend, a noisy vendor still unprices pairs whose books have an order only every few seconds | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO85](bug-SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | partly fixed. If the price moves by over 20 bps a minute, a wide book that flickers can unprice pairs whose other books have an order only every few seconds | `TestFlickeringWideBookLeavesADriftingPairPriced`, `TestKnownFlickeringWideBookUnpricesAPairInATrend` (`internal/feed`) |
 | [SO92](bug-SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | partly fixed. If one vendor of a rate is wrong, and the other is frozen or has few orders, quiet pairs with a converted source can lose their price | `TestWideBooksOfARateLeaveDirectBooksPriced`, `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
-| [SO134](bug-SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | partly fixed. If its errors have both signs and only one other book of the rate is busy, about half of the rounds lack those pairs | `TestNoisyStreamLeavesAPolledRatePriced`, `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
+| [SO134](bug-SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | partly fixed. If its errors have both signs and only one other book of the rate is busy, about half of the rounds lack those pairs. A noisy stream also unprices quiet pairs whose other vendors are all polled | `TestNoisyStreamLeavesAPolledRatePriced`, `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
+| [SO142](bug-SO142-backdated-entries-unprice.md) | backdated entries of one polled vendor unprice quiet books | open. A polled entry that is dated up to 60 s before the last one, at another price, unprices books without a later order | `TestKnownBackdatedOutlierUnpricesQuietBooks` (`internal/feed`) |
+| [SO143](bug-SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | open. After a start without history, quiet books outvote such a vendor only after 7 orders or 4 minutes; for a rate, its converted pairs wait too | `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`) |
+| [SO146](bug-SO146-halt-of-a-dead-stream.md) | the halt of a dead stream blocks its vendor's other sources | open. If a stream reports a halt and then fails for good, that vendor's other sources do not vote in the pair until a restart | `TestHaltOutlastsTheFailureOfItsSource` (`internal/feed`) |
 
 ## Fixed
 
@@ -121,6 +127,10 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL105](bug-CL105-concurrent-read-is-superseded.md) | Concurrent TypeScript reads returned the superseded round of a lagging gateway | fixed | "concurrent latest reads all wait ...", "getPairs asks ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL106](bug-CL106-idle-client-saves-no-checkpoint.md) | The checkpoint was not saved while no round arrived | fixed | `TestIdleClientSavesItsCheckpointWithinAMinute` (`client`) |
 | [CL107](bug-CL107-dashboard-keeps-abandoned-branch.md) | After the fork procedure, an open dashboard showed the abandoned branch's price | fixed | "the end of a fork discards ...", "a tab that was hidden ..." (`sdk/typescript/test/dashboard/health.test.ts`) |
+| [CL121](bug-CL121-restarted-lagging-node-history.md) | A lagging gateway's past rounds were unreadable after its restart | fixed | `TestSyncingEndpointServesRoundsBeforeTheCheckpoint` (`client`); "a syncing endpoint serves ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL122](bug-CL122-dropped-handover-hides-the-alarm.md) | After a fork that dropped a handover, a subscription hung without the alarm | fixed | `TestBranchWithoutTheHandoverRaisesForkError` (`client`); "a branch without the handover ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL123](bug-CL123-header-pages-time-out.md) | Reads of a retired term failed if concurrent, or on a slow link | fixed | `TestConcurrentReadsOfARetiredTermSucceedOnASlowLink` (`client`); "concurrent reads of a retired term ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL124](bug-CL124-canceled-read-cancels-a-poll.md) | A canceled TypeScript read made the next one return a superseded round | fixed | "a canceled read does not cancel the poll ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -149,6 +159,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO62](bug-CO62-refused-copy-takes-joiners.md) | a refused copy took the joining members, and replaced its running original | fixed | `TestRefusedProcessYieldsANewPeerToTheOriginal` (`internal/p2p`) |
 | [CO70](bug-CO70-backlog-rule-keeps-rounds-late.md) | the rule that ends a backlog kept every round late | fixed | `TestBacklogEndsIfMembersDisagreeAboutTheSkip` (`internal/faulttest/sim`), `TestBacklogSkipIsTriedOnceAndOnlyIfTheClocksAgree` (`internal/protocol/round`) |
 | [CO101](bug-CO101-handover-forgets-exclusions.md) | after a handover, faulty members can exclude the same slow member twice more | fixed | `TestExclusionsOfAMemberOutlastAHandover` (`internal/protocol/round`) |
+| [CO121](bug-CO121-fast-clock-reports-no-prices.md) | a member with a fast clock reports no prices in timely rounds | fixed | `TestMemberWithAClockFarAheadReportsPricesInTimelyRounds` (`internal/faulttest/sim`) |
+| [CO122](bug-CO122-late-sample-after-restart.md) | the first round after a start is priced from samples that are periods late | fixed | `TestFirstRoundAfterAStartHasNoLateSample` (`internal/faulttest/sim`) |
+| [CO123](bug-CO123-unneeded-member-delays-rounds.md) | a slow member that no pair needs delays every round | fixed | `TestPairThatNeedsAStoppedMemberCausesNoWaitForOthers` (`internal/faulttest/sim`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |
@@ -217,6 +230,12 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP123](bug-OP123-upgrade-before-the-first-round.md) | an upgrade before the first round counted as an old backup | fixed | `TestLegacyLogWithoutAStoredRoundIsNoPossibleBackup` (`internal/node`) |
 | [OP124](bug-OP124-move-to-new-addresses.md) | the manual omitted the seeds for a move of all validators | fixed in the manual | none; the last step of the tester's script resumes the network with `peer.seeds` |
 | [OP125](bug-OP125-override-accepts-hung-committee-write.md) | the override accepted a gateway that hung in the write of a committee | fixed | `TestOverrideIsRefusedWhileAURLIsWritingACommittee` (`internal/home/restore`), `TestCommitteeWriteIsReportedUntilItReturns` (`internal/store`) |
+| [OP130](bug-OP130-old-copies-accept-a-joiner-without-its-disk.md) | old copies accepted a pending member without its disk | fixed | `TestPossibleBackupWaitsForAPendingMemberWithLostVotes` (`internal/protocol/recovery`) |
+| [OP132](bug-OP132-approval-lost-after-a-failed-revocation.md) | an approval after a failed revocation was lost at a restart | fixed | `TestApproveRestoresAnApprovalThatAFailedRevocationRemovedFromTheFile` (`internal/home/admin`) |
+| [OP133](bug-OP133-first-start-before-a-chown.md) | a first start before a `chown` discarded the initial log | fixed | `TestUnreadableLockOfTheDefaultDirectoryFailsTheStartAndKeepsTheLog` (`internal/home`) |
+| [OP134](bug-OP134-doctor-of-a-stopped-node-hangs.md) | `doctor` of a stopped node printed nothing while syncs hung | fixed | `TestHungCheckDoesNotWithholdTheOtherFindings` (`internal/cli/doctor`) |
+| [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counted as an old backup | fixed | `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
+| [OP136](bug-OP136-override-accepts-a-hung-legacy-gateway.md) | the override accepted a hung gateway of 4f00945 | fixed | `TestOverrideIsRefusedByAURLOfAnEarlierRelease` (`internal/home/restore`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
 | [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |
@@ -359,4 +378,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO137](bug-SO137-depeg-without-a-rate-unprices.md) | a depeg with wide books unprices quiet direct pairs | fixed | `TestDepegWithoutARateLeavesDirectBooksPriced` (`internal/feed`) |
 | [SO138](bug-SO138-dips-between-slow-polls.md) | real dips between slow polls make a healthy polled vendor noisy | fixed | `TestDipsBetweenSlowPollsMakeNoVendorNoisy` (`internal/feed`) |
 | [SO139](bug-SO139-wide-book-ends-continuation.md) | a rate ends with the failure of its wide book | fixed | `TestRateContinuesAfterTheFailureOfItsWideBook` (`internal/feed`) |
+| [SO140](bug-SO140-small-skipped-move.md) | a skipped move of under 50 bps adds to an earlier distance | fixed | `TestTimestampsThatWereAheadHideNoFall` (`internal/feed`) |
+| [SO141](bug-SO141-slower-side-hides-a-move.md) | the slower side of a wide book hides its move | fixed | `TestSlowerAskHidesNoFallOfAWideBook` (`internal/feed`) |
+| [SO144](bug-SO144-widening-rate-cancels-a-fall.md) | the widening of a rate cancels a real fall | fixed | `TestWideningOfARateCancelsNoFall` (`internal/feed`) |
+| [SO145](bug-SO145-noise-in-other-pairs.md) | noise in other pairs explains real dips that no poll observed | fixed | `TestNoiseInOtherPairsExplainsNoUnobservedDip` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |

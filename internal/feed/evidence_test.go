@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // Two streams freeze before a fall. Both then send outliers, and return to their frozen prices.
@@ -241,5 +242,6 @@ func TestHaltOutlastsTheFailureOfItsSource(t *testing.T) {
 		requirePrice(t, 100, s.sampleUntil(time.Minute))
 		s.feed.sources[0].table.HandleWithdrawal("X-USD", stream.ReasonHalted)
 		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+		knownbug.ExpectFailure(t, "SO146", findAbstention(s.sampleUntil(8*time.Minute)))
 	})
 }

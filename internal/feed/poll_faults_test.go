@@ -15,11 +15,7 @@ func toPolled(vendor scriptedVendor) scriptedVendor {
 func TestDipsBetweenPollsMakeNoStreamNoisy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		streamed := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
-			price := 100.0
-			if seconds := elapsed / time.Second; seconds >= 15 && seconds <= 42 && seconds%9 == 6 {
-				price = 97
-			}
-			books := bookMap{"X-USD": newStreamQuote(interpolate(price, 97, scriptedFallAt, 5*time.Second, elapsed), elapsed)}
+			books := bookMap{"X-USD": newStreamQuote(getDippingPrice(elapsed), elapsed)}
 			return books.addBusyBooks("", books["X-USD"])
 		}}
 		frozen := scriptedVendor{isPolled: true, getBooks: func(elapsed time.Duration) bookMap {
@@ -183,4 +179,26 @@ func TestSlowerAskHidesNoFallOfAWideBook(t *testing.T) {
 		requirePrice(t, 100, s.sampleUntil(time.Minute))
 		requirePrice(t, 0, s.sampleUntil(90*time.Second))
 	})
+}
+
+// A stream is noisy in the busy pairs, and right in X, whose real dips no poll observes.
+func TestNoiseInOtherPairsExplainsNoUnobservedDip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		streamed := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+			books := bookMap{"X-USD": newStreamQuote(getDippingPrice(elapsed), elapsed)}
+			return books.addBusyBooks("", newStreamQuote(102+float64(elapsed/gapStep%3), elapsed))
+		}}
+		busy := newDirectVendor(func(time.Duration) bookMap { return bookMap{} })
+		s := startScriptedTest(t, streamed, busy, newFrozenPolledVendor(), newFrozenPolledVendor())
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+	})
+}
+
+// getDippingPrice has four dips of 1 s from 100 to 97, and later falls as far.
+func getDippingPrice(elapsed time.Duration) float64 {
+	if seconds := elapsed / time.Second; seconds >= 15 && seconds <= 42 && seconds%9 == 6 {
+		return 97
+	}
+	return interpolate(100, 97, scriptedFallAt, 5*time.Second, elapsed)
 }

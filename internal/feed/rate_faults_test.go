@@ -189,3 +189,16 @@ func TestMissingRateHidesNoFallOfAConvertedQuote(t *testing.T) {
 		requireFallUnprices(t, getPrice, func(time.Duration) float64 { return 1 })
 	})
 }
+
+// The asks of the rate widen from 1.04 to 1.10 around a true rate of 1, and X falls by 3%.
+func TestWideningOfARateCancelsNoFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wide := newDirectVendor(func(elapsed time.Duration) bookMap {
+			book := newBook(1, 800, elapsed)
+			book.Ask = interpolate(1.04, 1.1, scriptedFallAt-time.Second, gapStep, elapsed)
+			return bookMap{"USDT-USD": book}
+		})
+		getPrice := func(elapsed time.Duration) float64 { return interpolate(100, 97, scriptedFallAt, gapStep, elapsed) }
+		requireFallUnprices(t, getPrice, func(time.Duration) float64 { return 1 }, wide, wide)
+	})
+}

@@ -65,7 +65,9 @@ func (b *Ballot) decidePair(limits PairLimits) Decision {
 
 func (b *Ballot) decideVotes(limits PairLimits) (decision Decision, hasSuperseded bool) {
 	for index := range b.Votes {
-		b.Votes[index].setAcceptedRange(b.Votes[index].getRadius(limits.Tolerance))
+		v := &b.Votes[index]
+		v.setAcceptedRange(v.getRadius(limits.Tolerance))
+		v.hasProvenNoise = v.Value != 0 && v.Vendors&^b.Dissent.noisyVendors == 0 && v.isNoisyBesideAny(b.Votes, limits.Tolerance)
 	}
 	hasSuperseded = b.markSupersededVotes(limits.Tolerance)
 	if hasSuperseded {

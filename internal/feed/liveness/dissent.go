@@ -34,7 +34,7 @@ func (d Dissent) explainsOutlier(v, other *Vote) bool {
 
 // explainsNoise reports whether other is one of many noisy quotes of its vendor.
 func (d Dissent) explainsNoise(v, other *Vote, tolerance float64) bool {
-	return other.Vendors&^d.noisyVendors == 0 && other.isNoisy(v, tolerance, false)
+	return other.hasProvenNoise && other.isNoisy(v, tolerance, false)
 }
 
 // explainsGap reports whether the vendor's error accounts for the distance between other, if it is that vendor's, and v.

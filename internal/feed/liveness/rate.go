@@ -211,7 +211,7 @@ func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
 			return true
 		}
 		maxRatio -= 2 * other.unpricedRate.lastMover.halfSpread
-		if isKnown && isWithin(other.Value, earlier, maxRatio) {
+		if isKnown && isWithin(other.Value, earlier, maxRatio) && other.unpricedRate.lastMover.hasSpreadOf(v.validAt) {
 			return false
 		}
 	}
@@ -222,4 +222,10 @@ func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
 		return len(other.moves.moves) == maxMoveCount
 	}
 	return !isWithin(other.Midpoint, earlier.midpoint, maxRatio)
+}
+
+// hasSpreadOf reports whether the spread was about the same at start. Otherwise one side alone may have moved the midpoint.
+func (r *Reading) hasSpreadOf(start Instant) bool {
+	earlier, isKnown := r.moves.findMove(start)
+	return isKnown && isWithin(1+r.halfSpread, 1+earlier.halfSpread, moveRatio)
 }

@@ -23,6 +23,8 @@ type Vote struct {
 	Vendors              VendorSet
 	State                State
 	IsStream, IsInverted bool
+	// hasProvenNoise means that the vendor is noisy, and that another quote of this pair has observed its errors.
+	hasProvenNoise bool
 }
 
 func (v *Vote) canVote() bool { return v.State == StateLive || v.State == StateQuiet }
