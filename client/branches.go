@@ -19,6 +19,12 @@ const maxRefusedChecks = 4
 // checkBranches compares the chain of e with the trusted headers, if its unverified header cannot show a fork by itself:
 // it skips ahead of the checkpoint, or its committee contradicts the verified handovers.
 func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain.CertifiedHeader) (err error) {
+	isHistoryRead := ctx.Value(historyReadKey{}) != nil
+	if isHistoryRead && header.NetworkID == v.networkID {
+		if err := v.checkUnconfirmedRounds(ctx, e); err != nil {
+			return err
+		}
+	}
 	checkpoint := v.trust.current.Load()
 	trusted := &checkpoint.Header
 	if v.trust.hasInheritedChecks && !e.hasAwaitedChecks.Load() {
@@ -35,7 +41,6 @@ func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain
 
 	skipsAhead := header.Height > trusted.Height && header.CheckParent(trusted) != nil
 	contradictsTerms := checkpoint.checkCommittee(&header.Header) != nil
-	isHistoryRead := ctx.Value(historyReadKey{}) != nil
 	switch {
 	case trusted.Height == 0 || header.NetworkID != v.networkID:
 		return nil
@@ -56,11 +61,26 @@ func (v *verifier) checkPastBranch(ctx context.Context, e *endpoint, header *cha
 		return nil
 	}
 	err := v.compareCheckpoint(ctx, e, checkpoint.getCertifiedHeader())
-	if errors.Is(err, ErrNotPublished) || getErrorCode(err) == schema.CodeSyncing {
-		// An endpoint that is behind has nothing to compare.
+	if isBehindError(err) {
 		return nil
 	}
 	return err
+}
+
+// isBehindError reports whether an endpoint has nothing to compare, because it has not reached the requested round.
+func isBehindError(err error) bool {
+	return errors.Is(err, ErrNotPublished) || getErrorCode(err) == schema.CodeSyncing
+}
+
+// checkUnconfirmedRounds needs the answer of e for each unconfirmed postponed check, unless e is behind.
+// The checkpoint may have advanced along another branch, so a match with it does not suffice.
+func (v *verifier) checkUnconfirmedRounds(ctx context.Context, e *endpoint) error {
+	for _, trusted := range v.trust.postponedChecks.listRequired(e) {
+		if err := v.comparePostponedRound(ctx, e, trusted); err != nil && !isBehindError(err) {
+			return cmp.Or(v.trust.getFork(), err)
+		}
+	}
+	return v.trust.getFork()
 }
 
 // historyReadKey marks the context of a read that may depend on an endpoint's history, unlike one of the latest round.
@@ -175,10 +195,8 @@ func (v *verifier) comparePostponedRounds(ctx context.Context, e *endpoint) erro
 	headers := v.trust.postponedChecks.listUnanswered(e)
 	refusalCount := 0
 	for _, index := range rand.Perm(len(headers)) {
-		err := v.compareRound(ctx, e, headers[index])
-		if err == nil || errors.Is(err, ErrPruned) || errors.Is(err, ErrUnverifiable) && !errors.Is(err, errCommitteeNotLoaded) {
-			v.trust.postponedChecks.recordAnswer(headers[index], e, err == nil)
-		} else {
+		err := v.comparePostponedRound(ctx, e, headers[index])
+		if err != nil {
 			refusalCount++
 		}
 		if refusalCount == maxRefusedChecks || ctx.Err() != nil || errors.Is(err, ErrFork) {
@@ -186,6 +204,16 @@ func (v *verifier) comparePostponedRounds(ctx context.Context, e *endpoint) erro
 		}
 	}
 	return v.trust.getFork()
+}
+
+// comparePostponedRound records the answer of e for trusted. It returns the *ForkError, the refusal of e, or nil.
+func (v *verifier) comparePostponedRound(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
+	err := v.compareRound(ctx, e, trusted)
+	if err == nil || errors.Is(err, ErrPruned) || errors.Is(err, ErrUnverifiable) && !errors.Is(err, errCommitteeNotLoaded) {
+		v.trust.postponedChecks.recordAnswer(trusted, e, err == nil)
+		return v.trust.getFork()
+	}
+	return err
 }
 
 func (v *verifier) compareRound(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {

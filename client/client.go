@@ -84,8 +84,10 @@ type Client struct {
 	polls      pollState
 	// hasLatestReadFailed describes the last read of the latest round.
 	hasLatestReadFailed atomic.Bool
-	// refreshedAt is when a read of history or a subscription last tried to advance the checkpoint.
+	// refreshedAt is the start of the last refresh of the checkpoint that an endpoint answered.
 	refreshedAt atomic.Pointer[time.Time]
+	// backgroundRefreshAt is the start of the last refresh in the background, whatever its outcome.
+	backgroundRefreshAt atomic.Pointer[time.Time]
 }
 
 // LoadGenesis reads and validates a genesis file.

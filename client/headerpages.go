@@ -13,6 +13,8 @@ const (
 	// minHeaderPageRounds is about 55 KB.
 	minHeaderPageRounds = 32
 	maxHeaderPageGrowth = 4
+	// canceledHeaderPageGrowth scales the page size after a cancellation.
+	canceledHeaderPageGrowth = 0.5
 	// headerPageTimeoutShare is the fraction of the request timeout that a page should take.
 	headerPageTimeoutShare = 0.6
 )
@@ -36,6 +38,10 @@ func (v *verifier) fetchHeaderPage(
 			continue
 		}
 		growth := min(headerPageTimeoutShare*float64(e.timeout)/float64(elapsed), maxHeaderPageGrowth)
+		if err != nil && ctx.Err() != nil {
+			// The caller's deadline may be shorter than the request timeout.
+			growth = min(growth, canceledHeaderPageGrowth)
+		}
 		if growth < 1 || err == nil && roundCount == e.headerPageRounds {
 			e.headerPageRounds = min(max(uint64(growth*float64(roundCount)), minHeaderPageRounds), MaxRangeRounds)
 		}

@@ -76,6 +76,11 @@ func (p *postponedChecks) listUnanswered(e *endpoint) []*chain.CertifiedHeader {
 	return p.listHeaders(func(check *postponedCheck) bool { return !slices.Contains(check.answeredBy, e) })
 }
 
+// listRequired returns the headers that e must answer for before a read of history: the unconfirmed ones of listUnanswered.
+func (p *postponedChecks) listRequired(e *endpoint) []*chain.CertifiedHeader {
+	return p.listHeaders(func(check *postponedCheck) bool { return !check.isConfirmed() && !slices.Contains(check.answeredBy, e) })
+}
+
 // listUnconfirmed returns the headers whose checks a later process must repeat. Below minRound any answer suffices, such as "pruned".
 func (p *postponedChecks) listUnconfirmed(minRound uint64) []*chain.CertifiedHeader {
 	return p.listHeaders(func(check *postponedCheck) bool {

@@ -115,17 +115,21 @@ func TestPostponedBranchCheckOutlivesTheKeptHeaders(t *testing.T) {
 	const keptHeaderCount = 1024
 	options := newOptionsWithCheckpoint(t, newNetwork(5))
 	branch := newBranch(4, 5, 6, 7, 8)
-	branch.AddRounds(keptHeaderCount + 2)
 	var isOverloaded atomic.Bool
 	isOverloaded.Store(true)
 	node := startRefusingNode(t, branch, &isOverloaded, func(string) {})
 	oracle := newClient(t, branch, options, node.URL)
-	latest, err := oracle.GetLatestRound(newContext(t))
+	_, err := oracle.GetLatestRound(newContext(t))
 	require.NoError(t, err)
-	for round := uint64(9); round < latest.Header.Round; round++ {
-		_, err := oracle.GetRound(newContext(t), round)
+	for round := uint64(9); round < 9+keptHeaderCount+2; round++ {
+		branch.AddRounds(1)
+		node.Sync(t)
+		latest, err := oracle.GetLatestRound(newContext(t))
 		require.NoError(t, err)
+		require.Equal(t, round, latest.Header.Round)
 	}
+	_, err = oracle.GetRound(newContext(t), 7)
+	require.ErrorIs(t, err, client.ErrUnavailable, "a read of history needs the refused check")
 
 	isOverloaded.Store(false)
 	require.EqualValues(t, 5, waitForFork(t, branch, node, oracle).Trusted.Round)

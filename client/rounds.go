@@ -134,16 +134,27 @@ func (c *Client) prepareHistoryRead(ctx context.Context) error {
 	if err := c.trust.checkRoot(nil); err != nil {
 		return err
 	}
-	now := c.now()
 	if !c.isRootRefreshDue(c.refreshedAt.Load()) {
 		return nil
 	}
-	// The read of history may succeed where this one fails.
-	if _, err := c.readLatestRound(ctx); errors.Is(err, ErrFork) || ctx.Err() != nil {
+	err := c.refreshRoot(ctx)
+	if ctx.Err() != nil {
+		// Otherwise callers with short deadlines would never complete a refresh.
+		c.startBackgroundRefresh()
 		return err
 	}
-	c.refreshedAt.Store(&now)
-	return nil
+	// The read of history may succeed where this one fails.
+	return c.trust.getFork()
+}
+
+// refreshRoot reads the latest round. If the endpoints are unavailable, the next refresh stays due.
+func (c *Client) refreshRoot(ctx context.Context) error {
+	now := c.now()
+	_, err := c.readLatestRound(ctx)
+	if ctx.Err() == nil && !errors.Is(err, ErrUnavailable) {
+		c.refreshedAt.Store(&now)
+	}
+	return err
 }
 
 // prepareAncestryCheck calls prepareHistoryRead if round is stale, because its committee may have retired since the checkpoint.
@@ -165,8 +176,13 @@ func (c *Client) startRootRefresh() {
 	if c.options.TrustExpiredCheckpoint || rootAge < c.trust.maxAge/4 {
 		return
 	}
-	if last := c.refreshedAt.Load(); c.isRootRefreshDue(last) && c.refreshedAt.CompareAndSwap(last, new(c.now())) {
-		c.tasks.start(func(ctx context.Context) { _, _ = c.readLatestRound(ctx) })
+	c.startBackgroundRefresh()
+}
+
+func (c *Client) startBackgroundRefresh() {
+	last := c.backgroundRefreshAt.Load()
+	if c.isRootRefreshDue(c.refreshedAt.Load()) && c.isRootRefreshDue(last) && c.backgroundRefreshAt.CompareAndSwap(last, new(c.now())) {
+		c.tasks.start(func(ctx context.Context) { _ = c.refreshRoot(ctx) })
 	}
 }
 

@@ -6,6 +6,7 @@ import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, PrunedError, UnverifiableError } from "./errors.js";
 import { checkExtends, findContradiction, isFirstFrom, isHandover } from "./header.js";
 import { computeMaxLength, parseResponse } from "./json.js";
+import type { PostponedCheck } from "./postponed-checks.js";
 import { type CertifiedHeader, certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./schema.js";
 import { CommitteeNotLoadedError } from "./trust.js";
 import type { Verifier } from "./verifier.js";
@@ -15,6 +16,11 @@ const MAX_REFUSED_CHECK_COUNT = 4;
 
 const createContradictionError = ({ round }: TrustedHeader) =>
   new UnverifiableError(`the endpoint contradicts the verified round ${round}`);
+
+/** Rethrows `error` unless the endpoint is behind, and so has nothing to compare. */
+function ignoreBehindError(error: unknown): void {
+  if (!(error instanceof NotPublishedError) && !hasApiCode(error, "syncing")) throw error;
+}
 
 /** Compares the chain of an endpoint with the verified headers, where its answer cannot show a fork by itself. */
 export class BranchChecker {
@@ -43,6 +49,10 @@ export class BranchChecker {
   /** Checks the branch if the unverified `header` skips ahead, or its committee contradicts the verified handovers. */
   async checkBranch(header: CertifiedHeader, source: Source): Promise<void> {
     const { trust } = this.verifier;
+    // The newest header may have advanced along another branch, so a match with it does not suffice.
+    if (source.isHistoryRead === true)
+      for (const check of trust.postponedChecks.listRequired(source.endpoint))
+        await this.#comparePostponedRound(check, source).catch(ignoreBehindError);
     const trusted = trust.newestHeader;
     if (trusted.round === 0) return;
 
@@ -63,10 +73,7 @@ export class BranchChecker {
     const { newestHeader, postponedChecks } = this.verifier.trust;
     if (header.round >= newestHeader.previous_round || postponedChecks.listEndpointsFrom(header.height).includes(source.endpoint))
       return;
-    await this.#compareNewest(newestHeader, source).catch((error: unknown) => {
-      // An endpoint that is behind has nothing to compare.
-      if (!(error instanceof NotPublishedError) && !hasApiCode(error, "syncing")) throw error;
-    });
+    await this.#compareNewest(newestHeader, source).catch(ignoreBehindError);
   }
 
   /** Throws ForkError if the endpoint's version of the newest header proves a fork, and never throws EndpointError. */
@@ -233,16 +240,24 @@ export class BranchChecker {
       const [check] = checks.splice(Math.floor(Math.random() * checks.length), 1);
       if (check === undefined) return;
       try {
-        await this.#compareRound(check.trusted, source);
-        check.shownBy.add(source.endpoint);
-        check.answeredBy.add(source.endpoint);
+        await this.#comparePostponedRound(check, source);
       } catch (error) {
         if (!(error instanceof EndpointError)) throw error;
-        const isAnswer = error instanceof PrunedError || error instanceof UnverifiableError;
-        if (isAnswer && !(error instanceof CommitteeNotLoadedError)) check.answeredBy.add(source.endpoint);
-        else refusalCount++;
+        refusalCount++;
       }
     }
+  }
+
+  /** Records the endpoint's answer for `check`. Throws ForkError, or the endpoint's refusal. */
+  async #comparePostponedRound(check: PostponedCheck, source: Source): Promise<void> {
+    try {
+      await this.#compareRound(check.trusted, source);
+      check.shownBy.add(source.endpoint);
+    } catch (error) {
+      const isAnswer = error instanceof PrunedError || error instanceof UnverifiableError;
+      if (!isAnswer || error instanceof CommitteeNotLoadedError) throw error;
+    }
+    check.answeredBy.add(source.endpoint);
   }
 
   /** Returns the unverified, contradicting header that the endpoint shows in place of `trusted`, if any. */

@@ -9,6 +9,8 @@ import type { Verifier } from "./verifier.js";
 /** About 55 KB. */
 export const MIN_HEADER_PAGE_ROUNDS = 32;
 const MAX_PAGE_GROWTH = 4;
+/** Scales the page size after a cancellation, because the caller's deadline may be shorter than the request timeout. */
+const CANCELED_PAGE_GROWTH = 0.5;
 /** The fraction of the request timeout that a page should take. */
 const PAGE_TIMEOUT_SHARE = 0.6;
 
@@ -44,7 +46,8 @@ export class HeaderPageFetcher {
     const roundCount = to - from + 1;
     const startTimeMs = performance.now();
     const resizePage = (mayGrow: boolean) => {
-      const growth = Math.min((PAGE_TIMEOUT_SHARE * requestTimeoutMs) / (performance.now() - startTimeMs), MAX_PAGE_GROWTH);
+      const maxGrowth = source.signal?.aborted === true ? CANCELED_PAGE_GROWTH : MAX_PAGE_GROWTH;
+      const growth = Math.min((PAGE_TIMEOUT_SHARE * requestTimeoutMs) / (performance.now() - startTimeMs), maxGrowth);
       if (growth < 1 || mayGrow)
         state.roundCount = Math.min(Math.max(Math.floor(growth * roundCount), MIN_HEADER_PAGE_ROUNDS), MAX_RANGE_ROUNDS);
     };

@@ -4,7 +4,7 @@ import type { TrustedHeader } from "./schema.js";
 
 const MAX_CHECK_COUNT = 1024;
 
-interface PostponedCheck {
+export interface PostponedCheck {
   trusted: TrustedHeader;
   answeredBy: Set<Endpoint>;
   /** The endpoints that have shown `trusted` itself. */
@@ -56,6 +56,11 @@ export class PostponedChecks {
   /** Returns the checks that `endpoint` has not answered, oldest first. */
   listUnanswered(endpoint: Endpoint): PostponedCheck[] {
     return this.#checks.filter((check) => !check.answeredBy.has(endpoint));
+  }
+
+  /** Returns the checks that `endpoint` must answer before a read of history. */
+  listRequired(endpoint: Endpoint): PostponedCheck[] {
+    return this.listUnanswered(endpoint).filter((check) => !this.#isConfirmed(check));
   }
 
   /** Returns the headers whose checks a later process must repeat. Below `minRound` any answer suffices, such as "pruned". */

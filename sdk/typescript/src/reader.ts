@@ -36,6 +36,7 @@ export class Reader {
   /** Whole rounds, by number. */
   readonly #cachedRounds = new Map<number, Snapshot>();
   #nextRefreshTimeMs = 0;
+  #nextBackgroundRefreshTimeMs = 0;
 
   constructor(
     private readonly verifier: Verifier,
@@ -210,12 +211,42 @@ export class Reader {
 
   /** Reads the latest round if it can, so that a client which reads only history does not keep an old checkpoint. */
   async refreshCheckpoint(signal: AbortSignal | undefined): Promise<void> {
-    const { trust, genesis, probePairs } = this.verifier;
-    if (trust.ageMs <= genesis.maxAgeMs || performance.now() < this.#nextRefreshTimeMs) return;
-    await this.#requestRound("latest", probePairs, signal).catch((error: unknown) => {
+    if (!this.#isRefreshDue) return;
+    signal?.throwIfAborted();
+    try {
+      await this.#runRefresh(signal);
+    } catch (error) {
+      // Otherwise callers with short deadlines would never complete a refresh.
+      if (signal?.aborted === true) this.startBackgroundRefresh(undefined);
+      throw error;
+    }
+  }
+
+  /** Starts at most one refresh per interval, whatever its outcome. */
+  startBackgroundRefresh(signal: AbortSignal | undefined): void {
+    if (!this.#isRefreshDue || performance.now() < this.#nextBackgroundRefreshTimeMs) return;
+    this.#nextBackgroundRefreshTimeMs = this.#computeNextRefreshTimeMs();
+    void this.#runRefresh(signal).catch(() => undefined);
+  }
+
+  get #isRefreshDue(): boolean {
+    const { trust, genesis } = this.verifier;
+    return trust.ageMs > genesis.maxAgeMs && performance.now() >= this.#nextRefreshTimeMs;
+  }
+
+  #computeNextRefreshTimeMs(): number {
+    return performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, this.verifier.trust.options.maxCheckpointAgeMs / 4);
+  }
+
+  /** If the endpoints are unavailable, the next refresh stays due. */
+  async #runRefresh(signal: AbortSignal | undefined): Promise<void> {
+    try {
+      await this.#requestRound("latest", this.verifier.probePairs, signal);
+    } catch (error) {
+      if (error instanceof UnavailableError) return;
       if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
-    });
+    }
     // Concurrent callers join the request, because it may show that a committee has retired.
-    this.#nextRefreshTimeMs = performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, trust.options.maxCheckpointAgeMs / 4);
+    this.#nextRefreshTimeMs = this.#computeNextRefreshTimeMs();
   }
 }

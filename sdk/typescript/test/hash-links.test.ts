@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { type ClientOptions, ForkError, type OracleClient, type Snapshot } from "../src/index.js";
 import type { Round } from "../src/schema.js";
 import { extendChain, firstCommittee, genesis, round1, secondCommittee, signRound } from "./support/chain.js";
@@ -60,6 +61,15 @@ for (const [name, read] of Object.entries(pastReads)) {
     await Promise.all([read(client, round1), read(client, round1)].map((result) => assert.rejects(result, ForkError)));
   });
 
+  test(`a refresh at a pruned endpoint hides no fork from a ${name}`, async (context) => {
+    const intercept: MockOptions["intercept"] = ({ pathname }, response) =>
+      !/latest|committees/.test(pathname) && sendError(response, 410, "pruned");
+    const rounds = [...otherChain, signRound(otherChain.at(-1) ?? round1, 3000, firstCommittee)];
+    const urls = [await startMockNode(context, rounds, { intercept }), await startMockNode(context, rounds)];
+    const client = await resumeClient(context, [round1], urls, { now: () => genesis.getSampleTimeMs(3000) });
+    await assert.rejects(read(client, otherRound4), ForkError);
+  });
+
   test(`a syncing endpoint serves a ${name} before the checkpoint`, { timeout: 60_000 }, async (context) => {
     const intercept: MockOptions["intercept"] = ({ searchParams }, response) =>
       searchParams.get("from") === "8" && sendError(response, 503, "syncing");
@@ -111,6 +121,45 @@ test("concurrent reads of a retired term share pages that fit in the request tim
     trustedChain.map(({ hash }) => hash),
   );
   assert.ok(pageCount < 16, `${pageCount} pages were requested`);
+});
+
+test("an unanswered refresh is repeated", async (context) => {
+  let isOffline = true;
+  const intercept: MockOptions["intercept"] = (_, response) => isOffline && sendError(response, 503, "overloaded");
+  const urls = await Promise.all([[forgedRound], rotatedChain].map((rounds) => startMockNode(context, rounds, { intercept })));
+  const { client } = createClient(urls, { now: () => genesis.getSampleTimeMs(3001), requestTimeoutMs: 60_000 });
+  await assert.rejects(client.getRound(1), { code: "unavailable" });
+  isOffline = false;
+  await assert.rejects(client.getRound(1), ForkError);
+});
+
+test("a refresh completes although its caller has aborted", { timeout: 60_000 }, async (context) => {
+  const controller = new AbortController();
+  const intercept = () => {
+    controller.abort();
+    return false;
+  };
+  const url = await startMockNode(context, trustedChain, { intercept });
+  const client = await resumeClient(context, [round1], [url], { now: () => genesis.getSampleTimeMs(3000) });
+  const checkpoint = client.exportCheckpoint();
+  await assert.rejects(client.getRound(1, { signal: controller.signal }), { name: "AbortError" });
+  while (client.exportCheckpoint() === checkpoint) await setTimeout(10, undefined, { signal: context.signal });
+});
+
+test("header pages shrink after a cancellation", async (context) => {
+  let controller = new AbortController();
+  const intercept: MockOptions["intercept"] = ({ searchParams }) => {
+    // A larger page exceeds the caller's deadline.
+    const isTooLarge = Number(searchParams.get("limit")) > 100;
+    if (isTooLarge) controller.abort();
+    return isTooLarge;
+  };
+  const term = extendChain(round1, firstCommittee, [[60], [120], [180, { next: secondCommittee }]]);
+  const rounds = [round1, ...term, ...extendChain(term.at(-1) ?? round1, secondCommittee, [[3000]])];
+  const client = await resumeClient(context, rounds, [await startMockNode(context, rounds, { intercept })]);
+  await assert.rejects(client.getRound(1, { signal: controller.signal }), { name: "AbortError" });
+  controller = new AbortController();
+  assert.equal((await client.getRound(1, { signal: controller.signal })).hash, round1.hash);
 });
 
 test("known: a load balancer hides the branch of a round before the checkpoint", async (context) => {

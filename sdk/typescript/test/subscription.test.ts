@@ -23,14 +23,7 @@ import {
   validChain,
 } from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
-import {
-  createCheckpoint,
-  createClient,
-  type MockOptions,
-  sendError,
-  startMockNode,
-  withoutHashLinks,
-} from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const allRounds = validChain.map(({ round }) => round);
@@ -70,13 +63,17 @@ const faultyStreams: [string, Round[], MockOptions, RegExp][] = [
 
 for (const [name, rounds, options, message] of faultyStreams) {
   test(`subscription fails over with no gap or duplicate: ${name}`, async (context) => {
-    const urls = [await startMockNode(context, rounds, options), await startMockNode(context, validChain)];
-    const subscribeOptions = { from: 1, pairs: ["OLD-USD", "BTC-USD"] };
-    assert.deepEqual(await collectRounds(createClient(urls).client, subscribeOptions), allRounds);
-
-    // By default, the refresh of the checkpoint can demote the faulty endpoint before its stream begins.
-    const { client, errors } = createClient(urls, withoutHashLinks);
-    assert.deepEqual(await collectRounds(client, subscribeOptions), allRounds);
+    // Only the stream is faulty, so that the refresh of the checkpoint does not demote the endpoint.
+    const servedRounds: Round[] = [];
+    const intercept: MockOptions["intercept"] = ({ pathname }) => {
+      servedRounds.splice(0, Infinity, ...(pathname === "/v1/stream" ? rounds : validChain));
+      return false;
+    };
+    const { client, errors } = createClient([
+      await startMockNode(context, servedRounds, { ...options, intercept }),
+      await startMockNode(context, validChain),
+    ]);
+    assert.deepEqual(await collectRounds(client, { from: 1, pairs: ["OLD-USD", "BTC-USD"] }), allRounds);
     assert.match(getItem(errors, 0).message, message);
   });
 }
