@@ -62,9 +62,10 @@ func (l *Log) removeObsoleteDeclaration() {
 	}
 }
 
-// readSlotBirthTimeNs returns the later birth time of the slots. Releases without the identity file created them in
-// `oracle init`, but the watermark at the first start, which can follow the sample time of the first round.
-func readSlotBirthTimeNs(directory string) (birthTimeNs int64) {
+// readLatestBirthTimeNs returns the latest birth time of the watermark and the slots. A restore may create only
+// one of them: the watermark, if it overwrites the slots of a home that has never run.
+func readLatestBirthTimeNs(directory string) int64 {
+	birthTimeNs := disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
 	for _, name := range slotNames {
 		birthTimeNs = max(birthTimeNs, disk.ReadBirthTimeNs(filepath.Join(directory, name)))
 	}

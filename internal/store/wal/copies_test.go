@@ -16,13 +16,16 @@ import (
 // copyScript recreates the files. Its delay exceeds the resolution of file times.
 const copyScript = "sleep 0.05; cp -pR data copy; rm -r data; mv copy data; "
 
+// legacyScript deletes the files that releases without the identity file did not write.
+const legacyScript = "rm data/wal/identity* data/wal/state data/wal/generation-*; "
+
 // formatFileCopyScript is copyScript for one file of the log.
 func formatFileCopyScript(name string) string {
 	return "sleep 0.05; cp -p data/wal/" + name + " copy; mv copy data/wal/" + name
 }
 
 func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
-	const legacyScript, declarationScript = "rm data/wal/identity* data/wal/state data/wal/generation-*; ", "touch data/wal/moved; "
+	const declarationScript = "touch data/wal/moved; "
 	hasBirthTimes := disk.ReadBirthTimeNs(t.TempDir()) != 0
 	for name, test := range map[string]struct {
 		script           string
@@ -35,7 +38,7 @@ func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
 		"copy of a declared copy":            {copyScript + declarationScript + copyScript, hasBirthTimes},
 		"upgrade":                            {legacyScript + "chmod -R u+rw data", false},
 		"copy from an earlier release":       {legacyScript + copyScript, hasBirthTimes},
-		"upgrade after a late first start":   {legacyScript + formatFileCopyScript("watermark"), false},
+		"legacy backup over a standby home":  {legacyScript + formatFileCopyScript("watermark"), hasBirthTimes},
 		"rsync of a legacy slot-0":           {legacyScript + formatFileCopyScript("slot-0"), hasBirthTimes},
 		"rsync of a legacy slot-1":           {legacyScript + formatFileCopyScript("slot-1"), hasBirthTimes},
 		"declared copy, and then an upgrade": {legacyScript + copyScript + declarationScript, false},
@@ -113,4 +116,22 @@ func TestKnownCopyOfAStoppedLogInheritsItsDeclaration(t *testing.T) {
 		violation = errors.New("a copy of a declared log counts as declared")
 	}
 	knownbug.ExpectFailure(t, "OP131", violation)
+}
+
+// Releases without the identity file created the watermark at the first start, here after the sample time of round 1.
+func TestKnownUpgradeAfterALateFirstStartIsAPossibleBackup(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.Reset([][]byte{[]byte("vote")}))
+	require.NoError(t, log.Close())
+	sampleTime := time.Now()
+	runScript(t, filepath.Dir(dataDirectory), legacyScript+formatFileCopyScript("watermark"))
+	var violation error
+	if _, recovery := openLog(t, dataDirectory); recovery.IsPossibleBackup(sampleTime) {
+		violation = errors.New("an original log counts as a possible backup")
+	}
+	if disk.ReadBirthTimeNs(dataDirectory) == 0 {
+		require.NoError(t, violation, "the file system has no birth times")
+		return
+	}
+	knownbug.ExpectFailure(t, "OP135", violation)
 }

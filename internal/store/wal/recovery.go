@@ -57,7 +57,7 @@ func readDirectory(directory string) (recovery Recovery, end position, err error
 	// A used log of a release without the identity file may be a backup of it.
 	if !hasIdentity && len(recovery.Records) > 0 {
 		recovery.IsCopied = true
-		recovery.legacyBirthTimeNs = readSlotBirthTimeNs(directory)
+		recovery.legacyBirthTimeNs = readLatestBirthTimeNs(directory)
 	}
 	recovery.IsMoved = isMarkedMoved(directory)
 	// Without the watermark, a damaged last batch would pass for a torn one. Releases without the identity file created a log without it.
