@@ -13,6 +13,8 @@
 **Fix.** A round is not past its deadline while members of more than W/3 have never shown a clock that is past it now. One of them is honest, so faulty claims alone hide nothing.
 All readings since the own start count, so delayed statuses hide lateness only if those members have sent no timely one. Only the report's content changes, so progress is unaffected. The tester's script passes.
 
+A corrected clock still counts as fast ([CO131](bug-CO131-corrected-clock-counts-as-fast.md)).
+
 **Cost.** The first report after such a step of a running node's clock still has no prices. The step looks like a suspension of the host, after which a price would be late
 (`TestOwnClockStepCountsAsElapsedTimeUntilTheNextCommit` in `internal/protocol/round`).
 

@@ -83,3 +83,31 @@ func TestCutoffOutlastsAPauseAfterThePairGrace(t *testing.T) {
 func TestKnownCutoffEndsBeforeAPauseAfterExclusions(t *testing.T) {
 	knownbug.ExpectFailure(t, "CO120", checkPausedRevealsCount(t, []int{0, 1}))
 }
+
+// Pair 0 needs node 8 or 9, whose slow links in rounds 1 and 2 raise the pair grace to its limit. In round 3, node 8 pauses
+// before its commit, and nodes 6, 7 and 9 before their reveals.
+func checkRoundWithPausesIsTimely(t *testing.T, clockLag time.Duration) error {
+	t.Helper()
+	config := sim.NewConfig(10)
+	config.Rounds, config.Liveness, config.GetDelay = 3, sim.LivenessNone, sim.NewUniformDelay(50*time.Millisecond)
+	config.MaxClockOffset, config.ClockOffsets = clockLag, slices.Repeat([]time.Duration{-clockLag}, 10)
+	pauseAt, revealPause := 3*period+clockLag-time.Second, sim.Pause{Trigger: sim.Trigger{After: sim.ClassFinalize}}
+	config.Faults = []sim.Fault{
+		{Nodes: []int{0, 1}, Effect: sim.SourceOutage{Pairs: []int{0}}},
+		{At: period, Duration: 2 * period, Nodes: []int{8, 9}, Effect: sim.SlowLinks{Delay: 1400 * time.Millisecond}},
+		{At: pauseAt, Duration: 12 * time.Second, Nodes: []int{8}, Effect: sim.Pause{}},
+		{At: pauseAt, Duration: 12 * time.Second, Nodes: []int{6, 7}, Effect: revealPause},
+		{At: pauseAt, Duration: 16 * time.Second, Nodes: []int{9}, Effect: revealPause},
+	}
+	published := runAttack(t, &config).FindRound(3)
+	require.True(t, published.Round.Results[1].IsPriced())
+	return checkDuration("the age of round 3", published.StoredAt[0]-config.GetSampleTime(3), period)
+}
+
+func TestPairGraceForRevealsEndsAtTheCutoff(t *testing.T) {
+	require.NoError(t, checkRoundWithPausesIsTimely(t, 12*time.Second))
+}
+
+func TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew(t *testing.T) {
+	knownbug.ExpectFailure(t, "CO130", checkRoundWithPausesIsTimely(t, 15*time.Second))
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/internal/faulttest/sim"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // An outage of four periods begins around the ticks of round 2.
@@ -65,6 +66,32 @@ func TestMemberWithAClockFarAheadReportsPricesInTimelyRounds(t *testing.T) {
 	result := runAttack(t, &config)
 	require.Len(t, result.Rounds, int(config.Rounds))
 	require.Empty(t, listUnpricedRounds(result))
+}
+
+// The clocks of nodes 1 and 2 are earlierOffset ahead in turn. Later node 0 has a fast clock, and node 3 stops,
+// so every price needs node 0.
+func checkPricesAfterCorrectedClocks(t *testing.T, earlierOffset time.Duration) error {
+	t.Helper()
+	config := sim.NewConfig(4)
+	config.Rounds, config.Liveness = 13, sim.LivenessNone
+	earlierStep := sim.ClockStep{Min: earlierOffset, Max: earlierOffset}
+	config.Faults = []sim.Fault{
+		// The simulator rejects the empty report that follows the step of a single running node's clock.
+		{At: 3*period/2 - time.Second, Duration: 2 * time.Second, Nodes: []int{1}, Effect: sim.Crash{}},
+		{At: 3 * period / 2, Duration: 2 * period, Nodes: []int{1}, Effect: earlierStep},
+		{At: 7 * period / 2, Duration: 2 * period, Nodes: []int{2}, Effect: earlierStep},
+		{At: 13 * period / 2, Nodes: []int{0}, Effect: sim.ClockStep{Min: 65 * time.Second, Max: 65 * time.Second}},
+		{At: 19 * period / 2, Nodes: []int{3}, Effect: sim.Crash{}},
+	}
+	if result := runAttack(t, &config); result.FindRound(config.Rounds).HasNoPrice() {
+		return fmt.Errorf("rounds %v have no price", listUnpricedRounds(result))
+	}
+	return nil
+}
+
+func TestKnownCorrectedClocksStillCountAsFast(t *testing.T) {
+	require.NoError(t, checkPricesAfterCorrectedClocks(t, time.Second))
+	knownbug.ExpectFailure(t, "CO131", checkPricesAfterCorrectedClocks(t, 65*time.Second))
 }
 
 func requireTimelySamples(t *testing.T, config *sim.Config, result *sim.Result) {

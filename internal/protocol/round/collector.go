@@ -82,8 +82,9 @@ func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited 
 	if c.pool.IsSeal() && !c.pool.HasQuorum() {
 		return ""
 	}
+	cutoffAt := startAt + c.members.Timing.GetCutoff(c.SealWait)
 	if !c.hasEnoughEntries(awaited) {
-		return c.freezeAt(startAt+c.members.Timing.GetCutoff(c.SealWait), FreezeCutoff)
+		return c.freezeAt(cutoffAt, FreezeCutoff)
 	}
 
 	c.members.Clock.SetOnce(&c.enoughAt)
@@ -91,6 +92,10 @@ func (c *Collector) FindFreezeReason(startAt, extraGrace time.Duration, awaited 
 		return FreezeComplete
 	}
 	graceEnd := max(c.GetGraceEnd(startAt), startAt+c.findFarthestGrace(awaited))
+	// A minority of the pairs must not delay the round beyond the cutoff, which ends the wait for a majority.
+	if !c.pool.IsSeal() {
+		extraGrace = min(extraGrace, max(cutoffAt-graceEnd, 0))
+	}
 	return c.freezeAt(graceEnd+extraGrace, FreezeGrace)
 }
 
