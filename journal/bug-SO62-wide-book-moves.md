@@ -15,3 +15,5 @@ Six of 1,000 new seeds gave errors of 50 to 100 bps. A book no longer counts if,
 | 30 bps, and only against books with repetitions or cancellations | 99.9% | 3 |
 
 The seed that only the second variant fixes is KE3, and there another frozen book happened to trigger the rule. The shares are by the tests' model without this rule. The model now has it.
+
+Seeds 930000 to 930999 of every property, run before SO123, exceeded 50 bps in 9 seeds, by at most 70 bps. SO123 fixed two. In the other seven, all vendors but one were faulty, and the only right book was 90 to 190 bps wide.
