@@ -12,10 +12,14 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL90](bug-CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | partly fixed. If an endpoint serves the latest price without the checkpoint's round and then hangs, and no other endpoint has that round, a command waits for its `--timeout`. | `TestHungEndpointDoesNotStallCompleteForkChecks` (`client`), "a hung endpoint does not stall ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failure: `TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm` |
 | [CL103](bug-CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
 | [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. If neither the checkpoint nor any endpoint shows the retirement, the forged rounds still pass. | `TestStaleCheckpointHidesNoRetirement` (`client`); "a stale checkpoint hides no retirement ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeHistoryIfNoEndpointShowsTheHandover` |
+| [CL131](bug-CL131-failed-refresh-admits-retired-keys.md) | After a failed refresh, retired keys forged past rounds | partly fixed. A stale answer during the honest endpoints' outage still delays the next refresh by up to a minute. | `TestUnansweredRefreshIsRepeated` (`client`); "an unanswered refresh is repeated" (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownStaleAnswerDelaysTheNextRefresh` |
+| [CL132](bug-CL132-hash-links-do-not-span-endpoints.md) | A subscription hangs if no single endpoint links its round to the current committee | open | expected failure: `TestKnownHashLinksDoNotSpanEndpoints` (`client`) |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | open. If a copy of a validator starts while over a third of the weight restarts, and reaches those members first, it votes and the original is suspended. | `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
 | [CO120](bug-CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/faulttest/sim`) |
+| [CO130](bug-CO130-three-waits-miss-the-deadline.md) | three waits added up, and the round missed its deadline | partly fixed. With clocks about 13 s or more behind, a round that waits for a commit, and then until the cutoff for reveals, still misses its deadline. | `TestPairGraceForRevealsEndsAtTheCutoff`, and the expected failure `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
+| [CO131](bug-CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | open. A member whose clock is far ahead reports no prices if, since its start, the clocks of two thirds of the weight have each been over a period ahead. Correcting its clock or restarting it ends that, by reading. | the expected failure `TestKnownCorrectedClocksStillCountAsFast` (`internal/faulttest/sim`) |
 | [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. A lag from the start stays hidden if no current vendor has timestamps. | `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
@@ -64,6 +68,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | open. A validator that started from a checkpoint after a handover answers `pruned` to a client with an earlier root of trust. The manual now says to prefer a gateway. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped/KnownValidatorFromACheckpointLacksEarlierHandovers` (`test`) |
 | [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds. | `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`) |
 | [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | partly fixed. A backup taken after a move was declared and before the node has resumed counts as declared, if it is restored without its file times. | `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestKnownCopyOfAStoppedLogInheritsItsDeclaration` (`internal/store/wal`) |
+| [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counts as an old backup | open. If a third of the weight upgrades from 4f00945 with no round that was due after its first start, rounds wait for every member, or for a declared move. | the expected failure `TestKnownUpgradeAfterALateFirstStartIsAPossibleBackup` (`internal/store/wal`) |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
@@ -131,6 +136,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL122](bug-CL122-dropped-handover-hides-the-alarm.md) | After a fork that dropped a handover, a subscription hung without the alarm | fixed | `TestBranchWithoutTheHandoverRaisesForkError` (`client`); "a branch without the handover ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL123](bug-CL123-header-pages-time-out.md) | Reads of a retired term failed if concurrent, or on a slow link | fixed | `TestConcurrentReadsOfARetiredTermSucceedOnASlowLink` (`client`); "concurrent reads of a retired term ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL124](bug-CL124-canceled-read-cancels-a-poll.md) | A canceled TypeScript read made the next one return a superseded round | fixed | "a canceled read does not cancel the poll ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
+| [CL130](bug-CL130-refresh-skips-a-branch-check.md) | A refresh at a pruned endpoint hid a fork from reads of history | fixed | `TestRefreshAtAPrunedEndpointHidesNoFork` (`client`); "a refresh at a pruned endpoint hides no fork ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL133](bug-CL133-canceled-refresh-starves-history.md) | In a halt beside a hung endpoint, reads of history with a short deadline always failed | fixed | `TestShortDeadlinesReadHistoryInAHaltBesideAHungEndpoint` (`client`); "a refresh completes although its caller has aborted" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL134](bug-CL134-short-deadline-never-links.md) | Reads of a retired term with a short deadline never succeeded on a slow link | fixed | `TestShortDeadlinesLinkARetiredTermOnASlowLink` (`client`); "header pages shrink after a cancellation" (`sdk/typescript/test/hash-links.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -234,8 +242,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP132](bug-OP132-approval-lost-after-a-failed-revocation.md) | an approval after a failed revocation was lost at a restart | fixed | `TestApproveRestoresAnApprovalThatAFailedRevocationRemovedFromTheFile` (`internal/home/admin`) |
 | [OP133](bug-OP133-first-start-before-a-chown.md) | a first start before a `chown` discarded the initial log | fixed | `TestUnreadableLockOfTheDefaultDirectoryFailsTheStartAndKeepsTheLog` (`internal/home`) |
 | [OP134](bug-OP134-doctor-of-a-stopped-node-hangs.md) | `doctor` of a stopped node printed nothing while syncs hung | fixed | `TestHungCheckDoesNotWithholdTheOtherFindings` (`internal/cli/doctor`) |
-| [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counted as an old backup | fixed | `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
 | [OP136](bug-OP136-override-accepts-a-hung-legacy-gateway.md) | the override accepted a hung gateway of 4f00945 | fixed | `TestOverrideIsRefusedByAURLOfAnEarlierRelease` (`internal/home/restore`) |
+| [OP140](bug-OP140-legacy-backup-over-a-standby-home.md) | old backups that were copied onto standby homes forked the chain | fixed | `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
 | [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |

@@ -68,6 +68,7 @@ These are outside CI, and no bound was lowered for them.
 | The same | 10 wrongful liquidations against 0, with errors up to 63 bps while venues are 3% apart (KE11) | 7 by the restored audit |
 | `oracle-check`, short schedule, 3 s, 11 validators on loopback, 5be5173 | `coverage`: 5.4% unpriced against 0.1%, and 208 of 400 pairs after the busiest stream turns 300 bps wrong. `cold-start`: 0.4%. The largest error was 17 bps | Both rows failed on [168 machines](final-check.md), `coverage` with 0.35% |
 | The same | `deadline`: one due round was skipped. A wiped member of 8% could not vote again while a Byzantine member of 30% withheld certificates | That phase withheld none |
+| `oracle-check`, short schedule, 18 validators, an upgrade from 4f00945 to 4fa2014, at a load average near 100, without clock, disk or network faults | At 30 s: `coverage` (4.6% unpriced) and `cold-start` (4.9%), KE22 and KE23. At 3 s: `coverage` (9.3%), `cold-start` (2.4%), `warm-up` (1.8%), one `deadline` beside a wipe and Byzantine members, and `inclusion` for one pair in each of two rounds, untraced. No fork, and at most 25 bps of error | Not run |
 
 ## Intermittent failures
 
