@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -119,6 +120,14 @@ func (c *Checkpoint) findTerm(round uint64) Term { return c.Terms[c.findTermInde
 
 func (c *Checkpoint) findTermIndex(round uint64) int {
 	return sort.Search(len(c.Terms)-1, func(index int) bool { return c.Terms[index+1].FirstRound > round })
+}
+
+// findTermEnd returns the first round after the term of round, which is unbounded for the current term.
+func (c *Checkpoint) findTermEnd(round uint64) uint64 {
+	if next := c.findTermIndex(round) + 1; next < len(c.Terms) {
+		return c.Terms[next].FirstRound
+	}
+	return math.MaxUint64
 }
 
 func (c *Checkpoint) hasCommittee(hash chain.Hash) bool {

@@ -156,17 +156,3 @@ func TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm(t *testing.T) {
 		knownbug.ExpectFailure(t, "CL90", violation)
 	})
 }
-
-func TestKnownEndpointHidesANewerStaleLastPrice(t *testing.T) {
-	t.Parallel()
-	network, unpriced := newNetwork(2), newConstantPrices(0)
-	unpriced.Round = 100
-	network.AddRound(unpriced)
-	url := startRewritingNode(t, network, "/v1/prices/", "/v1/prices/BTC-USD?round=1")
-	_, err := newClient(t, network, client.Options{}, url).GetLastPrice(newContext(t), "BTC-USD")
-	var violation error
-	if stale, ok := errors.AsType[*client.StaleError](err); ok && stale.Round != 2 {
-		violation = fmt.Errorf("the last price is of round %d, expected 2", stale.Round)
-	}
-	knownbug.ExpectFailure(t, "KE20", violation)
-}

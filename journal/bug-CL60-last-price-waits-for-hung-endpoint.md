@@ -10,4 +10,4 @@
 
 **Fix.** The age is checked after the failover, as in Go.
 
-**Cost.** As in Go, the first endpoint can hide a newer last price that is also stale. TypeScript took the newest of all endpoints.
+**Cost.** As in Go, the first endpoint can hide a newer last price that is also stale. TypeScript took the newest of all endpoints. [KE20b](bug-KE20b-hidden-last-price.md) ended that.

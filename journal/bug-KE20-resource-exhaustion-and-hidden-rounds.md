@@ -21,4 +21,4 @@ While a round is overdue, each endpoint gets one poll every 1 to 3 s, for which 
 
 **Not attempted, and without a test.** A flood of urgent requests; TypeScript's soft memory bound, and its 0.3 s block at 16,384 pairs.
 
-**A hidden newer last price that is stale** was not attempted either (`TestKnownEndpointHidesANewerStaleLastPrice`). It comes inside an error, with its own round. A proof needs the pair's result in every later round: 10 MB for each pair after a weekend.
+A hidden newer last price is [KE20b](bug-KE20b-hidden-last-price.md).

@@ -4,9 +4,10 @@ import { raceSignal } from "./cancellation.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "./errors.js";
 import type { EndpointPool, ReadKind } from "./failover.js";
+import { LastPriceFinder } from "./last-price.js";
 import type { OverduePolls } from "./polls.js";
 import { readRounds } from "./ranges.js";
-import { readLastPricedRound, readLatestRound, readRound } from "./reads.js";
+import { readLatestRound, readRound } from "./reads.js";
 import { SharedRequests } from "./shared-requests.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
@@ -35,6 +36,7 @@ export class Reader {
   readonly #queues = { latest: pLimit(MAX_CONCURRENT_LATEST_READS), history: pLimit(MAX_CONCURRENT_HISTORY_READS) };
   /** Whole rounds, by number. */
   readonly #cachedRounds = new Map<number, Snapshot>();
+  readonly #lastPrices: LastPriceFinder;
   #nextRefreshTimeMs = 0;
   #nextBackgroundRefreshTimeMs = 0;
 
@@ -43,7 +45,9 @@ export class Reader {
     private readonly pool: EndpointPool,
     private readonly views: ViewSet,
     private readonly polls: OverduePolls,
-  ) {}
+  ) {
+    this.#lastPrices = new LastPriceFinder(verifier);
+  }
 
   /** Runs `read` on one endpoint after another, once a slot is free. */
   async runRead<Value>(
@@ -110,7 +114,7 @@ export class Reader {
   ): Promise<Snapshot> {
     let denialCount = 0;
     return this.runRead("lookup", signal, async (source) => {
-      const snapshot = await readLastPricedRound(this.verifier, source, pair, latest, minPricedRound);
+      const snapshot = await this.#lastPrices.readLastPricedRound(source, pair, latest, minPricedRound);
       if (snapshot !== undefined) return snapshot;
       // The denial is unsigned, so the other endpoints are asked too.
       denialCount++;

@@ -1,6 +1,6 @@
 import type { Committee } from "./committee.js";
 import { hasApiCode, type Query, type Source } from "./endpoint.js";
-import { PrunedError, SkippedError, StaleError, UnavailableError, UnverifiableError } from "./errors.js";
+import { PrunedError, SkippedError, StaleError, UnverifiableError } from "./errors.js";
 import { checkFirstFrom } from "./header.js";
 import { computeMaxLength } from "./json.js";
 import { readRounds } from "./ranges.js";
@@ -10,7 +10,7 @@ import type { Verifier } from "./verifier.js";
 
 type RoundQuery = { round: number } | { min_round: number };
 
-async function fetchPair({ endpoint, signal }: Source, pair: string, query: Query): Promise<Round> {
+export async function fetchPair({ endpoint, signal }: Source, pair: string, query: Query): Promise<Round> {
   const answer = await endpoint.getJson(pairAnswerSchema, `prices/${pair}`, query, signal, computeMaxLength(1, [pair]));
   return { ...answer, prices: [answer] };
 }
@@ -111,42 +111,4 @@ export async function readRound(
     [snapshot] = (await readRounds(verifier, source, roundNumber, 1, pairs)) as [Snapshot];
   }
   return snapshot.round === roundNumber ? snapshot : new SkippedError(roundNumber, snapshot.round);
-}
-
-/**
- * Returns the newest round that prices `pair`, given that `latest` does not, or undefined if the endpoint knows none.
- * It verifies every round that may still be fresh. For an older one it takes the endpoint's word. The caller checks the age.
- * `minPricedRound` is the newest priced round that was verified before `latest` was requested, or 0.
- */
-export async function readLastPricedRound(
-  verifier: Verifier,
-  source: Source,
-  pair: string,
-  latest: Snapshot,
-  minPricedRound: number,
-): Promise<Snapshot | undefined> {
-  const { genesis, options } = verifier.trust;
-  const isPriced = (candidate: Snapshot) => candidate.findHistoricalPrice(pair) !== undefined;
-  const from = Math.max(1, genesis.getRoundAt(options.now() - genesis.maxAgeMs));
-  let snapshot: Snapshot | undefined;
-  if (from <= latest.previousRound) {
-    const recentRounds = await readRounds(verifier, source, from, latest.previousRound - from + 1, [pair]);
-    if ((recentRounds.at(-1)?.round ?? 0) < latest.previousRound)
-      throw new UnavailableError(`range from round ${from} ends before round ${latest.previousRound}`);
-    snapshot = recentRounds.findLast(isPriced);
-  }
-  try {
-    snapshot ??= await verifier.verifyRound(
-      await fetchPair(source, pair, { last_priced: "true", min_round: latest.round }),
-      [pair],
-      source,
-    );
-  } catch (error) {
-    if (minPricedRound === 0 && hasApiCode(error, "never_priced", "unknown_pair", "delisted")) return undefined;
-    throw error;
-  }
-  if (!isPriced(snapshot)) throw new UnverifiableError(`last_priced round ${snapshot.round} has no price for pair ${pair}`);
-  if (snapshot.round < minPricedRound)
-    throw new UnverifiableError(`last priced round ${snapshot.round} is older than verified priced round ${minPricedRound}`);
-  return snapshot;
 }

@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/client"
+)
+
+func requireStaleLastPrice(t *testing.T, oracle *client.Client, pair string, expectedRound int) {
+	t.Helper()
+	_, err := oracle.GetLastPrice(newContext(t), pair)
+	var stale *client.StaleError
+	require.ErrorAs(t, err, &stale)
+	require.EqualValues(t, expectedRound, stale.Price.Round)
+}
+
+func TestEndpointCannotHideANewerStaleLastPrice(t *testing.T) {
+	t.Parallel()
+	network, unpriced := newNetwork(2), newConstantPrices(chain.NoPrice)
+	unpriced.Round = 100
+	network.AddRound(unpriced)
+	hiding := startRewritingNode(t, network, "/v1/prices/", "/v1/prices/BTC-USD?round=1")
+	_, err := newClient(t, network, client.Options{}, hiding).GetLastPrice(newContext(t), "BTC-USD")
+	require.ErrorIs(t, err, client.ErrUnverifiable)
+	require.ErrorContains(t, err, "round 2 has a newer price")
+	requireStaleLastPrice(t, newClient(t, network, client.Options{}, hiding, startNode(t, network).URL), "BTC-USD", 2)
+}
+
+func TestDenialDoesNotConfirmACachedLastPrice(t *testing.T) {
+	t.Parallel()
+	network, unpriced := newNetwork(2), newConstantPrices(chain.NoPrice)
+	unpriced.Round = 100
+	network.AddRound(unpriced)
+	hiding := startRewritingNode(t, network, "/v1/prices/", "/v1/prices/BTC-USD?round=1")
+	denying := startDishonestNode(t, network, "/v1/prices/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		http.Error(w, `{"error":{"code":"never_priced"}}`, http.StatusNotFound)
+	})
+	oracle := newClient(t, network, client.Options{}, hiding, denying)
+	for range 2 {
+		_, err := oracle.GetLastPrice(newContext(t), "BTC-USD")
+		require.Error(t, err)
+		require.NotErrorIs(t, err, client.ErrStale)
+	}
+}
+
+func TestEndpointCannotHideThePriceOfALaterListing(t *testing.T) {
+	t.Parallel()
+	network, unpriced := newNetwork(1), newConstantPrices(chain.NoPrice)
+	network.HandOver(0, []string{"BTC-USD"})
+	network.HandOver(0, []string{"BTC-USD", "T1-USD"})
+	network.HandOver(0, []string{"BTC-USD"})
+	lastPricedRound := int(slices.Max(slices.Collect(maps.Keys(network.Rounds))))
+	unpriced.Round = 100
+	network.AddRound(unpriced)
+	hiding := startRewritingNode(t, network, "/v1/prices/", "/v1/prices/T1-USD?round=1")
+	requireStaleLastPrice(t, newClient(t, network, client.Options{}, hiding, startNode(t, network).URL), "T1-USD", lastPricedRound)
+}
+
+func TestProofOfALastPriceIsNotDownloadedAgain(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	network.HandOver(0, []string{"BTC-USD"})
+	lastListedRound := int(slices.Max(slices.Collect(maps.Keys(network.Rounds))))
+	for range client.MaxRangeRounds + 30 {
+		network.AddRound(newConstantPrices(chain.NoPrice))
+	}
+	firstFrom, secondFrom := strconv.Itoa(lastListedRound+1), strconv.Itoa(lastListedRound+1+client.MaxRangeRounds)
+	var refusedFrom atomic.Value
+	url := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Query().Get("from") == refusedFrom.Load() {
+			http.Error(w, "", http.StatusServiceUnavailable)
+			return
+		}
+		honest.ServeHTTP(w, r)
+	})
+	oracle := newClient(t, network, client.Options{}, url)
+
+	refusedFrom.Store(secondFrom)
+	_, err := oracle.GetLastPrice(newContext(t), "BTC-USD")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	// The rest of a term that does not list the pair needs no proof.
+	requireStaleLastPrice(t, oracle, "T1-USD", lastListedRound)
+
+	refusedFrom.Store(firstFrom)
+	requireStaleLastPrice(t, oracle, "BTC-USD", lastListedRound)
+}
