@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -32,6 +33,8 @@ type dialer struct {
 	cancel context.CancelFunc
 	// addressChanged ends the delay before the next attempt.
 	addressChanged wakeup.Signal
+	// firstAttemptDone is closed once the first dial has ended, or was not needed or not possible.
+	firstAttemptDone chan struct{}
 	// throttle outlives the peer's connections, so a reconnect earns no new burst. Their readers never overlap.
 	throttle readThrottle
 	record   peerRecord
@@ -39,15 +42,17 @@ type dialer struct {
 
 func (n *Network) startDialer(peer chain.MemberKey) *dialer {
 	ctx, cancel := context.WithCancel(n.ctx)
-	d := &dialer{cancel: cancel, addressChanged: wakeup.New()}
-	n.goroutines.Go(func() { n.maintainConnection(ctx, peer, d.addressChanged) })
+	d := &dialer{cancel: cancel, addressChanged: wakeup.New(), firstAttemptDone: make(chan struct{})}
+	n.goroutines.Go(func() { n.maintainConnection(ctx, peer, d) })
 	return d
 }
 
-func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, addressChanged <-chan struct{}) {
+func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, d *dialer) {
+	endFirstAttempt := sync.OnceFunc(func() { close(d.firstAttemptDone) })
 	for delay := minRedialDelay; ; {
 		startedAt, maxDelay := time.Now(), maxRedialDelay
 		if c := n.getConnection(peer); c != nil {
+			endFirstAttempt()
 			select {
 			case <-ctx.Done():
 				return
@@ -66,12 +71,13 @@ func (n *Network) maintainConnection(ctx context.Context, peer chain.MemberKey, 
 		} else if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, failureMismatch) || errors.Is(err, failureDuplicate) {
 			maxDelay = maxRefusedRedialDelay
 		}
+		endFirstAttempt()
 		delay = min(delay, maxDelay)
 		pause := delay - rand.N(delay/4) - time.Since(startedAt)
 		if delay == maxDelay && pause > 0 {
 			pause = alignToPeriod(delay)
 		}
-		if !sleepUnlessWoken(ctx, pause, addressChanged) {
+		if !sleepUnlessWoken(ctx, pause, d.addressChanged) {
 			return
 		}
 		delay *= 2

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 // duplicateReportLifetime lets the running process raise an alert after the refused one has stopped dialing.
@@ -20,6 +21,27 @@ type DuplicateReport struct {
 	// Address is the advertised address of the other process.
 	Address    string
 	receivedAt time.Duration
+}
+
+// waitForFirstDial delays a process that has started since the known record of its key was signed, until this node has dialed that
+// record's address. After a restart of this node, a copy would otherwise replace its running original by connecting first.
+// Only inbound connections wait, so the arbiter's dial ends even if both sides do.
+func (n *Network) waitForFirstDial(ctx context.Context, record *chain.AddressRecord) {
+	if known, isKnown := n.addresses.get(record.PublicKey); !isKnown || known.Sequence >= record.Sequence {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+n.limits.answerTimeout)
+	defer cancel()
+	select {
+	case <-n.meshInitialized:
+	case <-ctx.Done():
+	}
+	if d := n.getDialer(record.PublicKey); d != nil {
+		select {
+		case <-d.firstAttemptDone:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // admitSession registers c, unless another process with the peer's key is connected and still answers.
@@ -35,6 +57,8 @@ func (n *Network) admitSession(ctx context.Context, c *connection, peerHello *he
 		case <-existingConnection.sendPing():
 			return refuseDuplicate(c, existingConnection)
 		case <-existingConnection.closed:
+			// After simultaneous dials, the arbiter's close can precede its hello on the connection that it keeps.
+			ctxtime.Sleep(ctx, minRedialDelay)
 		case <-time.After(n.limits.answerTimeout):
 		case <-ctx.Done():
 			return ctx.Err()

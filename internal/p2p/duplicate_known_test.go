@@ -7,9 +7,8 @@ import (
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
-// The copy excludes no refuser, as in a node that one member has accepted.
+// The copy excludes no refuser, as in a node that one member has accepted. The restarted member lacks the original's address.
 func TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted(t *testing.T) {
-	withLongAnswerTimeout := func(_ *Config, limits *limits) { limits.answerTimeout = testTimeout }
 	running, restarted := startNode(t, 1, withLongAnswerTimeout), startNode(t, 2, withLongAnswerTimeout)
 	original := startNode(t, 0, withAddresses(running, restarted))
 	original.SetMesh(getKeys(0, 1))

@@ -1,10 +1,15 @@
 package p2p
 
 import (
+	"context"
+	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/chain"
 )
 
 // A joining peer reaches the refused process first. That one keeps the connection only if its caller has dismissed the refusal.
@@ -30,4 +35,77 @@ func TestRefusedProcessYieldsANewPeerToTheOriginal(t *testing.T) {
 		waitUntil(t, "the joiner's report", func() bool { return original.GetPeers()[joiner.self].Duplicate != nil })
 		require.Equal(t, !isExcluding, original.GetPeers()[joiner.self].Duplicate.IsRefused)
 	}
+}
+
+// withDialGate blocks each dial until gate is closed, or the test ends.
+func withDialGate(t *testing.T, gate <-chan struct{}) configureFunc {
+	return func(config *Config, _ *limits) {
+		config.Dial = func(_ context.Context, _ chain.MemberKey, address string) (net.Conn, error) {
+			select {
+			case <-gate:
+			case <-t.Context().Done():
+			}
+			return new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		}
+	}
+}
+
+func withLongAnswerTimeout(_ *Config, limits *limits) { limits.answerTimeout = testTimeout }
+
+// The copy's handshake precedes both the restarted member's SetMesh and its dial. Each side is the arbiter once.
+func TestRestartedMemberPrefersTheProcessAtTheSavedAddress(t *testing.T) {
+	for id := range 2 {
+		original := startNode(t, id)
+		original.SetMesh(getKeys(0, 1))
+		gate := make(chan struct{})
+		restarted := startNode(t, 1-id, withAddresses(original), withLongAnswerTimeout, withDialGate(t, gate))
+		duplicate := startNode(t, id, withAddresses(original, restarted))
+		duplicate.SetMesh(getKeys(0, 1))
+		isConnected := func() bool { return restarted.isConnected(original.self) }
+		require.Never(t, isConnected, 300*time.Millisecond, 5*time.Millisecond)
+		restarted.SetMesh(getKeys(0, 1))
+		require.Never(t, isConnected, 100*time.Millisecond, 5*time.Millisecond)
+
+		close(gate)
+		for node, isRefused := range map[*testNode]bool{original: false, duplicate: true} {
+			waitUntil(t, "the restarted member's report", func() bool { return node.GetPeers()[restarted.self].Duplicate != nil })
+			require.Equal(t, isRefused, node.GetPeers()[restarted.self].Duplicate.IsRefused)
+		}
+	}
+}
+
+func TestRestartedMemberAcceptsAMovedPeerIfTheSavedAddressHangs(t *testing.T) {
+	previous := startNode(t, 0)
+	previous.Close()
+	restarted := startNode(t, 1, withAddresses(previous), withShortTimeouts, withDialGate(t, nil))
+	restarted.SetMesh(getKeys(0, 1))
+	moved := startNode(t, 0, withAddresses(previous, restarted))
+	moved.SetMesh(getKeys(0, 1))
+	waitUntilConnected(t, restarted, moved)
+	require.Equal(t, 1, moved.getConnectCount(restarted.self))
+}
+
+// After simultaneous dials, the original closes the pinged connection just before its other one is registered.
+func TestReplacementOfAClosedConnectionIsPingedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// A closed network registers nothing, so the connections need no sockets.
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		n, peer := &Network{ctx: ctx, limits: defaultLimits}, getKey(0)
+		newClosedConnection := func() *connection {
+			c := &connection{network: n, peer: peer, closed: make(chan struct{}), closeCause: errSuperseded}
+			close(c.closed)
+			return c
+		}
+		n.connections = map[chain.MemberKey]*connection{peer: newClosedConnection()}
+		result := make(chan error, 1)
+		go func() { result <- n.admitSession(t.Context(), newClosedConnection(), &hello{session: 1}) }()
+		time.Sleep(10 * time.Millisecond)
+		replacement := newClosedConnection()
+		n.mutex.Lock()
+		n.connections[peer] = replacement
+		n.mutex.Unlock()
+		require.ErrorIs(t, <-result, errSuperseded)
+		require.NotNil(t, replacement.ping.answered)
+	})
 }

@@ -156,6 +156,9 @@ func (n *Network) authenticate(ctx context.Context, conn net.Conn, peer chain.Me
 		return err
 	}
 	c.socket.startBuffering()
+	if !isOutbound {
+		n.waitForFirstDial(ctx, &peerHello.address)
+	}
 	if err := n.admitSession(ctx, c, peerHello); err != nil {
 		return err
 	}

@@ -95,6 +95,8 @@ type Network struct {
 	meshSize atomic.Int64
 	// isDialingFormerPeers is set while dialFormerPeers runs.
 	isDialingFormerPeers atomic.Bool
+	// meshInitialized is closed by the first SetMesh.
+	meshInitialized chan struct{}
 	// addressesNeeded wakes the address requester.
 	addressesNeeded wakeup.Signal
 	peersChanged    wakeup.Signal
@@ -131,7 +133,7 @@ func startWithLimits(config Config, limits limits) (*Network, error) {
 	n := &Network{
 		config: config, self: config.Key.PublicKey(), certificate: certificate, session: binary.BigEndian.Uint64(session[:]),
 		limits: limits, addresses: addresses, admission: newAdmission(limits), addressesNeeded: wakeup.New(),
-		peersChanged: wakeup.New(), connections: map[chain.MemberKey]*connection{},
+		peersChanged: wakeup.New(), connections: map[chain.MemberKey]*connection{}, meshInitialized: make(chan struct{}),
 		duplicateReports: map[chain.MemberKey]*DuplicateReport{}, excludesRefusers: true,
 	}
 	maps.Copy(n.duplicateReports, config.DuplicateReports)
@@ -176,6 +178,9 @@ func (n *Network) SetMesh(keys []chain.MemberKey) {
 		if mesh[key] == nil {
 			dialer.cancel()
 		}
+	}
+	if n.mesh == nil {
+		close(n.meshInitialized)
 	}
 	n.mesh = mesh
 	n.meshSize.Store(int64(len(mesh)))
