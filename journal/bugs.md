@@ -189,6 +189,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE10](bug-KE10-transient-price.md) | two books freeze at a price between two polls | fixed | `TestBooksThatFrozeAtATransientPriceDoNotOutvoteABusyOne` (`internal/feed`) |
 | [KE13](bug-KE13-wiped-gateway-with-slow-clock.md) | a wiped gateway with a slow clock served an older round as fresh | fixed | `TestWipedGatewayWithASlowClockServesALaggingUpstreamAsStale`, `TestStartedGatewayIsFreshFromTheRoundAtTwiceTheSkew` (`internal/gateway`) |
 | [KE17](bug-KE17-unsynced-watermark.md) | gaps in durability after a power loss | fixed | `TestWritesOfTheWatermarkAreSynchronous` (`internal/store/wal`), `TestDamagedWatermarkDoesNotHideADamagedSlot` (`internal/store/wal`) |
+| [KE20b](bug-KE20b-hidden-last-price.md) | one endpoint could hide a newer last price that is stale | fixed | `TestEndpointCannotHideANewerStaleLastPrice`, `TestEndpointCannotHideThePriceOfALaterListing`, `TestDenialDoesNotConfirmACachedLastPrice`, `TestProofOfALastPriceIsNotDownloadedAgain` (`client`); `sdk/typescript/test/last-price.test.ts` |
 | [KP6](bug-KP6-withheld-reveals-fail-leaders.md) | withheld reveals fail more than two honest leaders | fixed in the simulated attack, without a proof for every distribution of weights | `TestWithheldRevealsFailAtMostTwoHonestLeaders` (`internal/faulttest/sim`, with `-long`) |
 | [KP18](bug-KP18-failed-sync.md) | after a failed sync, a restart could take unsynced data for durable | fixed | `TestOpenRewritesTheNewestRounds` (`internal/store`), `TestRewriteMakesTheCleanPagesOfAFailedSyncDurable` (`internal/store/disk`), `TestOpenRewritesTheSlots` (`internal/store/wal`) |
 | [KP20](bug-KP20-transcript-lost-by-power-loss.md) | a power loss took a certified round's transcript | fixed | `TestRoundIsNotStoredBeforeItsTranscript` (`internal/node`), `TestVoterKeepsTheTranscriptOfASyncedRound` (`internal/faulttest/sim`) |
