@@ -2,7 +2,7 @@
 
 - **State:** fixed in the manual
 - **Found by:** an independent tester (a model)
-- **Test:** none; the last step of the tester's script resumes the network with `peer.seeds`
+- **Test:** `TestOneSeedReconnectsMembersThatAllChangedTheirAddress` (`test/operations`), which fails without the seed
 
 **How it showed.** `votes/move_to_new_addresses_halts`: every running validator moved to a new address, and all dialed the old ones. No log was lost.
 
