@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -102,7 +103,7 @@ func (v *verifier) checkAncestry(ctx context.Context, source proofSource, certif
 			newUnverifiableError("round %d contradicts a verified round", header.Round))
 	}
 
-	err := v.followHashLinks(ctx, e, header)
+	err := v.linkAcrossEndpoints(ctx, e, header)
 	if errors.Is(err, ErrUnverifiable) && !errors.Is(err, ErrFork) || getErrorCode(err) == schema.CodeNotFound {
 		// An honest endpoint of another branch fails in the same way, or lacks the committee. The trust store records a fork.
 		_ = v.compareCheckpoint(ctx, e, v.trust.current.Load().getCertifiedHeader())
@@ -112,6 +113,34 @@ func (v *verifier) checkAncestry(ctx context.Context, source proofSource, certif
 		// That error would tell the caller that header's round does not exist.
 		return fmt.Errorf("%w: the endpoint lacks the later rounds that link round %d to the current committee",
 			ErrUnavailable, header.Round)
+	}
+	return err
+}
+
+// isMissingHeadersError reports whether another endpoint could supply what the one that failed with err lacks or refuses.
+func isMissingHeadersError(err error) bool {
+	return errors.Is(err, ErrNotPublished) || errors.Is(err, ErrPruned) ||
+		errors.Is(err, ErrUnavailable) && getErrorCode(err) != schema.CodeNotFound
+}
+
+// linkAcrossEndpoints is followHashLinks with the headers that e lacks from the other endpoints, whose failures it does not
+// attribute to e. Their order is random, so that a hung one does not block every attempt.
+func (v *verifier) linkAcrossEndpoints(ctx context.Context, e *endpoint, header *chain.Header) error {
+	err := v.followHashLinks(ctx, e, header)
+	for passCount := 1; passCount < len(v.linkSources) && isMissingHeadersError(err) && ctx.Err() == nil; passCount++ {
+		firstAnchor, _ := v.trust.ancestors.findAnchor(header.Round)
+		for _, index := range rand.Perm(len(v.linkSources)) {
+			if other := v.linkSources[index]; other != e && v.followHashLinks(ctx, other, header) == nil {
+				return nil
+			}
+			if err := cmp.Or(v.trust.getFork(), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		if anchor, _ := v.trust.ancestors.findAnchor(header.Round); anchor == firstAnchor {
+			break
+		}
+		err = v.followHashLinks(ctx, e, header)
 	}
 	return err
 }
@@ -130,11 +159,11 @@ func (v *verifier) followHashLinks(ctx context.Context, e *endpoint, header *cha
 		page, err := ancestors.pages.share(ctx, key, func(ctx context.Context) ([]*chain.CertifiedHeader, error) {
 			return v.loadAncestors(ctx, key, header.Round)
 		})
-		if err != nil {
-			return fmt.Errorf("link round %d to the current committee, through round %d: %w", header.Round, anchor.round, err)
-		}
 		if slices.ContainsFunc(page, func(h *chain.CertifiedHeader) bool { return h.Round == header.Round && h.Hash() == hash }) {
 			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("link round %d to the current committee, through round %d: %w", header.Round, anchor.round, err)
 		}
 		anchor = getParentOf(&page[0].Header)
 	}
@@ -168,7 +197,22 @@ func (v *verifier) fetchAnchor(ctx context.Context, e *endpoint) (anchor ancesto
 }
 
 // loadAncestors returns one authenticated page of headers, none of which precedes minRound.
+// If the endpoint has pruned the start of the page, it returns the rest together with ErrPruned.
 func (v *verifier) loadAncestors(ctx context.Context, key ancestorPageKey, minRound uint64) ([]*chain.CertifiedHeader, error) {
+	headers, err := v.loadAncestorPage(ctx, key, minRound)
+	refusal, isRefusal := errors.AsType[*schema.Error](err)
+	if !isRefusal || refusal.Code != schema.CodePruned || refusal.NextRound <= minRound || refusal.NextRound > key.last.round {
+		return headers, err
+	}
+	headers, pageErr := v.loadAncestorPage(ctx, key, refusal.NextRound)
+	if pageErr != nil {
+		return nil, pageErr
+	}
+	v.trust.ancestors.addAnchor(getParentOf(&headers[0].Header))
+	return headers, err
+}
+
+func (v *verifier) loadAncestorPage(ctx context.Context, key ancestorPageKey, minRound uint64) ([]*chain.CertifiedHeader, error) {
 	headers, err := v.fetchHeaderPage(ctx, key.endpoint, func(roundCount uint64) (from, to uint64) {
 		return key.last.round - min(key.last.round-minRound, roundCount-1), key.last.round
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -20,8 +21,8 @@ const maxRefusedChecks = 4
 // it skips ahead of the checkpoint, or its committee contradicts the verified handovers.
 func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain.CertifiedHeader) (err error) {
 	isHistoryRead := ctx.Value(historyReadKey{}) != nil
-	if isHistoryRead && header.NetworkID == v.networkID {
-		if err := v.checkUnconfirmedRounds(ctx, e); err != nil {
+	if isHistoryRead {
+		if err := v.checkUnconfirmedRounds(ctx, e, &header.Header); err != nil {
 			return err
 		}
 	}
@@ -72,11 +73,23 @@ func isBehindError(err error) bool {
 	return errors.Is(err, ErrNotPublished) || getErrorCode(err) == schema.CodeSyncing
 }
 
-// checkUnconfirmedRounds needs the answer of e for each unconfirmed postponed check, unless e is behind.
+// checkUnconfirmedRounds needs the answer of e for each unconfirmed postponed check, unless e is behind. It is not if it has
+// shown that round or a later one, as a checkpoint or as the unverified header.
 // The checkpoint may have advanced along another branch, so a match with it does not suffice.
-func (v *verifier) checkUnconfirmedRounds(ctx context.Context, e *endpoint) error {
+func (v *verifier) checkUnconfirmedRounds(ctx context.Context, e *endpoint, header *chain.Header) error {
+	if header.NetworkID != v.networkID {
+		return nil
+	}
 	for _, trusted := range v.trust.postponedChecks.listRequired(e) {
-		if err := v.comparePostponedRound(ctx, e, trusted); err != nil && !isBehindError(err) {
+		err := v.comparePostponedRound(ctx, e, trusted)
+		if isBehindError(err) {
+			if header.Round < trusted.Round && e.shownHeight.Load() < trusted.Height {
+				continue
+			}
+			// ErrNotPublished would tell the caller that header's round does not exist.
+			err = fmt.Errorf("%w: the endpoint has reached round %d, but lacks it for the fork check", ErrUnavailable, trusted.Round)
+		}
+		if err != nil {
 			return cmp.Or(v.trust.getFork(), err)
 		}
 	}

@@ -84,10 +84,13 @@ type Client struct {
 	polls      pollState
 	// hasLatestReadFailed describes the last read of the latest round.
 	hasLatestReadFailed atomic.Bool
-	// refreshedAt is the start of the last refresh of the checkpoint that an endpoint answered.
+	// refreshedAt is the start of the last refresh of the checkpoint, or nil if the next one stays due.
 	refreshedAt atomic.Pointer[time.Time]
-	// backgroundRefreshAt is the start of the last refresh in the background, whatever its outcome.
+	// isRefreshIncomplete is set if the last refresh has left the checkpoint stale without the answer of every endpoint.
+	isRefreshIncomplete atomic.Bool
+	// backgroundRefreshAt is the start of the last refresh for a subscription, whatever its outcome.
 	backgroundRefreshAt atomic.Pointer[time.Time]
+	refreshTask         refreshTask
 }
 
 // LoadGenesis reads and validates a genesis file.
@@ -144,6 +147,7 @@ func New(options Options) (*Client, error) {
 		}
 		endpoints[index].checkMinRoundHeader = c.checkMinRoundHeader
 	}
+	c.linkSources = endpoints
 	c.pool = newEndpointPool(endpoints, c.tasks, c.probeEndpoint)
 	return c, nil
 }

@@ -12,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
@@ -22,7 +24,8 @@ func (h memoryHost) pruneBefore(firstRound uint64) memoryHost {
 	return func(request *http.Request) (*http.Response, error) {
 		round, _ := strconv.ParseUint(path.Base(request.URL.Path), 10, 64)
 		if round = max(round, parseParameter(request, "from")); round > 0 && round < firstRound {
-			return refuseAsPruned(request)
+			refusal := &schema.Error{Code: schema.CodePruned, NextRound: firstRound}
+			return newJSONResponse(http.StatusGone, schema.ErrorResponse{Error: refusal})
 		}
 		return h(request)
 	}
@@ -30,9 +33,14 @@ func (h memoryHost) pruneBefore(firstRound uint64) memoryHost {
 
 // refuseUntil refuses every request before endTime.
 func (h memoryHost) refuseUntil(endTime time.Time) memoryHost {
+	return h.overrideUntil(endTime, refuseRequest)
+}
+
+// overrideUntil passes every request before endTime to override.
+func (h memoryHost) overrideUntil(endTime time.Time, override memoryHost) memoryHost {
 	return func(request *http.Request) (*http.Response, error) {
 		if time.Now().Before(endTime) {
-			return refuseRequest(request)
+			return override(request)
 		}
 		return h(request)
 	}
@@ -78,21 +86,43 @@ func TestUnansweredRefreshIsRepeated(t *testing.T) {
 	})
 }
 
-func TestKnownStaleAnswerDelaysTheNextRefresh(t *testing.T) {
+func TestStaleAnswerDoesNotDelayTheNextRefresh(t *testing.T) {
 	t.Parallel()
 	network, _ := newRotatedNetwork(t)
-	forged, honest := newMemoryHost(newForgedFirstTerm()), newMemoryHost(network).addLatency(10*time.Millisecond)
+	forged, honest := newMemoryHost(newForgedFirstTerm()), newMemoryHost(network)
+	for latency, serveOutage := range map[time.Duration]memoryHost{
+		10 * time.Millisecond: refuseRequest, time.Second: refuseRequest, 20 * time.Millisecond: hangRequest,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			outageEnd := time.Now().Add(10 * time.Second)
+			recovering := honest.addLatency(latency).overrideUntil(outageEnd, serveOutage)
+			oracle := newMemoryClient(t, network, client.Options{}, forged, recovering)
+			_ = retryFirstRound(t, oracle, 1)
+			time.Sleep(time.Until(outageEnd))
+			_, err := oracle.GetPriceAt(t.Context(), "BTC-USD", 1)
+			require.ErrorIs(t, err, client.ErrFork, latency)
+		})
+	}
+}
+
+func TestKnownHungRefreshOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
+	network, _ := newRotatedNetwork(t)
+	forged, honest := newMemoryHost(newForgedFirstTerm()), newMemoryHost(network)
 	synctest.Test(t, func(t *testing.T) {
-		outageEnd := time.Now().Add(10 * time.Second)
-		oracle := newMemoryClient(t, network, client.Options{}, forged, honest.refuseUntil(outageEnd))
-		_ = retryFirstRound(t, oracle, 1)
+		outageEnd := time.Now().Add(7 * time.Second)
+		oracle := newMemoryClient(t, network, client.Options{}, forged, honest.overrideUntil(outageEnd, hangRequest))
+		for range 2 {
+			_, _ = oracle.GetPriceAt(t.Context(), "BTC-USD", 1)
+		}
 		time.Sleep(time.Until(outageEnd))
 		var violation error
-		price, err := oracle.GetPriceAt(t.Context(), "BTC-USD", 1)
-		if err == nil && price.Value != network.Rounds[1].Results[0].Price.Value() {
+		if retryFirstRound(t, oracle, 1) == nil {
 			violation = errors.New("the forged round 1 is returned after the honest endpoint's outage")
 		}
 		knownbug.ExpectFailure(t, "CL131", violation)
+		time.Sleep(client.DefaultRequestTimeout)
+		require.ErrorIs(t, retryFirstRound(t, oracle, 1), client.ErrFork)
 	})
 }
 
@@ -123,17 +153,101 @@ func TestShortDeadlinesLinkARetiredTermOnASlowLink(t *testing.T) {
 	})
 }
 
-func TestKnownHashLinksDoNotSpanEndpoints(t *testing.T) {
+func TestHashLinksSpanEndpoints(t *testing.T) {
 	t.Parallel()
 	network := newNetwork(10)
 	network.HandOver(4, chaintest.NewPairs(3))
 	network.AddRound(chaintest.Options{Round: 200})
-	synctest.Test(t, func(t *testing.T) {
-		oracle := newMemoryClient(t, network, client.Options{}, newHostUpToRound(network, 6), newMemoryHost(network).pruneBefore(4))
-		_, err := pastReads["subscription"](t.Context(), oracle, network.Rounds[1])
-		if err != nil {
-			require.ErrorIs(t, err, context.DeadlineExceeded)
+	oldest, current := newHostUpToRound(network, 6), newMemoryHost(network)
+	for layout, hosts := range map[string][]memoryHost{
+		"overlapping": {oldest, current.pruneBefore(4)},
+		"adjacent":    {current.pruneBefore(7), oldest},
+		"three parts": {oldest, newHostUpToRound(network, 9).pruneBefore(5), current.pruneBefore(9)},
+	} {
+		for name, read := range pastReads {
+			synctest.Test(t, func(t *testing.T) {
+				price, err := read(t.Context(), newMemoryClient(t, network, client.Options{}, hosts...), network.Rounds[1])
+				require.NoError(t, err, "%s, %s", layout, name)
+				require.Equal(t, network.Rounds[1].Results[0].Price.Value(), price.Value)
+			})
 		}
-		knownbug.ExpectFailure(t, "CL132", err)
+	}
+}
+
+func TestHashLinksOfAnotherEndpointAdmitNoForgedRound(t *testing.T) {
+	t.Parallel()
+	network, options := newRotatedNetwork(t)
+	forged, pruned := newMemoryHost(newForgedFirstTerm()), newMemoryHost(network).pruneBefore(2)
+	for name, read := range pastReads {
+		synctest.Test(t, func(t *testing.T) {
+			_, err := read(t.Context(), newMemoryClient(t, network, options, forged, pruned), network.Rounds[1])
+			if name == "subscription" {
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+			} else {
+				require.ErrorIs(t, err, client.ErrUnverifiable, name)
+			}
+		})
+	}
+}
+
+func TestSubscriptionSpansNodesWithPartsOfARetiredTerm(t *testing.T) {
+	t.Parallel()
+	network, ctx := newNetwork(20), newContext(t)
+	oldest := startNode(t, network)
+	network.AddRounds(10)
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.AddRound(chaintest.Options{Round: 200})
+	current := network.StartNode(t, apitest.NodeOptions{FirstRound: 15})
+	subscription := newClient(t, network, client.Options{}, oldest.URL, current.URL).Subscribe(ctx, 1)
+	defer subscription.Close()
+	for lastRound := uint64(0); lastRound < 200; {
+		batch, err := subscription.NextBatch(ctx)
+		require.NoError(t, err)
+		for _, snapshot := range batch {
+			require.Equal(t, lastRound, snapshot.Header.PreviousRound)
+			lastRound = snapshot.Header.Round
+		}
+	}
+}
+
+// One backend of the endpoint serves the read, and another one, which is behind, gets the postponed check of round 5.
+func TestEndpointWithALaterRoundIsNotBehindAPostponedCheck(t *testing.T) {
+	t.Parallel()
+	branch := newBranch(4, 5, 6, 7, 8)
+	for _, code := range []string{schema.CodeNotPublished, schema.CodeSyncing} {
+		host := newMemoryHost(branch).overridePath("/v1/rounds/5", func(*http.Request) (*http.Response, error) { return newRefusal(code) })
+		synctest.Test(t, func(t *testing.T) {
+			resumeClient := func() *client.Client { return newMemoryClient(t, branch, newOptionsOnAnotherBranch(t, branch), host) }
+			for name, read := range pastReads {
+				_, err := read(t.Context(), resumeClient(), branch.Rounds[7])
+				require.Error(t, err, name)
+				require.NotErrorIs(t, err, client.ErrNotPublished, name)
+			}
+			_, err := resumeClient().GetRounds(t.Context(), 4, 3)
+			require.ErrorIs(t, err, client.ErrUnavailable, "the range ends after round 5")
+
+			oracle := resumeClient()
+			requireLatestRound(t, oracle, 8)
+			_, err = oracle.GetRound(t.Context(), 4)
+			require.ErrorIs(t, err, client.ErrUnavailable, "the endpoint has shown round 8")
+		})
+	}
+}
+
+func TestCachedRoundNeedsHashLinksOnceItsCommitteeHasRetired(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(5)
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.AddRound(chaintest.Options{Round: 100})
+	forged, honest := newMemoryHost(newForgedFirstTerm()), newMemoryHost(network)
+	synctest.Test(t, func(t *testing.T) {
+		outageEnd := time.Now().Add(10 * time.Second)
+		host := honest.overrideUntil(outageEnd, newHostUpToRound(network, 5).overridePath("/v1/rounds", forged))
+		oracle := newMemoryClient(t, network, client.Options{}, host)
+		_ = retryFirstRound(t, oracle, 1)
+		time.Sleep(time.Until(outageEnd))
+		requireLatestRound(t, oracle, 100)
+		_, err := oracle.GetRound(t.Context(), 1)
+		require.ErrorIs(t, err, client.ErrFork)
 	})
 }

@@ -17,11 +17,7 @@ import (
 // MaxRangeRounds is the most rounds that GetRounds and GetPriceHistory return.
 const MaxRangeRounds = 1000
 
-const (
-	latestRoundKey = 0
-	// rootRefreshInterval spaces the attempts of history reads to advance a stale checkpoint.
-	rootRefreshInterval = time.Minute
-)
+const latestRoundKey = 0
 
 // GetLatestRound returns the newest round, never one older than the client had seen before the
 // call. If no endpoint has a fresh round, a *StaleError carries the newest one.
@@ -128,64 +124,6 @@ func (c *Client) probeEndpoint(ctx context.Context, e *endpoint) bool {
 	return isFresh && time.Since(start) < c.options.HedgeDelay
 }
 
-// prepareHistoryRead advances a stale root of trust to the latest round. Otherwise a client that
-// reads only history would keep an old checkpoint, which then expires.
-func (c *Client) prepareHistoryRead(ctx context.Context) error {
-	if err := c.trust.checkRoot(nil); err != nil {
-		return err
-	}
-	if !c.isRootRefreshDue(c.refreshedAt.Load()) {
-		return nil
-	}
-	err := c.refreshRoot(ctx)
-	if ctx.Err() != nil {
-		// Otherwise callers with short deadlines would never complete a refresh.
-		c.startBackgroundRefresh()
-		return err
-	}
-	// The read of history may succeed where this one fails.
-	return c.trust.getFork()
-}
-
-// refreshRoot reads the latest round. If the endpoints are unavailable, the next refresh stays due.
-func (c *Client) refreshRoot(ctx context.Context) error {
-	now := c.now()
-	_, err := c.readLatestRound(ctx)
-	if ctx.Err() == nil && !errors.Is(err, ErrUnavailable) {
-		c.refreshedAt.Store(&now)
-	}
-	return err
-}
-
-// prepareAncestryCheck calls prepareHistoryRead if round is stale, because its committee may have retired since the checkpoint.
-func (c *Client) prepareAncestryCheck(ctx context.Context, round uint64) error {
-	if c.options.TrustExpiredCheckpoint || !c.genesis.IsStale(c.genesis.SampleTimeMs(min(round, chain.MaxRound)), c.now().UnixMilli()) {
-		return nil
-	}
-	return c.prepareHistoryRead(ctx)
-}
-
-func (c *Client) isRootRefreshDue(refreshedAt *time.Time) bool {
-	isRecent := refreshedAt != nil && c.now().Sub(*refreshedAt) < min(rootRefreshInterval, c.trust.maxAge/4)
-	return !isRecent && c.isStale(&c.trust.current.Load().Header)
-}
-
-// startRootRefresh advances an aging root of trust in the background, because a subscription that replays old rounds does not.
-func (c *Client) startRootRefresh() {
-	rootAge := c.now().Sub(time.UnixMilli(c.genesis.SampleTimeMs(c.trust.current.Load().Header.Round)))
-	if c.options.TrustExpiredCheckpoint || rootAge < c.trust.maxAge/4 {
-		return
-	}
-	c.startBackgroundRefresh()
-}
-
-func (c *Client) startBackgroundRefresh() {
-	last := c.backgroundRefreshAt.Load()
-	if c.isRootRefreshDue(c.refreshedAt.Load()) && c.isRootRefreshDue(last) && c.backgroundRefreshAt.CompareAndSwap(last, new(c.now())) {
-		c.tasks.start(func(ctx context.Context) { _ = c.refreshRoot(ctx) })
-	}
-}
-
 // checkMinRound rejects an unverified latest round below minRound, with the *ForkError if it proves one.
 func (c *Client) checkMinRound(ctx context.Context, e *endpoint, round *chain.Round, minRound uint64) error {
 	if round.Header.Round >= minRound {
@@ -203,8 +141,14 @@ func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) 
 		return nil, err
 	}
 	if snapshot, ok := c.snapshots.Get(round); ok && c.trust.getFork() == nil {
-		c.waitForDelistings(ctx)
-		return snapshot, nil
+		// The round may have been verified before the client knew of its committee's retirement.
+		if err := c.prepareAncestryCheck(ctx, round); err != nil {
+			return nil, err
+		}
+		if !c.needsAncestry(&snapshot.Header) || c.trust.ancestors.hashes.Contains(snapshot.hash) {
+			c.waitForDelistings(ctx)
+			return snapshot, nil
+		}
 	}
 	isFinal := func(_ *Snapshot, err error) bool {
 		return !errors.Is(err, ErrNotPublished) && !errors.Is(err, ErrUnavailable)

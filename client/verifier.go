@@ -36,6 +36,9 @@ type verifier struct {
 	snapshots    *lru.Cache[uint64, *Snapshot]
 	roundMutexes [cachedRoundCount]sync.Mutex
 
+	// linkSources are the endpoints that can supply the hash links for a round of another one.
+	linkSources []*endpoint
+
 	tasks  *backgroundTasks
 	checks sharedReads[checkKey, struct{}]
 

@@ -90,7 +90,11 @@ func (v *verifier) verifyRange(ctx context.Context, source proofSource, from uin
 
 // verifyPastRange is verifyRange for a read of history.
 func (v *verifier) verifyPastRange(ctx context.Context, e *endpoint, from uint64, rounds []*chain.Round) ([]*Snapshot, error) {
-	if err := v.checkPastBranch(ctx, e, &rounds[len(rounds)-1].Header); err != nil {
+	last := &rounds[len(rounds)-1].Header
+	if err := v.checkPastBranch(ctx, e, last); err != nil {
+		return nil, err
+	}
+	if err := v.checkUnconfirmedRounds(ctx, e, last); err != nil {
 		return nil, err
 	}
 	if err := v.checkAncestries(ctx, e, rounds); err != nil {

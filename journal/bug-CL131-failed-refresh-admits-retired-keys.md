@@ -1,8 +1,8 @@
 # CL131: After a failed refresh, retired keys forged past rounds
 
-- **State:** partly fixed. A stale answer during the honest endpoints' outage still delays the next refresh by up to a minute.
+- **State:** partly fixed. After a slow refresh, a read waits only until `HedgeDelay` after the start of the next one, so forged rounds can pass until a hung request has timed out and a new one has shown the handover.
 - **Found by:** a tester of the clients (a model)
-- **Test:** `TestUnansweredRefreshIsRepeated` (`client`); "an unanswered refresh is repeated" (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownStaleAnswerDelaysTheNextRefresh`
+- **Test:** `TestUnansweredRefreshIsRepeated`, `TestStaleAnswerDoesNotDelayTheNextRefresh` (`client`); "an unanswered refresh is repeated", "a stale answer does not delay ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownHungRefreshOutlastsAnOutage`
 
 **Symptom.** 6 s after an outage of the client's link, `GetPriceAt` returned a forged 50,000 beside an honest, current endpoint.
 
@@ -10,4 +10,8 @@
 
 **Fix.** A refresh that fails as `unavailable` stays due. The tester's script passes.
 
-**What remains.** Any other outcome starts the interval, and the read whose own refresh failed continues (CL120). A shorter interval was not attempted: in a halt, each refresh waits for a hung endpoint (CL133).
+A stale answer of the forging endpoint still started the interval. Now a refresh is incomplete if the checkpoint stays stale and an endpoint has given no verified answer. If it took less than `HedgeDelay`, the next one stays due. Otherwise each read starts or joins one in the background, and waits until `HedgeDelay` after its start. That case also needed the fix of CL201, and was tested with mock endpoints only.
+
+**What remains.** The read whose own refresh has failed, or is still running after that wait, continues (CL120). A full wait would cost each read a timeout in a halt beside a hung endpoint, which is CL133. If every endpoint answers with a stale round, the interval is still a minute (KE18).
+
+**Cost.** All of it arises only with a stale checkpoint. While reads of the latest round time out on every endpoint, each read of history first waits for that timeout, and one with a shorter deadline fails. Beside one failed or lagging endpoint, each read of history adds a read of the latest round, whose failures reach `OnEndpointError`. Beside a hung one, reads wait up to `HedgeDelay` once per `RequestTimeout`.

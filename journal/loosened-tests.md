@@ -94,7 +94,7 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 | The client's tests with `WithoutMinRoundHeader` | Ten need the option. With the field, no test had a hung or `pruned` check, a checkpoint at a handover, or hung history | `TestMinRoundHeaderExposesABranchWhoseCheckFails`, which fails if the client ignores the field, and `TestHungHistoryStopsNoReadWithAMatchingMinRoundHeader` |
 | `TestRetiredKeysCannotCertifyLaterRounds` (undeclared) | A whole node of the retired keys' branch became one round. That node now raises the fork alarm, which the test did not assert | `TestRecentlyRetiredKeysThatContinueTheirChainProveAFork` |
 | `TestOnlyALaterClosedLogCanBeCopiedOverAnotherLog` (undeclared) | b401c2a dropped the check of `IsRecreated` | The same test |
-| TypeScript's average and short page beside a lagging endpoint | 445febc runs them only `withoutHashLinks` | `lagging-endpoint-restored.test.ts` runs both failovers with the links. **Not restored:** the lagging endpoint's page as the only one, because an endpoint without the current term is now `unavailable` for retired ones |
+| TypeScript's average and short page beside a lagging endpoint | 445febc runs them only `withoutHashLinks` | Both use the default client again, since the fix of CL132. The lagging endpoint's page as the only one now has a chain without a handover, because no endpoint of that case could link a retired term |
 
 ### Looser than before
 
@@ -126,7 +126,7 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 | `stopNetwork` (`test/operations`) | It equalizes the stores. `TestAThirdOfTheDisksLostWhileAnIntactMemberLags` has the lagging member |
 | `TestLongRetiredKeysCannotReplaceADamagedRound` | In a run, the changed condition still sent the forged round |
 | The fork tests and KP3's expected failure in a1ea1b8 | The old case now requires no fork. The alarm tests declare a move to get theirs, with the same assertions |
-| The expected failures of KE18 and CL70, and TypeScript's retired keys, in 445febc | The old cases now require a rejection in Go. TypeScript keeps its old assertions with `trustExpiredCheckpoint` |
+| The expected failures of KE18 and CL70, and TypeScript's retired keys, in 445febc | The old cases now require a rejection in Go. TypeScript keeps its old assertions with the default client, at a time when the retired term needs no hash links |
 | `documents_test.go`, the node's fixture, `TestSlotPoolEvictsFromTheLargestSource` | Moved code |
 | Two new survivors in `AdvanceRecovery` | They only check answers again. That is not proven harmless |
 

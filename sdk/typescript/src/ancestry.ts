@@ -1,6 +1,6 @@
 import { setBounded } from "./bounded-map.js";
 import type { Source } from "./endpoint.js";
-import { UnverifiableError } from "./errors.js";
+import { EndpointError, PrunedError, UnverifiableError } from "./errors.js";
 import { checkHash } from "./header.js";
 import { type HeaderPage, MIN_HEADER_PAGE_ROUNDS } from "./header-pages.js";
 import { fetchLinkedHeaders } from "./ranges.js";
@@ -13,19 +13,25 @@ const MAX_CACHED_ANCESTOR_COUNT = 16 * MAX_RANGE_ROUNDS;
 /** A round whose hash a header of the current committee has authenticated. */
 type Ancestor = Pick<CertifiedHeader, "round" | "hash">;
 
+interface AncestorPage {
+  headers: HeaderPage;
+  /** Set if the endpoint has pruned the rounds before `headers`. */
+  refusal?: PrunedError;
+}
+
 const getParentOf = (header: Header): Ancestor => ({ round: header.previous_round, hash: header.previous_hash });
 
 /** Authenticates a header of retired keys, whose certificate proves nothing, by the hashes from the current term. */
 export class AncestryChecker {
   /** About one for each page. They keep the progress for later attempts and reads. */
   readonly #anchors = new Map<number, Ancestor>();
-  readonly #pages = new SharedRequests<HeaderPage>();
+  readonly #pages = new SharedRequests<AncestorPage>();
 
   constructor(private readonly verifier: Verifier) {}
 
   async checkAncestry(header: CertifiedHeader, source: Source): Promise<void> {
     const { trust } = this.verifier;
-    if (trust.options.trustExpiredCheckpoint || header.round >= trust.anchorRound) return;
+    if (!trust.needsAncestry(header.round)) return;
     checkHash(header);
     if (trust.ancestorHashes.has(header.hash)) return;
     const conflict = trust.findConflict(header);
@@ -36,11 +42,44 @@ export class AncestryChecker {
     }
     trust.checkTerm(header);
 
-    await this.#followHashLinks(header, source).catch(async (error: unknown) => {
+    await this.#linkAcrossEndpoints(header, source).catch(async (error: unknown) => {
       // An honest endpoint of another branch fails in the same way.
       if (error instanceof UnverifiableError) await this.verifier.branches.checkForFork(source);
       throw error;
     });
+  }
+
+  /**
+   * Takes the headers that the endpoint lacks or refuses from the others, whose failures it does not attribute to that endpoint.
+   * Their order is random, so that a hung one does not block every attempt.
+   */
+  async #linkAcrossEndpoints(header: CertifiedHeader, source: Source): Promise<void> {
+    const { linkSources } = this.verifier;
+    const { signal } = source;
+    let failure = await this.#tryHashLinks(header, source);
+    for (let passCount = 1; failure !== undefined; passCount++) {
+      if (failure instanceof UnverifiableError || passCount >= linkSources.length) throw failure;
+      const firstAnchorRound = this.#findAnchor(header.round)?.round;
+      for (const others = linkSources.filter((endpoint) => endpoint !== source.endpoint); ;) {
+        const [endpoint] = others.splice(Math.floor(Math.random() * others.length), 1);
+        if (endpoint === undefined) break;
+        if ((await this.#tryHashLinks(header, { endpoint, signal })) === undefined) return;
+      }
+      if (this.#findAnchor(header.round)?.round === firstAnchorRound) throw failure;
+      failure = await this.#tryHashLinks(header, source);
+    }
+  }
+
+  /** Returns the endpoint's failure, if any. Throws an abort or ForkError. */
+  async #tryHashLinks(header: CertifiedHeader, source: Source): Promise<EndpointError | undefined> {
+    try {
+      await this.#followHashLinks(header, source);
+      return undefined;
+    } catch (error) {
+      source.signal?.throwIfAborted();
+      if (error instanceof EndpointError) return error;
+      throw error;
+    }
   }
 
   /** Goes backwards, so each page is verified progress. Concurrent reads share a page, whatever their rounds. */
@@ -48,11 +87,12 @@ export class AncestryChecker {
     const { endpoint } = source;
     for (let anchor = this.#findAnchor(header.round) ?? (await this.#fetchAnchor(source)); anchor.round >= header.round;) {
       const last = anchor;
-      const page = await this.#pages.join(`${endpoint.url} ${last.hash}`, source.signal, (signal) =>
+      const { headers, refusal } = await this.#pages.join(`${endpoint.url} ${last.hash}`, source.signal, (signal) =>
         this.#loadAncestors(header.round, last, { endpoint, signal }),
       );
-      if (page.some(({ hash }) => hash === header.hash)) return;
-      anchor = getParentOf(page[0]);
+      if (headers.some(({ hash }) => hash === header.hash)) return;
+      if (refusal !== undefined) throw refusal;
+      anchor = getParentOf(headers[0]);
     }
     throw new UnverifiableError(
       `round ${header.round} is no ancestor of the current committee's rounds, and its own committee has retired`,
@@ -76,7 +116,20 @@ export class AncestryChecker {
   }
 
   /** Returns one authenticated page of headers up to `last`, none of which precedes `minRound`. */
-  async #loadAncestors(minRound: number, last: Ancestor, source: Source): Promise<HeaderPage> {
+  async #loadAncestors(minRound: number, last: Ancestor, source: Source): Promise<AncestorPage> {
+    try {
+      return { headers: await this.#loadAncestorPage(minRound, last, source) };
+    } catch (error) {
+      if (!(error instanceof PrunedError)) throw error;
+      const { nextRound = 0 } = error;
+      if (nextRound <= minRound || nextRound > last.round) throw error;
+      const headers = await this.#loadAncestorPage(nextRound, last, source);
+      this.#addAnchor(getParentOf(headers[0]));
+      return { headers, refusal: error };
+    }
+  }
+
+  async #loadAncestorPage(minRound: number, last: Ancestor, source: Source): Promise<HeaderPage> {
     const headers = await this.verifier.headerPages.fetchPage(source, (roundCount) => [
       Math.max(minRound, last.round - roundCount + 1),
       last.round,

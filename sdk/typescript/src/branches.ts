@@ -3,7 +3,7 @@ import { BackgroundChecks } from "./background-checks.js";
 import { RequestScope, sleep } from "./cancellation.js";
 import type { Committee } from "./committee.js";
 import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
-import { EndpointError, NotPublishedError, PrunedError, UnverifiableError } from "./errors.js";
+import { EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
 import { checkExtends, findContradiction, isFirstFrom, isHandover } from "./header.js";
 import { computeMaxLength, parseResponse } from "./json.js";
 import type { PostponedCheck } from "./postponed-checks.js";
@@ -49,10 +49,7 @@ export class BranchChecker {
   /** Checks the branch if the unverified `header` skips ahead, or its committee contradicts the verified handovers. */
   async checkBranch(header: CertifiedHeader, source: Source): Promise<void> {
     const { trust } = this.verifier;
-    // The newest header may have advanced along another branch, so a match with it does not suffice.
-    if (source.isHistoryRead === true)
-      for (const check of trust.postponedChecks.listRequired(source.endpoint))
-        await this.#comparePostponedRound(check, source).catch(ignoreBehindError);
+    if (source.isHistoryRead === true) await this.checkUnconfirmedRounds(header, source);
     const trusted = trust.newestHeader;
     if (trusted.round === 0) return;
 
@@ -66,6 +63,23 @@ export class BranchChecker {
     };
     await Promise.all([this.#repeatChecks(header, source), compareBranches()]);
     trust.checkNotForked();
+  }
+
+  /**
+   * Needs the endpoint's answer for each unconfirmed postponed check, unless it is behind. It is not if it has shown that round
+   * or a later one, such as the unverified `header`. The newest header may have advanced along another branch, so a match
+   * with it does not suffice.
+   */
+  async checkUnconfirmedRounds(header: Header, source: Source): Promise<void> {
+    const { postponedChecks } = this.verifier.trust;
+    for (const check of postponedChecks.listRequired(source.endpoint)) {
+      await this.#comparePostponedRound(check, source).catch((error: unknown) => {
+        ignoreBehindError(error);
+        const { round, height } = check.trusted;
+        if (header.round >= round || postponedChecks.listEndpointsFrom(height).includes(source.endpoint))
+          throw new UnavailableError(`the endpoint has reached round ${round}, but lacks it for the fork check`);
+      });
+    }
   }
 
   /** Compares the newest header, unless the endpoint has shown one from the unverified `header` on: a fork may precede `header`. */

@@ -80,7 +80,7 @@ export class OracleClient {
     // A range can be large, so it is hedged only after a whole timeout.
     const hedgeDelaysMs = { latest: shortDelayMs, lookup: shortDelayMs, range: requestTimeoutMs };
     // A search for a fork must not cost a read more than a silent endpoint does.
-    const verifier = new Verifier(createTrustState(options), shortDelayMs / 2);
+    const verifier = new Verifier(createTrustState(options), shortDelayMs / 2, endpoints);
     this.#verifier = verifier;
     const pool = new EndpointPool(endpoints, {
       hedgeDelaysMs,
@@ -91,7 +91,7 @@ export class OracleClient {
       verifyForks: (source) => verifier.checkForkReport(source),
     });
     const polls = new OverduePolls(verifier, endpoints, this.#views, shortDelayMs);
-    this.#reader = new Reader(verifier, pool, this.#views, polls);
+    this.#reader = new Reader(verifier, pool, this.#views, polls, endpoints, shortDelayMs);
     this.#subscriptionContext = { verifier, pool, polls, reader: this.#reader };
     this.#delistings = new DelistingSearch(verifier, endpoints, this.#reader, shortDelayMs);
   }

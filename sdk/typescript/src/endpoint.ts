@@ -50,17 +50,17 @@ export const hasApiCode = (error: unknown, ...codes: string[]) =>
 
 async function readApiError(response: Response, signal: AbortSignal): Promise<EndpointError> {
   const { status } = response;
-  let code: string, message: string;
+  let code: string, message: string, nextRound: number | undefined;
   try {
     const body = new ResponseBuffer("error response", MAX_SMALL_LENGTH);
     await readChunksInto(body, readChunks(response, signal));
-    ({ code, message } = body.parse(apiErrorSchema).error);
+    ({ code, message, next_round: nextRound } = body.parse(apiErrorSchema).error);
   } catch (cause) {
     return new UnavailableError(`HTTP status ${status}`, { cause });
   }
   const description = `HTTP status ${status}, code ${quoteText(code)}: ${quoteText(message)}`;
   if (code === "not_published") return new NotPublishedError(description);
-  if (code === "pruned") return new PrunedError(description);
+  if (code === "pruned") return Object.assign(new PrunedError(description), { nextRound });
   return Object.assign(new UnavailableError(description), { apiCode: code });
 }
 

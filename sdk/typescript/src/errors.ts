@@ -129,6 +129,8 @@ export class NotPublishedError extends EndpointError {
 /** The endpoint no longer has the round. */
 export class PrunedError extends EndpointError {
   readonly code = "pruned";
+  /** The first round of the endpoint, if it has named one. It is unverified. */
+  nextRound: number | undefined;
 }
 
 /** The endpoint is unreachable, behind or overloaded, or refused the request with `apiCode`. */

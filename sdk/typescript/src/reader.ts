@@ -1,6 +1,6 @@
 import pLimit from "p-limit";
 import { setBounded } from "./bounded-map.js";
-import { raceSignal } from "./cancellation.js";
+import { raceSignal, sleep } from "./cancellation.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "./errors.js";
 import type { EndpointPool, ReadKind } from "./failover.js";
@@ -27,6 +27,12 @@ interface LatestAnswer {
   staleFlag?: StaleError;
 }
 
+/** A refresh in the background. `completion` never rejects. */
+interface RefreshTask {
+  startTimeMs: number;
+  completion: Promise<void>;
+}
+
 /** Bounds the requests that any number of concurrent reads cause. */
 export class Reader {
   readonly #requests = new SharedRequests<Snapshot>();
@@ -39,12 +45,19 @@ export class Reader {
   readonly #lastPrices: LastPriceFinder;
   #nextRefreshTimeMs = 0;
   #nextBackgroundRefreshTimeMs = 0;
+  /** When each endpoint last answered with a verified, stale latest round. */
+  readonly #staleAnswerTimesMs = new Map<Endpoint, number>();
+  /** The last refresh has left the checkpoint stale without the answer of every endpoint. */
+  #isRefreshIncomplete = false;
+  #runningRefresh: RefreshTask | undefined;
 
   constructor(
     private readonly verifier: Verifier,
     private readonly pool: EndpointPool,
     private readonly views: ViewSet,
     private readonly polls: OverduePolls,
+    private readonly endpoints: Endpoint[],
+    private readonly hedgeDelayMs: number,
   ) {
     this.#lastPrices = new LastPriceFinder(verifier);
   }
@@ -125,8 +138,24 @@ export class Reader {
     });
   }
 
+  /** A cached round may have been verified before the client knew of its committee's retirement. */
+  async #evictUnlinkedRound(round: number, signal: AbortSignal | undefined): Promise<void> {
+    await this.prepareAncestryCheck(round, signal);
+    const { trust } = this.verifier;
+    const hash = this.#cachedRounds.get(round)?.hash ?? "";
+    if (trust.needsAncestry(round) && !trust.ancestorHashes.has(hash)) this.#cachedRounds.delete(round);
+  }
+
+  /** Refreshes the checkpoint before a stale `round`, because its committee may have retired since. */
+  async prepareAncestryCheck(round: number, signal: AbortSignal | undefined): Promise<void> {
+    const { genesis, options } = this.verifier.trust;
+    const isStale = options.now() - genesis.getSampleTimeMs(round) > genesis.maxAgeMs;
+    if (isStale && !options.trustExpiredCheckpoint) await this.refreshCheckpoint(signal);
+  }
+
   /** A lone read transfers only its pairs. Concurrent reads of one round share the whole round instead. */
   async #getSharedRound(round: RoundSelector, pairs: string[] | undefined, signal: AbortSignal | undefined): Promise<Snapshot> {
+    if (round !== "latest" && this.#cachedRounds.has(round)) await this.#evictUnlinkedRound(round, signal);
     const isCached = round !== "latest" && this.#cachedRounds.has(round);
     if (pairs !== undefined && !isCached && !this.#partialRequests.has(round) && !this.#requests.has(String(round))) {
       this.#partialRequests.add(round);
@@ -189,6 +218,7 @@ export class Reader {
       try {
         return { endpoint, snapshot: await readLatestRound(this.verifier, source, pairs, known) };
       } catch (error) {
+        if (error instanceof StaleError) this.#staleAnswerTimesMs.set(endpoint, performance.now());
         // A node also flags a current round as stale for a while after its start.
         if (!(error instanceof StaleError) || error.snapshot.isStale || this.polls.isOverdue(error.snapshot.round + 1))
           throw error;
@@ -215,13 +245,13 @@ export class Reader {
 
   /** Reads the latest round if it can, so that a client which reads only history does not keep an old checkpoint. */
   async refreshCheckpoint(signal: AbortSignal | undefined): Promise<void> {
-    if (!this.#isRefreshDue) return;
+    if (!this.#isRefreshDue) return this.#repeatIncompleteRefresh(signal);
     signal?.throwIfAborted();
     try {
       await this.#runRefresh(signal);
     } catch (error) {
       // Otherwise callers with short deadlines would never complete a refresh.
-      if (signal?.aborted === true) this.startBackgroundRefresh(undefined);
+      if (signal?.aborted === true) this.#joinBackgroundRefresh(undefined);
       throw error;
     }
   }
@@ -230,27 +260,59 @@ export class Reader {
   startBackgroundRefresh(signal: AbortSignal | undefined): void {
     if (!this.#isRefreshDue || performance.now() < this.#nextBackgroundRefreshTimeMs) return;
     this.#nextBackgroundRefreshTimeMs = this.#computeNextRefreshTimeMs();
-    void this.#runRefresh(signal).catch(() => undefined);
+    this.#joinBackgroundRefresh(signal);
+  }
+
+  /** A slow endpoint may have recovered. One that still hangs must not cost each read a timeout. */
+  async #repeatIncompleteRefresh(signal: AbortSignal | undefined): Promise<void> {
+    if (!this.#isRefreshIncomplete || !this.#isCheckpointStale) return;
+    const { startTimeMs, completion } = this.#joinBackgroundRefresh(undefined);
+    const waitMs = startTimeMs + this.hedgeDelayMs - performance.now();
+    if (waitMs > 0) await sleep(waitMs, signal, completion);
+    this.verifier.trust.checkNotForked();
+  }
+
+  #joinBackgroundRefresh(signal: AbortSignal | undefined): RefreshTask {
+    this.#runningRefresh ??= {
+      startTimeMs: performance.now(),
+      completion: this.#runRefresh(signal)
+        .catch(() => undefined)
+        .finally(() => (this.#runningRefresh = undefined)),
+    };
+    return this.#runningRefresh;
+  }
+
+  get #isCheckpointStale(): boolean {
+    return this.verifier.trust.ageMs > this.verifier.genesis.maxAgeMs;
   }
 
   get #isRefreshDue(): boolean {
-    const { trust, genesis } = this.verifier;
-    return trust.ageMs > genesis.maxAgeMs && performance.now() >= this.#nextRefreshTimeMs;
+    return this.#isCheckpointStale && performance.now() >= this.#nextRefreshTimeMs;
   }
 
   #computeNextRefreshTimeMs(): number {
     return performance.now() + Math.min(CHECKPOINT_REFRESH_INTERVAL_MS, this.verifier.trust.options.maxCheckpointAgeMs / 4);
   }
 
-  /** If the endpoints are unavailable, the next refresh stays due. */
+  /**
+   * An endpoint without an answer may know of a handover, so the next refresh stays due if all are unavailable,
+   * or if one has failed within the hedge delay.
+   */
   async #runRefresh(signal: AbortSignal | undefined): Promise<void> {
+    const startTimeMs = performance.now();
+    let isUnavailable = false;
     try {
       await this.#requestRound("latest", this.verifier.probePairs, signal);
     } catch (error) {
-      if (error instanceof UnavailableError) return;
       if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
+      isUnavailable = error instanceof UnavailableError;
     }
+    this.#isRefreshIncomplete =
+      !this.verifier.trust.options.trustExpiredCheckpoint &&
+      this.#isCheckpointStale &&
+      this.endpoints.some((endpoint) => (this.#staleAnswerTimesMs.get(endpoint) ?? -Infinity) < startTimeMs);
+    const staysDue = isUnavailable || (this.#isRefreshIncomplete && performance.now() - startTimeMs < this.hedgeDelayMs);
     // Concurrent callers join the request, because it may show that a committee has retired.
-    this.#nextRefreshTimeMs = this.#computeNextRefreshTimeMs();
+    this.#nextRefreshTimeMs = staysDue ? 0 : this.#computeNextRefreshTimeMs();
   }
 }

@@ -123,7 +123,9 @@ export const pairListSchema = v.object({
     v.object({ pair: pairSchema, status: v.string(), last_listed_round: v.optional(defineInteger(0, MAX_ROUND), 0) }),
   ),
 });
-export const apiErrorSchema = v.object({ error: v.object({ code: v.string(), message: v.string() }) });
+export const apiErrorSchema = v.object({
+  error: v.object({ code: v.string(), message: v.string(), next_round: v.optional(v.pipe(v.number(), v.safeInteger())) }),
+});
 
 /** What the next process must know besides the newest header. */
 const pendingSchema = v.strictObject({

@@ -59,7 +59,8 @@ export class Subscription {
 
   async *readSnapshots(signal: AbortSignal | undefined): AsyncGenerator<Snapshot, never> {
     for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      await this.#prepareAncestryCheck(signal);
+      const { from } = this.options;
+      if (from !== undefined && this.#lastHeader === undefined) await this.context.reader.prepareAncestryCheck(from, signal);
       const startCount = this.#yieldedCount;
       const failures: Failure[] = [];
       for (const endpoint of this.context.pool.listEndpoints()) {
@@ -105,14 +106,6 @@ export class Subscription {
       // Throws the certified NotListedError.
       if (isStarting) for (const pair of this.#omittedPairs) snapshot.getHistoricalPrice(pair);
     }
-  }
-
-  /** Refreshes the checkpoint before a stale first round, because its committee may have retired since. */
-  async #prepareAncestryCheck(signal: AbortSignal | undefined): Promise<void> {
-    const { genesis, options } = this.context.verifier.trust;
-    const { from } = this.options;
-    if (from === undefined || this.#lastHeader !== undefined || options.trustExpiredCheckpoint) return;
-    if (options.now() - genesis.getSampleTimeMs(from) > genesis.maxAgeMs) await this.context.reader.refreshCheckpoint(signal);
   }
 
   get #requestedPairs(): string[] | undefined {

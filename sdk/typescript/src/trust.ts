@@ -102,6 +102,11 @@ export class TrustState {
     return this.#terms.findLast((term) => term.first_round <= round)?.first_round ?? 1;
   }
 
+  /** Reports whether the certificate of `round` does not suffice without hash links. */
+  needsAncestry(round: number): boolean {
+    return !this.options.trustExpiredCheckpoint && round < this.anchorRound;
+  }
+
   /** The age of the newest header, or of the genesis file before the first. */
   get ageMs(): number {
     const { genesis, newestHeader } = this;

@@ -5,7 +5,7 @@ import { preloadPublicKeys } from "./bls.js";
 import { BranchChecker } from "./branches.js";
 import { yieldToEventLoop } from "./cancellation.js";
 import { Committee } from "./committee.js";
-import type { Source } from "./endpoint.js";
+import type { Endpoint, Source } from "./endpoint.js";
 import { UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
@@ -44,6 +44,8 @@ export class Verifier {
   constructor(
     readonly trust: TrustState,
     maxCheckWaitMs: number,
+    /** The endpoints that can supply the hash links for a round of another one. */
+    readonly linkSources: readonly Endpoint[] = [],
   ) {
     this.branches = new BranchChecker(this, maxCheckWaitMs);
     this.#forkReportChecks = new BackgroundChecks(maxCheckWaitMs);
@@ -88,7 +90,10 @@ export class Verifier {
   /** Verifies consecutive rounds with one certificate per term: the hash links prove the rounds before it. */
   async verifyRange(rounds: Round[], requestedPairs: string[] | undefined, source: Source): Promise<Snapshot[]> {
     const last = rounds.at(-1);
-    if (last !== undefined) await this.branches.checkPastBranch(last, source);
+    if (last !== undefined) {
+      await this.branches.checkPastBranch(last, source);
+      if (source.isHistoryRead === true) await this.branches.checkUnconfirmedRounds(last, source);
+    }
     for (const [index, round] of rounds.entries()) {
       await yieldToEventLoop(source.signal);
       checkHash(round);

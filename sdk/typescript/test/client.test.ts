@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { CheckpointExpiredError, DelistedError, ForkError, NoPriceError, StaleError } from "../src/index.js";
 import type { Round } from "../src/schema.js";
 import * as chain from "./support/chain.js";
-import { createClient, sendError, startMockNode, startServer, withoutHashLinks } from "./support/mock-node.js";
+import { createClient, sendError, startMockNode, startServer, clockInSecondTerm } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const {
@@ -145,7 +145,7 @@ test("a checkpoint rejects replays, forks and retired keys", async (context) => 
   ];
   await assert.rejects(createClient(forging, { checkpoint }).client.getRound(2), { code: "unverifiable" });
   await assert.rejects(
-    createClient(forging, { checkpoint, ...withoutHashLinks }).client.getRound(2),
+    createClient(forging, { checkpoint, ...clockInSecondTerm }).client.getRound(2),
     /contradicts the verified handovers/,
   );
 

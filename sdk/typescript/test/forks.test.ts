@@ -21,7 +21,7 @@ import {
   type MockOptions,
   sendError,
   startMockNode,
-  withoutHashLinks,
+  clockInSecondTerm,
 } from "./support/mock-node.js";
 
 const otherCommittee = createCommittee(31, ["NIL-USD", "BTC-USD"], firstCommittee.hash);
@@ -118,10 +118,10 @@ test("retired keys cannot answer for the start of the next term", async (context
   const { client } = createClient([await startMockNode(context, forged)], {
     checkpoint,
     requestTimeoutMs: 60_000,
-    ...withoutHashLinks,
+    ...clockInSecondTerm,
   });
   await assert.rejects(client.getRoundAtTime(round3.timestamp_ms), { code: "unverifiable", message: /its term ended/ });
   const urls = [await startMockNode(context, forged), await startMockNode(context, validChain)];
   const defaultClient = createClient(urls, { checkpoint, requestTimeoutMs: 60_000 }).client;
-  assert.equal((await defaultClient.getRoundAtTime(round3.timestamp_ms)).hash, round3.hash);
+  assert.equal((await defaultClient.getRoundAtTime(round3.timestamp_ms, { pairs: ["BTC-USD"] })).hash, round3.hash);
 });

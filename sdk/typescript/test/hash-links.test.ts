@@ -36,6 +36,16 @@ function startMixedNode(context: TestContext, answers: Round[], headers: Round[]
   return startMockNode(context, rounds, { intercept });
 }
 
+/** Serves `rounds` as a node that started from a checkpoint before `firstRound`. */
+function startPrunedNode(context: TestContext, rounds: Round[], firstRound: number): Promise<string> {
+  const intercept: MockOptions["intercept"] = ({ pathname, searchParams }, response) => {
+    const isPruned = Number(searchParams.get("from") ?? pathname.split("/v1/rounds/")[1]) < firstRound;
+    if (isPruned) response.writeHead(410).end(JSON.stringify({ error: { code: "pruned", message: "", next_round: firstRound } }));
+    return isPruned;
+  };
+  return startMockNode(context, rounds, { intercept });
+}
+
 /** The checkpoint and the clock are at the last of `rounds`. */
 async function resumeClient(context: TestContext, rounds: Round[], urls: string[], options: Partial<ClientOptions> = {}) {
   const now = () => rounds.at(-1)?.timestamp_ms ?? 0;
@@ -68,6 +78,38 @@ for (const [name, read] of Object.entries(pastReads)) {
     const urls = [await startMockNode(context, rounds, { intercept }), await startMockNode(context, rounds)];
     const client = await resumeClient(context, [round1], urls, { now: () => genesis.getSampleTimeMs(3000) });
     await assert.rejects(read(client, otherRound4), ForkError);
+  });
+
+  test(`an endpoint with a later ${name} is not behind a postponed check`, async (context) => {
+    for (const code of ["not_published", "syncing"]) {
+      // A backend that is behind gets the check of round 2.
+      const intercept: MockOptions["intercept"] = ({ searchParams }, response) =>
+        searchParams.get("from") === "2" && sendError(response, 503, code);
+      const url = await startMockNode(context, otherChain, { intercept });
+      const first = await resumeClient(context, trustedChain.slice(0, 2), [url], { now: () => genesis.getSampleTimeMs(8) });
+      await first.getLatestRound();
+      const options: Partial<ClientOptions> = {
+        checkpoint: first.exportCheckpoint(),
+        onEndpointError: (_, error) => assert.fail(error),
+      };
+      const expected = { code: "unavailable", message: /lacks it for the fork check/ };
+      await assert.rejects(read(createClient([url], options).client, otherRound4), expected);
+      await assert.rejects(createClient([url], options).client.getRounds(1, 7), expected);
+      await assert.rejects(first.getRound(1), expected);
+    }
+  });
+
+  test(`the hash links of a ${name} span endpoints`, async (context) => {
+    const urls = [
+      await startMockNode(context, rotatedChain.slice(0, 2)),
+      await startPrunedNode(context, rotatedChain.slice(0, 4), 1200),
+      await startPrunedNode(context, rotatedChain, 1800),
+    ];
+    const options: Partial<ClientOptions> = { onEndpointError: (_, error) => assert.fail(error) };
+    assert.equal((await read(await resumeClient(context, rotatedChain, urls, options), round1))?.hash, round1.hash);
+
+    const forging = [await startMockNode(context, [forgedRound]), await startPrunedNode(context, rotatedChain, 600)];
+    await assert.rejects(read(await resumeClient(context, rotatedChain, forging, options), round1), { code: "unverifiable" });
   });
 
   test(`a syncing endpoint serves a ${name} before the checkpoint`, { timeout: 60_000 }, async (context) => {
@@ -130,6 +172,28 @@ test("an unanswered refresh is repeated", async (context) => {
   const { client } = createClient(urls, { now: () => genesis.getSampleTimeMs(3001), requestTimeoutMs: 60_000 });
   await assert.rejects(client.getRound(1), { code: "unavailable" });
   isOffline = false;
+  await assert.rejects(client.getRound(1), ForkError);
+});
+
+for (const outage of ["refuses", "hangs"])
+  test(`a stale answer does not delay the next refresh while another endpoint ${outage}`, async (context) => {
+    const honest: MockOptions = { intercept: (_, response) => outage === "hangs" || sendError(response, 503, "overloaded") };
+    const urls = [await startMockNode(context, [forgedRound]), await startMockNode(context, rotatedChain, honest)];
+    const { client } = createClient(urls, { now: () => genesis.getSampleTimeMs(3001) });
+    await client.getRound(1);
+    delete honest.intercept;
+    await assert.rejects(client.getRound(1), ForkError);
+  });
+
+test("a cached round needs hash links once its committee has retired", async (context) => {
+  const rounds = rotatedChain.slice(0, 4).with(0, forgedRound);
+  const { client } = createClient([await startMockNode(context, rounds)], {
+    now: () => genesis.getSampleTimeMs(3001),
+    requestTimeoutMs: 60_000,
+  });
+  await client.getRound(1);
+  rounds.splice(0, Infinity, ...rotatedChain);
+  await client.getLatestRound();
   await assert.rejects(client.getRound(1), ForkError);
 });
 

@@ -4,14 +4,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { ForkError } from "../src/index.js";
 import * as chain from "./support/chain.js";
-import {
-  createCheckpoint,
-  createClient,
-  type MockOptions,
-  sendError,
-  startMockNode,
-  withoutHashLinks,
-} from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";
 
 const { extendChain, firstCommittee, thirdCommittee, genesis, signRound, validChain, round1, round2, round6, round7, round8 } =
@@ -239,7 +232,6 @@ test("an average fails over from a lagging endpoint, and does not blame the curr
   const endpoints = [await startMockNode(context, [round1, round2]), await startMockNode(context, validChain)];
   const { client, errors } = createClient(endpoints, {
     checkpoint: await createCheckpoint(context, validChain),
-    ...withoutHashLinks,
   });
   assert.equal((await client.getAverage("BTC-USD", round6.timestamp_ms, round8.timestamp_ms)).value, "6.5");
   assert.deepEqual(

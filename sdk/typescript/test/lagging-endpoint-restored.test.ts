@@ -12,7 +12,7 @@ test("with hash links, an average fails over from a lagging endpoint and blames 
   assert.equal((await client.getAverage("BTC-USD", round6.timestamp_ms, round8.timestamp_ms)).value, "6.5");
   assert.deepEqual(
     errors.map(({ code }) => code),
-    ["unavailable"],
+    ["not_published"],
   );
 });
 

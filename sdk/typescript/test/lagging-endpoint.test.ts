@@ -11,15 +11,7 @@ import {
   validChain,
 } from "./support/chain.js";
 import { Genesis } from "../src/genesis.js";
-import {
-  createCheckpoint,
-  createClient,
-  type MockOptions,
-  sendError,
-  startMockNode,
-  startServer,
-  withoutHashLinks,
-} from "./support/mock-node.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
 
 const unpricedRounds = extendChain(round1, firstCommittee, [
   [2, { price: null }],
@@ -99,17 +91,17 @@ test("the whole round proves an unlisted pair on a node that is syncing or start
 });
 
 test("a short page is returned only if no endpoint has a longer one", async (context) => {
-  const checkpoint = await createCheckpoint(context, validChain);
+  // Without a handover, round 1 needs no hash links from the endpoint that refuses.
+  const singleTerm = [round1, ...extendChain(round1, firstCommittee, [[2], [8]])];
   const lagging = await startMockNode(context, [round1]);
   const refusing = await startServer(context, (_, response) => sendError(response, 503, "overloaded"));
-  for (const [other, roundCount] of [
-    [await startMockNode(context, validChain), 6],
-    [refusing, 1],
-  ] as const)
-    assert.equal(
-      (await createClient([lagging, other], { checkpoint, ...withoutHashLinks }).client.getRounds(1, 100)).length,
-      roundCount,
-    );
+  for (const [rounds, other, roundCount] of [
+    [validChain, await startMockNode(context, validChain), 6],
+    [singleTerm, refusing, 1],
+  ] as const) {
+    const { client } = createClient([lagging, other], { checkpoint: await createCheckpoint(context, rounds) });
+    assert.equal((await client.getRounds(1, 100)).length, roundCount);
+  }
 });
 
 test("a lagging endpoint is unavailable for a last price, not unverifiable", async (context) => {

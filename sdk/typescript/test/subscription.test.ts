@@ -76,6 +76,11 @@ for (const [name, rounds, options, message] of faultyStreams) {
     assert.deepEqual(await collectRounds(client, { from: 1, pairs: ["OLD-USD", "BTC-USD"] }), allRounds);
     assert.match(getItem(errors, 0).message, message);
   });
+
+  test(`subscription fails over from a wholly faulty endpoint: ${name}`, async (context) => {
+    const { client } = createClient([await startMockNode(context, rounds, options), await startMockNode(context, validChain)]);
+    assert.deepEqual(await collectRounds(client, { from: 1, pairs: ["OLD-USD", "BTC-USD"] }), allRounds);
+  });
 }
 
 test("subscription reconnects to a single endpoint after each event", async (context) => {

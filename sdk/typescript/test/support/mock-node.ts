@@ -84,8 +84,8 @@ export function startMockNode(context: TestContext, rounds: Round[], options: Mo
   });
 }
 
-/** Lets a round of a retired committee reach the checks that follow that of its hash links. */
-export const withoutHashLinks = { trustExpiredCheckpoint: true };
+/** The rounds of the first term of `validChain` can still be fresh, so they need no hash links and reach the later checks. */
+export const clockInSecondTerm = { now: () => genesis.getSampleTimeMs(3) };
 
 /** Creates a client of the test chain, with its clock at round 8, that records each endpoint error. */
 export function createClient(endpoints: string[], options: Partial<ClientOptions> = {}) {
