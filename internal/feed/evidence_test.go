@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pico-markets/oracle/internal/feed/stream"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // Two streams freeze before a fall. Both then send outliers, and return to their frozen prices.
@@ -242,6 +241,42 @@ func TestHaltOutlastsTheFailureOfItsSource(t *testing.T) {
 		requirePrice(t, 100, s.sampleUntil(time.Minute))
 		s.feed.sources[0].table.HandleWithdrawal("X-USD", stream.ReasonHalted)
 		requirePrice(t, 0, s.sampleUntil(90*time.Second))
-		knownbug.ExpectFailure(t, "SO146", findAbstention(s.sampleUntil(8*time.Minute)))
+		requirePrice(t, 0, s.sampleUntil(5*time.Minute))
+		requirePrice(t, 100, s.sampleUntil(8*time.Minute))
 	})
+}
+
+// The first two sources have one vendor, and the first reports a halt after a minute. The third holds 100 with new orders.
+func TestHaltLastsWithoutEvidenceOfItsEnd(t *testing.T) {
+	newVendor := func(lastPrice float64, lastOrderAt time.Duration) scriptedVendor {
+		return newDirectVendor(func(elapsed time.Duration) bookMap {
+			price := interpolate(100, lastPrice, 6*time.Minute, gapStep, elapsed)
+			return bookMap{"X-USD": newStreamQuote(price, min(elapsed, lastOrderAt).Truncate(time.Minute))}
+		})
+	}
+	active, falling := newVendor(100, time.Hour), newVendor(80, time.Hour)
+	failed := failAfter(time.Minute, active)
+	connected := newDirectVendor(func(elapsed time.Duration) bookMap {
+		if elapsed > time.Minute {
+			return bookMap{}
+		}
+		return active.getBooks(elapsed)
+	})
+	for name, vendors := range map[string][]scriptedVendor{
+		"the stream confirms it":         {connected, active, active},
+		"no late order":                  {failed, newVendor(100, 5*time.Minute), active},
+		"another vendor dissents":        {failed, active, active, falling},
+		"a dissenting vendor has failed": {failed, active, active, failAfter(6*time.Minute+time.Second, falling)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startScriptedTest(t, vendors...)
+				inputs := s.feed.plan.pairs[0].inputs
+				inputs[1].vendor = inputs[0].vendor
+				requirePrice(t, 100, s.sampleUntil(time.Minute))
+				s.feed.sources[0].table.HandleWithdrawal("X-USD", stream.ReasonHalted)
+				requirePrice(t, 0, s.sampleUntil(8*time.Minute))
+			})
+		})
+	}
 }

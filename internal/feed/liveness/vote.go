@@ -3,6 +3,7 @@ package liveness
 import (
 	"cmp"
 	"math"
+	"slices"
 )
 
 // VendorSet has one bit per vendor.
@@ -157,6 +158,16 @@ func (v *Vote) isCrossedBy(other *Vote, tolerance float64) bool {
 		return isKnown && (otherValue > v.Value) != (other.Value > v.Value)
 	}
 	return other.getGap(v, other.Value, v.Value, tolerance) > 0 && other.moves.matchesSince(v.getValidAt(other), wasOpposite)
+}
+
+// HasResumedSince reports whether the market of v, which is among votes, has evidently left the halt that halted reports.
+// A halted market may accept orders. The last one must therefore be long after the last confirmation of the halt, and no recent quote
+// of another vendor may reject v.
+func (v *Vote) HasResumedSince(halted *Vote, votes []Vote, tolerance float64) bool {
+	return v.NewOrderAfter.Sub(halted.ObservedAt) > defaultMaxLiveSilence && !slices.ContainsFunc(votes, func(other Vote) bool {
+		isRecent := other.Value != 0 && v.NewOrderAfter.Sub(other.ObservedAt) <= defaultMaxLiveSilence
+		return isRecent && other.Reading.State != StateHalted && other.getGap(v, other.Value, v.Value, tolerance) > 0
+	})
 }
 
 // Exclude makes reason the State of v, unless it had no effect anyway. While v has a Value, it can still supersede others.
