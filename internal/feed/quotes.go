@@ -26,17 +26,21 @@ type quote struct {
 	responseNumber, planNumber uint64
 	// wasPlanned keeps the history while no plan uses the symbol. A pair that returns must not forget a disputed move.
 	wasPlanned bool
-	// skippedBook is the last move among the entries that preceded the stored timestamp. It was observed at skippedMoveAt.
-	skippedBook   liveness.Book
-	skippedMoveAt liveness.Instant
+	// skippedBook is the last move among the entries that preceded the stored timestamp.
+	skippedBook  liveness.Book
+	skippedMoves liveness.SkippedMoves
 }
 
 // recordSkippedEntry takes an entry that precedes the stored one. It may still be the newer, if the vendor's clock has stepped back.
 func (q *quote) recordSkippedEntry(skipped *entry, observedAt liveness.Instant) {
 	mayBeNewer := q.Timestamp().Sub(skipped.timestamp) <= 2*liveness.MaxTimestampOffset
-	isRepeated := q.skippedMoveAt > q.ObservedAt && !skipped.IsMoveFrom(&q.skippedBook)
-	if mayBeNewer && !isRepeated && q.IsMove(&skipped.Book) {
-		q.skippedBook, q.skippedMoveAt = skipped.Book, observedAt
+	isRepeated := q.skippedMoves.LastAt > q.ObservedAt && !skipped.IsMoveFrom(&q.skippedBook)
+	if !mayBeNewer || isRepeated || !q.IsMove(&skipped.Book) {
+		return
+	}
+	q.skippedBook, q.skippedMoves.LastAt = skipped.Book, observedAt
+	if !q.IsOutlier(&skipped.Book) {
+		q.skippedMoves.LastInlierAt = observedAt
 	}
 }
 
@@ -134,6 +138,9 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 		observation.After = min(current.ObservedAt, cmp.Or(after, current.ObservedAt))
 		observation.FollowsGap = current.dropReason == liveness.StateNoMessage || observation.At.Sub(current.ObservedAt) > maxPollInterval
 		t.applyObservation(current, &observation)
+		if current.skippedMoves.LastAt > current.skippedMoves.OrderedAt && current.HasNewOrderIn(&observation) {
+			current.skippedMoves.OrderedAt = t.EstimateArrival(observation)
+		}
 		t.PostponeEvents(&current.Quote, &observation)
 	}
 

@@ -133,20 +133,15 @@ func findAbstention(price chain.Price) error {
 	return nil
 }
 
-// A broken replica answers the final poll with an outlier, which it dates 10 s back.
-func TestKnownBackdatedOutlierUnpricesQuietBooks(t *testing.T) {
+// Until the first sample, these are the books of the next test. Each vendor then repeats them, as seven frozen replicas would.
+func TestSevenFrozenReplicasSetNoPriceAfterAStartWithoutHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		broken := scriptedVendor{isPolled: true, hasTimestamps: true, getBooks: func(elapsed time.Duration) bookMap {
-			book := newStreamQuote(100, elapsed)
-			book.Timestamp = time.Now()
-			if elapsed%gapPeriod > gapPeriod-gapStep {
-				book = newStreamQuote(100_000, elapsed)
-				book.Timestamp = time.Now().Add(-10 * time.Second)
-			}
-			return bookMap{"X-USD": book}.addBusyBooks("", book)
-		}}
-		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), broken)
-		knownbug.ExpectFailure(t, "SO142", findAbstention(s.sampleUntil(2*time.Minute)))
+		frozen := newDirectVendor(func(elapsed time.Duration) bookMap { return newQuietVendor().getBooks(elapsed % (63 * time.Second)) })
+		right := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(102, elapsed)} })
+		s := startScriptedTest(t, frozen, frozen, right)
+		for round := range time.Duration(12) {
+			requirePrice(t, 0, s.sampleUntil(time.Minute+round*gapPeriod))
+		}
 	})
 }
 

@@ -70,7 +70,7 @@ func (f *Feed) readSource(taken *snapshot, sourceIndex int, isSample bool) (stat
 	for _, planned := range inputs {
 		reading := &taken.readings[planned.readingIndex]
 		reader.ReadQuote(reading, &planned.quote.Quote, &planned.limits, reader.findExclusion(planned))
-		reading.SkippedMoveAt, reading.PollEnds = planned.quote.skippedMoveAt, current.table.pollEnds
+		reading.SkippedMoves, reading.PollEnds = planned.quote.skippedMoves, current.table.pollEnds
 		showsFreeze = showsFreeze || reading.ShowsFreeze
 		if reading.State == liveness.StateClosed {
 			hasClosedMarket = true

@@ -25,6 +25,8 @@ type Dissent struct {
 	outlierVendors VendorSet
 	// noisyVendors have a noisy quote in at least minGroupSize pairs.
 	noisyVendors VendorSet
+	// skippedOutlierVendors have a skipped outlier in at least minGroupSize pairs, which the other vendors still price.
+	skippedOutlierVendors VendorSet
 }
 
 // explainsOutlier reports whether other is one of many outliers of its vendor.
@@ -59,8 +61,8 @@ func (d Dissent) removeVote(votes []Vote, selected voteSet) voteSet {
 
 // ErrorTally finds the Dissent of one sample. Its arrays are indexed by the bit of a vendor.
 type ErrorTally struct {
-	liveCounts, outlierCounts, noiseCounts, dispersedCounts [maxVoteCount]int
-	errors                                                  [maxVoteCount][]float64
+	liveCounts, outlierCounts, skippedOutlierCounts, noiseCounts, dispersedCounts [maxVoteCount]int
+	errors                                                                        [maxVoteCount][]float64
 }
 
 // AddPair takes the votes of a pair after Ballot.Decide, and Ballot.UnguardedDecision.
@@ -77,6 +79,9 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64)
 		t.liveCounts[vendorIndex]++
 		if v.isNoisyBesideAny(votes, tolerance) {
 			t.noiseCounts[vendorIndex]++
+		}
+		if v.hasOutvotedSkippedOutlier(votes, decision.Value) {
+			t.skippedOutlierCounts[vendorIndex]++
 		}
 		// The error of a rate is common to all vendors that it converts, and one vendor of the rate can cause it.
 		exceedsRateError := math.Abs(decision.Value/v.Value-1) > v.getRadius(tolerance)+v.getRateWidth()
@@ -115,10 +120,13 @@ func wasAgreedAtOldestObservation(votes []Vote, tolerance float64) bool {
 // FindDissent names no vendor if several are outvoted on many pairs.
 func (t *ErrorTally) FindDissent() (dissent Dissent) {
 	var outvotedCount, dispersedCount int
-	var outlierVendors, noisyVendors VendorSet
+	var outlierVendors, skippedOutlierVendors, noisyVendors VendorSet
 	for vendorIndex, errors := range &t.errors {
 		if t.outlierCounts[vendorIndex] >= minGroupSize {
 			outlierVendors |= 1 << vendorIndex
+		}
+		if t.skippedOutlierCounts[vendorIndex] >= minGroupSize {
+			skippedOutlierVendors |= 1 << vendorIndex
 		}
 		if t.noiseCounts[vendorIndex] >= minGroupSize {
 			noisyVendors |= 1 << vendorIndex
@@ -138,6 +146,6 @@ func (t *ErrorTally) FindDissent() (dissent Dissent) {
 	if outvotedCount != 1 {
 		dissent = Dissent{isDispersed: dispersedCount >= minDispersedCount}
 	}
-	dissent.outlierVendors, dissent.noisyVendors = outlierVendors, noisyVendors
+	dissent.outlierVendors, dissent.skippedOutlierVendors, dissent.noisyVendors = outlierVendors, skippedOutlierVendors, noisyVendors
 	return dissent
 }

@@ -39,9 +39,10 @@ func (b *Ballot) guardDecision(decision Decision, limits PairLimits) Decision {
 
 	for index := range b.Votes {
 		other := &b.Votes[index]
+		skippedMoveAt := b.Dissent.findSkippedMove(other, decision.Value, limits.Tolerance)
 		valid &^= b.selectVotes(func(v *Vote) bool {
 			return other.Value != 0 && v.isLeftBy(other, decision.Value, limits.Tolerance) ||
-				v.precedesUnconvertedMove(other, limits.Tolerance) || !v.isCurrent && max(0, v.validAt) < other.SkippedMoveAt
+				v.precedesUnconvertedMove(other, limits.Tolerance) || v.precedesSkippedMove(skippedMoveAt)
 		})
 	}
 

@@ -1,0 +1,126 @@
+package feed
+
+import (
+	"maps"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// newBackdatedBook returns a book with a new order, and a timestamp that is age old.
+func newBackdatedBook(price float64, age time.Duration) stream.Quote {
+	book := newStreamQuote(price, time.Since(virtualStart))
+	book.Timestamp = time.Now().Add(-age)
+	return book
+}
+
+// newBackdatingVendor is polled. It quotes every pair at 100, except for those in the result of getReplacements.
+func newBackdatingVendor(getReplacements func(elapsed time.Duration) bookMap) scriptedVendor {
+	return scriptedVendor{isPolled: true, hasTimestamps: true, getBooks: func(elapsed time.Duration) bookMap {
+		book := newBackdatedBook(100, 0)
+		books := bookMap{"X-USD": book}.addBusyBooks("", book)
+		maps.Copy(books, getReplacements(elapsed))
+		return books
+	}}
+}
+
+// newBrokenReplicaVendor answers each final poll with price for every pair, dated 10 s back.
+func newBrokenReplicaVendor(price float64) scriptedVendor {
+	return newBackdatingVendor(func(elapsed time.Duration) bookMap {
+		if !isFinalPoll(gapPeriod) {
+			return nil
+		}
+		book := newBackdatedBook(price, 10*time.Second)
+		return bookMap{"X-USD": book}.addBusyBooks("", book)
+	})
+}
+
+func TestBackdatedOutliersLeaveQuietBooksPriced(t *testing.T) {
+	for _, price := range []float64{0.1, 100_000} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), newBrokenReplicaVendor(price))
+			requirePrice(t, 100, s.sampleUntil(2*time.Minute))
+		})
+	}
+}
+
+func TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), newBrokenReplicaVendor(97))
+		knownbug.ExpectFailure(t, "SO142", findAbstention(s.sampleUntil(2*time.Minute)))
+	})
+}
+
+// Only the backup poll before the last sample is backdated.
+func TestLaterOrderAtThePriceRefutesABackdatedMove(t *testing.T) {
+	for finalSpreadBps, expected := range map[float64]float64{2: 100, 5000: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			vendor := newBackdatingVendor(func(elapsed time.Duration) bookMap {
+				switch {
+				case elapsed < 114*time.Second:
+					return nil
+				case isFinalPoll(gapPeriod):
+					book := newBook(100, finalSpreadBps, elapsed)
+					book.Timestamp = time.Now()
+					return bookMap{"X-USD": book}
+				}
+				return bookMap{"X-USD": newBackdatedBook(97, 40*time.Second)}
+			})
+			requirePrice(t, expected, startScriptedTest(t, newQuietVendor(), newQuietVendor(), vendor).sampleUntil(2*time.Minute))
+		})
+	}
+}
+
+// The vendor's clock steps back, and X falls after the last orders of the other vendors.
+func TestBackdatedOutliersHideNoFall(t *testing.T) {
+	const fallAt, age = 114 * time.Second, 40 * time.Second
+	frozen := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+		book := newStreamQuote(100, min(elapsed, fallAt).Truncate(10*time.Second))
+		return bookMap{"X-USD": book}.addBusyBooks("", book)
+	}}
+	for name, test := range map[string]struct {
+		other                              scriptedVendor
+		backupPrice, finalPrice, busyPrice float64
+	}{
+		"one pair falls by 90%":     {newQuietVendor(), 10, 10, 100},
+		"every pair falls by 90%":   {frozen, 10, 10, 10},
+		"outliers follow the fall":  {newQuietVendor(), 80, 100_000, 100_000},
+		"other pairs have outliers": {newQuietVendor(), 80, 80, 100_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				vendor := newBackdatingVendor(func(elapsed time.Duration) bookMap {
+					if elapsed < fallAt {
+						return nil
+					}
+					price := map[bool]float64{false: test.backupPrice, true: test.finalPrice}[isFinalPoll(gapPeriod)]
+					return bookMap{"X-USD": newBackdatedBook(price, age)}.addBusyBooks("", newBackdatedBook(test.busyPrice, age))
+				})
+				s := startScriptedTest(t, test.other, test.other, vendor)
+				requirePrice(t, 100, s.sampleUntil(90*time.Second))
+				requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+			})
+		})
+	}
+}
+
+// The vendor's clock is 25 s ahead until X falls. The final poll reaches a replica that lags behind both.
+func TestLaggingReplicaRefutesNoBackdatedFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		vendor := newBackdatingVendor(func(elapsed time.Duration) bookMap {
+			switch {
+			case elapsed < 114*time.Second:
+				return bookMap{"X-USD": newBackdatedBook(100, -25*time.Second)}
+			case isFinalPoll(gapPeriod):
+				return bookMap{"X-USD": newBackdatedBook(100, -15*time.Second)}
+			}
+			return bookMap{"X-USD": newBackdatedBook(80, 15*time.Second)}
+		})
+		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), vendor)
+		requirePrice(t, 100, s.sampleUntil(90*time.Second))
+		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+	})
+}
