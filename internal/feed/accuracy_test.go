@@ -130,6 +130,7 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					}
 					require.GreaterOrEqual(t, steady.getPricedShare(), minPricedShare)
 					require.Less(t, steady.getUnsafeShare(), map[bool]float64{false: 0.13, true: 0.08}[isLastTrade])
+					expectShareBelowFloor(t, "KE22", steady, map[bool]float64{false: 0.999, true: 0.9913}[isLastTrade])
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
 					}
@@ -213,6 +214,14 @@ func TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced(t *testing.T) {
 				maxUnsafeShare := map[bool]float64{false: 0.3, true: 0.002}[fault.Kind == market.KindVendorFreeze]
 				maxUnsafeShare += map[string]float64{market.SpreadsReal: 0.11}[spreads]
 				require.Less(t, result.getUnsafeShare(), maxUnsafeShare, "%s spreads, %+v", spreads, fault)
+				switch abstentionCount := result.unpricedCount + result.unsafeCount; {
+				case spreads == market.SpreadsReal:
+					expectExcessAbstentions(t, "KE22", abstentionCount, 4)
+				case fault.Kind != market.KindVendorFreeze:
+					expectExcessAbstentions(t, "SO61", abstentionCount, 4)
+				default:
+					require.LessOrEqual(t, abstentionCount, 4, "%s spreads, %+v", spreads, fault)
+				}
 			})
 		}
 	}

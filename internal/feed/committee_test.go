@@ -178,6 +178,7 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		t.Logf("%d of 96,000 reports were abstentions in minutes 2 to 4, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
 		require.Less(t, abstentionCount, 96)
 		require.Less(t, c.unpricedCount, 2000)
+		expectExcessAbstentions(t, "KE22", c.unpricedCount, 95)
 
 		for _, saved := range c.members {
 			feed.SaveState(saved.feed, isFinal)
@@ -196,6 +197,7 @@ func requirePricesAcrossARestart(t *testing.T, isFinal bool) {
 		t.Logf("%d of 8,000 reports were abstentions after the restart, and %d with unsafe pairs", abstentionCount, c.unpricedCount)
 		require.Less(t, abstentionCount, 40)
 		require.Less(t, c.unpricedCount, map[bool]int{true: 280, false: 800}[isFinal])
+		expectExcessAbstentions(t, "KE22", c.unpricedCount, 39)
 	})
 }
 
@@ -224,6 +226,7 @@ func TestStreamsThatFreezeShortlyBeforeASamplePriceNothing(t *testing.T) {
 				}
 
 				require.Less(t, c.countAbstentions(t, 2), 40, "abstentions in 3,200 reports before the freeze")
+				expectExcessAbstentions(t, "KE22", c.unpricedCount, 39)
 				c.runUntil(time.Now().Add(period))
 				for _, sampled := range c.members {
 					require.Zero(t, countPriced(sampled.feed.Sample(c.market.Pairs())))

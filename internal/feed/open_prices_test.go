@@ -78,15 +78,54 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 	} {
 		t.Run(bugID, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				var violation error
-				price := startGapTest(t, getQuote).sampleAt(ambiguousFaultAt + gapPeriod)
-				if price != chain.NoPrice && math.Abs(price.Float64()/85-1) > 50e-4 {
-					violation = fmt.Errorf("price is %s, expected 85 or no_price", price)
-				}
-				knownbug.ExpectFailure(t, bugID, violation)
+				knownbug.ExpectFailure(t, bugID, findPriceError(startGapTest(t, getQuote).sampleAt(ambiguousFaultAt+gapPeriod), 85))
 			})
 		})
 	}
+}
+
+func findPriceError(price chain.Price, expected float64) error {
+	if price != chain.NoPrice && math.Abs(price.Float64()/expected-1) > 50e-4 {
+		return fmt.Errorf("price is %s, expected %v or no_price", price, expected)
+	}
+	return nil
+}
+
+// One of two vendors of the rate fails, and USDT falls to 0.9 while X stays at 100. The other holds the rate at 1, and derives its
+// direct quote from the converted books. A rise of X to 111.1 at a constant rate is the same input.
+func TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		getRate := func(elapsed time.Duration) float64 { return interpolate(1, 0.9, 2*time.Minute, gapStep, elapsed) }
+		direct := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"USDT-USD": newStreamQuote(1, elapsed), "X-USD": newStreamQuote(100/getRate(elapsed), elapsed)}
+		})
+		converted := scriptedVendor{isConverted: true, getBooks: func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USDT": newStreamQuote(100/getRate(elapsed), elapsed)}
+		}}
+		s := startScriptedTest(t, direct, failAfter(time.Minute, direct), converted, converted)
+		knownbug.ExpectFailure(t, "KE7", findPriceError(s.sampleUntil(3*time.Minute), 100))
+	})
+}
+
+// Three venues are 2% apart, and the lowest has the true price. If the central one has it, the input is the same.
+func TestKnownMedianOfDispersedVenuesIsOver50BpsOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			return newStreamQuote(interpolate(100, 85+1.7*float64(vendorIndex), time.Minute, time.Minute, elapsed), elapsed)
+		})
+		knownbug.ExpectFailure(t, "KE11", findPriceError(g.sampleAt(3*time.Minute), 85))
+	})
+}
+
+// Each vendor has one trade a minute, and the price falls by 1% after the last. A constant price is the same input.
+func TestKnownLastTradesMissALaterMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		vendor := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newBook(100, 0, elapsed.Truncate(time.Minute))}
+		}))
+		price := startScriptedTest(t, vendor, vendor, vendor).sampleUntil(ambiguousFaultAt + gapPeriod)
+		knownbug.ExpectFailure(t, "KE11", findPriceError(price, 99))
+	})
 }
 
 // The true price is 100.

@@ -33,7 +33,7 @@ func startStreamTest(t *testing.T, registry prometheus.Registerer, faults ...mar
 		feed.Options{Period: streamPeriod, Registry: registry, Transport: markettest.NewTransport(t, test.market.NewHandler())})
 	test.feed.SetPairs(test.pairs)
 	test.measureRounds(2)
-	test.requirePricedRounds(t, 1, 3)
+	expectExcessAbstentions(t, "KE22", len(test.pairs)-test.requirePricedRounds(t, 1, 3), 0)
 	return test
 }
 
@@ -63,7 +63,7 @@ func TestMoveJustBeforeTheSampleIsStreamedIntoTheReport(t *testing.T) {
 		test := startStreamTest(t, nil, market.Fault{
 			Kind: market.KindPriceJump, Factor: 0.5, Start: time.Time{}.Add(streamPeriod - 100*time.Millisecond),
 		})
-		test.requirePricedRounds(t, 1, 3)
+		require.Len(t, test.pairs, test.requirePricedRounds(t, 1, 3))
 	})
 }
 
@@ -91,6 +91,7 @@ func TestFailedStreamIsShownAndOutvoted(t *testing.T) {
 			registry := prometheus.NewRegistry()
 			test := startStreamTest(t, registry, market.Fault{Kind: market.KindVendorOutage, Vendors: []int{2}, Mode: mode})
 			pricedCount := test.requirePricedRounds(t, 4, 2)
+			expectExcessAbstentions(t, "KE22", len(test.pairs)-pricedCount, 0)
 			inspection := test.feed.Inspect()
 			require.Len(t, inspection.ListFailedSources(), 1, mode)
 			require.Equal(t, []string{"vendor-2"}, []string{inspection.ListFailedSources()[0].Name}, mode)

@@ -1,10 +1,13 @@
 package liveness
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // clockPhase lasts for 42 s. local and vendor are the errors of the two clocks, and lag is the true delay, all in seconds.
@@ -27,15 +30,18 @@ func measureLastDelay(phases ...clockPhase) (measured delay) {
 	return measured
 }
 
-func TestOnlyAVendorClockThatWasAheadLeavesADelay(t *testing.T) {
+func TestStepsOfEitherClockLeaveNoDelay(t *testing.T) {
 	for _, local := range []time.Duration{-15, 0, 15} {
 		for _, vendor := range []time.Duration{-15, 0, 15} {
 			stepped := clockPhase{local: local, vendor: vendor}
 			if measured := measureLastDelay(clockPhase{}, stepped, clockPhase{}).getMax(); vendor <= 0 {
 				require.Zero(t, measured, "after %+v", stepped)
-			} else {
-				// This is also a late stream that recovers and is late again, beside a slow local clock.
-				require.InDelta(t, float64(vendor), measured.Seconds(), 0.1, "after %+v", stepped)
+			} else if local == 0 {
+				var violation error
+				if measured != 0 {
+					violation = fmt.Errorf("delay is %s after %+v, expected 0", measured, stepped)
+				}
+				knownbug.ExpectFailure(t, "KE21", violation)
 			}
 			if vendor <= 0 {
 				require.Zero(t, measureLastDelay(stepped, clockPhase{}).getMax(), "after a start with %+v", stepped)
@@ -44,6 +50,16 @@ func TestOnlyAVendorClockThatWasAheadLeavesADelay(t *testing.T) {
 				require.Zero(t, measureLastDelay(clockPhase{}, stepped).getMax(), "during %+v", stepped)
 			}
 		}
+	}
+}
+
+// The meter receives the same ages as from a vendor whose clock is 15 s ahead in the second phase.
+func TestLagThatEqualsTheErrorOfTheLocalClockIsMeasuredAfterARecovery(t *testing.T) {
+	late := clockPhase{local: -15, lag: 15}
+	for _, step := range []time.Duration{-15, 0, 15} {
+		measured := measureLastDelay(late, clockPhase{local: step - 15}, late)
+		require.InDelta(t, 15, measured.getMax().Seconds(), 0.1, "local clock step of %d s", step)
+		require.Equal(t, measured, measureLastDelay(clockPhase{}, clockPhase{local: step, vendor: 15}, clockPhase{}))
 	}
 }
 
