@@ -130,7 +130,7 @@ func TestHealthyPairsArePricedAtRealUpdateRates(t *testing.T) {
 					}
 					require.GreaterOrEqual(t, steady.getPricedShare(), minPricedShare)
 					require.Less(t, steady.getUnsafeShare(), map[bool]float64{false: 0.13, true: 0.08}[isLastTrade])
-					expectShareBelowFloor(t, "KE22", steady, map[bool]float64{false: 0.999, true: 0.9913}[isLastTrade])
+					expectShareBelowFloor(t, steady, map[bool]float64{false: 0.999, true: 0.9913}[isLastTrade])
 					if !isLastTrade {
 						require.LessOrEqual(t, steady.getErrorBps(0.99), 10.0)
 					}

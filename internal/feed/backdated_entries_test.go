@@ -29,8 +29,8 @@ func newBackdatingVendor(getReplacements func(elapsed time.Duration) bookMap) sc
 
 // newBrokenReplicaVendor answers each final poll with price for every pair, dated 10 s back.
 func newBrokenReplicaVendor(price float64) scriptedVendor {
-	return newBackdatingVendor(func(elapsed time.Duration) bookMap {
-		if !isFinalPoll(gapPeriod) {
+	return newBackdatingVendor(func(time.Duration) bookMap {
+		if !isFinalPoll() {
 			return nil
 		}
 		book := newBackdatedBook(price, 10*time.Second)
@@ -62,7 +62,7 @@ func TestLaterOrderAtThePriceRefutesABackdatedMove(t *testing.T) {
 				switch {
 				case elapsed < 114*time.Second:
 					return nil
-				case isFinalPoll(gapPeriod):
+				case isFinalPoll():
 					book := newBook(100, finalSpreadBps, elapsed)
 					book.Timestamp = time.Now()
 					return bookMap{"X-USD": book}
@@ -96,7 +96,7 @@ func TestBackdatedOutliersHideNoFall(t *testing.T) {
 					if elapsed < fallAt {
 						return nil
 					}
-					price := map[bool]float64{false: test.backupPrice, true: test.finalPrice}[isFinalPoll(gapPeriod)]
+					price := map[bool]float64{false: test.backupPrice, true: test.finalPrice}[isFinalPoll()]
 					return bookMap{"X-USD": newBackdatedBook(price, age)}.addBusyBooks("", newBackdatedBook(test.busyPrice, age))
 				})
 				s := startScriptedTest(t, test.other, test.other, vendor)
@@ -114,7 +114,7 @@ func TestLaggingReplicaRefutesNoBackdatedFall(t *testing.T) {
 			switch {
 			case elapsed < 114*time.Second:
 				return bookMap{"X-USD": newBackdatedBook(100, -25*time.Second)}
-			case isFinalPoll(gapPeriod):
+			case isFinalPoll():
 				return bookMap{"X-USD": newBackdatedBook(100, -15*time.Second)}
 			}
 			return bookMap{"X-USD": newBackdatedBook(80, 15*time.Second)}

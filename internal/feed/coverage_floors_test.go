@@ -10,13 +10,13 @@ import (
 // The floors that these functions check count every abstention, also those that safetyModel excuses.
 
 // expectShareBelowFloor marks a priced share below minShare as an expected failure.
-func expectShareBelowFloor(t *testing.T, bugID string, result *accuracy, minShare float64) {
+func expectShareBelowFloor(t *testing.T, result *accuracy, minShare float64) {
 	t.Helper()
 	var violation error
 	if share := result.getOverallPricedShare(); share < minShare {
 		violation = fmt.Errorf("%.2f%% of all results are priced, expected at least %.2f%%", 100*share, 100*minShare)
 	}
-	knownbug.ExpectFailure(t, bugID, violation)
+	knownbug.ExpectFailure(t, "KE22", violation)
 }
 
 // expectExcessAbstentions marks an abstentionCount above maxCount as an expected failure.

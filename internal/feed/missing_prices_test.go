@@ -74,7 +74,7 @@ func TestBackupPollReplacesAFailedFinalPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period = 30 * time.Second
 		f := StartMockFeed(t, period, Config{}, MockVendors{"a": func(writer http.ResponseWriter, request *http.Request) {
-			if isFinalPoll(period) {
+			if isFinalPoll() {
 				writer.WriteHeader(http.StatusBadGateway)
 			} else {
 				serveBitcoin(100)(writer, request)

@@ -230,7 +230,7 @@ func TestReplayOfTheFXRecording(t *testing.T) {
 				t.Logf("%s: open: %s; last price %s after the last tick of Friday", t.Name(), &open, pricedAfterClose.Round(time.Second))
 				require.GreaterOrEqual(t, open.getPricedShare(), 0.999)
 				require.Less(t, open.getUnsafeShare(), 0.006)
-				expectShareBelowFloor(t, "KE22", &open, 0.999)
+				expectShareBelowFloor(t, &open, 0.999)
 				require.LessOrEqual(t, open.getErrorBps(1), 2.0)
 				require.LessOrEqual(t, pricedAfterClose,
 					map[bool]time.Duration{true: time.Minute, false: 4 * time.Minute}[test.policy != ""])
@@ -411,9 +411,9 @@ func TestReplayOfTheDepegRecording(t *testing.T) {
 				require.Less(t, result.pairs[1].getUnsafeShare(), 0.19)
 				require.Less(t, result.depegged.getUnsafeShare(), 0.08)
 				require.Greater(t, result.depegged.getPricedShare(), 0.97)
-				expectShareBelowFloor(t, "KE22", &result.pairs[0], test.minOverallShare)
-				expectShareBelowFloor(t, "KE22", &result.pairs[1], 0.86)
-				expectShareBelowFloor(t, "KE22", &result.depegged, 0.97)
+				expectShareBelowFloor(t, &result.pairs[0], test.minOverallShare)
+				expectShareBelowFloor(t, &result.pairs[1], 0.86)
+				expectShareBelowFloor(t, &result.depegged, 0.97)
 			})
 		})
 	}

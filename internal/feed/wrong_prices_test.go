@@ -136,9 +136,9 @@ func TestCachesThatBeginToAlternateDuringAFallLoseTheirVote(t *testing.T) {
 }
 
 // isFinalPoll tells whether a poll is the last one before a sample of SampleNextRound, after the first round.
-func isFinalPoll(period time.Duration) bool {
+func isFinalPoll() bool {
 	elapsed := time.Since(virtualStart)
-	return elapsed > period && elapsed%period > period-250*time.Millisecond
+	return elapsed > gapPeriod && elapsed%gapPeriod > gapPeriod-250*time.Millisecond
 }
 
 func TestOlderCacheDoesNotReplaceANewerQuote(t *testing.T) {
@@ -146,7 +146,7 @@ func TestOlderCacheDoesNotReplaceANewerQuote(t *testing.T) {
 		const period = 30 * time.Second
 		config := ParseConfig(t, FormatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'"))
 		f := StartMockFeed(t, period, config, MockVendors{"a": serveQuotes(func() map[string]any {
-			if isFinalPoll(period) {
+			if isFinalPoll() {
 				return map[string]any{"time": time.Now().Add(-10 * time.Minute), "rates": map[string]any{"BTC-USD": addJitter(50)}}
 			}
 			return map[string]any{"time": time.Now(), "rates": map[string]any{"BTC-USD": addJitter(100)}}
