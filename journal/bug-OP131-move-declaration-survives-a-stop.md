@@ -1,8 +1,8 @@
 # OP131: the declaration of a move survived a clean stop
 
-- **State:** partly fixed. A backup taken after a move was declared and before the node has resumed counts as declared, if it is restored without its file times.
+- **State:** partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created in the second of that declaration and without their times.
 - **Found by:** an independent tester (a model)
-- **Test:** `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestKnownCopyOfAStoppedLogInheritsItsDeclaration` (`internal/store/wal`)
+- **Test:** `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestCopyWithoutFileTimesInheritsNoDeclaration`, and the expected failure `TestKnownCopyInTheSecondOfADeclarationInheritsIt` (`internal/store/wal`)
 
 **How it showed.** `votes/move_declaration_survives_stop`: three running members declared a move that was confirmed already. Copies from their next stop, restored with `cp -r`, forked after 20 s.
 
@@ -10,6 +10,9 @@
 
 **Fix.** The stop of a confirmed log deletes it too. A copy taken after a crash counts as lost.
 
-**Open.** No process runs between a declaration on a stopped node and a copy of its home. If that copy renews the file times, it has the same files as a declared move.
+No process runs between a declaration on a stopped node and a copy of its home, and `cp -r` renewed the time of the empty file. So the file now holds that time (`date +%s`), which must not precede the log's birth time.
 
-**Cost.** None.
+**What remains.** Without birth times, or within the declaration's second, such a copy has the same files and times as a move that was declared just after its copy.
+A backup that is restored by another copy, in any later second, is found. Refusing the same second would halt a script that copies and then declares.
+
+**Cost.** `touch` no longer declares a move: the node keeps waiting. The release 4f00945 had no declaration.

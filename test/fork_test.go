@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -95,7 +96,8 @@ func requireAlarmAfterRestoredRounds(t *testing.T, roundCount int) {
 	c.kill(all...)
 	restore()
 	for _, id := range restored {
-		require.NoError(t, os.WriteFile(filepath.Join(c.Manifest.Nodes[id].HomeDirectory, "data", "wal", "moved"), nil, 0o600))
+		declaration := fmt.Appendln(nil, time.Now().Unix())
+		require.NoError(t, os.WriteFile(filepath.Join(c.Manifest.Nodes[id].HomeDirectory, "data", "wal", "moved"), declaration, 0o600))
 	}
 	c.start(restored...)
 	clear(c.hashes)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -112,7 +113,8 @@ func TestCopiedLogIsAPossibleBackupUntilTheMoveIsDeclared(t *testing.T) {
 		require.True(t, f.machine.config.IsLogCopied)
 		require.Equal(t, isPossibleBackup, f.machine.config.IsLogPossibleBackup)
 		f.shutDown()
-		require.NoError(t, os.WriteFile(filepath.Join(f.home.DataDirectory, "wal", "moved"), nil, 0o600))
+		declaration := fmt.Appendln(nil, time.Now().Unix())
+		require.NoError(t, os.WriteFile(filepath.Join(f.home.DataDirectory, "wal", "moved"), declaration, 0o600))
 	}
 }
 

@@ -3,9 +3,12 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pico-markets/oracle/internal/store/disk"
@@ -18,7 +21,8 @@ const (
 	stateClosed = "done\n"
 )
 
-// movedName is an empty file with which the operator declares a copy to be the current log, until Confirm.
+// movedName is the file with which the operator declares a copy to be the current log, until Confirm. It holds
+// the Unix time of that declaration in seconds, which no later copy renews.
 const movedName = "moved"
 
 // IsPossibleBackup reports whether the log is a copy that the operator has not declared current. newestRoundTime is the
@@ -31,13 +35,21 @@ func (r Recovery) IsPossibleBackup(newestRoundTime time.Time) bool {
 // MarkMoved makes every Open report Recovery.IsMoved until Confirm.
 func (l *Log) MarkMoved() error {
 	directory := filepath.Join(l.dataDirectory, directoryName)
-	return errors.Join(writeSyncedFile(filepath.Join(directory, movedName), nil), disk.SyncPath(directory))
+	declaration := fmt.Appendln(nil, time.Now().Unix())
+	return errors.Join(writeSyncedFile(filepath.Join(directory, movedName), declaration), disk.SyncPath(directory))
 }
 
-// isMarkedMoved ignores a file that is older than the log's files, because it was copied with them.
+// isMarkedMoved ignores a declaration that is older than the log's files, because it was copied with them.
 func isMarkedMoved(directory string) bool {
-	marker, err := os.Stat(filepath.Join(directory, movedName))
-	return err == nil && marker.ModTime().UnixNano() >= disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
+	path := filepath.Join(directory, movedName)
+	marker, statErr := os.Stat(path)
+	content, readErr := os.ReadFile(path)
+	declaredAt, parseErr := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64)
+	if errors.Join(statErr, readErr, parseErr) != nil || declaredAt > time.Now().Unix() {
+		return false
+	}
+	birthTime := time.Unix(0, disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName)))
+	return declaredAt >= birthTime.Unix() && !marker.ModTime().Before(birthTime)
 }
 
 // Confirm records that the log's files are the current ones.

@@ -16,8 +16,14 @@ import (
 // copyScript recreates the files. Its delay exceeds the resolution of file times.
 const copyScript = "sleep 0.05; cp -pR data copy; rm -r data; mv copy data; "
 
+// copyWithoutTimesScript renews the modification times too. Its second cp fixes the order of the recursive copy.
+const copyWithoutTimesScript = "cp -R data copy; cp data/wal/moved copy/wal; rm -r data; mv copy data"
+
 // legacyScript deletes the files that releases without the identity file did not write.
 const legacyScript = "rm data/wal/identity* data/wal/state data/wal/generation-*; "
+
+// declarationScript declares a move, as in docs/operations.md.
+const declarationScript = "date +%s > data/wal/moved; "
 
 // formatFileCopyScript is copyScript for one file of the log.
 func formatFileCopyScript(name string) string {
@@ -25,7 +31,6 @@ func formatFileCopyScript(name string) string {
 }
 
 func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
-	const declarationScript = "touch data/wal/moved; "
 	hasBirthTimes := disk.ReadBirthTimeNs(t.TempDir()) != 0
 	for name, test := range map[string]struct {
 		script           string
@@ -35,6 +40,8 @@ func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
 		"chmod":                              {"sleep 0.05; chmod -R u+rw data", false},
 		"copy":                               {copyScript, true},
 		"declared copy":                      {copyScript + declarationScript, false},
+		"declaration without a time":         {copyScript + "touch data/wal/moved", true},
+		"declaration in milliseconds":        {copyScript + "date +%s000 > data/wal/moved", true},
 		"copy of a declared copy":            {copyScript + declarationScript + copyScript, hasBirthTimes},
 		"upgrade":                            {legacyScript + "chmod -R u+rw data", false},
 		"copy from an earlier release":       {legacyScript + copyScript, hasBirthTimes},
@@ -105,12 +112,23 @@ func TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
-func TestKnownCopyOfAStoppedLogInheritsItsDeclaration(t *testing.T) {
+func TestCopyWithoutFileTimesInheritsNoDeclaration(t *testing.T) {
+	t.Parallel()
 	log, dataDirectory := createLog(t)
 	require.NoError(t, log.Close())
-	// The second cp fixes the order of a recursive copy that does not preserve times.
-	runScript(t, filepath.Dir(dataDirectory),
-		"touch data/wal/moved; sleep 0.05; cp -R data copy; cp data/wal/moved copy/wal; rm -r data; mv copy data")
+	runScript(t, filepath.Dir(dataDirectory), declarationScript+"sleep 1.05; "+copyWithoutTimesScript)
+	_, recovery := openLog(t, dataDirectory)
+	hasBirthTimes := disk.ReadBirthTimeNs(dataDirectory) != 0
+	require.Equal(t, hasBirthTimes, recovery.IsPossibleBackup(time.Now()))
+}
+
+func TestKnownCopyInTheSecondOfADeclarationInheritsIt(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.Close())
+	for startSecond := int64(0); startSecond != time.Now().Unix(); {
+		startSecond = time.Now().Unix()
+		runScript(t, filepath.Dir(dataDirectory), declarationScript+copyWithoutTimesScript)
+	}
 	var violation error
 	if _, recovery := openLog(t, dataDirectory); !recovery.IsPossibleBackup(time.Now()) {
 		violation = errors.New("a copy of a declared log counts as declared")
