@@ -1,14 +1,25 @@
 # CO131: a corrected clock counts as fast until the observer restarts
 
-- **State:** open. A member whose clock is far ahead reports no prices if, since its start, the clocks of two thirds of the weight have each been over a period ahead. Correcting its clock or restarting it ends that, by reading.
+- **State:** partly fixed. A member whose clock stays over a period ahead reports no prices once the clocks of two thirds of the weight have each been that far ahead during that time. Correcting its clock or restarting it ends that, by reading.
 - **Found by:** an independent tester (a model)
-- **Test:** the expected failure `TestKnownCorrectedClocksStillCountAsFast` (`internal/faulttest/sim`)
+- **Test:** `TestCorrectedClocksDoNotCountAsFast`, and the expected failure `TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead` (`internal/faulttest/sim`)
 
 **Symptom.** `corrected_clock_still_counts_as_fast`: two of 4 members in turn have a clock that is a period plus 35 s ahead. Later a third has such a clock, and the fourth stops. Every pair is `no_price` from then on. The case is beyond the budget.
 
-**Cause.** The fix of [CO121](bug-CO121-fast-clock-reports-no-prices.md) uses `MaxWallOrigin`, which never decreases, so `isHonestClockBeforeDeadline` no longer finds more than W/3.
+**Cause.** The fix of [CO121](bug-CO121-fast-clock-reports-no-prices.md) uses `MaxWallOrigin`, which never decreased, so `isHonestClockBeforeDeadline` no longer found more than W/3.
 
-**Not attempted.** If that maximum expired, a member whose recent statuses were all delayed would look like a slow clock, and could hide a late sample. That risks a wrong price in place of `no_price`.
+**Fix.** Each own commit lowers that maximum to the highest reading since the previous commit, but not below the own clock. The tester's script was not kept, so only the simulator has run its case.
 
-The simulator's own check excuses any clock that has ever stepped, so its random runs cannot find this bug.
+- *Agreement and progress.* Only the report's content changes.
+- *Inclusion.* A lower maximum only keeps prices in a report.
+- *Bound.* A lowered reading is past a deadline whenever the own clock, as of that commit, is. So delayed or false statuses hide no more lateness than that clock did, and a faulty member changes only its own reading.
+
+**Failed attempt at the rest.** Without the limit at the own clock, the remaining case passes, but delayed statuses hide a late sample (`TestDelayedStatusesHideNoLatenessAfterCorrectedClocks` in `internal/protocol/round`).
+To a member whose clock is 65 s ahead, corrected clocks give the same readings as statuses that are 65 s late give to a correct one, and there a price would be wrong.
+
+**The simulator** excused any clock that had ever stepped. It now excuses one until two periods after its step has ended, and then only while a status that the node has received still counts by the rule above.
+It rejects an empty report while the other clocks exceed W/3, unless the own clock has just stepped.
+It cannot reject every empty report, as at 4f00945, because the fix of KP21 needs those of late rounds.
 It also rejects the empty report that follows the step of a single running node's clock, which is CO121's cost, so the test restarts that node.
+
+**Cost.** None.

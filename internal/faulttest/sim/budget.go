@@ -87,6 +87,7 @@ func (n *node) isStillSittingOut() bool { return n.isSittingOut(n.disk.LatestHei
 // noteClockStep is called at the start and at the end of a step of n's clock. Clocks that are ahead at
 // about the same time can start rounds early, if they reach a third of the weight with the faulty members.
 func (s *simulation) noteClockStep(n *node) {
+	n.hasSteppedSinceCommit = true
 	if s.now > n.clockSuspectUntil {
 		n.fastestClock = 0
 	}

@@ -68,9 +68,9 @@ func TestMemberWithAClockFarAheadReportsPricesInTimelyRounds(t *testing.T) {
 	require.Empty(t, listUnpricedRounds(result))
 }
 
-// The clocks of nodes 1 and 2 are earlierOffset ahead in turn. Later node 0 has a fast clock, and node 3 stops,
+// The clocks of nodes 1 and 2 are earlierOffset ahead in turn. Node 0 has a fast clock from ownStepAt on. Later node 3 stops,
 // so every price needs node 0.
-func checkPricesAfterCorrectedClocks(t *testing.T, earlierOffset time.Duration) error {
+func checkPricesAfterCorrectedClocks(t *testing.T, earlierOffset, ownStepAt time.Duration) error {
 	t.Helper()
 	config := sim.NewConfig(4)
 	config.Rounds, config.Liveness = 13, sim.LivenessNone
@@ -80,7 +80,7 @@ func checkPricesAfterCorrectedClocks(t *testing.T, earlierOffset time.Duration) 
 		{At: 3*period/2 - time.Second, Duration: 2 * time.Second, Nodes: []int{1}, Effect: sim.Crash{}},
 		{At: 3 * period / 2, Duration: 2 * period, Nodes: []int{1}, Effect: earlierStep},
 		{At: 7 * period / 2, Duration: 2 * period, Nodes: []int{2}, Effect: earlierStep},
-		{At: 13 * period / 2, Nodes: []int{0}, Effect: sim.ClockStep{Min: 65 * time.Second, Max: 65 * time.Second}},
+		{At: ownStepAt, Nodes: []int{0}, Effect: sim.ClockStep{Min: 65 * time.Second, Max: 65 * time.Second}},
 		{At: 19 * period / 2, Nodes: []int{3}, Effect: sim.Crash{}},
 	}
 	if result := runAttack(t, &config); result.FindRound(config.Rounds).HasNoPrice() {
@@ -89,9 +89,15 @@ func checkPricesAfterCorrectedClocks(t *testing.T, earlierOffset time.Duration) 
 	return nil
 }
 
-func TestKnownCorrectedClocksStillCountAsFast(t *testing.T) {
-	require.NoError(t, checkPricesAfterCorrectedClocks(t, time.Second))
-	knownbug.ExpectFailure(t, "CO131", checkPricesAfterCorrectedClocks(t, 65*time.Second))
+func TestCorrectedClocksDoNotCountAsFast(t *testing.T) {
+	for _, earlierOffset := range []time.Duration{time.Second, 65 * time.Second} {
+		require.NoError(t, checkPricesAfterCorrectedClocks(t, earlierOffset, 13*period/2))
+	}
+}
+
+func TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead(t *testing.T) {
+	require.NoError(t, checkPricesAfterCorrectedClocks(t, time.Second, 0))
+	knownbug.ExpectFailure(t, "CO131", checkPricesAfterCorrectedClocks(t, 65*time.Second, 0))
 }
 
 func requireTimelySamples(t *testing.T, config *sim.Config, result *sim.Result) {

@@ -71,6 +71,9 @@ type node struct {
 	// Until clockSuspectUntil, peers may act on fastestClock, the highest reading of the stepped clock.
 	clockSuspectUntil, fastestClock time.Duration
 	outsiderCount                   int
+	// clockReadings is indexed by the id of the node that has sent the statuses.
+	clockReadings         map[int]*clockReading
+	hasSteppedSinceCommit bool
 
 	sentBytes, sentPacketCount int
 	// sendTime is the part of cpuTime that the current step has spent on sending.
@@ -157,6 +160,7 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 	}
 	s.tracef(n, "stops")
 	n.machine = nil
+	n.clockReadings = nil
 	n.inbox = nil
 	n.trigger = nil
 	clear(n.mesh)

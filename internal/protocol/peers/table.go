@@ -33,7 +33,8 @@ type Peer struct {
 	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
 	Status     *wire.Status
 	WallOrigin time.Time
-	// RecentWallOrigin is the highest WallOrigin since the own last commit, and MaxWallOrigin since the own start.
+	// RecentWallOrigin is the highest WallOrigin since the own last commit, and MaxWallOrigin since the own start,
+	// as far as ExpireWallOrigins has not lowered it.
 	RecentWallOrigin, MaxWallOrigin time.Time
 	// CurrentStatusAt is the arrival of Status if that named a recent height, or 0. StatusPolledAt is the last request for one.
 	CurrentStatusAt, StatusPolledAt time.Duration
@@ -199,4 +200,17 @@ func (p *Peer) RecordWallOrigin(origin time.Time) {
 	if origin.After(p.MaxWallOrigin) {
 		p.MaxWallOrigin = origin
 	}
+}
+
+// ExpireWallOrigins starts a new interval of RecentWallOrigin. It lowers MaxWallOrigin to the highest reading of the past one,
+// because the clock may have been corrected, but not below ownOrigin, because delayed statuses give low readings too.
+func (p *Peer) ExpireWallOrigins(ownOrigin time.Time) {
+	limit := p.RecentWallOrigin
+	if ownOrigin.After(limit) {
+		limit = ownOrigin
+	}
+	if p.MaxWallOrigin.After(limit) {
+		p.MaxWallOrigin = limit
+	}
+	p.RecentWallOrigin = p.WallOrigin
 }

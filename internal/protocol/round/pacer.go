@@ -272,7 +272,7 @@ func (p *Pacer) IsPastDeadline(round uint64, wall time.Time) bool {
 	return p.getRoundAt(wall.Add(-lag)) > round && !p.isHonestClockBeforeDeadline(round, wall)
 }
 
-// isHonestClockBeforeDeadline reports whether no status of members of more than W/3 has ever shown a clock that is now past round.
+// isHonestClockBeforeDeadline reports whether the clocks of members of more than W/3 are not past round, even by their MaxWallOrigin.
 // It covers an own clock that is farther ahead than the spread, to which the quorum's lag is limited against faulty claims.
 func (p *Pacer) isHonestClockBeforeDeadline(round uint64, wall time.Time) bool {
 	// A recent step of the own clock may be a suspension of this host, during which the other clocks have advanced.
@@ -286,12 +286,12 @@ func (p *Pacer) isHonestClockBeforeDeadline(round uint64, wall time.Time) bool {
 	return p.members.Committee.ExceedsThird(weight)
 }
 
-// RestartClockReadings keeps only each member's newest reading for IsPastDeadline, because a clock can step back.
+// RestartClockReadings expires each member's earlier readings for IsPastDeadline, because a clock can step back.
 // It follows the own commit: the parent's publication can come after delayed statuses.
 func (p *Pacer) RestartClockReadings() {
 	p.commitWallOrigin = p.members.Clock.WallOrigin
 	for _, peer := range p.members.Peers {
-		peer.RecentWallOrigin = peer.WallOrigin
+		peer.ExpireWallOrigins(p.commitWallOrigin)
 	}
 }
 

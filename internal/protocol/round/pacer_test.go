@@ -238,3 +238,17 @@ func TestOwnClockStepCountsAsElapsedTimeUntilTheNextCommit(t *testing.T) {
 	pacer.RestartClockReadings()
 	require.False(t, pacer.IsPastDeadline(2, getWall(102)))
 }
+
+// The peers' clocks were once far ahead. Their later statuses look 100 periods slow, although the own clock is correct.
+func TestDelayedStatusesHideNoLatenessAfterCorrectedClocks(t *testing.T) {
+	pacer := newTestPacer()
+	pacer.members.Clock.WallOrigin = getWall(100)
+	deliverTicks(pacer, getWall(101), 101, 1, 2, 3, 4, 5)
+	for _, origin := range []time.Time{getWall(200), getWall(0), getWall(0), getWall(0)} {
+		for _, peer := range pacer.members.Peers {
+			peer.RecordWallOrigin(origin)
+		}
+		pacer.RestartClockReadings()
+	}
+	require.True(t, pacer.IsPastDeadline(101, getWall(150)))
+}

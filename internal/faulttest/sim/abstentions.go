@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
+)
+
+// clockReading is what a node's statuses have shown of its clock: its Unix time in milliseconds at the simulation's start.
+// recentMs is the highest value since the observer's last commit, and maxMs the highest that the observer may still act on.
+type clockReading struct{ latestMs, recentMs, maxMs int64 }
+
+func (s *simulation) noteClockReading(n, sender *node, status *wire.Status) {
+	if status == nil || n.isByzantine {
+		return
+	}
+	if n.clockReadings == nil {
+		n.clockReadings = map[int]*clockReading{}
+	}
+	if n.clockReadings[sender.id] == nil {
+		n.clockReadings[sender.id] = new(clockReading)
+	}
+	reading := n.clockReadings[sender.id]
+	reading.latestMs = status.WallTimeMs - s.now.Milliseconds()
+	reading.recentMs = max(reading.recentMs, reading.latestMs)
+	reading.maxMs = max(reading.maxMs, reading.latestMs)
+}
+
+// expireClockReadings follows each commit of n, after which no earlier reading excuses a lead over n's own clock.
+func (s *simulation) expireClockReadings(n *node) {
+	n.hasSteppedSinceCommit = false
+	ownMs := n.readClocks(s.now).Wall.Add(-s.now).UnixMilli()
+	for _, reading := range n.clockReadings {
+		reading.maxMs = max(reading.recentMs, min(reading.maxMs, ownMs))
+		reading.recentMs = reading.latestMs
+	}
+}
+
+// getExpectedPrices returns the sample of n. A node may abstain on every pair instead if its clock is a period past the time
+// in reveal, and the nodes whose statuses may show that too exceed the budget. Unless its clock has just stepped, the others
+// must also hold at most a third of the weight.
+func (s *simulation) getExpectedPrices(n *node, reveal *chain.Reveal) []chain.Price {
+	// maxReadingError covers the largest unit, by which a node rounds a peer's clock up.
+	const maxReadingError = 1500 * time.Millisecond
+	deadline := time.UnixMilli(reveal.SampledAtMs).Add(s.config.Period)
+	mayBePastDeadline := func(other *node) bool {
+		if reading := n.clockReadings[other.id]; reading != nil && time.UnixMilli(reading.maxMs).Add(s.now+maxReadingError).After(deadline) {
+			return true
+		}
+		isStepRecent := s.now < other.clockSuspectUntil
+		return other.isByzantine || isStepRecent || other.readClocks(s.now).Wall.Add(maxReadingError).After(deadline)
+	}
+	abstentions := make([]chain.Price, len(n.sample))
+	if n.sampledWall.Before(deadline) || !slices.Equal(reveal.Prices, abstentions) || s.isWithinBudget(mayBePastDeadline) {
+		return n.sample
+	}
+
+	isBeforeDeadline := func(other *node) bool { return n.clockReadings[other.id] != nil && !mayBePastDeadline(other) }
+	if !n.hasSteppedSinceCommit && s.exceedsThirdOfEachCommittee(isBeforeDeadline) {
+		return n.sample
+	}
+	return abstentions
+}
+
+func (s *simulation) exceedsThirdOfEachCommittee(isSelected func(*node) bool) bool {
+	for _, committee := range s.config.Committees {
+		var selectedWeight, totalWeight uint64
+		for id, weight := range committee.Weights {
+			totalWeight += weight
+			if isSelected(s.nodes[id]) {
+				selectedWeight += weight
+			}
+		}
+		if 3*selectedWeight <= totalWeight {
+			return false
+		}
+	}
+	return true
+}
