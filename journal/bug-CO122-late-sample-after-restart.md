@@ -13,3 +13,5 @@
 - *Progress.* Only the report's content changes.
 - *Inclusion.* The own clock, and honest clocks of more than W/3, must have passed the deadline. A clock that has stepped back counts as fast until the own next commit.
 - *Bound.* Lateness stays hidden only if every status of a needed member in that interval was delayed or false, and then up to the spread of the clocks. [CO121](bug-CO121-fast-clock-reports-no-prices.md) has the exception.
+
+Two pauses in a row reached that bound, so [CO200](bug-CO200-two-pauses-hide-a-late-sample.md) has replaced this rule.

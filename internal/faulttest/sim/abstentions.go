@@ -9,8 +9,8 @@ import (
 )
 
 // clockReading is what a node's statuses have shown of its clock: its Unix time in milliseconds at the simulation's start.
-// recentMs is the highest value since the observer's last commit, and maxMs the highest that the observer may still act on.
-type clockReading struct{ latestMs, recentMs, maxMs int64 }
+// maxMs is the highest value that the observer may still act on.
+type clockReading struct{ latestMs, maxMs int64 }
 
 func (s *simulation) noteClockReading(n, sender *node, status *wire.Status) {
 	if status == nil || n.isByzantine {
@@ -24,7 +24,6 @@ func (s *simulation) noteClockReading(n, sender *node, status *wire.Status) {
 	}
 	reading := n.clockReadings[sender.id]
 	reading.latestMs = status.WallTimeMs - s.now.Milliseconds()
-	reading.recentMs = max(reading.recentMs, reading.latestMs)
 	reading.maxMs = max(reading.maxMs, reading.latestMs)
 }
 
@@ -33,8 +32,7 @@ func (s *simulation) expireClockReadings(n *node) {
 	n.hasSteppedSinceCommit = false
 	ownMs := n.readClocks(s.now).Wall.Add(-s.now).UnixMilli()
 	for _, reading := range n.clockReadings {
-		reading.maxMs = max(reading.recentMs, min(reading.maxMs, ownMs))
-		reading.recentMs = reading.latestMs
+		reading.maxMs = max(reading.latestMs, min(reading.maxMs, ownMs)-s.config.Period.Milliseconds()/100)
 	}
 }
 

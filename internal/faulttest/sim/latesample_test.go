@@ -112,3 +112,16 @@ func requireTimelySamples(t *testing.T, config *sim.Config, result *sim.Result) 
 		}
 	}
 }
+
+// All nodes pause while the ticks of round 2 are in flight, and again with those of round 3, so both statuses look like slow clocks.
+func TestPausesInConsecutiveRoundsCauseNoLateSample(t *testing.T) {
+	config := sim.NewConfig(4)
+	config.Rounds, config.Liveness, config.GetDelay = 6, sim.LivenessNone, sim.NewUniformDelay(100*time.Millisecond)
+	config.Faults = []sim.Fault{
+		{At: 2*period - 250*time.Millisecond, Duration: 8 * period / 10, Nodes: sim.ListNodes(0, 4), Effect: sim.Pause{}},
+		{At: 3*period - 250*time.Millisecond, Duration: 16 * period / 10, Nodes: sim.ListNodes(0, 4), Effect: sim.Pause{}},
+	}
+	result := runAttack(t, &config)
+	requireTimelySamples(t, &config, result)
+	require.Equal(t, []uint64{3}, listUnpricedRounds(result))
+}

@@ -33,9 +33,8 @@ type Peer struct {
 	// Status is its newest one, or nil. WallOrigin is its wall time at the driver's monotonic time 0.
 	Status     *wire.Status
 	WallOrigin time.Time
-	// RecentWallOrigin is the highest WallOrigin since the own last commit, and MaxWallOrigin since the own start,
-	// as far as ExpireWallOrigins has not lowered it.
-	RecentWallOrigin, MaxWallOrigin time.Time
+	// MaxWallOrigin is the highest WallOrigin since the own start, as far as LimitMaxWallOrigin has not lowered it.
+	MaxWallOrigin time.Time
 	// CurrentStatusAt is the arrival of Status if that named a recent height, or 0. StatusPolledAt is the last request for one.
 	CurrentStatusAt, StatusPolledAt time.Duration
 	// Buffered holds its messages for the next heights.
@@ -194,23 +193,16 @@ func (t *Table) TakeMessages() []Envelope {
 // RecordWallOrigin takes in the clock reading of a status.
 func (p *Peer) RecordWallOrigin(origin time.Time) {
 	p.WallOrigin = origin
-	if origin.After(p.RecentWallOrigin) {
-		p.RecentWallOrigin = origin
-	}
 	if origin.After(p.MaxWallOrigin) {
 		p.MaxWallOrigin = origin
 	}
 }
 
-// ExpireWallOrigins starts a new interval of RecentWallOrigin. It lowers MaxWallOrigin to the highest reading of the past one,
-// because the clock may have been corrected, but not below ownOrigin, because delayed statuses give low readings too.
-func (p *Peer) ExpireWallOrigins(ownOrigin time.Time) {
-	limit := p.RecentWallOrigin
-	if ownOrigin.After(limit) {
-		limit = ownOrigin
+// LimitMaxWallOrigin sets MaxWallOrigin to decay below the lower of itself and ownOrigin, but not below WallOrigin.
+func (p *Peer) LimitMaxWallOrigin(ownOrigin time.Time, decay time.Duration) {
+	if p.MaxWallOrigin.After(ownOrigin) {
+		p.MaxWallOrigin = ownOrigin
 	}
-	if p.MaxWallOrigin.After(limit) {
-		p.MaxWallOrigin = limit
-	}
-	p.RecentWallOrigin = p.WallOrigin
+	p.MaxWallOrigin = p.MaxWallOrigin.Add(-decay)
+	p.RecordWallOrigin(p.WallOrigin)
 }

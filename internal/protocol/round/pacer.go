@@ -14,6 +14,9 @@ import (
 // earlyPulseMargin is how long before their expected time the feed has usable quotes.
 const earlyPulseMargin = time.Second
 
+// clockDecayRounds is the number of own commits that lower a member's highest clock reading by one period.
+const clockDecayRounds = 100
+
 // Pacer synchronizes sampling without trusting any one clock (Srikanth and Toueg). A member ticks a round by its own
 // clock, or echoes the round that more than W/3 have ticked. A quorum of ticks is the round's pulse.
 type Pacer struct {
@@ -266,9 +269,9 @@ func (p *Pacer) findQuorumLag(getOrigin func(*peers.Peer) time.Time) time.Durati
 }
 
 // IsPastDeadline reports whether the own clock and those of a quorum are in a later round than round. A status that an outage
-// has delayed looks like a slow clock, so each member's highest reading since RestartClockReadings counts.
+// has delayed looks like a slow clock, so each member's highest reading counts.
 func (p *Pacer) IsPastDeadline(round uint64, wall time.Time) bool {
-	lag := p.findQuorumLag(func(peer *peers.Peer) time.Time { return peer.RecentWallOrigin })
+	lag := p.findQuorumLag(getMaxOrigin)
 	return p.getRoundAt(wall.Add(-lag)) > round && !p.isHonestClockBeforeDeadline(round, wall)
 }
 
@@ -278,7 +281,7 @@ func (p *Pacer) isHonestClockBeforeDeadline(round uint64, wall time.Time) bool {
 	// A recent step of the own clock may be a suspension of this host, during which the other clocks have advanced.
 	margin := p.members.Timing.Unit + max(p.members.Clock.WallOrigin.Sub(p.commitWallOrigin), 0)
 	var weight uint64
-	for _, lag := range p.listClockLags(func(peer *peers.Peer) time.Time { return peer.MaxWallOrigin }) {
+	for _, lag := range p.listClockLags(getMaxOrigin) {
 		if p.getRoundAt(wall.Add(margin-lag.Value)) <= round {
 			weight += lag.Weight
 		}
@@ -286,14 +289,16 @@ func (p *Pacer) isHonestClockBeforeDeadline(round uint64, wall time.Time) bool {
 	return p.members.Committee.ExceedsThird(weight)
 }
 
-// RestartClockReadings expires each member's earlier readings for IsPastDeadline, because a clock can step back.
-// It follows the own commit: the parent's publication can come after delayed statuses.
+// RestartClockReadings follows the own commit, and lowers each member's highest reading, because a clock can step back.
+// Below the own clock it does so slowly, because delayed statuses give low readings too, also in consecutive rounds.
 func (p *Pacer) RestartClockReadings() {
 	p.commitWallOrigin = p.members.Clock.WallOrigin
 	for _, peer := range p.members.Peers {
-		peer.ExpireWallOrigins(p.commitWallOrigin)
+		peer.LimitMaxWallOrigin(p.commitWallOrigin, p.genesis.Period()/clockDecayRounds)
 	}
 }
+
+func getMaxOrigin(peer *peers.Peer) time.Time { return peer.MaxWallOrigin }
 
 func getLatestOrigin(peer *peers.Peer) time.Time { return peer.WallOrigin }
 
