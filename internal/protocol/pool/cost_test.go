@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 type signatureCounter struct {
@@ -118,4 +120,20 @@ func TestCommitThatDiffersOnlyInItsSignatureIsNotVerified(t *testing.T) {
 		f.Seal.Commits[0].Signature[0]++
 	}
 	require.Equal(t, 1, counter.checkCount)
+}
+
+// Each sender's description is a new Candidate. Its allocations show whether the price block is built for it.
+func TestKnownRepeatedFalseDescriptionIsBuiltAgain(t *testing.T) {
+	f := newFixture(chaintest.Options{})
+	pool := NewRevealPool(f.tip, f.Seal)
+	f.addEntries(t, pool, 0, 1, 2, 3, 4, 5, 6)
+	description := &wire.Block{Hash: make([]byte, len(chain.Hash{})), Members: pool.Possible}
+	require.Nil(t, pool.Resolve(&Candidate{Description: description}))
+	buildAllocations := testing.AllocsPerRun(100, func() { pool.build(pool.Possible, nil) })
+	resolveAllocations := testing.AllocsPerRun(100, func() { pool.Resolve(&Candidate{Description: description}) })
+	var violation error
+	if resolveAllocations > buildAllocations/2 {
+		violation = fmt.Errorf("a repeated description takes %v allocations, and a build %v", resolveAllocations, buildAllocations)
+	}
+	knownbug.ExpectFailure(t, "KP21", violation)
 }
