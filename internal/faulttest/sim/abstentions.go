@@ -44,7 +44,8 @@ func (s *simulation) getExpectedPrices(n *node, reveal *chain.Reveal) []chain.Pr
 	const maxReadingError = 1500 * time.Millisecond
 	deadline := time.UnixMilli(reveal.SampledAtMs).Add(s.config.Period)
 	mayBePastDeadline := func(other *node) bool {
-		if reading := n.clockReadings[other.id]; reading != nil && time.UnixMilli(reading.maxMs).Add(s.now+maxReadingError).After(deadline) {
+		reading := n.clockReadings[other.id]
+		if reading != nil && time.UnixMilli(reading.maxMs).Add(s.now+maxReadingError).After(deadline) {
 			return true
 		}
 		isStepRecent := s.now < other.clockSuspectUntil

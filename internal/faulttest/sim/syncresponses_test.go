@@ -51,7 +51,8 @@ func TestCommitBehindALargeSyncResponseIsCounted(t *testing.T) {
 		config, s := networkSize{10, 4000, 3}.newAttack()
 		config.Rounds, config.Liveness, config.GetDelay = round, sim.LivenessNone, sim.NewUniformDelay(delay)
 		s.onStart = func() {
-			s.repeatFromAllFaulty(0, round*period-delay-10*time.Millisecond, round*period+time.Second, 25*time.Millisecond, newHistoryRequest())
+			startAt := round*period - delay - 10*time.Millisecond
+			s.repeatFromAllFaulty(0, startAt, round*period+time.Second, 25*time.Millisecond, newHistoryRequest())
 		}
 		var idleAt, commitDelay time.Duration
 		config.Intercept = func(packet sim.Packet) time.Duration {
