@@ -124,3 +124,24 @@ func TestLaggingReplicaRefutesNoBackdatedFall(t *testing.T) {
 		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
 	})
 }
+
+// The only right vendor shows a fall in backdated entries, and then fails.
+func TestBackdatedFallOutlivesARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(100, min(elapsed, scriptedFreezeAt).Truncate(35*time.Second))}
+		})
+		right := newBackdatingVendor(func(elapsed time.Duration) bookMap {
+			if elapsed < scriptedFallAt {
+				return nil
+			}
+			return bookMap{"X-USD": newBackdatedBook(90, 40*time.Second)}
+		})
+		s := startScriptedTest(t, frozen, frozen, failAfter(90*time.Second-1, right))
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+		SaveState(s.feed, true)
+		s.startFeed()
+		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+	})
+}

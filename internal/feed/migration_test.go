@@ -11,9 +11,14 @@ import (
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
 
-// Release 4f00945 saved the file after 3 minutes of a gapTest with this getQuote. Only its history shows the change of unit.
-func TestStateOfVersion1IsMigrated(t *testing.T) {
-	saved, err := os.ReadFile("testdata/quotes-version1.bin")
+// Release 4f00945 saved the file.
+func TestStateOfVersion1IsMigrated(t *testing.T) { requireMigration(t, "testdata/quotes-version1.bin") }
+
+func TestStateOfVersion2IsMigrated(t *testing.T) { requireMigration(t, "testdata/quotes-version2.bin") }
+
+// requireMigration takes a file that was saved after 3 minutes of a gapTest with this getQuote. Only its history shows the change of unit.
+func requireMigration(t *testing.T, path string) {
+	saved, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for hasHistory, expected := range map[bool]float64{false: 1, true: 0} {
 		synctest.Test(t, func(t *testing.T) {

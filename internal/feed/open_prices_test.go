@@ -65,13 +65,13 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 			}
 			return newStreamQuote(84+float64(elapsed/time.Second%2), elapsed)
 		},
-		// Two quiet books freeze, and then send one error of 10 bps.
+		// Two quiet books freeze, and then send one error of 10 bps with new sizes.
 		"SO73": func(vendorIndex int, elapsed time.Duration) stream.Quote {
 			switch {
 			case vendorIndex == 2:
 				return newStreamQuote(map[bool]float64{false: 100, true: 85}[elapsed > ambiguousFaultAt], elapsed)
 			case elapsed > ambiguousFaultAt+20*time.Second:
-				return newStreamQuote(100.1, ambiguousFaultAt)
+				return newStreamQuote(100.1, ambiguousFaultAt+time.Second)
 			}
 			return newStreamQuote(100, min(elapsed, ambiguousFaultAt).Truncate(time.Minute))
 		},
@@ -82,6 +82,21 @@ func TestAmbiguousInputsSetNoWrongPrice(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two quiet books freeze before a fall to 85, and then send one error of 10 bps.
+func TestSmallErrorWithTheSameSizesOutvotesNoFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startGapTest(t, func(vendorIndex int, elapsed time.Duration) stream.Quote {
+			if vendorIndex == 2 {
+				return newStreamQuote(interpolate(100, 85, ambiguousFaultAt, 1, elapsed), elapsed)
+			}
+			price := interpolate(100, 100.1, ambiguousFaultAt+20*time.Second, 1, elapsed)
+			return newStreamQuote(price, min(elapsed, ambiguousFaultAt).Truncate(time.Minute))
+		})
+		requirePrice(t, 100, g.sampleAt(ambiguousFaultAt))
+		requirePrice(t, 0, g.sampleAt(ambiguousFaultAt+gapPeriod))
+	})
 }
 
 func findPriceError(price chain.Price, expected float64) error {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unsafe"
 
 	"github.com/tidwall/gjson"
@@ -194,6 +195,10 @@ func (p *entryParser) parseEntry(key, value string) entry {
 	if hasBook && parsed.dropReason == liveness.StateNone {
 		parsed.Ask, parsed.dropReason = parseValue(p.getFieldText(askField))
 	}
+	if hasBook && p.format.PricePath != "" && parsed.Bid == parsed.Ask {
+		// Equal sides mark a last trade, and a fallback to one must not count as its next trade.
+		parsed.Ask = math.Nextafter(parsed.Ask, math.Inf(1))
+	}
 	if parsed.Bid > parsed.Ask*(1+maxCrossing) {
 		parsed.dropReason = cmp.Or(parsed.dropReason, liveness.StateInvalidBook)
 	}
@@ -214,11 +219,13 @@ func (p *entryParser) parseEntry(key, value string) entry {
 }
 
 // parseSize returns a hash of a value that is not a finite number, so that its changes still count. A restart must not change it.
+// A value without a digit, such as null, is a placeholder for 0.
 func parseSize(value string) float64 {
-	if value == "" {
+	text := getText(value)
+	if !strings.ContainsFunc(cmp.Or(text, value), unicode.IsDigit) {
 		return 0
 	}
-	size, err := strconv.ParseFloat(getText(value), 64)
+	size, err := strconv.ParseFloat(text, 64)
 	if err != nil || !(math.Abs(size) < maxValue*maxValue) {
 		return float64(crc32.ChecksumIEEE([]byte(value)))
 	}

@@ -167,3 +167,35 @@ func TestDistinctExplicitVendorsHaveOneVoteEach(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotEqual(t, f.settings.sources[0].vendor, f.settings.sources[1].vendor)
 }
+
+// A placeholder that replaced the size of a frozen book would otherwise be a new order.
+func TestPlaceholderIsNoSize(t *testing.T) {
+	format := ResponseFormat{PricePath: "price", ActivityPaths: []string{"size"}}
+	for size, isCounted := range map[string]bool{
+		`null`: false, `""`: false, `"N/A"`: false, `"NaN"`: false, `"\u2014"`: false, `false`: false, `{}`: false,
+		`"trade-7f"`: true, `["1.5", "2"]`: true,
+	} {
+		entries, failure := format.parseEntries(nil, []byte(`{"A": {"price": 100, "size": `+size+`}}`))
+		require.Nil(t, failure)
+		assert.Equal(t, isCounted, entries[0].Sizes[0] > 0, size)
+	}
+}
+
+// Two vendors freeze with equal bids and asks before a fall, and later serve only a last trade.
+func TestLastTradeRenewsNoLockedBook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys = "\nbid_path = 'bid'\nask_path = 'ask'\nprice_path = 'last'"
+		frozen := serveQuotes(func() map[string]any {
+			entry := map[string]any{"bid": 100, "ask": 100}
+			if elapsed := time.Since(virtualStart); elapsed < scriptedFreezeAt {
+				entry = map[string]any{"bid": addJitter(99.99), "ask": addJitter(100.01)}
+			} else if elapsed > 100*time.Second {
+				entry = map[string]any{"last": 100.01}
+			}
+			return map[string]any{"BTC-USD": entry}
+		})
+		f := StartMockFeed(t, gapPeriod, ParseConfig(t, FormatSources("a"+keys, "b"+keys, "c")),
+			MockVendors{"a": frozen, "b": frozen, "c": switchAfter(scriptedFallAt, serveBitcoin(100), serveBitcoin(85))})
+		requireRounds(t, f, "BTC-USD", 100, 100, 0, 0, 0)
+	})
+}

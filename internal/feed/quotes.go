@@ -57,7 +57,7 @@ type quoteTable struct {
 	hasManySteps bool
 	// standbyAfter is the poll that preceded the present series of standby polls, or zero.
 	standbyAfter liveness.Instant
-	// pollEnds has the times of the last maxPollEndCount responses. Snapshots share it, so no element is overwritten.
+	// pollEnds has the times of the last maxPollEndCount fresh responses. Snapshots share it, so no element is overwritten.
 	pollEnds []liveness.Instant
 }
 
@@ -108,7 +108,6 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 		t.standbyAfter = after
 	}
 	t.ObservedAt = toInstant(polledAt)
-	t.pollEnds = append(t.pollEnds[max(0, len(t.pollEnds)+1-maxPollEndCount):], t.ObservedAt.Add(polled.latency))
 	observation := liveness.Observation{At: t.ObservedAt, WallTime: polledAt, Latency: polled.latency}
 	var listedCount, stepCount int
 	for index := range entries {
@@ -144,6 +143,9 @@ func (t *quoteTable) applyResponse(polled *response, maxPollInterval time.Durati
 		t.PostponeEvents(&current.Quote, &observation)
 	}
 
+	if t.HasFreshResponse() {
+		t.pollEnds = append(t.pollEnds[max(0, len(t.pollEnds)+1-maxPollEndCount):], t.ObservedAt.Add(polled.latency))
+	}
 	t.lastOrder = slices.Delete(t.lastOrder, len(entries), len(t.lastOrder))
 	t.SymbolCount = listedCount
 	t.hasManySteps = float64(stepCount) > minStepShare*float64(listedCount)

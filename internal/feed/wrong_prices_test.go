@@ -143,7 +143,7 @@ func isFinalPoll() bool {
 
 func TestOlderCacheDoesNotReplaceANewerQuote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const period = 30 * time.Second
+		const period = gapPeriod
 		config := ParseConfig(t, FormatSources("a\nquotes_path = 'rates'\nresponse_timestamp_path = 'time'"))
 		f := StartMockFeed(t, period, config, MockVendors{"a": serveQuotes(func() map[string]any {
 			if isFinalPoll() {

@@ -149,7 +149,7 @@ func (b *Ballot) decideMergedVotes(limits PairLimits) Decision {
 	}
 
 	b.removeDisputedSupporters()
-	b.removeUndecidedSupporters(price)
+	b.removeUndecidedSupporters(price, limits.Tolerance)
 	b.removeCrossedSupporters(price, limits.Tolerance)
 	if b.supporters.countVotes() < min(limits.MinSources, len(b.voters)) {
 		return Decision{Outcome: OutcomeDisagreement}
@@ -207,7 +207,8 @@ func (b *Ballot) removeDisputedSupporters() {
 
 // removeUndecidedSupporters applies if price has left a stopped quote behind. A book that is wide enough to
 // overlap that quote does not show the move, so it cannot be the second vendor for it. In a crash, three vendors have shown it.
-func (b *Ballot) removeUndecidedSupporters(price float64) {
+// A current book that bounds price on both sides needs to show no move.
+func (b *Ballot) removeUndecidedSupporters(price, tolerance float64) {
 	for index := range b.Votes {
 		stopped := &b.Votes[index]
 		if stopped.State != StateSuperseded && stopped.State != StateOverdue || stopped.acceptsPrice(price) {
@@ -218,7 +219,9 @@ func (b *Ballot) removeUndecidedSupporters(price float64) {
 		}
 		for voterIndex := range b.voters {
 			v := &b.voters[voterIndex]
-			if v.getGap(stopped, v.Value, stopped.Value, 0) <= 0 {
+			bid, ask := v.getSides()
+			isBounding := v.isCurrent && max(price/bid, ask/price) <= 1+v.getMaxError(tolerance)
+			if !isBounding && v.getGap(stopped, v.Value, stopped.Value, 0) <= 0 {
 				b.supporters &^= 1 << voterIndex
 			}
 		}

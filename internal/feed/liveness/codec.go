@@ -17,8 +17,8 @@ type Codec struct {
 	ExactSavedAt Instant
 	// IsDecoder selects the direction. A decoder sets IsInvalid if Data is too short or has a value out of range.
 	IsDecoder, IsInvalid bool
-	// IsVersion1 makes a decoder migrate that format.
-	IsVersion1 bool
+	// IsVersion1 and IsVersion2 make a decoder migrate that format.
+	IsVersion1, IsVersion2 bool
 	// IsFinal means that the process observes nothing after the encoding.
 	IsFinal bool
 }
@@ -212,6 +212,17 @@ func (c *Codec) CodeQuote(q *Quote) {
 		c.codeFloats(&current.logRatio)
 	})
 	c.codeMoves(q)
+	if !c.IsVersion2 {
+		c.codeFloats(&q.moveMidpoint)
+		c.codeInstants(&q.resumedAt)
+	}
+}
+
+// CodeSkippedMoves encodes s, or decodes into a zero value.
+func (c *Codec) CodeSkippedMoves(s *SkippedMoves) {
+	if !c.IsVersion1 && !c.IsVersion2 {
+		c.codeInstants(&s.LastAt, &s.LastInlierAt, &s.OrderedAt)
+	}
 }
 
 // codeSlice codes minLength to maxLength elements. An encoder does not write to elements, which readings may share.
@@ -238,6 +249,9 @@ func (c *Codec) codeEvidence(e *evidence) {
 	c.CodeCount(&e.passiveUpdateCount, math.MaxInt32)
 	c.CodeCount(&e.repetitionCount, math.MaxInt32)
 	c.codeFingerprints(e)
+	if !c.IsVersion2 {
+		c.codeInstants(&e.provenAt)
+	}
 }
 
 func (c *Codec) codeFingerprints(e *evidence) {

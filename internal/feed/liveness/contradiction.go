@@ -26,6 +26,9 @@ func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 	d := divergence{own: v, other: other, distance: math.Log(other.Value / v.Value), orderedAt: v.validAt}
 	d.slack = min(math.Abs(d.distance)/2, 2*tolerance+other.halfSpread)
 	isCurrent := v.isCurrent
+	if !isCurrent && v.provenAt != 0 {
+		d.orderedAt = min(d.orderedAt, v.provenAt)
+	}
 	if v.hasTimestamps && other.timestampLead-v.timestampLead > maxAgreedAge {
 		// By the clock of other, v is late. A slow local clock would hide that.
 		d.orderedAt = d.orderedAt.Add(v.timestampLead - other.timestampLead)
@@ -94,10 +97,12 @@ func (d *divergence) isOwnValueConfirmed(isCurrent bool) bool {
 func (d *divergence) wasRefuted(isCurrent bool) bool {
 	return slices.ContainsFunc(d.other.moves.moves, func(earlier move) bool {
 		age := d.orderedAt.Sub(earlier.at)
-		if age < 0 || age >= defaultMaxLiveSilence || !isCurrent && !d.own.canRefute(d.other, earlier.at) {
+		if age < 0 || age >= defaultMaxLiveSilence || earlier.at < d.own.resumedAt || !isCurrent && !d.own.canRefute(d.other, earlier.at) {
 			return false
 		}
-		wasFollowed := d.own.moves.matchesSince(earlier.at, func(at Instant) bool {
+		// If own has led a common move, it had that price before other.
+		start := min(earlier.at, max(earlier.at.Add(-minLastingDissent), d.own.moves.moves[0].at, d.own.moves.gapEnd))
+		wasFollowed := d.own.moves.matchesSince(start, func(at Instant) bool {
 			isApart := math.Abs(d.findDistance(earlier.at, at)-math.Abs(d.distance)) <= d.slack
 			return !isApart
 		})
@@ -114,7 +119,8 @@ func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
 	hasEvictedMoves := len(other.moves.moves) == maxMoveCount && other.moves.moves[0].at > v.validAt
 	_, isKnown := other.findValue(v.validAt)
 	isCovered := hasEvictedMoves && other.moves.gapEnd <= v.validAt && v.hasEvictedBooksOverlapping(other)
-	if (hasEvictedMoves || !isKnown && other.Reading.State == StateWideSpread) && (v.isCurrent || !isCovered) {
+	mayHaveWidened := !isKnown && other.Reading.State == StateWideSpread && !other.hasSpreadOf(v.validAt)
+	if (hasEvictedMoves || mayHaveWidened) && (v.isCurrent || !isCovered) {
 		return !v.isCurrent
 	}
 	return slices.ContainsFunc(other.moves.moves, func(earlier move) bool {
@@ -158,6 +164,10 @@ func (v *Vote) isLeftSince(start Instant, other *Vote, price, tolerance float64)
 // findMoveSince reports whether both sides of r have risen, or fallen, since start, the leading one by moveRatio.
 // If the book of that time is evicted, one side suffices that has left the extremes of the evicted books in every later move.
 func (r *Reading) findMoveSince(start Instant) (hasRisen, hasFallen bool) {
+	if max(r.ObservedAt, r.moves.moves[len(r.moves.moves)-1].at) <= start {
+		// A path from an older state file may lack the last sides of a source that has failed.
+		return false, false
+	}
 	bid, ask := r.Midpoint*(1-r.halfSpread), r.Midpoint*(1+r.halfSpread)
 	earlier, isKnown := r.moves.findMove(start)
 	isEvicted := !isKnown && r.moves.evicted[0].start != 0

@@ -89,11 +89,18 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64)
 			t.errors[vendorIndex] = append(t.errors[vendorIndex], 1-decision.Value/v.Value)
 			if len(v.moves.jumps) > 0 && !isWithin(v.Value, decision.Value, outlierRatio) {
 				t.outlierCounts[vendorIndex]++
-			} else if exceedsRateError && !wasAgreedAtOldestObservation(votes, tolerance) {
+			} else if exceedsRateError && v.rejectsTwoVendors(votes, tolerance) && !wasAgreedAtOldestObservation(votes, tolerance) {
 				t.dispersedCounts[vendorIndex]++
 			}
 		}
 	}
+}
+
+// rejectsTwoVendors is false for every right quote while at most one vendor is wrong, wherever that one has moved the price.
+func (v *Vote) rejectsTwoVendors(votes []Vote, tolerance float64) bool {
+	return v.countOtherVendors(votes, func(other *Vote) bool {
+		return other.Value != 0 && other.Reading.State == StateLive && v.getGap(other, v.Value, other.Value, tolerance) > 0
+	}) >= 2
 }
 
 // wasAgreedAtOldestObservation reports whether the live votes differ only by a move between the polls of their sources.

@@ -9,14 +9,15 @@ import (
 // minErraticReversalCount exceeds the reversals of a crash with its rebound.
 const minErraticReversalCount = 3
 
-// isRefutedBy reports whether reversal lies between the last move or gap of other and its last new order, at orderedAt.
+// isRefutedBy reports whether reversal lies between the last move, gap or stall of other and its last new order, at orderedAt.
 func (reversal *move) isRefutedBy(other *Vote, orderedAt Instant) bool {
-	return reversal.at > max(other.moves.movedAt, other.moves.gapEnd, orderedAt.Add(-defaultMaxLiveSilence), 0) && reversal.at <= orderedAt
+	start := max(other.moves.movedAt, other.moves.gapEnd, other.resumedAt, orderedAt.Add(-defaultMaxLiveSilence))
+	return reversal.at > start && reversal.at <= orderedAt
 }
 
 // canRefute is false if v may have followed the move of other at movedAt without that being observed, as between two polls.
 func (v *Vote) canRefute(other *Vote, movedAt Instant) bool {
-	return v.IsStream || !other.IsStream && slices.ContainsFunc(v.PollEnds, func(end Instant) bool {
+	return v.IsStream || !other.IsStream && !v.mayBeCached && slices.ContainsFunc(v.PollEnds, func(end Instant) bool {
 		return end.Sub(movedAt).Abs() <= 2*maxPollSkew
 	})
 }

@@ -25,6 +25,8 @@ type evidence struct {
 	repetitionCount int
 	// validAt is the best lower bound on the time of newOrder at the vendor.
 	validAt Instant
+	// provenAt is the validAt before newOrder if that kept both sizes, as an error of a frozen book does. Otherwise it is zero.
+	provenAt Instant
 	// priceChangedAfter dates the last change of the bid or the ask, or is the first observation.
 	priceChangedAfter Instant
 	// hasOrderSinceCrash is true after a new order outside a gap. Only a final save keeps it, because a crash loses the later moves.

@@ -22,5 +22,7 @@ func (q *Quote) replaceEvidence(observation *Observation) {
 	}
 	if !isWithin(observation.getMidpoint(), q.moveMidpoint, moveRatio) {
 		q.recordMove(observation)
+	} else {
+		q.recordSides(observation)
 	}
 }

@@ -37,7 +37,8 @@ func (m *move) getSides() (bid, ask float64) {
 
 // moveHistory is the recent path of a quote's midpoint. It is immutable, so a Reading can share it with its Quote.
 type moveHistory struct {
-	// moves starts with the first observation, until that is evicted. It also has the first observation after each gap.
+	// moves starts with the first observation, until that is evicted. It also has the first observation after each gap,
+	// and each move of the bid or the ask.
 	moves []move
 	// evicted summarizes the last moves that are no longer in moves. The newer element is first.
 	evicted [2]moveEnvelope

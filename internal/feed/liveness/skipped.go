@@ -30,14 +30,7 @@ func (v *Vote) hasOutvotedSkippedOutlier(votes []Vote, price float64) bool {
 	if v.SkippedMoves.LastAt <= max(v.ObservedAt, v.SkippedMoves.LastInlierAt) {
 		return false
 	}
-	vendors, supportCount := v.Vendors, 0
-	for index := range votes {
-		other := &votes[index]
-		isSupporter := other.State == StateLive && other.acceptsPrice(price) && !other.precedesSkippedMove(v.SkippedMoves.LastAt)
-		if isSupporter && other.Vendors&vendors == 0 {
-			vendors |= other.Vendors
-			supportCount++
-		}
-	}
-	return supportCount >= 2
+	return v.countOtherVendors(votes, func(other *Vote) bool {
+		return other.State == StateLive && other.acceptsPrice(price) && !other.precedesSkippedMove(v.SkippedMoves.LastAt)
+	}) >= 2
 }

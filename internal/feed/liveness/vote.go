@@ -68,6 +68,18 @@ func (v *Vote) getGap(other *Vote, value, otherValue, tolerance float64) float64
 	return (math.Abs(value-otherValue)-otherValue*other.halfSpread)/value - v.getRadius(tolerance)
 }
 
+// countOtherVendors counts the votes for which predicate holds, and that share no vendor with v or with each other.
+func (v *Vote) countOtherVendors(votes []Vote, predicate func(*Vote) bool) (count int) {
+	vendors := v.Vendors
+	for index := range votes {
+		if other := &votes[index]; other.Vendors&vendors == 0 && predicate(other) {
+			vendors |= other.Vendors
+			count++
+		}
+	}
+	return count
+}
+
 // getRank orders the votes of one vendor by preference. It is 0 for those without an effect.
 func (v *Vote) getRank() int {
 	switch v.State {

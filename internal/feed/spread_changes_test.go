@@ -1,0 +1,125 @@
+package feed
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pico-markets/oracle/internal/feed/stream"
+)
+
+// sidesPhase is the bid and the ask of a book from start on.
+type sidesPhase struct {
+	start    time.Duration
+	bid, ask float64
+}
+
+// newPhasedVendor has a busy book of pair. The first of phases must start at 0.
+func newPhasedVendor(pair string, phases ...sidesPhase) scriptedVendor {
+	return newDirectVendor(func(elapsed time.Duration) bookMap {
+		book := newStreamQuote(1, elapsed)
+		for _, phase := range phases {
+			if elapsed >= phase.start {
+				book.Bid, book.Ask = phase.bid, phase.ask
+			}
+		}
+		return bookMap{pair: book}
+	})
+}
+
+func TestChangeOfSpreadHidesNoLaterMove(t *testing.T) {
+	for name, phases := range map[string][]sidesPhase{
+		"widens before the fall": {{0, 99.99, 100.01}, {10 * time.Second, 98, 102}, {scriptedFallAt, 96.1, 100.1}},
+		"narrows after the fall": {
+			{0, 99.99, 100.01}, {scriptedFallAt, 80, 100.03}, {scriptedFallAt + time.Second, 89.99, 90.01},
+			{scriptedFallAt + 9*time.Second, 80, 100.03},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := startScriptedTest(t, newFrozenPolledVendor(), newFrozenPolledVendor(), newPhasedVendor("X-USD", phases...))
+				requirePrice(t, 100, s.sampleUntil(time.Minute))
+				requirePrice(t, 0, s.sampleUntil(90*time.Second))
+			})
+		})
+	}
+}
+
+// The books of the rate narrow long before their asks widen.
+func TestEarlierSpreadOfARateCancelsNoFall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rate := newPhasedVendor("USDT-USD", []sidesPhase{{0, 0.95, 1.05}, {8 * time.Second, 0.98, 1.02}, {scriptedFallAt, 0.98, 1.08}}...)
+		getPrice := func(elapsed time.Duration) float64 { return interpolate(100, 97, scriptedFallAt, gapStep, elapsed) }
+		converted := newConvertedVendor(getPrice, func(time.Duration) float64 { return 1 })
+		s := startScriptedTest(t, newFrozenPolledVendor(), newFrozenPolledVendor(), converted, rate, rate)
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+	})
+}
+
+// The bid falls by 25 bps and the ask by 1, so the midpoint does not move.
+func TestPastMoveOfOneSideLeavesQuietBooksPriced(t *testing.T) {
+	for _, failedAt := range []time.Duration{13 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			wide := failAfter(failedAt, newPhasedVendor("X-USD", sidesPhase{0, 99, 100.4}, sidesPhase{9 * time.Second, 98.75, 100.39}))
+			requirePrice(t, 100, startScriptedTest(t, newQuietVendor(), newQuietVendor(), wide).sampleUntil(2*time.Minute))
+		})
+	}
+}
+
+// The third book is withdrawn for one step after the last orders of the others. If it widens in that gap, it may hide a move.
+func TestGapOfABookThatStaysWideLeavesQuietBooksPriced(t *testing.T) {
+	const gapAt = 118 * time.Second
+	for firstBid, expected := range map[float64]float64{98.5: 100, 99.9: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var s *scriptedTest
+			wide := newPhasedVendor("X-USD", sidesPhase{0, firstBid, 200 - firstBid}, sidesPhase{gapAt, 98.5, 101.5})
+			s = startScriptedTest(t, newQuietVendor(), newQuietVendor(), scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				if elapsed == gapAt {
+					s.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonInvalidQuote)
+				}
+				return wide.getBooks(elapsed)
+			}})
+			requirePrice(t, expected, s.sampleUntil(2*time.Minute))
+		})
+	}
+}
+
+// All books are 50 bps wide. One freezes, and the others rise by 35 bps, so they still overlap it.
+func TestOverdueBookLeavesBusyBooksPriced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newVendor := func(frozenAt time.Duration) scriptedVendor {
+			return newDirectVendor(func(elapsed time.Duration) bookMap {
+				elapsed = min(elapsed, frozenAt)
+				return bookMap{"X-USD": newBook(interpolate(100, 100.35, scriptedFallAt, gapStep, elapsed), 50, elapsed)}
+			})
+		}
+		s := startScriptedTest(t, newVendor(time.Hour), newVendor(time.Hour), newVendor(scriptedFreezeAt))
+		requirePrice(t, 100.35, s.sampleUntil(2*time.Minute))
+	})
+}
+
+// After a fall of 2.5%, one vendor turns 90 bps high. Each right one is wide in 8 other pairs, and both are in X.
+func TestOneWrongVendorInWideBooksCausesNoDispersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pairs := append(listBusyPairs(), "C0-USD", "C1-USD", "C2-USD", "C3-USD")
+		newVendor := func(parity int, bias float64) scriptedVendor {
+			return scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				price := bias * interpolate(102.5, 100, 5*time.Second, 10*time.Second, elapsed)
+				books := bookMap{"X-USD": newBook(1.007*price, 196, elapsed)}
+				if bias != 1 {
+					books["X-USD"] = newStreamQuote(price, elapsed)
+				}
+				for index, pair := range pairs {
+					books[pair] = newBook(price, map[bool]float64{false: 2, true: 196}[index%2 == parity], elapsed)
+				}
+				return books
+			}}
+		}
+		s := &scriptedTest{
+			t: t, pairs: append([]string{"X-USD"}, pairs...), vendors: []scriptedVendor{newVendor(0, 1), newVendor(1, 1), newVendor(-1, 1.009)},
+		}
+		s.startFeed()
+		requirePrice(t, 0, s.sampleUntil(time.Minute))
+	})
+}
