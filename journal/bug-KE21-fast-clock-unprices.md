@@ -5,3 +5,5 @@
 - **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`)
 
 It is the input of late vendors, and tolerating it caused KE6.
+
+`TestStepsOfEitherClockLeaveNoDelay` (`internal/feed/liveness`) has the false delay as an expected failure. A later tester showed that one message dated 20 s ahead lets a noisy vendor unprice busy books, which then count as late by its clock.

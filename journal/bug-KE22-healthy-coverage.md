@@ -5,3 +5,5 @@
 - **Test:** `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` (`internal/market`)
 
 The fix of KE4 widened this on purpose: it is the input of one wrong vendor inside wide books.
+
+The floors of release 4f00945 over all pairs are expected failures of their original tests ([the list](loosened-tests.md#floors-over-all-pairs)).

@@ -5,3 +5,5 @@
 - **Test:** `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`)
 
 Constant prices now expire after 10 minutes (KE5b). The rest is the input of a lull or a stablecoin, and an expected failure in `TestAmbiguousInputsSetNoWrongPrice`.
+
+**No fix is left.** No vendor shows the move, so only a shorter limit helps. In the design review, 60 s and 30 s priced 95.4% and 80.0% of the recorded FX market instead of 99.9%, and neither removes the wrong price within the limit.

@@ -1,7 +1,14 @@
 # SO142: backdated entries of one polled vendor unprice quiet books
 
-- **State:** open. A polled entry that is dated up to 60 s before the last one, at another price, unprices books without a later order
+- **State:** partly fixed. An entry of the final poll that is dated up to 60 s before the last one, at another price, unprices books without a later order, unless it is one of 8 wild outliers
 - **Found by:** an independent tester (a model)
-- **Test:** `TestKnownBackdatedOutlierUnpricesQuietBooks` (`internal/feed`)
+- **Test:** `TestBackdatedOutliersLeaveQuietBooksPriced`, `TestLaterOrderAtThePriceRefutesABackdatedMove`, `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks` (`internal/feed`)
 
-The cost of SO111, which release 4f00945 does not have. A replica that lags behind a move sends the same entries as a vendor whose clock has stepped back before one. The fix stays, because a wrong price is worse.
+The cost of SO111, which release 4f00945 does not have. While the vendor's stored book is narrow and confirms the price, two kinds of skipped move no longer count:
+
+- One that a later order of that vendor follows, by its timestamp.
+- One by a factor over 3, if two other vendors outvote such entries in 8 pairs. Entries in order have the same exemption (KE9).
+
+A first version took the arrival of that order for its time. A lagging replica then erased a fall, which `TestLaggingReplicaRefutesNoBackdatedFall` shows. `TestBackdatedOutliersHideNoFall` covers the second kind. Shown in virtual time only.
+
+The rest has the input of SO111: a vendor whose clock steps back before a real move, beside two frozen books.

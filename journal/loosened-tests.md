@@ -12,7 +12,24 @@ Two reviews of 4f00945 (by models) listed the tests and checks that had been loo
 | `TestReplayOfTheDepegRecording` | 98.9%, 77% and about 86% | Replaced, at the original 99.9%, 95% and 99.9% (64f8a76, b028012). The model excuses up to 6%, 47% and 19% |
 | The generator of stopped vendors | Inputs removed after seeds 70106 and 70249 | Restored in 16c3ebb, as `TestStoppedVendorsThatConvertAtTheirFrozenRateSetNoWrongPrice` |
 | `TestRestartWithHistoryCausesNoWrongPrice` | An overdue book excused a price | Restored in 64f8a76 |
-| `TestStepsOfEitherClockLeaveNoDelay`, now `TestOnlyAVendorClockThatWasAheadLeavesADelay` | Requires a false lag | **Still loose,** and now for every vendor clock that steps ahead. A delay of 0 there is the wrong price of KE6 |
+| `TestStepsOfEitherClockLeaveNoDelay` | Required a false lag after a vendor's clock had been ahead | Restored to the assertions of 4f00945. That case is an expected failure (KE21), because a delay of 0 there is the wrong price of KE6 |
+
+### Floors over all pairs
+
+The safety model excuses abstentions that 4f00945 counted. These tests now also apply that release's floor to all pairs. Each row is an expected failure of KE22, or of SO61 for a wrong vendor beside narrow books.
+
+| Test | Floor | Result |
+|---|---|---|
+| `TestHealthyPairsArePricedAtRealUpdateRates` at 30 s | 99.9%; last trades 99.13% | 87%; 93% |
+| `TestOnsetOfOneVendorsFaultLeavesQuietPairsPriced` | 4 abstentions in 1,600 | About 100 to 650. Both freezes with narrow spreads meet it, and must |
+| `TestQuietPairsStayPricedAcrossAPowerLoss` | Under 96 in 96,000, and then 40 in 8,000 | About 1,900 and 740 |
+| `TestStreamsThatFreezeShortlyBeforeASamplePriceNothing`, before the freeze | Under 40 in 3,200 | 140 |
+| `TestReplayOfTheFXRecording` | 99.9% | 99.4 to 99.8% |
+| `TestReplayOfTheDepegRecording` | 98.9%, 77%, 86% and 97% | 94%, 54%, 82% and 92% |
+| `TestSlowVendorsWithOneOutageKeepTheirPrices` | 97% | 94% |
+| The start of the streaming tests, and `TestFailedStreamIsShownAndOutvoted` | 8 of 8 pairs | 6 and 7. After a move just before the sample, all 8 must have a price |
+
+**Still loose:** the model forbids a price by fewer conditions than those by which it excuses an abstention. 4f00945 forbade none in these tests.
 
 ## The lab, the check and the tools
 

@@ -117,7 +117,8 @@ func TestOneWrongVendorInWideBooksCausesNoDispersion(t *testing.T) {
 			}}
 		}
 		s := &scriptedTest{
-			t: t, pairs: append([]string{"X-USD"}, pairs...), vendors: []scriptedVendor{newVendor(0, 1), newVendor(1, 1), newVendor(-1, 1.009)},
+			t: t, pairs: append([]string{"X-USD"}, pairs...),
+			vendors: []scriptedVendor{newVendor(0, 1), newVendor(1, 1), newVendor(-1, 1.009)},
 		}
 		s.startFeed()
 		requirePrice(t, 0, s.sampleUntil(time.Minute))
