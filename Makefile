@@ -18,7 +18,7 @@ accuracy:
 
 # A simulation runs on one goroutine, and the two packages of simulator tests take 6 minutes under the race detector.
 race:
-	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$ -e /internal/feed$$ -e /faulttest/liar$$)
+	go test -race $$(go list ./... | grep -v -e /faulttest/sim$$ -e /protocol/replica$$ -e /internal/feed$$)
 
 # The feed's tests take as long as all others together, mostly in virtual time.
 race-feed:
@@ -27,7 +27,6 @@ race-feed:
 # The Go SDK and a gateway beside a lying endpoint.
 liar:
 	go test ./internal/faulttest/liar -seeds 100
-	go test -race ./internal/faulttest/liar
 
 # The operator's manual, on a network that is over 14 days old.
 operations:

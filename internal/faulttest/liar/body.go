@@ -33,13 +33,14 @@ type bodyFormat struct {
 var (
 	frameFormat    = bodyFormat{readFrame, (*editor).editFrame, schema.AppendFrame(nil, schema.FrameHeartbeat, nil)}
 	eventFormat    = bodyFormat{readEvent, (*editor).editEvent, []byte(": heartbeat\n\n")}
-	documentFormat = bodyFormat{readDocument, (*editor).editDocument, []byte(" ")}
+	documentFormat = bodyFormat{readDocument, (*editor).editDocumentOnce, []byte(" ")}
 )
 
 // editor applies a lie to the body of one response.
 type editor struct {
 	*lie
 	options    *Options
+	documents  *documentCache
 	getHeaders func() []chain.CertifiedHeader
 }
 

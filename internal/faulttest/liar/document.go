@@ -2,11 +2,15 @@ package liar
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
@@ -14,6 +18,17 @@ import (
 
 // inflatedBytes leaves room for the rest of a document below the clients' limit.
 const inflatedBytes = schema.MaxJSONBytes - 256<<10
+
+const cachedDocumentCount = 32
+
+// documentKey holds the inputs of editDocument for a whole response.
+type documentKey struct {
+	seed  uint64
+	route string
+	hash  [sha256.Size]byte
+}
+
+type documentCache = lru.Cache[documentKey, func() []byte]
 
 // field is one member of an object in a JSON tree.
 type field struct {
@@ -65,6 +80,16 @@ func (e *editor) drawFields(fields []field) []field {
 		return nil
 	}
 	return byName[drawChoice(e.random, slices.Sorted(maps.Keys(byName))...)]
+}
+
+// editDocumentOnce shares the result of editDocument between equal responses. Under the race detector, an inflated
+// document takes long to build, and that time counts toward the deadline of every concurrent read.
+func (e *editor) editDocumentOnce(document []byte) []byte {
+	getEdited := sync.OnceValue(func() []byte { return e.editDocument(document) })
+	if getCached, isCached, _ := e.documents.PeekOrAdd(documentKey{e.seed, e.route, sha256.Sum256(document)}, getEdited); isCached {
+		return getCached()
+	}
+	return getEdited()
 }
 
 func (e *editor) editDocument(document []byte) []byte {

@@ -40,6 +40,8 @@ var (
 
 // lie is the behavior on one route. Its parts combine.
 type lie struct {
+	seed  uint64
+	route string
 	// random decides the details. Each request of the route starts with the same state.
 	random       *rand.Rand
 	descriptions []string
@@ -99,7 +101,7 @@ func drawChoice[T any](random *rand.Rand, choices ...T) T { return choices[rando
 // endpoint that fails early, so with all behaviors at once the later steps of a read would go untested.
 func drawLie(seed uint64, route string, options *Options) *lie {
 	shared := newRandom(seed, "")
-	l := &lie{random: newRandom(seed, route), baseURL: options.Upstream}
+	l := &lie{seed: seed, route: route, random: newRandom(seed, route), baseURL: options.Upstream}
 	enabledCount := drawChoice(shared, 1, 2, 2, 3, 5)
 	routePercent := drawChoice(shared, 35, 60, 85)
 

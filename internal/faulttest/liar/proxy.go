@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/support/ctxtime"
@@ -44,6 +46,7 @@ type Proxy struct {
 	options    Options
 	httpClient *http.Client
 	start      time.Time
+	documents  *documentCache
 
 	mutex sync.Mutex
 	lies  map[string]string
@@ -52,7 +55,9 @@ type Proxy struct {
 // NewProxy returns a proxy without contacting any node.
 func NewProxy(options Options) *Proxy {
 	transport := httpclient.NewTransport(httpclient.Options{Timeout: options.Timeout})
-	return &Proxy{options: options, httpClient: httpclient.NewClient(transport), start: time.Now(), lies: map[string]string{}}
+	p := &Proxy{options: options, httpClient: httpclient.NewClient(transport), start: time.Now(), lies: map[string]string{}}
+	p.documents, _ = lru.New[documentKey, func() []byte](cachedDocumentCount) // It fails only for a size below 1.
+	return p
 }
 
 // DescribeLies returns the last lie on each route that was requested, for the report of a failure.
@@ -111,7 +116,10 @@ func (p *Proxy) forwardRequest(ctx context.Context, w http.ResponseWriter, r *ht
 		return err
 	}
 
-	editor := &editor{lie: lie, options: &p.options, getHeaders: func() []chain.CertifiedHeader { return p.getHeaders(ctx) }}
+	editor := &editor{
+		lie: lie, options: &p.options, documents: p.documents,
+		getHeaders: func() []chain.CertifiedHeader { return p.getHeaders(ctx) },
+	}
 	return editor.copyBody(ctx, w, response)
 }
 
