@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -29,6 +30,7 @@ func getParentOf(header *chain.Header) ancestor {
 
 // ancestorPageKey selects the page that ends with last. Concurrent reads share it, whatever their rounds.
 type ancestorPageKey struct {
+	index    *ancestorIndex
 	endpoint *endpoint
 	last     ancestor
 }
@@ -37,10 +39,17 @@ type ancestorPageKey struct {
 type ancestorIndex struct {
 	pages  sharedReads[ancestorPageKey, []*chain.CertifiedHeader]
 	hashes *lru.Cache[chain.Hash, struct{}]
+	// isProvisional is set if the checkpoint was stale at the request for an anchor, whose committee may then have retired already.
+	isProvisional atomic.Bool
 
 	mutex sync.Mutex
 	// anchors are in order of round, about one for each page.
 	anchors []ancestor
+}
+
+func newAncestorIndex() *ancestorIndex {
+	hashes, _ := lru.New[chain.Hash, struct{}](cachedAncestorCount) // It fails only for a size below 1.
+	return &ancestorIndex{hashes: hashes}
 }
 
 // searchAnchors requires the mutex.
@@ -94,7 +103,7 @@ func (v *verifier) checkAncestry(ctx context.Context, source proofSource, certif
 	if !isOnline || !v.needsAncestry(header) {
 		return nil
 	}
-	if _, isLinked := v.trust.ancestors.hashes.Get(header.Hash()); isLinked {
+	if _, isLinked := v.trust.ancestors.Load().hashes.Get(header.Hash()); isLinked {
 		return nil
 	}
 	trusted, committeeErr := v.trust.getContradiction(header), v.trust.current.Load().checkCommittee(header)
@@ -128,7 +137,7 @@ func isMissingHeadersError(err error) bool {
 func (v *verifier) linkAcrossEndpoints(ctx context.Context, e *endpoint, header *chain.Header) error {
 	err := v.followHashLinks(ctx, e, header)
 	for passCount := 1; passCount < len(v.linkSources) && isMissingHeadersError(err) && ctx.Err() == nil; passCount++ {
-		firstAnchor, _ := v.trust.ancestors.findAnchor(header.Round)
+		firstAnchor, _ := v.trust.ancestors.Load().findAnchor(header.Round)
 		for _, index := range rand.Perm(len(v.linkSources)) {
 			if other := v.linkSources[index]; other != e && v.followHashLinks(ctx, other, header) == nil {
 				return nil
@@ -137,7 +146,7 @@ func (v *verifier) linkAcrossEndpoints(ctx context.Context, e *endpoint, header 
 				return err
 			}
 		}
-		if anchor, _ := v.trust.ancestors.findAnchor(header.Round); anchor == firstAnchor {
+		if anchor, _ := v.trust.ancestors.Load().findAnchor(header.Round); anchor == firstAnchor {
 			break
 		}
 		err = v.followHashLinks(ctx, e, header)
@@ -147,15 +156,19 @@ func (v *verifier) linkAcrossEndpoints(ctx context.Context, e *endpoint, header 
 
 // followHashLinks goes backwards to header, so each page is verified progress.
 func (v *verifier) followHashLinks(ctx context.Context, e *endpoint, header *chain.Header) (err error) {
-	ancestors, hash := &v.trust.ancestors, header.Hash()
+	ancestors, hash := v.trust.ancestors.Load(), header.Hash()
 	anchor, isFound := ancestors.findAnchor(header.Round)
 	if !isFound {
+		if v.isStale(&v.trust.current.Load().Header) {
+			ancestors.isProvisional.Store(true)
+		}
 		if anchor, err = v.fetchAnchor(ctx, e); err != nil {
 			return fmt.Errorf("link round %d to the current committee: %w", header.Round, err)
 		}
+		ancestors.addAnchor(anchor)
 	}
 	for anchor.round >= header.Round {
-		key := ancestorPageKey{e, anchor}
+		key := ancestorPageKey{ancestors, e, anchor}
 		page, err := ancestors.pages.share(ctx, key, func(ctx context.Context) ([]*chain.CertifiedHeader, error) {
 			return v.loadAncestors(ctx, key, header.Round)
 		})
@@ -191,9 +204,7 @@ func (v *verifier) fetchAnchor(ctx context.Context, e *endpoint) (anchor ancesto
 	if err := v.verifyHeader(e, committee, new(chain.NewCertifiedHeader(round))); err != nil {
 		return anchor, err
 	}
-	anchor = getParentOf(&round.Header)
-	v.trust.ancestors.addAnchor(anchor)
-	return anchor, nil
+	return getParentOf(&round.Header), nil
 }
 
 // loadAncestors returns one authenticated page of headers, none of which precedes minRound.
@@ -208,7 +219,7 @@ func (v *verifier) loadAncestors(ctx context.Context, key ancestorPageKey, minRo
 	if pageErr != nil {
 		return nil, pageErr
 	}
-	v.trust.ancestors.addAnchor(getParentOf(&headers[0].Header))
+	key.index.addAnchor(getParentOf(&headers[0].Header))
 	return headers, err
 }
 
@@ -225,11 +236,11 @@ func (v *verifier) loadAncestorPage(ctx context.Context, key ancestorPageKey, mi
 			return nil, newUnverifiableError("round %d has hash %s, expected round %d with %s",
 				header.Round, hash, expected.round, expected.hash)
 		}
-		v.trust.ancestors.hashes.Add(expected.hash, struct{}{})
+		key.index.hashes.Add(expected.hash, struct{}{})
 		expected = getParentOf(&header.Header)
 	}
 	if key.last.round-expected.round >= minHeaderPageRounds {
-		v.trust.ancestors.addAnchor(expected)
+		key.index.addAnchor(expected)
 	}
 	return headers, nil
 }

@@ -251,3 +251,31 @@ func TestCachedRoundNeedsHashLinksOnceItsCommitteeHasRetired(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrFork)
 	})
 }
+
+// The keys of the first two committees have leaked, and the checkpoint is in the term of the second.
+func TestHashLinksFromAStaleCheckpointEndWithItsCommittee(t *testing.T) {
+	t.Parallel()
+	network, forged := newNetwork(1), newForgedFirstTerm()
+	for _, branch := range []*apitest.Network{network, forged} {
+		branch.AddRounds(4)
+		branch.HandOver(4, chaintest.NewPairs(3))
+		branch.AddRounds(5)
+	}
+	options := newOptionsWithCheckpoint(t, network)
+	liar := newMemoryHost(network).overridePath("/v1/rounds", newMemoryHost(forged))
+	for round := range forged.Tip.Header.Round {
+		liar = liar.overridePath("/v1/rounds/"+strconv.FormatUint(round, 10), newMemoryHost(forged))
+	}
+	network.HandOver(4, chaintest.NewPairs(3))
+	network.AddRound(chaintest.Options{Round: 200})
+	synctest.Test(t, func(t *testing.T) {
+		outageEnd := time.Now().Add(10 * time.Second)
+		honest := newMemoryHost(network)
+		oracle := newMemoryClient(t, network, options, honest.forgeFirstAnswer(forged).overrideUntil(outageEnd, liar))
+		require.NoError(t, retryFirstRound(t, oracle, 1))
+		time.Sleep(time.Until(outageEnd))
+		requireLatestRound(t, oracle, 200)
+		_, err := oracle.GetRound(t.Context(), 3)
+		require.ErrorIs(t, err, client.ErrUnverifiable)
+	})
+}

@@ -145,7 +145,7 @@ func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) 
 		if err := c.prepareAncestryCheck(ctx, round); err != nil {
 			return nil, err
 		}
-		if !c.needsAncestry(&snapshot.Header) || c.trust.ancestors.hashes.Contains(snapshot.hash) {
+		if !c.needsAncestry(&snapshot.Header) || c.trust.ancestors.Load().hashes.Contains(snapshot.hash) {
 			c.waitForDelistings(ctx)
 			return snapshot, nil
 		}

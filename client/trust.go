@@ -29,7 +29,7 @@ type trustStore struct {
 	file             checkpointFile
 	committees       *lru.Cache[chain.Hash, *chain.Committee]
 	postponedChecks  postponedChecks
-	ancestors        ancestorIndex
+	ancestors        atomic.Pointer[ancestorIndex]
 	// hasInheritedChecks is set if an earlier process has left postponed checks.
 	hasInheritedChecks bool
 
@@ -72,7 +72,7 @@ func newTrustStore(options Options) (*trustStore, error) {
 	t.forked, t.markForked = context.WithCancel(context.Background())
 	t.storedPaths = map[chain.Hash]string{}
 	t.committees, _ = lru.New[chain.Hash, *chain.Committee](cachedCommitteeCount) // It fails only for a size below 1.
-	t.ancestors.hashes, _ = lru.New[chain.Hash, struct{}](cachedAncestorCount)
+	t.ancestors.Store(newAncestorIndex())
 	loaded, fork, err := t.file.load()
 	if err != nil {
 		return nil, err
@@ -134,7 +134,8 @@ func (t *trustStore) acceptHeader(source proofSource, header *chain.CertifiedHea
 		return err
 	}
 	for trusted := t.findContradiction(&header.Header); trusted != nil; trusted = t.findContradiction(&header.Header) {
-		if !t.hasExpiredKeys(trusted.Round) || t.hasExpiredKeys(header.Round) && !t.ancestors.hashes.Contains(header.HeaderHash) {
+		isLinked := t.ancestors.Load().hashes.Contains(header.HeaderHash)
+		if !t.hasExpiredKeys(trusted.Round) || t.hasExpiredKeys(header.Round) && !isLinked {
 			return t.recordFork(trusted, header)
 		}
 		// A header that expired keys have forged must not block the terms that are still trusted.
@@ -167,6 +168,9 @@ func (t *trustStore) acceptHeader(source proofSource, header *chain.CertifiedHea
 			current.Terms = append(slices.Clip(current.Terms), Term{header.Round + 1, header.NextCommitteeHash})
 		}
 		t.current.Store(current)
+		if header.IsHandover() && t.ancestors.Load().isProvisional.Load() {
+			t.ancestors.Store(newAncestorIndex())
+		}
 	}
 	return nil
 }

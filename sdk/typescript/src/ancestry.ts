@@ -1,3 +1,4 @@
+import type { Ancestor, AncestorIndex } from "./ancestor-index.js";
 import { setBounded } from "./bounded-map.js";
 import type { Source } from "./endpoint.js";
 import { EndpointError, PrunedError, UnverifiableError } from "./errors.js";
@@ -10,9 +11,6 @@ import type { Verifier } from "./verifier.js";
 
 const MAX_CACHED_ANCESTOR_COUNT = 16 * MAX_RANGE_ROUNDS;
 
-/** A round whose hash a header of the current committee has authenticated. */
-type Ancestor = Pick<CertifiedHeader, "round" | "hash">;
-
 interface AncestorPage {
   headers: HeaderPage;
   /** Set if the endpoint has pruned the rounds before `headers`. */
@@ -23,8 +21,6 @@ const getParentOf = (header: Header): Ancestor => ({ round: header.previous_roun
 
 /** Authenticates a header of retired keys, whose certificate proves nothing, by the hashes from the current term. */
 export class AncestryChecker {
-  /** About one for each page. They keep the progress for later attempts and reads. */
-  readonly #anchors = new Map<number, Ancestor>();
   readonly #pages = new SharedRequests<AncestorPage>();
 
   constructor(private readonly verifier: Verifier) {}
@@ -33,7 +29,7 @@ export class AncestryChecker {
     const { trust } = this.verifier;
     if (!trust.needsAncestry(header.round)) return;
     checkHash(header);
-    if (trust.ancestorHashes.has(header.hash)) return;
+    if (trust.ancestors.hashes.has(header.hash)) return;
     const conflict = trust.findConflict(header);
     const mayProveFork = conflict !== undefined && !trust.hasExpiredKeys(conflict.trusted) && !trust.hasExpiredKeys(header);
     if (mayProveFork || header.committee_hash !== trust.findCommitteeHash(header.round)) {
@@ -54,18 +50,18 @@ export class AncestryChecker {
    * Their order is random, so that a hung one does not block every attempt.
    */
   async #linkAcrossEndpoints(header: CertifiedHeader, source: Source): Promise<void> {
-    const { linkSources } = this.verifier;
+    const { linkSources, trust } = this.verifier;
     const { signal } = source;
     let failure = await this.#tryHashLinks(header, source);
     for (let passCount = 1; failure !== undefined; passCount++) {
       if (failure instanceof UnverifiableError || passCount >= linkSources.length) throw failure;
-      const firstAnchorRound = this.#findAnchor(header.round)?.round;
+      const firstAnchorRound = trust.ancestors.findAnchor(header.round)?.round;
       for (const others = linkSources.filter((endpoint) => endpoint !== source.endpoint); ;) {
         const [endpoint] = others.splice(Math.floor(Math.random() * others.length), 1);
         if (endpoint === undefined) break;
         if ((await this.#tryHashLinks(header, { endpoint, signal })) === undefined) return;
       }
-      if (this.#findAnchor(header.round)?.round === firstAnchorRound) throw failure;
+      if (trust.ancestors.findAnchor(header.round)?.round === firstAnchorRound) throw failure;
       failure = await this.#tryHashLinks(header, source);
     }
   }
@@ -85,10 +81,12 @@ export class AncestryChecker {
   /** Goes backwards, so each page is verified progress. Concurrent reads share a page, whatever their rounds. */
   async #followHashLinks(header: CertifiedHeader, source: Source): Promise<void> {
     const { endpoint } = source;
-    for (let anchor = this.#findAnchor(header.round) ?? (await this.#fetchAnchor(source)); anchor.round >= header.round;) {
+    const index = this.verifier.trust.ancestors;
+    let anchor = index.findAnchor(header.round) ?? (await this.#fetchAnchor(index, source));
+    while (anchor.round >= header.round) {
       const last = anchor;
       const { headers, refusal } = await this.#pages.join(`${endpoint.url} ${last.hash}`, source.signal, (signal) =>
-        this.#loadAncestors(header.round, last, { endpoint, signal }),
+        this.#loadAncestors(index, header.round, last, { endpoint, signal }),
       );
       if (headers.some(({ hash }) => hash === header.hash)) return;
       if (refusal !== undefined) throw refusal;
@@ -99,37 +97,31 @@ export class AncestryChecker {
     );
   }
 
-  /** Returns the first anchor from `round` on. */
-  #findAnchor(round: number): Ancestor | undefined {
-    return [...this.#anchors.values()]
-      .filter((anchor) => anchor.round >= round)
-      .sort((left, right) => left.round - right.round)[0];
-  }
-
   /** Returns the last round of retired keys, as the first round of the next term names it. */
-  async #fetchAnchor(source: Source): Promise<Ancestor> {
-    const { anchorRound } = this.verifier.trust;
+  async #fetchAnchor(index: AncestorIndex, source: Source): Promise<Ancestor> {
+    const { anchorRound, isStale } = this.verifier.trust;
+    index.isProvisional ||= isStale;
     const [header] = await fetchLinkedHeaders(this.verifier, source, anchorRound, anchorRound);
     await this.verifier.branches.checkPastBranch(header, source);
     await this.verifier.verifyInTerm(header, source);
-    return this.#addAnchor(getParentOf(header));
+    return index.addAnchor(getParentOf(header));
   }
 
   /** Returns one authenticated page of headers up to `last`, none of which precedes `minRound`. */
-  async #loadAncestors(minRound: number, last: Ancestor, source: Source): Promise<AncestorPage> {
+  async #loadAncestors(index: AncestorIndex, minRound: number, last: Ancestor, source: Source): Promise<AncestorPage> {
     try {
-      return { headers: await this.#loadAncestorPage(minRound, last, source) };
+      return { headers: await this.#loadAncestorPage(index, minRound, last, source) };
     } catch (error) {
       if (!(error instanceof PrunedError)) throw error;
       const { nextRound = 0 } = error;
       if (nextRound <= minRound || nextRound > last.round) throw error;
-      const headers = await this.#loadAncestorPage(nextRound, last, source);
-      this.#addAnchor(getParentOf(headers[0]));
+      const headers = await this.#loadAncestorPage(index, nextRound, last, source);
+      index.addAnchor(getParentOf(headers[0]));
       return { headers, refusal: error };
     }
   }
 
-  async #loadAncestorPage(minRound: number, last: Ancestor, source: Source): Promise<HeaderPage> {
+  async #loadAncestorPage(index: AncestorIndex, minRound: number, last: Ancestor, source: Source): Promise<HeaderPage> {
     const headers = await this.verifier.headerPages.fetchPage(source, (roundCount) => [
       Math.max(minRound, last.round - roundCount + 1),
       last.round,
@@ -138,14 +130,8 @@ export class AncestryChecker {
       throw new UnverifiableError(
         `range from round ${headers[0].round} does not end with hash ${last.hash} of round ${last.round}`,
       );
-    for (const { hash } of headers.toReversed())
-      setBounded(this.verifier.trust.ancestorHashes, hash, true, MAX_CACHED_ANCESTOR_COUNT);
-    if (last.round - headers[0].previous_round >= MIN_HEADER_PAGE_ROUNDS) this.#addAnchor(getParentOf(headers[0]));
+    for (const { hash } of headers.toReversed()) setBounded(index.hashes, hash, true, MAX_CACHED_ANCESTOR_COUNT);
+    if (last.round - headers[0].previous_round >= MIN_HEADER_PAGE_ROUNDS) index.addAnchor(getParentOf(headers[0]));
     return headers;
-  }
-
-  #addAnchor(anchor: Ancestor): Ancestor {
-    this.#anchors.set(anchor.round, anchor);
-    return anchor;
   }
 }

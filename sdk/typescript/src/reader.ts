@@ -143,7 +143,7 @@ export class Reader {
     await this.prepareAncestryCheck(round, signal);
     const { trust } = this.verifier;
     const hash = this.#cachedRounds.get(round)?.hash ?? "";
-    if (trust.needsAncestry(round) && !trust.ancestorHashes.has(hash)) this.#cachedRounds.delete(round);
+    if (trust.needsAncestry(round) && !trust.ancestors.hashes.has(hash)) this.#cachedRounds.delete(round);
   }
 
   /** Refreshes the checkpoint before a stale `round`, because its committee may have retired since. */
@@ -265,7 +265,7 @@ export class Reader {
 
   /** A slow endpoint may have recovered. One that still hangs must not cost each read a timeout. */
   async #repeatIncompleteRefresh(signal: AbortSignal | undefined): Promise<void> {
-    if (!this.#isRefreshIncomplete || !this.#isCheckpointStale) return;
+    if (!this.#isRefreshIncomplete || !this.verifier.trust.isStale) return;
     const { startTimeMs, completion } = this.#joinBackgroundRefresh(undefined);
     const waitMs = startTimeMs + this.hedgeDelayMs - performance.now();
     if (waitMs > 0) await sleep(waitMs, signal, completion);
@@ -282,12 +282,8 @@ export class Reader {
     return this.#runningRefresh;
   }
 
-  get #isCheckpointStale(): boolean {
-    return this.verifier.trust.ageMs > this.verifier.genesis.maxAgeMs;
-  }
-
   get #isRefreshDue(): boolean {
-    return this.#isCheckpointStale && performance.now() >= this.#nextRefreshTimeMs;
+    return this.verifier.trust.isStale && performance.now() >= this.#nextRefreshTimeMs;
   }
 
   #computeNextRefreshTimeMs(): number {
@@ -309,7 +305,7 @@ export class Reader {
     }
     this.#isRefreshIncomplete =
       !this.verifier.trust.options.trustExpiredCheckpoint &&
-      this.#isCheckpointStale &&
+      this.verifier.trust.isStale &&
       this.endpoints.some((endpoint) => (this.#staleAnswerTimesMs.get(endpoint) ?? -Infinity) < startTimeMs);
     const staysDue = isUnavailable || (this.#isRefreshIncomplete && performance.now() - startTimeMs < this.hedgeDelayMs);
     // Concurrent callers join the request, because it may show that a committee has retired.

@@ -1,5 +1,6 @@
 import * as v from "valibot";
 import { setBounded } from "./bounded-map.js";
+import { AncestorIndex } from "./ancestor-index.js";
 import type { Committee } from "./committee.js";
 import { CheckpointExpiredError, ForkError, UnverifiableError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
@@ -47,8 +48,8 @@ export class CommitteeNotLoadedError extends UnverifiableError {}
 export class TrustState {
   /** The loaded documents, by hash. */
   readonly committees = new Map<string, Committee>();
-  /** The hashes of some headers of retired keys that hash links have authenticated. */
-  readonly ancestorHashes = new Map<string, true>();
+  /** A handover replaces a provisional index. */
+  ancestors = new AncestorIndex();
   readonly postponedChecks = new PostponedChecks();
   /** An earlier process has left postponed checks. */
   readonly hasInheritedChecks: boolean;
@@ -111,6 +112,10 @@ export class TrustState {
   get ageMs(): number {
     const { genesis, newestHeader } = this;
     return this.options.now() - (newestHeader.round > 0 ? genesis.getQuoteTimeMs(newestHeader) : genesis.getSampleTimeMs(0));
+  }
+
+  get isStale(): boolean {
+    return this.ageMs > this.genesis.maxAgeMs;
   }
 
   /** How slow the local clock is known to be, up to the tolerated skew. */
@@ -214,7 +219,7 @@ export class TrustState {
     const header = v.parse(certifiedHeaderSchema, verifiedHeader); // Drops the results.
     for (let conflict = this.findConflict(header); conflict !== undefined; conflict = this.findConflict(header)) {
       // A header that expired keys have forged must not block the terms that are still trusted.
-      const isAuthentic = !this.hasExpiredKeys(header) || this.ancestorHashes.has(header.hash);
+      const isAuthentic = !this.hasExpiredKeys(header) || this.ancestors.hashes.has(header.hash);
       const isDisplaced = this.hasExpiredKeys(conflict.trusted) && isAuthentic;
       if (!isDisplaced || !this.#recentHeaders.has(conflict.trusted.hash))
         this.raiseFork(conflict.trusted, header, conflict.reason);
@@ -227,8 +232,10 @@ export class TrustState {
         `next_committee_hash ${header.next_committee_hash} of round ${header.round} contradicts the verified handovers`,
       );
     }
-    if (isNewer && isHandover(header))
+    if (isNewer && isHandover(header)) {
       this.#terms.push({ first_round: header.round + 1, committee_hash: header.next_committee_hash });
+      if (this.ancestors.isProvisional) this.ancestors = new AncestorIndex();
+    }
     if (header.round >= this.#newestHeader.round) this.#newestHeader = header;
     setBounded(this.#recentHeaders, header.hash, header, MAX_RECENT_HEADER_COUNT);
     this.#recordArrival(header.round);

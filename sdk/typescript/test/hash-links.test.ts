@@ -3,7 +3,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type ClientOptions, ForkError, type OracleClient, type Snapshot } from "../src/index.js";
 import type { Round } from "../src/schema.js";
-import { extendChain, firstCommittee, genesis, round1, secondCommittee, signRound } from "./support/chain.js";
+import { extendChain, firstCommittee, genesis, round1, secondCommittee, signRound, thirdCommittee } from "./support/chain.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 
@@ -195,6 +195,24 @@ test("a cached round needs hash links once its committee has retired", async (co
   rounds.splice(0, Infinity, ...rotatedChain);
   await client.getLatestRound();
   await assert.rejects(client.getRound(1), ForkError);
+});
+
+test("hash links from a stale checkpoint end with its committee", async (context) => {
+  const buildTwoTerms = (first: Round[]) => {
+    const handover = signRound(first.at(-1) ?? round1, 9, firstCommittee, { next: secondCommittee });
+    return [...first, handover, ...extendChain(handover, secondCommittee, [[10], [11], [12], [13]])];
+  };
+  const authentic = buildTwoTerms(trustedChain);
+  // The keys of the first two committees have leaked, and the checkpoint is round 13.
+  const rounds = [...buildTwoTerms(otherChain).slice(0, -1), ...authentic.slice(-1)];
+  const url = await startMockNode(context, rounds);
+  const client = await resumeClient(context, authentic, [url], { now: () => genesis.getSampleTimeMs(3000) });
+  await client.getRound(1);
+
+  const handover = signRound(authentic.at(-1) ?? round1, 14, secondCommittee, { next: thirdCommittee });
+  rounds.push(handover, signRound(handover, 3000, thirdCommittee));
+  await client.getLatestRound();
+  await assert.rejects(client.getRound(4), { code: "unverifiable" });
 });
 
 test("a refresh completes although its caller has aborted", { timeout: 60_000 }, async (context) => {
