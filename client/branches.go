@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
@@ -80,6 +82,11 @@ func (v *verifier) checkUnconfirmedRounds(ctx context.Context, e *endpoint, head
 	if header.NetworkID != v.networkID {
 		return nil
 	}
+	if len(v.trust.postponedChecks.listRequired(e)) > 1 {
+		if err := v.compareRequiredRounds(ctx, e); err != nil && !isBehindError(err) {
+			return cmp.Or(v.trust.getFork(), err)
+		}
+	}
 	for _, trusted := range v.trust.postponedChecks.listRequired(e) {
 		err := v.comparePostponedRound(ctx, e, trusted)
 		if isBehindError(err) {
@@ -94,6 +101,21 @@ func (v *verifier) checkUnconfirmedRounds(ctx context.Context, e *endpoint, head
 		}
 	}
 	return v.trust.getFork()
+}
+
+// compareRequiredRounds sends the checks of checkUnconfirmedRounds concurrently, until one is refused. Reads share one pass.
+func (v *verifier) compareRequiredRounds(ctx context.Context, e *endpoint) error {
+	_, err := v.checks.share(ctx, checkKey{e, requiredBranchCheck}, func(ctx context.Context) (struct{}, error) {
+		checks, ctx := errgroup.WithContext(ctx)
+		checks.SetLimit(maxConcurrentChecks)
+		for _, trusted := range v.trust.postponedChecks.listRequired(e) {
+			if ctx.Err() == nil {
+				checks.Go(func() error { return v.comparePostponedRound(ctx, e, trusted) })
+			}
+		}
+		return struct{}{}, checks.Wait()
+	})
+	return err
 }
 
 // historyReadKey marks the context of a read that may depend on an endpoint's history, unlike one of the latest round.

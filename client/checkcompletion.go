@@ -5,12 +5,11 @@ import (
 	"sync"
 
 	"github.com/pico-markets/oracle/chain"
-	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
-// CompleteForkChecks sends the unanswered fork checks to the endpoints that have shown the newest header. After HedgeDelay
-// it also asks the others, and one confirmation of each check suffices. It waits for at most RequestTimeout, or until
-// ctx ends, and returns the *ForkError that has stopped the client, or nil.
+// CompleteForkChecks sends the unanswered fork checks to the endpoints that have shown the newest header. After their answers
+// or HedgeDelay it also asks the others, and one confirmation of each check suffices. It waits for at most RequestTimeout,
+// or until ctx ends, and returns the *ForkError that has stopped the client, or nil.
 // A short-lived process calls it before it uses a price, because Close cancels the checks, and then Snapshot.CheckAge.
 func (c *Client) CompleteForkChecks(ctx context.Context) error {
 	newest := c.trust.current.Load().getCertifiedHeader()
@@ -18,21 +17,24 @@ func (c *Client) CompleteForkChecks(ctx context.Context) error {
 		return fork
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.RequestTimeout)
+	defer cancel()
 	defer context.AfterFunc(c.trust.forked, cancel)()
 
 	var passes, hedges sync.WaitGroup
+	passesDone := make(chan struct{})
 	for _, e := range c.pool.endpoints {
 		if e.shownHeight.Load() >= newest.Height {
 			passes.Go(func() { c.completePostponedChecks(ctx, e) })
 		}
 		hedges.Go(func() {
-			if ctxtime.Sleep(ctx, c.options.HedgeDelay) && c.confirmPostponedChecks(ctx, e, newest) {
+			waitForTask(ctx, passesDone, c.options.HedgeDelay)
+			if ctx.Err() == nil && c.confirmPostponedChecks(ctx, e, newest) {
 				cancel()
 			}
 		})
 	}
 	passes.Wait()
-	cancel()
+	close(passesDone)
 	hedges.Wait()
 	return c.trust.getFork()
 }

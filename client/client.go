@@ -28,9 +28,11 @@ const (
 	maxConcurrentReads = 32
 	// maxLinkingStreams bounds the subscriptions that request past headers from one endpoint.
 	maxLinkingStreams = 4
+	// maxConcurrentChecks bounds the postponed fork checks that the shared pass of history reads sends to one endpoint.
+	maxConcurrentChecks = 16
 	// maxReadConnections adds the read of the latest round, a probe, a poll, a search for
 	// delistings and one check of each kind. With fewer, slow history would keep the latest round waiting for a connection.
-	maxReadConnections = maxConcurrentReads + maxLinkingStreams + 4 + int(checkKindCount)
+	maxReadConnections = maxConcurrentReads + maxLinkingStreams + maxConcurrentChecks + 4 + int(checkKindCount)
 	// maxConcurrentConnects bounds the subscriptions that wait for the response of a new stream.
 	maxConcurrentConnects = 512
 )
@@ -156,7 +158,11 @@ func New(options Options) (*Client, error) {
 // With 0 they are unbounded and never reused, which suits streams.
 func newHTTPClient(timeout time.Duration, maxConnections int) *http.Client {
 	options := httpclient.Options{Timeout: timeout, MaxConnections: maxConnections, MaxIdleConnections: maxConnections}
-	return httpclient.NewClient(httpclient.NewTransport(options))
+	transport := httpclient.NewTransport(options)
+	// With HTTP/2, history would congest the connection of the latest round, and keep a dead one from becoming idle.
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	return httpclient.NewClient(transport)
 }
 
 // Close writes the checkpoint file and closes idle connections. Subscriptions and views are closed separately.

@@ -17,6 +17,7 @@ type checkKind int
 const (
 	branchCheck checkKind = iota
 	repeatedBranchCheck
+	requiredBranchCheck
 	minRoundCheck
 	forkClaimCheck
 	handoverCheck

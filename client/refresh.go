@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -43,7 +44,7 @@ func (c *Client) prepareHistoryRead(ctx context.Context) error {
 }
 
 // refreshRoot reads the latest round. An endpoint without an answer may know of a handover, so the next refresh
-// stays due if all are unavailable, or if one has failed within HedgeDelay.
+// stays due if all are unavailable and none is merely behind, or if one has failed within HedgeDelay.
 func (c *Client) refreshRoot(ctx context.Context) error {
 	now, start := c.now(), time.Now()
 	_, err := c.readLatestRound(ctx)
@@ -57,7 +58,8 @@ func (c *Client) refreshRoot(ctx context.Context) error {
 	isIncomplete := !c.options.TrustExpiredCheckpoint && c.isStale(&c.trust.current.Load().Header) &&
 		slices.ContainsFunc(c.pool.endpoints, lacksAnswer)
 	c.isRefreshIncomplete.Store(isIncomplete)
-	if errors.Is(err, ErrUnavailable) || isIncomplete && time.Since(start) < c.options.HedgeDelay {
+	isUnanswered := errors.Is(err, ErrUnavailable) && getErrorCode(err) != schema.CodeBehind && !isBehindError(err)
+	if isUnanswered || isIncomplete && time.Since(start) < c.options.HedgeDelay {
 		c.refreshedAt.Store(nil)
 	} else {
 		c.refreshedAt.Store(&now)

@@ -186,15 +186,26 @@ func (s *stream) verifyRounds(ctx context.Context, rounds []*chain.Round) ([]*Sn
 // linkRounds makes the checks of a read of history for the first round of a subscription, and for rounds of retired keys.
 func (s *stream) linkRounds(ctx context.Context, rounds []*chain.Round) error {
 	c, e := s.client, s.endpoint
-	if s.parent != nil && !c.needsAncestry(&rounds[0].Header) {
+	isFirstBatch := s.parent == nil || s.parent.Round+1 == s.from
+	if !isFirstBatch && !c.needsAncestry(&rounds[0].Header) {
 		return nil
 	}
 	if err := e.linkSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer e.linkSlots.Release(1)
-	if err := c.checkAncestries(ctx, e, rounds); err != nil || s.parent != nil {
+	if err := c.checkAncestries(ctx, e, rounds); err != nil || !isFirstBatch {
 		return err
+	}
+	// The caller vouches for a parent, which replaces the checks and hash links of the rounds up to it.
+	isAfterParent := func(trusted *chain.CertifiedHeader) bool { return s.parent == nil || trusted.Round > s.parent.Round }
+	if slices.ContainsFunc(c.trust.postponedChecks.listRequired(e), isAfterParent) {
+		if err := c.checkUnconfirmedRounds(ctx, e, &rounds[len(rounds)-1].Header); err != nil {
+			return err
+		}
+	}
+	if s.parent != nil {
+		return c.checkPastBranch(ctx, e, &rounds[0].Header)
 	}
 	return c.checkBranches(markHistoryRead(ctx), e, new(chain.NewCertifiedHeader(rounds[0])))
 }

@@ -8,7 +8,7 @@
 
 **Cause.** A refresh without any answer suppressed the next one for a minute, in both SDKs.
 
-**Fix.** A refresh that fails as `unavailable` stays due. The tester's script passes.
+**Fix.** A refresh that fails as `unavailable` stays due, unless an endpoint is merely behind (CL207). The tester's script passes.
 
 A stale answer of the forging endpoint still started the interval. Now a refresh is incomplete if the checkpoint stays stale and an endpoint has given no verified answer. If it took less than `HedgeDelay`, the next one stays due. Otherwise each read starts or joins one in the background, and waits until `HedgeDelay` after its start. That case also needed the fix of CL201, and was tested with mock endpoints only.
 

@@ -1,6 +1,6 @@
 # CL90: One endpoint's hung fork check stalled a command
 
-- **State:** partly fixed. If an endpoint serves the latest price without the checkpoint's round and then hangs, and no other endpoint has that round, a command waits for its `--timeout`.
+- **State:** partly fixed. If an endpoint hangs, and no other one has the round of an open fork check, a command waits for its `--timeout`.
 - **Found by:** a review of the manual's changes (a model)
 - **Test:** `TestHungEndpointDoesNotStallCompleteForkChecks` (`client`), "a hung endpoint does not stall ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failure: `TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm`
 

@@ -147,4 +147,4 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 | `documents_test.go`, the node's fixture, `TestSlotPoolEvictsFromTheLargestSource` | Moved code |
 | Two new survivors in `AdvanceRecovery` | They only check answers again. That is not proven harmless |
 
-`TestGoSDKBesideALyingEndpoint` exceeded its 10 s in 7 of 8 seeds, under the race detector at a load average of about 50. The hash links of KE18 and KE15 make its instrumented mock servers do more work: on 2 cores the slowest reads took 5.7 to 7.1 s, and 2.6 to 5.4 s before. CI now runs that package's race pass alone, which is a **milder** environment. The test is unchanged.
+`TestGoSDKBesideALyingEndpoint` exceeded its 10 s in 7 of 8 seeds, under the race detector at a load average of about 50. The hash links of KE18 and KE15 make its instrumented mock servers do more work: on 2 cores the slowest reads took 5.7 to 7.1 s, and 2.6 to 5.4 s before. For a while CI ran that package's race pass alone; it is **restored** to `make race`. Each read has its own client, so no pages could be shared. The lying proxy rebuilt the same documents of up to 4 MiB for each client, and now builds each once. In single runs on 2 busy cores, the CPU time of the servers fell from 11.8 to 7.3 s (8.7 s before the hash links), and the slowest read from 6.3 to 5.7 s. On 32 cores at a load average of about 40, the slowest of 24 cases took 3.0 s. The test is unchanged.

@@ -8,11 +8,14 @@ import { checkExtends, findContradiction, isFirstFrom, isHandover } from "./head
 import { computeMaxLength, parseResponse } from "./json.js";
 import type { PostponedCheck } from "./postponed-checks.js";
 import { type CertifiedHeader, certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./schema.js";
+import { SharedRequests } from "./shared-requests.js";
 import { CommitteeNotLoadedError } from "./trust.js";
 import type { Verifier } from "./verifier.js";
 
 /** Ends one pass over the postponed checks, so that it adds little to the load of an overloaded endpoint. */
 const MAX_REFUSED_CHECK_COUNT = 4;
+/** Node.js warns of a leak above 10 listeners on one signal. */
+const MAX_CONCURRENT_CHECK_COUNT = 10;
 
 const createContradictionError = ({ round }: TrustedHeader) =>
   new UnverifiableError(`the endpoint contradicts the verified round ${round}`);
@@ -24,6 +27,7 @@ function ignoreBehindError(error: unknown): void {
 
 /** Compares the chain of an endpoint with the verified headers, where its answer cannot show a fork by itself. */
 export class BranchChecker {
+  readonly #requiredPasses = new SharedRequests<void>();
   readonly #checks: BackgroundChecks;
   readonly #inheritedChecks: BackgroundChecks;
   readonly #minRoundChecks: BackgroundChecks;
@@ -72,6 +76,8 @@ export class BranchChecker {
    */
   async checkUnconfirmedRounds(header: Header, source: Source): Promise<void> {
     const { postponedChecks } = this.verifier.trust;
+    if (postponedChecks.listRequired(source.endpoint).length > 1)
+      await this.#compareRequiredRounds(source).catch(ignoreBehindError);
     for (const check of postponedChecks.listRequired(source.endpoint)) {
       await this.#comparePostponedRound(check, source).catch((error: unknown) => {
         ignoreBehindError(error);
@@ -80,6 +86,17 @@ export class BranchChecker {
           throw new UnavailableError(`the endpoint has reached round ${round}, but lacks it for the fork check`);
       });
     }
+  }
+
+  /** Sends the checks of `checkUnconfirmedRounds` concurrently, until one is refused. Reads share one pass. */
+  #compareRequiredRounds({ endpoint, signal: callerSignal }: Source): Promise<void> {
+    return this.#requiredPasses.join(endpoint.url, callerSignal, async (signal) => {
+      const checks = this.verifier.trust.postponedChecks.listRequired(endpoint);
+      while (checks.length > 0) {
+        const batch = checks.splice(0, MAX_CONCURRENT_CHECK_COUNT);
+        await Promise.all(batch.map((check) => this.#comparePostponedRound(check, { endpoint, signal })));
+      }
+    });
   }
 
   /** Compares the newest header, unless the endpoint has shown one from the unverified `header` on: a fork may precede `header`. */
@@ -125,24 +142,26 @@ export class BranchChecker {
   }
 
   /**
-   * Sends the unanswered checks to the endpoints that have shown the newest header. After `hedgeDelayMs` it also asks the
-   * other `endpoints`, and one confirmation of each check suffices. The trust state records a fork.
+   * Sends the unanswered checks to the endpoints that have shown the newest header. After their answers or `hedgeDelayMs`
+   * it also asks the other `endpoints`, and one confirmation of each check suffices. The trust state records a fork.
    */
   async completeChecks(endpoints: Endpoint[], hedgeDelayMs: number): Promise<void> {
     const { newestHeader, postponedChecks } = this.verifier.trust;
     const passes = postponedChecks.listEndpointsFrom(newestHeader.height).map((endpoint) => this.#runFinalPass(endpoint));
     const scope = new RequestScope(undefined);
-    const completion = Promise.all(passes);
+    const completion = Promise.allSettled(passes);
     const hedges = endpoints.map(async (endpoint) => {
       try {
-        await sleep(hedgeDelayMs, scope.signal);
-        if (await this.#confirmChecks(newestHeader, { endpoint, signal: scope.signal })) return;
+        await sleep(hedgeDelayMs, scope.signal, completion);
+        if (await this.#confirmChecks(newestHeader, { endpoint, signal: scope.signal })) return true;
       } catch {
         // An endpoint that fails confirms nothing.
       }
-      if (!this.verifier.trust.hasForked) await completion;
+      return this.verifier.trust.hasForked;
     });
-    await Promise.race([completion, ...hedges]).finally(scope.close);
+    const allAnswers = Promise.all([completion, ...hedges]);
+    const forks = passes.map((pass) => pass.then(() => this.verifier.trust.hasForked));
+    await Promise.race([...forks, ...hedges].map(async (isFinal) => (await isFinal) || allAnswers)).finally(scope.close);
   }
 
   #runFinalPass(endpoint: Endpoint): Promise<void> {

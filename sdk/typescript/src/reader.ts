@@ -1,7 +1,7 @@
 import pLimit from "p-limit";
 import { setBounded } from "./bounded-map.js";
 import { raceSignal, sleep } from "./cancellation.js";
-import type { Endpoint, Source } from "./endpoint.js";
+import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
 import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "./errors.js";
 import type { EndpointPool, ReadKind } from "./failover.js";
 import { LastPriceFinder } from "./last-price.js";
@@ -47,6 +47,8 @@ export class Reader {
   #nextBackgroundRefreshTimeMs = 0;
   /** When each endpoint last answered with a verified, stale latest round. */
   readonly #staleAnswerTimesMs = new Map<Endpoint, number>();
+  /** When an endpoint last refused a latest round because it was behind. */
+  #behindAnswerTimeMs = -Infinity;
   /** The last refresh has left the checkpoint stale without the answer of every endpoint. */
   #isRefreshIncomplete = false;
   #runningRefresh: RefreshTask | undefined;
@@ -219,6 +221,7 @@ export class Reader {
         return { endpoint, snapshot: await readLatestRound(this.verifier, source, pairs, known) };
       } catch (error) {
         if (error instanceof StaleError) this.#staleAnswerTimesMs.set(endpoint, performance.now());
+        if (hasApiCode(error, "behind", "syncing")) this.#behindAnswerTimeMs = performance.now();
         // A node also flags a current round as stale for a while after its start.
         if (!(error instanceof StaleError) || error.snapshot.isStale || this.polls.isOverdue(error.snapshot.round + 1))
           throw error;
@@ -291,8 +294,8 @@ export class Reader {
   }
 
   /**
-   * An endpoint without an answer may know of a handover, so the next refresh stays due if all are unavailable,
-   * or if one has failed within the hedge delay.
+   * An endpoint without an answer may know of a handover, so the next refresh stays due if all are unavailable
+   * and none is merely behind, or if one has failed within the hedge delay.
    */
   async #runRefresh(signal: AbortSignal | undefined): Promise<void> {
     const startTimeMs = performance.now();
@@ -301,7 +304,7 @@ export class Reader {
       await this.#requestRound("latest", this.verifier.probePairs, signal);
     } catch (error) {
       if (!(error instanceof EndpointError || error instanceof StaleError)) throw error;
-      isUnavailable = error instanceof UnavailableError;
+      isUnavailable = error instanceof UnavailableError && this.#behindAnswerTimeMs < startTimeMs;
     }
     this.#isRefreshIncomplete =
       !this.verifier.trust.options.trustExpiredCheckpoint &&

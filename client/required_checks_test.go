@@ -1,0 +1,87 @@
+package client_test
+
+import (
+	"bytes"
+	"net/http"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/api/schema"
+	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+func TestCompleteForkChecksAsksTheNextEndpointAfterAPrunedOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		branch := newBranch(4, 5, 6, 7, 8)
+		host := newMemoryHost(branch)
+		oracle := newMemoryClient(t, branch, newOptionsWithCheckpoint(t, newNetwork(5)), host.pruneBefore(7), host)
+		requireLatestRound(t, oracle, 8)
+		require.ErrorIs(t, oracle.CompleteForkChecks(t.Context()), client.ErrFork)
+	})
+}
+
+func TestSubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network, branch := newNetwork(8), newBranch(4, 5, 6, 7, 8)
+		host := newMemoryHost(branch).overridePath("/v1/stream", newHostUpToRound(branch, 4)).addLatency(time.Millisecond)
+		for _, options := range []client.Options{newOptionsWithCheckpoint(t, network), newOptionsOnAnotherBranch(t, branch)} {
+			subscription := newMemoryClient(t, network, options, host).SubscribeAfter(t.Context(), &network.Rounds[3].Header)
+			_, err := subscription.NextBatch(t.Context())
+			subscription.Close()
+			require.ErrorIs(t, err, client.ErrFork)
+		}
+	})
+}
+
+func TestManyPostponedChecksDoNotStallHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(8)
+		options := newOptionsWithCheckpoint(t, network)
+		writePendingChecks(t, options, network.Rounds[3], 80)
+		oracle, start := newMemoryClient(t, network, options, newMemoryHost(network).addLatency(200*time.Millisecond)), time.Now()
+		_, err := oracle.GetRound(t.Context(), 6)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), 2*time.Second)
+	})
+}
+
+func TestEndpointBehindTheCheckpointServesHistoryBesideAHungOne(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	options := newOptionsWithCheckpoint(t, network)
+	network.AdvanceClock(time.Hour)
+	lagging := newHostUpToRound(network, 5).overridePath("/v1/rounds/latest", func(*http.Request) (*http.Response, error) {
+		return newRefusal(schema.CodeBehind)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		oracle := newMemoryClient(t, network, options, lagging, hangRequest)
+		_, err := oracle.GetRound(t.Context(), 2)
+		require.NoError(t, err)
+		require.NoError(t, retryFirstRound(t, oracle, 1))
+	})
+}
+
+func TestKnownDamagedPendingCheckBlocksHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(8)
+		options := newOptionsWithCheckpoint(t, network)
+		writePendingChecks(t, options, network.Rounds[3], 1)
+		data, err := os.ReadFile(options.CheckpointFile + ".pending")
+		require.NoError(t, err)
+		data = bytes.Replace(data, []byte(network.Genesis.Committee.Hash().String()), bytes.Repeat([]byte("1"), 64), 1)
+		require.NoError(t, os.WriteFile(options.CheckpointFile+".pending", data, 0o600))
+		if _, err = newMemoryClient(t, network, options, newMemoryHost(network)).GetRound(t.Context(), 6); err != nil {
+			require.ErrorContains(t, err, options.CheckpointFile+".pending")
+		}
+		knownbug.ExpectFailure(t, "CL208", err)
+	})
+}

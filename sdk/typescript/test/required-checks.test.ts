@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ForkError } from "../src/errors.js";
+import type { Checkpoint } from "../src/schema.js";
+import { extendChain, firstCommittee, genesis, round1, signRound } from "./support/chain.js";
+import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
+
+const rounds = [round1, ...extendChain(round1, firstCommittee, [[2], [3], [4], [5], [8]])];
+
+test("completeForkChecks asks the next endpoint after a pruned one", async (context) => {
+  const otherRound = signRound(genesis.header, 1, firstCommittee, { price: "666" });
+  const branch = [otherRound, ...extendChain(otherRound, firstCommittee, [[2], [8]])];
+  const intercept: MockOptions["intercept"] = ({ searchParams }, response) =>
+    searchParams.has("from") && sendError(response, 410, "pruned");
+  const urls = [await startMockNode(context, branch, { intercept }), await startMockNode(context, branch)];
+  const { client } = createClient(urls, { checkpoint: await createCheckpoint(context, [round1]), requestTimeoutMs: 60_000 });
+  await client.getLatestRound();
+  await assert.rejects(client.completeForkChecks(), ForkError);
+});
+
+test("a read of history sends its postponed checks concurrently", async (context) => {
+  const pendingRounds = rounds.slice(0, 4);
+  const answers: (() => void)[] = [];
+  // No check is answered before all have arrived.
+  const intercept: MockOptions["intercept"] = ({ searchParams }, response) => {
+    const pending = pendingRounds.find(({ round }) => searchParams.get("from") === String(round));
+    if (pending === undefined) return false;
+    answers.push(() => response.end(JSON.stringify({ rounds: [pending] })));
+    if (answers.length === pendingRounds.length) for (const sendAnswer of answers) sendAnswer();
+    return true;
+  };
+  const stored = JSON.parse(await createCheckpoint(context, rounds)) as Checkpoint;
+  const checkpoint = JSON.stringify({ ...stored, pending: { headers: pendingRounds } });
+  const { client } = createClient([await startMockNode(context, rounds, { intercept })], {
+    checkpoint,
+    requestTimeoutMs: 15_000,
+  });
+  assert.equal((await client.getRound(5)).round, 5);
+});
+
+test("an endpoint behind the checkpoint serves history beside a hung one", async (context) => {
+  const intercept: MockOptions["intercept"] = ({ searchParams }, response) =>
+    searchParams.has("min_round") && sendError(response, 503, "behind");
+  let timeoutCount = 0;
+  const urls = [await startMockNode(context, rounds.slice(0, 3), { intercept }), await startServer(context, () => undefined)];
+  const { client } = createClient(urls, {
+    checkpoint: await createCheckpoint(context, rounds),
+    now: () => genesis.getSampleTimeMs(3000),
+    hedgeDelayMs: 100,
+    onEndpointError: (_, { message }) => (timeoutCount += Number(message.includes("timeout"))),
+  });
+  await client.getRound(2);
+  timeoutCount = 0;
+  await client.getRound(2, { signal: AbortSignal.timeout(4900) });
+  assert.equal(timeoutCount, 0);
+});
