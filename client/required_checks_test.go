@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -40,17 +41,32 @@ func TestSubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint(t *testing.T) {
 	})
 }
 
-func TestManyPostponedChecksDoNotStallHistory(t *testing.T) {
-	t.Parallel()
+// measureFirstHistoryRead reads from an endpoint at a latency of 200 ms, which has checkCount checks to answer.
+func measureFirstHistoryRead(t *testing.T, checkCount int) (duration time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newNetwork(8)
 		options := newOptionsWithCheckpoint(t, network)
-		writePendingChecks(t, options, network.Rounds[3], 80)
+		writePendingChecks(t, options, network.Rounds[3], checkCount)
 		oracle, start := newMemoryClient(t, network, options, newMemoryHost(network).addLatency(200*time.Millisecond)), time.Now()
 		_, err := oracle.GetRound(t.Context(), 6)
 		require.NoError(t, err)
-		require.Less(t, time.Since(start), 2*time.Second)
+		duration = time.Since(start)
 	})
+	return duration
+}
+
+func TestManyPostponedChecksDoNotStallHistory(t *testing.T) {
+	t.Parallel()
+	require.Less(t, measureFirstHistoryRead(t, 80), 2*time.Second)
+}
+
+func TestKnownHundredsOfPostponedChecksDelayHistory(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if duration := measureFirstHistoryRead(t, 500); duration > client.DefaultRequestTimeout {
+		violation = fmt.Errorf("the read took %s at an honest, current endpoint", duration)
+	}
+	knownbug.ExpectFailure(t, "CL206", violation)
 }
 
 func TestEndpointBehindTheCheckpointServesHistoryBesideAHungOne(t *testing.T) {

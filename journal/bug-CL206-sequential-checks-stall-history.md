@@ -1,8 +1,8 @@
 # CL206: A faulty endpoint's postponed checks stalled history at an honest one
 
-- **State:** fixed
+- **State:** partly fixed. Hundreds of open checks still delay the first read of history at a distant endpoint by more than a timeout.
 - **Found by:** a tester of the clients (a model)
-- **Test:** `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`)
+- **Test:** `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`); expected failure: `TestKnownHundredsOfPostponedChecksDelayHistory`
 
 **Symptom.** After 80 polls of an endpoint that refused stored rounds, one read took 17 s (TypeScript: 13 s) at a gateway 200 ms away, since the fix of CL130.
 
