@@ -1,6 +1,6 @@
 # SO143: a vendor that is wrong from a first start unprices quiet books
 
-- **State:** open. After a start without history, quiet books outvote such a vendor only after 7 orders or 4 minutes; for a rate, its converted pairs wait too
+- **State:** open. After a start without history, quiet books outvote such a vendor only after 8 orders or 4 minutes; for a rate, its converted pairs wait too
 - **Found by:** an independent tester (a model)
 - **Test:** `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`)
 

@@ -152,6 +152,29 @@ func findAbstention(price chain.Price) error {
 	return nil
 }
 
+// sampleFrozenReplicas returns the first price after a start without history. Two vendors are frozen at 120, and serve each of
+// replicaIndexes for 4 s. The third has four books at the true price of 100.
+func sampleFrozenReplicas(t *testing.T, replicaIndexes [8]time.Duration) (price chain.Price) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newStreamQuote(120, replicaIndexes[elapsed/(4*time.Second)]*time.Second)}
+		})
+		price = startScriptedTest(t, frozen, frozen, newQuietVendor()).sampleUntil(gapPeriod)
+	})
+	return price
+}
+
+func TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory(t *testing.T) {
+	for _, replicaIndexes := range [][8]time.Duration{{0, 1, 2, 3, 4, 5, 6, 7}, {0, 1, 2, 3, 4, 5, 4, 5}, {0, 0, 1, 1, 2, 3, 2, 3}} {
+		t.Run(fmt.Sprintf("%d", replicaIndexes), func(t *testing.T) { requirePrice(t, 0, sampleFrozenReplicas(t, replicaIndexes)) })
+	}
+}
+
+// Two right vendors and a wrong one, each with three orders, are the same input.
+func TestKnownFrozenReplicasOutvoteAsManyRightBooks(t *testing.T) {
+	knownbug.ExpectFailure(t, "SO211", findPriceError(sampleFrozenReplicas(t, [8]time.Duration{0, 0, 1, 1, 2, 2, 3, 3}), 100))
+}
+
 // Until the first sample, these are the books of the next test. Each vendor then repeats them, as seven frozen replicas would.
 func TestSevenFrozenReplicasSetNoPriceAfterAStartWithoutHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

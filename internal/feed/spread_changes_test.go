@@ -124,3 +124,18 @@ func TestOneWrongVendorInWideBooksCausesNoDispersion(t *testing.T) {
 		requirePrice(t, 0, s.sampleUntil(time.Minute))
 	})
 }
+
+// The busy pairs rise by 1% after the final polls of two vendors, and a third streams that. The fourth is 1.6% high.
+func TestMoveBetweenPollsBesideAWrongVendorIsNoDispersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newVendor := func(bias, midpoint, spreadBps float64) scriptedVendor {
+			return scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				price := bias * interpolate(100, 101, 2*time.Minute-time.Millisecond, 1, elapsed)
+				return bookMap{"X-USD": newBook(midpoint, spreadBps, elapsed)}.addBusyBooks("", newStreamQuote(price, elapsed))
+			}}
+		}
+		right := newVendor(1, 100.8, 190)
+		s := startScriptedTest(t, toPolled(right), toPolled(right), right, newVendor(1.016, 101.6, 2))
+		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+	})
+}

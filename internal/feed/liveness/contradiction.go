@@ -61,10 +61,11 @@ func (d *divergence) findDistance(otherAt, ownAt Instant) float64 {
 }
 
 // mayPrecedeHistory reports whether own may have been frozen since its recent first observation, when the distance was the same.
-// The first response of each frozen replica then looks like a new order, but other has shown more books.
+// The first response of each frozen replica then looks like a new order.
 func (d *divergence) mayPrecedeHistory() bool {
 	startedAt := d.own.moves.moves[0].at
-	if d.own.bookCount >= d.other.bookCount || d.own.ObservedAt.Sub(startedAt) > defaultMaxLiveSilence {
+	isEquallyActive := d.own.bookCount == d.other.bookCount && !d.own.isRepeated
+	if isEquallyActive || d.own.bookCount > fingerprintCount || d.own.ObservedAt.Sub(startedAt) > defaultMaxLiveSilence {
 		return false
 	}
 	return d.findDistance(max(startedAt, d.other.moves.moves[0].at), startedAt) > d.slack && !d.own.isInEvictedRange(d.other)

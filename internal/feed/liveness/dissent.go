@@ -99,7 +99,14 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64)
 // rejectsTwoVendors is false for every right quote while at most one vendor is wrong, wherever that one has moved the price.
 func (v *Vote) rejectsTwoVendors(votes []Vote, tolerance float64) bool {
 	return v.countOtherVendors(votes, func(other *Vote) bool {
-		return other.Value != 0 && other.Reading.State == StateLive && v.getGap(other, v.Value, other.Value, tolerance) > 0
+		if other.Value == 0 || other.Reading.State != StateLive || v.getGap(other, v.Value, other.Value, tolerance) <= 0 {
+			return false
+		}
+		// Two right quotes differ by any move between their polls.
+		observedAt := min(v.ObservedAt, other.ObservedAt)
+		value, isKnown := v.findValue(observedAt)
+		otherValue, isOtherKnown := other.findValue(observedAt)
+		return isKnown && isOtherKnown && v.getGap(other, value, otherValue, tolerance) > 0
 	}) >= 2
 }
 

@@ -48,10 +48,11 @@ func (e *evidence) hasFingerprint(book *Book) bool {
 }
 
 func (e *evidence) countBooks() int {
-	if e.fingerprints[fingerprintCount-1] != 0 {
-		return fingerprintCount
+	if e.fingerprints[fingerprintCount-1] == 0 || e.fingerprintIndex == fingerprintCount-1 && e.fingerprintValidAts[0] == 0 {
+		// The first book, which has no validAt, is not overwritten yet.
+		return e.fingerprintIndex + 1
 	}
-	return e.fingerprintIndex + 1
+	return fingerprintCount + 1
 }
 
 func (e *evidence) addFingerprint(book *Book) {
