@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ const (
 	stateOpen   = "open\n"
 	stateClosed = "done\n"
 )
+
+// birthTimeSize is that of the first field of the identity file, in bytes.
+const birthTimeSize = 8
 
 // movedName is the file with which the operator declares a copy to be the current log, until Confirm. It holds
 // the Unix time of that declaration in seconds, which no later copy renews.
@@ -59,7 +63,7 @@ func (l *Log) Confirm() error {
 		return l.keepError(err)
 	}
 	directory := filepath.Join(l.dataDirectory, directoryName)
-	if err := errors.Join(writeIdentity(directory), os.RemoveAll(filepath.Join(directory, movedName))); err != nil {
+	if err := errors.Join(writeIdentity(directory, l.end), os.RemoveAll(filepath.Join(directory, movedName))); err != nil {
 		return l.keepError(err)
 	}
 	l.isConfirmed = true
@@ -85,14 +89,21 @@ func readLatestBirthTimeNs(directory string) int64 {
 }
 
 // writeIdentity records the watermark's birth time too, because rsync replaces only the files that differ, and not the empty marker.
-func writeIdentity(directory string) error {
+// The log ID of end follows that time.
+func writeIdentity(directory string, end position) error {
 	birthTimeNs := disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName))
-	return disk.WriteBoundFile(filepath.Join(directory, identityName), binary.BigEndian.AppendUint64(nil, uint64(birthTimeNs)))
+	content := append(binary.BigEndian.AppendUint64(nil, uint64(birthTimeNs)), end.logID[:]...)
+	return disk.WriteBoundFile(filepath.Join(directory, identityName), content)
+}
+
+// isIdentityOfAnotherLog finds a log without an identity file that was copied over one with it. It is false if identity has no log ID.
+func isIdentityOfAnotherLog(identity disk.BoundFile, end position) bool {
+	return len(identity.Content) > birthTimeSize && !bytes.Equal(identity.Content[birthTimeSize:], end.logID[:])
 }
 
 // parseBirthTimeNs returns the birth time that writeIdentity has recorded, or 0 if it is unknown.
 func parseBirthTimeNs(identity disk.BoundFile) int64 {
-	if len(identity.Content) != 8 {
+	if len(identity.Content) < birthTimeSize {
 		return 0
 	}
 	return int64(binary.BigEndian.Uint64(identity.Content))

@@ -67,6 +67,23 @@ func TestOnlyAnUndeclaredCopyIsAPossibleBackup(t *testing.T) {
 	}
 }
 
+// The backup has no identity file, so the standby's own survives, and the other files are overwritten in place.
+func TestLegacyLogOverAnUnusedLogIsAPossibleBackup(t *testing.T) {
+	log, dataDirectory := createLog(t)
+	require.NoError(t, log.Append(makeRecords("vote")))
+	require.NoError(t, log.Close())
+	standbyDirectory := t.TempDir()
+	require.NoError(t, Create(standbyDirectory, []byte("start")))
+	runScript(t, filepath.Dir(dataDirectory), legacyScript+"cp -pR data/. '"+standbyDirectory+"'")
+	for _, isUnconfirmed := range []bool{true, false} {
+		log, recovery := openLog(t, standbyDirectory)
+		require.Equal(t, makeRecords("vote"), recovery.Records)
+		require.Equal(t, isUnconfirmed, recovery.IsCopied)
+		require.Equal(t, isUnconfirmed, recovery.IsPossibleBackup(time.Now()))
+		require.NoError(t, errors.Join(log.Confirm(), log.Close()))
+	}
+}
+
 func TestConfirmEndsTheDeclarationOfAMove(t *testing.T) {
 	log, dataDirectory := createLog(t)
 	require.NoError(t, log.MarkMoved())

@@ -59,6 +59,9 @@ func readDirectory(directory string) (recovery Recovery, end position, err error
 		recovery.IsCopied = true
 		recovery.legacyBirthTimeNs = readLatestBirthTimeNs(directory)
 	}
+	if isIdentityOfAnotherLog(identity, end) {
+		recovery.IsCopied, recovery.IsRecreated = true, true
+	}
 	recovery.IsMoved = isMarkedMoved(directory)
 	// Without the watermark, a damaged last batch would pass for a torn one. Releases without the identity file created a log without it.
 	if _, _, err := parsePosition(watermark); err != nil && (hasIdentity || len(watermark) > 0 || end.generation > 0) {

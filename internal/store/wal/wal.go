@@ -268,7 +268,7 @@ func replaceDirectory(dataDirectory string, records [][]byte) (position, error) 
 		return position{}, err
 	}
 	// This also syncs newDirectory.
-	if err := writeIdentity(newDirectory); err != nil {
+	if err := writeIdentity(newDirectory, start); err != nil {
 		return position{}, err
 	}
 	if err := os.Rename(directory, lostDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
