@@ -3,6 +3,7 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -46,6 +47,8 @@ type examination struct {
 	committee *chain.Committee
 	// duplicateAddress is that of a second process with the running validator's key.
 	duplicateAddress string
+	// isAdminUnresponsive is true if a process listens on the admin socket, and has not answered within timeout.
+	isAdminUnresponsive bool
 }
 
 type check struct {
@@ -74,7 +77,8 @@ func RunChecks(ctx context.Context, directory string, timeout time.Duration) []F
 			e.committee = status.Committee
 			e.duplicateAddress = status.DuplicateAddress
 		} else {
-			e.status = nil // Whatever answers on api.listen is not this home's node.
+			e.isAdminUnresponsive = errors.Is(err, context.DeadlineExceeded)
+			e.status = nil // Whatever answers on api.listen may not be this home's node.
 		}
 		checks = append(checks, check{"key", e.checkKey}, check{"sources", e.checkSources}, check{"peers", e.checkPeers})
 		if e.status != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/devnet"
 	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/admin"
 	"github.com/pico-markets/oracle/internal/market"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -80,6 +81,17 @@ func TestChecksReportEachFault(t *testing.T) {
 
 	require.Regexp(t, "^FAIL 0 of 5 upstreams", examineHome(t, nodes[5].HomeDirectory)["upstreams"])
 	require.Regexp(t, "^FAIL .*oracle init", examineHome(t, t.TempDir())["home"])
+}
+
+func TestHungValidatorIsNotCalledStopped(t *testing.T) {
+	directory := generateStoppedNetwork(t)[1].HomeDirectory
+	require.NoError(t, os.MkdirAll(admin.GetDirectory(directory), 0o700))
+	// The absolute path can exceed the limit of a socket address.
+	t.Chdir(admin.GetDirectory(directory))
+	listener, err := net.Listen("unix", "admin.sock")
+	require.NoError(t, err)
+	defer listener.Close()
+	require.Regexp(t, "^FAIL running, but its admin socket has not answered", examineHome(t, directory)["node"])
 }
 
 func TestValidatorThatWaitsForItsCheckpointIsNotCalledStopped(t *testing.T) {

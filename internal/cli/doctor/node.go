@@ -25,6 +25,10 @@ func (e *examination) isFirstRoundDue() bool {
 
 // checkNode reports the most specific reason why the node is not doing its job.
 func (e *examination) checkNode(context.Context) Finding {
+	if e.isAdminUnresponsive {
+		return newFinding(SeverityFailure,
+			"running, but its admin socket has not answered within %s: the process is paused or overloaded, or its disk hangs", e.timeout)
+	}
 	status := e.status
 	if status == nil {
 		return e.checkStoppedNode()
