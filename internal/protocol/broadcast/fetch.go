@@ -25,6 +25,8 @@ const (
 type blockRequest struct {
 	hash       chain.Hash
 	isToSingle bool
+	// isSearch marks the request of SearchBlock, which must delay no other either.
+	isSearch bool
 }
 
 type repair struct {
@@ -42,11 +44,16 @@ func (e *Exchange) RequireBlock(hash chain.Hash, holders chain.Bitmap) (isHeld b
 	if e.pool.GetBlock(hash) != nil {
 		return true
 	}
-	e.requestBlock(hash, holders)
+	e.requestBlock(blockRequest{hash: hash, isToSingle: holders.Count() == 1}, holders)
 	return false
 }
 
-func (e *Exchange) requestBlock(hash chain.Hash, holders chain.Bitmap) {
+// SearchBlock requests a missing block from candidates, which are not known to hold it.
+func (e *Exchange) SearchBlock(hash chain.Hash, candidates chain.Bitmap) {
+	e.requestBlock(blockRequest{hash: hash, isSearch: true}, candidates)
+}
+
+func (e *Exchange) requestBlock(request blockRequest, holders chain.Bitmap) {
 	var transferTime time.Duration
 	if !e.pool.IsSeal() && len(e.pool.Arrivals) > 0 {
 		// While reveals keep arriving the missing ones are in transit, and copies would delay them.
@@ -59,7 +66,7 @@ func (e *Exchange) requestBlock(hash chain.Hash, holders chain.Bitmap) {
 		transferTime = time.Duration(min(missingSize, maxAttachedSize)) * slowByteTime
 	}
 
-	retry := e.getRetry(blockRequest{hash, holders.Count() == 1})
+	retry := e.getRetry(request)
 	chosen := retry.ChooseHolders(e.members, holders, transferTime)
 	if chosen.Count() == 0 {
 		return
@@ -67,7 +74,7 @@ func (e *Exchange) requestBlock(hash chain.Hash, holders chain.Bitmap) {
 	for member := range chosen.All() {
 		e.senders[member].unansweredCount++
 	}
-	holdings := e.describeHoldings(hash, e.pool.Members)
+	holdings := e.describeHoldings(request.hash, e.pool.Members)
 	e.members.SendToMembers(chosen, &wire.Message{Height: e.height, Body: &wire.Message_BlockRequest{BlockRequest: holdings}})
 }
 

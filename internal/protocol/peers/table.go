@@ -40,6 +40,8 @@ type Peer struct {
 	// Buffered holds its messages for the next heights.
 	Buffered     []*wire.Message
 	BufferedSize int
+	// IsBufferStale means that Buffered may hold messages of a closed connection.
+	IsBufferStale bool
 
 	// address is Key as an Envelope.To.
 	address  []chain.MemberKey
@@ -103,6 +105,7 @@ func (t *Table) getOrAdd(key chain.MemberKey) *Peer {
 func (t *Table) Connect(key chain.MemberKey) *Peer {
 	p := t.getOrAdd(key)
 	p.IsConnected = true
+	p.IsBufferStale = len(p.Buffered) > 0
 	p.ConnectedAt = t.clock.Now
 	p.Height = 0
 	p.CurrentStatusAt = 0
@@ -113,6 +116,7 @@ func (t *Table) Connect(key chain.MemberKey) *Peer {
 // Disconnect ends a connection, and forgets a peer outside the mesh.
 func (t *Table) Disconnect(p *Peer) {
 	p.IsConnected = false
+	p.IsBufferStale = len(p.Buffered) > 0
 	t.cancelTransfers(p)
 	if !p.IsInMesh {
 		t.removeUnused()

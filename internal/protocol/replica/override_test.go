@@ -81,6 +81,72 @@ func TestPausedMemberNeitherForksNorHaltsAnOverride(t *testing.T) {
 	}
 }
 
+// The sockets of node 3 hold two rounds that the others lose. The second one's certificates are valid at the new branch's heights.
+func TestBufferedMessagesOfADroppedBranchDoNotHaltAnOverride(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	n.nodes[3].isPaused = true
+	restoreDisks := n.backUpDisks(0, 1, 2)
+	n.requireHeight(6, 3*period)
+	restoreDisks()
+	n.loseLogs(0, 1, 2)
+	n.startNodes(startOverridden, 0, 1, 2)
+	n.requireHeight(4, overrideTimeout+2*period)
+
+	n.resumeNode(3)
+	n.requireHeight(10, 5*period)
+	require.Equal(t, n.nodes[0].rounds[4].Header.Hash(), n.nodes[3].rounds[4].Header.Hash())
+	require.Empty(t, n.evidence)
+}
+
+// overrideBesideReturnedMember pauses node 3 at pauseStep of a round that the others lose, or before it if pauseStep is -1.
+// Node 3 reads their votes once that round is overdue, and before the override.
+func overrideBesideReturnedMember(t *testing.T, pauseStep int) *diskNetwork {
+	n := newDiskNetwork(t, 4)
+	restoreDisks := n.backUpDisks(0, 1, 2)
+	if pauseStep >= 0 {
+		n.runIntoRound(pauseStep)
+	}
+	n.nodes[3].isPaused = true
+	n.requireHeight(4, 2*period)
+	restoreDisks()
+	n.loseLogs(0, 1, 2)
+	n.runFor(overrideTimeout)
+	n.resumeNode(3)
+	n.runFor(time.Second)
+	n.startNodes(startOverridden, 0, 1)
+	n.startNodes(startPlain, 2)
+	return n
+}
+
+func TestOverrideCompletesTheOverdueRoundOfAReturnedMember(t *testing.T) {
+	for _, pauseStep := range []int{-1, 1, sealFinalizeStep, revealStep, priceVoteStep} {
+		t.Run(fmt.Sprint("pause at ", pauseStep), func(t *testing.T) {
+			n := overrideBesideReturnedMember(t, pauseStep)
+			require.Contains(t, n.getWaitReason(3), "is overdue")
+			n.requireHeight(4, overrideTimeout+period)
+			n.stopNodes(0, 1)
+			n.startNodes(startOverridden, 0, 1)
+			n.requireHeight(8, 5*period)
+			require.NoError(t, n.findFork())
+		})
+	}
+}
+
+// Node 3 reads the seal's finalization before it has frozen a set, so it has never built that block.
+func TestKnownCertificateOfALostBlockHaltsAnOverride(t *testing.T) {
+	n := overrideBesideReturnedMember(t, 0)
+	var violation error
+	if !n.reachesHeight(4, overrideTimeout+5*period) {
+		violation = errors.New("the members wait for a certified block that none of them holds")
+	}
+	knownbug.ExpectFailure(t, "OP201", violation)
+
+	n.loseLogs(0, 1, 2, 3)
+	n.startNodes(startOverridden, 0, 1, 2)
+	n.startNodes(startPlain, 3)
+	n.requireHeight(8, 5*period)
+}
+
 func TestRoundThatAPausedMemberCompletesInTimeNeedsASecondOverride(t *testing.T) {
 	n := overrideBesidePausedMember(t, priceVoteStep)
 	n.runFor(time.Second)

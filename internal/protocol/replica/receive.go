@@ -154,4 +154,16 @@ func (r *Replica) replayBuffered(p *peers.Peer) {
 			r.route(p, message)
 		}
 	}
+	p.IsBufferStale = p.IsBufferStale && len(p.Buffered) > 0
+}
+
+// dropStaleBuffers follows a sync. The senders may have lost their logs since, and certified the synced
+// rounds under an override. The certificates of their dropped branch would still be valid at the next heights.
+func (r *Replica) dropStaleBuffers() {
+	for _, p := range r.peers.List {
+		if p.IsBufferStale {
+			p.Buffered = nil
+			p.BufferedSize = 0
+		}
+	}
 }

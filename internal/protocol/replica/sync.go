@@ -102,6 +102,7 @@ func (r *Replica) receiveSyncResponse(p *peers.Peer, response *wire.SyncResponse
 	}
 
 	r.decided = [heightsPerRound]*height{}
+	r.dropStaleBuffers()
 	r.enterSealHeight()
 	if r.pacer.OwnTick() > r.tip.Header.Round && !r.isBehind() {
 		r.requestState()
