@@ -155,7 +155,12 @@ func (v *verifier) checkHistoryBranch(ctx context.Context, e *endpoint, trusted,
 // checkBranch returns an error if e shows another round in place of trusted. A refusal only postpones the check.
 func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.CertifiedHeader) error {
 	compareTrusted := func(ctx context.Context) error { return v.compareCheckpoint(ctx, e, trusted) }
-	if err := v.runCheck(ctx, e, branchCheck, compareTrusted); errors.Is(err, ErrUnverifiable) {
+	err := v.runCheck(ctx, e, branchCheck, compareTrusted)
+	if err == nil && e.contradictedHeight.Load() == trusted.Height {
+		// The wait has ended between the answer and its proof. A read of history would continue after its refresh, before the alarm.
+		err = v.runCheck(ctx, e, branchCheck, compareTrusted)
+	}
+	if errors.Is(err, ErrUnverifiable) {
 		return err
 	}
 
@@ -166,7 +171,7 @@ func (v *verifier) checkBranch(ctx context.Context, e *endpoint, trusted *chain.
 	if e.matchedHeight.Load() == trusted.Height {
 		return nil
 	}
-	err := v.trust.postponedChecks.addHeader(trusted)
+	err = v.trust.postponedChecks.addHeader(trusted)
 	if err == nil {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,5 +155,30 @@ func TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm(t *testing.T) {
 			violation = fmt.Errorf("CompleteForkChecks took %s beside an honest, current endpoint", duration)
 		}
 		knownbug.ExpectFailure(t, "CL90", violation)
+	})
+}
+
+func TestKnownHistoryOnASaturatedLinkStopsALatestRead(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(8)
+	synctest.Test(t, func(t *testing.T) {
+		// Each range adds 200 ms to the queue of the link. All requests are sent at the same instant.
+		var rangeCount atomic.Int64
+		host := newMemoryHost(network)
+		oracle := newMemoryClient(t, network, newOptionsWithCheckpoint(t, network), func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path == "/v1/rounds" {
+				rangeCount.Add(1)
+			}
+			return host.addLatency(time.Duration(rangeCount.Load()) * 200 * time.Millisecond)(request)
+		})
+		for range 32 {
+			go func() { _, _ = oracle.GetRounds(t.Context(), 1, 2) }()
+		}
+		synctest.Wait()
+		_, err := oracle.GetLatestRound(t.Context())
+		if err != nil {
+			require.ErrorIs(t, err, client.ErrUnavailable)
+		}
+		knownbug.ExpectFailure(t, "CL205", err)
 	})
 }

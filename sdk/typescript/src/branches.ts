@@ -216,7 +216,10 @@ export class BranchChecker {
     const { endpoint } = source;
     const compareTrusted = (checkSource: Source) => this.#compareNewest(trusted, checkSource);
     const isMatched = () => this.#matchedHeights.get(endpoint) === trusted.height;
-    const error = await this.#checks.runCheck(source, compareTrusted);
+    let error = await this.#checks.runCheck(source, compareTrusted);
+    // The wait can end between the answer and its proof. A read of history would continue after its refresh, before the alarm.
+    if (error === undefined && this.#contradictedHeights.get(endpoint) === trusted.height)
+      error = await this.#checks.runCheck(source, compareTrusted);
     if (error instanceof UnverifiableError) throw error;
     // With a full list, only the answer lets the read continue.
     if (!isMatched() && trust.postponedChecks.isFull) await this.#checks.completeCheck(source, compareTrusted);
