@@ -5,6 +5,7 @@
 - **Test:** `TestOverrideCompletesTheOverdueRoundOfAReturnedMember`, and the expected failure `TestKnownCertificateOfALostBlockHaltsAnOverride` (`internal/protocol/replica`)
 
 **How it showed.** `override_beside_overdue_round`: one of four members hung while the others certified a round and lost their disks. It then decided that round from its sockets, and waited for a confirmation. The overridden members stayed at its price height.
+If they were a quorum, they replaced the served round instead (`TestOverriddenQuorumKeepsTheOverdueRoundOfAReturnedMember`).
 
 **Cause.** They requested the block only from the certificate's signers and from members at later heights. Its only holder was neither.
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,6 +44,8 @@ type driver struct {
 	// feedCommittees are the next and pending committees whose pairs the feed has.
 	feedCommittees [2]chain.Hash
 	logState
+	// logWriteStartedAt is nil unless a write of the log is in progress.
+	logWriteStartedAt atomic.Pointer[time.Time]
 }
 
 func (d *driver) readClocks() replica.Instant {

@@ -105,6 +105,8 @@ func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
 		encoded[index] = d.recordBuffer[start:]
 	}
 
+	d.logWriteStartedAt.Store(new(time.Now()))
+	defer d.logWriteStartedAt.Store(nil)
 	defer d.metrics.observeLogSync(time.Now())
 	if isReset {
 		err = d.log.Reset(encoded)

@@ -1,12 +1,17 @@
 package node
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/protocol/replica"
+	"github.com/pico-markets/oracle/internal/protocol/wire"
 )
 
 func TestOverrideIsRefusedWhileAURLCannotReadItsNewestRounds(t *testing.T) {
@@ -25,4 +30,28 @@ func TestOverrideIsRefusedWhileAURLCannotReadItsNewestRounds(t *testing.T) {
 	f.start()
 	err = newMemberFixture(t, f.builder, 2).overrideLostVotes("http://" + f.home.Config.API.Listen)
 	require.ErrorContains(t, err, "it could not read its rounds after round 0")
+}
+
+// The reset of the log blocks while it opens the next generation's marker, which is a FIFO without a reader.
+func TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog(t *testing.T) {
+	f := newFixture(t)
+	f.start()
+	markers, err := filepath.Glob(filepath.Join(f.home.DataDirectory, "wal", "generation-*0"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(markers[0]))
+	fifoPath := strings.TrimSuffix(markers[0], "0") + "1"
+	require.NoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	start := &wire.Record{Height: 1, Body: &wire.Record_Start{Start: &wire.LogStart{}}}
+	f.machine.emit(&replica.Output{Records: []*wire.Record{start}, ResetLog: true, Messages: newEnvelopes(1)})
+	other, url := newMemberFixture(t, f.builder, 2), "http://"+f.home.Config.API.Listen
+	defer func() {
+		reader, err := os.OpenFile(fifoPath, os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer reader.Close()
+		receiveFrom(t, f.peer.received)
+		require.NoError(t, other.overrideLostVotes(url))
+	}()
+
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, "write-ahead log")
+	require.ErrorContains(t, other.overrideLostVotes(url), "repair its disk")
 }

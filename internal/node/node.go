@@ -102,7 +102,7 @@ func (o *Options) applyDefaults(h *home.Home) {
 func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, listeners *listeners, registry *prometheus.Registry) error {
 	monitor := &peerMonitor{self: h.Key.PublicKey(), status: d.status, accepted: wakeup.New()}
 	apiServer, err := api.New(api.Options{
-		Genesis: h.Genesis, Store: d.store, Status: d.status.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
+		Genesis: h.Genesis, Store: d.store, Status: d.getAPIStatus, Now: d.options.Now, Registry: registry, Logger: d.logger,
 		Limits: h.Config.NewAPILimits(), Describe: monitor.describeNode,
 	})
 	if err != nil {

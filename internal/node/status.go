@@ -9,6 +9,7 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
+	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
@@ -27,6 +28,8 @@ const (
 	waitLogInterval  = time.Minute
 	// launchGracePeriod after the genesis time, an empty store is unusual.
 	launchGracePeriod = time.Minute
+	// stalledWriteDuration is how long a write of the log lasts before wait_reason shows it.
+	stalledWriteDuration = 2 * time.Second
 )
 
 // snapshot is the replica's status as other goroutines may see it.
@@ -112,6 +115,15 @@ func (t *statusTracker) getAPIStatus() api.Status {
 		State: string(current.State), IsRecovered: current.IsRecovered, RefusesLatest: !current.canServeLatest,
 		WaitReason: t.addIsolationReason(current.WaitReason), ClockOffset: current.ClockOffset,
 	}
+}
+
+// getAPIStatus adds a stalled write of the log, which blocks the protocol loop and so the refresh of d.status.
+func (d *driver) getAPIStatus() api.Status {
+	status := d.status.getAPIStatus()
+	if startedAt := d.logWriteStartedAt.Load(); startedAt != nil && time.Since(*startedAt) >= stalledWriteDuration {
+		status.WaitReason = joinReasons(status.WaitReason, restore.StalledLogReason)
+	}
+	return status
 }
 
 // invalidate makes the next refresh take a snapshot.

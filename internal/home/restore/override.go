@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pico-markets/oracle/chain"
@@ -22,6 +23,9 @@ import (
 
 // overrideFileName is a disk.BoundFile in the data directory, so that no backup of it is valid.
 const overrideFileName = "override-lost-votes"
+
+// StalledLogReason is part of the wait_reason of a validator whose disk hangs, and refuses an override that asks it.
+const StalledLogReason = "a write of the write-ahead log has not returned"
 
 // openStore fails while the node runs.
 func openStore(h *home.Home, logger *slog.Logger) (*store.Store, error) {
@@ -118,6 +122,8 @@ func checkNoLaterRound(ctx context.Context, genesis *chain.Genesis, url string, 
 		return fmt.Errorf("its release %q reports no unfinished write, which could hide later rounds: upgrade it first", status.Release)
 	case *status.IsWritingCommittee:
 		return errors.New("it is still writing a committee, and may have received later rounds: repair its disk, and run `oracle restore`")
+	case strings.Contains(status.WaitReason, StalledLogReason):
+		return errors.New(StalledLogReason + ", so it may have received later rounds: repair its disk without a restart")
 	case status.HasUnreadableRounds:
 		return fmt.Errorf("it could not read its rounds after round %d: repair its disk, restart it, and run `oracle restore`",
 			status.LatestRound)

@@ -132,6 +132,17 @@ func TestOverrideCompletesTheOverdueRoundOfAReturnedMember(t *testing.T) {
 	}
 }
 
+// The overridden members are a quorum without node 3, so they could certify a rival of its round.
+func TestOverriddenQuorumKeepsTheOverdueRoundOfAReturnedMember(t *testing.T) {
+	for _, pauseStep := range []int{-1, 1, sealFinalizeStep, revealStep, priceVoteStep} {
+		n := overrideBesideReturnedMember(t, pauseStep)
+		n.stopNodes(2)
+		n.startNodes(startOverridden, 2)
+		n.requireHeight(4, overrideTimeout+2*period)
+		require.NoError(t, n.findFork(), "pause at %d", pauseStep)
+	}
+}
+
 // Node 3 reads the seal's finalization before it has frozen a set, so it has never built that block.
 func TestKnownCertificateOfALostBlockHaltsAnOverride(t *testing.T) {
 	n := overrideBesideReturnedMember(t, 0)
