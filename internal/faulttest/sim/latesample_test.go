@@ -100,6 +100,20 @@ func TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead(t *testing.T)
 	knownbug.ExpectFailure(t, "CO131", checkPricesAfterCorrectedClocks(t, 65*time.Second, 0))
 }
 
+func TestKnownStepOfTheOwnClockEmptiesTheNextReport(t *testing.T) {
+	config := sim.NewConfig(4)
+	config.Rounds, config.Liveness = 4, sim.LivenessNone
+	config.Faults = []sim.Fault{{At: 3 * period / 2, Nodes: []int{1}, Effect: sim.ClockStep{Min: time.Hour, Max: time.Hour}}}
+	result, err := sim.Run(config)
+	require.NoError(t, err)
+	var violation error
+	if result.Violation != nil {
+		violation = result.Violation
+		require.ErrorContains(t, violation, "round 2 counts for node 1 a report that it did not commit to")
+	}
+	knownbug.ExpectFailure(t, "CO220", violation)
+}
+
 func requireTimelySamples(t *testing.T, config *sim.Config, result *sim.Result) {
 	t.Helper()
 	for _, published := range result.Rounds {
