@@ -12,7 +12,7 @@
 
 A stale answer of the forging endpoint still started the interval. Now a refresh is incomplete if the checkpoint stays stale and an endpoint has given no verified answer. If it took less than `HedgeDelay`, the next one stays due. Otherwise each read starts or joins one in the background, and waits until `HedgeDelay` after its start. That case also needed the fix of CL201, and was tested with mock endpoints only.
 
-The Go test then failed in some runs: the wait for the honest endpoint's branch check ended between its contradicting answer and the proof, so the read preceded the alarm. Both SDKs now wait once more in that case; only Go has a test of it.
+The Go test then failed in some runs: the wait for the honest endpoint's branch check ended between its contradicting answer and the proof, so the read preceded the alarm. Both SDKs now wait once more in that case (TypeScript: "a read waits once more ..." in `required-checks.test.ts`).
 
 **What remains.** The read whose own refresh has failed, or is still running after that wait, continues (CL120). A full wait would cost each read a timeout in a halt beside a hung endpoint, which is CL133. If every endpoint answers with a stale round, the interval is still a minute (KE18).
 

@@ -43,7 +43,7 @@ export class BranchChecker {
 
   constructor(
     private readonly verifier: Verifier,
-    maxWaitMs: number,
+    private readonly maxWaitMs: number,
   ) {
     this.#checks = new BackgroundChecks(maxWaitMs);
     this.#minRoundChecks = new BackgroundChecks(maxWaitMs);
@@ -216,10 +216,10 @@ export class BranchChecker {
     const { endpoint } = source;
     const compareTrusted = (checkSource: Source) => this.#compareNewest(trusted, checkSource);
     const isMatched = () => this.#matchedHeights.get(endpoint) === trusted.height;
-    let error = await this.#checks.runCheck(source, compareTrusted);
+    const error = await this.#checks.runCheck(source, compareTrusted);
     // The wait can end between the answer and its proof. A read of history would continue after its refresh, before the alarm.
     if (error === undefined && this.#contradictedHeights.get(endpoint) === trusted.height)
-      error = await this.#checks.runCheck(source, compareTrusted);
+      await sleep(this.maxWaitMs, source.signal, this.#checks.completeCheck({ endpoint, signal: undefined }, compareTrusted));
     if (error instanceof UnverifiableError) throw error;
     // With a full list, only the answer lets the read continue.
     if (!isMatched() && trust.postponedChecks.isFull) await this.#checks.completeCheck(source, compareTrusted);

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ForkError } from "../src/errors.js";
 import type { Checkpoint } from "../src/schema.js";
-import { extendChain, firstCommittee, genesis, round1, signRound } from "./support/chain.js";
+import { extendChain, firstCommittee, genesis, round1, round2, round3, secondCommittee, signRound } from "./support/chain.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
 
 const rounds = [round1, ...extendChain(round1, firstCommittee, [[2], [3], [4], [5], [8]])];
@@ -53,4 +53,20 @@ test("an endpoint behind the checkpoint serves history beside a hung one", async
   timeoutCount = 0;
   await client.getRound(2, { signal: AbortSignal.timeout(4900) });
   assert.equal(timeoutCount, 0);
+});
+
+test("a read waits once more for the proof of a contradiction", async (context) => {
+  const branch = [round1, round2, ...extendChain(round2, secondCommittee, [[3, { price: "666" }], [4], [8]])];
+  // The proof needs the committee, which arrives just after the first wait of 5 s.
+  const intercept: MockOptions["intercept"] = ({ pathname }, response) => {
+    const isDelayed = pathname.includes("committees");
+    if (isDelayed) setTimeout(() => response.end(JSON.stringify(secondCommittee.document)), 5100);
+    return isDelayed;
+  };
+  const { client } = createClient([await startMockNode(context, branch, { intercept })], {
+    checkpoint: await createCheckpoint(context, [round1, round2, round3]),
+    hedgeDelayMs: 10_000,
+    requestTimeoutMs: 60_000,
+  });
+  await assert.rejects(client.getLatestRound(), ForkError);
 });
