@@ -49,6 +49,19 @@ func TestFlickerOfOneSideIsNoMove(t *testing.T) {
 	}
 }
 
+// The bid of a wide book flickers by 50 bps, and its ask by 1 bp. Its last step is downward.
+func TestKnownFlickerOfBothSidesUnpricesQuietBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wide := newDirectVendor(func(elapsed time.Duration) bookMap {
+			book, phase := newStreamQuote(100, elapsed), float64((elapsed+time.Second/2)/time.Second%2)
+			book.Bid, book.Ask = 98.5+0.5*phase, 100.4+0.01*phase
+			return bookMap{"X-USD": book}
+		})
+		s := startScriptedTest(t, newQuietVendor(), newQuietVendor(), wide)
+		knownbug.ExpectFailure(t, "SO213", findAbstention(s.sampleUntil(2*time.Minute)))
+	})
+}
+
 func TestNoisyStreamLeavesAPolledRatePriced(t *testing.T) {
 	require.Zero(t, countAbstentionsBesideANoisyStream(t, func(random *rand.Rand) float64 { return 1.01 + 0.01*random.Float64() }))
 }

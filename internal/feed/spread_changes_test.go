@@ -99,16 +99,29 @@ func TestOverdueBookLeavesBusyBooksPriced(t *testing.T) {
 	})
 }
 
-// After a fall of 2.5%, one vendor turns 90 bps high. Each right one is wide in 8 other pairs, and both are in X.
 func TestOneWrongVendorInWideBooksCausesNoDispersion(t *testing.T) {
+	requireNoDispersionInWideBooks(t, 0)
+}
+
+func TestQuotesWithoutARateCauseNoDispersion(t *testing.T) { requireNoDispersionInWideBooks(t, 2) }
+
+// requireNoDispersionInWideBooks has a fall of 2.5%, and one vendor that is 90 bps high. Each right direct one is wide in 8 other
+// pairs, and both are in X. The wrong vendor is one of two for the rate of convertedCount further ones.
+func requireNoDispersionInWideBooks(t *testing.T, convertedCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		pairs := append(listBusyPairs(), "C0-USD", "C1-USD", "C2-USD", "C3-USD")
+		getPrice := func(elapsed time.Duration) float64 {
+			return interpolate(102.5, 100, 5*time.Second, 10*time.Second, elapsed)
+		}
 		newVendor := func(parity int, bias float64) scriptedVendor {
 			return scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
-				price := bias * interpolate(102.5, 100, 5*time.Second, 10*time.Second, elapsed)
+				price := bias * getPrice(elapsed)
 				books := bookMap{"X-USD": newBook(1.007*price, 196, elapsed)}
 				if bias != 1 {
 					books["X-USD"] = newStreamQuote(price, elapsed)
+				}
+				if parity < 1 {
+					books["USDT-USD"] = newStreamQuote(bias, elapsed)
 				}
 				for index, pair := range pairs {
 					books[pair] = newBook(price, map[bool]float64{false: 2, true: 196}[index%2 == parity], elapsed)
@@ -118,7 +131,16 @@ func TestOneWrongVendorInWideBooksCausesNoDispersion(t *testing.T) {
 		}
 		s := &scriptedTest{
 			t: t, pairs: append([]string{"X-USD"}, pairs...),
-			vendors: []scriptedVendor{newVendor(0, 1), newVendor(1, 1), newVendor(-1, 1.009)},
+			vendors: []scriptedVendor{newVendor(-1, 1.009), newVendor(0, 1), newVendor(1, 1)},
+		}
+		for range convertedCount {
+			s.vendors = append(s.vendors, scriptedVendor{isConverted: true, getBooks: func(elapsed time.Duration) bookMap {
+				books := bookMap{}
+				for _, pair := range pairs {
+					books[pair+"T"] = newStreamQuote(getPrice(elapsed), elapsed)
+				}
+				return books
+			}})
 		}
 		s.startFeed()
 		requirePrice(t, 0, s.sampleUntil(time.Minute))
