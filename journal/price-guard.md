@@ -30,3 +30,24 @@ A third tester found SO80 to SO83, of which two were regressions, and reviewed t
 - Many tests of defaults list their constant mock prices in `pegged_pairs`.
 
 A fourth tester found SO90 to SO92 in those fixes. The exception for noisy vendors, which only adds prices, has now caused three wrong ones (SO80, SO90, SO91); if it causes another, remove it. Before the last three fixes, seeds 910000 to 910999 had a price over 50 bps off in 9 distinct seeds, none with only one faulty vendor. They were not traced.
+
+The exception caused more (SO100, SO138, SO145, SO204). Each is fixed, and its removal was tried and failed (KE9).
+
+## The last run of the properties
+
+After SO212, seeds 960000 to 960999 of the 12 properties gave 11.5 million results. Nine prices, in five seeds, were over 50 bps off, and none with only one faulty vendor. The two properties that forbid any price passed on their 100 and 333 seeds.
+
+```sh
+GOMAXPROCS=8 go test ./internal/feed -v -timeout 40m -first-seed 960000 -seeds 1000 \
+  -run 'OneWrongVendorMovesNo|TestStoppedVendors|ChangeOfUnitAtMost|RestartWithHistoryCauses|SlowVendorsWithOne|OneVendorAlone|PairFrozenAtEvery|FrozenVendorsWithFurther'
+```
+
+| Seed | Faults | Prices | Largest error, bps | Bug, judged from the quotes at the sample |
+|---|---|--:|--:|---|
+| 960184 | Conversion at a frozen rate | 2 | 1,579 | KE7: two active converted books outvote the direct one |
+| 960550 | Freeze with outliers | 1 | 101 | KE3: an overdue book confirms an outlier |
+| 960035 | Stuck replica | 1 | 66 | KE3: stopped books confirm a replica that changed after the right book |
+| 960022 | Replicas, outliers and caches | 3 | 56 | SO62: no book has left the price |
+| 960381 | The same; freeze with outliers | 2 | 51 | SO62: the right book is 19 bps from the price |
+
+Two runs shortly before the last fixes, from 940000 and from 950000, had six such seeds each. One of each was KE7, by 112 bps for 18 rounds and by 206 bps. The other ten were at most 65 bps off, with all vendors but one frozen. All 17 seeds are also wrong at f918483.

@@ -62,6 +62,27 @@ func TestKnownFlickerOfBothSidesUnpricesQuietBooks(t *testing.T) {
 	})
 }
 
+// One message of a noisy vendor is dated 20 s ahead, so the two busy ones count as late by its clock.
+func TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks(t *testing.T) {
+	for _, lead := range []time.Duration{0, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, 1))
+			busy := newDirectVendor(func(time.Duration) bookMap { return bookMap{"X-USD": newBackdatedBook(100, 0)} })
+			noisy := newDirectVendor(func(elapsed time.Duration) bookMap {
+				if elapsed == 40*time.Second {
+					return bookMap{"X-USD": newBackdatedBook(100, -lead)}
+				}
+				return bookMap{"X-USD": newBackdatedBook(100+(1+2*random.Float64())*float64(1-2*random.IntN(2)), 0)}
+			})
+			if price := startScriptedTest(t, busy, busy, noisy).sampleUntil(2 * time.Minute); lead == 0 {
+				requirePrice(t, 100, price)
+			} else {
+				knownbug.ExpectFailure(t, "KE21", findAbstention(price))
+			}
+		})
+	}
+}
+
 func TestNoisyStreamLeavesAPolledRatePriced(t *testing.T) {
 	require.Zero(t, countAbstentionsBesideANoisyStream(t, func(random *rand.Rand) float64 { return 1.01 + 0.01*random.Float64() }))
 }

@@ -121,7 +121,7 @@ func requireNoDispersionInWideBooks(t *testing.T, convertedCount int) {
 					books["X-USD"] = newStreamQuote(price, elapsed)
 				}
 				if parity < 1 {
-					books["USDT-USD"] = newStreamQuote(bias, elapsed)
+					books["USDT-USD"] = newStreamQuote(map[bool]float64{false: 1, true: 1.03}[bias != 1], elapsed)
 				}
 				for index, pair := range pairs {
 					books[pair] = newBook(price, map[bool]float64{false: 2, true: 196}[index%2 == parity], elapsed)
