@@ -9,24 +9,27 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 |---|---|---|---|
 | [CL42](bug-CL42-pending-check-repeats-fork.md) | A pending check repeated the alarm after the recovery from a fork | partly fixed. After a fork, the user must delete the `pending` field of a TypeScript checkpoint. | `TestPendingChecksOfADeletedCheckpointAreDiscarded` (`client`); expected failure: "known: a pending check repeats the alarm ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
 | [CL70](bug-CL70-proxy-hides-branch.md) | Behind a proxy, a read by round moved a client to the other branch | partly fixed. After a fork, a load balancer or cache that mixes both branches can serve the other one's price for a round of the current committee that precedes the client's checkpoint. | `TestCachedBranchCheckHidesNoForkFromAHistoryRead`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); "a cached branch check ...", "a load balancer hides no branch ..." (`sdk/typescript/test/hidden-branches.test.ts`, `hash-links.test.ts`); expected failures: `TestKnownLoadBalancerHidesTheBranchOfARoundBeforeTheCheckpoint`, "known: a load balancer ..." |
-| [CL90](bug-CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | partly fixed. If an endpoint serves the latest price without the checkpoint's round and then hangs, and no other endpoint has that round, a command waits for its `--timeout`. | `TestHungEndpointDoesNotStallCompleteForkChecks` (`client`), "a hung endpoint does not stall ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failure: `TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm` |
+| [CL90](bug-CL90-hung-fork-check-stalls-command.md) | One endpoint's hung fork check stalled a command | partly fixed. If an endpoint hangs, and no other one has the round of an open fork check, a command waits for its `--timeout`. | `TestHungEndpointDoesNotStallCompleteForkChecks` (`client`), "a hung endpoint does not stall ..." (`sdk/typescript/test/hidden-branches.test.ts`); expected failure: `TestKnownHungEndpointStallsAForkCheckThatNoOtherCanConfirm` |
 | [CL103](bug-CL103-new-connections-delay-latest-price.md) | Reads of history on new connections delay a validator's latest price | open. At a validator's request limit, each history reader without keep-alive, as behind a default nginx, delays the latest price on a new connection by 1 ms. | expected failure: `TestKnownReadsOnNewConnectionsDelayOtherRequests` (`internal/api/httpserver`) |
 | [CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md) | A subscription accepted a retired committee's certificate alone | partly fixed. If neither the checkpoint nor any endpoint shows the retirement, the forged rounds still pass. | `TestStaleCheckpointHidesNoRetirement` (`client`); "a stale checkpoint hides no retirement ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeHistoryIfNoEndpointShowsTheHandover` |
-| [CL131](bug-CL131-failed-refresh-admits-retired-keys.md) | After a failed refresh, retired keys forged past rounds | partly fixed. A stale answer during the honest endpoints' outage still delays the next refresh by up to a minute. | `TestUnansweredRefreshIsRepeated` (`client`); "an unanswered refresh is repeated" (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownStaleAnswerDelaysTheNextRefresh` |
-| [CL132](bug-CL132-hash-links-do-not-span-endpoints.md) | A subscription hangs if no single endpoint links its round to the current committee | open | expected failure: `TestKnownHashLinksDoNotSpanEndpoints` (`client`) |
+| [CL131](bug-CL131-failed-refresh-admits-retired-keys.md) | After a failed refresh, retired keys forged past rounds | partly fixed. After a slow refresh, a read waits only until `HedgeDelay` after the start of the next one, so forged rounds can pass until a hung request has timed out and a new one has shown the handover. | `TestUnansweredRefreshIsRepeated`, `TestStaleAnswerDoesNotDelayTheNextRefresh` (`client`); "an unanswered refresh is repeated", "a stale answer does not delay ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownHungRefreshOutlastsAnOutage` |
+| [CL205](bug-CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. Reads of history that saturate the client's own link can still make a latest read time out. | `TestReadsDoNotShareAnHTTP2Connection` (`client`); expected failure: `TestKnownHistoryOnASaturatedLinkStopsALatestRead` |
+| [CL206](bug-CL206-sequential-checks-stall-history.md) | A faulty endpoint's postponed checks stalled history at an honest one | partly fixed. Hundreds of open checks still delay the first read of history at a distant endpoint by more than a timeout. | `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`); expected failure: `TestKnownHundredsOfPostponedChecksDelayHistory` |
+| [CL208](bug-CL208-damaged-pending-check-blocks-history.md) | A damaged `committee_hash` in `FILE.pending` blocks reads of history | open. Reads of history fail until the file is deleted; the error names it. | expected failure: `TestKnownDamagedPendingCheckBlocksHistory` (`client`) |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
-| [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | open. If a copy of a validator starts while over a third of the weight restarts, and reaches those members first, it votes and the original is suspended. | `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
+| [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | partly fixed. A copy of a validator can still replace its original at starting members that lack the original's address or cannot dial it, such as those that were down throughout its move. If they hold over a third of the weight, the original is suspended. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestReplacementOfAClosedConnectionIsPingedToo`, and the expected failure `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
 | [CO120](bug-CO120-pause-after-commit-grace.md) | after a wait for a commit, a pause before the reveals unprices every pair | partly fixed. For 120 rounds after most pairs have needed absent members, a round that waits for one commit is `no_price` if members that most pairs need then pause for over 7.8 s before their reveals (at a period of 30 s). | `TestCutoffOutlastsAPauseAfterThePairGrace`, and the expected failure `TestKnownCutoffEndsBeforeAPauseAfterExclusions` (`internal/faulttest/sim`) |
 | [CO130](bug-CO130-three-waits-miss-the-deadline.md) | three waits added up, and the round missed its deadline | partly fixed. With clocks about 13 s or more behind, a round that waits for a commit, and then until the cutoff for reveals, still misses its deadline. | `TestPairGraceForRevealsEndsAtTheCutoff`, and the expected failure `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
-| [CO131](bug-CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | open. A member whose clock is far ahead reports no prices if, since its start, the clocks of two thirds of the weight have each been over a period ahead. Correcting its clock or restarting it ends that, by reading. | the expected failure `TestKnownCorrectedClocksStillCountAsFast` (`internal/faulttest/sim`) |
+| [CO131](bug-CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | partly fixed. A member whose clock stays over a period ahead reports no prices once the clocks of two thirds of the weight have each been that far ahead during that time. By reading, that ends with its correction or restart, or after 100 rounds for each further period of its lead. | `TestCorrectedClocksDoNotCountAsFast`, and the expected failure `TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead` (`internal/faulttest/sim`) |
+| [CO220](bug-CO220-own-clock-step-empties-a-report.md) | after a step of its own clock, a member reports no prices once | open. A member whose clock steps ahead by over a period reports no prices in the next round, which is `no_price` if the quorum needs that member. | expected failure: `TestKnownStepOfTheOwnClockEmptiesTheNextReport` (`internal/faulttest/sim`) |
 | [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. A lag from the start stays hidden if no current vendor has timestamps. | `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. Two vendors that freeze a rate before a depeg, and keep their converted books active, set the price. The last vendor of a rate can support it with its own wrong direct quote. | `TestContinuedRateConvertsNoPriceWithoutADirectQuote`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
+| [KE7](bug-KE7-depeg-with-wrong-rate.md) | a depeg multiplies a quote by the wrong rate | partly fixed. Two vendors that freeze a rate before a depeg, and keep their converted books active, set the price. The last vendor of a rate can support it with its own wrong direct quote. | `TestContinuedRateConvertsNoPriceWithoutADirectQuote`, `TestAmbiguousRandomCasesSetNoWrongPrice`, `TestKnownLastVendorOfARateConfirmsItWithItsDirectQuote` (`internal/feed`) |
 | [KE8](bug-KE8-freeze-before-sample.md) | vendors that freeze just before a sample outvote a move | partly fixed. For one round, they still outvote a jump by a factor over 3, or a vendor that has flapped or shown the same move. | `TestBooksThatFreezeJustBeforeASampleDoNotOutvoteAFall`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE9](bug-KE9-outvoted-vendor-ignored.md) | a vendor that is wrong on many pairs cannot show a real move | partly fixed. A real move is ignored if it repeats a refuted one, or resembles the noise or the wild outliers of that vendor. | `TestQuietBooksDoNotOutvoteAVendorThatIsWrongOnOtherPairs`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
-| [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Two active vendors that are wrong together set the price; dispersed venues and last trades can be over 50 bps off. | `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
+| [KE11](bug-KE11-other-wrong-prices.md) | two wrong vendors, late vendors, dispersion and last trades | open. Two active vendors that are wrong together set the price; dispersed venues and last trades can be over 50 bps off. | `TestAmbiguousInputsSetNoWrongPrice`, `TestKnownMedianOfDispersedVenuesIsOver50BpsOff`, `TestKnownLastTradesMissALaterMove` (`internal/feed`) |
 | [KE12](bug-KE12-early-round-looks-fresh.md) | A round that was certified early later looked fresh to the SDKs | partly fixed. A client and a node that both first see such a round at its date still take its old prices for fresh. | `TestRoundThatWasVerifiedEarlyIsStaleAtItsSampleTime`, `TestKnownEarlyRoundIsFreshForANewClient` (`client`); "a round that was verified an hour early ..." (`sdk/typescript/test/freshness.test.ts`) |
 | [KE14](bug-KE14-forged-run-stays-served.md) | a stored run of forged rounds stayed served, and could not be repaired | partly fixed. Forged rounds that release 0fe89c5 stored directly before a damaged round are served until that round is repaired. The SDKs refuse them. | `TestStoredRunOfExpiredKeysIsReplaced`, `TestForgedRunIsNotServedAfterAStart`, `TestForgedRunThatTheScrubFindsIsNotServedAfterARestart`, `TestRepairExposesAForgedRunBeforeADamagedRound`; expected failure: `TestKnownForgedRunBeforeADamagedRoundIsServedUntilTheRepair` (`internal/store`) |
 | [KE15](bug-KE15-missed-fork-alarm.md) | Both SDKs could miss or forget a fork alarm | partly fixed. After a real fork, an endpoint can still serve the other branch's price if it lies, lacks the checkpoint's round, or neither attaches that round nor answers the request for it. | `TestPostponedBranchCheckSurvivesARestart`, `TestRefusedBranchCheckDoesNotBlockLaterOnes`, `TestCheckpointOfAConcurrentReadGetsABranchCheck`, `TestForkIsSavedIfNoFileCanBeCreated`, `TestNodeOfAnotherBranchThatRefusesTheCheckServesNoPrice`, `TestHistoryReadThatSkipsAheadNeedsItsBranchCheck`, `TestViewThatFailsOverToAnotherBranchReturnsNoneOfItsRounds`, `TestNodeOfAnotherBranchServesNoRoundBeforeTheCheckpoint`, `TestLoadBalancerHidesNoBranchOfARoundAfterTheCheckpoint` (`client`); `TestAnswerThatSkipsMinRoundCarriesItsHeader` (`internal/api`); "an exported checkpoint keeps a branch check ..." (`sdk/typescript/test/forks.test.ts`); expected failures: `TestKnownEndpointHidesItsBranch` (`client`), "known: an endpoint without Oracle-Min-Round ..." (`sdk/typescript/test/hidden-branches.test.ts`) |
@@ -34,7 +37,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KE18](bug-KE18-retired-keys-answer-by-time.md) | Retired keys answered reads by time beyond their term, and forged rounds of it | partly fixed. Leaked keys of a retired quorum can still forge an offline bundle of their own term, and past rounds while neither the checkpoint nor any endpoint shows their retirement ([CL120](bug-CL120-stale-checkpoint-hides-a-retirement.md)). | `TestRetiredKeysCannotAnswerForTheStartOfTheNextTerm`, `TestRetiredKeysCannotForgeHistoryOfTheirTerm`, `TestHashLinksOfManyPagesSurviveTimeoutsAndAreFetchedOnce` (`client`); "retired keys cannot ..." (`sdk/typescript/test/forks.test.ts`, `hash-links.test.ts`); expected failure: `TestKnownRetiredKeysForgeAnOfflineBundle` |
 | [KE19](bug-KE19-halt-of-14-days.md) | after a halt of 14 days, validators exit and gateways stop following | no fix possible. After a halt or outage of 14 days, each node needs a new checkpoint or `--trust-expired-checkpoint`. | `TestKnownGatewayDoesNotResumeAfterAHaltBeyondTheAgeLimit` (`internal/gateway`) |
 | [KE20](bug-KE20-resource-exhaustion-and-hidden-rounds.md) | resource exhaustion, and endpoints that hide rounds | partly fixed. If every endpoint hides newer rounds, an older one passes as the latest until it is stale. One client's requests can delay those of others at a validator's request rate. | `TestOneAddressCannotTakeAllConnectionsOrSubscribers` (`internal/api`), `TestLatestReadAsksOtherEndpointsForAnOverdueRound`, and the expected failure `TestKnownOnlyEndpointHidesNewRounds` (`client`) |
-| [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. With a fast clock, or timestamps that were once ahead, the jump of one vendor unprices a pair for longer. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
+| [KE21](bug-KE21-fast-clock-unprices.md) | a fast clock prolongs abstentions | open. With a fast clock, or timestamps that were once ahead, the jump of one vendor unprices a pair for longer. | `TestAmbiguousInputsLeaveAHealthyPairPriced`, `TestKnownTimestampThatWasAheadLetsNoiseUnpriceBusyBooks` (`internal/feed`) |
 | [KE22](bug-KE22-healthy-coverage.md) | healthy pairs miss 99.9% priced | open. A pair without two narrow books with recent orders has no price. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`), `TestKnownThreeHealthyVendorsLeaveThinPairsUnpriced` (`internal/market`) |
 | [KE23](bug-KE23-start-without-history.md) | a start without history unprices quiet pairs | no fix possible. A pair has no price until two vendors show a new order. | `TestAmbiguousInputsLeaveAHealthyPairPriced` (`internal/feed`) |
 | [KE24](bug-KE24-stream-abstentions.md) | streams and outages cause abstentions | partly fixed. A hung connection no longer expires the quotes of the others. A depeg or restart while a rate has one vendor can still unprice the converted pairs. | `TestHungConnectionExpiresOnlyItsOwnQuotes` (`internal/feed/stream`); expected failure: `TestKnownDepegWithOneVendorOfTheRateHasNoPrice` (`internal/feed`) |
@@ -56,7 +59,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [KP16](bug-KP16-clock-spread-skips-rounds.md) | with honest clocks over a period apart, faulty members skip or unprice rounds | partly fixed. If honest clocks are over a period apart, faulty members can skip or unprice the first rounds after the launch or an outage. | `TestStepOfOneClockSkipsNoRoundAtAShortPeriod`, `TestRestartWithAFastClockSkipsNoRound`, and the expected failure `TestKnownClockSpreadSkipsRoundsAfterAnOutage` (`internal/faulttest/sim`) |
 | [KP17](bug-KP17-distant-member-misses-a-round.md) | at short periods, a member misses a round that starts as its parent is published | partly fixed. Faulty members can leave a distant member out of a round that starts as its parent is published: at periods below 2 s, and below about 20 s if that round is late or honest clocks are over a period apart. | `TestDistantNewMembersCountAfterAPausedHandover`, `TestMemberThatFetchesTheParentCountsAtAPeriodOfAFewSeconds`, and the expected failure `TestKnownMemberThatFetchesTheParentIsExcludedAtAShortPeriod` (`internal/faulttest/sim`) |
 | [KP19](bug-KP19-copy-replaces-the-original.md) | a copy of a validator replaces a paused or partitioned original | open. If two processes run with one key and cannot reach the same peers, both can sign, and the member counts as faulty. | `TestKnownCopyOfAPartitionedMemberSignsAConflictingCommit` (`internal/protocol/replica`) |
-| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. Six other minor delays are argued or unmeasured. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), and the expected failure `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`) |
+| [KP21](bug-KP21-minor-protocol-limits.md) | minor and untraced protocol limits | partly fixed. A node with an unreadable old committee document serves earlier rounds faster than its uplink limit. A member on 1 Mbit/s receives a missed round from most of its peers. Faulty members can cause repeated builds of a block, and with packet loss sometimes fail an honest leader. By reading, none loses data or gives a wrong price. | `TestRoundThatIsSampledOverAPeriodLateHasNoPrice`, `TestPriceHeightDoesNotWaitForTheRevealsOfWipedMembers` (`internal/faulttest/sim`), `TestCommitBehindALargeSyncResponseIsCounted` (`internal/faulttest/sim`), and the expected failures `TestKnownUnreadableCommitteeUnderchargesEarlierRounds` (`internal/protocol/replica`), `TestKnownSlowLinkReceivesDuplicateSyncResponses` (`internal/faulttest/sim`), `TestKnownRepeatedFalseDescriptionIsBuiltAgain` (`internal/protocol/pool`), `TestKnownSlowEntriesFailAnHonestLeader` (`cmd/oracle-sim`) |
 | [OP14](bug-OP14-late-answer-undoes-override.md) | two halts after an override | partly fixed. If a silent member returns while the overridden members finalize a new seal, and their votes are then delayed for two periods, the chain can still halt; `wait_reason` says so, and the manual has the remedy. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestPausedMemberNeitherForksNorHaltsAnOverride` (`internal/protocol/replica`), `TestOldSealThatArrivesDuringTheFinalizationOfANewOneIsDeferred` (`internal/protocol/replica`), `TestOldSealIsTakenIfNoMemberFinalizesTheNewOneInTime` (`internal/protocol/replica`), `TestKnownOldSealHaltsTheChainIfTheFinalizationOfANewOneIsDelayed` (`internal/protocol/replica`) |
 | [OP17](bug-OP17-override-creates-evidence.md) | a recovery left evidence against honest members | partly fixed. A member that is silent for two periods and returns during the overridden round can still report evidence against the overridden ones. | `TestOverrideAtEachStepResumesWithoutForkOrEvidence` (`internal/protocol/replica`), `TestRepeatedConflictDoesNotExcludeAPardonedMemberAgain` (`internal/protocol/consensus`), `TestKnownMemberThatReturnsDuringTheOverriddenRoundReportsEvidence` (`internal/protocol/replica`) |
 | [OP43](bug-OP43-override-before-handover.md) | an override of a handover round gives one round, and the network halts again | partly fixed. If the overridden round is a handover, new members that lost their votes may need a second override: if its reveals had begun, or if they start only as the override's wait ends or later. | `TestOverrideOfAHandoverRoundWaitsForTheJoiners`, `TestOverrideOfAHandoverRoundWaitsNoLongerOnceTheJoinersHaveAnswered`, `TestKnownJoinersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownMembersThatStartAfterAnOverriddenHandoverHaltTheChain`, `TestKnownOverrideOfASealedHandoverHaltsTheJoiners`, `TestPendingCommitteeDoesNotProlongAnOverrideAtAPriceHeight` (`internal/protocol/replica`), `TestOverrideWaitsForPendingMembersThatCanCountItsAnswer` (`internal/protocol/recovery`) |
@@ -67,20 +70,22 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP102](bug-OP102-old-host-after-a-move.md) | the home that a host move leaves behind counts as intact | partly fixed. The documented move now deletes that log. If a third of the weight omits the step and starts the old hosts again, the chain can fork, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`) |
 | [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | open. A validator that started from a checkpoint after a handover answers `pruned` to a client with an earlier root of trust. The manual now says to prefer a gateway. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped/KnownValidatorFromACheckpointLacksEarlierHandovers` (`test`) |
 | [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds. | `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`) |
-| [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | partly fixed. A backup taken after a move was declared and before the node has resumed counts as declared, if it is restored without its file times. | `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestKnownCopyOfAStoppedLogInheritsItsDeclaration` (`internal/store/wal`) |
+| [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created in the second of that declaration and without their times. | `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestCopyWithoutFileTimesInheritsNoDeclaration`, and the expected failure `TestKnownCopyInTheSecondOfADeclarationInheritsIt` (`internal/store/wal`) |
 | [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counts as an old backup | open. If a third of the weight upgrades from 4f00945 with no round that was due after its first start, rounds wait for every member, or for a declared move. | the expected failure `TestKnownUpgradeAfterALateFirstStartIsAPossibleBackup` (`internal/store/wal`) |
+| [OP201](bug-OP201-override-beside-an-overdue-round.md) | an override never resumed beside a member with an overdue round | partly fixed. If a returned member holds a certificate of a lost round, and no member holds its block, the override halts until every validator's `data/wal/` is moved away and a quorum overrides again. | `TestOverrideCompletesTheOverdueRoundOfAReturnedMember`, and the expected failure `TestKnownCertificateOfALostBlockHaltsAnOverride` (`internal/protocol/replica`) |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
-| [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 60 bps | `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
-| [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | partly fixed. Two frozen feeds that each send an error of under 20 bps, or 50 bps with last trades, count as active (KE11) | `TestSmallOutliersDoNotRenewAFrozenQuote`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
+| [SO62](bug-SO62-wide-book-moves.md) | stopped books set the price while the only right book still overlaps them | partly fixed. A move of that book by under 20 bps, or to within 30 bps of the price, is missed; the seeds show errors of up to 70 bps | `TestMoveOfAWideBookSupersedesStoppedBooks`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
+| [SO73](bug-SO73-small-outlier.md) | an outlier of under 50 bps revives frozen books | partly fixed. Two frozen feeds count as active if each sends an error of under 20 bps (50 bps with last trades) with new sizes or none, twice, or just before a sample (KE11) | `TestSmallOutliersDoNotRenewAFrozenQuote`, `TestAmbiguousInputsSetNoWrongPrice`, `TestSmallErrorWithTheSameSizesOutvotesNoFall`, `TestFrozenBooksThatFollowALiveRateSetNoWrongPrice` (`internal/feed`) |
 | [SO83](bug-SO83-noisy-vendor-in-a-trend.md) | a noisy vendor with wide books, or in a trend, unprices books with few orders | partly fixed. In a trend, a noisy vendor still unprices pairs whose books have an order only every few seconds | `TestNoisyVendorLeavesBooksWithFewOrdersPriced`, `TestKnownNoisyVendorUnpricesBooksWithFewOrdersInATrend` (`internal/feed`) |
 | [SO85](bug-SO85-flicker-in-a-drift.md) | a flickering wide book unprices narrow ones in a drifting market | partly fixed. If the price moves by over 20 bps a minute, a wide book that flickers can unprice pairs whose other books have an order only every few seconds | `TestFlickeringWideBookLeavesADriftingPairPriced`, `TestKnownFlickeringWideBookUnpricesAPairInATrend` (`internal/feed`) |
 | [SO92](bug-SO92-wide-rate-unprices-direct-pairs.md) | the quote that stands for a rate without a price unprices direct books | partly fixed. If one vendor of a rate is wrong, and the other is frozen or has few orders, quiet pairs with a converted source can lose their price | `TestWideBooksOfARateLeaveDirectBooksPriced`, `TestKnownNoisyAndFrozenVendorsOfARateUnpriceDirectBooks` (`internal/feed`) |
 | [SO134](bug-SO134-noisy-stream-unprices-a-rate.md) | a noisy vendor of a rate unprices the converted pairs | partly fixed. If its errors have both signs and only one other book of the rate is busy, about half of the rounds lack those pairs. A noisy stream also unprices quiet pairs whose other vendors are all polled | `TestNoisyStreamLeavesAPolledRatePriced`, `TestKnownNoiseOfBothSignsUnpricesConvertedPairs` (`internal/feed`) |
-| [SO142](bug-SO142-backdated-entries-unprice.md) | backdated entries of one polled vendor unprice quiet books | open. A polled entry that is dated up to 60 s before the last one, at another price, unprices books without a later order | `TestKnownBackdatedOutlierUnpricesQuietBooks` (`internal/feed`) |
-| [SO143](bug-SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | open. After a start without history, quiet books outvote such a vendor only after 7 orders or 4 minutes; for a rate, its converted pairs wait too | `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`) |
-| [SO146](bug-SO146-halt-of-a-dead-stream.md) | the halt of a dead stream blocks its vendor's other sources | open. If a stream reports a halt and then fails for good, that vendor's other sources do not vote in the pair until a restart | `TestHaltOutlastsTheFailureOfItsSource` (`internal/feed`) |
+| [SO142](bug-SO142-backdated-entries-unprice.md) | backdated entries of one polled vendor unprice quiet books | partly fixed. An entry of the final poll that is dated up to 60 s before the last one, at another price, unprices books without a later order, unless it is one of 8 wild outliers | `TestBackdatedOutliersLeaveQuietBooksPriced`, `TestLaterOrderAtThePriceRefutesABackdatedMove`, `TestKnownBackdatedErrorInTheFinalPollUnpricesQuietBooks` (`internal/feed`) |
+| [SO143](bug-SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | open. After a start without history, quiet books outvote such a vendor only after 8 orders or 4 minutes; for a rate, its converted pairs wait too | `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`) |
+| [SO211](bug-SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Until they repeat a book, two frozen vendors outvote a right one that has shown exactly as many books | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestKnownFrozenReplicasOutvoteAsManyRightBooks` (`internal/feed`) |
+| [SO213](bug-SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. Books without an order since its last step have no price | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
 
 ## Fixed
 
@@ -137,8 +142,15 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL123](bug-CL123-header-pages-time-out.md) | Reads of a retired term failed if concurrent, or on a slow link | fixed | `TestConcurrentReadsOfARetiredTermSucceedOnASlowLink` (`client`); "concurrent reads of a retired term ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL124](bug-CL124-canceled-read-cancels-a-poll.md) | A canceled TypeScript read made the next one return a superseded round | fixed | "a canceled read does not cancel the poll ..." (`sdk/typescript/test/lagging-endpoint.test.ts`) |
 | [CL130](bug-CL130-refresh-skips-a-branch-check.md) | A refresh at a pruned endpoint hid a fork from reads of history | fixed | `TestRefreshAtAPrunedEndpointHidesNoFork` (`client`); "a refresh at a pruned endpoint hides no fork ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL132](bug-CL132-hash-links-do-not-span-endpoints.md) | A subscription hangs if no single endpoint links its round to the current committee | fixed | `TestHashLinksSpanEndpoints`, `TestSubscriptionSpansNodesWithPartsOfARetiredTerm`, `TestHashLinksOfAnotherEndpointAdmitNoForgedRound` (`client`); "the hash links of a ... span endpoints" (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL133](bug-CL133-canceled-refresh-starves-history.md) | In a halt beside a hung endpoint, reads of history with a short deadline always failed | fixed | `TestShortDeadlinesReadHistoryInAHaltBesideAHungEndpoint` (`client`); "a refresh completes although its caller has aborted" (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL134](bug-CL134-short-deadline-never-links.md) | Reads of a retired term with a short deadline never succeeded on a slow link | fixed | `TestShortDeadlinesLinkARetiredTermOnASlowLink` (`client`); "header pages shrink after a cancellation" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL200](bug-CL200-behind-answer-skips-a-branch-check.md) | An endpoint counted as behind a postponed check although it served a later round | fixed | `TestEndpointWithALaterRoundIsNotBehindAPostponedCheck` (`client`); "an endpoint with a later ... is not behind a postponed check" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL201](bug-CL201-cached-round-outlives-a-retirement.md) | A forged round stayed in the cache after the client had seen its keys retire | fixed | `TestCachedRoundNeedsHashLinksOnceItsCommitteeHasRetired` (`client`); "a cached round needs hash links ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL202](bug-CL202-hash-links-outlive-their-anchor.md) | Hash links from a forged anchor stayed valid after the client had seen its keys retire | fixed | `TestHashLinksFromAStaleCheckpointEndWithItsCommittee` (`client`); "hash links from a stale checkpoint end with its committee" (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL203](bug-CL203-fork-checks-skip-an-endpoint.md) | `CompleteForkChecks` skipped the endpoint that could prove a fork | fixed | `TestCompleteForkChecksAsksTheNextEndpointAfterAPrunedOne` (`client`); "completeForkChecks asks the next endpoint ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL204](bug-CL204-subscribe-after-skips-branch-checks.md) | `SubscribeAfter` delivered rounds of the other branch before the alarm | fixed | `TestSubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint` (`client`) |
+| [CL207](bug-CL207-behind-answer-repeats-the-refresh.md) | Beside a hung endpoint, each read of history at a lagging one waited for a refresh | fixed | `TestEndpointBehindTheCheckpointServesHistoryBesideAHungOne` (`client`); "an endpoint behind the checkpoint serves history ..." (`sdk/typescript/test/required-checks.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -170,6 +182,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO121](bug-CO121-fast-clock-reports-no-prices.md) | a member with a fast clock reports no prices in timely rounds | fixed | `TestMemberWithAClockFarAheadReportsPricesInTimelyRounds` (`internal/faulttest/sim`) |
 | [CO122](bug-CO122-late-sample-after-restart.md) | the first round after a start is priced from samples that are periods late | fixed | `TestFirstRoundAfterAStartHasNoLateSample` (`internal/faulttest/sim`) |
 | [CO123](bug-CO123-unneeded-member-delays-rounds.md) | a slow member that no pair needs delays every round | fixed | `TestPairThatNeedsAStoppedMemberCausesNoWaitForOthers` (`internal/faulttest/sim`) |
+| [CO200](bug-CO200-two-pauses-hide-a-late-sample.md) | after pauses in two consecutive rounds, a round was priced from a late sample | fixed | `TestPausesInConsecutiveRoundsCauseNoLateSample` (`internal/faulttest/sim`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |
@@ -237,7 +250,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP120](bug-OP120-move-declaration-outlives-its-move.md) | the declaration of a move also declared a later backup | fixed | `TestOpenOfAConfirmedLogEndsTheDeclarationOfAMove` (`internal/store/wal`) |
 | [OP121](bug-OP121-old-copies-accept-a-lost-answer.md) | old copies accepted the answer of a member without its disk | fixed | `TestOldLogsOnAQuorumDoNotCountTheAnswerOfAMemberWithoutItsDisk` (`internal/protocol/replica`) |
 | [OP123](bug-OP123-upgrade-before-the-first-round.md) | an upgrade before the first round counted as an old backup | fixed | `TestLegacyLogWithoutAStoredRoundIsNoPossibleBackup` (`internal/node`) |
-| [OP124](bug-OP124-move-to-new-addresses.md) | the manual omitted the seeds for a move of all validators | fixed in the manual | none; the last step of the tester's script resumes the network with `peer.seeds` |
+| [OP124](bug-OP124-move-to-new-addresses.md) | the manual omitted the seeds for a move of all validators | fixed in the manual | `TestOneSeedReconnectsMembersThatAllChangedTheirAddress` (`test/operations`), which fails without the seed |
 | [OP125](bug-OP125-override-accepts-hung-committee-write.md) | the override accepted a gateway that hung in the write of a committee | fixed | `TestOverrideIsRefusedWhileAURLIsWritingACommittee` (`internal/home/restore`), `TestCommitteeWriteIsReportedUntilItReturns` (`internal/store`) |
 | [OP130](bug-OP130-old-copies-accept-a-joiner-without-its-disk.md) | old copies accepted a pending member without its disk | fixed | `TestPossibleBackupWaitsForAPendingMemberWithLostVotes` (`internal/protocol/recovery`) |
 | [OP132](bug-OP132-approval-lost-after-a-failed-revocation.md) | an approval after a failed revocation was lost at a restart | fixed | `TestApproveRestoresAnApprovalThatAFailedRevocationRemovedFromTheFile` (`internal/home/admin`) |
@@ -245,6 +258,10 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP134](bug-OP134-doctor-of-a-stopped-node-hangs.md) | `doctor` of a stopped node printed nothing while syncs hung | fixed | `TestHungCheckDoesNotWithholdTheOtherFindings` (`internal/cli/doctor`) |
 | [OP136](bug-OP136-override-accepts-a-hung-legacy-gateway.md) | the override accepted a hung gateway of 4f00945 | fixed | `TestOverrideIsRefusedByAURLOfAnEarlierRelease` (`internal/home/restore`) |
 | [OP140](bug-OP140-legacy-backup-over-a-standby-home.md) | old backups that were copied onto standby homes forked the chain | fixed | `TestOnlyAnUndeclaredCopyIsAPossibleBackup` (`internal/store/wal`) |
+| [OP200](bug-OP200-legacy-backup-over-a-new-standby-home.md) | old backups that were copied onto new standby homes forked the chain | fixed | `TestLegacyLogOverAnUnusedLogIsAPossibleBackup` (`internal/store/wal`) |
+| [OP202](bug-OP202-buffered-votes-halt-an-override.md) | a member that returned after an override halted the chain | fixed | `TestBufferedMessagesOfADroppedBranchDoNotHaltAnOverride` (`internal/protocol/replica`) |
+| [OP203](bug-OP203-doctor-calls-a-hung-validator-stopped.md) | doctor called a hung validator stopped | fixed | `TestHungValidatorIsNotCalledStopped` (`internal/cli/doctor`) |
+| [OP204](bug-OP204-override-accepts-a-hung-log-write.md) | the override accepted a validator that hung in a write of its log | fixed | `TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog` (`internal/node`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
 | [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |
@@ -391,4 +408,17 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO141](bug-SO141-slower-side-hides-a-move.md) | the slower side of a wide book hides its move | fixed | `TestSlowerAskHidesNoFallOfAWideBook` (`internal/feed`) |
 | [SO144](bug-SO144-widening-rate-cancels-a-fall.md) | the widening of a rate cancels a real fall | fixed | `TestWideningOfARateCancelsNoFall` (`internal/feed`) |
 | [SO145](bug-SO145-noise-in-other-pairs.md) | noise in other pairs explains real dips that no poll observed | fixed | `TestNoiseInOtherPairsExplainsNoUnobservedDip` (`internal/feed`) |
+| [SO146](bug-SO146-halt-of-a-dead-stream.md) | the halt of a dead stream blocks its vendor's other sources | fixed | `TestHaltOutlastsTheFailureOfItsSource`, `TestHaltLastsWithoutEvidenceOfItsEnd` (`internal/feed`) |
+| [SO200](bug-SO200-one-vendor-causes-dispersion.md) | one wrong vendor inside wide books disables the bound | fixed | `TestOneWrongVendorInWideBooksCausesNoDispersion` (`internal/feed`) |
+| [SO201](bug-SO201-stale-spread-hides-a-move.md) | an earlier change of spread hides a move | fixed | `TestChangeOfSpreadHidesNoLaterMove`, `TestEarlierSpreadOfARateCancelsNoFall` (`internal/feed`) |
+| [SO202](bug-SO202-null-size-is-an-order.md) | a null size counts as a new order | fixed | `TestPlaceholderIsNoSize` (`internal/feed`) |
+| [SO203](bug-SO203-lead-refutes-a-move.md) | a delay in a common move excuses a later fall | fixed | `TestDelayInACommonMoveRefutesNoLaterFall` (`internal/feed`) |
+| [SO204](bug-SO204-missed-dips-make-a-vendor-noisy.md) | dips that others miss in a freeze or a cache make the right vendor noisy | fixed | `TestDipsThatOthersMissMakeNoVendorNoisy` (`internal/feed`) |
+| [SO205](bug-SO205-last-trade-renews-a-locked-book.md) | a fallback to the last trade renews a locked book | fixed | `TestLastTradeRenewsNoLockedBook` (`internal/feed`) |
+| [SO206](bug-SO206-past-move-of-one-side.md) | a past move of one side of a wide book unprices a pair for good | fixed | `TestPastMoveOfOneSideLeavesQuietBooksPriced` (`internal/feed`) |
+| [SO207](bug-SO207-restart-forgets-a-skipped-move.md) | a restart forgets a move in backdated entries | fixed | `TestBackdatedFallOutlivesARestart`, `TestStateOfVersion2IsMigrated` (`internal/feed`) |
+| [SO208](bug-SO208-gap-of-a-wide-book.md) | a gap of a wide book unprices quiet books | fixed | `TestGapOfABookThatStaysWideLeavesQuietBooksPriced` (`internal/feed`) |
+| [SO209](bug-SO209-overdue-book-unprices-busy-books.md) | one overdue book unprices busy books that overlap it | fixed | `TestOverdueBookLeavesBusyBooksPriced` (`internal/feed`) |
+| [SO210](bug-SO210-move-between-polls-beside-a-wrong-vendor.md) | a move between polls beside one wrong vendor disables the bound | fixed | `TestMoveBetweenPollsBesideAWrongVendorIsNoDispersion` (`internal/feed`) |
+| [SO212](bug-SO212-wrong-rate-restores-dispersion.md) | a wrong vendor of a rate makes right quotes count as dispersed | fixed | `TestQuotesWithoutARateCauseNoDispersion` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |
