@@ -45,7 +45,7 @@ func newAdmission(limits limits) *admission {
 	a := &admission{
 		outsiderReads: rate.NewLimiter(rate.Limit(limits.allOutsidersReadRate), limits.allOutsidersReadRate),
 		// A stalled handshake or reply is the oldest one, whereas an established outsider is worth keeping.
-		handshakes:             slotpool.Pool{EvictsOldest: true},
+		handshakes:             slotpool.Pool{EvictsOldest: true, SharesAmongPrefixes: true},
 		outsiders:              slotpool.Pool{SharesAmongPrefixes: true},
 		memberReplies:          slotpool.Pool{EvictsOldest: true},
 		outsiderReplies:        slotpool.Pool{EvictsOldest: true},

@@ -18,11 +18,14 @@ func listAddresses(count int, formatAddress func(index int) string) (addresses [
 	return addresses
 }
 
-// listEvictedOutsiders requests an outsider slot for each of sources, and returns those that are refused or evicted, in order.
-func listEvictedOutsiders(sources []netip.Addr) (evicted []netip.Addr) {
-	pool := &newAdmission(defaultLimits).outsiders
+func listEvictedOutsiders(sources []netip.Addr) []netip.Addr {
+	return listEvicted(&newAdmission(defaultLimits).outsiders, defaultLimits.outsiderCount, sources)
+}
+
+// listEvicted requests a slot for each of sources, and returns those that are refused or evicted, in order.
+func listEvicted(pool *slotpool.Pool, limit int, sources []netip.Addr) (evicted []netip.Addr) {
 	for _, source := range sources {
-		pool.Acquire(&slotpool.Slot{Source: source, Evict: func() { evicted = append(evicted, source) }}, defaultLimits.outsiderCount)
+		pool.Acquire(&slotpool.Slot{Source: source, Evict: func() { evicted = append(evicted, source) }}, limit)
 	}
 	return evicted
 }
@@ -43,4 +46,21 @@ func TestOutsidersOfOneNetworkCannotRefuseOrEvictAFollower(t *testing.T) {
 			require.NotContains(t, evicted, netip.MustParseAddr(follower))
 		})
 	}
+}
+
+// The other addresses hold every slot before the member connects, and keep connecting during its handshake.
+func TestConnectionsOfOneNetworkEvictNoHandshakeOfAnother(t *testing.T) {
+	others := listAddresses(250, func(index int) string { return fmt.Sprintf("127.1.0.%d", index) })
+	member := netip.MustParseAddr("127.1.1.1")
+	sources := slices.Concat(others, []netip.Addr{member}, slices.Repeat(others, 40))
+	evicted := listEvicted(&newAdmission(defaultLimits).handshakes, defaultLimits.handshakeCount, sources)
+	require.Len(t, evicted, len(sources)-defaultLimits.handshakeCount)
+	require.False(t, slices.Contains(evicted, member))
+}
+
+func TestStalledHandshakesRefuseNoNewAddressOfTheirNetwork(t *testing.T) {
+	sources := listAddresses(defaultLimits.handshakeCount+1, func(index int) string { return fmt.Sprintf("127.1.0.%d", index) })
+	evicted := listEvicted(&newAdmission(defaultLimits).handshakes, defaultLimits.handshakeCount, sources)
+	require.Len(t, evicted, 1)
+	require.NotEqual(t, sources[len(sources)-1], evicted[0])
 }

@@ -34,6 +34,9 @@ func (r *Recovery) AwaitPendingMembers(pending *chain.Committee) {
 	}
 }
 
+// ClearPendingMembers ends that wait once no committee is pending.
+func (r *Recovery) ClearPendingMembers() { r.pendingMembers = nil }
+
 // listSilentPendingNames includes a member without its votes that is behind, because it cannot count answers from height yet.
 // A possible backup includes that member at any height, because its intact disk may hold the later rounds.
 func (r *Recovery) listSilentPendingNames(height uint64) (names []string) {

@@ -176,3 +176,26 @@ func TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers(t *testing.T) {
 	startBackupsAfterHandover(n, restoreDisks)
 	knownbug.ExpectFailure(t, "OP122", n.findFork())
 }
+
+// Members 0 to 2 move with their current logs, and with the rounds up to a pending change whose joiner has since retired.
+func TestHostMoveDoesNotWaitForTheMembersOfAPastPendingChange(t *testing.T) {
+	n, builder := newDiskNetwork(t, 4), chaintest.NewBuilder(4, 1, 1000)
+	n.nodes = append(n.nodes, new(diskNode))
+	n.startNodes(startPlain, 4)
+	var pendingRoundCounts []int
+	for _, memberCount := range []int{5, 4} {
+		builder.Tip.Committee = builder.NewCommittee(0, memberCount, chaintest.NewPairs(1))
+		approveCommittee(t, n, builder.Tip.Committee)
+		pendingRoundCounts = append(pendingRoundCounts, len(n.nodes[3].rounds))
+		require.True(t, n.runUntil(30*period, func() bool {
+			return n.nodes[3].rounds[len(n.nodes[3].rounds)-1].Header.CommitteeHash == builder.Tip.Committee.Hash()
+		}))
+	}
+	n.stopNodes(0, 1, 2, 4)
+	for _, node := range n.nodes[:3] {
+		node.rounds = node.rounds[:pendingRoundCounts[0]]
+	}
+	n.startNodes(startPossibleBackup, 0, 1, 2)
+	n.requireHeight(n.nodes[3].LatestHeight()+2, 2*period+5*time.Second)
+	require.NoError(t, n.findFork())
+}

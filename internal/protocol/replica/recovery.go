@@ -43,6 +43,9 @@ func (r *Replica) advanceRecovery() {
 		// A pending member that starts within one timeout may need another for its own handshake.
 		timeout *= 2
 	}
+	if r.tip.Header.PendingCommitteeHash.IsZero() {
+		r.recovery.ClearPendingMembers()
+	}
 	hasTimedOut := r.allMembersAwaitedAt != 0 && r.clock.HasReached(r.allMembersAwaitedAt+timeout)
 	r.current.signing.AdvanceRecovery(hasTimedOut)
 

@@ -83,7 +83,8 @@ func (p *Pool) TryAcquire(s *Slot, limit int) bool {
 	return victim != s
 }
 
-// findSourceInLargestPrefix extends a prefix byte by byte, each time to the one with the most sources. That of newSource wins a tie.
+// findSourceInLargestPrefix extends a prefix byte by byte, each time to the one with the most sources.
+// In a tie it selects that of newSource, or with EvictsOldest another one.
 func (p *Pool) findSourceInLargestPrefix(newSource netip.Addr) netip.Addr {
 	sources := slices.Collect(maps.Keys(p.bySource))
 	for bitCount := 8; len(sources) > 1 && bitCount <= sources[0].BitLen(); bitCount += 8 {
@@ -93,9 +94,10 @@ func (p *Pool) findSourceInLargestPrefix(newSource netip.Addr) netip.Addr {
 			byPrefix[prefix] = append(byPrefix[prefix], source)
 		}
 
-		sources = byPrefix[netip.PrefixFrom(newSource, bitCount).Masked()]
-		for _, others := range byPrefix {
-			if len(others) > len(sources) {
+		newPrefix := netip.PrefixFrom(newSource, bitCount).Masked()
+		sources = byPrefix[newPrefix]
+		for prefix, others := range byPrefix {
+			if len(others) > len(sources) || p.EvictsOldest && len(others) == len(sources) && prefix != newPrefix {
 				sources = others
 			}
 		}
