@@ -114,6 +114,28 @@ func TestKnownStepOfTheOwnClockEmptiesTheNextReport(t *testing.T) {
 	knownbug.ExpectFailure(t, "CO220", violation)
 }
 
+// The delay exceeds the period plus twice the tolerated skew, and the measured round trips do not show it.
+func TestKnownDelayOfEveryStatusSinceTheStartHidesALateSample(t *testing.T) {
+	config := sim.NewConfig(4)
+	config.Rounds, config.Liveness = 40, sim.LivenessNone
+	config.Intercept = func(packet sim.Packet) time.Duration {
+		if packet.Message.GetStatus() != nil {
+			return 70 * time.Second
+		}
+		return 0
+	}
+	result := runAttack(t, &config)
+	require.NotEmpty(t, result.Rounds)
+	var violation error
+	for _, published := range result.Rounds {
+		round := published.Round.Header.Round
+		if delay := published.SampledAt - config.GetSampleTime(round); delay > 2*period && !published.HasNoPrice() {
+			violation = fmt.Errorf("round %d has prices from %v after its timestamp", round, delay)
+		}
+	}
+	knownbug.ExpectFailure(t, "CO223", violation)
+}
+
 func requireTimelySamples(t *testing.T, config *sim.Config, result *sim.Result) {
 	t.Helper()
 	for _, published := range result.Rounds {
