@@ -44,7 +44,11 @@ func (r *Replica) resetConfirmation() {
 // isOverdue also reads the wall clock, which covers a suspended machine and a parent that arrived late.
 func (r *Replica) isOverdue(round uint64) bool {
 	age := r.wall.Sub(time.UnixMilli(r.config.Genesis.SampleTimeMs(round)))
-	return age >= r.getOverdueTime() || r.clock.Now+r.clockOrigin >= r.confirmation.overdueAt
+	return age >= r.getOverdueTime() || r.hasReachedOverdueTime()
+}
+
+func (r *Replica) hasReachedOverdueTime() bool {
+	return r.clock.Now+r.clockOrigin >= r.confirmation.overdueAt
 }
 
 // confirmRound reports whether the decided price block of round may be stored, and otherwise requests confirmations.

@@ -159,9 +159,10 @@ func (r *Replica) replayBuffered(p *peers.Peer) {
 
 // dropStaleBuffers follows a sync. The senders may have lost their logs since, and certified the synced
 // rounds under an override. The certificates of their dropped branch would still be valid at the next heights.
+// A lost host closes no connection, but an override waits for it until the round in progress is overdue.
 func (r *Replica) dropStaleBuffers() {
 	for _, p := range r.peers.List {
-		if p.IsBufferStale {
+		if p.IsBufferStale || r.hasReachedOverdueTime() {
 			p.Buffered = nil
 			p.BufferedSize = 0
 		}

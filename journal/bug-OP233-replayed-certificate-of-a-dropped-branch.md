@@ -1,0 +1,12 @@
+# OP233: a replayed certificate of a dropped branch halts the chain
+
+- **State:** open. If an override drops more than one round, a member that later sends a seal certificate of those rounds halts the chain at that height. To resume, stop that member, move every validator's `data/wal/` away, and override a quorum.
+- **Found by:** an independent tester (a model), as a lead. It was shown only in virtual time.
+- **Test:** the expected failure `TestKnownReplayedCertificateOfADroppedBranchHaltsTheChain` (`internal/protocol/replica`)
+
+**How it showed.** Three of four members lost two rounds, overrode, and published one. The fourth sent the finalization of the second dropped seal to one member, and no further round was stored.
+
+**Cause.** A vote signs a height and a block hash. Only the block names the parent, and no member can build it on the new branch, so nothing false is stored.
+
+**Why it is open.** No fix was built. A member cannot tell this certificate from one whose block a silent member holds, so discarding it could fork the chain.
+Votes for a seal would have to sign the parent, which needs a new protocol version and a migration of logged votes.
