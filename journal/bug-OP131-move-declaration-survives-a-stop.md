@@ -1,6 +1,6 @@
 # OP131: the declaration of a move survived a clean stop
 
-- **State:** partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created in the second of that declaration and without their times.
+- **State:** partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created within 2 s of that declaration and without their times.
 - **Found by:** an independent tester (a model)
 - **Test:** `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestCopyWithoutFileTimesInheritsNoDeclaration`, and the expected failure `TestKnownCopyInTheSecondOfADeclarationInheritsIt` (`internal/store/wal`)
 

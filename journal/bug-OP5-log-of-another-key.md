@@ -14,4 +14,4 @@ A review of the design (a model) found a variant: a backup of the whole home fro
 An unused log that got a new inode after the sample time of round 1 is therefore lost too.
 
 **Cost.** If a third of the homes is first copied after that time, the launch needs an override at round 0.
-A log that `init` of 4f00945 or earlier wrote names no key, and still passes.
+A log that `init` of 4f00945 or earlier wrote names no key, and still passes; see [OP234](bug-OP234-key-restored-into-a-legacy-home.md).

@@ -72,6 +72,7 @@ func (h *Home) OpenLog() (*wal.Log, wal.Recovery, error) {
 	if err != nil {
 		return nil, wal.Recovery{}, err
 	}
+	found.NoteKeyFile(filepath.Join(h.Directory, KeyFileName))
 	if found, err = h.retireInitialLog(log, found); err != nil {
 		return nil, wal.Recovery{}, errors.Join(err, log.Close())
 	}

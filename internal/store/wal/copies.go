@@ -36,6 +36,14 @@ func (r Recovery) IsPossibleBackup(newestRoundTime time.Time) bool {
 	return (r.IsRecreated || isLegacyCopy) && !r.IsMoved
 }
 
+// NoteKeyFile counts the key file at path among the files of a log without an identity file. Such a log names no key,
+// so it may be that of another one if the key file was written later.
+func (r *Recovery) NoteKeyFile(path string) {
+	if key, err := os.Stat(path); err == nil && r.legacyBirthTimeNs != 0 {
+		r.legacyBirthTimeNs = max(r.legacyBirthTimeNs, key.ModTime().UnixNano(), disk.ReadBirthTimeNs(path))
+	}
+}
+
 // MarkMoved makes every Open report Recovery.IsMoved until Confirm.
 func (l *Log) MarkMoved() error {
 	directory := filepath.Join(l.dataDirectory, directoryName)
@@ -43,7 +51,7 @@ func (l *Log) MarkMoved() error {
 	return errors.Join(writeSyncedFile(filepath.Join(directory, movedName), declaration), disk.SyncPath(directory))
 }
 
-// isMarkedMoved ignores a declaration that is older than the log's files, because it was copied with them.
+// isMarkedMoved ignores a declaration that is older than its own file or the watermark, because it was copied.
 func isMarkedMoved(directory string) bool {
 	path := filepath.Join(directory, movedName)
 	marker, statErr := os.Stat(path)
@@ -52,8 +60,12 @@ func isMarkedMoved(directory string) bool {
 	if errors.Join(statErr, readErr, parseErr) != nil || declaredAt > time.Now().Unix() {
 		return false
 	}
-	birthTime := time.Unix(0, disk.ReadBirthTimeNs(filepath.Join(directory, watermarkName)))
-	return declaredAt >= birthTime.Unix() && !marker.ModTime().Before(birthTime)
+	isDeclaredAfterCreation := func(name string, tolerance time.Duration) bool {
+		birthTime := time.Unix(0, disk.ReadBirthTimeNs(filepath.Join(directory, name)))
+		return declaredAt >= birthTime.Add(-tolerance).Unix() && !marker.ModTime().Before(birthTime)
+	}
+	// The writer of a declaration may read the clock just before it creates the file.
+	return isDeclaredAfterCreation(watermarkName, 0) && isDeclaredAfterCreation(movedName, time.Second)
 }
 
 // Confirm records that the log's files are the current ones.

@@ -139,6 +139,24 @@ func TestCopyWithoutFileTimesInheritsNoDeclaration(t *testing.T) {
 	require.Equal(t, hasBirthTimes, recovery.IsPossibleBackup(time.Now()))
 }
 
+// The standby's files predate the declaration, and are overwritten in place.
+func TestCopyOverAnOlderLogInheritsNoDeclaration(t *testing.T) {
+	for _, command := range []string{"sleep 0.05; cp -pR", "sleep 2.05; cp -R"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			standbyDirectory := t.TempDir()
+			require.NoError(t, Create(standbyDirectory, []byte("start")))
+			log, dataDirectory := createLog(t)
+			require.NoError(t, log.Close())
+			runScript(t, filepath.Dir(dataDirectory), declarationScript+command+" data/. '"+standbyDirectory+"'")
+			_, recovery := openLog(t, standbyDirectory)
+			require.False(t, recovery.IsLost)
+			hasBirthTimes := disk.ReadBirthTimeNs(standbyDirectory) != 0
+			require.Equal(t, hasBirthTimes, recovery.IsPossibleBackup(time.Now()))
+		})
+	}
+}
+
 func TestKnownCopyInTheSecondOfADeclarationInheritsIt(t *testing.T) {
 	log, dataDirectory := createLog(t)
 	require.NoError(t, log.Close())
