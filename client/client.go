@@ -80,7 +80,7 @@ type Client struct {
 
 	// roundReads has the key latestRoundKey for the latest round.
 	roundReads sharedReads[uint64, *Snapshot]
-	lastPrices lastPriceCache
+	lastPrices atomic.Pointer[lastPriceCache]
 	delistings delistingCache
 	views      viewSet
 	polls      pollState
@@ -133,7 +133,6 @@ func New(options Options) (*Client, error) {
 		verifier: verifier, options: options, isHedgeAdaptive: isHedgeAdaptive, saver: saver,
 		readSlots: make(chan struct{}, maxConcurrentReads), connectSlots: make(chan struct{}, maxConcurrentConnects),
 	}
-	c.lastPrices.entries = map[string]lastPriceEntry{}
 	c.delistings.hasSkippedTerms = len(c.Checkpoint().Terms) > 2
 	c.delistings.answeredHashes = map[*endpoint]chain.Hash{}
 	c.polls.lastPolls = map[*endpoint]poll{}

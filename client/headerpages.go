@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/chain"
 )
 
@@ -19,11 +20,22 @@ const (
 	headerPageTimeoutShare = 0.6
 )
 
-// fetchHeaderPage calls fetchHeaders for the range that selectRange returns, of at most roundCount rounds.
+// rangeSelector returns a range of at most roundCount rounds.
+type rangeSelector func(roundCount uint64) (from, to uint64)
+
+func (v *verifier) fetchHeaderPage(ctx context.Context, e *endpoint, selectRange rangeSelector) ([]*chain.CertifiedHeader, error) {
+	// Any one pair keeps the answer small.
+	rounds, err := e.fetchAdaptivePage(ctx, v.genesis.Committee.Pairs[0], selectRange)
+	headers := make([]*chain.CertifiedHeader, len(rounds))
+	for index := range rounds {
+		headers[index] = &rounds[index].CertifiedHeader
+	}
+	return headers, err
+}
+
+// fetchAdaptivePage calls fetchWholeRange for the range that selectRange returns.
 // It adapts roundCount to the throughput of e, because an incomplete page is discarded.
-func (v *verifier) fetchHeaderPage(
-	ctx context.Context, e *endpoint, selectRange func(roundCount uint64) (from, to uint64),
-) ([]*chain.CertifiedHeader, error) {
+func (e *endpoint) fetchAdaptivePage(ctx context.Context, pair string, selectRange rangeSelector) ([]schema.Round, error) {
 	if err := e.headerPageSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -31,7 +43,7 @@ func (v *verifier) fetchHeaderPage(
 	for {
 		from, to := selectRange(e.headerPageRounds)
 		start := time.Now()
-		headers, err := v.fetchHeaders(ctx, e, from, to)
+		rounds, err := e.fetchWholeRange(ctx, pair, from, to)
 		elapsed, roundCount := max(time.Since(start), 1), to-from+1
 		if errors.Is(err, ErrUnavailable) && elapsed >= e.timeout && roundCount > minHeaderPageRounds {
 			e.headerPageRounds = minHeaderPageRounds
@@ -45,24 +57,23 @@ func (v *verifier) fetchHeaderPage(
 		if growth < 1 || err == nil && roundCount == e.headerPageRounds {
 			e.headerPageRounds = min(max(uint64(growth*float64(roundCount)), minHeaderPageRounds), MaxRangeRounds)
 		}
-		return headers, err
+		return rounds, err
 	}
 }
 
-// fetchHeaders returns 1 to MaxRangeRounds unverified headers from round from on. Only the first can exceed round to.
-func (v *verifier) fetchHeaders(ctx context.Context, e *endpoint, from, to uint64) ([]*chain.CertifiedHeader, error) {
-	// Any one pair keeps the answer small.
-	rounds, err := e.getPairRounds(ctx, v.genesis.Committee.Pairs[0], fmt.Sprintf("from=%d", from), int(min(to-from, MaxRangeRounds-1)+1))
+// fetchWholeRange returns 1 to MaxRangeRounds unverified rounds from round from on. Only the first can exceed round to.
+func (e *endpoint) fetchWholeRange(ctx context.Context, pair string, from, to uint64) ([]schema.Round, error) {
+	rounds, err := e.getPairRounds(ctx, pair, fmt.Sprintf("from=%d", from), int(min(to-from, MaxRangeRounds-1)+1))
 	if err != nil {
 		return nil, err
 	}
-	headers := []*chain.CertifiedHeader{&rounds[0].CertifiedHeader}
-	for index := 1; index < len(rounds) && rounds[index].Round <= to; index++ {
-		headers = append(headers, &rounds[index].CertifiedHeader)
+	roundCount := 1
+	for roundCount < len(rounds) && rounds[roundCount].Round <= to {
+		roundCount++
 	}
 	// Short pages would let an endpoint stretch a read by a timeout per round.
 	if last := rounds[len(rounds)-1].Round; last < to && len(rounds) < MaxRangeRounds {
 		return nil, fmt.Errorf("%w: the range ends with round %d, expected the rounds up to %d", ErrUnavailable, last, to)
 	}
-	return headers, checkFirstRound(&headers[0].Header, from)
+	return rounds[:roundCount], checkFirstRound(&rounds[0].Header, from)
 }

@@ -17,9 +17,12 @@ var errNoLastPrice = errors.New("the endpoint has no priced result of the pair")
 
 // lastPriceCache holds, for each pair that GetLastPrice has found a price of, the newest one.
 type lastPriceCache struct {
-	searches sharedReads[lastPriceKey, *Price]
-	mutex    sync.Mutex
-	entries  map[string]lastPriceEntry
+	client *Client
+	// anchorRound starts the oldest term whose certificates the entries rely on.
+	anchorRound uint64
+	searches    sharedReads[lastPriceKey, *Price]
+	mutex       sync.Mutex
+	entries     map[string]lastPriceEntry
 }
 
 type lastPriceKey struct {
@@ -31,6 +34,15 @@ type lastPriceKey struct {
 type lastPriceEntry struct {
 	price       *Price
 	latestRound uint64
+}
+
+// getLastPriceCache discards the entries once a committee that they rely on has retired.
+func (c *Client) getLastPriceCache() *lastPriceCache {
+	cache, anchorRound := c.lastPrices.Load(), c.findAnchorTerm().FirstRound
+	if cache == nil || cache.anchorRound < anchorRound {
+		c.lastPrices.CompareAndSwap(cache, &lastPriceCache{client: c, anchorRound: anchorRound, entries: map[string]lastPriceEntry{}})
+	}
+	return c.lastPrices.Load()
 }
 
 // update merges price, which may be nil, as the result for the rounds up to latestRound, which may be 0.
@@ -50,7 +62,7 @@ func (l *lastPriceCache) update(pair string, price *Price, latestRound uint64) l
 
 // GetLastPrice returns the newest priced result of pair under its own round and timestamp, also
 // after a delisting. A stale one comes inside a *StaleError. The proof that it is the newest takes
-// the pair's result in every later round, which a client downloads once.
+// the pair's result in every later round, which a client downloads once for each committee.
 func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) {
 	pair, err := chain.NormalizePair(pair)
 	if err != nil {
@@ -65,7 +77,7 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 		return latest.GetPrice(pair)
 	}
 
-	price, err := c.findLastPrice(ctx, latest, pair)
+	price, err := c.getLastPriceCache().findLastPrice(ctx, latest, pair)
 	if err != nil {
 		return nil, err
 	}
@@ -82,68 +94,71 @@ func (c *Client) GetLastPrice(ctx context.Context, pair string) (*Price, error) 
 }
 
 // findLastPrice returns the shared newest price of pair up to the round latest, or nil if there is none.
-func (c *Client) findLastPrice(ctx context.Context, latest *Snapshot, pair string) (*Price, error) {
+func (l *lastPriceCache) findLastPrice(ctx context.Context, latest *Snapshot, pair string) (*Price, error) {
 	key := lastPriceKey{pair, latest.Header.Round}
 	price, _ := latest.GetHistoricalPrice(pair)
-	cached := c.lastPrices.update(pair, nil, 0)
-	if price == nil && cached.latestRound < key.latestRound {
+	if price == nil && l.update(pair, nil, 0).latestRound < key.latestRound {
 		var err error
-		price, err = c.lastPrices.searches.share(ctx, key, func(ctx context.Context) (*Price, error) {
-			return c.searchEndpoints(ctx, pair, key.latestRound)
-		})
+		price, err = l.searches.share(ctx, key, func(ctx context.Context) (*Price, error) { return l.searchEndpoints(ctx, key) })
 		if price == nil {
 			return nil, err
 		}
 	}
-	return c.lastPrices.update(pair, price, key.latestRound).price, nil
+	return l.update(pair, price, key.latestRound).price, nil
 }
 
-// searchEndpoints returns nil if an endpoint denies that pair has had a price, and no other proves one.
-func (c *Client) searchEndpoints(ctx context.Context, pair string, latestRound uint64) (*Price, error) {
-	price, err := tryEndpoints(ctx, c, smallRead, func(ctx context.Context, e *endpoint) (*Price, error) {
-		return c.searchLastPrice(ctx, e, pair, latestRound)
-	})
-	if errors.Is(err, errNoLastPrice) && ctx.Err() == nil {
+// searchEndpoints returns nil if an endpoint denies that the pair has had a price, and no other shows one.
+// A long proof is not hedged, because its copies would compete for the client's link.
+func (l *lastPriceCache) searchEndpoints(ctx context.Context, key lastPriceKey) (*Price, error) {
+	search := func(kind readKind, maxProofRounds uint64) (*Price, error) {
+		return tryEndpoints(ctx, l.client, kind, func(ctx context.Context, e *endpoint) (*Price, error) {
+			return l.searchLastPrice(ctx, e, key, maxProofRounds)
+		})
+	}
+	price, err := search(smallRead, minHeaderPageRounds)
+	if price == nil && err == nil {
+		price, err = search(bulkRead, key.latestRound)
+	}
+	shown := l.update(key.pair, nil, 0).price
+	if errors.Is(err, errNoLastPrice) && ctx.Err() == nil && (shown == nil || shown.Round > key.latestRound) {
 		return nil, nil
 	}
 	return price, err
 }
 
 // searchLastPrice fails with errNoLastPrice if no fresh round has a price, and neither e nor the client knows an older one.
-func (c *Client) searchLastPrice(ctx context.Context, e *endpoint, pair string, latestRound uint64) (*Price, error) {
-	var newest *Price
-	firstFreshRound := max(1, c.genesis.RoundAt(c.now().UnixMilli()-c.genesis.MaxPriceAgeMs()))
-	for from := firstFreshRound; from < latestRound; {
-		results, err := c.fetchPairPage(ctx, e, pair, from, latestRound)
-		if err != nil {
-			return nil, err
-		}
-		for _, result := range results {
-			price, _ := c.getPairPrice(pair, result)
-			newest = cmp.Or(price, newest)
-			from = result.header.Round + 1
-		}
-	}
-	if newest != nil {
-		return newest, nil
+// It returns nil if the proof needs over maxProofRounds rounds.
+func (l *lastPriceCache) searchLastPrice(ctx context.Context, e *endpoint, key lastPriceKey, maxProofRounds uint64) (*Price, error) {
+	c := l.client
+	endRound := min(max(1, c.genesis.RoundAt(c.now().UnixMilli()-c.genesis.MaxPriceAgeMs())), key.latestRound)
+	if fresh, err := c.findNewestPrice(ctx, e, key.pair, endRound, key.latestRound); fresh != nil || err != nil {
+		return fresh, err
 	}
 
-	claimed, err := c.fetchLastPriced(ctx, e, pair, latestRound)
+	claimed, err := c.fetchLastPriced(ctx, e, key.pair, key.latestRound)
 	if err != nil {
 		return nil, err
 	}
-	if c.lastPrices.update(pair, claimed, 0).price == nil {
+	switch entry := l.update(key.pair, claimed, 0); {
+	case entry.price == nil:
 		return nil, errNoLastPrice
+	case entry.latestRound+1+maxProofRounds < endRound:
+		return nil, nil
 	}
-	return c.proveLastPrice(ctx, e, pair, min(firstFreshRound, latestRound))
+	return l.proveLastPrice(ctx, e, key.pair, endRound)
 }
 
 // proveLastPrice returns the cached price of pair, once no later round before endRound has one. The cache keeps the progress.
-func (c *Client) proveLastPrice(ctx context.Context, e *endpoint, pair string, endRound uint64) (*Price, error) {
-	entry := c.lastPrices.update(pair, nil, 0)
+func (l *lastPriceCache) proveLastPrice(ctx context.Context, e *endpoint, pair string, endRound uint64) (*Price, error) {
+	entry := l.update(pair, nil, 0)
 	for entry.latestRound+1 < endRound {
-		from := entry.latestRound + 1
-		results, err := c.fetchPairPage(ctx, e, pair, from, endRound)
+		rounds, err := e.fetchAdaptivePage(ctx, pair, func(roundCount uint64) (from, to uint64) {
+			return entry.latestRound + 1, min(entry.latestRound+roundCount, endRound-1)
+		})
+		if err != nil {
+			return nil, err
+		}
+		results, err := l.client.verifyPairRange(ctx, e, pair, rounds)
 		if err != nil {
 			return nil, err
 		}
@@ -155,23 +170,30 @@ func (c *Client) proveLastPrice(ctx context.Context, e *endpoint, pair string, e
 		last := results[len(results)-1]
 		nextRound := last.header.Round + 1
 		if last.committee.FindPair(pair) < 0 {
-			nextRound = c.trust.current.Load().findTermEnd(last.header.Round)
+			nextRound = l.client.trust.current.Load().findTermEnd(last.header.Round)
 		}
-		entry = c.lastPrices.update(pair, nil, min(nextRound, endRound)-1)
+		entry = l.update(pair, nil, min(nextRound, endRound)-1)
 	}
 	return entry.price, nil
 }
 
-// fetchPairPage returns a full page of results, or at least those before endRound.
-func (c *Client) fetchPairPage(ctx context.Context, e *endpoint, pair string, from, endRound uint64) ([]pairResult, error) {
-	results, err := c.fetchPairRange(ctx, e, pair, from, int(min(endRound-from, MaxRangeRounds)))
-	if err != nil {
-		return nil, err
+// findNewestPrice verifies at least the rounds from round from until before latestRound, and returns nil if none prices pair.
+func (c *Client) findNewestPrice(ctx context.Context, e *endpoint, pair string, from, latestRound uint64) (newest *Price, err error) {
+	for from < latestRound {
+		results, err := c.fetchPairRange(ctx, e, pair, from, int(min(latestRound-from, MaxRangeRounds)))
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range results {
+			price, _ := c.getPairPrice(pair, result)
+			newest = cmp.Or(price, newest)
+			from = result.header.Round + 1
+		}
+		if from < latestRound && len(results) < MaxRangeRounds {
+			return nil, fmt.Errorf("%w: the range ends before round %d, and round %d is verified", ErrUnavailable, from, latestRound)
+		}
 	}
-	if next := results[len(results)-1].header.Round + 1; next < endRound && len(results) < MaxRangeRounds {
-		return nil, fmt.Errorf("%w: the range ends before round %d, expected the rounds before %d", ErrUnavailable, next, endRound)
-	}
-	return results, nil
+	return newest, nil
 }
 
 // fetchLastPriced returns the authentic price that e calls the newest, or nil if e has none.

@@ -7,12 +7,18 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/api/apitest"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 )
+
+const firstPageRounds = 32
 
 func requireStaleLastPrice(t *testing.T, oracle *client.Client, pair string, expectedRound int) {
 	t.Helper()
@@ -40,10 +46,7 @@ func TestDenialDoesNotConfirmACachedLastPrice(t *testing.T) {
 	unpriced.Round = 100
 	network.AddRound(unpriced)
 	hiding := startRewritingNode(t, network, "/v1/prices/", "/v1/prices/BTC-USD?round=1")
-	denying := startDishonestNode(t, network, "/v1/prices/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		http.Error(w, `{"error":{"code":"never_priced"}}`, http.StatusNotFound)
-	})
-	oracle := newClient(t, network, client.Options{}, hiding, denying)
+	oracle := newClient(t, network, client.Options{}, hiding, startDenyingNode(t, network))
 	for range 2 {
 		_, err := oracle.GetLastPrice(newContext(t), "BTC-USD")
 		require.Error(t, err)
@@ -72,7 +75,7 @@ func TestProofOfALastPriceIsNotDownloadedAgain(t *testing.T) {
 	for range client.MaxRangeRounds + 30 {
 		network.AddRound(newConstantPrices(chain.NoPrice))
 	}
-	firstFrom, secondFrom := strconv.Itoa(lastListedRound+1), strconv.Itoa(lastListedRound+1+client.MaxRangeRounds)
+	firstFrom, secondFrom := strconv.Itoa(lastListedRound+1), strconv.Itoa(lastListedRound+1+firstPageRounds)
 	var refusedFrom atomic.Value
 	url := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
 		if r.URL.Query().Get("from") == refusedFrom.Load() {
@@ -91,4 +94,80 @@ func TestProofOfALastPriceIsNotDownloadedAgain(t *testing.T) {
 
 	refusedFrom.Store(firstFrom)
 	requireStaleLastPrice(t, oracle, "BTC-USD", lastListedRound)
+}
+
+// newUnpricedNetwork has a price in round 1, and none in the next 200 rounds.
+func newUnpricedNetwork() *apitest.Network {
+	network := newNetwork(1)
+	for range 200 {
+		network.AddRound(newConstantPrices(chain.NoPrice))
+	}
+	return network
+}
+
+func TestLongProofOfALastPriceIsNotHedgedAndStartsWithASmallPage(t *testing.T) {
+	t.Parallel()
+	network := newUnpricedNetwork()
+	var requestCount atomic.Int32
+	delayFirstPage := func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if query := r.URL.Query(); query.Get("from") == "2" {
+			requestCount.Add(1)
+			assert.Equal(t, strconv.Itoa(firstPageRounds), query.Get("limit"))
+			time.Sleep(300 * time.Millisecond)
+		}
+		honest.ServeHTTP(w, r)
+	}
+	oracle := newClient(t, network, client.Options{HedgeDelay: 10 * time.Millisecond, RequestTimeout: time.Minute},
+		startDishonestNode(t, network, "/v1/rounds", delayFirstPage), startDishonestNode(t, network, "/v1/rounds", delayFirstPage))
+	requireStaleLastPrice(t, oracle, "BTC-USD", 1)
+	require.EqualValues(t, 1, requestCount.Load())
+}
+
+func TestDenialDoesNotHideALastPriceWhoseProofFails(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	for range 30 {
+		network.AddRound(newConstantPrices(chain.NoPrice))
+	}
+	refusing := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Query().Get("from") == "2" {
+			http.Error(w, "", http.StatusServiceUnavailable)
+			return
+		}
+		honest.ServeHTTP(w, r)
+	})
+	_, err := newClient(t, network, client.Options{}, startDenyingNode(t, network), refusing).GetLastPrice(newContext(t), "BTC-USD")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+}
+
+func startDenyingNode(t *testing.T, network *apitest.Network) string {
+	return startDishonestNode(t, network, "/v1/prices/", func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		http.Error(w, `{"error":{"code":"never_priced"}}`, http.StatusNotFound)
+	})
+}
+
+func TestLastPriceIsVerifiedAgainOnceItsCommitteeHasRetired(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	network.HandOver(0, []string{"BTC-USD"})
+	network.AddRound(chaintest.Options{Round: 100})
+	var isRefusing atomic.Bool
+	node := network.StartNode(t, apitest.NodeOptions{Wrap: func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if isRefusing.Load() && r.URL.Query().Get("pairs") == "T1-USD" && r.URL.Query().Get("from") == "5" {
+				http.Error(w, "", http.StatusServiceUnavailable)
+				return
+			}
+			honest.ServeHTTP(w, r)
+		})
+	}})
+	oracle := newClient(t, network, client.Options{}, node.URL)
+	requireStaleLastPrice(t, oracle, "T1-USD", 4)
+
+	network.HandOver(4, []string{"BTC-USD"})
+	network.AddRound(chaintest.Options{Round: 200})
+	node.Sync(t)
+	isRefusing.Store(true)
+	_, err := oracle.GetLastPrice(newContext(t), "T1-USD")
+	require.ErrorIs(t, err, client.ErrUnavailable)
 }

@@ -16,3 +16,4 @@ so a read with a short deadline continues where the last one ended. In Go, a den
 Taking the newest answer of all endpoints waits for hung ones (CL60), and proves nothing with a single endpoint.
 
 **Cost.** A new client, and so each `oracle price --last-priced`, downloads one result for each round since the last price.
+After 2,897 unpriced rounds, a day at 30 s, the command took 0.29 s and 5.1 MB on loopback, and 0.04 s and 0.28 MB before. The fix caused CL220 and CL221.

@@ -3,7 +3,7 @@ import { raceSignal } from "./cancellation.js";
 import type { Endpoint, Source } from "./endpoint.js";
 import { UnavailableError } from "./errors.js";
 import { fetchLinkedHeaders } from "./ranges.js";
-import { type CertifiedHeader, MAX_RANGE_ROUNDS } from "./schema.js";
+import { type CertifiedHeader, MAX_RANGE_ROUNDS, type Round } from "./schema.js";
 import type { Verifier } from "./verifier.js";
 
 /** About 55 KB. */
@@ -32,14 +32,19 @@ export class HeaderPageFetcher {
   constructor(private readonly verifier: Verifier) {}
 
   /** Calls `fetchLinkedHeaders` for the range that `selectRange` returns. */
-  fetchPage(source: Source, selectRange: RangeSelector): Promise<HeaderPage> {
+  fetchPage(source: Source, selectRange: RangeSelector, pairs?: string[]): Promise<[Round, ...Round[]]> {
     const state = this.#states.get(source.endpoint) ?? { runInSlot: pLimit(1), roundCount: MIN_HEADER_PAGE_ROUNDS };
     this.#states.set(source.endpoint, state);
-    const page = state.runInSlot(() => this.#fetchInSlot(source, selectRange, state));
+    const page = state.runInSlot(() => this.#fetchInSlot(source, selectRange, state, pairs));
     return raceSignal(page, source.signal);
   }
 
-  async #fetchInSlot(source: Source, selectRange: RangeSelector, state: EndpointState): Promise<HeaderPage> {
+  async #fetchInSlot(
+    source: Source,
+    selectRange: RangeSelector,
+    state: EndpointState,
+    pairs?: string[],
+  ): Promise<[Round, ...Round[]]> {
     source.signal?.throwIfAborted();
     const { requestTimeoutMs } = source.endpoint;
     const [from, to] = selectRange(state.roundCount);
@@ -52,7 +57,7 @@ export class HeaderPageFetcher {
         state.roundCount = Math.min(Math.max(Math.floor(growth * roundCount), MIN_HEADER_PAGE_ROUNDS), MAX_RANGE_ROUNDS);
     };
     try {
-      const page = await fetchLinkedHeaders(this.verifier, source, from, to);
+      const page = await fetchLinkedHeaders(this.verifier, source, from, to, pairs);
       resizePage(roundCount === state.roundCount);
       this.pageCount++;
       return page;
@@ -61,7 +66,7 @@ export class HeaderPageFetcher {
       const wasSlow = performance.now() - startTimeMs > PAGE_TIMEOUT_SHARE * requestTimeoutMs;
       if (!(error instanceof UnavailableError) || !wasSlow || roundCount <= MIN_HEADER_PAGE_ROUNDS) throw error;
       state.roundCount = MIN_HEADER_PAGE_ROUNDS;
-      return this.#fetchInSlot(source, selectRange, state);
+      return this.#fetchInSlot(source, selectRange, state, pairs);
     }
   }
 }

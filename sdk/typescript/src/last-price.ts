@@ -1,16 +1,23 @@
 import { hasApiCode, type Source } from "./endpoint.js";
 import { UnavailableError, UnverifiableError } from "./errors.js";
+import { MIN_HEADER_PAGE_ROUNDS } from "./header-pages.js";
 import { readRounds } from "./ranges.js";
 import { fetchPair } from "./reads.js";
-import { MAX_RANGE_ROUNDS } from "./schema.js";
 import { SharedRequests } from "./shared-requests.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
+/** No round strictly between `pricedRound` and `endRound` has a price, by the certificates of the terms from `anchorRound` on. */
+interface UnpricedRange {
+  anchorRound: number;
+  pricedRound: number;
+  endRound: number;
+}
+
 /** Finds the newest round that prices a pair, and proves that no later one does. */
 export class LastPriceFinder {
-  /** By pair. No round strictly between `pricedRound` and `endRound` prices it. */
-  readonly #unpricedRanges = new Map<string, { pricedRound: number; endRound: number }>();
+  /** By pair. */
+  readonly #unpricedRanges = new Map<string, UnpricedRange>();
   readonly #pages = new SharedRequests<Snapshot[]>();
 
   constructor(private readonly verifier: Verifier) {}
@@ -19,13 +26,15 @@ export class LastPriceFinder {
    * Returns the newest round that prices `pair`, given that `latest` does not, or undefined if no fresh round does and the
    * endpoint knows no older one. The caller checks the age.
    * `minPricedRound` is the newest priced round that was verified before `latest` was requested, or 0.
+   * If `isHedged`, a proof of several pages is left out, because its copies would compete for the client's link.
    */
   async readLastPricedRound(
     source: Source,
     pair: string,
     latest: Snapshot,
     minPricedRound: number,
-  ): Promise<Snapshot | undefined> {
+    isHedged: boolean,
+  ): Promise<Snapshot | "unproven" | undefined> {
     const { verifier } = this;
     const { genesis, options } = verifier.trust;
     const from = Math.max(1, genesis.getRoundAt(options.now() - genesis.maxAgeMs));
@@ -48,19 +57,43 @@ export class LastPriceFinder {
       throw new UnverifiableError(`last_priced round ${snapshot.round} has no price for pair ${pair}`);
     if (snapshot.round < minPricedRound)
       throw new UnverifiableError(`last priced round ${snapshot.round} is older than verified priced round ${minPricedRound}`);
-    await this.#proveUnpriced(source, pair, snapshot.round, Math.min(from, latest.previousRound + 1));
+    const endRound = Math.min(from, latest.previousRound + 1);
+    if (isHedged && this.#getFirstUnprovenRound(pair, snapshot.round) + MIN_HEADER_PAGE_ROUNDS < endRound) return "unproven";
+    await this.#proveUnpriced(source, pair, snapshot.round, endRound);
     return snapshot;
+  }
+
+  #getUnpricedRange(pair: string): UnpricedRange | undefined {
+    const range = this.#unpricedRanges.get(pair);
+    return range?.anchorRound === this.verifier.trust.anchorRound ? range : undefined;
+  }
+
+  #getFirstUnprovenRound(pair: string, pricedRound: number): number {
+    const range = this.#getUnpricedRange(pair);
+    return range?.pricedRound === pricedRound ? range.endRound : pricedRound + 1;
   }
 
   /** Throws unless the rounds strictly between `pricedRound` and `endRound` have no price of `pair`. Keeps its progress. */
   async #proveUnpriced(source: Source, pair: string, pricedRound: number, endRound: number): Promise<void> {
-    const proven = this.#unpricedRanges.get(pair);
-    let from = proven?.pricedRound === pricedRound ? proven.endRound : pricedRound + 1;
-    while (from < endRound) {
-      const to = Math.min(endRound, from + MAX_RANGE_ROUNDS) - 1;
-      const page = await this.#pages.join([source.endpoint.url, pair, from, to].join(" "), source.signal, (signal) =>
-        this.#readRange({ ...source, signal }, pair, from, to),
-      );
+    const { verifier } = this;
+    const { anchorRound } = verifier.trust;
+    let from = 0;
+    // Another endpoint's attempt can advance the range too.
+    const getFrom = () => Math.max(from, this.#getFirstUnprovenRound(pair, pricedRound));
+    const selectRange = (roundCount: number): [number, number] => [
+      Math.min(getFrom(), endRound - 1),
+      Math.min(getFrom() + roundCount, endRound) - 1,
+    ];
+    while (getFrom() < endRound) {
+      const key = [source.endpoint.url, pair, pricedRound, getFrom()].join(" ");
+      const page = await this.#pages.join(key, source.signal, async (signal) => {
+        const sharedSource = { ...source, signal };
+        return verifier.verifyRange(
+          await verifier.headerPages.fetchPage(sharedSource, selectRange, [pair]),
+          [pair],
+          sharedSource,
+        );
+      });
       for (const snapshot of page) {
         if (snapshot.round < endRound && isPriced(snapshot, pair))
           throw new UnverifiableError(
@@ -72,7 +105,8 @@ export class LastPriceFinder {
         from = Math.min(nextRound ?? Infinity, endRound);
       }
       // The range of an older price ends before the next price, so the newest range has the highest endRound.
-      if (from > (this.#unpricedRanges.get(pair)?.endRound ?? 0)) this.#unpricedRanges.set(pair, { pricedRound, endRound: from });
+      if (from > (this.#getUnpricedRange(pair)?.endRound ?? 0))
+        this.#unpricedRanges.set(pair, { anchorRound, pricedRound, endRound: from });
     }
   }
 

@@ -4,7 +4,7 @@ import type { Query, Source } from "./endpoint.js";
 import { BeforeFirstRoundError, NotPublishedError, UnavailableError, UnverifiableError } from "./errors.js";
 import { checkExtends, checkFirstFrom, checkHash } from "./header.js";
 import { computeMaxLength, computeRoundLength, MAX_JSON_LENGTH, ResponseTooLargeError } from "./json.js";
-import { type CertifiedHeader, type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "./schema.js";
+import { type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "./schema.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Verifier } from "./verifier.js";
 
@@ -59,9 +59,9 @@ export async function fetchLinkedHeaders(
   source: Source,
   from: number,
   to: number,
-): Promise<[CertifiedHeader, ...CertifiedHeader[]]> {
-  const pairs = verifier.probePairs;
-  const headers: CertifiedHeader[] = [];
+  pairs = verifier.probePairs,
+): Promise<[Round, ...Round[]]> {
+  const headers: Round[] = [];
   for (let nextRound = from; nextRound <= to;) {
     const limit = Math.min(to - nextRound + 1, computePageLimit(verifier, pairs));
     const { rounds, isFull } = await fetchPage(source, { from: nextRound, pairs }, limit);
@@ -78,7 +78,7 @@ export async function fetchLinkedHeaders(
     if (!isFull && nextRound <= to)
       throw new UnavailableError(`range ends before round ${nextRound}, expected the rounds up to ${to}`);
   }
-  return headers.filter((header, index) => index === 0 || header.round <= to) as [CertifiedHeader];
+  return headers.filter((header, index) => index === 0 || header.round <= to) as [Round];
 }
 
 /** Yields consecutive verified rounds, from as many pages as it takes. Throws NotPublishedError if a time range is not final. */

@@ -128,15 +128,21 @@ export class Reader {
     signal: AbortSignal | undefined,
   ): Promise<Snapshot> {
     let denialCount = 0;
-    return this.runRead("lookup", signal, async (source) => {
-      const snapshot = await this.#lastPrices.readLastPricedRound(source, pair, latest, minPricedRound);
-      if (snapshot !== undefined) return snapshot;
-      // The denial is unsigned, so the other endpoints are asked too.
-      denialCount++;
-      throw new NotPublishedError(`the endpoint has no round that prices pair ${pair}`);
-    }).catch((error: unknown) => {
-      if (error instanceof EndpointError && denialCount > 0) return latest;
-      throw error;
+    const search = async (kind: ReadKind): Promise<Snapshot> => {
+      const result = await this.runRead(kind, signal, async (source) => {
+        const snapshot = await this.#lastPrices.readLastPricedRound(source, pair, latest, minPricedRound, kind === "lookup");
+        if (snapshot !== undefined) return snapshot;
+        // The denial is unsigned, so the other endpoints are asked too.
+        denialCount++;
+        throw new NotPublishedError(`the endpoint has no round that prices pair ${pair}`);
+      });
+      return result === "unproven" ? search("range") : result;
+    };
+    return search("lookup").catch((error: unknown) => {
+      if (!(error instanceof EndpointError) || denialCount === 0) throw error;
+      const shownRound = this.verifier.getNewestPricedRound(pair);
+      if (shownRound === 0 || shownRound > latest.round) return latest;
+      throw new UnavailableError(`round ${shownRound} prices pair ${pair}, but ${error.message}`, { cause: error });
     });
   }
 
