@@ -8,7 +8,7 @@
 
 **Cause.** The search of [OP201](bug-OP201-override-beside-an-overdue-round.md) began 10 s after the seal's decision, while the wait still counted from the start. So the members voted for a rival before they had asked the holder.
 
-**Fix.** An overridden member searches at once, and its wait restarts at the price height. No voting rule changes.
+**Fix.** An overridden member searches at once, and its wait restarts at the price height. No voting rule changes. The tester's script keeps the round after returns at 12.2, 17 and 19.5 s, and with a second pause.
 A faulty member can cause that restart only once, with a seal's finalization, and withholding the block does not extend the wait.
 
 **What remains.** A block that arrives after the wait meets votes for its rival. If a member ignored it after the rival's notarization, a served round would be replaced where the network now halts.

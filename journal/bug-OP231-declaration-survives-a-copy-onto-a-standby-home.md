@@ -8,6 +8,6 @@
 
 **Cause.** The declaration was compared only with the watermark's birth time. The copy overwrote the standby's older watermark in place.
 
-**Fix.** It is also compared with the birth time of `wal/moved` itself. The limits of [OP131](bug-OP131-move-declaration-survives-a-stop.md) apply.
+**Fix.** It is also compared with the birth time of `wal/moved` itself. The tester's script passes. The limits of [OP131](bug-OP131-move-declaration-survives-a-stop.md) apply.
 
 **Cost.** A declaration whose file is created over a second after the time in it may be ignored, and must then be repeated.

@@ -1,10 +1,11 @@
 # OP232: the buffered votes of a lost host halted the chain after an override
 
 - **State:** fixed
-- **Found by:** an independent tester (a model)
+- **Found by:** an independent tester (a model), as a lead. It was shown only in virtual time.
 - **Test:** `TestBufferedCertificateOfAnOpenConnectionDoesNotHaltAnOverride` (`internal/protocol/replica`)
 
-**How it showed.** `host_loss_keeps_buffered_votes`: as [OP202](bug-OP202-buffered-votes-halt-an-override.md), but one lost host neither closed its connection nor returned.
+**How it showed.** As [OP202](bug-OP202-buffered-votes-halt-an-override.md), but the certificate came over a connection that stayed open, as that of a lost host does.
+The tester's script `host_loss_keeps_buffered_votes` passes with and without the fix.
 
 **Cause.** A sync dropped only the buffers of closed connections.
 

@@ -45,7 +45,8 @@ func (s *simulation) getExpectedPrices(n *node, reveal *chain.Reveal) []chain.Pr
 	deadline := time.UnixMilli(reveal.SampledAtMs).Add(s.config.Period)
 	mayBePastDeadline := func(other *node) bool {
 		reading := n.clockReadings[other.id]
-		if reading != nil && time.UnixMilli(reading.maxMs).Add(s.now+maxReadingError).After(deadline) {
+		hasStepped := other.clockSuspectUntil != 0
+		if hasStepped && reading != nil && time.UnixMilli(reading.maxMs).Add(s.now+maxReadingError).After(deadline) {
 			return true
 		}
 		isStepRecent := s.now < other.clockSuspectUntil
