@@ -52,6 +52,11 @@ func newAncestorIndex() *ancestorIndex {
 	return &ancestorIndex{hashes: hashes}
 }
 
+// hasFinalLink reports whether hash is linked to an anchor that no refresh of the checkpoint can invalidate.
+func (a *ancestorIndex) hasFinalLink(hash chain.Hash) bool {
+	return a.hashes.Contains(hash) && !a.isProvisional.Load()
+}
+
 // searchAnchors requires the mutex.
 func (a *ancestorIndex) searchAnchors(round uint64) (index int, isFound bool) {
 	return slices.BinarySearchFunc(a.anchors, round, func(anchor ancestor, round uint64) int { return cmp.Compare(anchor.round, round) })

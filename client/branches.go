@@ -59,8 +59,16 @@ func (v *verifier) checkBranches(ctx context.Context, e *endpoint, header *chain
 
 // checkPastBranch compares the checkpoint with e, unless e has shown one from the unverified header on: a fork may precede header.
 func (v *verifier) checkPastBranch(ctx context.Context, e *endpoint, header *chain.Header) error {
+	if e.shownHeight.Load() >= header.Height {
+		return nil
+	}
+	return v.checkBranchFrom(ctx, e, header)
+}
+
+// checkBranchFrom is checkPastBranch for header and all its successors, so no match below the checkpoint suffices.
+func (v *verifier) checkBranchFrom(ctx context.Context, e *endpoint, header *chain.Header) error {
 	checkpoint := v.trust.current.Load()
-	if header.Round >= checkpoint.Header.PreviousRound || e.shownHeight.Load() >= header.Height {
+	if header.Round >= checkpoint.Header.PreviousRound || e.shownHeight.Load() >= checkpoint.Header.Height {
 		return nil
 	}
 	err := v.compareCheckpoint(ctx, e, checkpoint.getCertifiedHeader())

@@ -252,6 +252,24 @@ func TestCachedRoundNeedsHashLinksOnceItsCommitteeHasRetired(t *testing.T) {
 	})
 }
 
+func TestLinkedCachedRoundNeedsNoRefresh(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(5)
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.AddRound(chaintest.Options{Round: 100})
+		outageTime := time.Now().Add(time.Minute)
+		oracle := newMemoryClient(t, network, client.Options{}, memoryHost(hangRequest).overrideUntil(outageTime, newMemoryHost(network)))
+		_, err := oracle.GetRound(t.Context(), 1)
+		require.NoError(t, err)
+
+		time.Sleep(time.Until(outageTime))
+		network.AdvanceClock(time.Hour)
+		require.NoError(t, retryFirstRound(t, oracle, 1))
+		require.Zero(t, time.Since(outageTime))
+	})
+}
+
 // The keys of the first two committees have leaked, and the checkpoint is in the term of the second.
 func TestHashLinksFromAStaleCheckpointEndWithItsCommittee(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pico-markets/oracle/api/schema"
 	"github.com/pico-markets/oracle/client"
+	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
@@ -39,6 +41,45 @@ func TestSubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrFork)
 		}
 	})
+}
+
+func TestMatchBeforeTheForkDoesNotReplaceTheBranchCheckOfASubscription(t *testing.T) {
+	t.Parallel()
+	network, branch := newNetwork(8), newBranch(4, 5, 6, 7, 8)
+	for name, subscribe := range map[string]func(context.Context, *client.Client) *client.Subscription{
+		"Subscribe": func(ctx context.Context, oracle *client.Client) *client.Subscription { return oracle.Subscribe(ctx, 2) },
+		"SubscribeAfter": func(ctx context.Context, oracle *client.Client) *client.Subscription {
+			return oracle.SubscribeAfter(ctx, &network.Rounds[1].Header)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				forkTime, outageTime := time.Now().Add(time.Minute), time.Now().Add(2*time.Minute)
+				first := memoryHost(refuseRequest).overrideUntil(outageTime, newMemoryHost(network).refuseUntil(forkTime))
+				second := newMemoryHost(branch).overridePath("/v1/stream", newHostUpToRound(branch, 5)).
+					overridePath("/v1/rounds/latest", hangRequest).
+					refuseUntil(outageTime).overrideUntil(forkTime, newHostUpToRound(branch, 3))
+				oracle := newMemoryClient(t, network, client.Options{}, first, second)
+				_, err := oracle.GetRound(t.Context(), 3)
+				require.NoError(t, err)
+				time.Sleep(time.Until(forkTime))
+				requireLatestRound(t, oracle, 8)
+				time.Sleep(time.Until(outageTime))
+
+				subscription := subscribe(t.Context(), oracle)
+				defer subscription.Close()
+				for err == nil {
+					var batch []*client.Snapshot
+					batch, err = subscription.NextBatch(t.Context())
+					for _, snapshot := range batch {
+						require.Equal(t, network.Rounds[snapshot.Header.Round].Header.Hash().String(), snapshot.Header.Hash().String())
+					}
+				}
+				require.ErrorIs(t, err, client.ErrFork)
+			})
+		})
+	}
 }
 
 // measureFirstHistoryRead reads from an endpoint at a latency of 200 ms, which has checkCount checks to answer.
@@ -85,7 +126,7 @@ func TestEndpointBehindTheCheckpointServesHistoryBesideAHungOne(t *testing.T) {
 	})
 }
 
-func TestKnownDamagedPendingCheckBlocksHistory(t *testing.T) {
+func TestDamagedPendingCheckBlocksOnlyTheOtherBranch(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network := newNetwork(8)
@@ -95,9 +136,16 @@ func TestKnownDamagedPendingCheckBlocksHistory(t *testing.T) {
 		require.NoError(t, err)
 		data = bytes.Replace(data, []byte(network.Genesis.Committee.Hash().String()), bytes.Repeat([]byte("1"), 64), 1)
 		require.NoError(t, os.WriteFile(options.CheckpointFile+".pending", data, 0o600))
-		if _, err = newMemoryClient(t, network, options, newMemoryHost(network)).GetRound(t.Context(), 6); err != nil {
-			require.ErrorContains(t, err, options.CheckpointFile+".pending")
-		}
-		knownbug.ExpectFailure(t, "CL208", err)
+		host := newMemoryHost(network)
+		_, err = newMemoryClient(t, network, options, host).GetRound(t.Context(), 6)
+		require.NoError(t, err)
+
+		// The check stays in the file, and rejects an endpoint that has another round 3.
+		branch := newNetwork(1)
+		branch.AddRound(chaintest.Options{Round: 3})
+		host = host.overridePath("/v1/rounds/3", newMemoryHost(branch))
+		_, err = newMemoryClient(t, network, options, host).GetRound(t.Context(), 6)
+		require.ErrorIs(t, err, client.ErrUnverifiable)
+		require.ErrorContains(t, err, options.CheckpointFile+".pending")
 	})
 }

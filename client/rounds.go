@@ -142,8 +142,10 @@ func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) 
 	}
 	if snapshot, ok := c.snapshots.Get(round); ok && c.trust.getFork() == nil {
 		// The round may have been verified before the client knew of its committee's retirement.
-		if err := c.prepareAncestryCheck(ctx, round); err != nil {
-			return nil, err
+		if !c.trust.ancestors.Load().hasFinalLink(snapshot.hash) || c.trust.checkRoot(nil) != nil {
+			if err := c.prepareAncestryCheck(ctx, round); err != nil {
+				return nil, err
+			}
 		}
 		if !c.needsAncestry(&snapshot.Header) || c.trust.ancestors.Load().hashes.Contains(snapshot.hash) {
 			c.waitForDelistings(ctx)

@@ -38,6 +38,13 @@ func (t *trustStore) checkStoredHeader(header *chain.CertifiedHeader, conflictin
 	}
 	committee, isLoaded := t.getLoadedCommittee(header.CommitteeHash)
 	if !isLoaded {
+		// A parent names one committee, so no fork explains headers that differ in that field alone.
+		repaired := header.Header
+		repaired.CommitteeHash = conflicting.CommitteeHash
+		if repaired.Hash() == conflicting.Hash() {
+			return newUnverifiableError("checkpoint file %s: the file is damaged: round %d has committee_hash %s, expected %s",
+				path, header.Round, header.CommitteeHash, conflicting.CommitteeHash)
+		}
 		// The other branch may never have had that committee. Both header and the terms name it for this round, so no damaged
 		// field explains a certificate of another one.
 		committeeHashes := []chain.Hash{header.CommitteeHash, t.current.Load().findTerm(header.Round).CommitteeHash}

@@ -204,8 +204,8 @@ func (s *stream) linkRounds(ctx context.Context, rounds []*chain.Round) error {
 			return err
 		}
 	}
-	if s.parent != nil {
-		return c.checkPastBranch(ctx, e, &rounds[0].Header)
+	if err := c.checkBranchFrom(ctx, e, &rounds[0].Header); err != nil || s.parent != nil {
+		return err
 	}
 	return c.checkBranches(markHistoryRead(ctx), e, new(chain.NewCertifiedHeader(rounds[0])))
 }

@@ -101,9 +101,15 @@ export class BranchChecker {
 
   /** Compares the newest header, unless the endpoint has shown one from the unverified `header` on: a fork may precede `header`. */
   async checkPastBranch(header: Header, source: Source): Promise<void> {
+    const { postponedChecks } = this.verifier.trust;
+    if (!postponedChecks.listEndpointsFrom(header.height).includes(source.endpoint)) await this.checkBranchFrom(header, source);
+  }
+
+  /** Is `checkPastBranch` for `header` and all its successors, so no match below the newest header suffices. */
+  async checkBranchFrom(header: Header, source: Source): Promise<void> {
     const { newestHeader, postponedChecks } = this.verifier.trust;
-    if (header.round >= newestHeader.previous_round || postponedChecks.listEndpointsFrom(header.height).includes(source.endpoint))
-      return;
+    const hasShownNewest = postponedChecks.listEndpointsFrom(newestHeader.height).includes(source.endpoint);
+    if (header.round >= newestHeader.previous_round || hasShownNewest) return;
     await this.#compareNewest(newestHeader, source).catch(ignoreBehindError);
   }
 

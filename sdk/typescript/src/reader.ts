@@ -148,10 +148,11 @@ export class Reader {
 
   /** A cached round may have been verified before the client knew of its committee's retirement. */
   async #evictUnlinkedRound(round: number, signal: AbortSignal | undefined): Promise<void> {
-    await this.prepareAncestryCheck(round, signal);
     const { trust } = this.verifier;
-    const hash = this.#cachedRounds.get(round)?.hash ?? "";
-    if (trust.needsAncestry(round) && !trust.ancestors.hashes.has(hash)) this.#cachedRounds.delete(round);
+    const isLinked = () => trust.ancestors.hashes.has(this.#cachedRounds.get(round)?.hash ?? "");
+    if (isLinked() && !trust.ancestors.isProvisional) return;
+    await this.prepareAncestryCheck(round, signal);
+    if (trust.needsAncestry(round) && !isLinked()) this.#cachedRounds.delete(round);
   }
 
   /** Refreshes the checkpoint before a stale `round`, because its committee may have retired since. */

@@ -134,6 +134,7 @@ export class Subscription {
     const snapshot = await this.context.verifier.verifyRound(round, pairs, { ...source, isHistoryRead });
     if (this.#lastHeader !== undefined) checkExtends(round, this.#lastHeader);
     else if (from !== undefined) checkFirstFrom(round, from);
+    if (isHistoryRead) await this.context.verifier.branches.checkBranchFrom(round, source);
     return snapshot;
   }
 

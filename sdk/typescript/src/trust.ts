@@ -261,6 +261,13 @@ export class TrustState {
     if (certificate === undefined || !this.#storedHeaders.has(header)) return;
     const committee = this.committees.get(header.committee_hash);
     if (committee === undefined) {
+      // A parent names one committee, so no fork explains headers that differ in that field alone.
+      if (hashHeader({ ...header, committee_hash: conflicting.committee_hash }) === hashHeader(conflicting)) {
+        throw new UnverifiableError(
+          `the checkpoint is damaged: round ${header.round} has committee_hash ${header.committee_hash}, ` +
+            `expected ${conflicting.committee_hash}`,
+        );
+      }
       // The other branch may never have had that committee. Both `header` and the terms name it for this round, so no damaged
       // field explains a certificate of another one.
       const committeeHashes = [header.committee_hash, this.findCommitteeHash(header.round)];

@@ -15,6 +15,7 @@ import {
   signRound,
   validChain,
 } from "./support/chain.js";
+import { expectFailure } from "./support/known-bug.js";
 import {
   createCheckpoint,
   createClient,
@@ -124,4 +125,14 @@ test("retired keys cannot answer for the start of the next term", async (context
   const urls = [await startMockNode(context, forged), await startMockNode(context, validChain)];
   const defaultClient = createClient(urls, { checkpoint, requestTimeoutMs: 60_000 }).client;
   assert.equal((await defaultClient.getRoundAtTime(round3.timestamp_ms, { pairs: ["BTC-USD"] })).hash, round3.hash);
+
+  const wholeRoundClient = createClient(urls, { checkpoint, requestTimeoutMs: 60_000 }).client;
+  let violation: string | undefined;
+  try {
+    assert.equal((await wholeRoundClient.getRoundAtTime(round3.timestamp_ms)).hash, round3.hash);
+  } catch (error) {
+    if (!(error instanceof ForkError)) throw error;
+    violation = error.message;
+  }
+  expectFailure(context, "KP11", violation);
 });

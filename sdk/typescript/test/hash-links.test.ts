@@ -197,6 +197,26 @@ test("a cached round needs hash links once its committee has retired", async (co
   await assert.rejects(client.getRound(1), ForkError);
 });
 
+test("a linked, cached round needs no refresh", async (context) => {
+  let requestCount = 0;
+  let nowMs = genesis.getSampleTimeMs(3001);
+  const intercept = () => {
+    requestCount++;
+    return false;
+  };
+  const { client } = createClient([await startMockNode(context, rotatedChain, { intercept })], {
+    now: () => nowMs,
+    requestTimeoutMs: 60_000,
+  });
+  await client.getRound(1);
+  nowMs += 3_600_000;
+  const monotonicMs = performance.now() + 3_600_000;
+  context.mock.method(performance, "now", () => monotonicMs);
+  requestCount = 0;
+  assert.equal((await client.getRound(1)).hash, round1.hash);
+  assert.equal(requestCount, 0);
+});
+
 test("hash links from a stale checkpoint end with its committee", async (context) => {
   const buildTwoTerms = (first: Round[]) => {
     const handover = signRound(first.at(-1) ?? round1, 9, firstCommittee, { next: secondCommittee });

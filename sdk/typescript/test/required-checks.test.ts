@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ForkError } from "../src/errors.js";
-import type { Checkpoint } from "../src/schema.js";
+import type { Checkpoint, Round } from "../src/schema.js";
 import { extendChain, firstCommittee, genesis, round1, round2, round3, secondCommittee, signRound } from "./support/chain.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
 
@@ -69,4 +69,38 @@ test("a read waits once more for the proof of a contradiction", async (context) 
     requestTimeoutMs: 60_000,
   });
   await assert.rejects(client.getLatestRound(), ForkError);
+});
+
+test("a match before the fork does not replace the branch check of a subscription", async (context) => {
+  const branch = [round1];
+  let activeIndex = 1;
+  const startNode = (chain: Round[], index: number) =>
+    startMockNode(context, chain, {
+      // A probe of the latest round must not expose the fork first.
+      intercept: ({ searchParams }, response) =>
+        (index !== activeIndex || searchParams.get("min_round") === "8") && sendError(response, 503, "overloaded"),
+    });
+  const { client } = createClient(await Promise.all([rounds, branch].map(startNode)), { requestTimeoutMs: 60_000 });
+  await client.getRound(1);
+  activeIndex = 0;
+  await client.getLatestRound();
+  branch.push(...extendChain(round1, firstCommittee, [[2, { price: "666" }], [3], [4], [5], [8]]));
+  activeIndex = 1;
+  await assert.rejects(async () => {
+    for await (const snapshot of client.subscribe({ from: 1 })) assert.equal(snapshot.hash, round1.hash);
+  }, ForkError);
+});
+
+test("a damaged pending check blocks only the other branch", async (context) => {
+  const stored = JSON.parse(await createCheckpoint(context, rounds)) as Checkpoint;
+  const checkpoint = JSON.stringify({ ...stored, pending: { headers: [{ ...round1, committee_hash: "1".repeat(64) }] } });
+  const { client } = createClient([await startMockNode(context, rounds)], { checkpoint, requestTimeoutMs: 60_000 });
+  assert.equal((await client.getRound(5)).round, 5);
+
+  const branch = rounds.with(0, signRound(genesis.header, 1, firstCommittee, { price: "666" }));
+  const resumed = createClient([await startMockNode(context, branch)], {
+    checkpoint: client.exportCheckpoint(),
+    requestTimeoutMs: 60_000,
+  });
+  await assert.rejects(resumed.client.getRound(5), { code: "unverifiable", message: /contradicts round 1 of the checkpoint/ });
 });
