@@ -127,3 +127,12 @@ func TestKnownReplayedCertificateOfADroppedBranchHaltsTheChain(t *testing.T) {
 	n.startNodes(startOverridden, 0, 1, 2)
 	n.requireHeight(8, overrideTimeout+5*period)
 }
+
+func TestKnownAnswerWithoutQueuedVotesLetsAnOverrideDropTheirRound(t *testing.T) {
+	n := newDiskNetwork(t, 4)
+	n.overrideAfterLostRounds(4)
+	n.nodes[3].inputs = nil
+	n.resumeNode(3)
+	n.requireHeight(6, 3*period)
+	knownbug.ExpectFailure(t, "OP235", n.findFork())
+}

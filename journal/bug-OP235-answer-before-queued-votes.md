@@ -1,0 +1,13 @@
+# OP235: an override drops a round that only a paused member's sockets hold
+
+- **State:** open. If a served round survives only as unread messages of a paused member, that member can answer an override without it, and the round is dropped.
+- **Found by:** an independent tester (a model)
+- **Test:** the expected failure `TestKnownAnswerWithoutQueuedVotesLetsAnOverrideDropTheirRound` (`internal/protocol/replica`)
+
+**How it showed.** `member_returns_during_override`, at a period of 30 s and with a pause of over 2 minutes: the wait ended 0.1 s after the member's return, and the served round became `skipped`.
+It showed twice before the fix of [OP230](bug-OP230-member-returns-during-an-override.md), and in the one run after it.
+
+**Cause.** The member answered from the seal height, which ends the wait. Whether it had lost the queued votes or read them later was not traced; the test discards them.
+A version of it that delivered them during the new round halted at the seal height, probably as in what remains of [OP201](bug-OP201-override-beside-an-overdue-round.md).
+
+**Why it is open.** No fix was built. No disk holds the round, as in [KE16](bug-KE16-override-drops-a-round.md). A longer wait would help only if the messages still arrive.
