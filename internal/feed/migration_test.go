@@ -1,13 +1,16 @@
 package feed
 
 import (
+	"hash/crc32"
 	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pico-markets/oracle/internal/feed/liveness"
 	"github.com/pico-markets/oracle/internal/feed/stream"
 )
 
@@ -37,5 +40,27 @@ func requireMigration(t *testing.T, path string) {
 			g.restartAt(4*time.Minute + time.Second)
 			requirePrice(t, expected, g.sampleAt(5*time.Minute))
 		})
+	}
+}
+
+// State files of versions 1 and 2 have the fingerprint of savedBook for each entry. A replica that serves it again shows no order.
+func TestEntriesMatchTheFingerprintsOfEarlierVersions(t *testing.T) {
+	format := ResponseFormat{BidPath: "bid", AskPath: "ask", PricePath: "last", ActivityPaths: []string{"bid_size", "ask_size"}}
+	nullHash := float64(crc32.ChecksumIEEE([]byte("null")))
+	for text, savedBook := range map[string]liveness.Book{
+		`{"bid": 100, "ask": 100, "bid_size": 5, "ask_size": 6}`:        {Bid: 100, Ask: 100, Sizes: [2]float64{5, 6}},
+		`{"bid": 100, "ask": 100.125, "bid_size": 5, "ask_size": null}`: {Bid: 100, Ask: 100.125, Sizes: [2]float64{5, nullHash}},
+	} {
+		entries, failure := format.parseEntries(nil, []byte(`{"A": `+text+`}`))
+		require.Nil(t, failure)
+
+		var history liveness.Source
+		var q liveness.Quote
+		var observation liveness.Observation
+		for _, book := range []liveness.Book{savedBook, {Bid: 99.99, Ask: 100.125}, entries[0].Book} {
+			observation = liveness.Observation{Book: book, After: observation.At, At: observation.At.Add(time.Second)}
+			history.RecordObservation(&q, &observation)
+		}
+		assert.False(t, q.HasNewOrderIn(&observation), text)
 	}
 }

@@ -195,16 +195,18 @@ func (p *entryParser) parseEntry(key, value string) entry {
 	if hasBook && parsed.dropReason == liveness.StateNone {
 		parsed.Ask, parsed.dropReason = parseValue(p.getFieldText(askField))
 	}
-	if hasBook && p.format.PricePath != "" && parsed.Bid == parsed.Ask {
-		// Equal sides mark a last trade, and a fallback to one must not count as its next trade.
-		parsed.Ask = math.Nextafter(parsed.Ask, math.Inf(1))
-	}
+	parsed.IsLocked = hasBook && p.format.PricePath != "" && parsed.Bid == parsed.Ask
 	if parsed.Bid > parsed.Ask*(1+maxCrossing) {
 		parsed.dropReason = cmp.Or(parsed.dropReason, liveness.StateInvalidBook)
 	}
 
 	for index := range p.format.ActivityPaths {
-		parsed.Sizes[index%len(parsed.Sizes)] += parseSize(p.fields[firstActivityField+index].value)
+		value := p.fields[firstActivityField+index].value
+		if strings.ContainsFunc(cmp.Or(getText(value), value), unicode.IsDigit) {
+			parsed.Sizes[index%len(parsed.Sizes)] += parseSize(value)
+		} else {
+			parsed.AddMissingSize(index, parseSize(value))
+		}
 	}
 
 	if text := p.getFieldText(timestampField); text != p.timestampText {
@@ -219,13 +221,11 @@ func (p *entryParser) parseEntry(key, value string) entry {
 }
 
 // parseSize returns a hash of a value that is not a finite number, so that its changes still count. A restart must not change it.
-// A value without a digit, such as null, is a placeholder for 0.
 func parseSize(value string) float64 {
-	text := getText(value)
-	if !strings.ContainsFunc(cmp.Or(text, value), unicode.IsDigit) {
+	if value == "" {
 		return 0
 	}
-	size, err := strconv.ParseFloat(text, 64)
+	size, err := strconv.ParseFloat(getText(value), 64)
 	if err != nil || !(math.Abs(size) < maxValue*maxValue) {
 		return float64(crc32.ChecksumIEEE([]byte(value)))
 	}

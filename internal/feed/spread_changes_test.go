@@ -161,3 +161,76 @@ func TestMoveBetweenPollsBesideAWrongVendorIsNoDispersion(t *testing.T) {
 		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
 	})
 }
+
+// The spread of the third book alternates around a constant midpoint. The others had their last order 27 s before the sample.
+func TestFlickeringSpreadLeavesQuietBooksPriced(t *testing.T) {
+	for name, test := range map[string]struct {
+		midpoint, minSpreadBps float64
+		gapAt                  time.Duration
+	}{"wrong vendor": {103, 2, time.Hour}, "right vendor with a gap": {100, 50, 280 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var s *scriptedTest
+				quiet := newDirectVendor(func(elapsed time.Duration) bookMap {
+					return bookMap{"X-USD": newStreamQuote(100, (elapsed + 27*time.Second).Truncate(gapPeriod))}
+				})
+				s = startScriptedTest(t, quiet, quiet, newDirectVendor(func(elapsed time.Duration) bookMap {
+					if elapsed == test.gapAt {
+						s.feed.sources[2].table.HandleWithdrawal("X-USD", stream.ReasonInvalidQuote)
+					}
+					return bookMap{"X-USD": newBook(test.midpoint, test.minSpreadBps+50*float64(elapsed/gapStep%2), elapsed)}
+				}))
+				requirePrice(t, 100, s.sampleUntil(5*time.Minute))
+			})
+		})
+	}
+}
+
+// The spread of the only live book flickers until its fall is evicted, also from the envelopes.
+func TestFlickeringSpreadHidesNoFall(t *testing.T) {
+	for _, lastPrice := range []float64{85, 98.1, 99.4} {
+		synctest.Test(t, func(t *testing.T) {
+			frozen := newDirectVendor(func(elapsed time.Duration) bookMap {
+				return bookMap{"X-USD": newStreamQuote(100, min(elapsed, scriptedFreezeAt).Truncate(time.Minute))}
+			})
+			s := startScriptedTest(t, frozen, frozen, newDirectVendor(func(elapsed time.Duration) bookMap {
+				return bookMap{"X-USD": newBook(interpolate(100, lastPrice, scriptedFallAt, 1, elapsed), 408+50*float64(elapsed/gapStep%2), elapsed)}
+			}))
+			for elapsed := 90 * time.Second; elapsed <= 5*time.Minute; elapsed += gapPeriod {
+				requirePrice(t, 0, s.sampleUntil(elapsed))
+			}
+		})
+	}
+}
+
+// The first vendor is 3% high in 16 pairs, and 1.6% in X. Its narrow rate is 47 bps high, inside the books of the right vendors.
+func TestNarrowWrongRateCausesNoDispersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pairs := append(listBusyPairs(), "C0-USD", "C1-USD", "C2-USD", "C3-USD")
+		addBooks := func(books bookMap, listedPairs []string, suffix string, book stream.Quote) bookMap {
+			for _, pair := range listedPairs {
+				books[pair+suffix] = book
+			}
+			return books
+		}
+		wrong := scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+			books := bookMap{"X-USD": newStreamQuote(101.6, elapsed), "USDT-USD": newBook(1.0047, 1, elapsed)}
+			return addBooks(books, pairs, "", newStreamQuote(103, elapsed))
+		}}
+		newRightVendor := func(listedPairs []string) scriptedVendor {
+			return scriptedVendor{getBooks: func(elapsed time.Duration) bookMap {
+				books := bookMap{"X-USD": newBook(100.7, 196, elapsed), "USDT-USD": newBook(1.0024, 50, elapsed)}
+				return addBooks(books, listedPairs, "", newStreamQuote(100, elapsed))
+			}}
+		}
+		converted := scriptedVendor{isConverted: true, getBooks: func(elapsed time.Duration) bookMap {
+			return addBooks(bookMap{}, pairs, "T", newStreamQuote(100, elapsed))
+		}}
+		s := &scriptedTest{
+			t: t, pairs: append([]string{"X-USD"}, pairs...),
+			vendors: []scriptedVendor{wrong, newRightVendor(pairs[:8]), newRightVendor(pairs[8:]), converted, converted},
+		}
+		s.startFeed()
+		requirePrice(t, 0, s.sampleUntil(time.Minute))
+	})
+}

@@ -79,6 +79,7 @@ func (t *quoteTable) HandleWithdrawal(symbol string, reason stream.Reason) {
 		q.dropReason = liveness.StateUnlisted
 	case stream.ReasonHalted:
 		q.dropReason = liveness.StateHalted
+		t.AnsweredAt = toInstant(time.Now())
 	case stream.ReasonInvalidQuote:
 		q.dropReason = liveness.StateInvalidBook
 	default:
@@ -95,6 +96,14 @@ func (t *quoteTable) applyHeartbeat(q *quote) {
 
 // HandleHeartbeat implements stream.Handler.
 func (t *quoteTable) HandleHeartbeat(at time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ObservedAt = max(t.ObservedAt, toInstant(at))
+	t.AnsweredAt = max(t.AnsweredAt, t.ObservedAt)
+}
+
+// HandleConnection implements stream.Handler.
+func (t *quoteTable) HandleConnection(at time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.ObservedAt = max(t.ObservedAt, toInstant(at))

@@ -3,6 +3,7 @@ package liveness
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -215,6 +216,7 @@ func (c *Codec) CodeQuote(q *Quote) {
 	if !c.IsVersion2 {
 		c.codeFloats(&q.moveMidpoint)
 		c.codeInstants(&q.resumedAt)
+		c.codePath(&q.moves.midpointMoves)
 	}
 }
 
@@ -251,6 +253,18 @@ func (c *Codec) codeEvidence(e *evidence) {
 	c.codeFingerprints(e)
 	if !c.IsVersion2 {
 		c.codeInstants(&e.provenAt)
+		c.codeBookFlags(&e.book)
+	}
+}
+
+func (c *Codec) codeBookFlags(b *Book) {
+	hasMissingSizes := b.missingSizes != [2]uint32{}
+	if c.codeFlags(&b.IsLocked, &hasMissingSizes); !hasMissingSizes {
+		return
+	}
+	for index := range b.missingSizes {
+		c.codeWord(&b.missingSizes[index])
+		c.codeFloats(&b.placeholderHashes[index])
 	}
 }
 
@@ -284,14 +298,21 @@ func (c *Codec) codeSilences(h *silenceHistory) {
 }
 
 func (c *Codec) codeMoves(q *Quote) {
-	codeSlice(c, &q.moves.moves, 1, maxMoveCount, func(current *move) {
+	c.codePath(&q.moves.moves)
+	if c.IsVersion1 || c.IsVersion2 {
+		q.moves.midpointMoves = slices.Clone(q.moves.moves)
+		q.moveMidpoint = q.moves.moves[len(q.moves.moves)-1].midpoint
+	}
+}
+
+func (c *Codec) codePath(path *[]move) {
+	codeSlice(c, path, 1, maxMoveCount, func(current *move) {
 		c.codeInstants(&current.at)
 		c.codeFloats(&current.midpoint)
 		if !c.IsVersion1 {
 			c.codeFloats(&current.halfSpread)
 		}
 	})
-	q.moveMidpoint = q.moves.moves[len(q.moves.moves)-1].midpoint
 }
 
 // CodeAgreement encodes a, or decodes into a zero value.

@@ -64,6 +64,7 @@ func TestCodecRestoresEveryField(t *testing.T) {
 
 	// The next response or heartbeat sets these.
 	saved.source.ObservedAt = 0
+	saved.source.AnsweredAt = 0
 	saved.source.SymbolCount = 0
 	saved.source.delay = delay{}
 	saved.source.commonDelay = delay{}

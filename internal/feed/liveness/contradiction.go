@@ -18,17 +18,22 @@ type divergence struct {
 	orderedAt Instant
 }
 
+// getProvenAt dates the last new order of v against a dissent. One that kept both sizes may be an error of a frozen book.
+func (v *Vote) getProvenAt() Instant {
+	if v.isCurrent || v.provenAt == 0 {
+		return v.validAt
+	}
+	return min(v.validAt, v.provenAt)
+}
+
 // isContradictedBy reports whether other rejects the whole book of v, and v may have frozen before their distance arose.
 func (v *Vote) isContradictedBy(other *Vote, tolerance float64) bool {
 	if other.getGap(v, other.Value, v.Value, tolerance) <= 0 {
 		return v.wasRejectedBy(other, tolerance)
 	}
-	d := divergence{own: v, other: other, distance: math.Log(other.Value / v.Value), orderedAt: v.validAt}
+	d := divergence{own: v, other: other, distance: math.Log(other.Value / v.Value), orderedAt: v.getProvenAt()}
 	d.slack = min(math.Abs(d.distance)/2, 2*tolerance+other.halfSpread)
 	isCurrent := v.isCurrent
-	if !isCurrent && v.provenAt != 0 {
-		d.orderedAt = min(d.orderedAt, v.provenAt)
-	}
 	if v.hasTimestamps && other.timestampLead-v.timestampLead > maxAgreedAge {
 		// By the clock of other, v is late. A slow local clock would hide that.
 		d.orderedAt = d.orderedAt.Add(v.timestampLead - other.timestampLead)
@@ -63,12 +68,12 @@ func (d *divergence) findDistance(otherAt, ownAt Instant) float64 {
 // mayPrecedeHistory reports whether own may have been frozen since its recent first observation, when the distance was the same.
 // The first response of each frozen replica then looks like a new order.
 func (d *divergence) mayPrecedeHistory() bool {
-	startedAt := d.own.moves.moves[0].at
+	startedAt := d.own.moves.midpointMoves[0].at
 	isEquallyActive := d.own.bookCount == d.other.bookCount && !d.own.isRepeated
 	if isEquallyActive || d.own.bookCount > fingerprintCount || d.own.ObservedAt.Sub(startedAt) > defaultMaxLiveSilence {
 		return false
 	}
-	return d.findDistance(max(startedAt, d.other.moves.moves[0].at), startedAt) > d.slack && !d.own.isInEvictedRange(d.other)
+	return d.findDistance(max(startedAt, d.other.moves.midpointMoves[0].at), startedAt) > d.slack && !d.own.isInEvictedRange(d.other)
 }
 
 // minLastingDissent exceeds the time by which one venue leads another.
@@ -96,13 +101,13 @@ func (d *divergence) isOwnValueConfirmed(isCurrent bool) bool {
 // wasRefuted reports whether other has recently shown a move that own did not follow, although it had a later new order. Otherwise
 // a flapping vendor would unprice the pair in every round. That move must equal the present one.
 func (d *divergence) wasRefuted(isCurrent bool) bool {
-	return slices.ContainsFunc(d.other.moves.moves, func(earlier move) bool {
+	return d.other.moves.containsMove(func(earlier move) bool {
 		age := d.orderedAt.Sub(earlier.at)
 		if age < 0 || age >= defaultMaxLiveSilence || earlier.at < d.own.resumedAt || !isCurrent && !d.own.canRefute(d.other, earlier.at) {
 			return false
 		}
 		// If own has led a common move, it had that price before other.
-		start := min(earlier.at, max(earlier.at.Add(-minLastingDissent), d.own.moves.moves[0].at, d.own.moves.gapEnd))
+		start := min(earlier.at, max(earlier.at.Add(-minLastingDissent), d.own.moves.midpointMoves[0].at, d.own.moves.gapEnd))
 		wasFollowed := d.own.moves.matchesSince(start, func(at Instant) bool {
 			isApart := math.Abs(d.findDistance(earlier.at, at)-math.Abs(d.distance)) <= d.slack
 			return !isApart
@@ -117,19 +122,35 @@ func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
 	if other.isNarrow(tolerance) || other.moves == v.moves {
 		return false
 	}
-	hasEvictedMoves := len(other.moves.moves) == maxMoveCount && other.moves.moves[0].at > v.validAt
-	_, isKnown := other.findValue(v.validAt)
-	isCovered := hasEvictedMoves && other.moves.gapEnd <= v.validAt && v.hasEvictedBooksOverlapping(other)
-	mayHaveWidened := !isKnown && other.Reading.State == StateWideSpread && !other.hasSpreadOf(v.validAt)
-	if (hasEvictedMoves || mayHaveWidened) && (v.isCurrent || !isCovered) {
-		return !v.isCurrent
+	orderedAt := v.getProvenAt()
+	hasEvictedMoves := len(other.moves.moves) == maxMoveCount && other.moves.moves[0].at > orderedAt
+	_, isKnown := other.findValue(orderedAt)
+	isCovered := hasEvictedMoves && other.moves.gapEnd <= orderedAt && v.hasEvictedBooksOverlapping(other)
+	mayHaveWidened := !isKnown && other.Reading.State == StateWideSpread && !other.hasSpreadOf(orderedAt)
+	if v.isCurrent && (hasEvictedMoves || mayHaveWidened) {
+		return false
+	}
+	if !isCovered && (mayHaveWidened || hasEvictedMoves && !v.isNearMidpointsOf(other, tolerance)) {
+		return true
 	}
 	return slices.ContainsFunc(other.moves.moves, func(earlier move) bool {
-		if earlier.at <= v.validAt || other.halfSpread < minWideningRatio*earlier.halfSpread {
+		if earlier.at <= orderedAt || other.halfSpread < minWideningRatio*earlier.halfSpread {
 			return false
 		}
 		value, isKnown := other.findObservedValue(earlier.at)
 		return isKnown && math.Abs(value/v.Value-1) > v.halfSpread+max(earlier.halfSpread, tolerance-earlier.halfSpread)
+	})
+}
+
+// isNearMidpointsOf reports whether no book of other since the last new order of v can have rejected or left v, whatever its spread.
+func (v *Vote) isNearMidpointsOf(other *Vote, tolerance float64) bool {
+	maxRatio := 1 + v.halfSpread + tolerance
+	if other.moves.movedAt > v.getProvenAt() {
+		maxRatio = min(maxRatio, maxRoundingRatio)
+	}
+	return !other.moves.matchesSince(v.getProvenAt(), func(at Instant) bool {
+		value, isKnown := other.findObservedValue(at)
+		return !isKnown || !isWithin(value, v.Value, maxRatio)
 	})
 }
 
@@ -144,10 +165,19 @@ func (v *Vote) isLeftBy(other *Vote, price, tolerance float64) bool {
 	}
 	// If that order was a step, other may have made the same one, which hides a smaller move in the opposite direction.
 	// A repetition of the first book has no date, and counts from its observation.
-	index := slices.IndexFunc(v.moves.moves, func(own move) bool { return own.at > v.validAt })
-	isStep := index == 0 || index > 0 && !isWithin(v.moves.moves[index].midpoint, v.moves.moves[index-1].midpoint, minStepRatio)
-	return v.isLeftSince(v.validAt, other, price, tolerance) ||
-		isStep && v.isLeftSince(v.moves.moves[index].at.Add(maxPollSkew), other, price, tolerance)
+	path := v.moves.midpointMoves
+	for index, own := range path {
+		isStep := index == 0 || !isWithin(own.midpoint, path[index-1].midpoint, minStepRatio)
+		if own.at > v.validAt && isStep && v.isLeftSince(own.at.Add(maxPollSkew), other, price, tolerance) {
+			return true
+		}
+	}
+	start := v.getProvenAt()
+	if start < v.validAt && len(other.moves.moves) < maxMoveCount {
+		// The first observation of v may precede that of other.
+		start = max(start, other.moves.moves[0].at)
+	}
+	return v.isLeftSince(v.validAt, other, price, tolerance) || v.isLeftSince(start, other, price, tolerance)
 }
 
 func (v *Vote) isLeftSince(start Instant, other *Vote, price, tolerance float64) bool {
@@ -177,6 +207,11 @@ func (r *Reading) findMoveSince(start Instant) (hasRisen, hasFallen bool) {
 		hasRisen, hasFallen = r.moves.findDepartureFromEvicted()
 	} else if !isKnown {
 		return false, false
+	}
+	if earlier.halfSpread == 0 {
+		// The spread of a last trade, and of a move in a state file of version 1, is unknown.
+		hasRisen = hasRisen || r.Midpoint > earlier.midpoint*moveRatio
+		hasFallen = hasFallen || r.Midpoint < earlier.midpoint/moveRatio
 	}
 	earlierBid, earlierAsk := earlier.getSides()
 	hasRisen = hasRisen || ask > earlierAsk*moveRatio && bid > earlierBid*(1+roundingMargin)

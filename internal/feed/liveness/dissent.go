@@ -99,20 +99,24 @@ func (t *ErrorTally) AddPair(votes []Vote, decision Decision, tolerance float64)
 // rejectsTwoVendors is false for every right quote while at most one vendor is wrong, wherever that one has moved the price.
 func (v *Vote) rejectsTwoVendors(votes []Vote, tolerance float64) bool {
 	return v.countOtherVendors(votes, func(other *Vote) bool {
-		// One wrong vendor of a rate can displace a right quote by the width of that rate, and by any amount if it has no price.
-		var rateWidth float64
+		// One wrong vendor of a rate can displace a right quote within the bounds of that rate, and by any amount if it has no price.
+		var rateError float64
 		if v.Rate != other.Rate {
-			rateWidth = v.getRateWidth() + other.getRateWidth()
+			rateError = v.getRateError() + other.getRateError()
+		}
+		if v.Rate != nil {
+			// That vendor also sets the margin, which getGap subtracts from the radius of v.
+			rateError += v.Rate.margin
 		}
 		isLive := other.State == StateLive || other.State == StateSuperseded && other.Reading.State == StateLive
-		if !isLive || v.getGap(other, v.Value, other.Value, tolerance) <= rateWidth {
+		if !isLive || v.getGap(other, v.Value, other.Value, tolerance) <= rateError {
 			return false
 		}
 		// Two right quotes differ by any move between their polls.
 		observedAt := min(v.ObservedAt, other.ObservedAt)
 		value, isKnown := v.findValue(observedAt)
 		otherValue, isOtherKnown := other.findValue(observedAt)
-		return isKnown && isOtherKnown && v.getGap(other, value, otherValue, tolerance) > rateWidth
+		return isKnown && isOtherKnown && v.getGap(other, value, otherValue, tolerance) > rateError
 	}) >= 2
 }
 

@@ -66,7 +66,7 @@ func (v *Vote) hasEvictedBooksOverlapping(other *Vote) bool {
 		if envelope.start == 0 || envelope.highestBid > ask*moveRatio || envelope.lowestAsk < bid/moveRatio {
 			return false
 		}
-		if envelope.start <= v.validAt {
+		if envelope.start <= v.getProvenAt() {
 			return true
 		}
 	}

@@ -26,6 +26,7 @@ type evidence struct {
 	// validAt is the best lower bound on the time of newOrder at the vendor.
 	validAt Instant
 	// provenAt is the validAt before newOrder if that kept both sizes, as an error of a frozen book does. Otherwise it is zero.
+	// Without an earlier order it is Quote.constantSince.
 	provenAt Instant
 	// priceChangedAfter dates the last change of the bid or the ask, or is the first observation.
 	priceChangedAfter Instant

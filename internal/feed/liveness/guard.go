@@ -122,6 +122,6 @@ func (v *Vote) hasConfirmedRate(tolerance float64) bool {
 	if v.Rate == nil {
 		return true
 	}
-	confirmed, isKnown := v.moves.findMove(max(v.Rate.confirmedAt, v.Rate.ImpliedAt))
-	return isKnown && isWithin(confirmed.midpoint, v.Midpoint, max(moveRatio, (1+v.getMaxError(tolerance))/moveRatio))
+	confirmed, isKnown := v.moves.findMidpoint(max(v.Rate.confirmedAt, v.Rate.ImpliedAt))
+	return isKnown && isWithin(confirmed, v.Midpoint, max(moveRatio, (1+v.getMaxError(tolerance))/moveRatio))
 }

@@ -40,6 +40,8 @@ type moveHistory struct {
 	// moves starts with the first observation, until that is evicted. It also has the first observation after each gap,
 	// and each move of the bid or the ask.
 	moves []move
+	// midpointMoves omits the moves of only the bid or the ask, so that a flickering spread does not evict the path of the midpoint.
+	midpointMoves []move
 	// evicted summarizes the last moves that are no longer in moves. The newer element is first.
 	evicted [2]moveEnvelope
 	// gapEnd is the end of the last gap, in which the midpoint may have had any value.
@@ -58,7 +60,7 @@ type moveHistory struct {
 }
 
 func newMoveHistory(first move) *moveHistory {
-	return &moveHistory{moves: []move{first}, crashOrigin: first}
+	return &moveHistory{moves: []move{first}, midpointMoves: []move{first}, crashOrigin: first}
 }
 
 // appendMove returns a history that shares the array of h.moves, in which it overwrites nothing.
@@ -67,13 +69,18 @@ func (h *moveHistory) appendMove(added move) *moveHistory {
 	if len(h.moves) == maxMoveCount {
 		next.recordEviction(h.moves[0])
 	}
-	next.moves = append(next.moves[max(0, len(next.moves)+1-maxMoveCount):], added)
+	next.moves = extendPath(h.moves, added)
 	return &next
+}
+
+func extendPath(path []move, added move) []move {
+	return append(path[max(0, len(path)+1-maxMoveCount):], added)
 }
 
 // addMove is appendMove for a new midpoint. previous is the last observation.
 func (h *moveHistory) addMove(added, previous move) *moveHistory {
 	next := h.appendMove(added)
+	next.midpointMoves = extendPath(h.midpointMoves, added)
 	if !isWithin(added.midpoint, previous.midpoint, minStepRatio) {
 		next.recordStep(added, added.midpoint-previous.midpoint)
 	}
@@ -119,15 +126,27 @@ func (h *moveHistory) findRedundantReversal(now Instant) int {
 // addGap is appendMove for the first observation after a gap.
 func (h *moveHistory) addGap(first move) *moveHistory {
 	next := h.appendMove(first)
+	next.midpointMoves = extendPath(h.midpointMoves, first)
 	next.gapEnd = first.at
 	return next
 }
 
 // findMove returns the last move until at. It returns false if the history starts later.
-func (h *moveHistory) findMove(at Instant) (move, bool) {
-	for index := len(h.moves) - 1; index >= 0; index-- {
-		if h.moves[index].at <= at {
-			return h.moves[index], true
+func (h *moveHistory) findMove(at Instant) (move, bool) { return findLastMove(h.moves, at) }
+
+// findMidpoint is findMove for the midpoint alone, whose history may start earlier.
+func (h *moveHistory) findMidpoint(at Instant) (float64, bool) {
+	earlier, isKnown := h.findMove(at)
+	if !isKnown {
+		earlier, isKnown = findLastMove(h.midpointMoves, at)
+	}
+	return earlier.midpoint, isKnown
+}
+
+func findLastMove(path []move, at Instant) (move, bool) {
+	for index := len(path) - 1; index >= 0; index-- {
+		if path[index].at <= at {
+			return path[index], true
 		}
 	}
 	return move{}, false
@@ -135,5 +154,11 @@ func (h *moveHistory) findMove(at Instant) (move, bool) {
 
 // matchesSince reports whether predicate holds for start, or for the time of a later move.
 func (h *moveHistory) matchesSince(start Instant, predicate func(Instant) bool) bool {
-	return predicate(start) || slices.ContainsFunc(h.moves, func(m move) bool { return m.at > start && predicate(m.at) })
+	return predicate(start) || h.containsMove(func(m move) bool { return m.at > start && predicate(m.at) })
+}
+
+// containsMove reports whether predicate holds for an element of h.moves, or for an earlier one of h.midpointMoves.
+func (h *moveHistory) containsMove(predicate func(move) bool) bool {
+	return slices.ContainsFunc(h.moves, predicate) ||
+		slices.ContainsFunc(h.midpointMoves, func(m move) bool { return m.at <= h.moves[0].at && predicate(m) })
 }

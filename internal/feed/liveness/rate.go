@@ -60,11 +60,16 @@ func (b *Ballot) DecideRate(limits PairLimits, last Agreement) (Rate, Agreement)
 }
 
 func (r *Rate) newAgreement() Agreement {
+	return Agreement{r.Value, r.margin, r.getMaxError(), r.validAt}
+}
+
+// getMaxError returns the relative distance from Value to the further bound of the rate.
+func (r *Rate) getMaxError() float64 {
 	maxError := r.margin
 	if r.lowerBound != 0 {
 		maxError = max(maxError, 1-r.lowerBound/r.Value, r.upperBound/r.Value-1)
 	}
-	return Agreement{r.Value, r.margin, maxError, r.validAt}
+	return maxError
 }
 
 // continueRate lets too few vendors set a rate. Near the last agreement, they cannot move it further than one of two could.
@@ -217,11 +222,11 @@ func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
 	}
 
 	// A rate that is wide, or has no history or no quote at all, must not hide a move of the quote itself.
-	earlier, isKnown := other.moves.findMove(v.validAt)
+	earlier, isKnown := other.moves.findMidpoint(v.validAt)
 	if !isKnown {
 		return len(other.moves.moves) == maxMoveCount
 	}
-	return !isWithin(other.Midpoint, earlier.midpoint, maxRatio)
+	return !isWithin(other.Midpoint, earlier, maxRatio)
 }
 
 // hasSpreadOf reports whether the spread was about the same at start. Otherwise one side alone may have moved the midpoint.

@@ -52,6 +52,14 @@ func (v *Vote) getRateWidth() float64 {
 	return max(v.Rate.width, 2*v.Rate.margin)
 }
 
+// getRateError returns the relative distance by which one wrong vendor of v.Rate can have displaced Value.
+func (v *Vote) getRateError() float64 {
+	if v.Rate == nil {
+		return 0
+	}
+	return max(v.getRateWidth(), v.Rate.getMaxError())
+}
+
 // isNarrow reports whether every price that v accepts is within tolerance of its whole book.
 func (v *Vote) isNarrow(tolerance float64) bool { return 2*v.halfSpread <= tolerance }
 
@@ -117,16 +125,16 @@ func (v *Vote) findObservedValue(at Instant) (float64, bool) {
 		factor = earlierRate / rate.lastMover.Value
 	}
 
-	earlier, isKnown := v.moves.findMove(at)
+	earlier, isKnown := v.moves.findMidpoint(at)
 	switch {
 	case !isKnown:
 		return 0, false
 	case v.moves.moves[len(v.moves.moves)-1].at <= at:
 		return v.Value * factor, true
 	case v.IsInverted:
-		return v.Value * factor * v.Midpoint / earlier.midpoint, true
+		return v.Value * factor * v.Midpoint / earlier, true
 	}
-	return v.Value * factor * earlier.midpoint / v.Midpoint, true
+	return v.Value * factor * earlier / v.Midpoint, true
 }
 
 // getValidAt returns the time up to which v is known to reflect the market in which other is quoted.

@@ -214,8 +214,10 @@ func (c *Client) confirmConnection(confirmed *connection, at time.Time) {
 	c.sendHeartbeat()
 }
 
-// sendHeartbeat reports the oldest confirmation of the active connections, if there are any.
-func (c *Client) sendHeartbeat() {
+func (c *Client) sendHeartbeat() { c.reportConfirmation(c.handler.HandleHeartbeat) }
+
+// reportConfirmation passes the oldest confirmation of the active connections to callback, if there are any.
+func (c *Client) reportConfirmation(callback func(time.Time)) {
 	var oldest time.Time
 	c.mutex.Lock()
 	for active := range c.activeConnections {
@@ -226,6 +228,6 @@ func (c *Client) sendHeartbeat() {
 	c.mutex.Unlock()
 
 	if !oldest.IsZero() {
-		c.handler.HandleHeartbeat(oldest)
+		callback(oldest)
 	}
 }

@@ -78,7 +78,7 @@ func replaceConnection(previous, next *connection) error {
 	}
 	next.activate(previous)
 	previous.close()
-	next.client.sendHeartbeat()
+	next.client.reportConfirmation(next.client.handler.HandleConnection)
 	return nil
 }
 

@@ -51,6 +51,8 @@ func (r *recorder) HandleHeartbeat(at time.Time) {
 	r.state.heartbeatAt = at
 }
 
+func (r *recorder) HandleConnection(at time.Time) { r.HandleHeartbeat(at) }
+
 func (r *recorder) getState() recordedState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

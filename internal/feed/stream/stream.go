@@ -44,6 +44,8 @@ type Handler interface {
 	// HandleHeartbeat reports that every connection that delivers quotes has answered a ping sent at or after an
 	// instant, so all that the vendor sent before that instant has been delivered.
 	HandleHeartbeat(at time.Time)
+	// HandleConnection replaces HandleHeartbeat when a connection becomes active. The vendor may have sent only the handshake.
+	HandleConnection(at time.Time)
 }
 
 // Reason says why a message was dropped or a quote withdrawn. It is a metric label.

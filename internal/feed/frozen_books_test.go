@@ -1,0 +1,122 @@
+package feed
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pico-markets/oracle/internal/feed/stream"
+	"github.com/pico-markets/oracle/internal/market/markettest"
+)
+
+func TestCancellationRenewsNoLockedBook(t *testing.T) {
+	locked := map[string]any{"bid": 100, "ask": 100, "size": 7}
+	requireNoRenewal(t, locked, locked, map[string]any{"bid": 99.99, "ask": 100, "size": 3})
+}
+
+func TestReturnOfAMissingSizeIsNoOrder(t *testing.T) {
+	newEntry := func(size any) map[string]any { return map[string]any{"bid": 99.99, "ask": 100.01, "size": size} }
+	requireNoRenewal(t, newEntry(7), newEntry(nil), newEntry(6))
+	requireNoRenewal(t, newEntry(7), map[string]any{"bid": 99.99, "ask": 100.01}, newEntry(6))
+}
+
+// requireNoRenewal freezes two vendors at first before a fall. They serve second from 100 s, and third from 130 s.
+func requireNoRenewal(t *testing.T, first, second, third map[string]any) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys = "\nbid_path = 'bid'\nask_path = 'ask'\nprice_path = 'last'\nactivity_paths = ['size']"
+		frozen := serveQuotes(func() map[string]any {
+			entry := third
+			switch elapsed := time.Since(virtualStart); {
+			case elapsed < scriptedFreezeAt:
+				entry = map[string]any{"bid": 99.99, "ask": 100.01, "size": elapsed.Minutes()}
+			case elapsed < 100*time.Second:
+				entry = first
+			case elapsed < 130*time.Second:
+				entry = second
+			}
+			return map[string]any{"BTC-USD": entry}
+		})
+		f := StartMockFeed(t, gapPeriod, ParseConfig(t, FormatSources("a"+keys, "b"+keys, "c")),
+			MockVendors{"a": frozen, "b": frozen, "c": switchAfter(scriptedFallAt, serveBitcoin(100), serveBitcoin(85))})
+		requireRounds(t, f, "BTC-USD", 100, 100, 0, 0, 0, 0)
+	})
+}
+
+// Two books widen just before a step from 95 to 100, and freeze after it. The third is wide, and later falls to 98.1.
+func TestWideningBeforeAStepHidesNoLaterMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s *scriptedTest
+		newFrozenVendor := func(index int) scriptedVendor {
+			return newDirectVendor(func(elapsed time.Duration) bookMap {
+				if elapsed < scriptedFreezeAt {
+					return bookMap{"X-USD": newStreamQuote(95, elapsed.Truncate(9*time.Second))}
+				}
+				if elapsed == scriptedFreezeAt {
+					sendBooks(&s.feed.sources[index].table, bookMap{"X-USD": newBook(95, 52, 0)})
+				}
+				return bookMap{"X-USD": newStreamQuote(100, scriptedFreezeAt)}
+			})
+		}
+		wide := newPhasedVendor("X-USD", []sidesPhase{{0, 93, 97}, {scriptedFreezeAt, 98, 102}, {scriptedFallAt, 96.1, 100.1}}...)
+		s = startScriptedTest(t, newFrozenVendor(0), newFrozenVendor(1), wide)
+		requirePrice(t, 95, s.sampleUntil(time.Minute))
+		requirePrice(t, 0, s.sampleUntil(90*time.Second))
+	})
+}
+
+// Two frozen books shift by 10 bps after a fall, and keep their sizes.
+func TestErrorWithTheSameSizesHidesNoEarlierMove(t *testing.T) {
+	narrow := []sidesPhase{{0, 99.99, 100.01}, {scriptedFallAt, 84.99, 85.01}, {80 * time.Second, 70, 100.2}}
+	for name, test := range map[string]struct {
+		frozenAt time.Duration
+		phases   []sidesPhase
+	}{
+		"the third book widens":  {scriptedFreezeAt, narrow},
+		"the third book is wide": {scriptedFreezeAt, []sidesPhase{{0, 98, 102}, {scriptedFallAt, 96.2, 100.2}}},
+		"no earlier order":       {0, narrow[:2]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				frozen := newDirectVendor(func(elapsed time.Duration) bookMap {
+					price := interpolate(100, 100.1, 83*time.Second, 1, elapsed)
+					return bookMap{"X-USD": newStreamQuote(price, min(elapsed, test.frozenAt).Truncate(9*time.Second))}
+				})
+				requirePrice(t, 0, startScriptedTest(t, frozen, frozen, newPhasedVendor("X-USD", test.phases...)).sampleUntil(90*time.Second))
+			})
+		})
+	}
+}
+
+// The first two sources have one vendor. After the first reports a halt, its server closes each connection after the handshake.
+func TestHandshakeConfirmsNoHalt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		active := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(100, elapsed)} })
+		s := startScriptedTest(t, failAfter(time.Minute, active), active, active)
+		inputs := s.feed.plan.pairs[0].inputs
+		inputs[1].vendor = inputs[0].vendor
+		requirePrice(t, 100, s.sampleUntil(time.Minute))
+		table := &s.feed.sources[0].table
+		table.HandleWithdrawal("X-USD", stream.ReasonHalted)
+
+		transport := markettest.NewTransport(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if socket, err := websocket.Accept(writer, request, nil); err == nil {
+				_, _, _ = socket.Read(t.Context())
+				_ = socket.CloseNow()
+			}
+		}))
+		client, err := stream.New(stream.Config{Protocol: "okx", URL: "ws://127.0.0.1/v0", Transport: transport}, table)
+		require.NoError(t, err)
+		client.SetSymbols([]string{"X-USD"})
+		var running sync.WaitGroup
+		running.Go(func() { client.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+
+		requirePrice(t, 0, s.sampleUntil(5*time.Minute))
+		requirePrice(t, 100, s.sampleUntil(8*time.Minute))
+	})
+}
