@@ -145,3 +145,29 @@ func TestBackdatedFallOutlivesARestart(t *testing.T) {
 		requirePrice(t, 0, s.sampleUntil(2*time.Minute))
 	})
 }
+
+// All books stop after a minute. The third vendor shows a backdated fall, then an outlier in order, and then its stopped book again.
+func TestReturnToAStoppedBookRefutesNoBackdatedFall(t *testing.T) {
+	for _, outlierPrice := range []float64{100.1, 110} {
+		synctest.Test(t, func(t *testing.T) {
+			getStoppedBooks := func(elapsed time.Duration) bookMap {
+				book := newStreamQuote(100, min(elapsed, time.Minute).Truncate(50*time.Second))
+				book.Timestamp = time.Now()
+				return bookMap{"X-USD": book}
+			}
+			vendor := newBackdatingVendor(func(elapsed time.Duration) bookMap {
+				switch {
+				case elapsed < 61*time.Second || elapsed > 90*time.Second:
+					return getStoppedBooks(elapsed)
+				case isFinalPoll():
+					return bookMap{"X-USD": newBackdatedBook(outlierPrice, 0)}
+				}
+				return bookMap{"X-USD": newBackdatedBook(80, 50*time.Second)}
+			})
+			frozen := newDirectVendor(getStoppedBooks)
+			s := startScriptedTest(t, frozen, frozen, vendor)
+			requirePrice(t, 100, s.sampleUntil(time.Minute))
+			requirePrice(t, 0, s.sampleUntil(2*time.Minute))
+		})
+	}
+}

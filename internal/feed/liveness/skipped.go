@@ -14,10 +14,11 @@ func (v *Vote) precedesSkippedMove(movedAt Instant) bool {
 
 // findSkippedMove returns the time of the last skipped move of v that may be real, or zero.
 // Only if the stored book confirms price can a later order refute such a move, or the other outliers of its vendor explain it.
+// A return to an earlier book discards that order.
 func (d Dissent) findSkippedMove(v *Vote, price, tolerance float64) Instant {
 	switch {
 	case v.State != StateLive || !v.isNarrow(tolerance) || !isWithin(v.Value, price, moveRatio):
-	case v.SkippedMoves.OrderedAt > v.SkippedMoves.LastAt:
+	case !v.isRepeated && v.newOrderSeenAt >= v.SkippedMoves.LastAt && v.SkippedMoves.OrderedAt > v.SkippedMoves.LastAt:
 		return 0
 	case v.Vendors&^d.skippedOutlierVendors == 0:
 		return v.SkippedMoves.LastInlierAt

@@ -3,7 +3,6 @@ package liveness
 import (
 	"cmp"
 	"math"
-	"slices"
 )
 
 // VendorSet has one bit per vendor.
@@ -182,12 +181,24 @@ func (v *Vote) isCrossedBy(other *Vote, tolerance float64) bool {
 
 // HasResumedSince reports whether the market of v, which is among votes, has evidently left the halt that halted reports.
 // A halted market may accept orders. The last one must therefore be long after the last confirmation of the halt, and no recent quote
-// of another vendor may reject v.
+// of another vendor may reject v. If several vendors are halted, one without a halt must have such a quote.
 func (v *Vote) HasResumedSince(halted *Vote, votes []Vote, tolerance float64) bool {
-	return v.NewOrderAfter.Sub(halted.ObservedAt) > defaultMaxLiveSilence && !slices.ContainsFunc(votes, func(other Vote) bool {
-		isRecent := other.Value != 0 && v.NewOrderAfter.Sub(other.ObservedAt) <= defaultMaxLiveSilence
-		return isRecent && other.Reading.State != StateHalted && other.getGap(v, other.Value, v.Value, tolerance) > 0
-	})
+	if v.NewOrderAfter.Sub(halted.ObservedAt) <= defaultMaxLiveSilence {
+		return false
+	}
+	var haltedVendors, recentVendors VendorSet
+	for index := range votes {
+		switch other := &votes[index]; {
+		case other.Reading.State == StateHalted:
+			haltedVendors |= other.Vendors
+		case other.Value == 0 || v.NewOrderAfter.Sub(other.ObservedAt) > defaultMaxLiveSilence:
+		case other.getGap(v, other.Value, v.Value, tolerance) > 0:
+			return false
+		default:
+			recentVendors |= other.Vendors
+		}
+	}
+	return haltedVendors == halted.Vendors || recentVendors&^haltedVendors != 0
 }
 
 // Exclude makes reason the State of v, unless it had no effect anyway. While v has a Value, it can still supersede others.
