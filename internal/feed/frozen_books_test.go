@@ -12,6 +12,7 @@ import (
 
 	"github.com/pico-markets/oracle/internal/feed/stream"
 	"github.com/pico-markets/oracle/internal/market/markettest"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 func TestCancellationRenewsNoLockedBook(t *testing.T) {
@@ -101,15 +102,21 @@ func TestHandshakeConfirmsNoHalt(t *testing.T) {
 		inputs[1].vendor = inputs[0].vendor
 		requirePrice(t, 100, s.sampleUntil(time.Minute))
 		table := &s.feed.sources[0].table
-		table.HandleWithdrawal("X-USD", stream.ReasonHalted)
 
+		const halt = `{"channel":"instrument","type":"snapshot","data":{"pairs":[{"symbol":"X-USD","status":"post_only"}]}}`
+		var firstConnection sync.Once
 		transport := markettest.NewTransport(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if socket, err := websocket.Accept(writer, request, nil); err == nil {
 				_, _, _ = socket.Read(t.Context())
+				firstConnection.Do(func() {
+					go func() { _, _, _ = socket.Read(t.Context()) }()
+					_ = socket.Write(t.Context(), websocket.MessageText, []byte(halt))
+				})
+				ctxtime.Sleep(t.Context(), 100*time.Millisecond)
 				_ = socket.CloseNow()
 			}
 		}))
-		client, err := stream.New(stream.Config{Protocol: "okx", URL: "ws://127.0.0.1/v0", Transport: transport}, table)
+		client, err := stream.New(stream.Config{Protocol: "kraken", URL: "ws://127.0.0.1/v0", Transport: transport}, table)
 		require.NoError(t, err)
 		client.SetSymbols([]string{"X-USD"})
 		var running sync.WaitGroup

@@ -145,6 +145,10 @@ func (c *connection) activate(previous *connection) {
 
 	c.decoder.handler = c.client.handler
 	for symbol, state := range c.decoder.symbols {
+		if state.isHalted && state.isStatusPending && previous.hasReportedHalt(symbol) {
+			// The handler has this inherited halt, and would take its repetition for a confirmation by the vendor.
+			continue
+		}
 		replaced, isReplaced := replacedQuotes[symbol]
 		if isReplaced && state.isQuoted() && state.quote.hasSameBook(&replaced) {
 			continue
@@ -158,6 +162,17 @@ func (c *connection) activate(previous *connection) {
 	if previous != nil {
 		c.client.setActive(previous, false)
 	}
+}
+
+// hasReportedHalt accepts a nil connection.
+func (c *connection) hasReportedHalt(symbol string) bool {
+	if c == nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := c.decoder.symbols[symbol]
+	return state != nil && state.isHalted && !c.decoder.isSuspended
 }
 
 // handOverQuotes stops the events of c. It returns the quotes that next replaces, and withdraws the others. It requires next.mutex.
