@@ -87,7 +87,8 @@ func TestErrorWithTheSameSizesHidesNoEarlierMove(t *testing.T) {
 					price := interpolate(100, 100.1, 83*time.Second, 1, elapsed)
 					return bookMap{"X-USD": newStreamQuote(price, min(elapsed, test.frozenAt).Truncate(9*time.Second))}
 				})
-				requirePrice(t, 0, startScriptedTest(t, frozen, frozen, newPhasedVendor("X-USD", test.phases...)).sampleUntil(90*time.Second))
+				s := startScriptedTest(t, frozen, frozen, newPhasedVendor("X-USD", test.phases...))
+				requirePrice(t, 0, s.sampleUntil(90*time.Second))
 			})
 		})
 	}

@@ -194,7 +194,8 @@ func TestFlickeringSpreadHidesNoFall(t *testing.T) {
 				return bookMap{"X-USD": newStreamQuote(100, min(elapsed, scriptedFreezeAt).Truncate(time.Minute))}
 			})
 			s := startScriptedTest(t, frozen, frozen, newDirectVendor(func(elapsed time.Duration) bookMap {
-				return bookMap{"X-USD": newBook(interpolate(100, lastPrice, scriptedFallAt, 1, elapsed), 408+50*float64(elapsed/gapStep%2), elapsed)}
+				price := interpolate(100, lastPrice, scriptedFallAt, 1, elapsed)
+				return bookMap{"X-USD": newBook(price, 408+50*float64(elapsed/gapStep%2), elapsed)}
 			}))
 			for elapsed := 90 * time.Second; elapsed <= 5*time.Minute; elapsed += gapPeriod {
 				requirePrice(t, 0, s.sampleUntil(elapsed))
