@@ -9,3 +9,6 @@
 **Cause.** The proof was hedged, so every endpoint sent the same pages of 1.8 MB, and none arrived within the timeout. Its author had seen the duplication, and wrongly judged it harmless.
 
 **Fix.** A proof of over 32 rounds runs as a read of a range, and uses the hash links' pages, which adapt to the throughput. TypeScript still adds an endpoint after each request timeout, and the attempts share their progress.
+
+**Cost.** In one run of the tester's script, with three gateways at 100 Mbit/s, all 30 reads after 2,800 unpriced rounds succeeded: in 17 s and 173 MB in Go, and 21 s and 204 MB in TypeScript.
+Without any proof they took about 1 s and 10 MB. One read after 1,475 rounds at 5 Mbit/s took 5 s.
