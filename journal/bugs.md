@@ -15,7 +15,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL131](bug-CL131-failed-refresh-admits-retired-keys.md) | After a failed refresh, retired keys forged past rounds | partly fixed. After a slow refresh, a read waits only until `HedgeDelay` after the start of the next one, so forged rounds can pass until a hung request has timed out and a new one has shown the handover. | `TestUnansweredRefreshIsRepeated`, `TestStaleAnswerDoesNotDelayTheNextRefresh` (`client`); "an unanswered refresh is repeated", "a stale answer does not delay ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownHungRefreshOutlastsAnOutage` |
 | [CL205](bug-CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. Reads of history that saturate the client's own link can still make a latest read time out. | `TestReadsDoNotShareAnHTTP2Connection` (`client`); expected failure: `TestKnownHistoryOnASaturatedLinkStopsALatestRead` |
 | [CL206](bug-CL206-sequential-checks-stall-history.md) | A faulty endpoint's postponed checks stalled history at an honest one | partly fixed. Hundreds of open checks still delay the first read of history at a distant endpoint by more than a timeout. | `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`); expected failure: `TestKnownHundredsOfPostponedChecksDelayHistory` |
-| [CL208](bug-CL208-damaged-pending-check-blocks-history.md) | A damaged `committee_hash` in `FILE.pending` blocks reads of history | open. Reads of history fail until the file is deleted; the error names it. | expected failure: `TestKnownDamagedPendingCheckBlocksHistory` (`client`) |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | partly fixed. A copy of a validator can still replace its original at starting members that lack the original's address or cannot dial it, such as those that were down throughout its move. If they hold over a third of the weight, the original is suspended. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestReplacementOfAClosedConnectionIsPingedToo`, and the expected failure `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
@@ -23,6 +22,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO130](bug-CO130-three-waits-miss-the-deadline.md) | three waits added up, and the round missed its deadline | partly fixed. With clocks about 13 s or more behind, a round that waits for a commit, and then until the cutoff for reveals, still misses its deadline. | `TestPairGraceForRevealsEndsAtTheCutoff`, and the expected failure `TestKnownPairGraceAndCutoffMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO131](bug-CO131-corrected-clock-counts-as-fast.md) | a corrected clock counts as fast until the observer restarts | partly fixed. A member whose clock stays over a period ahead reports no prices once the clocks of two thirds of the weight have each been that far ahead during that time. By reading, that ends with its correction or restart, or after 100 rounds for each further period of its lead. | `TestCorrectedClocksDoNotCountAsFast`, and the expected failure `TestKnownCorrectedClocksCountAsFastWhileTheOwnClockStaysAhead` (`internal/faulttest/sim`) |
 | [CO220](bug-CO220-own-clock-step-empties-a-report.md) | after a step of its own clock, a member reports no prices once | open. A member whose clock steps ahead by over a period reports no prices in the next round, which is `no_price` if the quorum needs that member. | expected failure: `TestKnownStepOfTheOwnClockEmptiesTheNextReport` (`internal/faulttest/sim`) |
+| [CO223](bug-CO223-delayed-statuses-hide-a-late-sample.md) | statuses that are all delayed hide a late sample | open. If every status since the members' start is delayed by over a period, a round can be priced from samples after its deadline. | expected failure: `TestKnownDelayOfEveryStatusSinceTheStartHidesALateSample` (`internal/faulttest/sim`) |
 | [KE3](bug-KE3-wrong-beside-frozen.md) | one wrong vendor beside a frozen one sets the price | partly fixed. A frozen quiet book can confirm a wrong vendor for up to 4 minutes. | `TestQuietQuoteIsNoSecondVendorAfterFourMinutes`, `TestAmbiguousInputsSetNoWrongPrice`, `TestAmbiguousRandomCasesSetNoWrongPrice` (`internal/feed`) |
 | [KE5](bug-KE5-frozen-everywhere.md) | a pair that is frozen at every vendor stays priced | partly fixed. A quiet pair stays priced for up to 4 minutes; with growing sizes, for 10 minutes, or without a limit if it is pegged. | `TestConstantPriceWithGrowingSizesExpires`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
 | [KE6](bug-KE6-slow-clock-hides-lag.md) | a slow clock hides the lag of two streams | partly fixed. A lag from the start stays hidden if no current vendor has timestamps. | `TestRecoveryOfALateStreamHidesNoLaterLag`, `TestAmbiguousInputsSetNoWrongPrice` (`internal/feed`) |
@@ -70,9 +70,13 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP102](bug-OP102-old-host-after-a-move.md) | the home that a host move leaves behind counts as intact | partly fixed. The documented move now deletes that log. If a third of the weight omits the step and starts the old hosts again, the chain can fork, as in [KP3](bug-KP3-old-copy-of-the-log.md). | `TestKnownOldLogsThatLookCurrentForkTheChain` (`internal/protocol/replica`) |
 | [OP103](bug-OP103-renewal-from-a-checkpoint-validator.md) | a checkpoint cannot be renewed from a validator that started from one | open. A validator that started from a checkpoint after a handover answers `pruned` to a client with an earlier root of trust. The manual now says to prefer a gateway. | `TestEmptyNodesJoinAfterTheWholeGenesisCommitteeHasStopped/KnownValidatorFromACheckpointLacksEarlierHandovers` (`test`) |
 | [OP122](bug-OP122-old-copies-ignore-new-members.md) | old copies did not wait for members that joined later | partly fixed. Copies from before a change was pending can fork the chain if only its new members have the later rounds. | `TestOldLogsWaitForThePendingMembers`, `TestHostMoveDuringAPendingChangeResumesWithTheJoiners`, `TestKnownOldLogsFromBeforeAChangeIgnoreItsMembers` (`internal/protocol/replica`) |
-| [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created in the second of that declaration and without their times. | `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestCopyWithoutFileTimesInheritsNoDeclaration`, and the expected failure `TestKnownCopyInTheSecondOfADeclarationInheritsIt` (`internal/store/wal`) |
+| [OP131](bug-OP131-move-declaration-survives-a-stop.md) | the declaration of a move survived a clean stop | partly fixed. A copy inherits the declaration of a move that has not resumed yet, if its file system has no birth times, or if its files were created within 2 s of that declaration and without their times. | `TestCloseOfAConfirmedLogEndsTheDeclarationOfAMove`, `TestCopyWithoutFileTimesInheritsNoDeclaration`, and the expected failure `TestKnownCopyInTheSecondOfADeclarationInheritsIt` (`internal/store/wal`) |
 | [OP135](bug-OP135-upgrade-after-a-late-first-round.md) | an upgrade after the first round of a late launch counts as an old backup | open. If a third of the weight upgrades from 4f00945 with no round that was due after its first start, rounds wait for every member, or for a declared move. | the expected failure `TestKnownUpgradeAfterALateFirstStartIsAPossibleBackup` (`internal/store/wal`) |
 | [OP201](bug-OP201-override-beside-an-overdue-round.md) | an override never resumed beside a member with an overdue round | partly fixed. If a returned member holds a certificate of a lost round, and no member holds its block, the override halts until every validator's `data/wal/` is moved away and a quorum overrides again. | `TestOverrideCompletesTheOverdueRoundOfAReturnedMember`, and the expected failure `TestKnownCertificateOfALostBlockHaltsAnOverride` (`internal/protocol/replica`) |
+| [OP230](bug-OP230-member-returns-during-an-override.md) | a member that returned late in an override's wait halted the chain, or lost its round | partly fixed. If the only holder of a lost round supplies its block just after an override's wait, that round is replaced, or the decisions split and the network halts until the other members move `data/wal/` away and override again. | `TestOverrideKeepsTheRoundOfAMemberThatReturnsDuringItsWait`, and the expected failure `TestKnownBlockAfterTheWaitOfAnOverrideSplitsTheDecisions` (`internal/protocol/replica`) |
+| [OP233](bug-OP233-replayed-certificate-of-a-dropped-branch.md) | a replayed certificate of a dropped branch halts the chain | open. If an override drops more than one round, a member that later sends a seal certificate of those rounds halts the chain at that height. To resume, stop that member, move every validator's `data/wal/` away, and override a quorum. | the expected failure `TestKnownReplayedCertificateOfADroppedBranchHaltsTheChain` (`internal/protocol/replica`) |
+| [OP234](bug-OP234-key-restored-into-a-legacy-home.md) | a key that was restored into a used home of 4f00945 adopted its log | partly fixed. A key that is restored into another key's home of 4f00945 takes that log for its own, if that release stores a further round, if the key file keeps its old birth and modification times, or without birth times. On a quorum, with the holders of later rounds silent, that can fork the chain. Delete `data/wal/` when you replace a key. | `TestLegacyLogWithALaterKeyFileIsAPossibleBackup`, and the expected failure `TestKnownKeyWithOldFileTimesAdoptsALegacyLog` (`internal/home`) |
+| [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | open. If a served round survives only as unread messages of a paused member, that member can answer an override without it, and the round is dropped. | the expected failure `TestKnownAnswerWithoutQueuedVotesLetsAnOverrideDropTheirRound` (`internal/protocol/replica`) |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
@@ -151,6 +155,12 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL203](bug-CL203-fork-checks-skip-an-endpoint.md) | `CompleteForkChecks` skipped the endpoint that could prove a fork | fixed | `TestCompleteForkChecksAsksTheNextEndpointAfterAPrunedOne` (`client`); "completeForkChecks asks the next endpoint ..." (`sdk/typescript/test/required-checks.test.ts`) |
 | [CL204](bug-CL204-subscribe-after-skips-branch-checks.md) | `SubscribeAfter` delivered rounds of the other branch before the alarm | fixed | `TestSubscribeAfterDeliversNoOtherBranchBeforeTheCheckpoint` (`client`) |
 | [CL207](bug-CL207-behind-answer-repeats-the-refresh.md) | Beside a hung endpoint, each read of history at a lagging one waited for a refresh | fixed | `TestEndpointBehindTheCheckpointServesHistoryBesideAHungOne` (`client`); "an endpoint behind the checkpoint serves history ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL208](bug-CL208-damaged-pending-check-blocks-history.md) | A damaged `committee_hash` in `FILE.pending` blocked reads of history | fixed | `TestDamagedPendingCheckBlocksOnlyTheOtherBranch` (`client`); "a damaged pending check ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL220](bug-CL220-denial-hides-a-last-price.md) | one denial hid a last price whose proof was slow or failed | fixed | `TestDenialDoesNotHideALastPriceWhoseProofFails` (`client`); "a denial does not hide ..." (`sdk/typescript/test/last-price.test.ts`) |
+| [CL221](bug-CL221-hedged-proofs-of-a-last-price.md) | last prices failed with three healthy gateways | fixed | `TestLongProofOfALastPriceIsNotHedgedAndStartsWithASmallPage` (`client`); "a long proof ..." (`sdk/typescript/test/last-price.test.ts`) |
+| [CL222](bug-CL222-last-price-outlives-a-retirement.md) | the proof of a last price outlived the retirement of its keys | fixed | `TestLastPriceIsVerifiedAgainOnceItsCommitteeHasRetired` (`client`); "the proof of a last price is repeated ..." (`sdk/typescript/test/last-price.test.ts`) |
+| [CL230](bug-CL230-subscription-trusts-a-match-before-the-fork.md) | A new subscription delivered the other branch after a match before the fork | fixed | `TestMatchBeforeTheForkDoesNotReplaceTheBranchCheckOfASubscription` (`client`); "a match before the fork ..." (`sdk/typescript/test/required-checks.test.ts`) |
+| [CL231](bug-CL231-linked-cached-round-waits-for-a-refresh.md) | A cached, hash-linked round waited for a refresh in an outage | fixed | `TestLinkedCachedRoundNeedsNoRefresh` (`client`); "a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -183,6 +193,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO122](bug-CO122-late-sample-after-restart.md) | the first round after a start is priced from samples that are periods late | fixed | `TestFirstRoundAfterAStartHasNoLateSample` (`internal/faulttest/sim`) |
 | [CO123](bug-CO123-unneeded-member-delays-rounds.md) | a slow member that no pair needs delays every round | fixed | `TestPairThatNeedsAStoppedMemberCausesNoWaitForOthers` (`internal/faulttest/sim`) |
 | [CO200](bug-CO200-two-pauses-hide-a-late-sample.md) | after pauses in two consecutive rounds, a round was priced from a late sample | fixed | `TestPausesInConsecutiveRoundsCauseNoLateSample` (`internal/faulttest/sim`) |
+| [CO221](bug-CO221-one-network-evicts-handshakes.md) | empty connections from one /24 kept restarted members from connecting | fixed | `TestConnectionsOfOneNetworkEvictNoHandshakeOfAnother`, `TestStalledHandshakesRefuseNoNewAddressOfTheirNetwork` (`internal/p2p`) |
+| [CO222](bug-CO222-move-waits-for-a-retired-member.md) | moved members waited for a retired member of a past pending change | fixed | `TestHostMoveDoesNotWaitForTheMembersOfAPastPendingChange` (`internal/protocol/replica`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |
@@ -262,6 +274,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP202](bug-OP202-buffered-votes-halt-an-override.md) | a member that returned after an override halted the chain | fixed | `TestBufferedMessagesOfADroppedBranchDoNotHaltAnOverride` (`internal/protocol/replica`) |
 | [OP203](bug-OP203-doctor-calls-a-hung-validator-stopped.md) | doctor called a hung validator stopped | fixed | `TestHungValidatorIsNotCalledStopped` (`internal/cli/doctor`) |
 | [OP204](bug-OP204-override-accepts-a-hung-log-write.md) | the override accepted a validator that hung in a write of its log | fixed | `TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog` (`internal/node`) |
+| [OP231](bug-OP231-declaration-survives-a-copy-onto-a-standby-home.md) | a backup on an older standby home inherited the declaration of a move | fixed | `TestCopyOverAnOlderLogInheritsNoDeclaration` (`internal/store/wal`) |
+| [OP232](bug-OP232-lost-host-leaves-buffered-votes.md) | the buffered votes of a lost host halted the chain after an override | fixed | `TestBufferedCertificateOfAnOpenConnectionDoesNotHaltAnOverride` (`internal/protocol/replica`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
 | [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |
@@ -421,4 +435,15 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO209](bug-SO209-overdue-book-unprices-busy-books.md) | one overdue book unprices busy books that overlap it | fixed | `TestOverdueBookLeavesBusyBooksPriced` (`internal/feed`) |
 | [SO210](bug-SO210-move-between-polls-beside-a-wrong-vendor.md) | a move between polls beside one wrong vendor disables the bound | fixed | `TestMoveBetweenPollsBesideAWrongVendorIsNoDispersion` (`internal/feed`) |
 | [SO212](bug-SO212-wrong-rate-restores-dispersion.md) | a wrong vendor of a rate makes right quotes count as dispersed | fixed | `TestQuotesWithoutARateCauseNoDispersion` (`internal/feed`) |
+| [SO230](bug-SO230-narrow-wrong-rate-causes-dispersion.md) | a narrow wrong book of a rate disables the bound | fixed | `TestNarrowWrongRateCausesNoDispersion` (`internal/feed`) |
+| [SO231](bug-SO231-cancellation-renews-a-locked-book.md) | a canceled bid renews a locked book | fixed | `TestCancellationRenewsNoLockedBook` (`internal/feed`) |
+| [SO232](bug-SO232-widening-before-a-step.md) | a widening just before a step hides a later move | fixed | `TestWideningBeforeAStepHidesNoLaterMove` (`internal/feed`) |
+| [SO233](bug-SO233-upgrade-renews-frozen-replicas.md) | an upgrade renews frozen replicas | fixed | `TestEntriesMatchTheFingerprintsOfEarlierVersions` (`internal/feed`) |
+| [SO234](bug-SO234-size-returns-from-null.md) | a size that returns from null counts as a new order | fixed | `TestReturnOfAMissingSizeIsNoOrder` (`internal/feed`) |
+| [SO235](bug-SO235-upgrade-hides-a-move-of-a-wide-book.md) | an upgrade hides the next move of a wide book | fixed | `TestPathOfVersion1HidesNoMoveOfAWideBook` (`internal/feed/liveness`) |
+| [SO236](bug-SO236-error-with-the-same-sizes.md) | an error with the same sizes outvotes a wide book, or renews a book without an order | fixed | `TestErrorWithTheSameSizesHidesNoEarlierMove` (`internal/feed`) |
+| [SO237](bug-SO237-flickering-spread-unprices.md) | one flickering spread unprices a pair | fixed | `TestFlickeringSpreadLeavesQuietBooksPriced`, `TestFlickeringSpreadHidesNoFall` (`internal/feed`) |
+| [SO238](bug-SO238-handshake-confirms-a-halt.md) | each handshake of a dead stream confirms its halt | fixed | `TestHandshakeConfirmsNoHalt` (`internal/feed`) |
+| [SO239](bug-SO239-outlier-refutes-a-backdated-fall.md) | an outlier and its end refute a backdated fall | fixed | `TestReturnToAStoppedBookRefutesNoBackdatedFall` (`internal/feed`) |
+| [SO240](bug-SO240-two-halted-vendors-resume.md) | two halted vendors with dead streams confirm each other | fixed | `TestTwoHaltedVendorsResumeOnlyBesideAThird` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |
