@@ -59,11 +59,13 @@ type connection struct {
 	ping    pingState
 	// receivedAt is the time of the newest frame, and idlePingAt that of the last ping for lack of one.
 	receivedAt, idlePingAt atomic.Int64
-	socket                 socket
-	tls                    *tls.Conn
-	clock                  roundTripClock
-	slot                   slotpool.Slot
-	isMember               atomic.Bool
+	// registeredAt is constant once the connection is in Network.connections.
+	registeredAt time.Time
+	socket       socket
+	tls          *tls.Conn
+	clock        roundTripClock
+	slot         slotpool.Slot
+	isMember     atomic.Bool
 	// replyCredits counts the large messages that the peer was asked for, last at replyRequestedAt.
 	replyCredits, replyRequestedAt atomic.Int64
 	// unthrottledBytes are exempt from the read rates; see ExemptReply.

@@ -53,13 +53,15 @@ func (n *Network) admitSession(ctx context.Context, c *connection, peerHello *he
 		if existingConnection == nil {
 			return err
 		}
+		// The peer does not read a new connection while it pings this node's previous process.
+		admissionDelay := max(0, time.Until(existingConnection.registeredAt.Add(n.limits.answerTimeout)))
 		select {
 		case <-existingConnection.sendPing():
 			return refuseDuplicate(c, existingConnection)
 		case <-existingConnection.closed:
 			// After simultaneous dials, the arbiter's close can precede its hello on the connection that it keeps.
 			ctxtime.Sleep(ctx, minRedialDelay)
-		case <-time.After(n.limits.answerTimeout):
+		case <-time.After(admissionDelay + n.limits.answerTimeout):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

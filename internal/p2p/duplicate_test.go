@@ -109,3 +109,30 @@ func TestReplacementOfAClosedConnectionIsPingedToo(t *testing.T) {
 		require.NotNil(t, replacement.ping.answered)
 	})
 }
+
+// The original reads the restarted member's connection only after its ping of the crashed process has timed out.
+// Its longer answerTimeout stands for the round trip. Each side is the arbiter once.
+func TestOriginalKeepsItsConnectionWhileItPingsACrashedProcess(t *testing.T) {
+	withAnswerTimeout := func(timeout time.Duration) configureFunc {
+		return func(_ *Config, limits *limits) { limits.answerTimeout = timeout }
+	}
+	for id := range 2 {
+		original := startNode(t, id, withAnswerTimeout(2300*time.Millisecond))
+		original.SetMesh(getKeys(0, 1))
+		crashed := startNode(t, 1-id, withAddresses(original))
+		crashed.SetMesh(getKeys(0, 1, 2))
+		waitUntilConnected(t, original, crashed)
+		// A refused process answers no ping, like a half-open connection.
+		crashed.storeDuplicateReport(getKey(2), &DuplicateReport{IsRefused: true})
+		time.Sleep(original.limits.answerTimeout)
+
+		restarted := startNode(t, 1-id, withAddresses(original), withAnswerTimeout(2*time.Second))
+		duplicate := startNode(t, id, withAddresses(original, restarted))
+		duplicate.SetMesh(getKeys(0, 1))
+		restarted.SetMesh(getKeys(0, 1))
+		for node, isRefused := range map[*testNode]bool{original: false, duplicate: true} {
+			waitUntil(t, "the restarted member's report", func() bool { return node.GetPeers()[restarted.self].Duplicate != nil })
+			require.Equal(t, isRefused, node.GetPeers()[restarted.self].Duplicate.IsRefused)
+		}
+	}
+}

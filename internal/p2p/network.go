@@ -219,6 +219,7 @@ func (n *Network) register(c, replaceable *connection) (existingConnection *conn
 		previous.close(errSuperseded)
 		n.admission.outsiders.Release(&previous.slot)
 	}
+	c.registeredAt = time.Now()
 	n.connections[c.peer] = c
 	n.updateMembership(c)
 	n.peersChanged.Notify()
