@@ -129,5 +129,7 @@ func (d *driver) confirmCopiedLog() error {
 		return nil
 	}
 	d.isLogCopied = false
+	d.logWriteStartedAt.Store(new(time.Now()))
+	defer d.logWriteStartedAt.Store(nil)
 	return d.log.Confirm()
 }

@@ -55,3 +55,28 @@ func TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog(t *testing.T) {
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, "write-ahead log")
 	require.ErrorContains(t, other.overrideLostVotes(url), "repair its disk")
 }
+
+// The confirmation blocks while it opens the log's state file, which is a FIFO without a reader.
+func TestOverrideIsRefusedWhileAURLHangsInTheConfirmationOfItsLog(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, os.Rename(f.home.DataDirectory, f.home.DataDirectory+".old"))
+	require.NoError(t, os.CopyFS(f.home.DataDirectory, os.DirFS(f.home.DataDirectory+".old")))
+	f.start()
+	fifoPath := filepath.Join(f.home.DataDirectory, "wal", "state")
+	require.NoError(t, os.RemoveAll(fifoPath))
+	require.NoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	f.machine.update(func() { f.machine.status.IsRecovered = true })
+	other, url := newMemberFixture(t, f.builder, 2), "http://"+f.home.Config.API.Listen
+	defer func() {
+		reader, err := os.OpenFile(fifoPath, os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer reader.Close()
+		f.machine.emit(&replica.Output{Messages: newEnvelopes(1)})
+		receiveFrom(t, f.peer.received)
+		require.NoError(t, os.Remove(fifoPath))
+		require.NoError(t, other.overrideLostVotes(url))
+	}()
+
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, "write-ahead log")
+	require.ErrorContains(t, other.overrideLostVotes(url), "repair its disk")
+}
