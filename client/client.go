@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,9 +82,11 @@ type Client struct {
 	// roundReads has the key latestRoundKey for the latest round.
 	roundReads sharedReads[uint64, *Snapshot]
 	lastPrices atomic.Pointer[lastPriceCache]
-	delistings delistingCache
-	views      viewSet
-	polls      pollState
+	// pricedRounds maps a pair to a round in which GetLastPrice has seen a price. It outlives lastPrices.
+	pricedRounds sync.Map
+	delistings   delistingCache
+	views        viewSet
+	polls        pollState
 	// hasLatestReadFailed describes the last read of the latest round.
 	hasLatestReadFailed atomic.Bool
 	// refreshedAt is the start of the last refresh of the checkpoint, or nil if the next one stays due.

@@ -56,6 +56,7 @@ func (l *lastPriceCache) update(pair string, price *Price, latestRound uint64) l
 	if entry.price != nil {
 		entry.latestRound = max(entry.latestRound, entry.price.Round, latestRound)
 		l.entries[pair] = entry
+		l.client.pricedRounds.LoadOrStore(pair, entry.price.Round)
 	}
 	return entry
 }
@@ -108,7 +109,7 @@ func (l *lastPriceCache) findLastPrice(ctx context.Context, latest *Snapshot, pa
 }
 
 // searchEndpoints returns nil if an endpoint denies that the pair has had a price, and no other shows one.
-// A long proof is not hedged, because its copies would compete for the client's link.
+// Only the first page of a proof is hedged, because copies of the others would compete for the client's link.
 func (l *lastPriceCache) searchEndpoints(ctx context.Context, key lastPriceKey) (*Price, error) {
 	search := func(kind readKind, maxProofRounds uint64) (*Price, error) {
 		return tryEndpoints(ctx, l.client, kind, func(ctx context.Context, e *endpoint) (*Price, error) {
@@ -119,15 +120,18 @@ func (l *lastPriceCache) searchEndpoints(ctx context.Context, key lastPriceKey) 
 	if price == nil && err == nil {
 		price, err = search(bulkRead, key.latestRound)
 	}
-	shown := l.update(key.pair, nil, 0).price
-	if errors.Is(err, errNoLastPrice) && ctx.Err() == nil && (shown == nil || shown.Round > key.latestRound) {
-		return nil, nil
+	if !errors.Is(err, errNoLastPrice) || ctx.Err() != nil {
+		return price, err
 	}
-	return price, err
+	stored, _ := l.client.pricedRounds.Load(key.pair)
+	if round, isKnown := stored.(uint64); isKnown && round <= key.latestRound {
+		return nil, fmt.Errorf("%w: round %d prices %s, but %w", ErrUnavailable, round, key.pair, err)
+	}
+	return nil, nil
 }
 
 // searchLastPrice fails with errNoLastPrice if no fresh round has a price, and neither e nor the client knows an older one.
-// It returns nil if the proof needs over maxProofRounds rounds.
+// It returns nil if the proof is incomplete after maxProofRounds rounds.
 func (l *lastPriceCache) searchLastPrice(ctx context.Context, e *endpoint, key lastPriceKey, maxProofRounds uint64) (*Price, error) {
 	c := l.client
 	endRound := min(max(1, c.genesis.RoundAt(c.now().UnixMilli()-c.genesis.MaxPriceAgeMs())), key.latestRound)
@@ -139,22 +143,21 @@ func (l *lastPriceCache) searchLastPrice(ctx context.Context, e *endpoint, key l
 	if err != nil {
 		return nil, err
 	}
-	switch entry := l.update(key.pair, claimed, 0); {
-	case entry.price == nil:
+	if l.update(key.pair, claimed, 0).price == nil {
 		return nil, errNoLastPrice
-	case entry.latestRound+1+maxProofRounds < endRound:
-		return nil, nil
 	}
-	return l.proveLastPrice(ctx, e, key.pair, endRound)
+	return l.proveLastPrice(ctx, e, key.pair, endRound, maxProofRounds)
 }
 
 // proveLastPrice returns the cached price of pair, once no later round before endRound has one. The cache keeps the progress.
-func (l *lastPriceCache) proveLastPrice(ctx context.Context, e *endpoint, pair string, endRound uint64) (*Price, error) {
+func (l *lastPriceCache) proveLastPrice(ctx context.Context, e *endpoint, pair string, endRound, maxProofRounds uint64) (*Price, error) {
 	entry := l.update(pair, nil, 0)
+	partEnd := min(entry.latestRound+1+maxProofRounds, endRound)
 	for entry.latestRound+1 < endRound {
-		rounds, err := e.fetchAdaptivePage(ctx, pair, func(roundCount uint64) (from, to uint64) {
-			return entry.latestRound + 1, min(entry.latestRound+roundCount, endRound-1)
-		})
+		if entry.latestRound+1 >= partEnd {
+			return nil, nil
+		}
+		rounds, err := l.fetchProofPage(ctx, e, pair, partEnd)
 		if err != nil {
 			return nil, err
 		}
@@ -175,6 +178,18 @@ func (l *lastPriceCache) proveLastPrice(ctx context.Context, e *endpoint, pair s
 		entry = l.update(pair, nil, min(nextRound, endRound)-1)
 	}
 	return entry.price, nil
+}
+
+// fetchProofPage continues where any concurrent proof has ended. A short rest does not queue behind other pages.
+func (l *lastPriceCache) fetchProofPage(ctx context.Context, e *endpoint, pair string, endRound uint64) ([]schema.Round, error) {
+	selectRange := func(roundCount uint64) (from, to uint64) {
+		from = min(l.update(pair, nil, 0).latestRound+1, endRound-1)
+		return from, min(from+roundCount, endRound) - 1
+	}
+	if from, to := selectRange(minHeaderPageRounds); to == endRound-1 {
+		return e.fetchWholeRange(ctx, pair, from, to)
+	}
+	return e.fetchAdaptivePage(ctx, pair, selectRange)
 }
 
 // findNewestPrice verifies at least the rounds from round from until before latestRound, and returns nil if none prices pair.

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +19,7 @@ import (
 	"github.com/pico-markets/oracle/client"
 	"github.com/pico-markets/oracle/internal/api/apitest"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 const firstPageRounds = 32
@@ -110,7 +114,7 @@ func TestLongProofOfALastPriceIsNotHedgedAndStartsWithASmallPage(t *testing.T) {
 	network := newUnpricedNetwork()
 	var requestCount atomic.Int32
 	delayFirstPage := func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
-		if query := r.URL.Query(); query.Get("from") == "2" {
+		if query := r.URL.Query(); query.Get("from") == strconv.Itoa(2+firstPageRounds) {
 			requestCount.Add(1)
 			assert.Equal(t, strconv.Itoa(firstPageRounds), query.Get("limit"))
 			time.Sleep(300 * time.Millisecond)
@@ -170,4 +174,90 @@ func TestLastPriceIsVerifiedAgainOnceItsCommitteeHasRetired(t *testing.T) {
 	isRefusing.Store(true)
 	_, err := oracle.GetLastPrice(newContext(t), "T1-USD")
 	require.ErrorIs(t, err, client.ErrUnavailable)
+}
+
+func TestDenialDoesNotHideAKnownLastPriceAfterAHandover(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	var isDenying atomic.Bool
+	node := network.StartNode(t, apitest.NodeOptions{Wrap: func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if isDenying.Load() && r.URL.Query().Has("last_priced") {
+				http.Error(w, `{"error":{"code":"never_priced"}}`, http.StatusNotFound)
+				return
+			}
+			honest.ServeHTTP(w, r)
+		})
+	}})
+	oracle := newClient(t, network, client.Options{}, node.URL)
+	_, err := oracle.GetLastPrice(newContext(t), "T1-USD")
+	require.NoError(t, err)
+
+	network.HandOver(0, []string{"BTC-USD"})
+	network.AddRound(chaintest.Options{Round: 100})
+	node.Sync(t)
+	isDenying.Store(true)
+	_, err = oracle.GetLastPrice(newContext(t), "T1-USD")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+}
+
+func TestHungFirstPageOfAProofIsHedged(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, readBesideHungPage(t, 2, 30*time.Second))
+}
+
+func TestKnownHungProofOfALastPriceOutlastsAShortDeadline(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "CL225", readBesideHungPage(t, 2+firstPageRounds, 4*time.Second))
+}
+
+// readBesideHungPage has two endpoints, and hangs the first request for the page from hungRound on.
+func readBesideHungPage(t *testing.T, hungRound int, timeout time.Duration) error {
+	var hasHung atomic.Bool
+	network := newUnpricedNetwork()
+	hangOnce := func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Query().Get("from") == strconv.Itoa(hungRound) && !hasHung.Swap(true) {
+			<-r.Context().Done()
+			return
+		}
+		honest.ServeHTTP(w, r)
+	}
+	oracle := newClient(t, network, client.Options{HedgeDelay: 100 * time.Millisecond, RequestTimeout: time.Minute},
+		startDishonestNode(t, network, "/v1/rounds", hangOnce), startDishonestNode(t, network, "/v1/rounds", hangOnce))
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err := oracle.GetLastPrice(ctx, "BTC-USD")
+	if errors.Is(err, client.ErrStale) {
+		return nil
+	}
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	return err
+}
+
+func TestShortProofsOfLastPricesRunConcurrently(t *testing.T) {
+	t.Parallel()
+	network := newNetwork(1)
+	for range 30 {
+		network.AddRound(newConstantPrices(chain.NoPrice))
+	}
+	bothArrived := make(chan struct{})
+	url := startDishonestNode(t, network, "/v1/rounds", func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if r.URL.Query().Get("from") == "2" {
+			select {
+			case bothArrived <- struct{}{}:
+			case <-bothArrived:
+			case <-r.Context().Done():
+			}
+		}
+		honest.ServeHTTP(w, r)
+	})
+	oracle := newClient(t, network, client.Options{RequestTimeout: time.Minute}, url)
+	var reads sync.WaitGroup
+	for _, pair := range []string{"BTC-USD", "T1-USD"} {
+		reads.Go(func() {
+			_, err := oracle.GetLastPrice(newContext(t), pair)
+			assert.ErrorIs(t, err, client.ErrStale)
+		})
+	}
+	reads.Wait()
 }

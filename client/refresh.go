@@ -80,7 +80,7 @@ func (c *Client) isRootRefreshDue(refreshedAt *time.Time) bool {
 	return !isRecent && c.isStale(&c.trust.current.Load().Header)
 }
 
-// startRootRefresh advances an aging root of trust in the background, because a subscription that replays old rounds does not.
+// startRootRefresh advances an aging root of trust in the background, because replayed or cached rounds do not.
 func (c *Client) startRootRefresh() {
 	rootAge := c.now().Sub(time.UnixMilli(c.genesis.SampleTimeMs(c.trust.current.Load().Header.Round)))
 	if c.options.TrustExpiredCheckpoint || rootAge < c.trust.maxAge/4 {

@@ -297,3 +297,21 @@ func TestHashLinksFromAStaleCheckpointEndWithItsCommittee(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrUnverifiable)
 	})
 }
+
+func TestReadsOfALinkedCachedRoundAdvanceAnAgingCheckpoint(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := newNetwork(5)
+		network.HandOver(4, chaintest.NewPairs(3))
+		network.AddRound(chaintest.Options{Round: 100})
+		host := func(request *http.Request) (*http.Response, error) { return newMemoryHost(network)(request) }
+		oracle := newMemoryClient(t, network, client.Options{MaxCheckpointAge: time.Hour}, host)
+		require.NoError(t, retryFirstRound(t, oracle, 1))
+		synctest.Wait()
+
+		network.AddRound(chaintest.Options{Round: 2000})
+		require.NoError(t, retryFirstRound(t, oracle, 1))
+		synctest.Wait()
+		require.EqualValues(t, 2000, oracle.Checkpoint().Header.Round)
+	})
+}

@@ -141,6 +141,7 @@ func (c *Client) GetRound(ctx context.Context, round uint64) (*Snapshot, error) 
 		return nil, err
 	}
 	if snapshot, ok := c.snapshots.Get(round); ok && c.trust.getFork() == nil {
+		c.startRootRefresh()
 		// The round may have been verified before the client knew of its committee's retirement.
 		if !c.trust.ancestors.Load().hasFinalLink(snapshot.hash) || c.trust.checkRoot(nil) != nil {
 			if err := c.prepareAncestryCheck(ctx, round); err != nil {

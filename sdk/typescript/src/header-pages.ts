@@ -21,6 +21,8 @@ type RangeSelector = (roundCount: number) => [from: number, to: number];
 interface EndpointState {
   runInSlot: LimitFunction;
   roundCount: number;
+  /** The last timeout of a page of the smallest size. */
+  timeoutError?: UnavailableError;
 }
 
 /** Requests one page at a time from each endpoint, and adapts its size to the throughput, because an incomplete one is discarded. */
@@ -35,7 +37,12 @@ export class HeaderPageFetcher {
   fetchPage(source: Source, selectRange: RangeSelector, pairs?: string[]): Promise<[Round, ...Round[]]> {
     const state = this.#states.get(source.endpoint) ?? { runInSlot: pLimit(1), roundCount: MIN_HEADER_PAGE_ROUNDS };
     this.#states.set(source.endpoint, state);
-    const page = state.runInSlot(() => this.#fetchInSlot(source, selectRange, state, pairs));
+    const { timeoutError } = state;
+    const page = state.runInSlot(() => {
+      // Each queued page would otherwise wait for the timeouts of all earlier ones.
+      if (state.timeoutError !== undefined && state.timeoutError !== timeoutError) throw state.timeoutError;
+      return this.#fetchInSlot(source, selectRange, state, pairs);
+    });
     return raceSignal(page, source.signal);
   }
 
@@ -64,7 +71,11 @@ export class HeaderPageFetcher {
     } catch (error) {
       resizePage(false);
       const wasSlow = performance.now() - startTimeMs > PAGE_TIMEOUT_SHARE * requestTimeoutMs;
-      if (!(error instanceof UnavailableError) || !wasSlow || roundCount <= MIN_HEADER_PAGE_ROUNDS) throw error;
+      if (!(error instanceof UnavailableError) || !wasSlow) throw error;
+      if (roundCount <= MIN_HEADER_PAGE_ROUNDS) {
+        if (source.signal?.aborted !== true) state.timeoutError = error;
+        throw error;
+      }
       state.roundCount = MIN_HEADER_PAGE_ROUNDS;
       return this.#fetchInSlot(source, selectRange, state, pairs);
     }

@@ -1,7 +1,7 @@
 import { hasApiCode, type Source } from "./endpoint.js";
 import { UnavailableError, UnverifiableError } from "./errors.js";
 import { MIN_HEADER_PAGE_ROUNDS } from "./header-pages.js";
-import { readRounds } from "./ranges.js";
+import { fetchLinkedHeaders, readRounds } from "./ranges.js";
 import { fetchPair } from "./reads.js";
 import { SharedRequests } from "./shared-requests.js";
 import type { Snapshot } from "./snapshot.js";
@@ -26,7 +26,7 @@ export class LastPriceFinder {
    * Returns the newest round that prices `pair`, given that `latest` does not, or undefined if no fresh round does and the
    * endpoint knows no older one. The caller checks the age.
    * `minPricedRound` is the newest priced round that was verified before `latest` was requested, or 0.
-   * If `isHedged`, a proof of several pages is left out, because its copies would compete for the client's link.
+   * If `isHedged`, the proof ends after one small page, because copies of the others would compete for the client's link.
    */
   async readLastPricedRound(
     source: Source,
@@ -58,9 +58,9 @@ export class LastPriceFinder {
     if (snapshot.round < minPricedRound)
       throw new UnverifiableError(`last priced round ${snapshot.round} is older than verified priced round ${minPricedRound}`);
     const endRound = Math.min(from, latest.previousRound + 1);
-    if (isHedged && this.#getFirstUnprovenRound(pair, snapshot.round) + MIN_HEADER_PAGE_ROUNDS < endRound) return "unproven";
-    await this.#proveUnpriced(source, pair, snapshot.round, endRound);
-    return snapshot;
+    const partEnd = isHedged ? this.#getFirstUnprovenRound(pair, snapshot.round) + MIN_HEADER_PAGE_ROUNDS : endRound;
+    await this.#proveUnpriced(source, pair, snapshot.round, Math.min(partEnd, endRound));
+    return partEnd < endRound ? "unproven" : snapshot;
   }
 
   #getUnpricedRange(pair: string): UnpricedRange | undefined {
@@ -88,11 +88,11 @@ export class LastPriceFinder {
       const key = [source.endpoint.url, pair, pricedRound, getFrom()].join(" ");
       const page = await this.#pages.join(key, source.signal, async (signal) => {
         const sharedSource = { ...source, signal };
-        return verifier.verifyRange(
-          await verifier.headerPages.fetchPage(sharedSource, selectRange, [pair]),
-          [pair],
-          sharedSource,
-        );
+        // A short rest does not queue behind other pages.
+        const rounds = await (getFrom() + MIN_HEADER_PAGE_ROUNDS >= endRound
+          ? fetchLinkedHeaders(verifier, sharedSource, ...selectRange(MIN_HEADER_PAGE_ROUNDS), [pair])
+          : verifier.headerPages.fetchPage(sharedSource, selectRange, [pair]));
+        return verifier.verifyRange(rounds, [pair], sharedSource);
       });
       for (const snapshot of page) {
         if (snapshot.round < endRound && isPriced(snapshot, pair))

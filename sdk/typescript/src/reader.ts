@@ -150,6 +150,7 @@ export class Reader {
   async #evictUnlinkedRound(round: number, signal: AbortSignal | undefined): Promise<void> {
     const { trust } = this.verifier;
     const isLinked = () => trust.ancestors.hashes.has(this.#cachedRounds.get(round)?.hash ?? "");
+    this.startBackgroundRefresh(signal);
     if (isLinked() && !trust.ancestors.isProvisional) return;
     await this.prepareAncestryCheck(round, signal);
     if (trust.needsAncestry(round) && !isLinked()) this.#cachedRounds.delete(round);
@@ -266,8 +267,10 @@ export class Reader {
     }
   }
 
-  /** Starts at most one refresh per interval, whatever its outcome. */
+  /** Starts at most one refresh of an aging root of trust per interval, whatever its outcome. */
   startBackgroundRefresh(signal: AbortSignal | undefined): void {
+    const { trust } = this.verifier;
+    if (trust.ageMs <= trust.options.maxCheckpointAgeMs / 4) return;
     if (!this.#isRefreshDue || performance.now() < this.#nextBackgroundRefreshTimeMs) return;
     this.#nextBackgroundRefreshTimeMs = this.#computeNextRefreshTimeMs();
     this.#joinBackgroundRefresh(signal);

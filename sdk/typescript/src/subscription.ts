@@ -215,7 +215,7 @@ export class Subscription {
         this.#yieldedCount++;
         if (!isOld && !isFlaggedStale) this.context.pool.recordSuccess(source.endpoint);
         // Old rounds do not advance the root of trust. The next round reports a fork or an expiry that the refresh meets.
-        if (verifier.trust.ageMs > verifier.trust.options.maxCheckpointAgeMs / 4) reader.startBackgroundRefresh(source.signal);
+        reader.startBackgroundRefresh(source.signal);
         yield pairs !== undefined && this.#omittedPairs.length > 0 ? snapshot.selectPairs(pairs) : snapshot;
         this.#reconnection?.notifyWaiters();
         this.#reconnection = undefined;

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type ClientOptions, ForkError, type OracleClient, type Snapshot } from "../src/index.js";
@@ -215,6 +216,25 @@ test("a linked, cached round needs no refresh", async (context) => {
   requestCount = 0;
   assert.equal((await client.getRound(1)).hash, round1.hash);
   assert.equal(requestCount, 0);
+});
+
+test("reads of a linked, cached round advance an aging checkpoint", { timeout: 30_000 }, async (context) => {
+  let nowMs = genesis.getSampleTimeMs(3001);
+  const events = new EventEmitter();
+  const intercept: MockOptions["intercept"] = ({ searchParams }) => {
+    if (searchParams.has("min_round")) events.emit("latest");
+    return false;
+  };
+  const { client } = createClient([await startMockNode(context, rotatedChain, { intercept })], {
+    now: () => nowMs,
+    requestTimeoutMs: 60_000,
+    maxCheckpointAgeMs: 3_600_000,
+  });
+  await client.getRound(1);
+  nowMs += 1_800_000;
+  const monotonicMs = performance.now() + 1_800_000;
+  context.mock.method(performance, "now", () => monotonicMs);
+  await Promise.all([once(events, "latest"), client.getRound(1)]);
 });
 
 test("hash links from a stale checkpoint end with its committee", async (context) => {

@@ -7,8 +7,9 @@ import { createClient, type MockOptions, sendError, startMockNode } from "./supp
 const round9 = signRound(round8, 9, thirdCommittee, { price: null });
 const round100 = signRound(round9, 100, thirdCommittee, { price: null });
 const unpricedChain = [...validChain, round9, round100];
-const round99 = signRound(round9, 99, thirdCommittee, { price: null });
-const longChain = [...validChain, round9, round99, signRound(round99, 100, thirdCommittee, { price: null })];
+const round40 = signRound(round9, 40, thirdCommittee, { price: null });
+const round99 = signRound(round40, 99, thirdCommittee, { price: null });
+const longChain = [...validChain, round9, round40, round99, signRound(round99, 100, thirdCommittee, { price: null })];
 const options = { now: () => genesis.getSampleTimeMs(100) };
 const expectedError = { code: "stale", message: /round 8 / };
 
@@ -41,7 +42,7 @@ test("a long proof of a last price is not hedged, and starts with a small page",
   const limits: (string | null)[] = [];
   const delayFirstPage: MockOptions = {
     intercept: ({ searchParams, pathname, search }, response) => {
-      if (searchParams.get("from") !== "9") return false;
+      if (searchParams.get("from") !== "41") return false;
       limits.push(searchParams.get("limit"));
       void fetch(honestEndpoint + pathname + search).then(async (answer) => response.end(await sleep(300, await answer.text())));
       return true;
@@ -83,4 +84,16 @@ test("the proof of a last price is repeated once its committee has retired", asy
   await assert.rejects(client.getLastPrice("BTC-USD"), { code: "unavailable" });
   isRefusing = false;
   await assert.rejects(client.getLastPrice("BTC-USD"), expectedError);
+});
+
+test("a hung first page of a proof is hedged", async (context) => {
+  const hangingEndpoint = await startMockNode(context, longChain, {
+    intercept: ({ searchParams }) => searchParams.get("from") === "9",
+  });
+  const { client } = createClient([hangingEndpoint, await startMockNode(context, longChain)], {
+    ...options,
+    hedgeDelayMs: 1000,
+    requestTimeoutMs: 60_000,
+  });
+  await assert.rejects(client.getLastPrice("BTC-USD", { signal: AbortSignal.timeout(20_000) }), expectedError);
 });

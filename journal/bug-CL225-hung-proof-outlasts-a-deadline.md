@@ -1,0 +1,13 @@
+# CL225: an endpoint with hung history stalled every last price
+
+- **State:** partly fixed. If an endpoint hangs after the first page of a last price's proof, the read waits a request timeout, and fails with a shorter deadline. Long proofs of several pairs run one page at a time.
+- **Found by:** an independent tester (a model)
+- **Test:** `TestHungFirstPageOfAProofIsHedged`, `TestShortProofsOfLastPricesRunConcurrently` (`client`); "a hung first page ..." (`sdk/typescript/test/last-price.test.ts`); expected failure: `TestKnownHungProofOfALastPriceOutlastsAShortDeadline`
+
+**Symptom.** Beside a preferred endpoint that hung on old ranges, 8 of 8 reads with a deadline of 3 s failed. Without a fault, 30 pairs at a round trip of 200 ms took 22 s instead of 6 s. The fix of CL221 caused both.
+
+**Cause.** A probe of the latest round restored that endpoint before each unhedged proof. All pages of an endpoint shared one queue.
+
+**Fix.** Each read hedges its first page of 32 rounds, outside that queue. That demotes such an endpoint just before the rest, and lets every retry make progress.
+
+**What remains.** Hedging the large pages too was CL221.
