@@ -10,4 +10,4 @@
 
 **Fix.** Each read hedges its first page of 32 rounds, outside that queue. That demotes such an endpoint just before the rest, and lets every retry make progress.
 
-**What remains.** Hedging the large pages too was CL221.
+**What remains.** Hedging the large pages too was CL221. Those still share one queue: in the tester's script, 30 pairs took 52 to 55 s after 5,400 unpriced rounds, and 10 to 11 s for the next 700 or so.
