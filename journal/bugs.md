@@ -15,6 +15,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL131](bug-CL131-failed-refresh-admits-retired-keys.md) | After a failed refresh, retired keys forged past rounds | partly fixed. After a slow refresh, a read waits only until `HedgeDelay` after the start of the next one, so forged rounds can pass until a hung request has timed out and a new one has shown the handover. | `TestUnansweredRefreshIsRepeated`, `TestStaleAnswerDoesNotDelayTheNextRefresh` (`client`); "an unanswered refresh is repeated", "a stale answer does not delay ..." (`sdk/typescript/test/hash-links.test.ts`); expected failure: `TestKnownHungRefreshOutlastsAnOutage` |
 | [CL205](bug-CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. Reads of history that saturate the client's own link can still make a latest read time out. | `TestReadsDoNotShareAnHTTP2Connection` (`client`); expected failure: `TestKnownHistoryOnASaturatedLinkStopsALatestRead` |
 | [CL206](bug-CL206-sequential-checks-stall-history.md) | A faulty endpoint's postponed checks stalled history at an honest one | partly fixed. Hundreds of open checks still delay the first read of history at a distant endpoint by more than a timeout. | `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`); expected failure: `TestKnownHundredsOfPostponedChecksDelayHistory` |
+| [CL225](bug-CL225-hung-proof-outlasts-a-deadline.md) | an endpoint with hung history stalled every last price | partly fixed. If an endpoint hangs after the first page of a last price's proof, the read waits a request timeout, and fails with a shorter deadline. Long proofs of several pairs run one page at a time. | `TestHungFirstPageOfAProofIsHedged`, `TestShortProofsOfLastPricesRunConcurrently` (`client`); "a hung first page ..." (`sdk/typescript/test/last-price.test.ts`); expected failure: `TestKnownHungProofOfALastPriceOutlastsAShortDeadline` |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | partly fixed. A copy of a validator can still replace its original at starting members that lack the original's address or cannot dial it, such as those that were down throughout its move. If they hold over a third of the weight, the original is suspended. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestReplacementOfAClosedConnectionIsPingedToo`, and the expected failure `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
@@ -77,6 +78,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP233](bug-OP233-replayed-certificate-of-a-dropped-branch.md) | a replayed certificate of a dropped branch halts the chain | open. If an override drops more than one round, a member that later sends a seal certificate of those rounds halts the chain at that height. To resume, stop that member, move every validator's `data/wal/` away, and override a quorum. | the expected failure `TestKnownReplayedCertificateOfADroppedBranchHaltsTheChain` (`internal/protocol/replica`) |
 | [OP234](bug-OP234-key-restored-into-a-legacy-home.md) | a key that was restored into a used home of 4f00945 adopted its log | partly fixed. A key that is restored into another key's home of 4f00945 takes that log for its own, if that release stores a further round, if the key file keeps its old birth and modification times, or without birth times. On a quorum, with the holders of later rounds silent, that can fork the chain. Delete `data/wal/` when you replace a key. | `TestLegacyLogWithALaterKeyFileIsAPossibleBackup`, and the expected failure `TestKnownKeyWithOldFileTimesAdoptsALegacyLog` (`internal/home`) |
 | [OP235](bug-OP235-answer-before-queued-votes.md) | an override drops a round that only a paused member's sockets hold | open. If a served round survives only as unread messages of a paused member, that member can answer an override without it, and the round is dropped. | the expected failure `TestKnownAnswerWithoutQueuedVotesLetsAnOverrideDropTheirRound` (`internal/protocol/replica`) |
+| [OP251](bug-OP251-upgrade-with-a-rewritten-key-halts.md) | an upgrade that rewrites `key.json` halts while a member is silent | open. If a third of the weight upgrades from 4f00945 at once, and rewrites `key.json` after its newest round, those members wait for every other one. Declare a move on them to resume. | the expected failure `TestKnownUpgradeWithRewrittenKeyFilesHaltsBesideASilentMember` (`internal/protocol/replica`). `TestLegacyLogWithALaterKeyFileIsAPossibleBackup` (`internal/home`) shows the log's classification. |
 | [SE70](bug-SE70-small-reads-delay-latest-price.md) | Small reads of history delayed a validator's latest price | partly fixed. At a validator's request limit, reads of history still delay the latest price by up to 17 ms; the test marks that as an expected failure | `TestSmallReadsBarelyDelayOtherRequestsAtTheRateLimit` (`internal/api/httpserver`), and those of CL71 |
 | [SO16b](bug-SO16b-kraken-size-changes.md) | Kraken's ticker may omit changes of size | open. If Kraken sends no ticker for a change of size, which is unverified, a stablecoin with a constant price has no vote there. | expected failure: `TestKnownKrakenTickerWithoutSizeChangesShowsNoActivity` (`internal/feed/stream`) |
 | [SO61](bug-SO61-bias-unprices-a-round.md) | one polled vendor that turns wrong unprices every pair for a round | partly fixed. Open for an error that begins after the poll before the final one | `TestOnsetOfAPolledVendorsBiasLeavesBusyPairsPriced`, `TestFreezeOfFourPolledVendorsJustBeforeAMovePricesNothing`, `TestFlappingVendorAddsAtMostOnePollPerSecond`; |
@@ -90,6 +92,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO143](bug-SO143-wrong-vendor-at-a-first-start.md) | a vendor that is wrong from a first start unprices quiet books | open. After a start without history, quiet books outvote such a vendor only after 8 orders or 4 minutes; for a rate, its converted pairs wait too | `TestKnownVendorThatIsWrongFromTheStartUnpricesQuietBooks` (`internal/feed`) |
 | [SO211](bug-SO211-replicas-outvote-a-quiet-book.md) | frozen replicas outvote a quiet book after a start without history | partly fixed. Until they repeat a book, two frozen vendors outvote a right one that has shown exactly as many books | `TestFrozenReplicasOutvoteNoQuietBookAfterAStartWithoutHistory`, `TestKnownFrozenReplicasOutvoteAsManyRightBooks` (`internal/feed`) |
 | [SO213](bug-SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. Books without an order since its last step have no price | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
+| [SO250](bug-SO250-earlier-wide-book-hides-a-fall.md) | an earlier wide book hid a later fall | partly fixed. Two frozen books outvote a right one whose midpoint was already far at their last order, if its spread then flickers. | `TestEarlierWideBookHidesNoFall`, and the expected failure `TestKnownFlickerAfterAFallEvictsTheEarlierWideBook` (`internal/feed`) |
+| [SO265](bug-SO265-widening-after-a-locked-book.md) | a book that widens after a last trade or a lock unprices quiet books | open. If one side of a book widens after a last trade, a locked book or the upgrade from 4f00945, books without a later order have no price. | expected failure: `TestKnownWideningOfALockedBookUnpricesQuietBooks` (`internal/feed`) |
 
 ## Fixed
 
@@ -159,6 +163,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL220](bug-CL220-denial-hides-a-last-price.md) | one denial hid a last price whose proof was slow or failed | fixed | `TestDenialDoesNotHideALastPriceWhoseProofFails` (`client`); "a denial does not hide ..." (`sdk/typescript/test/last-price.test.ts`) |
 | [CL221](bug-CL221-hedged-proofs-of-a-last-price.md) | last prices failed with three healthy gateways | fixed | `TestLongProofOfALastPriceIsNotHedgedAndStartsWithASmallPage` (`client`); "a long proof ..." (`sdk/typescript/test/last-price.test.ts`) |
 | [CL222](bug-CL222-last-price-outlives-a-retirement.md) | the proof of a last price outlived the retirement of its keys | fixed | `TestLastPriceIsVerifiedAgainOnceItsCommitteeHasRetired` (`client`); "the proof of a last price is repeated ..." (`sdk/typescript/test/last-price.test.ts`) |
+| [CL223](bug-CL223-handover-forgets-a-last-price.md) | after a handover, a denial hid a last price that Go had proven | fixed | `TestDenialDoesNotHideAKnownLastPriceAfterAHandover` (`client`) |
+| [CL224](bug-CL224-queued-pages-time-out-in-turn.md) | each queued page of a hung endpoint took its own timeout | fixed | "a hung endpoint fails all queued pages ..." (`sdk/typescript/test/header-pages.test.ts`) |
+| [CL226](bug-CL226-cached-reads-expire-a-client.md) | a client that read only cached rounds expired | fixed | `TestReadsOfALinkedCachedRoundAdvanceAnAgingCheckpoint` (`client`); "reads of a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL230](bug-CL230-subscription-trusts-a-match-before-the-fork.md) | A new subscription delivered the other branch after a match before the fork | fixed | `TestMatchBeforeTheForkDoesNotReplaceTheBranchCheckOfASubscription` (`client`); "a match before the fork ..." (`sdk/typescript/test/required-checks.test.ts`) |
 | [CL231](bug-CL231-linked-cached-round-waits-for-a-refresh.md) | A cached, hash-linked round waited for a refresh in an outage | fixed | `TestLinkedCachedRoundNeedsNoRefresh` (`client`); "a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
@@ -195,6 +202,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CO200](bug-CO200-two-pauses-hide-a-late-sample.md) | after pauses in two consecutive rounds, a round was priced from a late sample | fixed | `TestPausesInConsecutiveRoundsCauseNoLateSample` (`internal/faulttest/sim`) |
 | [CO221](bug-CO221-one-network-evicts-handshakes.md) | empty connections from one /24 kept restarted members from connecting | fixed | `TestConnectionsOfOneNetworkEvictNoHandshakeOfAnother`, `TestStalledHandshakesRefuseNoNewAddressOfTheirNetwork` (`internal/p2p`) |
 | [CO222](bug-CO222-move-waits-for-a-retired-member.md) | moved members waited for a retired member of a past pending change | fixed | `TestHostMoveDoesNotWaitForTheMembersOfAPastPendingChange` (`internal/protocol/replica`) |
+| [CO250](bug-CO250-copy-wins-after-a-host-crash.md) | a copy replaced its running original after other hosts had crashed | fixed | `TestOriginalKeepsItsConnectionWhileItPingsACrashedProcess` (`internal/p2p`) |
 | [DA1](bug-DA1-prices-after-lost-disk.md) | old prices stay in full color on a node without rounds | fixed | "a node that has lost its rounds shows no earlier prices" (`sdk/typescript/test/dashboard`) |
 | [DA2](bug-DA2-chart-after-checkpoint.md) | the chart is empty after a start from a checkpoint | fixed | "the chart and the changes start at a node's first round" (`sdk/typescript/test/dashboard`) |
 | [DA3](bug-DA3-chart-of-another-pair.md) | a chart is shown under another pair's name | fixed | "a chart is never shown under another pair's name" (`sdk/typescript/test/dashboard`) |
@@ -276,6 +284,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [OP204](bug-OP204-override-accepts-a-hung-log-write.md) | the override accepted a validator that hung in a write of its log | fixed | `TestOverrideIsRefusedWhileAURLHangsInAWriteOfItsLog` (`internal/node`) |
 | [OP231](bug-OP231-declaration-survives-a-copy-onto-a-standby-home.md) | a backup on an older standby home inherited the declaration of a move | fixed | `TestCopyOverAnOlderLogInheritsNoDeclaration` (`internal/store/wal`) |
 | [OP232](bug-OP232-lost-host-leaves-buffered-votes.md) | the buffered votes of a lost host halted the chain after an override | fixed | `TestBufferedCertificateOfAnOpenConnectionDoesNotHaltAnOverride` (`internal/protocol/replica`) |
+| [OP250](bug-OP250-override-accepts-a-hung-log-confirmation.md) | the override accepted a validator that hung in the confirmation of its copied log | fixed | `TestOverrideIsRefusedWhileAURLHangsInTheConfirmationOfItsLog` (`internal/node`) |
 | [SE1](bug-SE1-truncated-page.md) | a proxy caches a truncated page as immutable | fixed | `TestBodyWhoseTruncationIsInvisibleIsNotCacheable` (`internal/api`) |
 | [SE2](bug-SE2-lost-checkpoint-marker.md) | the loss of the empty marker file broke verified reads | fixed | `TestEachCopyOfTheCheckpointMarkerRestoresTheOther` (`internal/store`) |
 | [SE3](bug-SE3-partial-run.md) | a run was not repaired at all if the source lacked its first round | fixed | `TestRoundsAfterOneThatTheUpstreamLacksAreRepaired` (`internal/gateway`), `TestSuffixOfARunIsRepairedWithoutItsParent` (`internal/store`), `TestForgedSuffixStoresNoRoundAndNoCommittee` (`internal/store`) |
@@ -446,4 +455,11 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO238](bug-SO238-handshake-confirms-a-halt.md) | each handshake of a dead stream confirms its halt | fixed | `TestHandshakeConfirmsNoHalt` (`internal/feed`) |
 | [SO239](bug-SO239-outlier-refutes-a-backdated-fall.md) | an outlier and its end refute a backdated fall | fixed | `TestReturnToAStoppedBookRefutesNoBackdatedFall` (`internal/feed`) |
 | [SO240](bug-SO240-two-halted-vendors-resume.md) | two halted vendors with dead streams confirm each other | fixed | `TestTwoHaltedVendorsResumeOnlyBesideAThird` (`internal/feed`) |
+| [SO251](bug-SO251-flicker-evicts-a-narrow-dissent.md) | a flicker evicted a narrow dissent | fixed | `TestFlickeringSpreadEvictsNoNarrowDissent` (`internal/feed`) |
+| [SO260](bug-SO260-same-sizes-error-hides-indirect-moves.md) | an error with the same sizes still hid three kinds of move | fixed | `TestErrorWithTheSameSizesHidesNoIndirectMove` (`internal/feed`) |
+| [SO261](bug-SO261-cancellation-refutes-a-backdated-fall.md) | a cancellation revived a discarded order | fixed | `TestCancellationInAStoppedBookRefutesNoBackdatedFall` (`internal/feed`) |
+| [SO262](bug-SO262-vendor-without-a-vote-ends-halts.md) | a frozen or wide third vendor ended two halts | fixed | `TestThirdVendorWithoutAVoteEndsNoHalts` (`internal/feed`) |
+| [SO263](bug-SO263-frozen-vendor-causes-dispersion.md) | a vendor that is frozen in other pairs disabled the bound | fixed | `TestFrozenVendorOfOtherPairsCausesNoDispersion` (`internal/feed`) |
+| [SO264](bug-SO264-negative-size-is-a-size.md) | the size after a negative one was a new order | fixed | `TestNegativeSizeIsUnknown` (`internal/feed`) |
+| [SO266](bug-SO266-late-step-hides-a-fall.md) | a step that a wide book showed late hid its later fall | fixed | `TestLateStepOfAWideBookHidesNoLaterFall` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |

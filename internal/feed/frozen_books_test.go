@@ -129,20 +129,25 @@ func TestHandshakeConfirmsNoHalt(t *testing.T) {
 	})
 }
 
-// Two vendors report a halt on streams that then fail. Their other sources show new orders, as post-only markets do.
 func TestTwoHaltedVendorsResumeOnlyBesideAThird(t *testing.T) {
-	for sourceCount, expected := range map[int]float64{4: 0, 5: 100} {
-		synctest.Test(t, func(t *testing.T) {
-			active := newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(100, elapsed)} })
-			failed := failAfter(time.Minute, active)
-			s := startScriptedTest(t, []scriptedVendor{failed, failed, active, active, active}[:sourceCount]...)
-			inputs := s.feed.plan.pairs[0].inputs
-			inputs[2].vendor, inputs[3].vendor = inputs[0].vendor, inputs[1].vendor
-			requirePrice(t, 100, s.sampleUntil(time.Minute))
-			for _, halted := range s.feed.sources[:2] {
-				halted.table.HandleWithdrawal("X-USD", stream.ReasonHalted)
-			}
-			requirePrice(t, expected, s.sampleUntil(8*time.Minute))
-		})
+	synctest.Test(t, func(t *testing.T) { requirePriceAfterTwoHalts(t, 0) })
+	synctest.Test(t, func(t *testing.T) { requirePriceAfterTwoHalts(t, 100, newConstantBusyVendor()) })
+}
+
+func newConstantBusyVendor() scriptedVendor {
+	return newDirectVendor(func(elapsed time.Duration) bookMap { return bookMap{"X-USD": newStreamQuote(100, elapsed)} })
+}
+
+// Two vendors report a halt on streams that then fail. Their other sources show new orders, as post-only markets do.
+func requirePriceAfterTwoHalts(t *testing.T, expected float64, others ...scriptedVendor) {
+	active := newConstantBusyVendor()
+	failed := failAfter(time.Minute, active)
+	s := startScriptedTest(t, append([]scriptedVendor{failed, failed, active, active}, others...)...)
+	inputs := s.feed.plan.pairs[0].inputs
+	inputs[2].vendor, inputs[3].vendor = inputs[0].vendor, inputs[1].vendor
+	requirePrice(t, 100, s.sampleUntil(time.Minute))
+	for _, halted := range s.feed.sources[:2] {
+		halted.table.HandleWithdrawal("X-USD", stream.ReasonHalted)
 	}
+	requirePrice(t, expected, s.sampleUntil(8*time.Minute))
 }

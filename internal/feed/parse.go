@@ -202,10 +202,10 @@ func (p *entryParser) parseEntry(key, value string) entry {
 
 	for index := range p.format.ActivityPaths {
 		value := p.fields[firstActivityField+index].value
-		if strings.ContainsFunc(cmp.Or(getText(value), value), unicode.IsDigit) {
-			parsed.Sizes[index%len(parsed.Sizes)] += parseSize(value)
+		if size := parseSize(value); size >= 0 && strings.ContainsFunc(cmp.Or(getText(value), value), unicode.IsDigit) {
+			parsed.Sizes[index%len(parsed.Sizes)] += size
 		} else {
-			parsed.AddMissingSize(index, parseSize(value))
+			parsed.AddMissingSize(index, size)
 		}
 	}
 

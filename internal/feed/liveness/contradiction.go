@@ -144,7 +144,8 @@ func (v *Vote) wasRejectedBy(other *Vote, tolerance float64) bool {
 
 // isNearMidpointsOf reports whether no book of other since the last new order of v can have rejected or left v, whatever its spread.
 func (v *Vote) isNearMidpointsOf(other *Vote, tolerance float64) bool {
-	maxRatio := 1 + v.halfSpread + tolerance
+	// A midpoint may have been moveRatio from the recorded one.
+	maxRatio := (1 + v.halfSpread + tolerance) / moveRatio
 	if other.moves.movedAt > v.getProvenAt() {
 		maxRatio = min(maxRatio, maxRoundingRatio)
 	}
@@ -168,7 +169,14 @@ func (v *Vote) isLeftBy(other *Vote, price, tolerance float64) bool {
 	path := v.moves.midpointMoves
 	for index, own := range path {
 		isStep := index == 0 || !isWithin(own.midpoint, path[index-1].midpoint, minStepRatio)
-		if own.at > v.validAt && isStep && v.isLeftSince(own.at.Add(maxPollSkew), other, price, tolerance) {
+		if own.at > v.getProvenAt() && isStep && v.isLeftSince(own.at.Add(maxPollSkew), other, price, tolerance) {
+			return true
+		}
+		// other may also have made that step later, or between two polls.
+		isFollowed := func(later move) bool {
+			return later.at > own.at && v.isLeftSince(later.at, other, price, tolerance)
+		}
+		if index > 0 && isStep && own.at.Add(maxPollSkew) >= v.getProvenAt() && slices.ContainsFunc(other.moves.midpointMoves, isFollowed) {
 			return true
 		}
 	}

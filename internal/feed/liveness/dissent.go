@@ -108,8 +108,7 @@ func (v *Vote) rejectsTwoVendors(votes []Vote, tolerance float64) bool {
 			// That vendor also sets the margin, which getGap subtracts from the radius of v.
 			rateError += v.Rate.margin
 		}
-		isLive := other.State == StateLive || other.State == StateSuperseded && other.Reading.State == StateLive
-		if !isLive || v.getGap(other, v.Value, other.Value, tolerance) <= rateError {
+		if other.State != StateLive || v.getGap(other, v.Value, other.Value, tolerance) <= rateError {
 			return false
 		}
 		// Two right quotes differ by any move between their polls.

@@ -209,20 +209,24 @@ func (v *Vote) precedesUnconvertedMove(other *Vote, tolerance float64) bool {
 	if other.unpricedRate == nil || v.isCurrent {
 		return false
 	}
+	return v.isUnconvertedMoveSince(v.validAt, other, tolerance) || v.isUnconvertedMoveSince(v.getProvenAt(), other, tolerance)
+}
+
+func (v *Vote) isUnconvertedMoveSince(start Instant, other *Vote, tolerance float64) bool {
 	maxRatio := 1 + v.getMaxError(tolerance) + 2*other.halfSpread
 	if other.Value != 0 {
-		earlier, isKnown := other.findValue(v.validAt)
+		earlier, isKnown := other.findValue(start)
 		if isKnown && !isWithin(other.Value, earlier, maxRatio) {
 			return true
 		}
 		maxRatio -= 2 * other.unpricedRate.lastMover.halfSpread
-		if isKnown && isWithin(other.Value, earlier, maxRatio) && other.unpricedRate.lastMover.hasSpreadOf(v.validAt) {
+		if isKnown && isWithin(other.Value, earlier, maxRatio) && other.unpricedRate.lastMover.hasSpreadOf(start) {
 			return false
 		}
 	}
 
 	// A rate that is wide, or has no history or no quote at all, must not hide a move of the quote itself.
-	earlier, isKnown := other.moves.findMidpoint(v.validAt)
+	earlier, isKnown := other.moves.findMidpoint(start)
 	if !isKnown {
 		return len(other.moves.moves) == maxMoveCount
 	}

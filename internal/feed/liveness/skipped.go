@@ -9,7 +9,7 @@ type SkippedMoves struct {
 }
 
 func (v *Vote) precedesSkippedMove(movedAt Instant) bool {
-	return !v.isCurrent && max(0, v.validAt) < movedAt
+	return !v.isCurrent && max(0, v.getProvenAt()) < movedAt
 }
 
 // findSkippedMove returns the time of the last skipped move of v that may be real, or zero.
@@ -18,7 +18,8 @@ func (v *Vote) precedesSkippedMove(movedAt Instant) bool {
 func (d Dissent) findSkippedMove(v *Vote, price, tolerance float64) Instant {
 	switch {
 	case v.State != StateLive || !v.isNarrow(tolerance) || !isWithin(v.Value, price, moveRatio):
-	case !v.isRepeated && v.newOrderSeenAt >= v.SkippedMoves.LastAt && v.SkippedMoves.OrderedAt > v.SkippedMoves.LastAt:
+	case !v.isRepeated && !v.isOrderDiscarded && v.newOrderSeenAt >= v.SkippedMoves.LastAt &&
+		v.SkippedMoves.OrderedAt > v.SkippedMoves.LastAt:
 		return 0
 	case v.Vendors&^d.skippedOutlierVendors == 0:
 		return v.SkippedMoves.LastInlierAt

@@ -164,7 +164,10 @@ func (v *Vote) isSupersededBy(other *Vote, tolerance float64) bool {
 		if v.Rate != nil && validAt == v.Rate.validAt {
 			value, isKnown = v.findValue(at)
 		}
-		return !isOtherKnown || !isKnown || other.getGap(v, otherValue, value, tolerance) <= gap/2
+		// A book that contained value was no dissent, however far its midpoint.
+		earlier, _ := other.moves.findMove(at)
+		wasContained := math.Abs(otherValue-value) <= otherValue*earlier.halfSpread
+		return !isOtherKnown || !isKnown || wasContained || other.getGap(v, otherValue, value, tolerance) <= gap/2
 	}
 	return other.moves.matchesSince(validAt, wasNearer)
 }
@@ -181,7 +184,7 @@ func (v *Vote) isCrossedBy(other *Vote, tolerance float64) bool {
 
 // HasResumedSince reports whether the market of v, which is among votes, has evidently left the halt that halted reports.
 // A halted market may accept orders. The last one must therefore be long after the last confirmation of the halt, and no recent quote
-// of another vendor may reject v. If several vendors are halted, one without a halt must have such a quote.
+// of another vendor may reject v. If several vendors are halted, one without a halt must vote, with a later order.
 func (v *Vote) HasResumedSince(halted *Vote, votes []Vote, tolerance float64) bool {
 	if v.NewOrderAfter.Sub(halted.ObservedAt) <= defaultMaxLiveSilence {
 		return false
@@ -194,7 +197,7 @@ func (v *Vote) HasResumedSince(halted *Vote, votes []Vote, tolerance float64) bo
 		case other.Value == 0 || v.NewOrderAfter.Sub(other.ObservedAt) > defaultMaxLiveSilence:
 		case other.getGap(v, other.Value, v.Value, tolerance) > 0:
 			return false
-		default:
+		case other.canVote() && other.NewOrderAfter > halted.ObservedAt:
 			recentVendors |= other.Vendors
 		}
 	}
