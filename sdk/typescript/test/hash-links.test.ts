@@ -289,3 +289,28 @@ test("known: a load balancer hides the branch of a round before the checkpoint",
   const snapshot = await client.getRound(4).catch(() => undefined);
   expectFailure(context, "CL70", snapshot?.hash === otherRound4.hash ? "round 4 of another branch is returned" : undefined);
 });
+
+test("known bug: the signal of a completed read aborts the background refresh", { timeout: 30_000 }, async (context) => {
+  let nowMs = genesis.getSampleTimeMs(3001);
+  const events = new EventEmitter();
+  // Only the request that has a listener gets no answer.
+  const intercept: MockOptions["intercept"] = ({ searchParams }) => searchParams.has("min_round") && events.emit("latest");
+  const { client } = createClient([await startMockNode(context, rotatedChain, { intercept })], {
+    now: () => nowMs,
+    requestTimeoutMs: 60_000,
+    maxCheckpointAgeMs: 3_600_000,
+  });
+  await client.getRound(1);
+  nowMs += 1_800_000;
+  const monotonicMs = performance.now() + 1_800_000;
+  context.mock.method(performance, "now", () => monotonicMs);
+  const fetchMock = context.mock.method(globalThis, "fetch");
+  const controller = new AbortController();
+  await Promise.all([once(events, "latest"), client.getRound(1, { signal: controller.signal })]);
+  const refreshSignal = fetchMock.mock.calls[0]?.arguments[1]?.signal;
+  const isAborted = () => refreshSignal?.aborted;
+  assert.equal(isAborted(), false);
+  controller.abort();
+  await setTimeout(0);
+  expectFailure(context, "CL263", isAborted() === true ? "the refresh is aborted" : undefined);
+});

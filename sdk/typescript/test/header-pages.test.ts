@@ -4,6 +4,7 @@ import { Endpoint } from "../src/endpoint.js";
 import { TrustState } from "../src/trust.js";
 import { Verifier } from "../src/verifier.js";
 import { genesis, validChain } from "./support/chain.js";
+import { expectFailure } from "./support/known-bug.js";
 import { startMockNode } from "./support/mock-node.js";
 
 test("a hung endpoint fails all queued pages with one timeout", async (context) => {
@@ -18,4 +19,20 @@ test("a hung endpoint fails all queued pages with one timeout", async (context) 
   const pages = [1, 2, 3].map((round) => headerPages.fetchPage({ endpoint, signal: undefined }, () => [round, round]));
   await Promise.all(pages.map((page) => assert.rejects(page, { code: "unavailable" })));
   assert.equal(getJson.mock.callCount(), 1);
+});
+
+test("known bug: one lost request fails all queued pages", async (context) => {
+  const url = await startMockNode(context, validChain, { intercept: ({ searchParams }) => searchParams.get("from") === "1" });
+  const endpoint = new Endpoint(url, 200);
+  const getJson = context.mock.method(endpoint, "getJson");
+  const trust = new TrustState(genesis, undefined, {
+    maxCheckpointAgeMs: Infinity,
+    trustExpiredCheckpoint: false,
+    now: Date.now,
+  });
+  const { headerPages } = new Verifier(trust, 100, [endpoint]);
+  await Promise.allSettled(
+    [1, 2, 3].map((round) => headerPages.fetchPage({ endpoint, signal: undefined }, () => [round, round])),
+  );
+  expectFailure(context, "CL261", getJson.mock.callCount() === 1 ? "two pages fail without a request" : undefined);
 });
