@@ -150,7 +150,7 @@ export class Reader {
   async #evictUnlinkedRound(round: number, signal: AbortSignal | undefined): Promise<void> {
     const { trust } = this.verifier;
     const isLinked = () => trust.ancestors.hashes.has(this.#cachedRounds.get(round)?.hash ?? "");
-    this.startBackgroundRefresh(signal);
+    this.startBackgroundRefresh(undefined);
     if (isLinked() && !trust.ancestors.isProvisional) return;
     await this.prepareAncestryCheck(round, signal);
     if (trust.needsAncestry(round) && !isLinked()) this.#cachedRounds.delete(round);
