@@ -12,3 +12,5 @@
 The tester's script failed in 1 of 1 runs before the fix. After it, it passed in 3 of 3, and its halting variant in 1 of 1.
 
 **Cost.** A process whose predecessor went silent within 2 s of connecting is accepted up to 2 s later.
+
+A tester (a model) then measured more: after repeated silent crashes, resuming took up to 12.8 s, and 4.5 s before this fix. That delay is random, and has no test.

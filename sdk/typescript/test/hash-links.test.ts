@@ -290,7 +290,7 @@ test("known: a load balancer hides the branch of a round before the checkpoint",
   expectFailure(context, "CL70", snapshot?.hash === otherRound4.hash ? "round 4 of another branch is returned" : undefined);
 });
 
-test("known bug: the signal of a completed read aborts the background refresh", { timeout: 30_000 }, async (context) => {
+test("the signal of a completed read does not abort the background refresh", { timeout: 30_000 }, async (context) => {
   let nowMs = genesis.getSampleTimeMs(3001);
   const events = new EventEmitter();
   // Only the request that has a listener gets no answer.
@@ -312,5 +312,5 @@ test("known bug: the signal of a completed read aborts the background refresh", 
   assert.equal(isAborted(), false);
   controller.abort();
   await setTimeout(0);
-  expectFailure(context, "CL263", isAborted() === true ? "the refresh is aborted" : undefined);
+  assert.equal(isAborted(), false);
 });
