@@ -94,6 +94,11 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO213](bug-SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. Books without an order since its last step have no price | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
 | [SO250](bug-SO250-earlier-wide-book-hides-a-fall.md) | an earlier wide book hid a later fall | partly fixed. Two frozen books outvote a right one whose midpoint was already far at their last order, if its spread then flickers. | `TestEarlierWideBookHidesNoFall`, and the expected failure `TestKnownFlickerAfterAFallEvictsTheEarlierWideBook` (`internal/feed`) |
 | [SO265](bug-SO265-widening-after-a-locked-book.md) | a book that widens after a last trade or a lock unprices quiet books | open. If one side of a book widens after a last trade, a locked book or the upgrade from 4f00945, books without a later order have no price. | expected failure: `TestKnownWideningOfALockedBookUnpricesQuietBooks` (`internal/feed`) |
+| [SO270](bug-SO270-outdated-spread-supersedes-healthy-books.md) | an outdated spread supersedes healthy books | open. After one side of a wide book near the price has moved by under 20 bps, it can supersede all books without an update in the last 1.25 s, in every round. One wrong vendor can then move the price by over 50 bps. | expected failure: `TestKnownOutdatedSpreadSupersedesHealthyBooks` (`internal/feed`) |
+| [SO271](bug-SO271-overlapping-wide-book-hides-a-fall.md) | an earlier wide book still hides a fall | open. Two frozen books outvote a fall of a right one whose recorded wide book ended just short of their midpoint. | expected failure: `TestKnownOverlappingWideBookHidesAFall` (`internal/feed`) |
+| [SO272](bug-SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. If the last order of quiet books was a step, a wide book that moves by over 20 bps and returns can unprice them until their next order. | expected failure: `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
+| [SO273](bug-SO273-negative-sizes-prove-an-error.md) | negative sizes make an error a proven order | open. Two frozen books whose sizes are always negative outvote a fall after one error of 10 bps each. | expected failure: `TestKnownNegativeSizesProveAnError` (`internal/feed`) |
+| [SO274](bug-SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. A flickering book 21 to 41 bps from the price that was narrow once can unprice quiet books. | expected failure: `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
 
 ## Fixed
 

@@ -1,0 +1,84 @@
+package feed
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pico-markets/oracle/chain"
+	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
+)
+
+// Two books have an order 2 s before each sample. The wide third book never contains 100, and its bid rises by 15 bps at 10 s.
+func TestKnownOutdatedSpreadSupersedesHealthyBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		healthy := newDirectVendor(func(elapsed time.Duration) bookMap {
+			return bookMap{"X-USD": newBook(100, 2, (elapsed + 2*time.Second).Truncate(5*time.Second))}
+		})
+		wide := newPhasedVendor("X-USD", sidesPhase{0, 98.85, 99.98}, sidesPhase{10 * time.Second, 99, 99.98})
+		knownbug.ExpectFailure(t, "SO270", findAbstention(startScriptedTest(t, healthy, healthy, wide).sampleUntil(8*time.Minute)))
+	})
+}
+
+// At the last order of two frozen books, the right one overlaps them, or contains them after a move too small to be recorded.
+func TestKnownOverlappingWideBookHidesAFall(t *testing.T) {
+	for _, asks := range [][2]float64{{99.995, 99.995}, {99.9, 100.05}} {
+		synctest.Test(t, func(t *testing.T) {
+			right := newPhasedVendor("X-USD", []sidesPhase{{0, 60, asks[0]}, {time.Minute, 60, asks[1]}, {scriptedFallAt, 84.99, 85.01}}...)
+			sample := startScriptedTest(t, newSlowingVendor(), newSlowingVendor(), right).sampleUntil(90 * time.Second)
+			knownbug.ExpectFailure(t, "SO271", findErrorOver50Bps(sample, 85))
+		})
+	}
+}
+
+// All books step up by 1%. The wide one is later 25 bps higher for 1 s, and returns.
+func TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		quiet := newDirectVendor(func(elapsed time.Duration) bookMap {
+			if elapsed < scriptedFreezeAt {
+				return bookMap{"X-USD": newStreamQuote(99, elapsed.Truncate(13*time.Second))}
+			}
+			return bookMap{"X-USD": newStreamQuote(100, scriptedFreezeAt)}
+		})
+		wide := newPhasedVendor("X-USD", []sidesPhase{
+			{0, 97.22, 99.02}, {scriptedFreezeAt, 98.2, 100.02}, {75 * time.Second, 98.45, 100.27}, {76 * time.Second, 98.2, 100.02},
+		}...)
+		knownbug.ExpectFailure(t, "SO272", findAbstention(startScriptedTest(t, quiet, quiet, wide).sampleUntil(90*time.Second)))
+	})
+}
+
+func findErrorOver50Bps(sample chain.Price, expected float64) error {
+	if findAbstention(sample) == nil && math.Abs(sample.Float64()/expected-1) > 0.005 {
+		return fmt.Errorf("the price %v is over 50 bps from %v", sample.Float64(), expected)
+	}
+	return nil
+}
+
+// Two polled books whose size is always -1 freeze before a fall, and then shift by 10 bps.
+func TestKnownNegativeSizesProveAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
+			book := newStreamQuote(interpolate(99.99, 100, 0, time.Minute, elapsed)+interpolate(0, 0.1, 100*time.Second, 1, elapsed), 0)
+			book.BidSize = -1
+			return bookMap{"X-USD": book}
+		}))
+		right := toPolled(newPhasedVendor("X-USD", sidesPhase{0, 99.99, 100.01}, sidesPhase{scriptedFallAt, 84.99, 85.01}))
+		knownbug.ExpectFailure(t, "SO273", findErrorOver50Bps(startScriptedTest(t, frozen, frozen, right).sampleUntil(2*time.Minute), 85))
+	})
+}
+
+// The spread of the third book flickers around 99.72, and is 2 bps once. None of its books rejects 100.
+func TestKnownFlickerNearThePriceUnpricesQuietBooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		flickering := newDirectVendor(func(elapsed time.Duration) bookMap {
+			if elapsed == 65*time.Second {
+				return bookMap{"X-USD": newBook(99.72, 2, elapsed)}
+			}
+			return bookMap{"X-USD": newBook(99.72, 120+60*float64(elapsed/gapStep%2), elapsed)}
+		})
+		quiet := newStoppedVendor(2)
+		knownbug.ExpectFailure(t, "SO274", findAbstention(startScriptedTest(t, quiet, quiet, flickering).sampleUntil(90*time.Second)))
+	})
+}
