@@ -16,6 +16,9 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL205](bug-CL205-http2-couples-history-and-latest.md) | Over HTTP/2, reads of history stopped reads of the latest price | partly fixed. Reads of history that saturate the client's own link can still make a latest read time out. | `TestReadsDoNotShareAnHTTP2Connection` (`client`); expected failure: `TestKnownHistoryOnASaturatedLinkStopsALatestRead` |
 | [CL206](bug-CL206-sequential-checks-stall-history.md) | A faulty endpoint's postponed checks stalled history at an honest one | partly fixed. Hundreds of open checks still delay the first read of history at a distant endpoint by more than a timeout. | `TestManyPostponedChecksDoNotStallHistory` (`client`); "a read of history sends its postponed checks concurrently" (`sdk/typescript/test/required-checks.test.ts`); expected failure: `TestKnownHundredsOfPostponedChecksDelayHistory` |
 | [CL225](bug-CL225-hung-proof-outlasts-a-deadline.md) | an endpoint with hung history stalled every last price | partly fixed. If an endpoint hangs after the first page of a last price's proof, the read waits a request timeout, and fails with a shorter deadline. Long proofs of several pairs run one page at a time. | `TestHungFirstPageOfAProofIsHedged`, `TestShortProofsOfLastPricesRunConcurrently` (`client`); "a hung first page ..." (`sdk/typescript/test/last-price.test.ts`); expected failure: `TestKnownHungProofOfALastPriceOutlastsAShortDeadline` |
+| [CL260](bug-CL260-first-pages-saturate-a-slow-link.md) | concurrent last prices fail on a slow link, with healthy endpoints | open. On a link of about 2 Mbit/s or less, some of 30 concurrent stale last prices fail as unavailable. | the expected failure `TestKnownFirstPagesOfAllPairsAndEndpointsRunConcurrently` (`client`), which counts the concurrent pages |
+| [CL261](bug-CL261-one-lost-request-fails-queued-pages.md) | one lost request fails every queued page in TypeScript | open. If a page of the smallest size times out at the only endpoint, every read that is queued behind it fails, although the endpoint is healthy. | the expected failure "known bug: one lost request fails all queued pages" (`sdk/typescript/test/header-pages.test.ts`) |
+| [CL262](bug-CL262-probe-restores-a-hung-endpoint.md) | a probe restores an endpoint with hung history during a proof's first page | open. Beside a preferred endpoint that hangs on every old range, last prices with a deadline below the request timeout can fail repeatedly. | the expected failure `TestKnownProbeRestoresAHungEndpointDuringTheFirstPage` (`client`) |
 | [CO21](bug-CO21-late-launch-from-copied-homes.md) | a late launch from copied homes halts | no fix possible. If a third of the homes are copies that first start after round 1 was due, the launch needs an override at round 0. | `TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog` (`internal/home`) |
 | [CO100](bug-CO100-waits-add-up.md) | with thin pairs and slow clocks, faulty members delay every round past its deadline | partly fixed. If most pairs need faulty members, which withhold commits and reveals, and the clocks are over 13 s behind, rounds are up to 1 s late, and the next can be skipped. | `TestWithheldRevealsOfMostPairsMissNoDeadlineWithSlowClocks`, `TestWaitsForCommitsAndRevealsDoNotAddUp`, and the expected failure `TestKnownWaitsForCommitsAndRevealsMissTheDeadlineAtTheLargestSkew` (`internal/faulttest/sim`) |
 | [CO102](bug-CO102-copy-wins-while-peers-restart.md) | a refused copy replaces its running original while other members restart | partly fixed. A copy of a validator can still replace its original at starting members that lack the original's address or cannot dial it, such as those that were down throughout its move. If they hold over a third of the weight, the original is suspended. | `TestRestartedMemberPrefersTheProcessAtTheSavedAddress`, `TestReplacementOfAClosedConnectionIsPingedToo`, and the expected failure `TestKnownCopyReplacesItsOriginalAtAMemberThatHasJustStarted` (`internal/p2p`) |
@@ -94,10 +97,8 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO213](bug-SO213-flicker-of-both-sides.md) | a wide book whose sides both flicker unprices quiet books | open. Books without an order since its last step have no price | `TestKnownFlickerOfBothSidesUnpricesQuietBooks` (`internal/feed`) |
 | [SO250](bug-SO250-earlier-wide-book-hides-a-fall.md) | an earlier wide book hid a later fall | partly fixed. Two frozen books outvote a right one whose midpoint was already far at their last order, if its spread then flickers. | `TestEarlierWideBookHidesNoFall`, and the expected failure `TestKnownFlickerAfterAFallEvictsTheEarlierWideBook` (`internal/feed`) |
 | [SO265](bug-SO265-widening-after-a-locked-book.md) | a book that widens after a last trade or a lock unprices quiet books | open. If one side of a book widens after a last trade, a locked book or the upgrade from 4f00945, books without a later order have no price. | expected failure: `TestKnownWideningOfALockedBookUnpricesQuietBooks` (`internal/feed`) |
-| [SO270](bug-SO270-outdated-spread-supersedes-healthy-books.md) | an outdated spread supersedes healthy books | open. After one side of a wide book near the price has moved by under 20 bps, it can supersede all books without an update in the last 1.25 s, in every round. One wrong vendor can then move the price by over 50 bps. | expected failure: `TestKnownOutdatedSpreadSupersedesHealthyBooks` (`internal/feed`) |
 | [SO271](bug-SO271-overlapping-wide-book-hides-a-fall.md) | an earlier wide book still hides a fall | open. Two frozen books outvote a fall of a right one whose recorded wide book ended just short of their midpoint. | expected failure: `TestKnownOverlappingWideBookHidesAFall` (`internal/feed`) |
 | [SO272](bug-SO272-return-after-a-step-unprices-quiet-books.md) | a wide book that returns after a step unprices quiet books | open. If the last order of quiet books was a step, a wide book that moves by over 20 bps and returns can unprice them until their next order. | expected failure: `TestKnownReturnOfAWideBookAfterAStepUnpricesQuietBooks` (`internal/feed`) |
-| [SO273](bug-SO273-negative-sizes-prove-an-error.md) | negative sizes make an error a proven order | open. Two frozen books whose sizes are always negative outvote a fall after one error of 10 bps each. | expected failure: `TestKnownNegativeSizesProveAnError` (`internal/feed`) |
 | [SO274](bug-SO274-flicker-near-the-price-unprices-quiet-books.md) | a flicker near the price unprices quiet books | open. A flickering book 21 to 41 bps from the price that was narrow once can unprice quiet books. | expected failure: `TestKnownFlickerNearThePriceUnpricesQuietBooks` (`internal/feed`) |
 
 ## Fixed
@@ -173,6 +174,7 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [CL226](bug-CL226-cached-reads-expire-a-client.md) | a client that read only cached rounds expired | fixed | `TestReadsOfALinkedCachedRoundAdvanceAnAgingCheckpoint` (`client`); "reads of a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
 | [CL230](bug-CL230-subscription-trusts-a-match-before-the-fork.md) | A new subscription delivered the other branch after a match before the fork | fixed | `TestMatchBeforeTheForkDoesNotReplaceTheBranchCheckOfASubscription` (`client`); "a match before the fork ..." (`sdk/typescript/test/required-checks.test.ts`) |
 | [CL231](bug-CL231-linked-cached-round-waits-for-a-refresh.md) | A cached, hash-linked round waited for a refresh in an outage | fixed | `TestLinkedCachedRoundNeedsNoRefresh` (`client`); "a linked, cached round ..." (`sdk/typescript/test/hash-links.test.ts`) |
+| [CL263](bug-CL263-deadline-aborts-the-background-refresh.md) | the signal of a cached read aborts TypeScript's background refresh | fixed | "the signal of a completed read does not abort the background refresh" (`sdk/typescript/test/hash-links.test.ts`) |
 | [CO1](bug-CO1-crash-after-handover-loses-addresses.md) | a crash just after a handover halts the chain, because the new members have lost each other's addresses | fixed | `TestAddressIsSavedBeforeItIsDialed`, `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO2](bug-CO2-joining-node-stays-isolated.md) | a joining node catches up from retired genesis members, and then stays isolated | fixed | `TestFormerMemberSuppliesTheAddressesOfTheMesh` (`internal/p2p`) |
 | [CO3, HI5](bug-CO3-wiped-member-is-rate-limited.md) | a wiped member catches up at 32 KiB/s per peer | fixed | `TestReconnectedPeerFetchesTheHistoryAgainOnceAnHour` (`internal/protocol/blocksync`) |
@@ -467,4 +469,6 @@ An open bug's test is an expected failure: it passes while the bug shows, and fa
 | [SO263](bug-SO263-frozen-vendor-causes-dispersion.md) | a vendor that is frozen in other pairs disabled the bound | fixed | `TestFrozenVendorOfOtherPairsCausesNoDispersion` (`internal/feed`) |
 | [SO264](bug-SO264-negative-size-is-a-size.md) | the size after a negative one was a new order | fixed | `TestNegativeSizeIsUnknown` (`internal/feed`) |
 | [SO266](bug-SO266-late-step-hides-a-fall.md) | a step that a wide book showed late hid its later fall | fixed | `TestLateStepOfAWideBookHidesNoLaterFall` (`internal/feed`) |
+| [SO270](bug-SO270-outdated-spread-supersedes-healthy-books.md) | an outdated spread supersedes healthy books | fixed | `TestOutdatedSpreadSupersedesNoHealthyBooks` (`internal/feed`) |
+| [SO273](bug-SO273-negative-sizes-prove-an-error.md) | negative sizes make an error a proven order | fixed | `TestNegativeSizesProveNoOrder` (`internal/feed`) |
 | [T1](bug-T1-rehearsal-resume-millisecond.md) | the rehearsal counted a read after the resumption as one during the pause | fixed | `TestRehearsalOnADevnet` (`check/cmd/oracle-check`) |

@@ -86,6 +86,9 @@ These are outside CI, and no bound was lowered for them.
 | `oracle-check`, short schedule, 3 s, 11 validators on loopback, 5be5173 | `coverage`: 5.4% unpriced against 0.1%, and 208 of 400 pairs after the busiest stream turns 300 bps wrong. `cold-start`: 0.4%. The largest error was 17 bps | Both rows failed on [168 machines](final-check.md), `coverage` with 0.35% |
 | The same | `deadline`: one due round was skipped. A wiped member of 8% could not vote again while a Byzantine member of 30% withheld certificates | That phase withheld none |
 | `oracle-check`, short schedule, 18 validators, an upgrade from 4f00945 to 4fa2014, at a load average near 100, without clock, disk or network faults | At 30 s: `coverage` (4.6% unpriced) and `cold-start` (4.9%), KE22 and KE23. At 3 s: `coverage` (9.3%), `cold-start` (2.4%), `warm-up` (1.8%), one `deadline` beside a wipe and Byzantine members, and `inclusion` for one pair in each of two rounds, untraced. No fork, and at most 25 bps of error | Not run |
+| `market-manual`, 20 validators, 8b80ff2 | 5.5% unpriced, 11 wrongful liquidations, and errors of up to 63 bps | As above |
+| `oracle-check`, short schedule, 12 validators, an upgrade from 4f00945 to ba89153, without clock, disk or network faults | At 30 s: `coverage` (4.7%), `cold-start` (5.6%), and `accuracy`: one of 7,262 prices was 54 bps off, in the round of a mass pause. **That is untraced, and has no test.** At 3 s: `coverage` (3.7%), `cold-start` (2.6%), `warm-up` (3%), and the `deadline` beside a wipe and Byzantine members. No fork | Not run |
+| The same at 435f759 | No price was over 23 bps off. At 3 s, five more rounds were skipped: the check restarts Byzantine members with an override, and the quorum that needed them waited 20 s for a wiped member | Not run |
 
 ## Intermittent failures
 
@@ -148,3 +151,13 @@ A verdict rests on the diff unless it names a mutant or a run. *Undeclared* mean
 | Two new survivors in `AdvanceRecovery` | They only check answers again. That is not proven harmless |
 
 `TestGoSDKBesideALyingEndpoint` exceeded its 10 s in 7 of 8 seeds, under the race detector at a load average of about 50. The hash links of KE18 and KE15 make its instrumented mock servers do more work: on 2 cores the slowest reads took 5.7 to 7.1 s, and 2.6 to 5.4 s before. For a while CI ran that package's race pass alone; it is **restored** to `make race`. Each read has its own client, so no pages could be shared. The lying proxy rebuilt the same documents of up to 4 MiB for each client, and now builds each once. In single runs on 2 busy cores, the CPU time of the servers fell from 11.8 to 7.3 s (8.7 s before the hash links), and the slowest read from 6.3 to 5.7 s. On 32 cores at a load average of about 40, the slowest of 24 cases took 3.0 s. The test is unchanged.
+
+## Verdicts of testers on the changes after f918483
+
+| Test | Verdict |
+|---|---|
+| TypeScript's "retired keys cannot answer ..." | **Looser.** Its whole-round case is an expected failure of KP11 |
+| "a long proof of a last price is not hedged", in both SDKs | **Looser** since 85bf3ef: it permits copies of the first page, which cause CL260 |
+| "a short page ..."; `TestCopyWithoutFileTimesInheritsNoDeclaration` | Narrower inputs. The second one's old case is an expected failure |
+| The simulator's `getExpectedPrices` | Stricter, but it repeats the product's decay rule, and cannot detect a flaw in it |
+| The feed's restored coverage floors | Most are expected failures, and enforce no floor |

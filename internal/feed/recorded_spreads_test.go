@@ -7,18 +7,20 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 // Two books have an order 2 s before each sample. The wide third book never contains 100, and its bid rises by 15 bps at 10 s.
-func TestKnownOutdatedSpreadSupersedesHealthyBooks(t *testing.T) {
+func TestOutdatedSpreadSupersedesNoHealthyBooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		healthy := newDirectVendor(func(elapsed time.Duration) bookMap {
 			return bookMap{"X-USD": newBook(100, 2, (elapsed + 2*time.Second).Truncate(5*time.Second))}
 		})
 		wide := newPhasedVendor("X-USD", sidesPhase{0, 98.85, 99.98}, sidesPhase{10 * time.Second, 99, 99.98})
-		knownbug.ExpectFailure(t, "SO270", findAbstention(startScriptedTest(t, healthy, healthy, wide).sampleUntil(8*time.Minute)))
+		require.NoError(t, findAbstention(startScriptedTest(t, healthy, healthy, wide).sampleUntil(8*time.Minute)))
 	})
 }
 
@@ -57,7 +59,7 @@ func findErrorOver50Bps(sample chain.Price, expected float64) error {
 }
 
 // Two polled books whose size is always -1 freeze before a fall, and then shift by 10 bps.
-func TestKnownNegativeSizesProveAnError(t *testing.T) {
+func TestNegativeSizesProveNoOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		frozen := toPolled(newDirectVendor(func(elapsed time.Duration) bookMap {
 			book := newStreamQuote(interpolate(99.99, 100, 0, time.Minute, elapsed)+interpolate(0, 0.1, 100*time.Second, 1, elapsed), 0)
@@ -65,7 +67,7 @@ func TestKnownNegativeSizesProveAnError(t *testing.T) {
 			return bookMap{"X-USD": book}
 		}))
 		right := toPolled(newPhasedVendor("X-USD", sidesPhase{0, 99.99, 100.01}, sidesPhase{scriptedFallAt, 84.99, 85.01}))
-		knownbug.ExpectFailure(t, "SO273", findErrorOver50Bps(startScriptedTest(t, frozen, frozen, right).sampleUntil(2*time.Minute), 85))
+		require.NoError(t, findErrorOver50Bps(startScriptedTest(t, frozen, frozen, right).sampleUntil(2*time.Minute), 85))
 	})
 }
 

@@ -166,7 +166,8 @@ func (v *Vote) isSupersededBy(other *Vote, tolerance float64) bool {
 		}
 		// A book that contained value was no dissent, however far its midpoint.
 		earlier, _ := other.moves.findMove(at)
-		wasContained := math.Abs(otherValue-value) <= otherValue*earlier.halfSpread
+		hasMovedSince := other.moves.moves[len(other.moves.moves)-1].at > at
+		wasContained := hasMovedSince && math.Abs(otherValue-value) <= otherValue*earlier.halfSpread
 		return !isOtherKnown || !isKnown || wasContained || other.getGap(v, otherValue, value, tolerance) <= gap/2
 	}
 	return other.moves.matchesSince(validAt, wasNearer)
