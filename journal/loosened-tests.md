@@ -100,6 +100,9 @@ Eight runs of the tests of `check`, `test`, the devnet, the lab, `cmd` and `exam
 | `TestOperatorsFollowTheManual`, once, in a later run with the race detector | It required that no members abstain together, in rounds that included their start without history (KE23) | It requires that of at least four rounds from the first full one, which is [looser](#looser-than-before) |
 | `TestRunWithFaults`, once | The PID of a validator that retired early existed after the run. The supervisor waits for every child, so the PID was probably reused: one run of these tests takes up to 760 of 32,768 a second | A PID with another command line is no child |
 
+The feed's race pass once crashed in the Go runtime, in a mock's receive from `time.After(0)`. By the runtime's source, an expired timer runs on the receiving thread, with one race context for the whole bubble.
+`ctxtime.Sleep` now creates no expired timer, and the feed's mocks use it. The crash was not reproduced.
+
 ## Review of the changes since 4f00945
 
 A model that wrote none of them read every changed or deleted test, fixture, checker and scenario outside `internal/feed`, up to a42f1ee.

@@ -18,6 +18,7 @@ import (
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/feed"
 	"github.com/pico-markets/oracle/internal/market/markettest"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
 )
 
 const (
@@ -118,10 +119,7 @@ func (e *mockExchange) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		session.marketsBySymbol[strings.Replace(market, "-", mockSymbolSeparators[e.protocol], 1)] = market
 	}
 	if e.getResponseDelay != nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(e.getResponseDelay(connectionNumber)):
-		}
+		ctxtime.Sleep(ctx, e.getResponseDelay(connectionNumber))
 	}
 	session.serve(ctx, connectionNumber, requests)
 }
