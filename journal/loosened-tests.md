@@ -98,6 +98,7 @@ Eight runs of the tests of `check`, `test`, the devnet, the lab, `cmd` and `exam
 |---|---|---|
 | `TestHostsAndCheck`, 3 times | It allowed no warning, including the one that other processes load the machine | It ignores that warning alone. The run must still pass |
 | `TestOperatorsFollowTheManual`, once, in a later run with the race detector | It required that no members abstain together, in rounds that included their start without history (KE23) | It requires that of at least four rounds from the first full one, which is [looser](#looser-than-before) |
+| `TestPriceThatBecomesStaleDuringTheForkChecksIsReportedAsStale`, once, in a later run | Its setup took 0.54 s, and its checkpoint's round was stale after 0.5 s | The setup starts 3 s earlier. The read's timing and the assertions are unchanged |
 | `TestRunWithFaults`, once | The PID of a validator that retired early existed after the run. The supervisor waits for every child, so the PID was probably reused: one run of these tests takes up to 760 of 32,768 a second | A PID with another command line is no child |
 
 The feed's race pass once crashed in the Go runtime, in a mock's receive from `time.After(0)`. By the runtime's source, an expired timer runs on the receiving thread, with one race context for the whole bubble.

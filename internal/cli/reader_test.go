@@ -234,9 +234,11 @@ func TestCommandWaitsForASlowForkCheck(t *testing.T) {
 }
 
 func TestPriceThatBecomesStaleDuringTheForkChecksIsReportedAsStale(t *testing.T) {
-	// Round 9 becomes stale in 2.5 s: after the read, and before the timeout of its check.
-	f := newReaderFixture(t, time.Now().Add(-10*time.Minute-8500*time.Millisecond))
+	// Round 9 becomes stale 2.5 s after readTime: after the read, and before the timeout of its check.
+	readTime := time.Now().Add(3 * time.Second)
+	f := newReaderFixture(t, readTime.Add(-10*time.Minute-8500*time.Millisecond))
 	f.requireOutput("checkpoint", nil, "Round: 7")
+	time.Sleep(time.Until(readTime))
 	f.network.AddRounds(2)
 	f.node = f.network.StartNode(t, apitest.NodeOptions{WithoutMinRoundHeader: true, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
