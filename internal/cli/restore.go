@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -10,12 +9,6 @@ import (
 	"github.com/pico-markets/oracle/internal/home"
 	"github.com/pico-markets/oracle/internal/home/restore"
 )
-
-const overrideWarning = `THIS CAN FORK THE CHAIN. A validator that has lost its votes waits, because it may have helped to
-certify a round that it no longer has. With the override it votes anyway. If anyone holds a later round
-than this node, the network then certifies a second, contradicting one.
-Use it only if the network is halted, no lost disk can be recovered, and every operator has fetched the
-newest round of every gateway with "oracle restore". It applies to the next start and the next round only.`
 
 func newRestoreCommand() *cobra.Command {
 	var directory, checkpointFile string
@@ -51,44 +44,5 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().BoolVar(&isExpiredTrusted, "trust-expired-checkpoint", false,
 		"continue a genesis file or stored history of any age; safe only if you trust every --url")
 	cobra.CheckErr(command.MarkFlagRequired("url"))
-	return command
-}
-
-func newOverrideCommand() *cobra.Command {
-	const roundFlag = "accept-fork-after-round"
-	var directory string
-	command := &cobra.Command{
-		Use:    "override-lost-votes",
-		Short:  "CAN FORK THE CHAIN: let a stopped validator vote although it has lost its votes",
-		Long:   overrideWarning,
-		Args:   cobra.NoArgs,
-		PreRun: warnAboutOwner,
-	}
-	registerHomeFlag(command, &directory)
-	latestRound := new(uint64)
-	command.Flags().Var((*decimalFlag)(latestRound), roundFlag,
-		"the newest `round` that the operators have found anywhere; it must be this node's newest")
-	urls := command.Flags().StringArray("url", nil, "API URL of a node, which must answer and have no later round (repeatable)")
-	command.RunE = func(*cobra.Command, []string) error {
-		fmt.Fprintln(command.OutOrStdout(), overrideWarning)
-		loaded, err := home.Load(directory)
-		if err != nil {
-			return err
-		}
-		logger := newLogger(command, loaded.Config.LogLevel.Level)
-		if !command.Flags().Changed(roundFlag) {
-			header, err := restore.ReadLatestHeader(loaded, logger)
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "\nNewest round: %d (height %d, hash %s)\n", header.Round, header.Height, header.Hash())
-			return errors.New("nothing was changed: compare that round with the other operators, and confirm it with --" + roundFlag)
-		}
-		if err := restore.OverrideLostVotes(command.Context(), loaded, *latestRound, *urls, logger); err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), "\nThe next start of this node continues the chain after round %d.\n", *latestRound)
-		return nil
-	}
 	return command
 }

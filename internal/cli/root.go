@@ -18,7 +18,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(newMarketCommand(), newFeedCommand())
 	root.AddCommand(newDevnetCommand(), newInitCommand(), newRecordCommand(), newGenesisCommand(),
 		newCommitteeCommand(), newDoctorCommand(), newVersionCommand())
-	root.AddCommand(newNodeCommand(), newGatewayCommand(), newRestoreCommand(), newOverrideCommand())
+	root.AddCommand(newNodeCommand(), newGatewayCommand(), newRestoreCommand())
 	root.AddCommand(newReaderCommands()...)
 	return root
 }

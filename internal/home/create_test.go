@@ -1,7 +1,6 @@
 package home
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	"github.com/pico-markets/oracle/internal/home/membership"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/store/wal"
-	"github.com/pico-markets/oracle/internal/testsupport/knownbug"
 )
 
 func openLog(t *testing.T, home *Home) wal.Recovery {
@@ -102,49 +100,32 @@ func TestInitialLogStaysIfTheDataDirectoryLinksToTheDefaultOne(t *testing.T) {
 	require.False(t, openLog(t, home).IsLost)
 }
 
-func TestInitialLogThatIsCopiedAfterTheLaunchIsLost(t *testing.T) {
-	for launchDelay, isLost := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
-		for _, dataName := range []string{"data", "other"} {
-			home, err := Load(createHome(t, newValidatorConfig()))
-			require.NoError(t, err)
-			home.Genesis.GenesisTimeMs = time.Now().Add(launchDelay).UnixMilli()
-			directory := t.TempDir()
-			require.NoError(t, os.CopyFS(directory, os.DirFS(home.Directory)))
-			home.Directory, home.DataDirectory = directory, filepath.Join(directory, dataName)
-			require.Equal(t, isLost, openLog(t, home).IsLost, "%s, launch in %v", dataName, launchDelay)
-		}
+func TestHomeThatIsFirstCopiedAfterTheLaunchTimeKeepsItsLog(t *testing.T) {
+	for _, dataName := range []string{"data", "other"} {
+		home, err := Load(createHome(t, newValidatorConfig()))
+		require.NoError(t, err)
+		home.Genesis.GenesisTimeMs = time.Now().Add(-time.Hour).UnixMilli()
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(home.Directory)))
+		home.Directory, home.DataDirectory = directory, filepath.Join(directory, dataName)
+		require.False(t, openLog(t, home).IsLost, dataName)
 	}
 }
 
-func TestInitialLogThatReappearsAfterTheFirstStartIsLost(t *testing.T) {
-	home, err := Load(createHome(t, newValidatorConfig()))
-	require.NoError(t, err)
-	home.Genesis.GenesisTimeMs = time.Now().Add(time.Hour).UnixMilli()
-	hiddenDirectory := home.DataDirectory + ".hidden"
-	require.NoError(t, os.Rename(home.DataDirectory, hiddenDirectory))
-	require.NoError(t, os.CopyFS(home.DataDirectory, os.DirFS(hiddenDirectory)))
-	for range 2 {
-		require.False(t, openLog(t, home).IsLost)
-	}
+func TestInitialLogOfTheFirstReleasesIsIntactAfterTheLaunchTime(t *testing.T) {
+	for _, dataName := range []string{"data", "other"} {
+		home, err := Load(createHome(t, newValidatorConfig()))
+		require.NoError(t, err)
+		require.NoError(t, wal.Remove(home.DataDirectory))
+		require.NoError(t, wal.Create(home.DataDirectory))
+		require.NoError(t, os.Remove(filepath.Join(home.DataDirectory, "wal", "watermark")))
+		home.Genesis.GenesisTimeMs = time.Now().Add(-time.Hour).UnixMilli()
+		home.DataDirectory = filepath.Join(home.Directory, dataName)
+		require.False(t, openLog(t, home).IsLost, dataName)
 
-	require.NoError(t, os.RemoveAll(home.DataDirectory))
-	require.NoError(t, os.Rename(hiddenDirectory, home.DataDirectory))
-	for range 2 {
-		require.True(t, openLog(t, home).IsLost)
+		require.NoError(t, os.RemoveAll(home.DataDirectory))
+		require.True(t, openLog(t, home).IsLost, dataName)
 	}
-}
-
-func TestKnownHomeThatIsFirstCopiedAfterTheLaunchTimeLosesItsLog(t *testing.T) {
-	home, err := Load(createHome(t, newValidatorConfig()))
-	require.NoError(t, err)
-	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS(home.Directory)))
-	home.Directory, home.DataDirectory = directory, filepath.Join(directory, "data")
-	var violation error
-	if found := openLog(t, home); found.IsLost {
-		violation = errors.New("a key that has never run cannot vote: " + found.Reason)
-	}
-	knownbug.ExpectFailure(t, "CO21", violation)
 }
 
 func TestLogOfARunningNodeInTheDefaultDirectoryIsNotOpened(t *testing.T) {
@@ -153,17 +134,11 @@ func TestLogOfARunningNodeInTheDefaultDirectoryIsNotOpened(t *testing.T) {
 	rounds, err := store.Open(home.DataDirectory, store.Options{Genesis: home.Genesis})
 	require.NoError(t, err)
 	defer rounds.Close()
-	log, _, err := wal.Open(home.DataDirectory)
-	require.NoError(t, err)
-	defer log.Close()
-	require.NoError(t, log.Append([][]byte{[]byte("vote")}))
 
-	statePath := filepath.Join(home.DataDirectory, "wal", "state")
+	defaultDirectory := home.DataDirectory
 	home.DataDirectory = t.TempDir()
 	require.True(t, openLog(t, home).IsLost)
-	state, err := os.ReadFile(statePath)
-	require.NoError(t, err)
-	require.Equal(t, "open\n", string(state))
+	require.True(t, wal.HasLog(defaultDirectory))
 }
 
 func TestInterruptedMoveOfTheInitialLogIsRepeated(t *testing.T) {

@@ -135,9 +135,6 @@ func (d *driver) performOutput(output *replica.Output) error {
 	if err := d.writeLog(output.Records, output.ResetLog); err != nil {
 		return fmt.Errorf("write the write-ahead log: %w", err)
 	}
-	if err := d.confirmCopiedLog(); err != nil {
-		return err
-	}
 	if output.Mesh != nil {
 		d.network.SetMesh(output.Mesh)
 	}

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store"
@@ -47,7 +46,7 @@ func TestRoundIsNotStoredBeforeTheVoteThatDecidedIt(t *testing.T) {
 	require.Nil(t, stored)
 }
 
-func TestOverrideIsRefusedWhileAURLIsWritingALaterRound(t *testing.T) {
+func TestStatusReportsARoundThatIsBeingWritten(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	var isArmed atomic.Bool
@@ -70,16 +69,7 @@ func TestOverrideIsRefusedWhileAURLIsWritingALaterRound(t *testing.T) {
 		isArmed.Store(true)
 	})
 	receiveFrom(t, stalled)
-	overridden := newMemberFixture(t, f.builder, 2)
-	require.ErrorContains(t, overridden.overrideLostVotes("http://"+f.home.Config.API.Listen), "still writing round 1")
-	// Later rounds can be queued behind the write, so an override after that round is refused too.
-	overridden.start()
-	overridden.machine.emit(&replica.Output{Rounds: []replica.Published{{Round: round}}, Messages: newEnvelopes(1)})
-	receiveFrom(t, overridden.peer.received)
-	overridden.shutDown()
-	urls := []string{"http://" + f.home.Config.API.Listen}
-	err := restore.OverrideLostVotes(t.Context(), overridden.home, 1, urls, slog.New(slog.DiscardHandler))
-	require.ErrorContains(t, err, "still writing round 1")
+	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, `"unwritten_round":1`)
 
 	resumeOnce()
 	receiveFrom(t, f.peer.received)

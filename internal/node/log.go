@@ -10,7 +10,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/home"
-	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/protocol/wire"
 	"github.com/pico-markets/oracle/internal/store/wal"
@@ -18,8 +17,6 @@ import (
 
 // logState is what the driver keeps between writes of the write-ahead log.
 type logState struct {
-	// isLogCopied is true until the peers have confirmed a log that may be an old copy.
-	isLogCopied bool
 	// isLogUnreadable keeps the files until this member signs. Until then they are current, should the disk recover.
 	isLogUnreadable bool
 	// postponedRecords are the newest start records that isLogUnreadable has kept from the disk.
@@ -47,29 +44,7 @@ func (d *driver) restoreMachine(h *home.Home, recovery wal.Recovery) (err error)
 	if d.checkpoint != nil {
 		config.CheckpointHeight = d.checkpoint.Header.Height
 	}
-	config.IsLogCopied = recovery.IsCopied
-	// Without a stored round, an original log can be of any age.
-	newestRoundTime := time.Now()
-	if round := d.store.LatestHeader().Round; round > 0 {
-		newestRoundTime = time.UnixMilli(h.Genesis.SampleTimeMs(round))
-	}
-	config.IsLogPossibleBackup = recovery.IsPossibleBackup(newestRoundTime)
-	// The other reasons name local paths, which the API must not show.
-	if recovery.IsCopied {
-		config.LogLossReason = recovery.Reason
-	}
-	d.logState = logState{isLogCopied: recovery.IsCopied, isLogUnreadable: recovery.IsUnreadable}
-	config.IsVoteLossOverridden, config.OverrideRefusal, err = restore.ConsumeOverride(h, d.store.LatestHeader(), d.checkpoint)
-	if err != nil {
-		return err
-	}
-	if config.OverrideRefusal != "" {
-		d.logger.Warn("the override of lost votes is refused", "reason", config.OverrideRefusal)
-	}
-	if config.IsVoteLossOverridden {
-		d.logger.Warn("the operator has overridden lost votes for this start, which can fork the chain", "latest_round",
-			d.store.LatestHeader().Round)
-	}
+	d.isLogUnreadable = recovery.IsUnreadable
 	if d.machine, err = d.options.NewMachine(config, d.readClocks()); err != nil {
 		return err
 	}
@@ -109,27 +84,7 @@ func (d *driver) writeLog(records []*wire.Record, isReset bool) (err error) {
 	defer d.logWriteStartedAt.Store(nil)
 	defer d.metrics.observeLogSync(time.Now())
 	if isReset {
-		err = d.log.Reset(encoded)
-	} else {
-		err = d.log.Append(encoded)
+		return d.log.Reset(encoded)
 	}
-	// A start without the data volume signs nothing, and must not outdate the log on that volume.
-	if err == nil && slices.ContainsFunc(records, isSigned) {
-		d.log.UpdateMirror()
-	}
-	return err
-}
-
-func isSigned(record *wire.Record) bool {
-	return record.GetVote() != nil || record.GetOwnCommit() != nil
-}
-
-func (d *driver) confirmCopiedLog() error {
-	if !d.isLogCopied || !d.machine.Status().IsRecovered {
-		return nil
-	}
-	d.isLogCopied = false
-	d.logWriteStartedAt.Store(new(time.Now()))
-	defer d.logWriteStartedAt.Store(nil)
-	return d.log.Confirm()
+	return d.log.Append(encoded)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/client"
-	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/p2p"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/testsupport/chaintest"
@@ -23,18 +22,6 @@ func TestExpiredGenesisNeedsTheOptOut(t *testing.T) {
 	options.TrustExpiredCheckpoint = true
 	defer f.runInBackground(options)()
 	f.waitForResponse(f.home.Config.API.Listen, "/v1/status", http.StatusOK, "syncing")
-}
-
-func TestOverrideOfLostVotesAppliesToOneStart(t *testing.T) {
-	f, logger := newFixture(t), slog.New(slog.DiscardHandler)
-	require.ErrorContains(t, restore.OverrideLostVotes(t.Context(), f.home, 5, nil, logger), "the newest stored round is 0, not 5")
-	require.NoError(t, restore.OverrideLostVotes(t.Context(), f.home, 0, nil, logger))
-	for _, isExpected := range []bool{true, false} {
-		f.start()
-		require.Equal(t, isExpected, f.machine.config.IsVoteLossOverridden)
-		require.ErrorContains(t, restore.OverrideLostVotes(t.Context(), f.home, 0, nil, logger), "stop the node first")
-		f.shutDown()
-	}
 }
 
 func TestForkOfTheReplicaIsKeptAcrossARestart(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/pico-markets/oracle/chain"
 	"github.com/pico-markets/oracle/internal/api"
-	"github.com/pico-markets/oracle/internal/home/restore"
 	"github.com/pico-markets/oracle/internal/protocol/replica"
 	"github.com/pico-markets/oracle/internal/store"
 	"github.com/pico-markets/oracle/internal/support/wakeup"
@@ -121,7 +120,7 @@ func (t *statusTracker) getAPIStatus() api.Status {
 func (d *driver) getAPIStatus() api.Status {
 	status := d.status.getAPIStatus()
 	if startedAt := d.logWriteStartedAt.Load(); startedAt != nil && time.Since(*startedAt) >= stalledWriteDuration {
-		status.WaitReason = joinReasons(status.WaitReason, restore.StalledLogReason)
+		status.WaitReason = joinReasons(status.WaitReason, "a write of the write-ahead log has not returned")
 	}
 	return status
 }

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -27,18 +25,6 @@ func createRestoredHome(t *testing.T) (h *home.Home, source *apitest.Node, round
 	paths, err := filepath.Glob(filepath.Join(h.DataDirectory, "rounds", "*.rounds"))
 	require.NoError(t, err)
 	return h, source, paths[0]
-}
-
-func TestLatestHeaderIsAnErrorWhileTheNewestRoundsAreUnreadable(t *testing.T) {
-	h, _, path := createRestoredHome(t)
-	// A read of this process's unmapped low addresses returns EIO. The empty file for round 5 marks the end of the rounds.
-	require.NoError(t, os.Remove(path))
-	require.NoError(t, os.Symlink("/proc/self/mem", path))
-	nextName := strings.Replace(filepath.Base(path), "1-", "5-", 1)
-	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(path), nextName), nil, 0o600))
-
-	_, err := restore.ReadLatestHeader(h, slog.New(slog.DiscardHandler))
-	require.ErrorIs(t, err, syscall.EIO)
 }
 
 // damagingLogWriter damages the first round in the file at path again whenever the store logs a repair.

@@ -24,58 +24,29 @@ func isLost(err error) bool {
 	return errors.Is(err, disk.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
-func readDirectory(directory string) (recovery Recovery, end position, err error) {
+// readDirectory returns the records of the log in directory, and the position after them.
+func readDirectory(directory string) (records [][]byte, end position, err error) {
 	var slots [2][]byte
 	for slot, name := range slotNames {
 		if slots[slot], err = readSlot(filepath.Join(directory, name)); err != nil {
-			return Recovery{}, position{}, err
+			return nil, position{}, err
 		}
 	}
 	watermark, err := os.ReadFile(filepath.Join(directory, watermarkName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Recovery{}, position{}, err
+		return nil, position{}, err
+	}
+	if records, end, err = recoverRecords(slots, watermark); err != nil {
+		return nil, position{}, err
 	}
 
-	identity, err := disk.ReadBoundFile(filepath.Join(directory, identityName))
-	if err != nil && !isLost(err) {
-		return Recovery{}, position{}, err
+	// Without the watermark, a damaged last batch would pass for a torn one. The first releases created an empty log without it.
+	isNeverOpened := len(watermark) == 0 && end.generation == 0 && len(records) == 0 &&
+		bytes.Equal(slots[1], make([]byte, preallocatedSize))
+	if _, _, err := parsePosition(watermark); err != nil && !isNeverOpened {
+		return nil, position{}, fmt.Errorf("watermark of the write-ahead log: %w", err)
 	}
-	hasIdentity := !errors.Is(err, fs.ErrNotExist)
-
-	isRecreated := identity.IsRecreated || isWatermarkRecreated(directory, identity)
-	if isRecreated {
-		if isOpen, err := isMarkedOpen(directory); isOpen || err != nil {
-			const reason = "the log was copied while its node was running, or after a crash"
-			return Recovery{IsLost: true, IsCopied: true, Reason: reason}, position{}, err
-		}
-	}
-
-	recovery = Recovery{IsCopied: hasIdentity && !identity.IsOriginal || isRecreated, IsRecreated: isRecreated}
-	if recovery.Records, end, err = recoverRecords(slots, watermark); err != nil {
-		return Recovery{}, position{}, err
-	}
-	// A used log of a release without the identity file may be a backup of it.
-	if !hasIdentity && len(recovery.Records) > 0 {
-		recovery.IsCopied = true
-		recovery.legacyBirthTimeNs = readLatestBirthTimeNs(directory)
-	}
-	if isIdentityOfAnotherLog(identity, end) {
-		recovery.IsCopied, recovery.IsRecreated = true, true
-	}
-	recovery.IsMoved = isMarkedMoved(directory)
-	// Without the watermark, a damaged last batch would pass for a torn one. Releases without the identity file created a log without it.
-	if _, _, err := parsePosition(watermark); err != nil && (hasIdentity || len(watermark) > 0 || end.generation > 0) {
-		return Recovery{}, position{}, fmt.Errorf("watermark of the write-ahead log: %w", err)
-	}
-	// Only a proven copy, which is that of a closed log here, may supersede another log.
-	var birthTimeNs int64
-	if isRecreated {
-		birthTimeNs = parseBirthTimeNs(identity)
-	}
-	if isOverwritten(directory, end, birthTimeNs) {
-		return Recovery{IsLost: true, IsCopied: true, Reason: "an old copy of the log was written over a later one"}, position{}, nil
-	}
-	return recovery, end, nil
+	return records, end, nil
 }
 
 // readSlot returns only durable content. A killed process, or a failed sync, can leave a batch in the page cache alone.

@@ -4,6 +4,9 @@
 // The log alternates between two slot files: Reset starts the next generation in the other one.
 // A third file holds the watermark, the end of the synced batches. It is synced after each batch,
 // so it covers every write that has returned, and never leads.
+//
+// Only the content of these three files counts. A copy or an old snapshot opens like the original,
+// because the protocol's fence does not depend on the log being current.
 package wal
 
 import (
@@ -22,8 +25,6 @@ const (
 	directoryName = "wal"
 	newSuffix     = ".new"
 	watermarkName = "watermark"
-	// identityName is a disk.BoundFile. A log that has it also has a synced watermark.
-	identityName = "identity"
 	// preallocatedSize holds one round of 120 members and 400 pairs. A slot that grows keeps its blocks.
 	preallocatedSize = 512 << 10
 )
@@ -37,21 +38,12 @@ var ErrLost = errors.New("write-ahead log is lost and must be reset before an ap
 type Recovery struct {
 	// Records are those since the last Reset, in order. They are empty if the log is lost.
 	Records [][]byte
-	// IsLost is true if the log is missing, is an old copy or that of an open log, or synced records are damaged. Every Open
-	// reports that until a Reset succeeds.
+	// IsLost is true if the log is missing, or synced records are damaged. Every Open reports that until a Reset succeeds.
 	IsLost bool
 	// Reason says why the log is lost.
 	Reason string
 	// IsUnreadable is true if the log is lost to a read error, so a later Open may find it intact.
 	IsUnreadable bool
-	// IsCopied is true if the files may be an old copy. Every Open reports that until Confirm succeeds.
-	IsCopied bool
-	// IsRecreated narrows IsCopied to a proven copy, as disk.BoundFile does.
-	IsRecreated bool
-	// IsMoved is true if the operator has declared this copy to be the current log.
-	IsMoved bool
-	// legacyBirthTimeNs is when the files of a used log without an identity file were created, or 0.
-	legacyBirthTimeNs int64
 }
 
 // Log is an open write-ahead log. It is not safe for concurrent use.
@@ -59,12 +51,6 @@ type Log struct {
 	dataDirectory string
 	// files are the two slots and the watermark, or nil while the log is lost.
 	files []*os.File
-	// mirror is nil before OpenMirror.
-	mirror *mirror
-	// isMarkedOpen is true while the state file holds stateOpen.
-	isMarkedOpen bool
-	// isConfirmed is true once the files are known to be no copy.
-	isConfirmed bool
 	// end is the position of the next batch.
 	end position
 	// buffer is reused, because a batch with a frozen set has 2 MB at 4,000 pairs.
@@ -100,17 +86,17 @@ func IsLogEntry(name string) bool { return name == directoryName || name == dire
 // A missing or corrupt log is no error: see Recovery.
 func Open(dataDirectory string) (*Log, Recovery, error) {
 	log := &Log{dataDirectory: dataDirectory}
-	recovery, end, err := readDirectory(filepath.Join(dataDirectory, directoryName))
+	records, end, err := readDirectory(filepath.Join(dataDirectory, directoryName))
 	if isLost(err) {
 		return log, Recovery{IsLost: true, Reason: err.Error(), IsUnreadable: errors.Is(err, syscall.EIO)}, nil
 	}
-	if err == nil && !recovery.IsLost {
-		err = log.openFiles(end, recovery)
+	if err == nil {
+		err = log.openFiles(end)
 	}
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log in %s: %w", dataDirectory, err)
 	}
-	return log, recovery, nil
+	return log, Recovery{Records: records}, nil
 }
 
 // Append adds records as one atomic batch, and returns once it is durable.
@@ -132,41 +118,21 @@ func (l *Log) Reset(records [][]byte) error {
 		return l.err
 	}
 	if l.files != nil {
-		previous := l.end
-		err := l.writeBatch(position{logID: l.end.logID, generation: l.end.generation + 1}, records)
-		if err == nil {
-			l.renameGenerationMarker(previous)
-		}
-		return l.keepError(err)
+		return l.keepError(l.writeBatch(position{logID: l.end.logID, generation: l.end.generation + 1}, records))
 	}
 	end, err := replaceDirectory(l.dataDirectory, records)
 	if err == nil {
-		l.mirror.noteReplacement(end.logID)
-		err = l.openFiles(end, Recovery{})
+		err = l.openFiles(end)
 	}
 	return l.keepError(err)
 }
 
 // Close releases the files. Later writes fail.
 func (l *Log) Close() (err error) {
-	l.removeObsoleteDeclaration()
-	// Like the mirror, the state only classifies copies, so the failure of its write is no failure of the log.
-	if l.isMarkedOpen {
-		_ = l.writeState(stateClosed)
-	}
-	l.advanceModificationTimes()
-	if l.mirror != nil {
-		err = l.mirror.file.Close()
-	}
-	l.mirror, l.isMarkedOpen, l.isConfirmed, l.err = nil, false, false, fs.ErrClosed
-	return errors.Join(err, l.closeFiles())
-}
-
-func (l *Log) closeFiles() (err error) {
 	for _, file := range l.files {
 		err = errors.Join(err, file.Close())
 	}
-	l.files = nil
+	l.files, l.err = nil, fs.ErrClosed
 	return err
 }
 
@@ -209,7 +175,7 @@ func (l *Log) setEnd(end position) error {
 	return err
 }
 
-func (l *Log) openFiles(end position, recovery Recovery) error {
+func (l *Log) openFiles(end position) error {
 	directory := filepath.Join(l.dataDirectory, directoryName)
 	for _, name := range append(slotNames[:], watermarkName) {
 		flags := os.O_WRONLY | os.O_CREATE
@@ -224,19 +190,9 @@ func (l *Log) openFiles(end position, recovery Recovery) error {
 		l.files = append(l.files, file)
 	}
 	// A killed process can leave its rename in the page cache only.
-	err := errors.Join(disk.SyncPath(l.dataDirectory), disk.SyncPath(directory), l.setEnd(end))
-	_, statErr := os.Stat(filepath.Join(directory, identityName))
-	if err == nil && errors.Is(statErr, fs.ErrNotExist) && !recovery.IsCopied {
-		err = l.Confirm()
-	} else if err == nil && !recovery.IsRecreated {
-		err = l.writeState(stateOpen)
-	}
-	if err != nil {
+	if err := errors.Join(disk.SyncPath(l.dataDirectory), disk.SyncPath(directory), l.setEnd(end)); err != nil {
 		return errors.Join(err, l.Close())
 	}
-	l.isConfirmed = !recovery.IsCopied
-	l.removeObsoleteDeclaration()
-	l.createGenerationMarker()
 	return nil
 }
 
@@ -267,8 +223,7 @@ func replaceDirectory(dataDirectory string, records [][]byte) (position, error) 
 	if err := writeSyncedFile(watermarkPath, disk.AppendFrame(nil, end.encode())); err != nil {
 		return position{}, err
 	}
-	// This also syncs newDirectory.
-	if err := writeIdentity(newDirectory, start); err != nil {
+	if err := disk.SyncPath(newDirectory); err != nil {
 		return position{}, err
 	}
 	if err := os.Rename(directory, lostDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
