@@ -1,4 +1,4 @@
-import type { CertifiedHeader } from "./schema.js";
+import type { CertifiedHeader } from "./chain/schema.js";
 
 /** A round whose hash a header of the current committee has authenticated. */
 export type Ancestor = Pick<CertifiedHeader, "round" | "hash">;

@@ -1,13 +1,13 @@
 import type { Ancestor, AncestorIndex } from "./ancestor-index.js";
-import { setBounded } from "./bounded-map.js";
-import type { Source } from "./endpoint.js";
-import { EndpointError, PrunedError, UnverifiableError } from "./errors.js";
-import { checkHash } from "./header.js";
+import { setBounded } from "./util/bounded-map.js";
+import type { Source } from "./transport/endpoint.js";
+import { EndpointError, PrunedError, UnverifiableError } from "./util/errors.js";
+import { checkHash } from "./chain/header.js";
 import { type HeaderPage, MIN_HEADER_PAGE_ROUNDS } from "./header-pages.js";
-import { fetchLinkedHeaders } from "./ranges.js";
-import { type CertifiedHeader, type Header, MAX_RANGE_ROUNDS } from "./schema.js";
-import { SharedRequests } from "./shared-requests.js";
-import type { Verifier } from "./verifier.js";
+import { fetchLinkedHeaders } from "./failover/ranges.js";
+import { type CertifiedHeader, type Header, MAX_RANGE_ROUNDS } from "./chain/schema.js";
+import { SharedRequests } from "./util/shared-requests.js";
+import type { Verifier } from "./failover/verifier.js";
 
 const MAX_CACHED_ANCESTOR_COUNT = 16 * MAX_RANGE_ROUNDS;
 

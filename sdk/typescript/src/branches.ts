@@ -1,16 +1,16 @@
 import * as v from "valibot";
-import { BackgroundChecks } from "./background-checks.js";
-import { RequestScope, sleep } from "./cancellation.js";
-import type { Committee } from "./committee.js";
-import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
-import { EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./errors.js";
-import { checkExtends, findContradiction, isFirstFrom, isHandover } from "./header.js";
-import { computeMaxLength, parseResponse } from "./json.js";
+import { BackgroundChecks } from "./failover/background-checks.js";
+import { RequestScope, sleep } from "./util/cancellation.js";
+import type { Committee } from "./chain/committee.js";
+import { type Endpoint, hasApiCode, type Source } from "./transport/endpoint.js";
+import { EndpointError, NotPublishedError, PrunedError, UnavailableError, UnverifiableError } from "./util/errors.js";
+import { checkExtends, findContradiction, isFirstFrom, isHandover } from "./chain/header.js";
+import { computeMaxLength, parseResponse } from "./chain/json.js";
 import type { PostponedCheck } from "./postponed-checks.js";
-import { type CertifiedHeader, certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./schema.js";
-import { SharedRequests } from "./shared-requests.js";
-import { CommitteeNotLoadedError } from "./trust.js";
-import type { Verifier } from "./verifier.js";
+import { type CertifiedHeader, certifiedHeaderSchema, type Header, rangeSchema, type TrustedHeader } from "./chain/schema.js";
+import { SharedRequests } from "./util/shared-requests.js";
+import { CommitteeNotLoadedError } from "./trust/state.js";
+import type { Verifier } from "./failover/verifier.js";
 
 /** Ends one pass over the postponed checks, so that it adds little to the load of an overloaded endpoint. */
 const MAX_REFUSED_CHECK_COUNT = 4;

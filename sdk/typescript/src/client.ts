@@ -1,11 +1,11 @@
-import type { Average } from "./average.js";
-import { sleep } from "./cancellation.js";
-import { DelistingSearch } from "./delistings.js";
-import { Endpoint } from "./endpoint.js";
-import { BeforeFirstRoundError, GapError, StaleError, UnverifiableError } from "./errors.js";
-import { EndpointPool } from "./failover.js";
-import { Genesis } from "./genesis.js";
-import { parseFile } from "./json.js";
+import type { Average } from "./chain/average.js";
+import { sleep } from "./util/cancellation.js";
+import { DelistingSearch } from "./failover/delistings.js";
+import { Endpoint } from "./transport/endpoint.js";
+import { BeforeFirstRoundError, GapError, StaleError, UnverifiableError } from "./util/errors.js";
+import { EndpointPool } from "./failover/pool.js";
+import { Genesis } from "./chain/genesis.js";
+import { parseFile } from "./chain/json.js";
 import {
   checkInteger,
   type ClientOptions,
@@ -16,19 +16,19 @@ import {
   type RoundOptions,
   type SubscribeOptions,
 } from "./options.js";
-import { type PairListing, readPairs } from "./pairs.js";
-import { OverduePolls } from "./polls.js";
-import { readAverage, readRoundAtTime } from "./ranges.js";
-import type { Rate } from "./rate.js";
-import { Reader } from "./reader.js";
-import { readLatestRound } from "./reads.js";
-import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./schema.js";
-import type { Price, Snapshot } from "./snapshot.js";
-import { Subscription, type SubscriptionContext } from "./subscription.js";
-import { TrustState } from "./trust.js";
-import { Verifier } from "./verifier.js";
+import { type PairListing, readPairs } from "./failover/pairs.js";
+import { OverduePolls } from "./failover/polls.js";
+import { readAverage, readRoundAtTime } from "./failover/ranges.js";
+import type { Rate } from "./chain/rate.js";
+import { Reader } from "./failover/reader.js";
+import { readLatestRound } from "./failover/reads.js";
+import { checkpointSchema, MAX_RANGE_ROUNDS, MAX_ROUND, parsePair } from "./chain/schema.js";
+import type { Price, Snapshot } from "./trust/snapshot.js";
+import { Subscription, type SubscriptionContext } from "./failover/subscription.js";
+import { TrustState } from "./trust/state.js";
+import { Verifier } from "./failover/verifier.js";
 import { LocalView } from "./view.js";
-import { ViewSet } from "./view-set.js";
+import { ViewSet } from "./failover/view-set.js";
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
 const DEFAULT_HEDGE_DELAY_MS = 500;

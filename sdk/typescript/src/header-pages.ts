@@ -1,10 +1,10 @@
 import pLimit, { type LimitFunction } from "p-limit";
-import { raceSignal } from "./cancellation.js";
-import type { Endpoint, Source } from "./endpoint.js";
-import { UnavailableError } from "./errors.js";
-import { fetchLinkedHeaders } from "./ranges.js";
-import { type CertifiedHeader, MAX_RANGE_ROUNDS, type Round } from "./schema.js";
-import type { Verifier } from "./verifier.js";
+import { raceSignal } from "./util/cancellation.js";
+import type { Endpoint, Source } from "./transport/endpoint.js";
+import { UnavailableError } from "./util/errors.js";
+import { fetchLinkedHeaders } from "./failover/ranges.js";
+import { type CertifiedHeader, MAX_RANGE_ROUNDS, type Round } from "./chain/schema.js";
+import type { Verifier } from "./failover/verifier.js";
 
 /** About 55 KB. */
 export const MIN_HEADER_PAGE_ROUNDS = 32;

@@ -1,5 +1,5 @@
-import type { EndpointErrorHandler } from "./failover.js";
-import { parsePair } from "./schema.js";
+import type { EndpointErrorHandler } from "./failover/pool.js";
+import { parsePair } from "./chain/schema.js";
 
 /** The greatest time of a Date. */
 export const MAX_TIME_MS = 8.64e15;

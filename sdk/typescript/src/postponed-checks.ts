@@ -1,6 +1,6 @@
-import type { Endpoint } from "./endpoint.js";
-import { UnavailableError } from "./errors.js";
-import type { TrustedHeader } from "./schema.js";
+import type { Endpoint } from "./transport/endpoint.js";
+import { UnavailableError } from "./util/errors.js";
+import type { TrustedHeader } from "./chain/schema.js";
 
 const MAX_CHECK_COUNT = 1024;
 

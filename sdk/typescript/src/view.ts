@@ -1,12 +1,12 @@
-import { sleep } from "./cancellation.js";
-import { StaleError, UnavailableError } from "./errors.js";
-import type { Failure } from "./failover.js";
-import { Notifier } from "./notifier.js";
-import type { Rate } from "./rate.js";
-import type { Price, Snapshot } from "./snapshot.js";
-import { Subscription, type SubscriptionContext } from "./subscription.js";
-import type { Verifier } from "./verifier.js";
-import type { ViewSet } from "./view-set.js";
+import { sleep } from "./util/cancellation.js";
+import { StaleError, UnavailableError } from "./util/errors.js";
+import type { Failure } from "./failover/pool.js";
+import { Notifier } from "./util/notifier.js";
+import type { Rate } from "./chain/rate.js";
+import type { Price, Snapshot } from "./trust/snapshot.js";
+import { Subscription, type SubscriptionContext } from "./failover/subscription.js";
+import type { Verifier } from "./failover/verifier.js";
+import type { ViewSet } from "./failover/view-set.js";
 
 const MAX_HALT_REPORT_INTERVAL_MS = 5000;
 /** Bounds the delay of a held round by an endpoint that begins to send the next one and stalls, or by a reconnection. */

@@ -2,11 +2,11 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { Endpoint } from "../src/endpoint.js";
-import { UnverifiableError } from "../src/errors.js";
-import type { Round } from "../src/schema.js";
-import { TrustState } from "../src/trust.js";
-import { Verifier } from "../src/verifier.js";
+import { Endpoint } from "../src/transport/endpoint.js";
+import { UnverifiableError } from "../src/util/errors.js";
+import type { Round } from "../src/chain/schema.js";
+import { TrustState } from "../src/trust/state.js";
+import { Verifier } from "../src/failover/verifier.js";
 import {
   extendChain,
   firstCommittee,

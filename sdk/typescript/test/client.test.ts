@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import type { RequestListener } from "node:http";
 import { test } from "node:test";
 import { CheckpointExpiredError, DelistedError, ForkError, NoPriceError, StaleError } from "../src/index.js";
-import type { Round } from "../src/schema.js";
+import type { Round } from "../src/chain/schema.js";
 import * as chain from "./support/chain.js";
 import { createClient, sendError, startMockNode, startServer, clockInSecondTerm } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";

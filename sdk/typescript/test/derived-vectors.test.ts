@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Averager } from "../src/average.js";
-import { computeRate, findRoute } from "../src/rate.js";
-import type { Header } from "../src/schema.js";
+import { Averager } from "../src/chain/average.js";
+import { computeRate, findRoute } from "../src/chain/rate.js";
+import type { Header } from "../src/chain/schema.js";
 import { readVectors } from "./support/vectors.js";
 
 /** Returns `value` as the Go implementation encodes it: with snake-case keys, and without undefined values. */

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { ForkError } from "../src/errors.js";
-import type { Checkpoint, Round } from "../src/schema.js";
+import { ForkError } from "../src/util/errors.js";
+import type { Checkpoint, Round } from "../src/chain/schema.js";
 import {
   createCommittee,
   extendChain,

@@ -3,9 +3,9 @@ import { EventEmitter, once } from "node:events";
 import type { ServerResponse } from "node:http";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import type { EventChunk } from "../src/endpoint.js";
-import { LatestEventReader } from "../src/event-readers.js";
-import type { Round } from "../src/schema.js";
+import type { EventChunk } from "../src/transport/endpoint.js";
+import { LatestEventReader } from "../src/transport/event-readers.js";
+import type { Round } from "../src/chain/schema.js";
 import { extendChain, firstCommittee, genesis, round1, signRound, validChain } from "./support/chain.js";
 import { createCheckpoint, createClient, formatEvents, sendError, startMockNode, startServer } from "./support/mock-node.js";
 

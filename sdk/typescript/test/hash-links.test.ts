@@ -3,7 +3,7 @@ import { EventEmitter, once } from "node:events";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { type ClientOptions, ForkError, type OracleClient, type Snapshot } from "../src/index.js";
-import type { Round } from "../src/schema.js";
+import type { Round } from "../src/chain/schema.js";
 import { extendChain, firstCommittee, genesis, round1, secondCommittee, signRound, thirdCommittee } from "./support/chain.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Endpoint } from "../src/endpoint.js";
-import { TrustState } from "../src/trust.js";
-import { Verifier } from "../src/verifier.js";
+import { Endpoint } from "../src/transport/endpoint.js";
+import { TrustState } from "../src/trust/state.js";
+import { Verifier } from "../src/failover/verifier.js";
 import { genesis, validChain } from "./support/chain.js";
 import { expectFailure } from "./support/known-bug.js";
 import { startMockNode } from "./support/mock-node.js";

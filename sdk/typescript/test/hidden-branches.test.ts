@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Endpoint } from "../src/endpoint.js";
-import { ForkError } from "../src/errors.js";
+import { Endpoint } from "../src/transport/endpoint.js";
+import { ForkError } from "../src/util/errors.js";
 import type { ClientOptions } from "../src/options.js";
-import type { Checkpoint, Round } from "../src/schema.js";
-import { TrustState } from "../src/trust.js";
-import { Verifier } from "../src/verifier.js";
+import type { Checkpoint, Round } from "../src/chain/schema.js";
+import { TrustState } from "../src/trust/state.js";
+import { Verifier } from "../src/failover/verifier.js";
 import { createCommittee, extendChain, firstCommittee, genesis, round1, signRound } from "./support/chain.js";
 import { expectFailure } from "./support/known-bug.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { GapError, StaleError } from "../src/index.js";
-import type { Round } from "../src/schema.js";
+import type { Round } from "../src/chain/schema.js";
 import * as chain from "./support/chain.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode } from "./support/mock-node.js";
 import { getItem } from "./support/vectors.js";

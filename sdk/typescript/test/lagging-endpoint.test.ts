@@ -10,7 +10,7 @@ import {
   signRound,
   validChain,
 } from "./support/chain.js";
-import { Genesis } from "../src/genesis.js";
+import { Genesis } from "../src/chain/genesis.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
 
 const unpricedRounds = extendChain(round1, firstCommittee, [

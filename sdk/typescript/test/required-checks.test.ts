@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { ForkError } from "../src/errors.js";
-import type { Checkpoint, Round } from "../src/schema.js";
+import { ForkError } from "../src/util/errors.js";
+import type { Checkpoint, Round } from "../src/chain/schema.js";
 import { extendChain, firstCommittee, genesis, round1, round2, round3, secondCommittee, signRound } from "./support/chain.js";
 import { createCheckpoint, createClient, type MockOptions, sendError, startMockNode, startServer } from "./support/mock-node.js";
 

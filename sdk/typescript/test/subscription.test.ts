@@ -2,9 +2,9 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Genesis } from "../src/genesis.js";
+import { Genesis } from "../src/chain/genesis.js";
 import type { OracleClient, SubscribeOptions } from "../src/index.js";
-import type { Checkpoint, Round } from "../src/schema.js";
+import type { Checkpoint, Round } from "../src/chain/schema.js";
 import {
   createCommittee,
   extendChain,

@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { verifyCertificate } from "../src/header.js";
-import { Committee } from "../src/committee.js";
+import { verifyCertificate } from "../src/chain/header.js";
+import { Committee } from "../src/chain/committee.js";
 import { ForkError, FutureError, StaleError } from "../src/index.js";
-import type { CertifiedHeader, Round } from "../src/schema.js";
+import type { CertifiedHeader, Round } from "../src/chain/schema.js";
 import * as chain from "./support/chain.js";
 import { collectUntil } from "./support/collect.js";
 import { createCheckpoint, createClient, sendError, startMockNode } from "./support/mock-node.js";

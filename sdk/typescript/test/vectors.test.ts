@@ -1,14 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { Committee } from "../src/committee.js";
-import { Genesis } from "../src/genesis.js";
-import { encodeVoteMessage, hashHeader } from "../src/header.js";
+import { Committee } from "../src/chain/committee.js";
+import { Genesis } from "../src/chain/genesis.js";
+import { encodeVoteMessage, hashHeader } from "../src/chain/header.js";
 import { UnverifiableError } from "../src/index.js";
-import { parsePriceCode } from "../src/price.js";
-import { verifyResults } from "../src/results.js";
-import { parseResponse } from "../src/json.js";
-import { committeeSchema, roundSchema } from "../src/schema.js";
+import { parsePriceCode } from "../src/chain/price.js";
+import { verifyResults } from "../src/chain/results.js";
+import { parseResponse } from "../src/chain/json.js";
+import { committeeSchema, roundSchema } from "../src/chain/schema.js";
 import { createClient, startMockNode } from "./support/mock-node.js";
 import { convertVectorRound, getItem, vectors } from "./support/vectors.js";
 

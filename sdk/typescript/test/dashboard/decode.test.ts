@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { decodeFrames, formatPriceCode } from "../../../../internal/api/dashboard/assets/decode.js";
-import { encodeU32, encodeU8 } from "../../src/encoding.js";
+import { encodeU32, encodeU8 } from "../../src/chain/encoding.js";
 import { vectors } from "../support/vectors.js";
 
 const encodeFrame = (kind: number, hex: string) => concatBytes(encodeU8(kind), encodeU32(hex.length / 2), hexToBytes(hex));

@@ -5,8 +5,8 @@ import type { TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { concatBytes } from "@noble/hashes/utils.js";
 import type { Browser, BrowserContextOptions, Page } from "playwright-core";
-import { encodeBytes, encodeList, encodeU16, encodeU32, encodeU64, encodeU8 } from "../../src/encoding.js";
-import { parsePriceCode } from "../../src/price.js";
+import { encodeBytes, encodeList, encodeU16, encodeU32, encodeU64, encodeU8 } from "../../src/chain/encoding.js";
+import { parsePriceCode } from "../../src/chain/price.js";
 import { sendError, startServer } from "../support/mock-node.js";
 
 const GENESIS_TIME_MS = Date.parse("2027-01-08T00:00:00Z");

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { formatPrice } from "../../../../internal/api/dashboard/assets/format.js";
-import type { Round } from "../../src/schema.js";
+import type { Round } from "../../src/chain/schema.js";
 import { launchBrowser, readRows, waitForText } from "../support/browser.js";
 import { startDevnet } from "../support/devnet.js";
 

@@ -2,13 +2,13 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { POSSESSION_TAG, SIGNATURE_TAG } from "../../src/bls.js";
-import { Committee } from "../../src/committee.js";
-import { ZERO_HASH } from "../../src/encoding.js";
-import { Genesis } from "../../src/genesis.js";
-import { encodeVoteMessage, hashHeader } from "../../src/header.js";
-import { computeResultsRoot } from "../../src/results.js";
-import type { CommitteeDocument, Header, Result, Round } from "../../src/schema.js";
+import { POSSESSION_TAG, SIGNATURE_TAG } from "../../src/chain/bls.js";
+import { Committee } from "../../src/chain/committee.js";
+import { ZERO_HASH } from "../../src/chain/encoding.js";
+import { Genesis } from "../../src/chain/genesis.js";
+import { encodeVoteMessage, hashHeader } from "../../src/chain/header.js";
+import { computeResultsRoot } from "../../src/chain/results.js";
+import type { CommitteeDocument, Header, Result, Round } from "../../src/chain/schema.js";
 
 const scheme = bls12_381.shortSignatures;
 const signMessage = (message: Uint8Array, secret: number, tag: string) =>

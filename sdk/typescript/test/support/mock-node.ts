@@ -3,8 +3,8 @@ import { createServer, type RequestListener, type ServerResponse } from "node:ht
 import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { type ClientOptions, OracleClient, type OracleError } from "../../src/index.js";
-import { computeResultsRoot } from "../../src/results.js";
-import type { CommitteeDocument, Result, Round } from "../../src/schema.js";
+import { computeResultsRoot } from "../../src/chain/results.js";
+import type { CommitteeDocument, Result, Round } from "../../src/chain/schema.js";
 import { firstCommittee, genesis, genesisText, secondCommittee, thirdCommittee } from "./chain.js";
 
 export async function startServer(context: TestContext, listener: RequestListener): Promise<string> {

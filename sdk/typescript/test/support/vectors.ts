@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import type { CertifiedHeader, CommitteeDocument, GenesisDocument, Header, Round } from "../../src/schema.js";
+import type { CertifiedHeader, CommitteeDocument, GenesisDocument, Header, Round } from "../../src/chain/schema.js";
 
 interface VectorRound {
   name: string;

@@ -1,6 +1,13 @@
-import { addJitter, RequestScope, runWithTimeout, sleep } from "./cancellation.js";
-import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
-import { EndpointError, NotPublishedError, PrunedError, StaleError, UnavailableError, UnverifiableError } from "./errors.js";
+import { addJitter, RequestScope, runWithTimeout, sleep } from "../util/cancellation.js";
+import { type Endpoint, hasApiCode, type Source } from "../transport/endpoint.js";
+import {
+  EndpointError,
+  NotPublishedError,
+  PrunedError,
+  StaleError,
+  UnavailableError,
+  UnverifiableError,
+} from "../util/errors.js";
 
 const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;

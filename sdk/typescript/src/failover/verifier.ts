@@ -1,17 +1,17 @@
 import * as v from "valibot";
-import { AncestryChecker } from "./ancestry.js";
+import { AncestryChecker } from "../ancestry.js";
 import { BackgroundChecks } from "./background-checks.js";
-import { preloadPublicKeys } from "./bls.js";
-import { BranchChecker } from "./branches.js";
-import { yieldToEventLoop } from "./cancellation.js";
-import { Committee } from "./committee.js";
-import type { Endpoint, Source } from "./endpoint.js";
-import { UnverifiableError } from "./errors.js";
-import type { Genesis } from "./genesis.js";
-import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "./header.js";
-import { HeaderPageFetcher } from "./header-pages.js";
-import { computeMaxLength } from "./json.js";
-import { verifyResults } from "./results.js";
+import { preloadPublicKeys } from "../chain/bls.js";
+import { BranchChecker } from "../branches.js";
+import { yieldToEventLoop } from "../util/cancellation.js";
+import { Committee } from "../chain/committee.js";
+import type { Endpoint, Source } from "../transport/endpoint.js";
+import { UnverifiableError } from "../util/errors.js";
+import type { Genesis } from "../chain/genesis.js";
+import { checkExtends, checkHandoverSequence, checkHash, isHandover, verifyCertificate } from "../chain/header.js";
+import { HeaderPageFetcher } from "../header-pages.js";
+import { computeMaxLength } from "../chain/json.js";
+import { verifyResults } from "../chain/results.js";
 import {
   type CertifiedHeader,
   committeeSchema,
@@ -23,9 +23,9 @@ import {
   type Result,
   type Round,
   type TrustedHeader,
-} from "./schema.js";
-import { Snapshot } from "./snapshot.js";
-import type { TrustState } from "./trust.js";
+} from "../chain/schema.js";
+import { Snapshot } from "../trust/snapshot.js";
+import type { TrustState } from "../trust/state.js";
 
 /** An answer has another network ID than the genesis file. */
 export class WrongNetworkError extends UnverifiableError {}

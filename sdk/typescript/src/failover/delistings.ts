@@ -1,10 +1,10 @@
-import { raceSignal, runWithTimeout, sleep } from "./cancellation.js";
-import type { Endpoint } from "./endpoint.js";
-import { EndpointError } from "./errors.js";
+import { raceSignal, runWithTimeout, sleep } from "../util/cancellation.js";
+import type { Endpoint } from "../transport/endpoint.js";
+import { EndpointError } from "../util/errors.js";
 import { type PairListing, readPairs } from "./pairs.js";
 import type { Reader } from "./reader.js";
-import { parsePair } from "./schema.js";
-import type { Snapshot } from "./snapshot.js";
+import { parsePair } from "../chain/schema.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 
 type Delisting = Extract<PairListing, { status: "delisted" }>;

@@ -1,5 +1,5 @@
-import { raceSignal, runWithTimeout, sleep } from "./cancellation.js";
-import type { Endpoint, Source } from "./endpoint.js";
+import { raceSignal, runWithTimeout, sleep } from "../util/cancellation.js";
+import type { Endpoint, Source } from "../transport/endpoint.js";
 
 interface RunningCheck {
   /** Resolves at the end of the check. */

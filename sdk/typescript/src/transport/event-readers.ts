@@ -1,6 +1,6 @@
-import { waitForNextTask } from "./cancellation.js";
+import { waitForNextTask } from "../util/cancellation.js";
 import type { EventChunk } from "./endpoint.js";
-import { Notifier } from "./notifier.js";
+import { Notifier } from "../util/notifier.js";
 
 export interface EventReader {
   /** Returns the data of an event. The caller has processed the previous one. */

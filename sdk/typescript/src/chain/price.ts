@@ -1,4 +1,4 @@
-import { UnverifiableError } from "./errors.js";
+import { UnverifiableError } from "../util/errors.js";
 
 const SIGNIFICANT_DIGITS = 8;
 const MIN_MANTISSA = 10_000_000;

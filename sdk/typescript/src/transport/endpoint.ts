@@ -1,7 +1,7 @@
 import { createParser } from "eventsource-parser";
 import pLimit, { type LimitFunction } from "p-limit";
 import type * as v from "valibot";
-import { raceSignal, RequestScope, yieldToEventLoop } from "./cancellation.js";
+import { raceSignal, RequestScope, yieldToEventLoop } from "../util/cancellation.js";
 import {
   type EndpointError,
   NotPublishedError,
@@ -9,9 +9,9 @@ import {
   PrunedError,
   UnavailableError,
   UnverifiableError,
-} from "./errors.js";
-import { MAX_JSON_LENGTH, MAX_SMALL_LENGTH, quoteText, ResponseBuffer } from "./json.js";
-import { apiErrorSchema } from "./schema.js";
+} from "../util/errors.js";
+import { MAX_JSON_LENGTH, MAX_SMALL_LENGTH, quoteText, ResponseBuffer } from "../chain/json.js";
+import { apiErrorSchema } from "../chain/schema.js";
 
 /** A response above MAX_SMALL_LENGTH is read only while it holds a slot, so that concurrent reads do not multiply MAX_JSON_LENGTH. */
 const LARGE_RESPONSE_SLOT_COUNT = 2;

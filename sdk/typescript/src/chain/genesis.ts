@@ -1,7 +1,7 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Committee } from "./committee.js";
 import { encodeTag, encodeText, encodeU64, hashBytes, ZERO_HASH } from "./encoding.js";
-import { UnverifiableError } from "./errors.js";
+import { UnverifiableError } from "../util/errors.js";
 import { parseFile } from "./json.js";
 import { type GenesisDocument, genesisSchema, type Header } from "./schema.js";
 

@@ -1,11 +1,11 @@
-import type { Committee } from "./committee.js";
-import { hasApiCode, type Query, type Source } from "./endpoint.js";
-import { PrunedError, SkippedError, StaleError, UnverifiableError } from "./errors.js";
-import { checkFirstFrom } from "./header.js";
-import { computeMaxLength } from "./json.js";
+import type { Committee } from "../chain/committee.js";
+import { hasApiCode, type Query, type Source } from "../transport/endpoint.js";
+import { PrunedError, SkippedError, StaleError, UnverifiableError } from "../util/errors.js";
+import { checkFirstFrom } from "../chain/header.js";
+import { computeMaxLength } from "../chain/json.js";
 import { readRounds } from "./ranges.js";
-import { type CertifiedHeader, pairAnswerSchema, type Round, roundSchema } from "./schema.js";
-import type { Snapshot } from "./snapshot.js";
+import { type CertifiedHeader, pairAnswerSchema, type Round, roundSchema } from "../chain/schema.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 
 type RoundQuery = { round: number } | { min_round: number };

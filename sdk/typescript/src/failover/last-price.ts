@@ -1,10 +1,10 @@
-import { hasApiCode, type Source } from "./endpoint.js";
-import { UnavailableError, UnverifiableError } from "./errors.js";
-import { MIN_HEADER_PAGE_ROUNDS } from "./header-pages.js";
+import { hasApiCode, type Source } from "../transport/endpoint.js";
+import { UnavailableError, UnverifiableError } from "../util/errors.js";
+import { MIN_HEADER_PAGE_ROUNDS } from "../header-pages.js";
 import { fetchLinkedHeaders, readRounds } from "./ranges.js";
 import { fetchPair } from "./reads.js";
-import { SharedRequests } from "./shared-requests.js";
-import type { Snapshot } from "./snapshot.js";
+import { SharedRequests } from "../util/shared-requests.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 
 /** No round strictly between `pricedRound` and `endRound` has a price, by the certificates of the terms from `anchorRound` on. */

@@ -2,7 +2,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { POSSESSION_TAG, verifyAggregate } from "./bls.js";
 import { encodeList, encodeTag, encodeText, encodeU16, encodeU64, hashBytes } from "./encoding.js";
-import { UnverifiableError } from "./errors.js";
+import { UnverifiableError } from "../util/errors.js";
 import type { CommitteeDocument } from "./schema.js";
 
 type Member = CommitteeDocument["members"][number];

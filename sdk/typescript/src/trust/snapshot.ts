@@ -1,8 +1,8 @@
-import type { Committee } from "./committee.js";
-import { DelistedError, FutureError, NoPriceError, NotListedError, StaleError } from "./errors.js";
-import { computeRate, findRoute, type Rate } from "./rate.js";
-import { type Header, parsePair, type Result } from "./schema.js";
-import type { TrustState } from "./trust.js";
+import type { Committee } from "../chain/committee.js";
+import { DelistedError, FutureError, NoPriceError, NotListedError, StaleError } from "../util/errors.js";
+import { computeRate, findRoute, type Rate } from "../chain/rate.js";
+import { type Header, parsePair, type Result } from "../chain/schema.js";
+import type { TrustState } from "./state.js";
 
 /** A certified price. The amounts are exact decimal strings. */
 export interface Price {

@@ -1,11 +1,11 @@
-import { type Average, Averager } from "./average.js";
-import { yieldToEventLoop } from "./cancellation.js";
-import type { Query, Source } from "./endpoint.js";
-import { BeforeFirstRoundError, NotPublishedError, UnavailableError, UnverifiableError } from "./errors.js";
-import { checkExtends, checkFirstFrom, checkHash } from "./header.js";
-import { computeMaxLength, computeRoundLength, MAX_JSON_LENGTH, ResponseTooLargeError } from "./json.js";
-import { type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "./schema.js";
-import type { Snapshot } from "./snapshot.js";
+import { type Average, Averager } from "../chain/average.js";
+import { yieldToEventLoop } from "../util/cancellation.js";
+import type { Query, Source } from "../transport/endpoint.js";
+import { BeforeFirstRoundError, NotPublishedError, UnavailableError, UnverifiableError } from "../util/errors.js";
+import { checkExtends, checkFirstFrom, checkHash } from "../chain/header.js";
+import { computeMaxLength, computeRoundLength, MAX_JSON_LENGTH, ResponseTooLargeError } from "../chain/json.js";
+import { type Header, MAX_RANGE_ROUNDS, rangeSchema, type Round } from "../chain/schema.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 
 /** At most `limit` rounds from a number on, or from the round in force at `fromMs` to the first at `toMs` or later. */

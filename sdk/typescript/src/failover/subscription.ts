@@ -1,16 +1,16 @@
-import { addJitter, RequestScope, runWithTimeout, sleep } from "./cancellation.js";
-import { hasApiCode, type Source } from "./endpoint.js";
-import { UnavailableError } from "./errors.js";
-import { type EventReader, LatestEventReader, OrderedEventReader } from "./event-readers.js";
-import { combineFailures, type EndpointPool, type Failure } from "./failover.js";
-import { checkExtends, checkFirstFrom } from "./header.js";
-import { parseResponse } from "./json.js";
-import { Notifier } from "./notifier.js";
+import { addJitter, RequestScope, runWithTimeout, sleep } from "../util/cancellation.js";
+import { hasApiCode, type Source } from "../transport/endpoint.js";
+import { UnavailableError } from "../util/errors.js";
+import { type EventReader, LatestEventReader, OrderedEventReader } from "../transport/event-readers.js";
+import { combineFailures, type EndpointPool, type Failure } from "./pool.js";
+import { checkExtends, checkFirstFrom } from "../chain/header.js";
+import { parseResponse } from "../chain/json.js";
+import { Notifier } from "../util/notifier.js";
 import type { OverduePolls } from "./polls.js";
 import type { Reader } from "./reader.js";
 import { readLatestRound, verifyLatestRound } from "./reads.js";
-import { type Round, roundSchema, type TrustedHeader } from "./schema.js";
-import type { Snapshot } from "./snapshot.js";
+import { type Round, roundSchema, type TrustedHeader } from "../chain/schema.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import { type Verifier, WrongNetworkError } from "./verifier.js";
 
 const MIN_BACKOFF_MS = 100;

@@ -1,8 +1,8 @@
-import { raceSignal, runWithTimeout, sleep } from "./cancellation.js";
-import type { Endpoint, Source } from "./endpoint.js";
-import { StaleError, UnavailableError } from "./errors.js";
+import { raceSignal, runWithTimeout, sleep } from "../util/cancellation.js";
+import type { Endpoint, Source } from "../transport/endpoint.js";
+import { StaleError, UnavailableError } from "../util/errors.js";
 import { readLatestRound } from "./reads.js";
-import type { Snapshot } from "./snapshot.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 import type { ViewSet } from "./view-set.js";
 

@@ -2,7 +2,7 @@ import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { SIGNATURE_TAG, verifyAggregate } from "./bls.js";
 import type { Committee } from "./committee.js";
 import { encodeBytes, encodeTag, encodeU16, encodeU32, encodeU64, encodeU8, hashBytes, ZERO_HASH } from "./encoding.js";
-import { UnverifiableError } from "./errors.js";
+import { UnverifiableError } from "../util/errors.js";
 import type { CertifiedHeader, Header, TrustedHeader } from "./schema.js";
 
 const VOTE_KINDS = { notarize: 1, nullify: 2, finalize: 3 };

@@ -1,5 +1,5 @@
-import { MAX_PAIR_COUNT } from "./options.js";
-import type { Snapshot } from "./snapshot.js";
+import { MAX_PAIR_COUNT } from "../options.js";
+import type { Snapshot } from "../trust/snapshot.js";
 
 export interface ViewEntry {
   pairs: string[] | undefined;

@@ -1,15 +1,15 @@
 import pLimit from "p-limit";
-import { setBounded } from "./bounded-map.js";
-import { raceSignal, sleep } from "./cancellation.js";
-import { type Endpoint, hasApiCode, type Source } from "./endpoint.js";
-import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "./errors.js";
-import type { EndpointPool, ReadKind } from "./failover.js";
+import { setBounded } from "../util/bounded-map.js";
+import { raceSignal, sleep } from "../util/cancellation.js";
+import { type Endpoint, hasApiCode, type Source } from "../transport/endpoint.js";
+import { EndpointError, NotPublishedError, SkippedError, StaleError, UnavailableError } from "../util/errors.js";
+import type { EndpointPool, ReadKind } from "./pool.js";
 import { LastPriceFinder } from "./last-price.js";
 import type { OverduePolls } from "./polls.js";
 import { readRounds } from "./ranges.js";
 import { readLatestRound, readRound } from "./reads.js";
-import { SharedRequests } from "./shared-requests.js";
-import type { Snapshot } from "./snapshot.js";
+import { SharedRequests } from "../util/shared-requests.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 import type { ViewSet } from "./view-set.js";
 

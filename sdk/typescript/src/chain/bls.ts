@@ -1,7 +1,7 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { yieldToEventLoop } from "./cancellation.js";
-import { UnverifiableError } from "./errors.js";
+import { yieldToEventLoop } from "../util/cancellation.js";
+import { UnverifiableError } from "../util/errors.js";
 
 export const SIGNATURE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export const POSSESSION_TAG = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";

@@ -1,7 +1,7 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Committee } from "./committee.js";
 import { encodeText, encodeU32, encodeU64, hashBytes } from "./encoding.js";
-import { UnverifiableError } from "./errors.js";
+import { UnverifiableError } from "../util/errors.js";
 import { parsePriceCode } from "./price.js";
 import type { Result, Round } from "./schema.js";
 

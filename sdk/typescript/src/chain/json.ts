@@ -1,6 +1,6 @@
 import { isSafeNumber, parse as parseLosslessJson } from "lossless-json";
 import * as v from "valibot";
-import { UnverifiableError } from "./errors.js";
+import { UnverifiableError } from "../util/errors.js";
 import { MAX_MEMBER_COUNT } from "./schema.js";
 
 /** Bounds one response or stream event, in characters. A round of 16,384 pairs needs at most 3.5 Mi. */

@@ -1,10 +1,10 @@
-import { ZERO_HASH } from "./encoding.js";
-import type { Source } from "./endpoint.js";
-import { UnverifiableError } from "./errors.js";
-import { isHandover } from "./header.js";
+import { ZERO_HASH } from "../chain/encoding.js";
+import type { Source } from "../transport/endpoint.js";
+import { UnverifiableError } from "../util/errors.js";
+import { isHandover } from "../chain/header.js";
 import { verifyLatestHeader } from "./reads.js";
-import { pairListSchema } from "./schema.js";
-import type { Snapshot } from "./snapshot.js";
+import { pairListSchema } from "../chain/schema.js";
+import type { Snapshot } from "../trust/snapshot.js";
 import type { Verifier } from "./verifier.js";
 
 export type PairListing =

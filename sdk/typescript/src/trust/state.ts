@@ -1,11 +1,11 @@
 import * as v from "valibot";
-import { setBounded } from "./bounded-map.js";
-import { AncestorIndex } from "./ancestor-index.js";
-import type { Committee } from "./committee.js";
-import { CheckpointExpiredError, ForkError, UnverifiableError } from "./errors.js";
-import type { Genesis } from "./genesis.js";
-import { findContradiction, hashHeader, isFirstFrom, isHandover, provesRetirement, verifyCertificate } from "./header.js";
-import { PostponedChecks } from "./postponed-checks.js";
+import { setBounded } from "../util/bounded-map.js";
+import { AncestorIndex } from "../ancestor-index.js";
+import type { Committee } from "../chain/committee.js";
+import { CheckpointExpiredError, ForkError, UnverifiableError } from "../util/errors.js";
+import type { Genesis } from "../chain/genesis.js";
+import { findContradiction, hashHeader, isFirstFrom, isHandover, provesRetirement, verifyCertificate } from "../chain/header.js";
+import { PostponedChecks } from "../postponed-checks.js";
 import {
   type CertifiedHeader,
   certifiedHeaderSchema,
@@ -13,7 +13,7 @@ import {
   type Header,
   headerSchema,
   type TrustedHeader,
-} from "./schema.js";
+} from "../chain/schema.js";
 
 const MAX_RECENT_HEADER_COUNT = 1024;
 

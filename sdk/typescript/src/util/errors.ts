@@ -1,6 +1,6 @@
-import type { Average } from "./average.js";
-import type { TrustedHeader } from "./schema.js";
-import type { Snapshot } from "./snapshot.js";
+import type { Average } from "../chain/average.js";
+import type { TrustedHeader } from "../chain/schema.js";
+import type { Snapshot } from "../trust/snapshot.js";
 
 /** Base class of every failure that the network or an endpoint causes. Invalid arguments throw TypeError or RangeError. */
 export abstract class OracleError extends Error {
