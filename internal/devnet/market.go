@@ -34,7 +34,6 @@ func loadMarketConfig(options Options, pairCount int) (config market.Config, isS
 	// A pair has no price until a validator has seen it change, which takes minutes for the quietest books.
 	config.Pairs, config.MaxQuietMs = pairCount, 1000
 	config.SourcesPerValidator = recommendedVendorCount
-	config.WidenThinPairs = true
 	return config, false, nil
 }
 

@@ -25,7 +25,6 @@ type Market struct {
 	LagMs               int     `toml:"lag_ms"`
 	Activity            float64 `toml:"activity"`
 	MaxQuietMs          int     `toml:"max_quiet_ms"`
-	WidenThinPairs      bool    `toml:"widen_thin_pairs"`
 	// Recordings start at the genesis time. Their paths are relative to the working directory.
 	Recordings []market.Recording `toml:"recording"`
 }
@@ -71,7 +70,6 @@ func (p *Plan) NewMarketConfig(genesisTime time.Time) market.Config {
 	config.USDTVendors = table.USDTVendors
 	config.RateVendors = table.RateVendors
 	config.Spreads = table.Spreads
-	config.WidenThinPairs = table.WidenThinPairs
 	for _, o := range p.ListMarketOccurrences() {
 		fault := market.Fault{Kind: o.Kind, Start: genesisTime.Add(o.Start), Duration: o.Duration, Vendors: o.Vendors,
 			Probability: o.Probability, Factor: o.Factor, BiasBps: o.BiasBps, SpreadBps: o.SpreadBps, Delay: o.Delay, Pegged: o.Pegged}
