@@ -129,6 +129,9 @@ func serve(ctx context.Context, h *home.Home, d *driver, peerConfig p2p.Config, 
 		Checkpoint: d.checkpoint, GetReplicaStatus: d.inbox.requestStatus,
 		FindDuplicate: func() string { return monitor.measureConnectivity().duplicateAddress },
 		SetApprovals:  func(documents []*chain.Committee) { d.inbox.put(input{kind: inputApprovals, approvals: documents}, 0) },
+		PredictStopImpact: func(ctx context.Context, otherNames []string) (*admin.StopImpact, error) {
+			return d.predictStopImpact(ctx, monitor.self, otherNames)
+		},
 	})
 	if err != nil {
 		return err

@@ -13,6 +13,8 @@ const refusedVersionLifetime = 4 * maxRefusedRedialDelay
 type PeerStatus struct {
 	// IsAnswering is true if the peer is connected, and has not left a ping unanswered.
 	IsAnswering bool
+	// ConnectedAt is when the open connection was admitted, or zero. The same process has run since then.
+	ConnectedAt time.Time
 	// LastAnswerAt is the time of the newest frame, or zero.
 	LastAnswerAt time.Time
 	// Release is the peer's unverified claim in its last accepted handshake, in printable ASCII.
@@ -43,6 +45,7 @@ func (n *Network) GetPeers() map[chain.MemberKey]PeerStatus {
 		status, lastAnswerAt := PeerStatus{Release: d.record.release}, d.record.lastAnswerAt
 		if c := n.connections[key]; c != nil {
 			status.IsAnswering, status.Release, lastAnswerAt = !c.isUnresponsive(now), c.release, time.Duration(c.receivedAt.Load())
+			status.ConnectedAt = c.registeredAt
 		} else if now-d.record.versionRefusedAt < refusedVersionLifetime {
 			status.RefusedVersion = d.record.refusedVersion
 		}

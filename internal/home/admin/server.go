@@ -47,6 +47,8 @@ type Options struct {
 	GetReplicaStatus func(ctx context.Context) (replica.Status, error)
 	// FindDuplicate returns Status.DuplicateAddress.
 	FindDuplicate func() string
+	// PredictStopImpact answers Client.PredictStopImpact.
+	PredictStopImpact func(ctx context.Context, otherNames []string) (*StopImpact, error)
 }
 
 // Server answers Client.
@@ -82,6 +84,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/status", s.newHandler(func(*http.Request) error { return nil }))
 	mux.HandleFunc("GET /v1/feed", s.serveFeed)
+	mux.HandleFunc("GET /v1/stop-impact", s.serveStopImpact)
 	mux.Handle("POST /v1/approvals", s.newHandler(s.handleApprove))
 	mux.Handle("DELETE /v1/approvals/{hash}", s.newHandler(s.handleRevoke))
 	server := &http.Server{Handler: http.MaxBytesHandler(mux, maxDocumentBytes), ReadTimeout: requestTimeout,
@@ -102,15 +105,20 @@ func (s *Server) Serve(ctx context.Context) error {
 func (s *Server) newHandler(action func(*http.Request) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		status, err := s.runAction(action, request)
-		switch {
-		case errors.As(err, new(rejection)):
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-		case err != nil:
-			http.Error(writer, err.Error(), http.StatusInternalServerError)
-		default:
-			writer.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(writer).Encode(status) // The client detects a truncated body.
-		}
+		writeResponse(writer, status, err)
+	}
+}
+
+// writeResponse answers with err, or with result if err is nil.
+func writeResponse(writer http.ResponseWriter, result any, err error) {
+	switch {
+	case errors.As(err, new(rejection)):
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+	default:
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(result) // The client detects a truncated body.
 	}
 }
 

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pico-markets/oracle/internal/home"
+	"github.com/pico-markets/oracle/internal/home/admin"
+	"github.com/pico-markets/oracle/internal/support/ctxtime"
+)
+
+const (
+	stopCheckInterval  = 250 * time.Millisecond
+	maxListedLostPairs = 10
+)
+
+func newOKToStopCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "ok-to-stop",
+		Short: "Check that stopping a running validator costs no round and no price",
+		Long: "Recompute the newest round without this member, and without each member that is absent, fenced, or has restarted\n" +
+			"since it sampled. The exit status is 0 if the others are a quorum, and every pair keeps its price and its bounds.\n" +
+			"The command stops and reserves nothing, so operators must agree on an order.",
+		Example: "  oracle ok-to-stop --home /var/lib/oracle --wait 10m && sudo systemctl restart oracle",
+		Args:    cobra.NoArgs,
+	}
+	registerHomeFlag(command, &directory)
+	timeout := command.Flags().Duration("wait", 0, "repeat the check until it passes, for at most this long")
+	otherNames := command.Flags().StringSlice("with", nil, "`name` of another member that stops at the same time (repeatable)")
+	maxLostPairs := command.Flags().Uint("max-lost-pairs", 0, "the `number` of pairs that may lose their price or bounds")
+	command.RunE = func(*cobra.Command, []string) error {
+		if *timeout < 0 {
+			return fmt.Errorf("--wait is %s, expected 0 or a positive duration", *timeout)
+		}
+		validator, err := newAdminClient(directory)
+		if err != nil {
+			return err
+		}
+		for deadline := time.Now().Add(*timeout); ; {
+			impact, err := validator.PredictStopImpact(command.Context(), *otherNames)
+			if err == nil {
+				err = checkStopImpact(impact, *maxLostPairs)
+			}
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "OK to stop: by round %d, the other members have spare weight %d, and %s.\n",
+					impact.Round, impact.SpareWeight, describeLostPairs(impact.LostPairs))
+				return nil
+			}
+			if time.Now().After(deadline) || !ctxtime.Sleep(command.Context(), stopCheckInterval) {
+				return fmt.Errorf("not OK to stop: %w", err)
+			}
+		}
+	}
+	return command
+}
+
+// newAdminClient fails unless directory is the home of a validator, which need not be running.
+func newAdminClient(directory string) (*admin.Client, error) {
+	loaded, err := home.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(directory), loaded.RequireRole(home.RoleValidator)
+}
+
+func checkStopImpact(impact *admin.StopImpact, maxLostPairs uint) error {
+	suffix := ""
+	if len(impact.UnreadyMembers) > 0 {
+		suffix = "; absent, fenced or just restarted: " + strings.Join(impact.UnreadyMembers, ", ")
+	}
+	switch {
+	case impact.SpareWeight < 0:
+		return fmt.Errorf("a quorum would need weight %d more%s", -impact.SpareWeight, suffix)
+	case uint(len(impact.LostPairs)) > maxLostPairs:
+		return fmt.Errorf("by round %d, %s%s", impact.Round, describeLostPairs(impact.LostPairs), suffix)
+	}
+	return nil
+}
+
+func describeLostPairs(pairs []string) string {
+	if len(pairs) == 0 {
+		return "no pair would lose its price or bounds"
+	}
+	list := strings.Join(pairs[:min(len(pairs), maxListedLostPairs)], ", ")
+	if len(pairs) > maxListedLostPairs {
+		list += ", ..."
+	}
+	return fmt.Sprintf("%d of the pairs would lose their price or bounds (%s)", len(pairs), list)
+}
