@@ -30,6 +30,8 @@ type Spec struct {
 	Period        time.Duration
 	EpochRounds   uint64
 	Pairs         []string
+	// MaxClockSkew is 0 for the default.
+	MaxClockSkew time.Duration
 	// Nodes are indexed by ID: by convention members, then standbys, then gateways.
 	Nodes []NodeSpec
 	// AddressSequence numbers the address records in the genesis file.
@@ -114,7 +116,8 @@ func Generate(directory string, spec *Spec) (*Network, error) {
 
 func (s *Spec) buildNetwork(directory string) (*Network, error) {
 	genesis := &chain.Genesis{FormatVersion: chain.FormatVersion, NetworkName: "devnet", GenesisTimeMs: s.GenesisTimeMs,
-		PeriodMs: s.Period.Milliseconds(), EpochRounds: s.EpochRounds, MaxClockSkewMs: chain.DefaultMaxClockSkewMs}
+		PeriodMs: s.Period.Milliseconds(), EpochRounds: s.EpochRounds,
+		MaxClockSkewMs: cmp.Or(s.MaxClockSkew.Milliseconds(), chain.DefaultMaxClockSkewMs)}
 	manifest := &Manifest{FormatVersion: manifestFormatVersion, GenesisFile: filepath.Join(directory, home.GenesisFileName),
 		GenesisTimeMs: genesis.GenesisTimeMs, PeriodMs: genesis.PeriodMs, MarketURL: s.MarketURL}
 	network := &Network{genesis, manifest, make([]chain.Member, len(s.Nodes))}
